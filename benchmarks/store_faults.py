@@ -4,7 +4,8 @@
 
 Every live controller tries to commit the next epoch all the time. Each round strikes a few random blows,
 milliseconds to a second apart: either to a minority, and then the rest must still commit, or to any number,
-though only a minority loses its disk. Then it heals everything, and every controller must commit again.
+though only a minority loses its disk. Half the rounds may also reboot machines; in the others, the majority
+that kept its disks is healed first, and must commit alone. Then all is healed, and all must commit again.
 A seed repeats the blows, but not their timing.
 """
 
@@ -61,6 +62,8 @@ class Torture:
         self.witness = Witness()
         self.story: list[str] = []
         self.healing_s: list[float] = []
+        self.majority_healing_s: list[float] = []
+        self._reboots = False
         self._marks = itertools.count(1)
         self._last_commit_began = dict.fromkeys(rig.all, 0.0)
 
@@ -88,16 +91,24 @@ class Torture:
         rig = self.rig
         forgetful = self.random.sample(rig.all, (len(rig.all) - 1) // 2)
         targets = forgetful if forgetful and self.random.random() < 0.5 else list(rig.all)
+        self._reboots = self.random.random() < 0.5
         for _ in range(self.random.randint(1, 8)):
             await self._blow(targets, forgetful)
             await asyncio.sleep(self.random.choice(GAPS_S))
         if spared := [seat for seat in rig.all if seat not in targets]:
             await self.until_all_commit(spared)
-        self._tell("heal")
-        rig.pause(*rig.seats, paused=False)
-        await rig.isolate(*rig.seats, isolated=False)
-        await self._restart([seat for seat in rig.all if seat not in rig.seats], forgetful)
-        self.healing_s.append(await self.until_all_commit(rig.all))
+        elif not self._reboots:
+            faithful = [seat for seat in rig.all if seat not in forgetful]
+            self.majority_healing_s.append(await self._heal(faithful, forgetful))
+        self.healing_s.append(await self._heal(rig.all, forgetful))
+
+    async def _heal(self, seats: Sequence[int], forgetful: list[int]) -> float:
+        self._tell(f"heal {list(seats)}")
+        live = [seat for seat in seats if seat in self.rig.seats]
+        self.rig.pause(*live, paused=False)
+        await self.rig.isolate(*live, isolated=False)
+        await self._restart([seat for seat in seats if seat not in live], forgetful)
+        return await self.until_all_commit(seats)
 
     async def until_all_commit(self, seats: Sequence[int]) -> float:
         began = time.monotonic()
@@ -139,7 +150,9 @@ class Torture:
         disks = {
             seat: self.random.choice(["old", "empty"]) if seat in forgetful else "kept" for seat in seats
         }
-        self._tell(f"  disks {disks}")
+        rebooted = [seat for seat in seats if self._reboots and self.random.random() < 0.5]
+        self.rig.reboot(*rebooted)
+        self._tell(f"  disks {disks}, rebooted {rebooted}")
         await asyncio.gather(*(self.rig.start(seat, disk=disk) for seat, disk in disks.items()))
 
     def _tell(self, what: str) -> None:
@@ -179,10 +192,12 @@ def main() -> int:
     breaches = run.witness.breaches + ["a controller raised an exception"] * ("Traceback" in logs)
     print(
         f"{len(run.healing_s)} rounds, {len(run.witness.acknowledged)} commits acknowledged, "
-        f"{logs.count('rejoins')} rejoins, {logs.count('controller 0 founds')} foundings, "
-        f"{len(breaches)} breaches; every controller commits again after "
-        f"{statistics.median(run.healing_s):.2f} s (median), {max(run.healing_s):.2f} s (worst)"
+        f"{logs.count('rejoins')} rejoins, {logs.count('founds')} founding members, {len(breaches)} breaches"
     )
+    for who, waits_s in ("a bare majority", run.majority_healing_s), ("every controller", run.healing_s):
+        if waits_s:
+            median_s, worst_s = statistics.median(waits_s), max(waits_s)
+            print(f"{who} commits again after {median_s:.2f} s (median), {worst_s:.2f} s (worst)")
     if breaches or args.keep:
         print(*breaches[:10], f"logs are in {folder}", sep="\n")
     else:

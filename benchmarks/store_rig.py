@@ -23,6 +23,7 @@ from lanterncast.nodes.processes import fork
 from lanterncast.nodes.store.binary import find_etcd
 from lanterncast.nodes.store.disk import copy_disk
 from lanterncast.nodes.store.store import Store
+from lanterncast.nodes.store.watermark import Watermark
 from lanterncast.nodes.transport import packed, receive
 from lanterncast.protocol.cable import Commit
 from lanterncast.protocol.effects import Head, ReadStore, StoreFailed, StoreRead, StoreSwapped, SwapStore
@@ -78,6 +79,7 @@ class Rig:
         self.seats: dict[int, Seat] = {}
         self.ports = [bind(Address(LOOPBACK, 0)) for _ in range(count)]
         self.all = range(count)
+        self._watermarks = [Watermark() for _ in self.all]
         unused = Address(LOOPBACK, 0)
         places = tuple(ControllerPlace(LOOPBACK, 0, port.getsockname()[1]) for port in self.ports)
         groups = (GroupPlace(unused, LOOPBACK, LOOPBACK),)
@@ -103,6 +105,11 @@ class Rig:
         for seat in [self.seats.pop(seat) for seat in seats]:
             os.waitpid(seat.pid, 0)
             seat.writer.close()
+
+    def reboot(self, *seats: int) -> None:
+        """Of the machines of dead seats, which lose all but their disks."""
+        for seat in seats:
+            self._watermarks[seat] = Watermark()
 
     def log(self, seat: int) -> Path:
         return self.folder / f"controller{seat}.log"
@@ -151,7 +158,8 @@ class Rig:
         logging.basicConfig(level=logging.INFO, format="%(created).3f %(message)s")
         logging.getLogger("lanterncast.nodes.store").setLevel(logging.DEBUG)
         try:
-            asyncio.run(_obey(Store(self.cluster, seat, self.disk(seat), self.binary), connection))
+            store = Store(self.cluster, seat, self.disk(seat), self._watermarks[seat], self.binary)
+            asyncio.run(_obey(store, connection))
         except Exception:
             logging.exception("seat %d has failed", seat)
 

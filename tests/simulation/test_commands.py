@@ -71,10 +71,10 @@ def test_a_quick_swarm_keeps_every_promise(seed):
     assert outcome.problems == ()
 
 
-def test_an_outage_while_the_store_waits_for_its_last_member_is_neither_clean_nor_a_failure(capsys):
+def test_a_swarm_in_which_only_a_bare_majority_returns_is_clean(capsys):
     assert main(["swarm", "--seed", "1", "--runs", "2", "--relays", "4", "--workers", "2", "--json"]) == 0
     summary = json.loads(capsys.readouterr().out)
-    assert (summary["clean"], summary["known_limit"], summary["failed"]) == (1, [1], [])
+    assert (summary["clean"], summary["failed"]) == (2, [])
 
 
 def test_the_swarm_draws_valid_scenarios_with_every_kind_of_event():

@@ -28,7 +28,7 @@ def plan(job):
     return PlanDone(job, Plan(1, 1, ()), 60, (), 0, False)
 
 
-async def first_answer(*lanes):
+async def first_answer(*lanes, plan=plan):
     """Each lane is a worker of its own, which is given its jobs one after another."""
     answers = asyncio.Queue()
     async with asyncio.timeout(60), asyncio.TaskGroup() as tasks:
@@ -52,6 +52,17 @@ def test_a_repair_is_done_while_a_search_never_ends():
 @pytest.mark.parametrize("accident", [BUGGY, FATAL])
 def test_the_job_after_an_accident_is_done(accident):
     assert asyncio.run(first_answer([job(accident), job(1)])) == job(1)
+
+
+def test_a_job_whose_process_is_killed_is_done_by_the_next(tmp_path):
+    def plan_at_the_second_attempt(job):
+        if not (tmp_path / "tried").exists():
+            (tmp_path / "tried").touch()
+            os.kill(os.getpid(), signal.SIGKILL)
+        return plan(job)
+
+    first = job(1, "first")
+    assert asyncio.run(first_answer([first], plan=plan_at_the_second_attempt)) == first
 
 
 def test_a_first_plan_that_cannot_fit_ends_the_controller():

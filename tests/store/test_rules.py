@@ -1,20 +1,45 @@
 from lanterncast.nodes.store import rules
-from lanterncast.nodes.store.rules import Founding, Running, Salvaged, Waiting
+from lanterncast.nodes.store.rules import Founding, Level, Running, Salvaged, Waiting
 
 OURS = Founding("ours", ("a", "b", "c"))
 LEADERLESS = Running(OURS)
 
 
-def salvaged(wait):
-    return Waiting(wait, Salvaged(revision=1, damaged=False))
+def salvaged(wait, disk=1, watermark=None, generation=0):
+    level = None if watermark is None else Level(watermark, generation)
+    return Waiting(wait, Salvaged(revision=disk, damaged=False, level=level))
 
 
-def test_a_founding_needs_every_controller_and_every_disk():
-    assert not rules.all_salvaged({0: salvaged("a"), 1: salvaged("b")}, 3)
-    assert not rules.all_salvaged({0: salvaged("a"), 1: salvaged("b"), 2: Waiting("c")}, 3)
-    assert not rules.all_salvaged({0: salvaged("a"), 1: salvaged("b"), 2: LEADERLESS}, 3)
-    waits = rules.all_salvaged({2: salvaged("c"), 1: salvaged("b"), 0: salvaged("a")}, 3)
-    assert [wait.wait for wait in waits] == ["a", "b", "c"]
+def founding(statuses, seats=3):
+    return rules.founding("new", statuses, seats)
+
+
+def test_without_watermarks_a_founding_needs_every_controller_and_every_disk():
+    assert not founding({0: salvaged("a"), 1: salvaged("b")})
+    assert not founding({0: salvaged("a"), 1: salvaged("b"), 2: Waiting("c")})
+    assert not founding({0: salvaged("a"), 1: salvaged("b"), 2: LEADERLESS})
+    assert founding({2: salvaged("c"), 1: salvaged("b"), 0: salvaged("a")}).waits == ("a", "b", "c")
+
+
+def test_a_majority_founds_only_if_some_disk_is_as_high_as_a_majority_of_watermarks():
+    restored, lagging = salvaged("b", disk=1, watermark=7), salvaged("c", disk=6, watermark=6)
+    assert not founding({1: restored, 2: lagging})
+    assert founding({1: restored, 2: salvaged("c", disk=7, watermark=6)}).waits == (None, "b", "c")
+    assert not founding({1: salvaged("b", disk=7), 2: lagging})
+    assert not founding({1: salvaged("b", disk=7, watermark=7), 2: lagging}, seats=5)
+
+
+def test_a_new_cluster_outranks_one_that_only_a_watermark_remembers():
+    second_generation = 2 * rules.REVISIONS_PER_GENERATION
+    present = {0: salvaged("a", second_generation, 5, generation=2), 1: salvaged("b", 1, 5, generation=3)}
+    assert founding(present).generation == 4
+    assert founding({0: salvaged("a", second_generation)}, seats=1).generation == 3
+
+
+def test_a_wait_that_has_ended_counts_toward_no_second_founding():
+    assert rules.may_hand_over(Waiting("b"), 1, "b")
+    assert not rules.may_hand_over(LEADERLESS, 1, "b")
+    assert rules.may_hand_over(LEADERLESS, 1, "c")
 
 
 def test_a_founding_is_no_offer_to_a_controller_that_has_restarted_since():
@@ -22,8 +47,9 @@ def test_a_founding_is_no_offer_to_a_controller_that_has_restarted_since():
     assert rules.offered_founding(Waiting("later"), {0: LEADERLESS}) is None
 
 
-def test_a_lone_member_runs_on_until_everyone_is_back():
-    assert rules.reason_to_stop(LEADERLESS, {0: LEADERLESS, 1: Waiting("x")}, 3) is None
+def test_a_lone_member_runs_on_until_a_majority_is_back():
+    assert rules.reason_to_stop(LEADERLESS, {0: LEADERLESS}, 3) is None
+    assert rules.reason_to_stop(LEADERLESS, {0: LEADERLESS, 1: Waiting("x")}, 3)[1] == rules.STRAGGLER_S
     _, patience_s = rules.reason_to_stop(LEADERLESS, {0: LEADERLESS, 1: Waiting("x"), 2: Waiting("y")}, 3)
     assert patience_s == 0
 

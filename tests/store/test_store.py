@@ -127,6 +127,41 @@ async def test_a_killed_majority_recovers_beside_the_survivor(rig):
     await assert_holds(rig, commit, 0, 1, 2)
 
 
+@with_controllers(3)
+async def test_a_survivor_and_one_that_returns_go_on_without_the_third(rig):
+    commit = await rig.commit(2, mark=7)
+    rig.kill(0, 1)
+    await rig.start(1)
+    await assert_holds(rig, commit, 1, 2)
+    commit = await rig.commit(1, mark=8)
+    await rig.start(0)
+    await assert_holds(rig, commit, 0)
+
+
+@with_controllers(5)
+async def test_a_bare_majority_of_kept_disks_goes_on_after_all_have_crashed(rig):
+    await rig.isolate(3, 4)
+    commit = await rig.commit(0, mark=7)
+    rig.kill(*rig.all)
+    await rig.start(2, 3, 4)
+    await assert_holds(rig, commit, 2, 3, 4)
+
+
+@with_controllers(3)
+async def test_a_rebooted_machine_with_an_old_disk_cannot_vouch_for_a_lagging_member(rig):
+    rig.remember_disks(0)
+    await rig.isolate(2)
+    commit = await rig.commit(0, mark=7)
+    rig.kill(0, 1)
+    rig.reboot(0)
+    await rig.start(0, disk="old")
+    await rig.isolate(2, isolated=False)
+    await nobody_commits(rig, 0, 2)
+    await nobody_commits(rig, 0, 2)
+    await rig.start(1)
+    await assert_holds(rig, commit, 0, 1, 2)
+
+
 @with_controllers(1)
 async def test_a_single_controller_goes_on_from_its_disk_with_rising_revisions(rig):
     commit = await rig.commit(0, mark=7)

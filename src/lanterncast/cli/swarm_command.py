@@ -45,25 +45,21 @@ def run(args: argparse.Namespace) -> int:
         for outcome in bar.track(runs, total, description="simulating"):
             outcomes.append(outcome)
             if outcome.problems and not args.json:
-                label = " (known limit)" if outcome.known_limit else ""
                 more = f" (and {len(outcome.problems) - 1} more)" if outcome.problems[1:] else ""
-                print(f"seed {outcome.seed}{label}: {outcome.problems[0]}{more}", flush=True)
+                print(f"seed {outcome.seed}: {outcome.problems[0]}{more}", flush=True)
     return _summarise(outcomes, args)
 
 
 def _summarise(outcomes: list[Outcome], args: argparse.Namespace) -> int:
     ran = [outcome for outcome in outcomes if not outcome.unplannable]
-    limited = [outcome.seed for outcome in ran if outcome.known_limit]
-    failed = [outcome for outcome in ran if outcome.problems and not outcome.known_limit]
-    clean, refused = len(ran) - len(failed) - len(limited), len(outcomes) - len(ran)
+    failed = [outcome for outcome in ran if outcome.problems]
+    clean, refused = len(ran) - len(failed), len(outcomes) - len(ran)
     air_s = round(sum(outcome.seconds for outcome in ran))
     if args.json:
         summary = {"runs": len(ran), "air_s": air_s, "clean": clean, "unplannable": refused}
-        print(msgspec.json.encode(summary | {"known_limit": limited, "failed": failed}).decode())
+        print(msgspec.json.encode(summary | {"failed": failed}).decode())
         return int(bool(failed))
     print(f"{len(ran)} runs, {air_s} s of air time: {clean} clean, {len(failed)} failed")
-    if limited:
-        print(f"{len(limited)} met a known limit: after most controllers die, the store needs them all back")
     if refused:
         print(f"{refused} more cities were drawn in which no plan fits")
     if failed and not args.out:

@@ -117,10 +117,12 @@ class _ControllerKeeper(Keeper):
     def __init__(self, cluster: Cluster, mesh: Mesh, role: Role, state_dir: Path) -> None:
         from lanterncast.nodes import controller
         from lanterncast.nodes.store.disk import copy_disk
+        from lanterncast.nodes.store.watermark import Watermark
 
         super().__init__(cluster, mesh, str(role), role.nodes(cluster, mesh))
         self._run_controller, self._copy_disk = controller.run_controller, copy_disk
         self._disk = state_dir / f"controller-{role.number}"
+        self._watermark = Watermark()
         self._old_disk = self._disk.with_suffix(".old")
         self._disk.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._lock = self._disk.with_suffix(".lock").open("w")
@@ -134,7 +136,7 @@ class _ControllerKeeper(Keeper):
         return f"controller {node}"
 
     def main(self, node: int, welcome: Welcome, line: socket.socket) -> None:
-        asyncio.run(self._run_controller(self.cluster, self.mesh, node, self._disk))
+        asyncio.run(self._run_controller(self.cluster, self.mesh, node, self._disk, self._watermark))
 
     def save_disk(self) -> None:
         shutil.rmtree(self._old_disk, ignore_errors=True)

@@ -12,6 +12,7 @@ from lanterncast.nodes.planner_worker import PlannerWorker
 from lanterncast.nodes.reporting import Leading, tell_conductor
 from lanterncast.nodes.store.binary import find_etcd
 from lanterncast.nodes.store.store import Store
+from lanterncast.nodes.store.watermark import Watermark
 from lanterncast.nodes.ticks import ticks
 from lanterncast.protocol import jobs
 from lanterncast.protocol.cable import Committed, Heartbeat, Message
@@ -27,19 +28,21 @@ def preload() -> None:
     jobs.warm_up()
 
 
-async def run_controller(cluster: Cluster, mesh: Mesh, index: int, state_dir: Path) -> None:
+async def run_controller(
+    cluster: Cluster, mesh: Mesh, index: int, state_dir: Path, watermark: Watermark
+) -> None:
     """Until killed, or a `UserError` says that no plan fits the mesh or that the store cannot be used."""
     collect_rarely()
-    await _Shell(cluster, mesh, index, state_dir).run()
+    await _Shell(cluster, mesh, index, Store(cluster, index, state_dir, watermark, find_etcd())).run()
 
 
 class _Shell:
-    def __init__(self, cluster: Cluster, mesh: Mesh, index: int, state_dir: Path) -> None:
+    def __init__(self, cluster: Cluster, mesh: Mesh, index: int, store: Store) -> None:
         self._cluster = cluster
         self._index = index
         self._controller = Controller(index, len(cluster.controllers), mesh, cluster.run_id)
         self._cables = Cables(cluster, "controller", index, self._hear)
-        self._store = Store(cluster, index, state_dir, find_etcd())
+        self._store = store
         self._isolate(True)  # Until the first tick says otherwise.
         settings = cluster.settings
         options = jobs.PlannerOptions(

@@ -33,6 +33,7 @@ class PlannerWorker:
         self._on_done = on_done
         self._niceness = niceness
         self._next: asyncio.Queue[PlanJob] = asyncio.Queue(1)
+        self._retried: PlanJob | None = None
 
     def submit(self, job: PlanJob) -> None:
         if self._next.full():
@@ -40,7 +41,7 @@ class PlannerWorker:
         self._next.put_nowait(job)
 
     async def run(self) -> None:
-        """Until cancelled, or a job raises `UserError`. A process that dies is replaced; its job is lost."""
+        """Until cancelled, or a job raises `UserError`. A process that dies is replaced."""
         while True:
             near, far = socket.socketpair()
             with far:
@@ -58,8 +59,16 @@ class PlannerWorker:
         reader, writer = await asyncio.open_connection(sock=connection)
         with contextlib.closing(writer):
             while True:
-                writer.write(packed(await self._next.get()))
-                outcome = await receive(reader, Outcome)
+                job = await self._next.get()
+                writer.write(packed(job))
+                try:
+                    outcome = await receive(reader, Outcome)
+                except OSError:
+                    # Only once, in case it is the job that kills the process.
+                    if self._next.empty() and job is not self._retried:
+                        self._retried = job
+                        self.submit(job)
+                    raise
                 if isinstance(outcome, str):
                     raise UserError(outcome)
                 if outcome:

@@ -47,12 +47,6 @@ class Controllers:
         head = self._store.contents.head
         return head.leader if head else None
 
-    @property
-    def waiting_for_all(self) -> bool:
-        """The store has lost its majority, and some controller that it needs to recover is still away."""
-        away = bool(self._world.isolated) or not all(node.live for node in self._nodes)
-        return away and not self._store.has_majority
-
     def tick(self) -> None:
         self._store.tick()
         for index, node in enumerate(self._nodes):
@@ -74,6 +68,7 @@ class Controllers:
                 case "pause":
                     node.pause()
                 case "restart":
+                    self._store.swap_disk(index, action.disk)
                     node = self._nodes[index] = _Node()
                     self._agenda.after(
                         costs.CONTROLLER_START_S, partial(node.run, partial(self._boot, index, node))

@@ -2,13 +2,14 @@
 
 Writes need a majority and pause for elections. A read is answered from the member's own copy, however
 stale. A write that times out may still take effect. A restarted member does not vote until a majority has
-let it in again or, with no majority, until every member is back; so what its disk held never matters.
+let it in again or, with no majority, until every member is back or most are and one has the newest write.
 """
 
 import random
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from lanterncast.model.scenario import Disk
 from lanterncast.protocol.cable import Commit
 from lanterncast.protocol.effects import ReadStore, StoreFailed, StoreRead, StoreSwapped, SwapStore
 from lanterncast.simulation import costs
@@ -25,6 +26,7 @@ class _Member:
     """Running, and not isolated."""
     joined: bool = True
     joins_at: int | None = None
+    revision_on_disk: int = 0
 
 
 @dataclass
@@ -47,7 +49,7 @@ class Store:
         contents: StoreRead = EMPTY,
     ) -> None:
         self.contents = contents
-        self._members = [_Member(contents) for _ in range(members)]
+        self._members = [_Member(contents, revision_on_disk=contents.revision) for _ in range(members)]
         self._agenda, self._chance, self._on_commit = agenda, chance, on_commit
         self._requests: list[_Request] = []
         self._leader: int | None = chance.randrange(members)
@@ -61,8 +63,13 @@ class Store:
         self._members[member].connected = connected
 
     def crash(self, member: int) -> None:
-        self._members[member] = _Member(EMPTY, connected=False, joined=False)
+        on_disk = self._members[member].revision_on_disk
+        self._members[member] = _Member(EMPTY, connected=False, joined=False, revision_on_disk=on_disk)
         self._requests = [request for request in self._requests if request.member != member]
+
+    def swap_disk(self, member: int, disk: Disk) -> None:
+        if disk != "kept":
+            self._members[member].revision_on_disk = 0
 
     def submit(self, member: int, asked: ReadStore | SwapStore, reply: Reply) -> None:
         now, ticks = self._agenda.now, self._agenda.ticks
@@ -81,6 +88,8 @@ class Store:
         for request in requests:
             if not self._serve(request, self._leader is not None and request.member in voters):
                 self._requests.append(request)
+        for index in voters if self._leader is not None else ():
+            self._members[index].revision_on_disk = self.contents.revision
 
     def _elect(self, voters: list[int]) -> None:
         if not self.has_majority:
@@ -94,7 +103,9 @@ class Store:
 
     def _admit(self) -> None:
         voting = self._leader is not None
-        possible = voting or all(member.connected for member in self._members)
+        disks = [member.revision_on_disk for member in self._members if member.connected]
+        proven = 2 * len(disks) > len(self._members) and self.contents.revision in disks
+        possible = voting or proven or len(disks) == len(self._members)
         for member in self._members:
             if member.joined or not (member.connected and possible):
                 member.joins_at = None
@@ -102,6 +113,7 @@ class Store:
                 member.joins_at = self._after(costs.STORE_REJOIN_S if voting else costs.STORE_RECOVERY_S)
             elif self._agenda.now >= member.joins_at:
                 member.joined, member.copy = True, self.contents
+                member.revision_on_disk = self.contents.revision
 
     def _serve(self, request: _Request, writable: bool) -> bool:
         """Whether the request is done with."""

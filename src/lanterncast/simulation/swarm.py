@@ -11,9 +11,7 @@ from pathlib import Path
 from msgspec import Struct
 
 from lanterncast.audit import examine
-from lanterncast.audit.outages import MAX_OUTAGE_S, find_outages
-from lanterncast.audit.run import Audit, save_report
-from lanterncast.audit.spans import Span, subtract, union
+from lanterncast.audit.run import save_report
 from lanterncast.model.errors import UserError
 from lanterncast.model.record import RecordWriter
 from lanterncast.model.scenario import scenario_jsonl
@@ -30,8 +28,6 @@ class Outcome(Struct, frozen=True):
     problems: tuple[str, ...] = ()
     """Broken promises, or a crash."""
     longest_outage_s: float = 0
-    known_limit: bool = False
-    """The only problem is an outage spent waiting for the last controller, after most of them had died."""
     unplannable: bool = False
     """The planner refused the city, so nothing ran."""
 
@@ -47,14 +43,8 @@ def run_seed(seed: int, most_relays: int = MOST_RELAYS, keep_in: Path | None = N
         ) as record:
             (directory / "scenario.jsonl").write_bytes(scenario_jsonl(scenario))
             simulation = Simulation(mesh, scenario, record, Options(planner=planner))
-            waiting: list[Span] = []
-
-            def watch(seconds: float) -> None:
-                if simulation.controllers.waiting_for_all:
-                    waiting.append((simulation.frame - 1, simulation.frame))
-
             try:
-                simulation.play(watch)
+                simulation.play()
             except Exception as error:
                 if isinstance(error, UserError) and not simulation.commits:
                     return outcome(unplannable=True)
@@ -66,16 +56,6 @@ def run_seed(seed: int, most_relays: int = MOST_RELAYS, keep_in: Path | None = N
     return outcome(
         problems=tuple(map(str, audit.report.breaches)),
         longest_outage_s=audit.report.longest_outage_s,
-        known_limit=_explained_by(union(waiting), audit),
-    )
-
-
-def _explained_by(waiting: list[Span], audit: Audit) -> bool:
-    """Whether outages are the only breach, and none lasts too long outside the store's waits."""
-    limit = audit.mesh.radio.frames(MAX_OUTAGE_S)
-    outages = find_outages(audit.history, audit.service, audit.counted[1]).values()
-    return {breach.promise for breach in audit.report.breaches} == {4} and all(
-        end - start <= limit for spans in outages for start, end in subtract(spans, waiting)
     )
 
 

@@ -4,7 +4,7 @@ Invariant: nothing leaves this module until it is *settled*, which is more than 
 entry before acknowledging it, but not the news that the entry is committed, and a salvage keeps only the
 entries that its disk knows to be committed. That news is synced along with the next entry. So once two
 entries in a row have been committed under one leader, all that came before the second is on a majority of
-disks for good.
+disks for good. Its revision is then *announced*, so that a later founding can tell whether it has it.
 
 No method has a deadline; callers set their own.
 """
@@ -14,6 +14,7 @@ import contextlib
 import os
 import time
 from base64 import b64decode
+from collections.abc import Awaitable, Callable
 
 import msgspec
 
@@ -28,37 +29,32 @@ REPEAT_GROWTH = 1.2
 
 
 class Client:
-    def __init__(self, etcd: Etcd) -> None:
+    def __init__(self, etcd: Etcd, announce: Callable[[int], Awaitable[None]]) -> None:
         self._etcd = etcd
+        self._announce = announce
         self._raft_term = 0
         self._base_revision = 0
         self._write_s = 0.0
         self._settled: Version | None = None
         self._last_read = StoreRead(0, None, None)
 
-    async def seed(self, contents: Contents) -> None:
+    async def seed(self, contents: Contents, base_revision: int) -> None:
         """Fills a newly founded cluster. Every founder tries, and only the first has any effect."""
-        revision = keys.revision_of(contents)
-        base_revision = (revision // keys.REVISIONS_PER_CLUSTER + 1) * keys.REVISIONS_PER_CLUSTER
-        seed = contents | {keys.BASE_REVISION: b"%d" % base_revision, keys.REVISION: b"%d" % revision}
         if not await self._range(keys.REVISION):
             await self._write(
                 "kv/txn",
                 compare=[{"key": keys.REVISION, "target": "VERSION", "version": 0}],
-                success=[_put(key, value) for key, value in seed.items()],
+                success=[_put(key, value) for key, value in keys.rebased(contents, base_revision).items()],
             )
 
     async def open(self) -> None:
         """For a cluster that has been seeded."""
         self._base_revision = int((await self._range(keys.BASE_REVISION))[keys.BASE_REVISION])
 
-    async def contents(self) -> Contents:
-        """All that the member holds, settled or not, less any old epochs that one seed could not carry."""
-        contents = await self._range(b"\0", b"\0")
-        for key in sorted(key for key in contents if key.startswith(keys.EPOCHS))[:-1]:
-            if sum(map(len, contents.values())) > MAX_REQUEST_BYTES // 2:
-                del contents[key]
-        return contents
+    async def catch_up(self) -> None:
+        """Announces a revision no lower than any that was committed before this call."""
+        await self.settle(in_a_row=1)
+        await self._version()
 
     async def read(self) -> StoreRead:
         version = await self._version()
@@ -101,7 +97,7 @@ class Client:
             if found.get(keys.HEAD) != written:
                 return StoreFailed(refused=attempts == 1)
         await self.settle(in_a_row=int(self._raft_term == raft_term))
-        self._note_settled(version)
+        await self._note_settled(version)
         return StoreSwapped(version.revision)
 
     async def settle(self, in_a_row: int = 0) -> None:
@@ -118,10 +114,11 @@ class Client:
             version = msgspec.msgpack.decode(value, type=Version)
             if self._settled is None or self._settled.revision < version.revision:
                 await self.settle()
-                self._note_settled(version)
+                await self._note_settled(version)
         return self._settled
 
-    def _note_settled(self, version: Version) -> None:
+    async def _note_settled(self, version: Version) -> None:
+        await self._announce(version.revision)
         if self._settled is None or self._settled.revision < version.revision:
             self._settled = version
 
@@ -166,6 +163,15 @@ class Client:
         answer = await self._etcd.call(method, **request)
         self._raft_term = max(self._raft_term, int(answer["header"].get("raft_term", 0)))
         return answer
+
+
+async def everything_in(etcd: Etcd) -> Contents:
+    """All that a member holds, settled or not, less any old epochs that one seed could not carry."""
+    contents = _contents(await etcd.call("kv/range", key=b"\0", range_end=b"\0", serializable=True))
+    for key in sorted(key for key in contents if key.startswith(keys.EPOCHS))[:-1]:
+        if sum(map(len, contents.values())) > MAX_REQUEST_BYTES // 2:
+            del contents[key]
+    return contents
 
 
 def _put(key: bytes, value: bytes) -> Json:

@@ -16,12 +16,11 @@ Contents = dict[bytes, bytes]
 REVISION = b"revision"
 """What every swap compares and raises. Absent until the cluster has been seeded."""
 BASE_REVISION = b"base-revision"
-"""The least that a swap in this cluster writes: far above anything that the last cluster reached."""
+"""Where this cluster's revisions begin: far above anything that an earlier cluster reached."""
 HEAD = b"head"
 EPOCHS = b"epoch/"
 
 KEPT_EPOCHS = 32
-REVISIONS_PER_CLUSTER = 1 << 32
 
 
 class Version(Struct, frozen=True):
@@ -50,6 +49,16 @@ class Entry(Struct, frozen=True):
 
 def epoch_key(epoch: int) -> bytes:
     return EPOCHS + b"%012d" % epoch
+
+
+def rebased(contents: Contents, base_revision: int) -> Contents:
+    """The seed of a new cluster. It outranks whatever an earlier one left unsettled on an absent disk."""
+    base = b"%d" % base_revision
+    if HEAD not in contents:
+        return {BASE_REVISION: base, REVISION: b"0"}
+    version = msgspec.msgpack.decode(contents[HEAD], type=Version)
+    head = msgspec.msgpack.encode(msgspec.structs.replace(version, revision=base_revision))
+    return contents | {BASE_REVISION: base, REVISION: base, HEAD: head}
 
 
 def revision_of(contents: Contents) -> int:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import socket
 from collections.abc import Collection
 
@@ -9,31 +10,34 @@ from lanterncast.nodes.store.client import Client
 from lanterncast.nodes.store.disk import Disk
 from lanterncast.nodes.store.etcd import Etcd, EtcdError, peer_socket
 from lanterncast.nodes.store.keys import Contents
-from lanterncast.nodes.store.peers import Admission, Peers
-from lanterncast.nodes.store.rules import Founding, Running
+from lanterncast.nodes.store.peers import Admission, AskToRise, Peers
+from lanterncast.nodes.store.roll import POLL_S
+from lanterncast.nodes.store.rules import REVISIONS_PER_GENERATION, Running, majority
 from lanterncast.nodes.store.seating import Seating
+from lanterncast.nodes.store.watermark import Watermark
 
 START_POLL_S = 0.01
 PROBE_S = 1
 NEWS_S = 0.5
+RISE_S = 1
 ADMISSION_S = 2
 COMPACT_EVERY = 64
 
 
 class Member:
     def __init__(
-        self, etcd: Etcd, disk: Disk, peers: Peers, seat: int, founding: Founding, member_id: int = 0
+        self, etcd: Etcd, disk: Disk, watermark: Watermark, peers: Peers, seat: int, admission: Admission
     ) -> None:
-        """`member_id` is that of an admission; a founder has none."""
         self.etcd = etcd
-        self.status = Running(founding)
-        self.client = Client(etcd)
+        self.status = Running(admission.founding)
+        self.client = Client(etcd, self._announce)
         self.is_open = False
         self._disk = disk
+        self._watermark = watermark
         self._peers = peers
         self._seat = seat
-        self._seats = len(founding.waits)
-        self._member_id = member_id
+        self._seats = len(admission.founding.waits)
+        self._member_id = admission.member_id
         self._seating = Seating(etcd, self._seats)
         self._admitting = asyncio.Lock()
         self._compacted = 0
@@ -44,7 +48,7 @@ class Member:
             try:
                 await self.etcd.call("maintenance/status")
                 if seed is not None:
-                    await self.client.seed(seed)
+                    await self.client.seed(seed, self.status.founding.generation * REVISIONS_PER_GENERATION)
                 await self.client.open()
                 self.is_open = True
             except EtcdError:
@@ -66,6 +70,31 @@ class Member:
             with contextlib.suppress(EtcdError, TimeoutError):
                 async with asyncio.timeout(PROBE_S):
                     await self.etcd.call("kv/compaction", revision=revision)
+
+    def rise(self, question: AskToRise) -> bool:
+        """Refused once the member has ended, when the watermark may have been read for a founding."""
+        if self.etcd.ended.done() or question.cluster != self.status.founding.cluster:
+            return False
+        self._watermark.rise(revision=question.revision)
+        return True
+
+    async def _announce(self, revision: int) -> None:
+        """Returns once a majority of watermarks, this one among them, have risen to `revision`."""
+        question = AskToRise(self.status.founding.cluster, revision)
+        if not self.rise(question):
+            raise EtcdError("the member has ended")
+
+        async def convince(seat: int) -> None:
+            while not await self._peers.ask(seat, question, bool, RISE_S):
+                await asyncio.sleep(POLL_S)
+
+        asking = [asyncio.create_task(convince(seat)) for seat in range(self._seats) if seat != self._seat]
+        try:
+            for risen in itertools.islice(asyncio.as_completed(asking), majority(self._seats) - 1):
+                await risen
+        finally:
+            for unanswered in asking:
+                unanswered.cancel()
 
     async def admit(self, seat: int) -> Admission | None:
         if not self.status.leads or seat == self._seat or not 0 <= seat < self._seats:

@@ -33,15 +33,23 @@ class AskAdmission(Struct, frozen=True, tag=True):
 
 class AskSalvage(Struct, frozen=True, tag=True):
     wait: str
-    """Answered only during that wait, or by a founder of the cluster that ended it."""
+    """Answered only during that wait, or, if it is the asker's, by a member of the cluster that ends it."""
+
+
+class AskToRise(Struct, frozen=True, tag=True):
+    """Answered, with True, only by a member of that cluster."""
+
+    cluster: str
+    revision: int
 
 
 class Admission(Struct, frozen=True):
     founding: Founding
-    member_id: int
+    member_id: int = 0
+    """A founder has none."""
 
 
-Question = AskStatus | AskAdmission | AskSalvage
+Question = AskStatus | AskAdmission | AskSalvage | AskToRise
 
 
 class Peers:

@@ -4,11 +4,11 @@ import asyncio
 import logging
 from pathlib import Path
 
-from lanterncast.nodes.store.client import Client
+from lanterncast.nodes.store.client import everything_in
 from lanterncast.nodes.store.disk import Disk
 from lanterncast.nodes.store.etcd import Etcd, EtcdError, running_etcd
 from lanterncast.nodes.store.keys import Contents, revision_of
-from lanterncast.nodes.store.rules import Salvaged
+from lanterncast.nodes.store.rules import Level, Salvaged
 
 ATTEMPTS = 3
 ATTEMPT_S = 60
@@ -17,7 +17,7 @@ POLL_S = 0.02
 log = logging.getLogger(__name__)
 
 
-async def salvage(binary: Path, disk: Disk, seat: int) -> Salvaged:
+async def salvage(binary: Path, disk: Disk, seat: int, level: Level | None) -> Salvaged:
     """Runs etcd by itself on the data, with no tunnel open, and keeps what it holds in the salvage file."""
     damaged = disk.salvage() is None
     if disk.has_log:
@@ -33,7 +33,7 @@ async def salvage(binary: Path, disk: Disk, seat: int) -> Salvaged:
             if disk.has_served:
                 log.warning("etcd cannot read %s: %s", disk.data, etcd.last_words)
                 damaged = True
-    return Salvaged(revision_of(disk.salvage() or {}), damaged)
+    return Salvaged(revision_of(disk.salvage() or {}), damaged, level)
 
 
 async def _contents(etcd: Etcd) -> Contents | None:
@@ -41,7 +41,7 @@ async def _contents(etcd: Etcd) -> Contents | None:
         async with asyncio.timeout(ATTEMPT_S):
             while not etcd.ended.done():
                 try:
-                    return await Client(etcd).contents()
+                    return await everything_in(etcd)
                 except EtcdError:
                     await asyncio.sleep(POLL_S)
     except TimeoutError:

@@ -27,13 +27,15 @@ from lanterncast.nodes.store.peers import (
     AskAdmission,
     AskSalvage,
     AskStatus,
+    AskToRise,
     Peers,
     Question,
 )
 from lanterncast.nodes.store.reader import Readers
 from lanterncast.nodes.store.roll import POLL_S, Roll
-from lanterncast.nodes.store.rules import Founding, Running, Status, Waiting
+from lanterncast.nodes.store.rules import Founding, Status, Waiting
 from lanterncast.nodes.store.salvage import salvage
+from lanterncast.nodes.store.watermark import Watermark
 from lanterncast.nodes.transport import packed, receive
 from lanterncast.protocol.effects import ReadStore, StoreFailed, StoreRead, StoreSwapped, SwapStore
 
@@ -41,13 +43,12 @@ DEADLINE_S = 1.0
 WATCH_S = 0.25
 TRANSFER_S = 10
 MAX_FALSE_STARTS = 10
-FOUNDER = 0
 
 log = logging.getLogger(__name__)
 
 
 class Store:
-    def __init__(self, cluster: Cluster, seat: int, folder: Path, binary: Path) -> None:
+    def __init__(self, cluster: Cluster, seat: int, folder: Path, watermark: Watermark, binary: Path) -> None:
         self.peers = Peers(cluster)
         """Set `peers.isolated` to cut this controller's member off."""
         self._cluster = cluster
@@ -56,6 +57,7 @@ class Store:
         self._others = [other for other in range(self._seats) if other != seat]
         self._binary = binary
         self._disk = Disk(folder)
+        self._watermark = watermark
         self._roll = Roll(self.peers, self._others)
         self._readers = Readers(cluster.run_id)
         self._waiting = Waiting(secrets.token_hex(8))
@@ -112,29 +114,26 @@ class Store:
                 if isinstance(admission, Admission):
                     return admission
             elif not self._waiting.salvaged and rules.should_salvage(statuses, self._seats):
-                self._waiting = Waiting(
-                    self._waiting.wait, await salvage(self._binary, self._disk, self._seat)
-                )
+                salvaged = await salvage(self._binary, self._disk, self._seat, self._watermark.level)
+                self._waiting = Waiting(self._waiting.wait, salvaged)
                 continue
-            elif self._seat == FOUNDER and (founding := await self._found(statuses)):
+            elif self._seat == min(statuses) and (founding := await self._found(statuses)):
                 return founding
             await asyncio.sleep(POLL_S)
 
     async def _found(self, statuses: rules.Statuses) -> Founding | None:
-        if not (waits := rules.all_salvaged(statuses, self._seats)):
+        if not (founding := rules.founding(secrets.token_hex(4), statuses, self._seats)):
             return None
-        if sum(bool(wait.salvaged and wait.salvaged.damaged) for wait in waits) >= rules.majority(
-            self._seats
-        ):
+        if rules.mostly_damaged(statuses, self._seats):
             raise UserError(
                 f"most controllers' stores are damaged, so epochs could be lost; to start afresh, remove "
                 f"{self._disk.folder} and the other controllers' folders"
             )
         # Each answer also proves that its wait has lasted until all the others had begun.
         for other in self._others:
-            if not await self._fetch_salvage(other, waits[other].wait):
+            if (wait := founding.waits[other]) and not await self._fetch_salvage(other, wait):
                 return None
-        return Founding(secrets.token_hex(4), tuple(wait.wait for wait in waits))
+        return founding
 
     async def _fetch_salvage(self, seat: int, wait: str) -> bool:
         contents = await self.peers.ask(seat, AskSalvage(wait), Contents, TRANSFER_S)
@@ -145,16 +144,19 @@ class Store:
     async def _serve(self, way_in: Admission | Founding) -> str | None:
         """Runs a member until it ends. If etcd ended by itself before it was of any use, says why."""
         if isinstance(way_in, Founding):
-            founding, member_id, seed = way_in, 0, self._disk.salvage() or {}
-            flags = ["--initial-cluster-state=new", f"--initial-cluster-token={founding.cluster}"]
+            admission, seed = Admission(way_in), self._disk.salvage() or {}
+            flags = ["--initial-cluster-state=new", f"--initial-cluster-token={way_in.cluster}"]
             log.debug("controller %d founds the store at revision %#x", self._seat, revision_of(seed))
         else:
-            founding, member_id, seed = way_in.founding, way_in.member_id, None
+            admission, seed = way_in, None
             flags = ["--initial-cluster-state=existing"]
             log.info("controller %d rejoins the store", self._seat)
         self._disk.wipe_member()
+        self._watermark.rise(generation=admission.founding.generation)
         async with running_etcd(self._binary, self._disk, self._seat, range(self._seats), *flags) as etcd:
-            member = self._member = Member(etcd, self._disk, self.peers, self._seat, founding, member_id)
+            member = self._member = Member(
+                etcd, self._disk, self._watermark, self.peers, self._seat, admission
+            )
             self._waiting = Waiting(secrets.token_hex(8))
             try:
                 async with asyncio.TaskGroup() as tasks:
@@ -174,6 +176,9 @@ class Store:
         while True:
             with contextlib.suppress(EtcdError, TimeoutError):
                 async with asyncio.timeout(DEADLINE_S):
+                    if self._watermark.level is None:
+                        await member.client.catch_up()
+                        self._watermark.trust()
                     await self._readers.update(member.client)
             await asyncio.sleep(2 * WATCH_S)
 
@@ -223,13 +228,14 @@ class Store:
         else:
             connection.close()
 
-    async def _answer(self, question: Question) -> Status | Admission | Contents | None:
+    async def _answer(self, question: Question) -> Status | Admission | Contents | bool | None:
         status = self.status
         match question:
             case AskStatus():
                 return status
             case AskAdmission(seat):
                 return await self._member.admit(seat) if self._member else None
+            case AskToRise():
+                return self._member.rise(question) if self._member else None
             case AskSalvage(wait):
-                waits = status.founding.waits if isinstance(status, Running) else (status.wait,)
-                return (self._disk.salvage() or {}) if wait in waits else None
+                return (self._disk.salvage() or {}) if rules.may_hand_over(status, self._seat, wait) else None

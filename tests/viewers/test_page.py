@@ -53,11 +53,7 @@ def see_it_move(page, surface, height):
     ticks = set()
 
     def look():
-        place = page.locator(surface).bounding_box()
-        shot = page.locator(surface).screenshot()
-        if page.locator(surface).bounding_box() != place:
-            return False  # The page was still settling, so the shot may be of something else.
-        with av.open(io.BytesIO(shot)) as png:
+        with av.open(io.BytesIO(page.locator(surface).screenshot())) as png:
             ticks.add(read_tick(next(png.decode()).to_ndarray(format="gray")))
         return len(ticks) >= 3
 
@@ -103,6 +99,21 @@ def test_a_small_screen_asks_for_less_fits_and_asks_for_more_when_it_grows(roof,
     assert page.evaluate("[document.body.scrollWidth, document.body.scrollHeight]") == [320, 568]
     page.set_viewport_size({"width": 1000, "height": 800})
     see_it_move(page, "#canvas", 360)
+
+
+@pytest.mark.parametrize(("width", "height"), [(320, 568), (1000, 600)])
+def test_the_picture_stays_put_whatever_is_said_below_it(roof, page, width, height):
+    page.set_viewport_size({"width": width, "height": height})
+    page.goto(roof.url("/view/ap0"))
+    places = []
+    for roof.brings, roof.state, words in [
+        (3, "waiting", re.compile("Chosen|The best")),
+        (1, "waiting", "Waiting"),
+        (1, "refused", "Refused"),
+    ]:
+        expect(page.locator("#reason")).to_contain_text(words)
+        places.append(page.locator("#canvas").bounding_box())
+    assert places == places[:1] * 3
 
 
 def test_on_a_thin_link_it_settles_lower_without_a_reload(roof, page):

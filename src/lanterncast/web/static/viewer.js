@@ -124,8 +124,10 @@ function useLadder(ladder) {
 function reason() {
   const { wants, available, ceiling, ask } = state.status;
   if (ceiling < Math.min(wants, available)) return "Lowered to suit your connection.";
-  if (ask === "waiting") return `Waiting for the mesh to bring ${describe(wants)}.`;
-  if (ask === "refused") return `Refused for now: the mesh has no airtime here for ${describe(wants)}.`;
+  if (state.layers < wants) {
+    if (ask === "waiting") return `Waiting for the mesh to bring ${describe(wants)}.`;
+    if (ask === "refused") return `Refused for now: the mesh has no airtime here for ${describe(wants)}.`;
+  }
   if (Number(element("choice").value)) return "As you chose.";
   if (wants === state.ladder.length) return "The best that is broadcast.";
   return wants === state.linkLayers ? "Lowered to suit your connection." : "Chosen to suit your screen.";

@@ -14,7 +14,7 @@ from pathlib import Path
 from .city import draw_city
 from .commands import check_commands
 from .crowd import draw_crowd
-from .schedule import EPISODES, USUAL_EPISODES, draw_schedule
+from .schedule import EPISODES, draw_schedule
 from .trial import play
 from .verdict import judge_folder
 
@@ -44,6 +44,7 @@ def _arguments():
     parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="of the first city")
     parser.add_argument("--cities", type=int, default=10)
     parser.add_argument("--relays", type=int, help="in each city (default: 40 to 250)")
+    parser.add_argument("--controllers", type=int, choices=(3, 5), help="(default: 5 in every third city)")
     parser.add_argument("--seconds", type=int, default=45, help="of air time in each")
     parser.add_argument("--viewers", type=int, default=150, help="real ones, in each")
     parser.add_argument("--episodes", nargs="*", choices=EPISODES, metavar="NAME", help=", ".join(EPISODES))
@@ -61,8 +62,8 @@ def _try_city(folder, seed, args):
     seconds, episodes = args.seconds, args.episodes
     if episodes is None:
         calm = seed % CALM_EVERY == 0
-        seconds, episodes = (CALM_SECONDS, ()) if calm else (seconds, USUAL_EPISODES)
-    schedule = draw_schedule(seed, mesh, seconds, tuple(episodes))
+        seconds, episodes = (CALM_SECONDS, ()) if calm else (seconds, EPISODES)
+    schedule = draw_schedule(seed, mesh, seconds, tuple(episodes), args.controllers)
     play(folder, mesh, schedule, draw_crowd(seed, mesh, seconds, args.viewers), [])
     return judge_folder(folder)
 

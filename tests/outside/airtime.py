@@ -116,6 +116,7 @@ def _bad_transmissions(record, world):
         "1 switch-together",
         rows(world.calm(SWITCH_SETTLE_S)[frame] & (epoch < running_epoch(record)[frame])),
     )
+    yield "1 one-plan-on-the-air", rows((sent["layer"] > 0) & (epoch < running_epoch(record)[frame]))
     yield "1 no-shared-slot", _clashes(record, tick, 1)
     yield "1 no-overlap", overlaps(record)
 

@@ -16,8 +16,9 @@ import numpy as np
 from .airtime import plan_faults
 from .city import draw_city
 from .launch import COMMAND, Launch, write_inputs
-from .record import Breach, Record
-from .schedule import USUAL_EPISODES, draw_schedule
+from .orders import check_orders
+from .record import Breach, Record, World
+from .schedule import EPISODES, draw_schedule
 from .verdict import judge
 
 PATIENCE_S, PLAY_S = 180, 15
@@ -26,9 +27,9 @@ SCENARIO = ("city.json", "--scenario", "scenario.jsonl")
 
 def check_commands(folder: Path, seed: int) -> Iterator[Breach]:
     mesh = draw_city(seed, 30)
-    schedule = draw_schedule(seed, mesh, 22, USUAL_EPISODES)
+    schedule = draw_schedule(seed, mesh, 22, EPISODES)
     write_inputs(folder, mesh, schedule.header, schedule.events)
-    yield from _simulate_plan_and_audit(folder)
+    yield from _simulate_plan_and_audit(folder, schedule)
     for stop in (signal.SIGINT, signal.SIGTERM, signal.SIGKILL):
         yield from _run_until(folder, mesh, stop)
 
@@ -44,12 +45,13 @@ def _call(folder, *words, program=COMMAND):
     )
 
 
-def _simulate_plan_and_audit(folder):
+def _simulate_plan_and_audit(folder, schedule):
     for out in ("first", "second"):
         if code := _call(folder, "simulate", *SCENARIO, "--out", out).returncode:
             yield Breach("simulate exit-code", str(code))
     first, second = Record(folder / "first"), Record(folder / "second")
     yield from judge(first)[0]
+    yield from check_orders(first, World(first), schedule.header, schedule.events, [])
     for part in ("events", "commits", "plans", "report", "sent", "lost", "pictures", "served"):
         try:
             np.testing.assert_equal(getattr(first, part), getattr(second, part))

@@ -6,10 +6,12 @@ from itertools import pairwise
 import numpy as np
 
 from .airtime import blame
-from .record import NEVER, Breach, Record, World
+from .record import NEVER, Breach, Record, World, stretches
 
 LEAST_BUDGET_SHARE = 0.8
 PICTURES_PER_S = 30
+GAP_S = 0.3  # pictures that leave the encoder further apart than this are no longer one stream
+HEADER_BYTES = 40
 
 
 class Hearing:
@@ -22,6 +24,9 @@ class Hearing:
         self.made, self.keyframe = np.zeros(len(self.numbers), int), np.zeros(len(self.numbers), bool)
         self.made[column] = table["frame"]
         self.keyframe[column[table["layer"] == 1]] = table["keyframe"][table["layer"] == 1]
+        self.followed = (np.diff(self.numbers, append=NEVER) == 1) & (
+            np.diff(self.made, append=NEVER) <= GAP_S * record.second
+        )
         self.bytes, self._first, self._last = np.full((3, record.top, len(self.numbers)), -1)
         for target, name in ((self.bytes, "bytes"), (self._first, "first_seq"), (self._last, "last_seq")):
             target[table["layer"] - 1, column] = table[name]
@@ -62,14 +67,33 @@ class Hearing:
             has = first >= 0
             if (first[has][1:] < last[has][:-1] + (np.diff(reborn[has]) > 0)).any():
                 yield Breach("2 seq-never-repeats", f"layer {layer}")
+            room, sizes = record.radio["slot_bytes"] - HEADER_BYTES, self.bytes[layer - 1, has]
+            spare_before = first[has] * room - (sizes.cumsum() - sizes)
+            spare_after = (last[has] + 1) * room - sizes.cumsum()
+            if (spare_after < np.maximum.accumulate(spare_before)).any():
+                yield Breach("model pictures-fit-their-packets", f"layer {layer}")
+        made, due = self._counted().sum(), np.diff(self._encoding()).sum() / record.second * PICTURES_PER_S
+        if abs(made - due) > GAP_S * PICTURES_PER_S * len(self._encoding()):
+            yield Breach("model picture-rate", f"{made} pictures where {due:.0f} were due")
 
     def budget_shares(self) -> np.ndarray:
-        """The part of each layer's rate that the encoder's pictures used."""
-        record = self._record
-        counted = (self.made >= record.first) & (self.made <= record.last)
-        seconds = counted.sum() / PICTURES_PER_S
-        own_mbps = np.diff([0, *(layer["mbps"] for layer in record.mesh["layers"])])
-        return self.bytes[:, counted].clip(0).sum(1) * 8e-6 / seconds / own_mbps
+        """The part of each layer's rate that the encoder used, by air time and not by picture."""
+        own_mbps = np.diff([0, *(layer["mbps"] for layer in self._record.mesh["layers"])])
+        runs = [self.made[(self.made >= start) & (self.made < end)] for start, end in self._encoding()]
+        seconds = sum(np.ptp(made) / self._record.second + 1 / PICTURES_PER_S for made in runs if len(made))
+        return self.bytes[:, self._counted()].clip(0).sum(1) * 8e-6 / seconds / own_mbps
+
+    def _counted(self):
+        return (self.made >= self._record.first) & (self.made <= self._record.last)
+
+    def _encoding(self):
+        """The counted stretches of a live head-end. Until a new one's first picture, promise 4 judges it."""
+        record, world = self._record, self._world
+        encoding = world.head_end_live[: record.last + 1].copy()
+        encoding[: record.first] = False
+        for restart in world.frames_of("restart", world.head_end):
+            encoding[restart : self.made[self.made >= restart].min(initial=NEVER)] = False
+        return stretches(encoding)
 
     def _follow(self, relay):
         """A restart empties a relay's memory, so each of its lives is taken alone."""

@@ -11,6 +11,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 USABLE_LOSS = 0.02
+CATCH_UP_S = 1
 NEVER = 1 << 40
 
 
@@ -93,7 +94,7 @@ class World:
     def __init__(self, record: Record):
         relays, self._record = len(record.names), record
         nodes = relays + record.controllers + 1  # relays, then controllers, then the head-end
-        self.dead, self.paused, isolated = np.zeros((3, nodes, record.frames), bool)
+        self.dead, self.paused, self.isolated = np.zeros((3, nodes, record.frames), bool)
         self.cut = np.zeros((len(record.links), record.frames), bool)
         self.loss = np.zeros(self.cut.shape, np.float32)
         self.faults = [event for event in record.events if event["do"] != "viewers"]
@@ -102,8 +103,8 @@ class World:
             "restart": [(self.dead, False)],
             "pause": [(self.paused, True)],
             "resume": [(self.paused, False)],
-            "isolate": [(isolated, True)],
-            "rejoin": [(isolated, False)],
+            "isolate": [(self.isolated, True)],
+            "rejoin": [(self.isolated, False)],
         }
         for event in self.faults:
             for state, value in switches.get(event["do"], ()):
@@ -113,9 +114,9 @@ class World:
             elif event["do"] == "loss":
                 self.loss[self.links_of(event), event["frame"] :] = event["rate"]
 
-        up = ~(self.dead | self.paused | isolated)
+        up = ~(self.dead | self.paused | self.isolated)
         self.live, self.head_end_live = up[:relays], up[-1]
-        self.majority = up[relays:-1].sum(0) > record.controllers // 2
+        self.majority = self._majority(up[relays:-1])
         self.usable = ~self.cut & (self.loss <= np.float32(USABLE_LOSS))
         self.troubled = ~up.all(0) | self.cut.any(0) | self.loss.any(0)
         for event in self.faults:  # a node may go and return within one frame
@@ -126,6 +127,22 @@ class World:
                 self.reachable[:, start:end] = record.flood(self.live[:, start], self.usable[:, start])[
                     :, None
                 ]
+
+    def _majority(self, up):
+        """A controller back with an old or empty disk counts once it has had the chance to catch up.
+
+        That chance is a second spent beside a majority that counts, or beside all the others.
+        """
+        wiped = np.zeros_like(up)
+        for event in self.faults:
+            if event["do"] == "restart" and event.get("disk", "kept") != "kept":
+                wiped[event.get("controllers", []), event["frame"] : event["frame"] + 1] = True
+        majority, behind_frames = np.zeros(up.shape[1], bool), np.zeros(len(up), int)
+        for frame, present in enumerate(up.T):
+            behind_frames[wiped[:, frame]] = CATCH_UP_S * self._record.second
+            majority[frame] = present.all() or (present & (behind_frames <= 0)).sum() > len(up) // 2
+            behind_frames -= present & majority[frame]
+        return majority
 
     def spans(self, more_changes=()) -> list[tuple[int, int]]:
         """Stretches of frames in which nothing changes."""
@@ -143,6 +160,10 @@ class World:
     @property
     def head_end(self) -> int:
         return len(self.dead) - 1
+
+    def all_nodes(self, role: str) -> range:
+        relays = len(self._record.names)
+        return range(relays) if role == "relays" else range(relays, self.head_end)
 
     def nodes_of(self, event: dict) -> list[int]:
         record = self._record

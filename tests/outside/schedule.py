@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 
 QUIET_START_S = 5
 QUIET_END_S = 9
+BARE_S = 5.5  # how long a bare majority is left to itself
 
 
 @dataclass
@@ -19,9 +20,11 @@ class Schedule:
     signals: list[dict] = field(default_factory=list)  # at, signal, target, and for SIGSTOP `for_s`
 
 
-def draw_schedule(seed: int, mesh: dict, seconds: int, episodes: tuple[str, ...]) -> Schedule:
+def draw_schedule(
+    seed: int, mesh: dict, seconds: int, episodes: tuple[str, ...], controllers: int | None = None
+) -> Schedule:
     rng = random.Random(f"schedule {seed}")
-    header = {"seconds": seconds, "seed": seed, "controllers": rng.choice((3, 3, 3, 5))}
+    header = {"seconds": seconds, "seed": seed, "controllers": controllers or (3, 5, 3)[seed % 3]}
     author = _Author(rng, mesh, Schedule(header))
     author.churn(seconds)
     deck, at = [], float(QUIET_START_S)
@@ -43,6 +46,7 @@ class _Author:
         self.roofs = [relay["id"] for relay in mesh["relays"] if not relay["gateway"]]
         self.gateways = [relay["id"] for relay in mesh["relays"] if relay["gateway"]]
         self.controllers = schedule.header["controllers"]
+        self.majority = self.controllers // 2 + 1
         self.free_at = {"controllers": 0.0, "head_end": 0.0}
 
     def churn(self, seconds):
@@ -119,18 +123,23 @@ class _Author:
 
     def majority_fails(self, at):
         at, span_s = self._turn("controllers", at, self.rng.uniform(3, 6))
-        lost = self.rng.sample(range(self.controllers), self.controllers // 2 + 1)
-        self._fail(at, span_s, disk="kept", controllers=lost)
+        self._fail(at, span_s, disk="kept", controllers=self._shuffled()[: self.majority])
 
     def majority_returns_in_part(self, at):
-        """All but one come back with their disks, and then the head-end needs them."""
-        at, span_s = self._turn("controllers", at, 9)
-        lost = self.rng.sample(range(self.controllers), self.controllers // 2 + 1)
-        self._do(at, "kill", controllers=lost)
-        self._do(at + 1, "restart", controllers=lost[1:], disk="kept")
-        self._do(at + 3, "kill", head_end=True)
-        self._do(at + 3.5, "restart", head_end=True)
-        self._do(at + span_s, "restart", controllers=["all"], disk="kept")
+        self._die_and_return(at, self.rng.randrange(self.majority, self.controllers), apart_s=0)
+
+    def all_die_and_a_majority_returns(self, at):
+        self._die_and_return(at, self.controllers, apart_s=0)
+
+    def controllers_die_one_by_one(self, at):
+        self._die_and_return(at, self.rng.randint(self.majority, self.controllers), self.rng.uniform(0.1, 2))
+
+    def laggards_meet_a_lost_disk(self, at):
+        """They look like a majority, and none of them has the newest commit."""
+        self._leave_behind(at, self.rng.choice(("old", "empty")))
+
+    def laggards_meet_a_kept_disk(self, at):
+        self._leave_behind(at, "kept")
 
     def relay_is_signalled(self, at):
         self._signal(at, self._while(), "sender", relays=["all"])
@@ -140,6 +149,44 @@ class _Author:
 
     def head_end_is_signalled(self, at):
         self._signal(*self._turn("head_end", at, self._while() / 2), "head-end", head_end=True)
+
+    def _die_and_return(self, at, count, apart_s):
+        """Just enough come back, with their disks, to make a majority."""
+        dying_s = apart_s * (count - 1) + self.rng.uniform(0.2, 1.5)
+        at, _ = self._turn("controllers", at, dying_s + BARE_S)
+        lost = self._shuffled()[:count]
+        for place, controller in enumerate(lost):
+            self._do(at + place * apart_s, "kill", controllers=[controller])
+        back = self.rng.sample(lost, self.majority - (self.controllers - count))
+        self._do(at + dying_s, "restart", controllers=back, disk="kept")
+        self._need_a_commit(at + dying_s)
+
+    def _leave_behind(self, at, disk):
+        """A minority misses a repair. Then the others die, and one of them returns to that minority."""
+        at, _ = self._turn("controllers", at, 3.5 + BARE_S)
+        order = self._shuffled()
+        others, laggards = order[: self.majority], order[self.majority :]
+        away, back = self.rng.choice((("isolate", "rejoin"), ("pause", "resume"), ("kill", "restart")))
+        self._do(at, away, controllers=laggards)
+        self._do(at + self.rng.uniform(0, 1), "kill", relays=["busiest", "busiest"])
+        self._do(at + self.rng.uniform(1.5, 3), "kill", controllers=others)
+        self._do(at + self.rng.uniform(3, 3.5), back, controllers=laggards)
+        self._do(at + self.rng.uniform(3.05, 3.5), "restart", controllers=others[:1], disk=disk)
+        self._need_a_commit(at + 3.5)
+
+    def _need_a_commit(self, at):
+        """The absent controllers stay away for longer than an outage may last."""
+        need_at, end = at + self.rng.uniform(0, 1), at + BARE_S
+        if self.rng.random() < 0.4 or self.free_at["head_end"] > need_at:
+            self._do(need_at, "kill", relays=["busiest"] * (2 + len(self.roofs) // 25))
+        else:
+            self._do(need_at, "kill", head_end=True)
+            self._do(need_at + 0.3, "restart", head_end=True)
+            self.free_at["head_end"] = end
+        self._do(end, "restart", controllers=["all"], relays=["all"], disk="kept")
+
+    def _shuffled(self):
+        return self.rng.sample(range(self.controllers), self.controllers)
 
     def _fail(self, at, span_s, disk=None, **who):
         back = {"controllers": ["all"]} if "controllers" in who else who
@@ -176,5 +223,3 @@ class _Author:
 
 
 EPISODES = tuple(name for name in vars(_Author) if not name.startswith("_") and name != "churn")
-KNOWN_LIMITS = ("majority_returns_in_part",)  # see docs/store.md; played only when asked for by name
-USUAL_EPISODES = tuple(name for name in EPISODES if name not in KNOWN_LIMITS)

@@ -9,19 +9,21 @@ from .hearing import PICTURES_PER_S, Hearing
 from .record import NEVER, Breach, Record, World, longest, stretches
 
 OUTAGE_S, COLD_START_S, CALM_SETTLE_S, SWITCHES_A_MINUTE = 3, 10, 5, 4
+LONGEST_SLEEP_FRAMES = 12  # a relay may take a packet from its radio, and so hand it over, this much later
 
 
 class Service:
-    """`layers[relay, frame]` is what the relay says that it served, cut down to what it could decode."""
+    """`layers[relay, frame]` is what the relay says that it served, cut down to what it could decode.
+
+    `dark` gives it no time to take packets from its radio, so outages are never shorter than they were.
+    """
 
     def __init__(self, record: Record, world: World, hearing: Hearing):
         self._record, self._world = record, world
         claimed, unchecked = self._claims()
-        cycle_frames = max(plan["cycle_frames"] for plan in record.plans.values())
-        self._slack = -(-record.second // PICTURES_PER_S) + cycle_frames + record.second // 10
-        possible = np.array(
-            [self._possible(hearing, *both) for both in zip(hearing.ready, claimed, strict=True)]
-        )
+        possible = np.array([self._possible(hearing, ready, LONGEST_SLEEP_FRAMES) for ready in hearing.ready])
+        has_base = np.array([self._possible(hearing, ready[:1], 0) for ready in hearing.ready])
+        self.dark = (claimed == 0) | (has_base == 0)
         self.layers = np.minimum(claimed, possible)
         self._trimmed = claimed > possible
         self._false_claims = self._trimmed & ~unchecked
@@ -43,8 +45,8 @@ class Service:
         if record.first > COLD_START_S * record.second:
             yield Breach("4 cold-start", f"the run began to count in frame {record.first}")
         for relay in sorted(set(record.home.values())):
-            dark = self.owed[relay] & (self.layers[relay] == 0)
-            if dark[record.first]:
+            dark = self.owed[relay] & self.dark[relay]
+            if dark[record.first] and not self.layers[relay, record.first]:
                 yield Breach("4 cold-start", f"{record.names[relay]} is dark in the first counted frame")
             for start, end in stretches(dark):
                 if end - start > OUTAGE_S * record.second and (start or end > COLD_START_S * record.second):
@@ -57,7 +59,7 @@ class Service:
 
     def longest_outage_s(self, during: np.ndarray) -> float:
         record = self._record
-        dark = (during & (self.layers == 0))[:, record.first : record.last + 1]
+        dark = (during & self.dark)[:, record.first : record.last + 1]
         return max(longest(dark[relay])[0] for relay in set(record.home.values())) / record.second
 
     def viewers(self, ap: str) -> np.ndarray:
@@ -107,24 +109,19 @@ class Service:
             for stopped in world.frames_of("kill", relay) + world.frames_of("pause", relay):
                 unchecked[relay, max(0, stopped - notice) : stopped] = True
             for resumed in world.frames_of("resume", relay):
-                unchecked[relay, resumed : min((f for f, _ in rows if f >= resumed), default=NEVER)] = True
+                corrected = min((f for f, _ in rows if f >= resumed), default=NEVER)
+                unchecked[relay, resumed : min(corrected, resumed + notice)] = True
         unchecked[:, -notice:] = True
         return claimed * world.live, unchecked
 
-    def _possible(self, hearing, ready, claimed):
-        """A picture holds until the next if that one is good too, and otherwise until the next was due.
-
-        A keyframe that begins a rise may be handed over at any time until its deadline.
-        """
-        frames = self._record.frames
-        possible, last_rise = np.zeros(frames, np.int8), np.full(len(hearing.made), -NEVER)
-        for rise in np.flatnonzero(np.diff(claimed) > 0) + 1:
-            last_rise[hearing.keyframe & (rise <= hearing.made + self._record.second)] = rise
+    def _possible(self, hearing, ready, slack_frames):
+        """A picture holds until the next if that one is good too, and otherwise until the next was due."""
+        frames, possible = self._record.frames, np.zeros(self._record.frames, np.int8)
+        interval_frames = -(-self._record.second // PICTURES_PER_S)
         for arrival in ready:
             good, following = arrival < NEVER, np.append(arrival[1:], NEVER)
-            unbroken = (following < NEVER) & (np.diff(hearing.numbers, append=NEVER) == 1)
-            handed_over = np.maximum(arrival, last_rise)
-            until = np.maximum(handed_over + self._slack + 1, np.where(unbroken, following, 0))
+            unbroken = (following < NEVER) & hearing.followed
+            until = np.maximum(arrival + interval_frames + slack_frames + 1, np.where(unbroken, following, 0))
             edges = [
                 np.bincount(edge[good].clip(0, frames), minlength=frames + 1) for edge in (arrival, until)
             ]

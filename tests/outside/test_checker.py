@@ -11,7 +11,8 @@ import pytest
 from tests.outside.city import draw_city
 from tests.outside.crowd import Viewer
 from tests.outside.launch import COMMAND, write_inputs
-from tests.outside.record import Record
+from tests.outside.orders import check_orders
+from tests.outside.record import Record, World
 from tests.outside.schedule import EPISODES, Schedule, draw_schedule
 from tests.outside.trial import play
 from tests.outside.verdict import judge, judge_folder
@@ -48,6 +49,23 @@ def say_served(record, relay, *changes):
     for frame, layers in changes:
         for name, value in (("frame", frame), ("relay", relay), ("layers", layers)):
             record.served[name] = np.append(record.served[name], value)
+
+
+def befall(record, *events):
+    record.events = sorted([*record.events, *events], key=lambda event: event["frame"])
+
+
+def keep_rows(table, kept):
+    table.update({name: column[kept] for name, column in table.items()})
+
+
+def silence_video(record, start, end):
+    sent = record.sent
+    keep_rows(sent, (sent["frame"] < start) | (sent["frame"] >= end) | (sent["seq"] < 0))
+
+
+def clauses_of(record, trial=None):
+    return {breach.clause for breach in judge(record, trial)[0]}
 
 
 def an_epoch_goes_on_air_before_its_commit(record):
@@ -96,6 +114,50 @@ def a_relay_is_dark_for_just_too_long(record):
     say_served(record, B, (300, 0), (601, 2))
 
 
+def a_relay_reports_a_long_outage_as_a_short_one(record):
+    """Its rows are within what a sleeping relay is allowed, but the pictures were 3 s apart and more."""
+    keyframe = record.pictures["frame"][record.pictures["keyframe"] > 0]
+    back = int(keyframe[keyframe > 600][0])
+    sent = record.sent
+    near = np.isin(sent["relay"], [B - 1, B + 1])
+    keep_rows(sent, ~near | (sent["frame"] < back - 310) | (sent["frame"] >= back))
+    say_served(record, B, (back - 296, 0), (back + 4, 2))
+
+
+def a_relay_dates_a_break_from_a_keyframe_that_it_held(record):
+    keyframe = record.pictures["frame"][record.pictures["keyframe"] > 0]
+    made = int(keyframe[keyframe > 300][0])
+    befall(record, {"frame": made + 20, "do": "cut", "links": [["a", "b"], ["b", "c"]]})
+    say_served(record, B, (made - 50, 1), (made + 55, 2), (made + 56, 0))
+
+
+def a_resumed_relay_never_takes_back_its_claim(record):
+    befall(
+        record,
+        {"frame": 300, "do": "pause", "relays": ["b"]},
+        {"frame": 310, "do": "cut", "links": [["a", "b"], ["b", "c"]]},
+        {"frame": 320, "do": "resume", "relays": ["b"]},
+    )
+    keep_rows(record.served, (record.served["relay"] != B) | (record.served["frame"] < 300))
+
+
+def the_encoder_stalls_and_numbers_on(record):
+    pictures = record.pictures
+    keep_rows(pictures, (pictures["frame"] < 300) | (pictures["frame"] >= 700))
+    pictures["picture"] = np.unique(pictures["picture"], return_inverse=True)[1]
+
+
+def a_picture_is_larger_than_its_packets(record):
+    record.pictures["bytes"][100] += 1000
+
+
+def a_relay_streams_an_old_epoch_just_after_a_failure(record):
+    sent = record.sent
+    switch = sent["frame"][sent["epoch"] > 1].min()
+    befall(record, {"frame": int(switch) - 1, "do": "pause", "controllers": [0]})
+    sent["epoch"][(sent["relay"] == GATE) & (sent["frame"] < switch + 10)] = 1
+
+
 def quality_flaps(record):
     say_served(record, B, *((200 + 50 * i, 1 + i % 2) for i in range(6)))
 
@@ -116,6 +178,12 @@ PLANTED = [
     (a_relay_invents_video, {"3 sends-what-it-heard"}),
     (a_cut_off_relay_claims_to_serve, {"3 serves-what-it-heard"}),
     (a_relay_is_dark_for_just_too_long, {"4 base-in-3-s", "report longest_outage_s"}),
+    (a_relay_reports_a_long_outage_as_a_short_one, {"4 base-in-3-s"}),
+    (a_relay_dates_a_break_from_a_keyframe_that_it_held, {"3 serves-what-it-heard"}),
+    (a_resumed_relay_never_takes_back_its_claim, {"3 serves-what-it-heard"}),
+    (the_encoder_stalls_and_numbers_on, {"model picture-rate", "4 base-in-3-s"}),
+    (a_picture_is_larger_than_its_packets, {"model pictures-fit-their-packets"}),
+    (a_relay_streams_an_old_epoch_just_after_a_failure, {"1 one-plan-on-the-air"}),
     (quality_flaps, {"steady-quality"}),
     (the_report_flatters, {"report worst_served_mbps"}),
 ]
@@ -126,7 +194,53 @@ def test_each_planted_breach_is_caught_in_a_record_that_was_sound(sound):
     for plant, clauses in PLANTED:
         record = copy.deepcopy(sound)
         plant(record)
-        assert clauses <= {breach.clause for breach in judge(record)[0]}, plant.__name__
+        assert clauses <= clauses_of(record), plant.__name__
+
+
+@pytest.mark.parametrize(
+    ("story", "owed"),
+    [
+        ([(100, "kill", [0, 1], "kept")], False),
+        ([(100, "kill", [0, 1, 2], "kept"), (150, "restart", [1, 2], "kept")], True),
+        ([(100, "kill", [0, 1], "kept"), (150, "restart", [1], "old")], False),
+        ([(100, "kill", [0, 1], "kept"), (150, "restart", [0, 1], "empty")], True),
+        ([(100, "kill", [1], "kept"), (150, "restart", [1], "empty"), (160, "kill", [0], "kept")], False),
+        ([(100, "kill", [1], "kept"), (150, "restart", [1], "empty"), (260, "kill", [0], "kept")], True),
+    ],
+)
+def test_a_restarted_head_end_may_wait_only_while_those_that_count_are_no_majority(sound, story, owed):
+    record = copy.deepcopy(sound)
+    befall(
+        record,
+        *({"frame": frame, "do": verb, "controllers": who, "disk": disk} for frame, verb, who, disk in story),
+        {"frame": 290, "do": "kill", "head_end": True},
+        {"frame": 300, "do": "restart", "head_end": True},
+    )
+    silence_video(record, 290, 700)
+    assert ("4 base-in-3-s" in clauses_of(record)) == owed
+
+
+@pytest.mark.parametrize(
+    ("order", "shown"),
+    [
+        ({"do": "kill", "relays": ["b"]}, {"relays": []}),
+        ({"do": "kill", "relays": ["busiest"]}, {"relays": []}),
+        ({"do": "pause", "controllers": [1]}, {"controllers": [2]}),
+        ({"do": "cut", "links": [["a", "b"]]}, {"links": [["b", "c"]]}),
+        ({"do": "loss", "rate": 0.02}, {"rate": 0.01}),
+        ({"do": "restart", "controllers": [1], "disk": "old"}, {"disk": "kept"}),
+        ({"do": "viewers", "ap": "at-b", "counts": [0, 3]}, {"counts": [3, 0]}),
+    ],
+)
+def test_an_order_that_the_launcher_softens_is_caught(sound, order, shown):
+    def breaches(**changes):
+        record = copy.copy(sound)
+        resolved = {"relays": ["b"]} if "relays" in order else {}
+        record.events = [{"at": 1, "frame": record.first + 100, **order, **resolved, **changes}]
+        return list(check_orders(record, World(record), {"seconds": 14}, [{"at": 1, **order}], []))
+
+    assert breaches() == []
+    assert {breach.clause for breach in breaches(**shown)} == {"run plays-the-scenario"}
 
 
 def test_a_seed_always_draws_the_same_trial_and_other_seeds_others():
@@ -151,6 +265,10 @@ def test_a_real_run_is_believed_only_as_far_as_its_viewers_agree(tmp_path):
     assert figures["signals"] == 1
     assert figures["decoded"] > 400
 
+    record = Record(trial / "record")
+    keep_rows(record.pictures, record.pictures["picture"] % 8 > 0)
+    assert "model layer-budget" in clauses_of(record, trial)
+
     forged = shutil.copytree(trial, tmp_path / "forged")
     seen = json.loads((forged / "witness.json").read_text())
     at_gate, at_b, at_d = (viewer["connections"][0]["pictures"] for viewer in seen["viewers"])
@@ -158,8 +276,10 @@ def test_a_real_run_is_believed_only_as_far_as_its_viewers_agree(tmp_path):
     del at_gate[100:221]
     at_d[:] = at_gate
     seen["signals"] = []
+    seen["plans"]["1.json"] ^= 1
     (forged / "witness.json").write_text(json.dumps(seen))
     assert {breach.clause for breach in judge_folder(forged)[0]} >= {
+        "2 commits-stay",
         "watch same-bytes",
         "watch gets-what-is-served",
         "watch up-to-k-layers",

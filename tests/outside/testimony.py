@@ -10,12 +10,11 @@ import av
 import numpy as np
 
 from .hearing import Hearing
+from .orders import check_orders
 from .record import NEVER, Breach, Record, World, longest, read_lines, widened
 from .service import OUTAGE_S, Service
 
-VERBS = {"SIGKILL": "kill", "SIGSTOP": "pause", "SIGCONT": "resume"}
 FRAMING_BYTES = 24  # between a picture's bytes on the air and in WebM
-LATE_EVENT_S = 0.25
 REPEATS = {zlib.crc32(bytes([0x88 + buffer])) for buffer in range(8)}  # VP9's "show an existing picture"
 
 
@@ -35,7 +34,10 @@ class Testimony:
 
     def breaches(self) -> Iterator[Breach]:
         yield from self._check_command()
-        yield from self._check_events()
+        header, *script = read_lines(self._folder / "scenario.jsonl")
+        signals = [{**sent, "frame": int(self._frame_at(sent["wall"]))} for sent in self.seen["signals"]]
+        yield from check_orders(self._record, self._world, header, script, signals)
+        yield from self._check_plans()
         yield from self._check_counts()
         for number, viewer in enumerate(self.seen["viewers"]):
             relay = self._record.names[self._record.home[viewer["ap"]]]
@@ -73,52 +75,13 @@ class Testimony:
                     "report real_time_factor", f"{record.report['real_time_factor']}, but {pace} seen"
                 )
 
-    def _check_events(self):
-        """Every event was ordered, on time; every order that names its targets, and every signal, shows."""
-        record, world = self._record, self._world
-        header, *script = read_lines(self._folder / "scenario.jsonl")
-        if record.last + 1 - record.first != header["seconds"] * record.second:
-            yield Breach("run plays-the-scenario", f"it counted frames {record.first} to {record.last}")
-        ordered = {(event["at"], event["do"]): event for event in script}
-        late_frames = {
-            (e["at"], e["do"]): e["frame"] - record.first - round(e["at"] * record.second)
-            for e in record.events
-            if (e.get("at"), e["do"]) in ordered
-        }
-        self.figures["latest_event_s"] = max(late_frames.values(), default=0) / record.second
-        for (at, verb), event in ordered.items():
-            always_shows = verb == "viewers" or (verb == "loss" and "links" not in event)
-            late = late_frames.get((at, verb), NEVER if always_shows else 0)
-            if not 0 <= late <= LATE_EVENT_S * record.second:
-                yield Breach("run plays-the-scenario", f"{verb} at {at} s is {late} frames late")
-        signals = [
-            (int(self._frame_at(s["wall"])), VERBS[s["signal"]], self._node(s["node"]))
-            for s in self.seen["signals"]
-        ]
-        for event in world.faults:
-            signalled = {
-                n
-                for f, verb, n in signals
-                if verb == event["do"] and abs(f - event["frame"]) <= record.second
-            }
-            nodes = set(world.nodes_of(event))
-            if (event.get("at"), event["do"]) not in ordered and not (nodes and nodes <= signalled):
-                yield Breach("run nothing-fails-by-itself", str(event))
-        for frame, verb, node in signals:
-            near = slice(max(0, frame - record.second), frame + record.second)
-            state = world.dead[node, near] | (world.paused[node, near] == (verb == "pause")) & (
-                verb != "kill"
-            )
-            if not state.any() and not any(
-                abs(f - frame) <= record.second for f in world.frames_of(verb, node)
-            ):
-                yield Breach("run records-signals", f"{verb} of node {node} near frame {frame}")
-
-    def _node(self, name):
-        role, _, which = name.partition(" ")
-        if role == "relay":
-            return self._record.index[which]
-        return len(self._record.names) + int(which) if role == "controller" else self._world.head_end
+    def _check_plans(self):
+        for name, checksum in self.seen.get("plans", {}).items():
+            path = self._folder / "record" / "epochs" / name
+            if not path.exists() or zlib.crc32(path.read_bytes()) != checksum:
+                yield Breach("2 commits-stay", f"{name} changed after it was first seen")
+        if unknown := {row[3] for row in self.seen["status"] if row[3]} - set(self._record.plans):
+            yield Breach("2 commits-stay", f"/status showed epochs {sorted(unknown)}, which the record lacks")
 
     def _check_counts(self):
         """The record's real viewers, on which its asks rest, are those who were watching."""

@@ -5,6 +5,7 @@ import contextlib
 import json
 import signal
 import time
+import zlib
 from collections import Counter
 from pathlib import Path
 
@@ -29,6 +30,7 @@ def play(folder: Path, mesh: dict, schedule: Schedule, crowd: list[Viewer], opti
             "left_behind": launch.left_behind(),
             "status": witness.status_log,
             "signals": witness.signals,
+            "plans": witness.plans,
             "viewers": [vars(viewer) for viewer in crowd if viewer.joined],
         }
     (folder / "witness.json").write_text(json.dumps(seen))
@@ -39,6 +41,7 @@ class _Witness:
         self.launch, self.frames_per_s = launch, 1000 / mesh["radio"]["frame_ms"]
         self.status, self.first_frame = {}, None
         self.status_log, self.signals = [], []  # (wall time, ready, frame, epoch); what was sent to whom
+        self.plans = {}  # each epoch's checksum when its file first appeared
 
     async def attend(self, signals, crowd):
         connector, timeout = aiohttp.TCPConnector(limit=0), aiohttp.ClientTimeout(total=None)
@@ -65,7 +68,13 @@ class _Witness:
                 if status["ready"] and self.first_frame is None:
                     self.first_frame = status.get("first_frame", status["frame"])
                 self.status = status
+                self._note_plans()
             await asyncio.sleep(POLL_S)
+
+    def _note_plans(self):
+        for path in self.launch.record.glob("epochs/*.json"):
+            if path.name not in self.plans:
+                self.plans[path.name] = zlib.crc32(path.read_bytes())
 
     async def _count_processes(self):
         await self._until(0)

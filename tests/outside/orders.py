@@ -1,0 +1,97 @@
+"""Holds events.jsonl against what was ordered: the scenario, and the signals sent from outside."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+
+import numpy as np
+
+from .record import Breach, Record, World
+
+VERBS = {"SIGKILL": "kill", "SIGSTOP": "pause", "SIGCONT": "resume"}
+WORDS = ("all", "busiest", "leader", "follower")
+LATE_EVENT_S = 0.25
+
+
+def check_orders(
+    record: Record, world: World, header: dict, script: list[dict], signals: list[dict]
+) -> Iterator[Breach]:
+    """Every order and signal shows, on time, and nothing else does."""
+    if record.last + 1 - record.first != header["seconds"] * record.second:
+        yield Breach("run plays-the-scenario", f"it counted frames {record.first} to {record.last}")
+    shown = defaultdict(list)
+    for event in record.events:
+        shown[event.get("at"), event["do"]].append(event)
+    for order in script:
+        due = record.first + round(order["at"] * record.second)
+        soon = slice(due, due + round(LATE_EVENT_S * record.second) + 1)
+        events = shown[order["at"], order["do"]]
+        on_time = all(soon.start <= event["frame"] < soon.stop for event in events)
+        if not (on_time and _carried_out(world, order, events, soon)):
+            yield Breach("run plays-the-scenario", f"{order}, due in frame {due}, shows as {events}"[:400])
+    yield from _check_signals(record, world, {(order["at"], order["do"]) for order in script}, signals)
+
+
+def _carried_out(world, order, events, soon):
+    """An order may find its targets as it wants them, so most are judged by their effect."""
+    verb = order["do"]
+    if verb == "viewers":
+        return any((event["ap"], event["counts"]) == (order["ap"], order["counts"]) for event in events)
+    if verb == "restart" and any(event.get("controllers") for event in events):
+        disks = {event.get("disk", "kept") for event in events}
+        if "controllers" in order and order.get("disk", "kept") not in disks:
+            return False
+    named = {
+        key: [t for t in order[key] if t not in WORDS]
+        for key in order.keys() & {"relays", "controllers", "links"}
+    }
+    if verb in ("cut", "mend", "loss"):
+        links = slice(None) if order.get("links") == ["all"] else world.links_of(named)
+        state, wanted = (
+            (world.loss, np.float32(order["rate"])) if verb == "loss" else (world.cut, verb == "cut")
+        )
+        return bool((state[links, soon] == wanted).any(1).all()) or _undone_at_once(world, events)
+    nodes = world.nodes_of({**named, "head_end": order.get("head_end")})
+    nodes += [node for role in named if "all" in order[role] for node in world.all_nodes(role)]
+    as_wanted = {
+        "kill": world.dead,
+        "restart": ~world.dead,
+        "pause": world.paused | world.dead,
+        "resume": ~world.paused,
+        "isolate": world.isolated,
+        "rejoin": ~world.isolated,
+    }[verb][:, soon].any(1)
+    listed = {node for event in events for node in world.nodes_of(event)}
+    return all(as_wanted[node] or node in listed for node in nodes) and (
+        "busiest" not in order.get("relays", ()) or any(event.get("relays") for event in events)
+    )
+
+
+def _undone_at_once(world, events):
+    """Another change to the links came in the same frame."""
+    frames = {event["frame"] for event in events}
+    return sum(e["frame"] in frames and e["do"] in ("cut", "mend", "loss") for e in world.faults) > 1
+
+
+def _check_signals(record, world, ordered, sent):
+    signals = [
+        (signal["frame"], VERBS[signal["signal"]], _node(record, world, signal["node"])) for signal in sent
+    ]
+    for event in world.faults:
+        signalled = {
+            n for f, verb, n in signals if verb == event["do"] and abs(f - event["frame"]) <= record.second
+        }
+        nodes = set(world.nodes_of(event))
+        if (event.get("at"), event["do"]) not in ordered and not (nodes and nodes <= signalled):
+            yield Breach("run nothing-fails-by-itself", str(event))
+    for frame, verb, node in signals:
+        near = slice(max(0, frame - record.second), frame + record.second)
+        state = world.dead[node, near] | (world.paused[node, near] == (verb == "pause")) & (verb != "kill")
+        if not state.any() and not any(abs(f - frame) <= record.second for f in world.frames_of(verb, node)):
+            yield Breach("run records-signals", f"{verb} of node {node} near frame {frame}")
+
+
+def _node(record, world, name):
+    role, _, which = name.partition(" ")
+    if role == "relay":
+        return record.index[which]
+    return len(record.names) + int(which) if role == "controller" else world.head_end

@@ -25,6 +25,7 @@ from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import heard_layers, received_layers, score
 from lanterncast.planner import search
 from lanterncast.planner.improve import improve
+from lanterncast.planner.renewal import renewed
 from lanterncast.planner.repair import repair, warm_up
 from lanterncast.planner.replan import replan
 
@@ -79,9 +80,13 @@ def replan_all(mesh: Mesh, plan: Plan, conditions: Conditions) -> Plan:
     return replan(mesh, plan, conditions, floor, rounds=40, seed=0, reserve=True) or plan
 
 
+def small_step(mesh: Mesh, plan: Plan, conditions: Conditions, seed: int) -> Plan:
+    return improve(mesh, plan, conditions, steps=IMPROVE_STEPS, seed=seed, renew=False)
+
+
 def settle(mesh: Mesh, plan: Plan, conditions: Conditions, log: list[tuple[float, int]]) -> Plan:
     for _ in range(MOST_IMPROVEMENTS):
-        plan, ms, rows = timed(improve, mesh, plan, conditions, steps=IMPROVE_STEPS, seed=len(log))
+        plan, ms, rows = timed(small_step, mesh, plan, conditions, seed=len(log))
         log.append((ms, rows))
         if not rows:
             break
@@ -112,9 +117,7 @@ def measure(
         if score(mesh, after, conditions).floor >= floor:
             kept += 1
         elif later:
-            tries = (
-                improve(mesh, after, conditions, steps=IMPROVE_STEPS, seed=seed) for seed in range(later)
-            )
+            tries = (small_step(mesh, after, conditions, seed) for seed in range(later))
             won += any(score(mesh, better, conditions).floor >= floor for better in tries)
     columns = ", ".join(map(spread, ("ms", "rows", "bystanders"), zip(*results, strict=True)))
     print(
@@ -142,6 +145,8 @@ def night(mesh: Mesh, plan: Plan, count: int) -> None:
         if number % max(1, count // 4) == 0:
             dead, plan = [], settle(mesh, plan, calm, log)
             describe(f"  after {number} failures, all mended", mesh, plan)
+            fresh, ms, _ = timed(renewed, mesh, plan, calm, steps=IMPROVE_STEPS, seed=number, reserve=True)
+            describe(f"    a renewal would take {ms:.0f} ms and give", mesh, settle(mesh, fresh, calm, []))
     print(f"night: floor back at once in {kept} of {count}, after improving in {won}")
     print(f"  until the repair, a mean of {np.mean(dimmed):.1f} relays heard less than the floor")
     print("  repairs:", ", ".join(map(spread, ("ms", "rows"), zip(*repairs, strict=True))))

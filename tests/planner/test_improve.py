@@ -18,6 +18,7 @@ from lanterncast.model.score import heard_layers, received_layers, score
 from lanterncast.planner.improve import improve
 from lanterncast.planner.local.draft import Draft
 from lanterncast.planner.local.standbys import Standbys
+from lanterncast.planner.renewal import renewed
 from lanterncast.planner.search import find_plan
 from tests.planner.test_repair import SQUARE, changed, checked, down, planned, repaired, square
 from tests.planner.test_search import any_mesh, drawn
@@ -26,9 +27,9 @@ FORK = [(0, 1), (0, 2), (1, 3), (2, 4)]
 BASE_ONLY_FORK = [(None, ((0,), (1,))), (0, ((2,),)), (0, ((3,),)), (1, ()), (2, ())]
 
 
-def settled(mesh, plan, conditions, reserve=True, steps=50):
+def settled(mesh, plan, conditions, reserve=True, steps=50, renew=True):
     for seed in range(30):
-        after = improve(mesh, plan, conditions, steps=steps, seed=seed, reserve=reserve)
+        after = improve(mesh, plan, conditions, steps=steps, seed=seed, reserve=reserve, renew=renew)
         if after is plan:
             return plan
         plan = checked(mesh, plan, after)
@@ -39,6 +40,15 @@ def least_received(mesh, plan):
     """The floor whatever is asked."""
     received = received_layers(mesh, plan)
     return min(received[point.relay] for point in mesh.access_points)
+
+
+def after_a_night(mesh, plan, dice):
+    """Senders fail, three at a time, and nothing renews the plan. Also returns the last three."""
+    dead = []
+    for _ in range(25):
+        dead = [*dead, dice.choice(senders(mesh, plan))][-3:]
+        plan = settled(mesh, repaired(mesh, plan, down(mesh, dead)), down(mesh, dead), steps=20, renew=False)
+    return plan, dead
 
 
 def unguarded(mesh, plan):
@@ -124,16 +134,26 @@ def test_under_churn_nobody_loses_a_layer_that_they_use_and_steps_stay_small():
 @pytest.mark.parametrize("shape", SHAPES)
 def test_after_a_night_of_failures_the_floor_and_the_cover_are_back(shape):
     mesh = generate_city(120, seed=2, shape=shape, radio=Radio(slots=110))
-    dice, calm, dead = random.Random(shape), Conditions.of(mesh), []
-    first = plan = settled(mesh, find_plan(mesh, steps=20), calm)
-    for _ in range(25):
-        dead = [*dead, dice.choice(senders(mesh, plan))][-3:]
-        plan = settled(mesh, repaired(mesh, plan, down(mesh, dead)), down(mesh, dead), steps=20)
+    calm = Conditions.of(mesh)
+    first = settled(mesh, find_plan(mesh, steps=20), calm)
+    plan, _ = after_a_night(mesh, first, random.Random(shape))
     plan = settled(mesh, plan, calm, steps=200)
+    assert score(mesh, plan).floor >= score(mesh, first).floor
     assert least_received(mesh, plan) >= least_received(mesh, first)
     assert score(mesh, plan).senders <= 1.4 * score(mesh, first).senders
-    if score(mesh, plan).floor < len(mesh.layers):  # A floor of every layer may leave no slot for standbys.
-        assert len(unguarded(mesh, plan)) <= len(unguarded(mesh, first))
+    assert score(mesh, plan).base_wraps <= score(mesh, first).base_wraps + 2
+    assert len(unguarded(mesh, plan)) <= len(unguarded(mesh, first))
+
+
+def test_a_worn_plan_is_renewed_round_relays_that_stay_dead_and_then_left_alone():
+    mesh = generate_city(120, seed=3, shape="river")
+    worn, dead = after_a_night(mesh, find_plan(mesh, steps=20), random.Random(0))
+    now = down(mesh, dead)
+    fresh = checked(mesh, worn, renewed(mesh, worn, now, steps=50, seed=0, reserve=True))
+    assert 2 * score(mesh, fresh, now).base_wraps <= score(mesh, worn, now).base_wraps > 0
+    assert score(mesh, fresh, now).floor >= score(mesh, worn, now).floor
+    assert all(heard_layers(mesh, fresh))
+    assert renewed(mesh, fresh, now, steps=50, seed=1, reserve=True) is fresh
 
 
 @settings(max_examples=120, deadline=None, derandomize=True)

@@ -7,7 +7,8 @@ from msgspec import structs
 
 from lanterncast.maps.generate import generate_city
 from lanterncast.model.mesh import Radio
-from lanterncast.model.score import received_layers
+from lanterncast.model.score import received_layers, score
+from lanterncast.planner.search import find_plan
 from tests.protocol.control_room import ControlRoom
 
 SECOND = 100
@@ -92,3 +93,14 @@ def test_a_city_too_tight_for_wide_shifts_keeps_its_plan_and_seldom_looks_again(
     assert most_changes_in_a_minute(watch(room, 45)[2:]) == 0
     gaps = [later - earlier for earlier, later in pairwise(shift_jobs(room))]
     assert len(gaps) >= 2 and all(later > 2 * earlier for earlier, later in pairwise(gaps))
+
+
+def test_a_worn_plan_is_renewed_once_and_nobody_loses_a_layer_by_it():
+    mesh = greedy(generate_city(120, seed=5, shape="strip", radio=Radio(slots=240)))
+    stored = ControlRoom(mesh).store.contents
+    worn = structs.replace(stored.commit, plan=find_plan(mesh, ordered=False))
+    room = ControlRoom(mesh, stored=structs.replace(stored, commit=worn), run_id="the next run")
+    before = score(mesh, room.newest.plan).base_wraps
+    assert watch(room, 200).min() == 5
+    assert 2 * score(mesh, room.newest.plan).base_wraps <= before > 0
+    assert (sum(job.renew for _, job in room.jobs), len(room.commits)) == (2, 1)

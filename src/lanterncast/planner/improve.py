@@ -6,11 +6,9 @@ first attempt or stays refused.
 """
 
 import numpy as np
-from msgspec.structs import replace
 
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions, Plan
-from lanterncast.model.score import score
 from lanterncast.planner.demand import asking
 from lanterncast.planner.graphs import Ints
 from lanterncast.planner.local.draft import Draft
@@ -18,6 +16,7 @@ from lanterncast.planner.local.grant import Effort, always, grant, never, trim
 from lanterncast.planner.local.reach import shortfall
 from lanterncast.planner.local.standbys import Standbys
 from lanterncast.planner.local.tidy import tidy
+from lanterncast.planner.renewal import renewed, with_dormant_rows
 from lanterncast.planner.repair import repair
 from lanterncast.planner.replan import replan, within_reach
 
@@ -31,12 +30,19 @@ STEPS_PER_ROUND = 5
 
 
 def improve(
-    mesh: Mesh, plan: Plan, conditions: Conditions, *, steps: int, seed: int, reserve: bool = True
+    mesh: Mesh,
+    plan: Plan,
+    conditions: Conditions,
+    *,
+    steps: int,
+    seed: int,
+    reserve: bool = True,
+    renew: bool = True,
 ) -> Plan:
     """A better plan with the same turns and epoch, or `plan` itself. Call it again until it returns that.
 
-    `steps` limits the idle senders looked at, and the annealing for a floor that small steps cannot reach.
-    Such a floor is the one gain for which most rows may change at once. `reserve` keeps and mends standbys.
+    `steps` limits the idle senders looked at, and the annealing for what small steps cannot reach. Most rows
+    change at once only for a floor or, with `renew`, in a worn plan. `reserve` keeps and mends standbys.
     """
     repaired = repair(mesh, plan, conditions)
     if repaired is not plan:
@@ -45,7 +51,10 @@ def improve(
     stepped = _small_step(mesh, draft, steps, Standbys(draft) if reserve else None)
     if stepped is not plan and draft.asked_floor(draft.heard()) >= draft.floor:
         return stepped
-    return _higher_floor(mesh, stepped, conditions, steps, seed, reserve) or stepped
+    stepped = _higher_floor(mesh, stepped, conditions, steps, seed, reserve) or stepped
+    if stepped is plan and renew and steps:
+        return renewed(mesh, plan, conditions, steps=steps, seed=seed, reserve=reserve)
+    return stepped
 
 
 def _small_step(mesh: Mesh, draft: Draft, steps: int, standbys: Standbys | None) -> Plan:
@@ -113,13 +122,4 @@ def _higher_floor(
         trim(draft)
         return draft.finish(SHORTCUTS)
     new = replan(mesh, plan, conditions, layer, rounds=steps // STEPS_PER_ROUND, seed=seed, reserve=reserve)
-    return _with_dormant_rows(mesh, new, conditions) if new and conditions.down_links else new
-
-
-def _with_dormant_rows(mesh: Mesh, plan: Plan, conditions: Conditions) -> Plan:
-    """Lays the base layer through the relays that are cut off now, so that they relight by themselves."""
-    draft = Draft(mesh, plan, replace(conditions, down_links=frozenset()))
-    floor = score(mesh, plan, conditions).floor
-    grant(draft, 1, draft.worth[1], Effort(STANDBY_MISSES, CHAINS, floor, never))
-    relit = repair(mesh, draft.finish(), conditions)
-    return relit if score(mesh, relit, conditions).floor >= floor else plan
+    return new and with_dormant_rows(mesh, new, conditions)

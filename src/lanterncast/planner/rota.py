@@ -43,7 +43,7 @@ def next_shift(
     the epoch stay. If the layer fits everywhere, everyone gets it.
     """
     problem, dice = Problem.of(mesh, conditions, Turns.of(plan)), new_dice(seed)
-    running, served = _schedule_of(problem, plan), problem.asking[:, 0] > 0
+    running, served = Schedule.of(problem, plan), problem.asking[:, 0] > 0
     received = problem.received(running.level)
     floor = int(received[served].min(initial=problem.top))
     shares = np.asarray(claims) * served
@@ -92,16 +92,6 @@ def _raise_paths(problem: Problem, level: Ints, floor: int, ends: Ints) -> None:
             near = near[(level[near] >= floor) & (hops[near] == hops[relay] - 1)]
             relay = int(near[level[near].argmax()])
             level[relay] = floor + 1
-
-
-def _schedule_of(problem: Problem, plan: Plan) -> Schedule:
-    """Senders keep only the layers that reach them."""
-    level = np.array([len(row.slots) for row in plan.rows])
-    level = np.minimum(level, problem.received(level))
-    held = np.zeros_like(problem.barred)
-    for relay, row in enumerate(plan.rows):
-        held[relay, [slot for layer in row.slots[: level[relay]] for slot in layer]] = True
-    return Schedule(problem, level, held)
 
 
 def _exposed_share(schedule: Schedule) -> float:

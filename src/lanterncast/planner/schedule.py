@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from lanterncast.model.plan import Plan
 from lanterncast.planner.graphs import Dice, Flags, Ints
 from lanterncast.planner.problem import Problem
 from lanterncast.planner.slots import fill_slots
@@ -19,6 +20,16 @@ class Schedule:
     level: Ints
     held: Flags
     """Relay by slot."""
+
+    @staticmethod
+    def of(problem: Problem, plan: Plan) -> "Schedule":
+        """Senders keep only the layers that reach them."""
+        level = np.array([len(row.slots) for row in plan.rows])
+        level = np.minimum(level, problem.received(level))
+        held = np.zeros_like(problem.barred)
+        for relay, row in enumerate(plan.rows):
+            held[relay, [slot for layer in row.slots[: level[relay]] for slot in layer]] = True
+        return Schedule(problem, level, held)
 
     def copy(self) -> "Schedule":
         return Schedule(self.problem, self.level.copy(), self.held.copy())

@@ -3,6 +3,8 @@
 Invariant: the plan in every `PlanDone` keeps `model.rules`, and has the turns of the plan that it follows.
 """
 
+from functools import partial
+
 from msgspec import Struct
 
 from lanterncast.model.mesh import Layer, Mesh, Radio, Site
@@ -12,6 +14,7 @@ from lanterncast.model.score import heard_layers, received_layers, score
 from lanterncast.planner import repair, search
 from lanterncast.planner.improve import improve
 from lanterncast.planner.methods import Method
+from lanterncast.planner.renewal import renewed
 from lanterncast.planner.rota import next_shift
 from lanterncast.protocol.effects import PlanDone, PlanJob
 from lanterncast.protocol.lease_length import lease_frames
@@ -48,7 +51,8 @@ def run_job(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> PlanDone:
     elif options.method == "search" and job.claims:
         plan = next_shift(mesh, job.plan, job.conditions, job.claims, seed=job.seed, reserve=options.reserve)
     elif options.method == "search":
-        plan = improve(
+        better = renewed if job.renew else partial(improve, renew=False)
+        plan = better(
             mesh, job.plan, job.conditions, steps=IMPROVE_STEPS, seed=job.seed, reserve=options.reserve
         )
     else:

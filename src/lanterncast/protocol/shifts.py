@@ -21,6 +21,8 @@ BROKEN_SHARE = 0.7
 """A shift ends early if repairs leave its layer to less than this share of those that had it."""
 RETRY_S = (2.0, 240.0)
 """The wait after a search that found no shift worth making. It grows fourfold while they find none."""
+RENEWAL_S = 90.0
+"""How often a plan that no shift replaces is checked for wear."""
 ENTRY_S = 0.25
 MOST_RELAYS = 2000
 """The search for a larger city's shift would take most of a shift."""
@@ -34,6 +36,7 @@ class Shifts:
         self._wide_share = max(WIDE_SHARE, 1 - (MOST_MISSED / len(mesh.relays)) ** (1 / 4))
         self._entered_at: int | None = None
         self._due_at = self._begun_at = self._ends_at = 0
+        self._renew_at = self._frames(RENEWAL_S)
         self._retry_s = RETRY_S[0]
         self._running_share = 0.0
         self._settled = False
@@ -54,12 +57,15 @@ class Shifts:
         return ready and over and ledger.anyone_waits
 
     def brief(self, frame: int, newest: Commit, job: PlanJob) -> PlanJob:
-        """Makes an improvement the next shift if that is due. During a shift, raises wait for the next."""
+        """Makes an improvement a shift or a renewal if one is due. During a shift, raises wait."""
         self._ledger.enter(frame, newest)
         if self.due(frame):
             self._begun_at, self._due_at = frame, frame + self._frames(RETRY_S[0])
             self._running_share, self._settled = 0, False
             return replace(job, claims=self._ledger.claims())
+        if frame >= max(self._renew_at, self._ends_at):
+            self._renew_at = frame + self._frames(RENEWAL_S)
+            return replace(job, renew=True)
         if frame < self._ends_at:
             return replace(job, conditions=replace(job.conditions, asks=self._ledger.settled_asks()))
         return job

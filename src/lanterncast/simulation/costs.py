@@ -4,6 +4,8 @@ Each figure is no kinder than the measured one; benchmarks/planning_costs.py che
 """
 
 from lanterncast.model.mesh import Mesh
+from lanterncast.model.score import score
+from lanterncast.planner.renewal import WORN_WRAPS
 from lanterncast.protocol.effects import PlanDone
 
 CABLE_S = 0.01
@@ -19,7 +21,13 @@ RELAY_START_S = 0.1
 CONTROLLER_START_S = 0.3
 HEAD_END_START_S = 0.5
 
-JOB_S = {"repair": (0.02, 0.04), "improve": (0.12, 0.25), "replan": (0.0, 1.5), "shift": (0.2, 3.0)}
+JOB_S = {
+    "repair": (0.02, 0.04),
+    "improve": (0.12, 0.25),
+    "replan": (0.0, 1.5),
+    "shift": (0.2, 3.0),
+    "renewal": (1.5, 6.0),
+}
 """Once, and for each thousand relays."""
 ROW_S = 0.003
 
@@ -37,6 +45,7 @@ class PlanningCosts:
             return 0
         # An improvement that has not won a lost floor back will have tried a whole new plan.
         replans = job.kind == "improve" and done.floor < self._best_floor
-        parts = [job.kind, *["replan"] * replans, *["shift"] * bool(job.claims)]
+        renews = job.renew and score(self._mesh, job.plan, job.conditions).base_wraps >= WORN_WRAPS
+        parts = [job.kind, *["replan"] * replans, *["shift"] * bool(job.claims), *["renewal"] * renews]
         rows = sum(new != old for new, old in zip(done.plan.rows, job.plan.rows, strict=True))
         return sum(JOB_S[part][0] + JOB_S[part][1] * thousands for part in parts) + ROW_S * rows

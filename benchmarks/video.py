@@ -59,7 +59,7 @@ def reassemble(frames, batch_frames):
         return time.process_time() - started_s
 
     pictures = []
-    run(pictures.append)
+    run(lambda picture: picture.early or pictures.append(picture))
     return np.median([run(None) for _ in range(21)]) * 1e6 / sum(map(len, frames)), pictures
 
 

@@ -31,6 +31,9 @@ Its price was three false alarms, all found by the swarm and none by the hand-wr
 The last two failed 11 of 200 seeds. After the fix, 400 seeds (those among them) gave no such alarm, and the plants were still
 found 196 times in 200.
 
+I was wrong about the first and third: they were the relay's fault, not false alarms. A relay that holds a picture has not postponed the
+next one. It now [dates breaks by arrival alone](reassembly.md#dating-two-bugs-with-one-cause), and both allowances are gone.
+
 ## Memory
 
 Who heard what is a table of packets by relays: 5 MB a second on Lantern Bay, 10 GB for half an hour. Only packets that were on

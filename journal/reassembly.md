@@ -10,8 +10,44 @@ not yet served, so that hope of a rise does not lengthen an outage by much.
 Pictures are numbered consecutively, and media time travels inside the base layer. Numbering them by time would have been neater, but then a
 head-end that skipped a picture would look like a loss.
 
-**A bug that the swarm found.** A fall is dated from when the next picture was due at the level that was lost, and rows must rise in time. When
-a gateway died, upper layers trailed the base, so the fall from 5 to 3 was dated after the base's last picture, and pushed the fall to 0 about
-ten frames past the truth. A fall is now dated no later than any lower layer's could be.
+## Dating: two bugs with one cause
+
+A rise is dated when it happens, a fall from when the next picture was due, and rows must rise in time. The first version wrote each row at once
+and moved a fall to after the row before it. When a gateway died, upper layers trailed the base, and the fall from 5 to 3 pushed the fall to 0
+ten frames past the truth. I patched that by dating a fall no later than any lower layer's could be. Swarm seed 11188 then found the other half:
+a keyframe waited 0.4 s for a rise while the base behind it broke, and the rise's row pushed the break 0.37 s late. Both `audit` and the outside
+checker had been given an excuse for held keyframes, which hid how common this was.
+
+Now no row is moved. `video/account.py` pencils changes in, lets a fall undo whatever it predates, and writes a row once no fall can come before it,
+usually at the next poll. Pictures that were handed over after the next one was due are not claimed. The same lie had a second source: packets that waited
+behind a hole were dated from their release, so they now keep their arrival. The excuses are gone, so a record from before this can fail `audit` by those frames.
+The price is that a relay killed just after a rise never writes it, which errs against us.
+
+## Who waits, and for what
+
+Never waiting cannot work: a layer that trails the base can only join if the base waits for it once. So I logged every wait for a rise, on 6 generated
+cities for 40 s (festival, storm, up to 2% loss) and 41 swarm seeds, and tried rules for giving up on the log. On the cities, of 703 rises and 30 s of waits that led to nothing:
+
+| Give up when | Rises cut short | Vain waiting left |
+|---|---|---|
+| the layer is 0.15 s behind the keyframe | 1 | 10.5 s |
+| it could not catch up within 0.4 s | 1 | 19.4 s |
+| it has been silent for 0.08 s | 43 | 2.7 s |
+| it has been silent for 0.16 s | 2 | 0.5 s |
+
+I had expected lag to tell best, but nearly all vain waits were for a layer that had just been switched off. Silence is measured against the base, so that it
+does not depend on how long a relay sleeps. In the swarm that rule cost 37 of 904 rises, mostly just after a break, when every layer has been silent; so there it counts from
+the keyframe. Run again on all 47:
+
+| | Waits that got their layer | Vain waits | Worst-served, six cities (Mbps) |
+|---|---|---|---|
+| before (806b633) | 2,385 | 325, 69 s in all | 4.661, 4.803, 5.628, 4.481, 4.903, 5.362 |
+| after | 2,384 | 79, 7.5 s | 4.663, 4.803, 5.626, 4.481, 4.903, 5.367 |
+
+The waits that remain, for a rise or for a served layer that has stopped, froze even viewers of the base alone. A picture that has waited 0.1 s is now also offered
+early, with the layers that it has, and each viewer takes it then if it could use no more. Only watched relays pay for that. Offering at once would go through
+every viewer twice for most pictures.
+
+## Cost
 
 It counts bytes and reads one header a record: 0.7 µs a packet frame by frame, and 0.35 µs in batches of eight frames.

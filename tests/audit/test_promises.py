@@ -199,11 +199,12 @@ class TestServedIsNotTakenOnTrust:
         stage.event(killed, "kill", relays=["r3"])
         assert stage.play().audit().ok == ok
 
-    def test_a_keyframe_may_wait_for_more_layers_just_before_a_break(self, stage):
+    @pytest.mark.parametrize(("rows", "ok"), [([(840, 2), (841, 0)], False), ([(808, 0)], True)])
+    def test_waiting_for_more_layers_does_not_postpone_a_break(self, stage, rows, ok):
         stage.event(806, "cut", links=[["r2", "r3"]])
-        stage.serve([3], (300, 1), (840, 2), (841, 0))
+        stage.serve([3], (300, 1), *rows)
         stage.lost.append((750, 12, 3, 2))
-        assert stage.play().audit().ok
+        assert stage.play().audit().ok == ok
 
     def test_a_layer_that_nobody_sent_cannot_be_served(self, stage):
         stage.serve([3], (804, 3))

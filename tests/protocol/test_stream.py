@@ -6,10 +6,11 @@ class Taken:
     """Stands where the reassembler does, and lists what it is given."""
 
     def __init__(self):
-        self.payloads = []
+        self.payloads, self.frames = [], []
 
     def push(self, layer, payloads, frame):
         self.payloads += [payload[0] for payload in payloads]
+        self.frames += [frame] * len(payloads)
 
     def encoded_frame(self, layer):
         return 0
@@ -39,6 +40,13 @@ def exchange(child, parent, frame):
     resent = [parent.next_to_send()[0] for _ in range(len(parent.queue))]
     give(child, resent, frame)
     return resent
+
+
+def test_packets_that_waited_behind_a_hole_keep_the_frame_in_which_they_came():
+    stream, taken = relay(0, 2, frame=10)
+    give(stream, [3], frame=20)
+    give(stream, [1, 4], frame=40)
+    assert taken.payloads == [0, 1, 2, 3, 4] and taken.frames == [10, 40, 10, 20, 40]
 
 
 def test_lost_packets_are_asked_for_resent_once_and_put_back_in_order():

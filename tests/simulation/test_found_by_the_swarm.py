@@ -61,3 +61,9 @@ def test_a_newcomer_is_heard_and_served_even_while_the_slot_table_never_reaches_
         assert city.relay(b)._tables.newest == 0
         assert b in city.relay(a)._beacons.neighbours.heard()
         assert layers_at(city, "b") > 0
+
+
+def test_a_relay_that_holds_a_keyframe_under_heavy_loss_dates_its_break_truly(tmp_path):
+    with running(generate_city(20, seed=0, shape="strip"), tmp_path) as city:
+        city.do("loss", rate=0.4)
+        city.wait(6)

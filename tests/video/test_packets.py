@@ -1,7 +1,10 @@
 """Pictures cross a channel that delays, loses and stops packets, layer by layer."""
 
 from collections import defaultdict
+from itertools import groupby, pairwise
+from random import Random
 
+import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -11,6 +14,8 @@ from lanterncast.video.packets import Packetizer
 from lanterncast.video.picture import EncodedPicture, KeyframeSchedule, budget_bytes_per_s
 from lanterncast.video.reassembly import Reassembler
 from lanterncast.video.synthetic import SyntheticSource
+
+INTERVAL_FRAMES = 4
 
 
 class Channel:
@@ -22,6 +27,9 @@ class Channel:
         self.relay = Reassembler(self.radio, len(layers))
         self.relay.on_picture = self._check
         self.made, self.got, self.packets = {}, [], []
+        self.handed, self.offered = {}, {}
+        """By picture, the frame of its hand-over, and of its first coming out, early or not."""
+        self.arrived, self.dark_frames = {}, []
         self._in_flight, self._last_arrival, self._next_seq = defaultdict(list), defaultdict(int), {}
 
     def restart_head_end(self):
@@ -43,9 +51,11 @@ class Channel:
                 if seq != self._next_seq.get(layer):
                     self.relay.skip(layer)
                 self._next_seq[layer] = seq + 1
+                self.arrived[layer, seq] = frame
                 self.relay.push(layer, [payload], frame)
             if frame % poll_every == 0:
                 self.relay.poll(frame)
+                self.dark_frames += [] if self.relay.layers else [frame]
         self.frame += 1
         return self
 
@@ -54,10 +64,40 @@ class Channel:
         made = self.made[picture.number]
         assert picture == made._replace(layers=made.layers[: len(picture.layers)])
         assert self.frame - picture.frame <= self.radio.frames(1)
+        self.offered.setdefault(picture.number, self.frame)
+        if whole.early:
+            return
+        self.handed[picture.number] = self.frame
         if not picture.keyframe:
             assert picture.number == self.got[-1].number + 1
             assert len(picture.layers) <= len(self.got[-1].layers)
         self.got.append(picture)
+
+    def longest_freeze(self, frames_by_picture):
+        return max(after - before for before, after in pairwise(sorted(frames_by_picture.values())))
+
+    def served_by_oracle(self):
+        """With hindsight: a layer counts from the hand-over of its keyframe until the first picture without
+        it was due, or was known to be without it, and only while the layers below count."""
+        whole = {
+            (row.picture, row.layer): self.arrived.get((row.layer, row.last_seq))
+            for row in self.packetizer.rows
+        }
+        spans = []
+        for layer in range(1, len(self.layers) + 1):
+            numbers = [picture.number for picture in self.got if len(picture.layers) >= layer]
+            for _, run in groupby(enumerate(numbers), lambda at: at[1] - at[0]):
+                first, *_, last = 2 * [number for _, number in run]
+                due = max(whole[last, below] for below in range(1, layer + 1)) + INTERVAL_FRAMES
+                known = [frame for number, frame in self.handed.items() if number > last][:1]
+                known += [frame for frame in self.dark_frames if frame >= self.handed[last]][:1]
+                spans.append((layer, first, last, min(due, *known)))
+        served = np.zeros(self.frame, int)
+        for layer, first, _, end in spans:
+            breaks = [broke + 1 for _, _, last, broke in spans if last < first]  # each shows for a frame
+            part = served[max([self.handed[first], *breaks]) : end]
+            part[part == layer - 1] = layer
+        return served
 
     @property
     def levels(self):
@@ -118,7 +158,7 @@ def test_when_packets_just_stop_the_break_is_dated_back():
 
 def test_upper_layers_that_trail_do_not_postpone_the_date_of_the_bases_break():
     channel = Channel().run(400, lambda frame, layer: 6 * layer if frame < 170 - layer else None)
-    assert len(channel.levels) > 2 and channel.levels[-1] == 0
+    assert len(channel.got[-1].layers) < 5 and channel.levels == [5, 0]
     assert channel.relay.served[-1][0] <= 169 + 6 + 4
 
 
@@ -133,6 +173,38 @@ def test_a_new_layer_is_served_from_its_first_keyframe():
     channel = Channel().run(300, lambda frame, layer: 3 * layer if layer < 4 or frame >= 197 else None)
     assert channel.levels == [3, 5]
     assert channel.relay.served[1][0] < 240
+
+
+def test_a_keyframe_that_waits_for_a_rise_does_not_postpone_the_date_of_a_break():
+    def fate(frame, layer):
+        if layer == 1:
+            return 5 if frame < 225 else None
+        return 35 if layer == 2 and frame >= 150 else None
+
+    channel = Channel().run(400, fate)
+    assert len(channel.got[-1].layers) == 2
+    assert channel.levels == [1, 0] and channel.relay.served[-1][0] <= 224 + 5 + INTERVAL_FRAMES
+
+
+def test_a_keyframe_does_not_wait_for_a_layer_that_has_stalled():
+    channel = Channel().run(300, lambda frame, layer: 5 if layer == 1 or 170 <= frame < 190 else None)
+    assert channel.levels == [1]
+    assert channel.longest_freeze(channel.handed) <= 20  # the keyframe's own time on the air
+
+
+@pytest.mark.parametrize(
+    ("fate", "levels"),
+    [
+        (lambda frame, layer: 5 if layer < 3 else 40 if frame >= 140 else None, [2, 5]),
+        (lambda frame, layer: 5 if layer == 1 or frame < 120 + 5 * layer else None, [5, 4, 3, 2, 1]),
+    ],
+    ids=["rising", "stopping"],
+)
+def test_the_base_is_offered_early_while_a_picture_waits_for_upper_layers(fate, levels):
+    channel = Channel().run(400, fate)
+    assert (channel.levels[0], channel.levels[-1]) == (levels[0], levels[-1])
+    assert channel.longest_freeze(channel.handed) > 35
+    assert channel.longest_freeze(channel.offered) <= 30
 
 
 def test_a_layer_that_is_called_off_does_not_hold_the_base_up():
@@ -181,6 +253,25 @@ def test_whatever_is_lost_or_late_only_decodable_pictures_come_out(random, risk,
     frames = [frame for frame, _ in channel.relay.served]
     assert frames == sorted(set(frames))
     assert channel.relay.layers == 5
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_served_is_what_an_oracle_with_hindsight_says(seed):
+    random, delays = Random(seed), dict.fromkeys(range(1, 4), 5)
+
+    def fate(frame, layer):
+        if random.random() < 0.01:
+            delays[layer] = random.choice([None, 2, 2, 10, 30, 60])
+        return None if random.random() < 0.001 else delays[layer]
+
+    channel = Channel(layers=DEFAULT_LAYERS[:3])
+    poll_every = random.choice([1, 3, 12])
+    channel.run(1000, fate, poll_every).run(200, lambda frame, layer: None, poll_every)
+    served, expected = np.zeros(channel.frame, int), channel.served_by_oracle()
+    for (before, layers_before), (frame, layers) in pairwise([(-1, 0), *channel.relay.served]):
+        assert frame > before and layers != layers_before
+        served[frame:] = layers
+    assert served.tolist() == expected.tolist()
 
 
 @settings(deadline=None, max_examples=50)

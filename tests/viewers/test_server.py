@@ -197,12 +197,30 @@ class Tape(list):
         return False
 
 
-def test_a_newcomer_just_after_a_keyframe_misses_nothing_and_a_later_one_waits():
-    def picture(number):
-        layers = small_clip()[number % 30]
-        records = [(number, 0, 0, [bytes(OFFSET_BYTES) + data], OFFSET_BYTES, len(data)) for data in layers]
-        return WholePicture(number, 0, number % 30 == 0, records)
+def picture(number, count=3, early=False):
+    layers = small_clip()[number % 30][:count]
+    records = [(number, 0, 0, [bytes(OFFSET_BYTES) + data], OFFSET_BYTES, len(data)) for data in layers]
+    return WholePicture(number, 0, number % 30 == 0, records, early)
 
+
+def test_only_those_who_want_a_layer_wait_for_it_and_everyone_gets_the_same_in_the_end():
+    def watch(*showings):
+        audience, tapes = Audience(SMALL_LAYERS, lambda *_: None), [Tape(), Tape(), Tape()]
+        for wants, tape in enumerate(tapes, 1):
+            audience.join(Viewer(tape, 0, wants, websocket=False, ceiling=3), 1)
+        audience.show([picture(number, 1) for number in range(30)], 1)
+        for count, early in showings:
+            audience.show([picture(number, count, early) for number in (30, 31, 32)], 2)
+        return tapes
+
+    waiting, risen = watch(), watch((3, False))
+    assert watch((1, True)) == [risen[0], *waiting[1:]]
+    assert watch((1, True), (2, True)) == [*risen[:2], waiting[2]]
+    assert watch((1, True), (2, True), (3, False)) == risen
+    assert watch((1, True), (1, False)) == watch((1, False))
+
+
+def test_a_newcomer_just_after_a_keyframe_misses_nothing_and_a_later_one_waits():
     def join(now_s):
         audience.join(Viewer(tape := Tape(), 0, wants=2, websocket=False, ceiling=3), now_s)
         return tape

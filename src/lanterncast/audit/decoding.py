@@ -25,9 +25,6 @@ class Chain(NamedTuple):
 
     first_arrived: int
     last_arrived: int
-    """With all the upper layers that came, for which its hand-over may have waited."""
-    last_deadline: int
-    """The last frame in which the last of them was still of use."""
 
 
 class Decoding:
@@ -40,8 +37,8 @@ class Decoding:
         self._arrived: Frames = np.full(shape, FOREVER, np.int32)
         """When the latest picture was whole at each relay, for each number of layers."""
         self._since: Frames = self._arrived.copy()
-        self._latest: Frames = np.zeros(shape[1], np.int32)
-        """When each relay last completed a layer of any picture so far."""
+        self._latest: Frames = np.zeros(shape, np.int32)
+        """The same for whichever picture so far was whole last."""
         pause = np.diff(pictures.frame, prepend=0) > pictures.late_frames + pictures.interval_frames
         self._apart = pause | ~pictures.follows
         self.chains: dict[tuple[int, int], list[Chain]] = defaultdict(list)
@@ -79,7 +76,7 @@ class Decoding:
 
     def _link(self, batch: slice, arrivals: Frames) -> None:
         good = np.concatenate([self._arrived[None], arrivals]) < FOREVER
-        whole = np.where(good[1:], arrivals, 0).max(axis=1)
+        whole = np.where(good[1:], arrivals, 0)
         latest = np.maximum.accumulate(np.concatenate([self._latest[None], whole]))
         changes = (good[1:] != good[:-1]).any(axis=(1, 2)) | self._apart[batch]
         for at in np.flatnonzero(changes | self._pictures.keyframe[batch].any(axis=1)):
@@ -93,8 +90,8 @@ class Decoding:
         for layer, relay in np.argwhere(ended).tolist():
             deadline = int(self._pictures.frame[picture]) + self._pictures.late_frames
             # The record does not say when the cable brought a packet to a gateway.
-            last = deadline if self._hearing.gateway[relay] else int(latest[relay])
-            self.chains[relay, layer + 1].append(Chain(int(self._since[layer, relay]), last, deadline))
+            last = deadline if self._hearing.gateway[relay] else int(latest[layer, relay])
+            self.chains[relay, layer + 1].append(Chain(int(self._since[layer, relay]), last))
 
     def _measure_delay(self, batch: slice, arrivals: Frames) -> None:
         left = self._pictures.frame[batch]

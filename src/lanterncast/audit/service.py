@@ -1,8 +1,5 @@
 """What each relay served: its own account, less whatever the air's record cannot support."""
 
-from bisect import bisect_right
-from collections.abc import Iterator, Sequence
-
 from lanterncast.audit.claims import Claims
 from lanterncast.audit.decoding import Chain
 from lanterncast.audit.pictures import LATE_S
@@ -49,15 +46,6 @@ def _unsupported(
     handed_over: list[Span] = []
     for claimed, own in zip(reversed(levels), reversed(chains), strict=True):
         handed_over += [(chain.first_arrived, chain.last_arrived) for chain in own]
-        handed_over += _held_back(claimed, own)
         support = union((start - EARLY_FRAMES, end + slack_frames) for start, end in handed_over)
         false_levels.append(subtract(intersect(claimed, [checkable]), support))
     return false_levels[::-1]
-
-
-def _held_back(claimed: list[Span], chains: Sequence[Chain]) -> Iterator[Span]:
-    """A chain can wait, behind an older hole or for more layers, and be handed over at once, in time."""
-    for rise, _ in claimed:
-        latest = bisect_right(chains, rise, key=lambda chain: chain.first_arrived) - 1
-        if latest >= 0 and rise <= chains[latest].last_deadline + EARLY_FRAMES:
-            yield chains[latest].first_arrived, rise

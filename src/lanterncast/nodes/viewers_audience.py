@@ -40,10 +40,20 @@ class Viewer:
     """The most layers that its link is trusted with."""
     layers: int = 0
     """In the last picture that it was sent; 0 while it waits for a keyframe."""
+    number: int = -1
+    """The last picture that it was sent, or had to go without."""
     started: bool = False
     clear_at_s: float = 0.0
     """When its socket last had nothing queued."""
     stepped_at_s: float = 0.0
+
+    def takes(self, picture: WholePicture) -> bool:
+        """Each picture once, and early only if it is the next and no layer still to come would be of use."""
+        if picture.number <= self.number or not picture.early:
+            return picture.number > self.number
+        is_next = picture.number == self.number + 1 if self.layers else picture.keyframe
+        of_use = min(self.wants, self.ceiling + 1 if picture.keyframe else self.layers)
+        return is_next and of_use <= len(picture.records)
 
     def layers_for(self, available: int, keyframe: bool, now_s: float) -> int:
         if not self.transport.get_write_buffer_size():
@@ -62,10 +72,10 @@ class Viewer:
 class _Showing:
     """A picture on its way out. Each number of layers is put into a cluster once, however many take it."""
 
-    __slots__ = ("_clusters", "_layers", "available", "picture")
+    __slots__ = ("_clusters", "_layers", "picture")
 
-    def __init__(self, picture: WholePicture, available: int) -> None:
-        self.picture, self.available = picture, available
+    def __init__(self, picture: WholePicture) -> None:
+        self.picture = picture
         self._layers: list[bytes] = []
         self._clusters: dict[tuple[int, bool], bytes] = {}
 
@@ -91,9 +101,8 @@ class Audience:
         self._sizes = layer_sizes(layers)
         self._on_viewers = on_viewers
         self._counts: dict[int, list[int]] = {}
-        self._number = -1
-        self._fresh: list[tuple[WholePicture, int]] = []
-        """The last keyframe and the pictures since, each with its usable layers, until `FRESH_S` is up."""
+        self._fresh: list[WholePicture] = []
+        """The last keyframe and the pictures since, until `FRESH_S` is up."""
         self._fresh_until_s = 0.0
 
     def join(self, viewer: Viewer, now_s: float) -> None:
@@ -101,7 +110,7 @@ class Audience:
         self.viewers.add(viewer)
         self._count(viewer, 1)
         if now_s <= self._fresh_until_s:
-            self._send(viewer, [_Showing(*fresh) for fresh in self._fresh], now_s)
+            self._send(viewer, list(map(_Showing, self._fresh)), now_s)
 
     def leave(self, viewer: Viewer) -> None:
         self.viewers.remove(viewer)
@@ -113,15 +122,12 @@ class Audience:
         self._count(viewer, 1)
 
     def show(self, pictures: Sequence[WholePicture], now_s: float) -> None:
-        showings = []
-        for picture in pictures:
-            follows, self._number = picture.number == self._number + 1, picture.number
-            available = len(picture.records) if follows or picture.keyframe else 0
-            showings.append(_Showing(picture, available))
+        showings = list(map(_Showing, pictures))
+        for picture in (picture for picture in pictures if not picture.early):
             if picture.keyframe:
-                self._fresh, self._fresh_until_s = [(picture, available)], now_s + FRESH_S
+                self._fresh, self._fresh_until_s = [picture], now_s + FRESH_S
             elif self._fresh and now_s <= self._fresh_until_s and len(self._fresh) < PICTURES_PER_S:
-                self._fresh.append((picture, available))
+                self._fresh.append(picture)
             else:
                 self._fresh = []
         for viewer in self.viewers:
@@ -138,7 +144,12 @@ class Audience:
         """Pictures that come together go in one write."""
         parts = []
         for showing in showings:
-            if layers := viewer.layers_for(showing.available, showing.picture.keyframe, now_s):
+            picture = showing.picture
+            if not viewer.takes(picture):
+                continue
+            follows, viewer.number = picture.number == viewer.number + 1, picture.number
+            available = len(picture.records) if follows or picture.keyframe else 0
+            if layers := viewer.layers_for(available, picture.keyframe, now_s):
                 try:
                     cluster = showing.cluster(layers, viewer.websocket)
                     if not viewer.started:
@@ -146,7 +157,7 @@ class Audience:
                         viewer.started = True
                     parts.append(cluster)
                 except ValueError:
-                    log.debug("picture %d is malformed", showing.picture.number)
+                    log.debug("picture %d is malformed", picture.number)
                     viewer.layers = 0
         if parts and not viewer.transport.is_closing():
             viewer.transport.write(b"".join(parts))

@@ -50,7 +50,9 @@ class LayerStream:
         self._pictures = pictures
         self._expected = -1
         self._ready: list[bytes] = []
-        self._early: dict[int, bytes] = {}
+        self._early: dict[int, tuple[bytes, int]] = {}
+        self._arrivals: dict[int, int] = {}
+        """By place in `_ready`, when those that came out of order arrived. Breaks are dated by it."""
         self._history_span = radio.frames(HISTORY_S) * slots
         self._history: deque[tuple[int, Sequence[bytes]]] = deque(maxlen=self._history_span)
         self._passed: dict[int, int] = {}
@@ -75,7 +77,11 @@ class LayerStream:
     def hand_on(self, frame: int) -> None:
         """Gives the packets that are in order to the reassembler."""
         if self._ready:
-            self._pictures.push(self._layer, self._ready, frame)
+            if self._arrivals:
+                for place, payload in enumerate(self._ready):
+                    self._pictures.push(self._layer, [payload], min(self._arrivals.pop(place, frame), frame))
+            else:
+                self._pictures.push(self._layer, self._ready, frame)
             self._ready, self._heard_frame = [], frame
             history, oldest = self._history, self._expected - self._history_span
             while history and history[0][0] < oldest:
@@ -166,7 +172,7 @@ class LayerStream:
         elif seq >= self._expected or self._recall(seq):
             return False
         if seq >= self._expected:
-            self._early[seq] = payload
+            self._early[seq] = payload, frame
             self._drain()
         return True
 
@@ -178,7 +184,8 @@ class LayerStream:
 
     def _drain(self) -> None:
         while self._expected in self._early:
-            self._ready.append(self._early.pop(self._expected))
+            payload, self._arrivals[len(self._ready)] = self._early.pop(self._expected)
+            self._ready.append(payload)
             self._expected += 1
 
     def _note_passed(self, seq: int, frame: int) -> None:

@@ -1,4 +1,4 @@
-"""Packets back into pictures, and the account of what a relay serves.
+"""Packets back into pictures.
 
 Invariant: every picture that is handed over can be decoded. Its number of layers falls at any picture but
 rises only at a keyframe, and a picture that does not follow the last one handed over counts as a fall to 0.
@@ -14,6 +14,7 @@ from operator import itemgetter
 from typing import NamedTuple
 
 from lanterncast.model.mesh import Radio
+from lanterncast.video.account import Account
 from lanterncast.video.packets import KEYFRAME, OFFSET_BYTES, RECORD
 from lanterncast.video.picture import GAP_S, LATE_S, PICTURES_PER_S
 
@@ -21,6 +22,10 @@ QUIET_S = 0.6
 """A layer that brings nothing for this long has stopped: any hole would have been filled by now."""
 RISE_WAIT_S = 0.4
 """How long a keyframe waits for a layer that is not yet served."""
+STALLED_S = 0.15
+"""It does not wait for one that has brought nothing while the base flowed for this long."""
+EARLY_AFTER_S = 0.1
+"""A picture that has waited this long for an upper layer goes to the viewers who can do without it."""
 POLL_SLACK_S = 0.1
 MAX_RECORD_BYTES = 8 << 20
 MAX_WAITING_RECORDS = 2 * PICTURES_PER_S
@@ -42,6 +47,8 @@ class WholePicture(NamedTuple):
     keyframe: bool
     records: list[_Record]
     """One for each layer."""
+    early: bool = False
+    """It is still waiting for layers, or behind a picture that is, and will come again unless it breaks."""
 
     def layers(self, count: int | None = None, skip: int = 0) -> list[bytes]:
         return [_join(record) for record in self.records[skip:count]]
@@ -50,7 +57,7 @@ class WholePicture(NamedTuple):
 class _Stream:
     """One layer: its whole records with the frames in which they arrived, and the one still arriving."""
 
-    __slots__ = ("arrived", "heard_frame", "missing_bytes", "open", "whole")
+    __slots__ = ("arrived", "heard_frame", "missing_bytes", "offered", "open", "whole")
 
     def __init__(self) -> None:
         self.whole: deque[tuple[_Record, int]] = deque(maxlen=MAX_WAITING_RECORDS)
@@ -58,14 +65,17 @@ class _Stream:
         self.missing_bytes = 0
         self.heard_frame = _NEVER
         self.arrived = 0
-        """When this layer of the last picture that was handed over with it arrived."""
+        """By when all the pictures that were handed over with this layer had arrived, up to this layer."""
+        self.offered = _NEVER
+        """The last picture that was offered early with this as its top layer."""
 
 
 class Reassembler:
     def __init__(self, radio: Radio, layer_count: int) -> None:
         self.layers = 0
-        self.served: list[tuple[int, int]] = []
-        """Frame and layers for each change, with frames strictly rising. The caller drains it."""
+        self._account = Account(layer_count)
+        self.served = self._account.rows
+        """Frame and layers for each change, a little after `layers` shows it. The caller drains it."""
         self.on_picture: Callable[[WholePicture], None] | None = None
         self._streams = [_Stream() for _ in range(layer_count)]
         self._base = self._streams[0].whole
@@ -74,8 +84,10 @@ class Reassembler:
         self._gap_frames = radio.frames(GAP_S) + self._interval_frames
         self._quiet_frames = radio.frames(QUIET_S)
         self._rise_frames = radio.frames(RISE_WAIT_S)
+        self._stalled_frames = radio.frames(STALLED_S)
+        self._early_frames = radio.frames(EARLY_AFTER_S)
         self._slack_frames = radio.frames(POLL_SLACK_S)
-        self._number = self._encoded_frame = self._row_frame = _NEVER
+        self._number = self._encoded_frame = _NEVER
         self._polled_frame = 0
 
     def push(self, layer: int, payloads: list[bytes], frame: int) -> None:
@@ -134,10 +146,15 @@ class Reassembler:
             if not (in_time and (self.layers or flags & KEYFRAME)):
                 base.popleft()
             elif not self._hand_over(frame):
+                if (on_picture := self.on_picture) and frame - base[0][1] > self._early_frames:
+                    self._offer_early(on_picture)
                 break
         else:
             if self.layers and frame - self._encoded_frame > self._late_frames + self._interval_frames:
                 self._fall(0, frame)
+        if self._account.pencilled:
+            dues = (self._due(stream, frame) for stream in self._streams[: self.layers])
+            self._account.settle(min(dues, default=math.inf))
         self._polled_frame = frame
 
     def _hand_over(self, frame: int) -> bool:
@@ -157,7 +174,8 @@ class Reassembler:
         if count < self.layers:
             self._fall(count, frame)
         elif count > self.layers:
-            self._change(count, frame)
+            self._account.rise(self.layers, count, frame)
+            self.layers = count
         if not count:
             self._base.popleft()
             return True
@@ -165,39 +183,53 @@ class Reassembler:
         if (on_picture := self.on_picture) is not None:  # read once: the viewers' thread may clear it
             records = [stream.whole[0][0] for stream in streams]
             on_picture(WholePicture(number, encoded_frame, flags >= KEYFRAME, records))
+        arrived = _NEVER
         for stream in streams:
-            stream.arrived = stream.whole.popleft()[1]
+            if (own := stream.whole.popleft()[1]) > arrived:
+                arrived = own
+            if arrived > stream.arrived:
+                stream.arrived = arrived
         self._number, self._encoded_frame = number, encoded_frame
         return True
 
     def _worth_waiting(self, stream: _Stream, layer: int, frame: int) -> bool:
-        (number, encoded_frame, _, _, _, _), arrived = self._base[0]
+        (number, encoded_frame, _, _, _, _), _ = self._base[0]
         next_poll_frame = frame + max(frame - self._polled_frame, self._slack_frames)
         return (
             (stream.open[0] < number or (stream.open[0] == number and stream.missing_bytes > 0))
             and frame - stream.heard_frame <= self._quiet_frames
             and next_poll_frame - encoded_frame <= self._late_frames
-            and (layer <= self.layers or frame - arrived <= self._rise_frames)
+            and (layer <= self.layers or self._may_rise(stream, frame))
         )
 
+    def _may_rise(self, stream: _Stream, frame: int) -> bool:
+        """After a break every layer has been silent, so silence then counts only from the keyframe."""
+        arrived = self._base[0][1]
+        silent_since = stream.heard_frame if self.layers else max(stream.heard_frame, arrived)
+        return (
+            frame - arrived <= self._rise_frames
+            and self._streams[0].heard_frame - silent_since <= self._stalled_frames
+        )
+
+    def _offer_early(self, on_picture: Callable[[WholePicture], None]) -> None:
+        """Each waiting picture with the layers that it has, whenever it has gained one."""
+        layers = [{record[0]: record for record, _ in stream.whole} for stream in self._streams]
+        for number, encoded_frame, flags, _, _, _ in layers[0].values():
+            count = [*(number in layer for layer in layers), False].index(False)
+            records = [layer[number] for layer in layers[:count]]
+            top = self._streams[count - 1]
+            if number > top.offered:
+                top.offered = number
+                on_picture(WholePicture(number, encoded_frame, flags >= KEYFRAME, records, early=True))
+
     def _fall(self, layers: int, frame: int) -> None:
-        """Dated from when the next picture was due at the lowest level that is lost.
-
-        Lower layers may run ahead and be about to fall as well. Their rows must come after this one and
-        still be true, so it is dated no later than they could be.
-        """
-        arrived = max(stream.arrived for stream in self._streams[: layers + 1])
-        for stream in self._streams[:layers]:
-            unbroken = (
-                at for step, (record, at) in enumerate(stream.whole, 1) if record[0] == self._number + step
-            )
-            arrived = min(arrived, max(unbroken, default=arrived) - layers)
-        self._change(layers, min(arrived + self._interval_frames, frame))
-
-    def _change(self, layers: int, frame: int) -> None:
-        self._row_frame = max(frame, self._row_frame + 1)
-        self.served.append((self._row_frame, layers))
+        for left in reversed(range(layers, self.layers)):
+            self._account.fall(left, self._due(self._streams[left], frame))
         self.layers = layers
+
+    def _due(self, stream: _Stream, frame: int) -> int:
+        """When the next picture was due with this layer, or `frame` if that is still to come."""
+        return min(stream.arrived + self._interval_frames, frame)
 
 
 def _join(record: _Record) -> bytes:

@@ -48,6 +48,7 @@ def _arguments():
     parser.add_argument("--seconds", type=int, default=45, help="of air time in each")
     parser.add_argument("--viewers", type=int, default=150, help="real ones, in each")
     parser.add_argument("--episodes", nargs="*", choices=EPISODES, metavar="NAME", help=", ".join(EPISODES))
+    parser.add_argument("--encoding", choices=("live", "replay"), help="passed on to run")
     parser.add_argument("--jobs", type=int, default=max(1, os.cpu_count() // 8), help="cities at once")
     parser.add_argument("--no-commands", action="store_true", help="skip the checks of the commands")
     parser.add_argument("--out", type=Path, help="a new folder (default: a temporary one)")
@@ -64,7 +65,8 @@ def _try_city(folder, seed, args):
         calm = seed % CALM_EVERY == 0
         seconds, episodes = (CALM_SECONDS, ()) if calm else (seconds, EPISODES)
     schedule = draw_schedule(seed, mesh, seconds, tuple(episodes), args.controllers)
-    play(folder, mesh, schedule, draw_crowd(seed, mesh, seconds, args.viewers), [])
+    options = ["--encoding", args.encoding] if args.encoding else []
+    play(folder, mesh, schedule, draw_crowd(seed, mesh, seconds, args.viewers), options)
     return judge_folder(folder)
 
 

@@ -10,6 +10,7 @@ import pytest
 
 from tests.outside.city import draw_city
 from tests.outside.crowd import Viewer
+from tests.outside.hearing import Hearing
 from tests.outside.launch import COMMAND, write_inputs
 from tests.outside.orders import check_orders
 from tests.outside.record import Record, World
@@ -18,7 +19,7 @@ from tests.outside.trial import play
 from tests.outside.verdict import judge, judge_folder
 
 RELAYS = ["gate", "a", "b", "c", "d"]
-GATE, B = 0, 2
+GATE, B, ROOFS = 0, 2, range(1, 5)
 RING = {
     "name": "ring",
     "radio": {"frame_ms": 10, "slots": 120, "slot_bytes": 540, "guard_us": 8, "interference_m": 1200},
@@ -114,31 +115,33 @@ def a_relay_is_dark_for_just_too_long(record):
     say_served(record, B, (300, 0), (601, 2))
 
 
-def a_relay_reports_a_long_outage_as_a_short_one(record):
-    """Its rows are within what a sleeping relay is allowed, but the pictures were 3 s apart and more."""
-    keyframe = record.pictures["frame"][record.pictures["keyframe"] > 0]
-    back = int(keyframe[keyframe > 600][0])
-    sent = record.sent
-    near = np.isin(sent["relay"], [B - 1, B + 1])
-    keep_rows(sent, ~near | (sent["frame"] < back - 310) | (sent["frame"] >= back))
-    say_served(record, B, (back - 296, 0), (back + 4, 2))
+def relays_report_a_long_outage_as_a_short_one(record):
+    """Their rows are within what a sleeping relay is allowed."""
+    hearing = Hearing(record, World(record))
+    keyframe = np.flatnonzero(hearing.keyframe & (hearing.made > 600))[0]
+    back = hearing.ready[:, 0, keyframe].max()
+    silence_video(record, back - 308, hearing.made[keyframe])
+    for relay in ROOFS:
+        say_served(record, relay, (back - 298, 0), (back, 1))
 
 
-def a_relay_dates_a_break_from_a_keyframe_that_it_held(record):
-    keyframe = record.pictures["frame"][record.pictures["keyframe"] > 0]
-    made = int(keyframe[keyframe > 300][0])
-    befall(record, {"frame": made + 20, "do": "cut", "links": [["a", "b"], ["b", "c"]]})
-    say_served(record, B, (made - 50, 1), (made + 55, 2), (made + 56, 0))
+def relays_date_a_break_from_a_keyframe_that_they_held(record):
+    made = record.pictures["frame"][(record.pictures["keyframe"] > 0) & (record.pictures["frame"] > 300)][0]
+    silence_video(record, made + 20, record.frames)
+    keep_rows(record.served, record.served["frame"] < 300)
+    for relay in ROOFS:
+        say_served(record, relay, (made - 50, 1), (made + 55, 2), (made + 56, 0))
 
 
-def a_resumed_relay_never_takes_back_its_claim(record):
+def resumed_relays_never_take_back_their_claims(record):
+    roofs = [RELAYS[relay] for relay in ROOFS]
     befall(
         record,
-        {"frame": 300, "do": "pause", "relays": ["b"]},
-        {"frame": 310, "do": "cut", "links": [["a", "b"], ["b", "c"]]},
-        {"frame": 320, "do": "resume", "relays": ["b"]},
+        {"frame": 300, "do": "pause", "relays": roofs},
+        {"frame": 320, "do": "resume", "relays": roofs},
     )
-    keep_rows(record.served, (record.served["relay"] != B) | (record.served["frame"] < 300))
+    silence_video(record, 300, record.frames)
+    keep_rows(record.served, record.served["frame"] < 300)
 
 
 def the_encoder_stalls_and_numbers_on(record):
@@ -178,9 +181,9 @@ PLANTED = [
     (a_relay_invents_video, {"3 sends-what-it-heard"}),
     (a_cut_off_relay_claims_to_serve, {"3 serves-what-it-heard"}),
     (a_relay_is_dark_for_just_too_long, {"4 base-in-3-s", "report longest_outage_s"}),
-    (a_relay_reports_a_long_outage_as_a_short_one, {"4 base-in-3-s"}),
-    (a_relay_dates_a_break_from_a_keyframe_that_it_held, {"3 serves-what-it-heard"}),
-    (a_resumed_relay_never_takes_back_its_claim, {"3 serves-what-it-heard"}),
+    (relays_report_a_long_outage_as_a_short_one, {"4 base-in-3-s"}),
+    (relays_date_a_break_from_a_keyframe_that_they_held, {"3 serves-what-it-heard"}),
+    (resumed_relays_never_take_back_their_claims, {"3 serves-what-it-heard"}),
     (the_encoder_stalls_and_numbers_on, {"model picture-rate", "4 base-in-3-s"}),
     (a_picture_is_larger_than_its_packets, {"model pictures-fit-their-packets"}),
     (a_relay_streams_an_old_epoch_just_after_a_failure, {"1 one-plan-on-the-air"}),

@@ -4,8 +4,8 @@
 
 Every live controller tries to commit the next epoch all the time. Each round strikes a few random blows,
 milliseconds to a second apart: either to a minority, and then the rest must still commit, or to any number,
-though only a minority loses its disk. Half the rounds may also reboot machines; in the others, the majority
-that kept its disks is healed first, and must commit alone. Then all is healed, and all must commit again.
+though only a minority loses its disk. Half the rounds may also reboot machines. Often a bare majority is
+healed first: it must commit if it has lost nothing, and is free to otherwise. Then all must commit again.
 A seed repeats the blows, but not their timing.
 """
 
@@ -32,6 +32,7 @@ from lanterncast.protocol.effects import StoreRead, StoreSwapped
 
 GAPS_S = (0, 0.005, 0.02, 0.05, 0.1, 0.15, 0.3, 0.6, 1.2)
 WRITER_REST_S = 0.02
+TEMPTATION_S = 2
 
 
 class Witness:
@@ -97,18 +98,22 @@ class Torture:
             await asyncio.sleep(self.random.choice(GAPS_S))
         if spared := [seat for seat in rig.all if seat not in targets]:
             await self.until_all_commit(spared)
+        elif self.random.random() < 0.4:
+            await self._heal(self.random.sample(rig.all, len(rig.all) - len(forgetful)), forgetful)
+            await asyncio.sleep(TEMPTATION_S)
         elif not self._reboots:
             faithful = [seat for seat in rig.all if seat not in forgetful]
-            self.majority_healing_s.append(await self._heal(faithful, forgetful))
-        self.healing_s.append(await self._heal(rig.all, forgetful))
+            await self._heal(faithful, forgetful)
+            self.majority_healing_s.append(await self.until_all_commit(faithful))
+        await self._heal(rig.all, forgetful)
+        self.healing_s.append(await self.until_all_commit(rig.all))
 
-    async def _heal(self, seats: Sequence[int], forgetful: list[int]) -> float:
+    async def _heal(self, seats: Sequence[int], forgetful: list[int]) -> None:
         self._tell(f"heal {list(seats)}")
         live = [seat for seat in seats if seat in self.rig.seats]
         self.rig.pause(*live, paused=False)
         await self.rig.isolate(*live, isolated=False)
         await self._restart([seat for seat in seats if seat not in live], forgetful)
-        return await self.until_all_commit(seats)
 
     async def until_all_commit(self, seats: Sequence[int]) -> float:
         began = time.monotonic()

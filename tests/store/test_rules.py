@@ -49,7 +49,8 @@ def test_a_founding_is_no_offer_to_a_controller_that_has_restarted_since():
 
 def test_a_lone_member_runs_on_until_a_majority_is_back():
     assert rules.reason_to_stop(LEADERLESS, {0: LEADERLESS}, 3) is None
-    assert rules.reason_to_stop(LEADERLESS, {0: LEADERLESS, 1: Waiting("x")}, 3)[1] == rules.STRAGGLER_S
+    assert rules.reason_to_stop(LEADERLESS, {0: LEADERLESS, 1: Waiting("x")}, 3)[1] == 0
+    assert rules.reason_to_stop(LEADERLESS, {0: LEADERLESS, 1: Waiting("x")}, 3, stragglers=1)[1] > 0
     _, patience_s = rules.reason_to_stop(LEADERLESS, {0: LEADERLESS, 1: Waiting("x"), 2: Waiting("y")}, 3)
     assert patience_s == 0
 

@@ -2,8 +2,9 @@
 
 import asyncio
 import time
+from typing import Any
 
-from lanterncast.nodes.store.peers import AskStatus, Peers
+from lanterncast.nodes.store.peers import AskStatus, Peers, Question
 from lanterncast.nodes.store.rules import Status
 
 POLL_S = 0.05
@@ -21,6 +22,23 @@ class Roll:
     def answering(self) -> dict[int, Status]:
         stale = time.monotonic() - 2 * ANSWER_S
         return {seat: status for seat, (asked, status) in self._answers.items() if asked > stale}
+
+    @property
+    def stragglers(self) -> int:
+        return sum(not self._asking[seat].done() for seat in self._asking.keys() - self.answering.keys())
+
+    async def ask_while_there(self, seat: int, question: Question, shape: Any, within_s: float) -> Any:
+        """As `Peers.ask`, for an answer that may take long: gives up if that controller falls silent."""
+        answer = asyncio.create_task(self._peers.ask(seat, question, shape, within_s))
+        try:
+            while True:
+                await asyncio.wait([answer], timeout=POLL_S)
+                if answer.done():
+                    return answer.result()
+                if seat not in await self.call():
+                    return None
+        finally:
+            answer.cancel()
 
     async def call(self) -> dict[int, Status]:
         """Does not wait long for a silent controller, whose question stays open for a later call."""

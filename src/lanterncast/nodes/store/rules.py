@@ -26,8 +26,7 @@ from collections.abc import Mapping
 from msgspec import Struct
 
 REVISIONS_PER_GENERATION = 1 << 32
-STRAGGLER_S = 0.1
-"""For a silent controller, whose answer may only be late."""
+STRAGGLER_S = 0.4
 LEADERLESS_S = 5
 LEFT_OUT_S = 20
 
@@ -121,8 +120,13 @@ def mostly_damaged(statuses: Statuses, seats: int) -> bool:
     return sum(bool(salvaged and salvaged.damaged) for salvaged in salvages) >= majority(seats)
 
 
-def reason_to_stop(own: Running, statuses: Statuses, seats: int) -> tuple[str, float] | None:
-    """For a member without a leader: why it should stop, and for how many seconds that must stay true."""
+def reason_to_stop(
+    own: Running, statuses: Statuses, seats: int, stragglers: int = 0
+) -> tuple[str, float] | None:
+    """For a member without a leader: why it should stop, and for how many seconds that must stay true.
+
+    `stragglers` have neither answered nor refused, so they may be members that are only slow.
+    """
     running = [status for status in statuses.values() if isinstance(status, Running)]
     for status in running:
         if status.has_leader:
@@ -136,7 +140,7 @@ def reason_to_stop(own: Running, statuses: Statuses, seats: int) -> tuple[str, f
         for status in statuses.values()
     )
     if fellows < majority(seats):
-        return "most members are gone", STRAGGLER_S if len(statuses) < seats else 0
+        return "most members are gone", STRAGGLER_S if fellows + stragglers >= majority(seats) else 0
     if len(running) < seats:
         return "the members that are left cannot elect a leader", LEADERLESS_S
     return None

@@ -107,10 +107,8 @@ class Store:
                 if await self._fetch_salvage(offer[0], self._waiting.wait):
                     return offer[1]
             elif sponsors := rules.sponsors(statuses):
-                question = AskAdmission(self._seat)
-                admission = await self.peers.ask(
-                    secrets.choice(sponsors), question, Admission, ADMISSION_S + 1
-                )
+                sponsor, question = secrets.choice(sponsors), AskAdmission(self._seat)
+                admission = await self._roll.ask_while_there(sponsor, question, Admission, ADMISSION_S + 1)
                 if isinstance(admission, Admission):
                     return admission
             elif not self._waiting.salvaged and rules.should_salvage(statuses, self._seats):
@@ -136,7 +134,7 @@ class Store:
         return founding
 
     async def _fetch_salvage(self, seat: int, wait: str) -> bool:
-        contents = await self.peers.ask(seat, AskSalvage(wait), Contents, TRANSFER_S)
+        contents = await self._roll.ask_while_there(seat, AskSalvage(wait), Contents, TRANSFER_S)
         if contents is not None:
             self._disk.keep(contents)
         return contents is not None
@@ -192,7 +190,7 @@ class Store:
                 self._roll.forget()
             else:
                 statuses = await self._roll.call() | {self._seat: member.status}
-                verdict = rules.reason_to_stop(member.status, statuses, self._seats)
+                verdict = rules.reason_to_stop(member.status, statuses, self._seats, self._roll.stragglers)
             if verdict != held:
                 held, since = verdict, time.monotonic()
             if verdict and time.monotonic() - since >= verdict[1]:

@@ -29,6 +29,12 @@ A relay's `served` rows go to its keeper over a socket pair as they are made, so
 process dies with unread messages, Linux fails the peer's next read with `ECONNRESET` although the dead process's
 own messages are still queued. The keeper reads on.
 
+The head-end's `pictures` rows once went the same way, and `audit` excused packets without a row near any fault of the head-end. Killing the
+head-end never needed that, but losing its keeper did: one that hung for 0.3 s and then died left 92 transmissions with no row. The rows now go to the hub,
+on the line that brings the ticks, before their packets go to a gateway, and the excuse is gone. That line has the same trap in another form: asyncio
+drops a connection when a write fails, without reading what is left, so a channel now reads it. One gap remains: a partition that parts the head-end from the
+air but not from a gateway, between a tick and its answer, can lose a few frames' rows, and `audit` would then fail the run. Closing it means a round trip before each packet.
+
 ## Machines that vanish
 
 The conductor cannot tell a dead machine from a partitioned one. It records `pause`, which claims only that the nodes

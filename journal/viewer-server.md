@@ -83,6 +83,6 @@ The reassembler keeps payloads by reference until it hands them over, so even th
 The small-screen test twice read the bar code as 16384 under load, and got a guard against a moving page on a guess. The guess was
 half right, but the fault was the page's. It was centred, so when the reason under the picture went from two lines ("Waiting for the mesh…",
 stale for 0.3 s after the first picture) to one, the picture dropped by 10 pixels. A screenshot measured before that and taken after reads a row
-10 pixels too high, and there a lantern gives exactly 16384 in ticks 8 to 16. The race itself did not recur in about 90 tries on one loaded core;
+10 pixels too high, and there a lantern gives exactly 16384 in ticks 8 to 16. The race itself did not recur in 76 tries on one loaded core;
 the number and a log of the stage's position are the evidence. The page is now laid out from the top, keeps two lines for the reason, and does not
 say that it waits for what it is showing. The guard is gone, and a test holds the picture's place.

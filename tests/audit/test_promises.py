@@ -153,6 +153,11 @@ class TestLayersNeverRise:
         stage.play().packet(700, relay=4, layer=2).seq = seq
         assert stage.audit().breach_counts["sent-unheard-video"] == 1
 
+    def test_a_crash_of_the_head_end_excuses_no_packet_without_a_row(self, stage):
+        stage.event(700, "kill", head_end=True)
+        stage.play().pictures.remove((696, 174, 2, 696, 700, 2000, False))
+        assert first_breach(stage.audit()) == (3, "sent-unheard-video", 697, "r0")
+
     def test_a_coded_packet_gives_a_neighbour_the_one_that_it_lacks(self, stage):
         stage.commits = [(0, WITH_SPARE_SLOT)]
         stage.lost.append((710, 2, 3, 2))

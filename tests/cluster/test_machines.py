@@ -64,6 +64,19 @@ def test_the_leaders_machine_is_lost_and_replaced_by_an_empty_one(start, folder)
     assert stat.S_IMODE((folder / "secret").stat().st_mode) == 0o600
 
 
+def test_every_picture_that_was_sent_is_on_record_though_the_head_ends_machine_hangs_and_dies(start, folder):
+    air, machines = start_all(start, folder)
+    keeper = machines["head-end"].named("head-end").parent()
+
+    keeper.suspend()
+    air.let_frames_pass(30)
+    keeper.kill()
+    air.until_recorded("pause", head_end=True)
+    air.let_frames_pass(150)
+
+    assert air.stop()["ok"]
+
+
 def test_malformed_messages_crash_nothing(start, folder):
     air, machines = start_all(start, folder)
     cluster, draw = load_cluster(folder), random.Random(1)

@@ -56,6 +56,22 @@ def test_a_mangled_message_does_not_stop_the_next_one(shape, sample, at, noise):
     assert heard[-1] == 42
 
 
+def test_a_dead_peers_last_words_are_heard_even_if_a_write_finds_it_dead_first():
+    heard = []
+
+    async def story():
+        ours, theirs = socket.socketpair()
+        channel = Channel(int, heard.append)
+        await channel.open(ours)
+        with theirs:
+            theirs.sendall(packed(42))
+        channel.send(1)
+        await channel.until_closed()
+
+    asyncio.run(story())
+    assert heard == [42]
+
+
 def test_only_a_holder_of_the_secret_is_admitted():
     admitted = []
 

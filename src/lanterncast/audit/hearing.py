@@ -35,9 +35,6 @@ class Hearing:
         self._last_sent = np.empty(0, np.int64)
         self._newest_forgotten = np.zeros((len(mesh.layers) + 1, len(mesh.relays)), np.int64)
         self._newest_forgotten[1:] = pictures.newest_keys(from_frame)[:, None]
-        self._head_end_faults = np.array(
-            [frame for frame, action in history.faults if action.head_end], np.int64
-        )
         self._starts = mesh.adjacency.indptr.astype(np.int64)
         self._receivers = mesh.adjacency.indices.astype(np.int64)
 
@@ -64,16 +61,12 @@ class Hearing:
                     self.heard,
                 )
         doubtful = np.flatnonzero(~had | self.gateway[relay])
-        rows = rows[doubtful[~self._excused(key[doubtful], frame[doubtful], relay[doubtful])]]
+        rows = rows[doubtful[~self._had_otherwise(key[doubtful], frame[doubtful], relay[doubtful])]]
         sent.report(self._findings, Clause.UNHEARD, rows, lambda row: self._describe(sent, row))
 
-    def _excused(self, key: Ints, frame: Ints, relay: Ints) -> NDArray[np.bool_]:
-        """A head-end that dies in its first picture may leave no row, so there gateways are believed."""
+    def _had_otherwise(self, key: Ints, frame: Ints, relay: Ints) -> NDArray[np.bool_]:
+        """By cable, or heard so long ago that it is no longer followed."""
         from_cable = self._pictures.existed(key, frame)
-        for fault in self._head_end_faults:
-            from_cable |= (frame <= fault + self._pictures.late_frames) & (
-                fault - self._pictures.late_frames <= frame
-            )
         return np.where(
             self.gateway[relay], from_cable, key <= self._newest_forgotten[key >> SEQ_BITS, relay]
         )

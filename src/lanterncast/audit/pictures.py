@@ -25,7 +25,6 @@ class Pictures:
 
     def __init__(self, rows: Rows, mesh: Mesh, findings: Findings) -> None:
         self.late_frames = mesh.radio.frames(LATE_S)
-        self._slots = np.array([0, *(layer.slots for layer in mesh.layers)])
         rows = within(rows, {"layer": len(mesh.layers) + 1}, "pictures", findings)
         rows = pick(rows, rows["layer"] > 0)
         rows = pick(rows, np.lexsort((rows["layer"], rows["picture"], rows["frame"])))
@@ -43,20 +42,13 @@ class Pictures:
         self.keyframe = np.zeros(shape, np.bool_)
         self.first_key[cell], self.last_key[cell], self.keyframe[cell] = first, last, rows["keyframe"] > 0
         order = np.argsort(last, kind="stable")
-        self._by_key = [
-            np.concatenate([[0], column[order], [2**63 - 1]]) for column in (first, last, rows["frame"])
-        ]
+        self._by_key = [np.append(column[order], 2**63 - 1) for column in (first, last, rows["frame"])]
 
     def existed(self, key: Ints, frame: Ints) -> NDArray[np.bool_]:
-        """Whether each packet held part of a picture that had left the encoder by that frame.
-
-        A record may lack the row of a picture that a crash cut short, so packets just past the last row
-        before such a gap get the benefit of the doubt.
-        """
+        """Whether each packet held part of a picture that had left the encoder by that frame."""
         firsts, lasts, frames = self._by_key
         at = np.searchsorted(lasts, key)
-        unfinished = key - lasts[at - 1] <= self._slots[key >> SEQ_BITS] * self.late_frames
-        return np.where(firsts[at] <= key, frames[at] <= frame, unfinished & (frames[at - 1] <= frame))
+        return np.asarray((firsts[at] <= key) & (frames[at] <= frame))
 
     def newest_keys(self, frame: int) -> Ints:
         """For each layer, the last packet of the pictures that left the encoder before `frame`."""

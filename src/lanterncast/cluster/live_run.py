@@ -20,7 +20,7 @@ from lanterncast.model.world import Action, State
 from lanterncast.nodes import air_messages as air
 from lanterncast.nodes.config import Cluster
 from lanterncast.nodes.keeper_messages import Changed, FromKeeper, Roster
-from lanterncast.nodes.reporting import Failed, Leading, Pictures, Served, Watching
+from lanterncast.nodes.reporting import Failed, Leading, Served, Watching
 from lanterncast.nodes.transport import Channel
 from lanterncast.protocol.cable import Commit
 
@@ -119,6 +119,8 @@ class LiveRun:
         match message:
             case air.Began():
                 self._begin_frame(message)
+            case air.Pictures(rows):
+                self.record.pictures.add(rows)
             case air.Halt():
                 self.halted = True
             case air.RadioNews() if not self.ending:
@@ -164,8 +166,6 @@ class LiveRun:
             case Served(relay, changes) if changes and role.kind == "relays" and relay in nodes:
                 self.record.served.add([(frame, relay, layers) for frame, layers in changes])
                 self.served[relay] = changes[-1][1]
-            case Pictures(rows):
-                self.record.pictures.add(rows)
             case Watching(relay, position, counts) if role.kind == "relays" and relay in nodes:
                 for point in self._mesh.access_points_at[relay][position : position + 1]:
                     self._count_watchers(point, counts)

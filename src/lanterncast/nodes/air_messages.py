@@ -79,6 +79,13 @@ class HeadEndNews(_Message, frozen=True):
     stalled: bool
 
 
+class Pictures(_Message, frozen=True):
+    """Head-end to conductor, through the hub, before any of their packets goes to a gateway."""
+
+    rows: list[tuple[int, int, int, int, int, int, bool]]
+    """As in the record's `pictures` table."""
+
+
 class Recorded(_Message, frozen=True):
     """Recorder to hub."""
 
@@ -118,4 +125,4 @@ class Seen(_Message, frozen=True):
 ToReplica = Physics | Advance | Excuse | Halt
 FromShard = Batch | RadioNews
 FromConductor = Apply | Release | Seen | Halt
-ToConductor = Began | RadioNews | HeadEndNews | Halt
+ToConductor = Began | RadioNews | HeadEndNews | Pictures | Halt

@@ -6,10 +6,11 @@ from collections import deque
 from concurrent.futures import Future, ThreadPoolExecutor
 
 from lanterncast.model.mesh import Mesh
+from lanterncast.nodes.air_messages import Pictures
 from lanterncast.nodes.cables import Cables
 from lanterncast.nodes.config import Cluster, Settings
-from lanterncast.nodes.reporting import Pictures, tell_conductor
-from lanterncast.nodes.ticks import ticks
+from lanterncast.nodes.ticks import Tick, ticks
+from lanterncast.nodes.transport import Channel
 from lanterncast.protocol.cable import Committed, Message
 from lanterncast.protocol.head_end import HeadEnd
 from lanterncast.video.picture import EncodedPicture, tick_at
@@ -26,6 +27,11 @@ def preload(cluster: Cluster, mesh: Mesh) -> None:
 
 async def run_head_end(cluster: Cluster, mesh: Mesh) -> None:
     head_end: HeadEnd | None = None
+    hub = Channel[Tick](Tick, lambda tick: None)
+
+    def use_line(line: Channel[Tick]) -> None:
+        nonlocal hub
+        hub = line
 
     def hear(message: Message) -> None:
         if head_end is not None and isinstance(message, Committed):
@@ -35,16 +41,16 @@ async def run_head_end(cluster: Cluster, mesh: Mesh) -> None:
     cables = Cables(cluster, "head-end", 0, hear)
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(cables.run())
-        async for tick in ticks(cluster, "head-end"):
+        async for tick in ticks(cluster, "head-end", use_line):
             if head_end is None:
                 head_end = HeadEnd(mesh, secrets.randbits(62) + 1, tick.frame)
             for picture in await studio.pictures(tick.frame):
                 head_end.add_picture(picture)
             feed = head_end.tick(tick.frame)
-            if rows := head_end.packetizer.rows:
-                tell_conductor(Pictures(list(rows)))
+            if (rows := head_end.packetizer.rows) and hub.is_open:
+                hub.send(Pictures(list(rows)))
                 rows.clear()
-            if feed is not None:
+            if feed is not None and not rows:  # no packet is sent unrecorded
                 cables.send("gateway", feed)
             if (status := head_end.take_status()) is not None:
                 cables.send("controller", status)

@@ -57,7 +57,7 @@ class Hub:
         self._applies: list[air.Apply] = []
         self._isolated: tuple[int, ...] = ()
 
-        self._ticked: dict[str, Channel[int]] = {}
+        self._ticked: dict[str, Channel[int | air.Pictures]] = {}
         self._head_end_frame: int | None = None
         """The last that it has finished; None unless the air may wait for it."""
         self._head_end_live = True
@@ -203,7 +203,8 @@ class Hub:
         self._conductor.send(air.RadioNews(tuple(relays), "lost"))
 
     async def _serve_ticks(self, name: str, connection: socket.socket) -> None:
-        channel = Channel[int](int, self._hear_head_end if name == HEAD_END else lambda _: None)
+        hear = self._hear_head_end if name == HEAD_END else lambda _: None
+        channel = Channel[int | air.Pictures](int | air.Pictures, hear)
         await channel.open(connection)
         if name in self._ticked:
             self._ticked[name].close()
@@ -214,11 +215,14 @@ class Hub:
             if name == HEAD_END:
                 self._head_end_frame = None
 
-    def _hear_head_end(self, frame: int) -> None:
+    def _hear_head_end(self, message: int | air.Pictures) -> None:
+        if isinstance(message, air.Pictures):
+            self._conductor.send(message)
+            return
         if self._head_end_stalled:
             self._head_end_stalled = False
             self._conductor.send(air.HeadEndNews(stalled=False))
-        self._head_end_frame = frame
+        self._head_end_frame = message
         self._changed.set()
 
     def _hear_recorder(self, recorded: air.Recorded) -> None:

@@ -18,11 +18,6 @@ class Served(Struct, frozen=True, tag=True, array_like=True):
     """Frame, and layers."""
 
 
-class Pictures(Struct, frozen=True, tag=True, array_like=True):
-    rows: list[tuple[int, int, int, int, int, int, bool]]
-    """As in the record's `pictures` table."""
-
-
 class Leading(Struct, frozen=True, tag=True, array_like=True):
     controller: int
     term: int
@@ -43,7 +38,7 @@ class Failed(Struct, frozen=True, tag=True, array_like=True):
     reason: str
 
 
-Note = Served | Pictures | Leading | Watching | Failed
+Note = Served | Leading | Watching | Failed
 
 _keeper_fd: int | None = None
 

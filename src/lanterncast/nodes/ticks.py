@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import deque
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 
 from msgspec import Struct
 
@@ -19,11 +19,14 @@ class Tick(Struct, frozen=True, array_like=True):
     """The controllers that the scenario has cut off."""
 
 
-async def ticks(cluster: Cluster, name: str) -> AsyncIterator[Tick]:
+async def ticks(
+    cluster: Cluster, name: str, on_line: Callable[[Channel[Tick]], None] = lambda line: None
+) -> AsyncIterator[Tick]:
     """Every frame in turn, except those missed while this process was stopped, cut off or far behind.
 
     Frame 0 repeats, at the pace of frames, while the air is held. Asking for the next tick tells the hub
-    that the last one is done: the air waits for a running head-end, and for no controller.
+    that the last one is done: the air waits for a running head-end, and for no controller. `on_line` is
+    given each new line to the hub, before the first tick that comes on it.
     """
     while True:
         backlog: deque[Tick] = deque()
@@ -37,6 +40,7 @@ async def ticks(cluster: Cluster, name: str) -> AsyncIterator[Tick]:
 
         channel = Channel(Tick, take)
         await channel.open(await dial(cluster.hub, cluster.secret, name))
+        on_line(channel)
         closed = asyncio.create_task(channel.until_closed())
         closed.add_done_callback(lambda _, arrived=arrived: arrived.set())  # type: ignore[misc]
         try:

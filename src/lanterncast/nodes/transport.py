@@ -3,9 +3,11 @@
 import asyncio
 import logging
 import mmap
+import os
 import socket
 import struct
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Any, Generic, TypeVar, cast
 
 import msgspec
@@ -127,6 +129,12 @@ class Channel(asyncio.BufferedProtocol, Generic[T]):
         self._transport = cast(asyncio.Transport, transport)
 
     def connection_lost(self, exc: Exception | None) -> None:
+        if isinstance(exc, ConnectionError) and self._transport:
+            # A write to a dead peer has failed, but its last words may still be waiting to be read.
+            fd = self._transport.get_extra_info("socket").fileno()
+            with suppress(OSError):
+                while count := os.readv(fd, [_scratch]):
+                    self.buffer_updated(count)
         self._transport = None
         self._closed.set()
 

@@ -27,6 +27,9 @@ class Hearing:
         self.followed = (np.diff(self.numbers, append=NEVER) == 1) & (
             np.diff(self.made, append=NEVER) <= GAP_S * record.second
         )
+        self.left_head_end = self.made.copy()  # a pause holds back what is still queued for the cable
+        for paused, resumed in stretches(world.paused[world.head_end]):
+            self.left_head_end[(self.made <= paused) & (self.made + record.second >= resumed)] = resumed
         self.bytes, self._first, self._last = np.full((3, record.top, len(self.numbers)), -1)
         for target, name in ((self.bytes, "bytes"), (self._first, "first_seq"), (self._last, "last_seq")):
             target[table["layer"] - 1, column] = table[name]

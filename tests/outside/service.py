@@ -21,8 +21,11 @@ class Service:
     def __init__(self, record: Record, world: World, hearing: Hearing):
         self._record, self._world = record, world
         claimed, unchecked = self._claims()
-        possible = np.array([self._possible(hearing, ready, LONGEST_SLEEP_FRAMES) for ready in hearing.ready])
-        has_base = np.array([self._possible(hearing, ready[:1], 0) for ready in hearing.ready])
+        relays = range(len(claimed))
+        possible = np.array(
+            [self._possible(hearing, relay, record.top, LONGEST_SLEEP_FRAMES) for relay in relays]
+        )
+        has_base = np.array([self._possible(hearing, relay, 1, 0) for relay in relays])
         self.dark = (claimed == 0) | (has_base == 0)
         self.layers = np.minimum(claimed, possible)
         self._trimmed = claimed > possible
@@ -114,14 +117,15 @@ class Service:
         unchecked[:, -notice:] = True
         return claimed * world.live, unchecked
 
-    def _possible(self, hearing, ready, slack_frames):
+    def _possible(self, hearing, relay, layers, slack_frames):
         """A picture holds until the next if that one is good too, and otherwise until the next was due."""
         frames, possible = self._record.frames, np.zeros(self._record.frames, np.int8)
         interval_frames = -(-self._record.second // PICTURES_PER_S)
-        for arrival in ready:
+        for arrival in hearing.ready[relay, :layers]:
             good, following = arrival < NEVER, np.append(arrival[1:], NEVER)
             unbroken = (following < NEVER) & hearing.followed
-            until = np.maximum(arrival + interval_frames + slack_frames + 1, np.where(unbroken, following, 0))
+            latest = np.maximum(arrival, hearing.left_head_end) if self._record.gateway[relay] else arrival
+            until = np.maximum(latest + interval_frames + slack_frames + 1, np.where(unbroken, following, 0))
             edges = [
                 np.bincount(edge[good].clip(0, frames), minlength=frames + 1) for edge in (arrival, until)
             ]

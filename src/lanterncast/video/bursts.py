@@ -14,7 +14,7 @@ KEYFRAME_S = 0.16
 """The airtime that a keyframe's floor aims for."""
 STEPS_TO_HALVE = 10
 """Roughly how many quantizer steps halve a picture's size."""
-CUT_FLOOR = 36
+CUT_FLOOR, LEVELS_A_STEP = 36, 2
 REFINE_SHARE, REFINE_STEPS = 0.85, 1
 KEYFRAME_REFINE_STEPS = 8
 
@@ -31,9 +31,9 @@ class QuantizerFloors:
         wanted = self._keyframe if keyframe else self._other
         return [min(max(round(floor), FINEST), COARSEST) for floor in wanted.tolist()]
 
-    def cut(self) -> None:
-        """The next picture shows something else, about which nothing is known."""
-        self._other = np.maximum(self._other, CUT_FLOOR)
+    def cut(self, levels: float) -> None:
+        """The next picture shows something else, of which only the mean change in grey is known."""
+        self._other = np.maximum(self._other, max(CUT_FLOOR, levels / LEVELS_A_STEP))
 
     def hold(self, crowded: NDArray[np.bool_]) -> None:
         """These layers have a backlog, so their next picture may be no finer than their last."""

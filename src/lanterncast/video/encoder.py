@@ -113,7 +113,7 @@ class Encoder:
         sample = picture[: self._sizes[-1].height : 4 * step, ::step].astype(np.int16)
         change = float(np.abs(sample - self._sample).mean())
         if change > CUT_LEVELS + 2 * self._change:
-            self._floors.cut()
+            self._floors.cut(change)
         self._sample, self._change = sample, max(change, 0.8 * self._change)
         novelty = min(change, float(np.abs(np.diff(sample)).mean()))
         self._detail = min(self._detail, MAX_NOVELTY / max(novelty, 1))

@@ -18,7 +18,8 @@ Picture = NDArray[np.uint8]
 BAR_BITS = 24
 """Along the bottom edge, the tick in binary, most significant bit first."""
 _BLACK, _WHITE, _GREY = 16, 235, 128
-_LANTERNS = 26
+_LANTERNS = 10
+_SKY_SHARE = 5 / 7
 _GLYPHS = {
     "0": "111 101 101 101 111", "1": "010 110 010 010 111", "2": "111 001 111 100 111",
     "3": "111 001 111 001 111", "4": "101 101 111 001 001", "5": "111 100 111 001 111",
@@ -44,23 +45,28 @@ def read_tick(luma: Picture) -> int:
 
 
 class Pattern:
-    """Lanterns rise over rippling water, under a clock. The ripples give every layer detail to add."""
+    """Lanterns rise over rippling water, under a clock.
+
+    The ripples give every layer detail to add. The sky is still, which the encoder passes over quickly.
+    """
 
     def __init__(self, size: Size) -> None:
         self._size = size
+        self._horizon = round(size.height * _SKY_SHARE)
         self._ripples = [np.tile(_ripples(size, seed, fall), (2, 2)) for seed, fall in enumerate((1.7, 2.6))]
-        self._lanterns = np.random.default_rng(0).random((_LANTERNS, 4))
+        self._lanterns = np.random.default_rng(0).random((_LANTERNS, 4)).tolist()
         self._glows = [_glow(max(2, size.height // share)) for share in (44, 34, 26)]
+        self._night = np.empty((size.height * 3 // 2, size.width), np.uint8)
+        for plane, shades in zip(planes(self._night, size), ((20, 80), (160, 140), (122, 108)), strict=True):
+            plane[:] = np.linspace(*shades, len(plane), dtype=np.uint8)[:, None]
 
     def draw(self, tick: int) -> Picture:
         width, height = self._size
-        picture = np.empty((height * 3 // 2, width), np.uint8)
+        picture = self._night.copy()
         luma, blue, red = planes(picture, self._size)
-        first, second = self._ripples
+        water, (first, second) = luma[self._horizon :], self._ripples
         x, y = tick * width // 420 % width, tick * height // 700 % height
-        np.add(first[y : y + height, x : x + width], second[height - y : 2 * height - y, :width], out=luma)
-        blue[:] = np.linspace(160, 140, height // 2, dtype=np.uint8)[:, None]
-        red[:] = np.linspace(122, 108, height // 2, dtype=np.uint8)[:, None]
+        np.add(first[y:, x : x + width][: len(water)], second[height - y :, :width][: len(water)], out=water)
         for index, (across, up, speed, sway) in enumerate(self._lanterns):
             glow = self._glows[index % len(self._glows)]
             across += 0.02 * math.sin(tick / 25 + sway * math.tau)

@@ -8,7 +8,19 @@ from hypothesis import strategies as st
 from lanterncast.air import Air
 from lanterncast.model.mesh import DEFAULT_LAYERS, Mesh, Radio, Site
 from lanterncast.protocol.notes import note, split_notes
-from lanterncast.protocol.radio import ENTRY, EVERYONE, FORWARD, HEARD, INBOX, ORDER, RUN, SEND, SLEEP, STAND
+from lanterncast.protocol.radio import (
+    DOZE,
+    ENTRY,
+    EVERYONE,
+    FORWARD,
+    HEARD,
+    INBOX,
+    ORDER,
+    RUN,
+    SEND,
+    SLEEP,
+    STAND,
+)
 
 FRAME_NS = 10_000_000
 
@@ -44,14 +56,13 @@ def play(air, orders):
 
 
 def unpack(inbox):
-    _, heard, runs = INBOX.unpack_from(inbox)
+    _, heard, runs, _ = INBOX.unpack_from(inbox)
     at = INBOX.size + heard * HEARD.size
     records, payloads = list(HEARD.iter_unpack(inbox[INBOX.size : at])), []
     for _ in range(runs):
-        *_, count, size = RUN.unpack_from(inbox, at)
-        at += RUN.size
-        payloads += [bytes(inbox[at + k * size : at + (k + 1) * size]) for k in range(count)]
-        at += count * size
+        *_, size = RUN.unpack_from(inbox, at)
+        at += RUN.size + size
+        payloads.append(bytes(inbox[at - size : at]))
     return {"heard": records, "payloads": payloads, "notes": list(split_notes(bytes(inbox[at:])))}
 
 
@@ -123,6 +134,27 @@ def test_a_sleeping_relay_gets_everything_when_it_wakes():
     for seq in (1, 2):
         assert 3 not in play(air, {2: order(air, send(3, bytes([seq]), seq))})
     assert play(air, {})[3]["payloads"] == [b"\x01", b"\x02"]
+
+
+def test_a_dozing_relay_is_woken_a_frame_early_and_hears_that_frame_next_time():
+    air, early = line(), {}
+    orders = {3: order(air, sleep=3, mode=DOZE)}
+    for seq in range(6):
+        batch = air.compact([(2, order(air, send(3, bytes([seq]), seq))), *orders.items()])
+        orders = {}
+        for relay, inbox in air.early_wakes():
+            early[air.frame] = (relay, INBOX.unpack_from(inbox)[3], b"".join(unpack(inbox)["payloads"]))
+            orders[relay] = order(air, send(9), late_ns=FRAME_NS, sleep=3, mode=DOZE)
+        air.step(batch)
+        assert (3 in air.sent()["relay"]) == (seq == 3)
+        assert 3 not in dict(air.wakes())
+    assert early == {2: (3, 1, b"\0\1"), 5: (3, 1, b"\2\3\4")}
+
+
+def test_only_full_payloads_are_joined_into_a_run():
+    air, sizes = line(), [500, 500, 7, 7, 500]
+    packets = [send(seq, bytes([seq]) * size, seq) for seq, size in enumerate(sizes)]
+    assert list(map(len, play(air, {2: order(air, *packets)})[3]["payloads"])) == [1007, 7, 500]
 
 
 def test_a_standing_order_forwards_for_its_frames_and_then_lapses():

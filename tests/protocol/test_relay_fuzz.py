@@ -30,8 +30,8 @@ def chunks(content):
 def inbox(frame, beacon=None, runs=(), notes=b"", epoch=1):
     beacon = beacon or BEACON.pack(frame - 1, 0, 0, 0xFF, epoch, -5, 50, 0)
     heard = HEARD.pack(0, 1, 1, (frame - 1) * RADIO.frame_ns, 0, epoch, 0, *BEACON.unpack(beacon))
-    video = b"".join(RUN.pack(layer, 0, 0, seq, 1, len(payload)) + payload for layer, seq, payload in runs)
-    return INBOX.pack(frame * RADIO.frame_ns, 1, len(runs)) + heard + video + notes
+    video = b"".join(RUN.pack(layer, 0, 0, seq, len(payload)) + payload for layer, seq, payload in runs)
+    return INBOX.pack(frame * RADIO.frame_ns, 1, len(runs), 0) + heard + video + notes
 
 
 packets = st.tuples(

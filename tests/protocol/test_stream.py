@@ -29,7 +29,7 @@ def relay(*seqs, keeps=True, frame=0):
 
 def give(stream, seqs, frame, forwarded=True):
     for seq in seqs:
-        stream.receive(seq, [bytes([seq])], 5, forwarded, frame)
+        stream.receive(seq, bytes([seq]), 5, forwarded, frame)
     stream.hand_on(frame)
 
 
@@ -40,6 +40,14 @@ def exchange(child, parent, frame):
     resent = [parent.next_to_send()[0] for _ in range(len(parent.queue))]
     give(child, resent, frame)
     return resent
+
+
+def test_one_packet_of_a_run_can_be_resent():
+    parent, _ = relay(0)
+    packets = [bytes([seq]) * Radio().payload_bytes for seq in (1, 2)] + [b"\3"]
+    parent.receive(1, b"".join(packets), 5, True, 0)
+    parent.hear_request(2, 0b111, 10)
+    assert sorted(parent.queue) == [(2, packets[1]), (3, packets[2])] and not parent.holes
 
 
 def test_packets_that_waited_behind_a_hole_keep_the_frame_in_which_they_came():

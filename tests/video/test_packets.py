@@ -285,6 +285,22 @@ def test_garbage_never_crashes_the_reassembler_and_it_recovers(packets):
     assert channel.run(450).relay.layers == 5
 
 
+@pytest.mark.parametrize("frames_a_run", [1, 3, 12])
+def test_payloads_may_come_joined_end_to_end(frames_a_run):
+    singly, runs = Channel().run(300, lambda frame, layer: 0), defaultdict(lambda: [b""])
+    radio, got = singly.radio, []
+    for frame, layer, _, payload in singly.packets:
+        batch = runs[frame // frames_a_run, layer]
+        batch[-1] += payload
+        batch += [b""] * (len(payload) < radio.payload_bytes)
+    relay = Reassembler(radio, len(singly.layers))
+    relay.on_picture = lambda whole: whole.early or got.append(whole.layers())
+    for (step, layer), batch in sorted(runs.items()):
+        relay.push(layer, batch, (step + 1) * frames_a_run)
+        relay.poll((step + 1) * frames_a_run)
+    assert len(got) > 80 and got == [picture.layers for picture in singly.got]
+
+
 def test_the_last_viewer_may_leave_in_the_middle_of_a_hand_over(monkeypatch):
     channel, handed = Channel().run(200), []
     channel.relay.on_picture = handed.append

@@ -200,7 +200,7 @@ class Tape(list):
 def picture(number, count=3, early=False):
     layers = small_clip()[number % 30][:count]
     records = [(number, 0, 0, [bytes(OFFSET_BYTES) + data], OFFSET_BYTES, len(data)) for data in layers]
-    return WholePicture(number, 0, number % 30 == 0, records, early)
+    return WholePicture(number, 0, number % 30 == 0, records, 1 << 30, early)
 
 
 def test_only_those_who_want_a_layer_wait_for_it_and_everyone_gets_the_same_in_the_end():

@@ -11,13 +11,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lanterncast.air.clocks import Clocks
-from lanterncast.air.inboxes import HEARD, empty_inboxes, half_full, inbox_sizes, new_inboxes
+from lanterncast.air.inboxes import empty_inboxes, most_bytes, new_inboxes
+from lanterncast.air.naps import end_naps, new_naps
 from lanterncast.air.orders import ATTEMPT, ENTRY_BYTES, compact_orders, list_attempts
 from lanterncast.air.payloads import new_payloads
 from lanterncast.air.physics import LOST, SENT, new_channel, play
 from lanterncast.air.standing import new_standing, repeat_orders
 from lanterncast.model.mesh import Link, Mesh
-from lanterncast.protocol.radio import LISTEN, STAND
 
 _INDEX_BITS = 24
 
@@ -32,13 +32,12 @@ class Air:
         """Transmissions lost to one so far."""
         self._mesh = mesh
         self._seed = seed % (1 << 62)
-        self._clocks = clocks = Clocks(mesh, self._seed, offset_ms, drift_ppm)
-        self._channel = new_channel(mesh, clocks.offset_ns, clocks.rate, clocks.noise_ns)
-        self._payloads = new_payloads(mesh)
         self._owned = np.array(owned, dtype=np.int64)
+        self._clocks = Clocks(mesh, self._seed, offset_ms, drift_ppm)
+        self._channel = new_channel(mesh, self._clocks, self._owned)
+        self._payloads = new_payloads(mesh)
         self._inboxes = new_inboxes(mesh, self._owned)
-        self._wake_frame = np.zeros(len(owned), np.int64)
-        self._mode = np.zeros(len(owned), np.int64)
+        self._naps = new_naps(self._owned)
         self._standing = new_standing(len(owned), mesh.radio.slots)
         self._degree = np.diff(self._channel.first_edge)
         self._scratch: dict[np.dtype[Any], NDArray[Any]] = {}
@@ -47,16 +46,20 @@ class Air:
 
     def wakes(self) -> Iterator[tuple[int, memoryview]]:
         """The owned relays that must answer before the next frame. An inbox lasts until the next call."""
-        inboxes, radio = self._inboxes, self._mesh.radio
-        roused = half_full(inboxes) | ((self._mode == LISTEN) & (inboxes.used[:, HEARD] > 0))
-        roused |= (self._mode == STAND) & inboxes.urgent
-        rows = np.flatnonzero(((self._wake_frame <= self.frame) | roused) & self._channel.live[self._owned])
-        relays = self._owned[rows]
-        self._wake_frame[rows], self._standing.frames_left[rows] = self.frame, 0
+        return self._wake(lead=0)
+
+    def early_wakes(self) -> Iterator[tuple[int, memoryview]]:
+        """Between `compact` and `step`: the dozing relays whose answers go into the `compact` after that."""
+        return self._wake(lead=1)
+
+    def _wake(self, lead: int) -> Iterator[tuple[int, memoryview]]:
+        inboxes, radio, rows = self._inboxes, self._mesh.radio, np.empty_like(self._owned)
+        rows = rows[: end_naps(self._naps, inboxes, self._channel.live, self.frame, lead, rows)]
+        relays, ends = self._owned[rows], np.empty_like(rows)
+        self._standing.frames_left[rows] = 0
         clock_ns = self.frame * radio.frame_ns + self._clocks.offset_ns[relays].astype(np.int64)
-        ends = inbox_sizes(inboxes, rows, radio.payload_bytes)
-        out = self._room(np.dtype(np.uint8), int(ends.sum()))
-        empty_inboxes(inboxes, self._payloads, rows, clock_ns, out, ends)
+        out = self._room(np.dtype(np.uint8), most_bytes(inboxes, rows, radio.payload_bytes))
+        empty_inboxes(inboxes, self._payloads, rows, clock_ns, lead, out, ends)
         view, cuts = out.data, [0, *ends.tolist()]
         return ((relay, view[cuts[k] : cuts[k + 1]]) for k, relay in enumerate(relays.tolist()))
 
@@ -71,7 +74,7 @@ class Air:
         size = compact_orders(data, relays, ends, limits, self._payloads, batch, naps)
         self._standing.frames_left[rows] = 0
         size = repeat_orders(self._standing, self._inboxes.row, batch, size)
-        self._wake_frame[rows], self._mode[rows] = self.frame + naps[:, 0], naps[:, 1]
+        self._naps.due_frame[rows], self._naps.mode[rows] = self.frame + naps[:, 0], naps[:, 1]
         return batch[:size].tobytes()
 
     def step(self, batch: bytes) -> None:
@@ -88,7 +91,7 @@ class Air:
             channel.rate,
             payloads,
             attempts,
-            channel.repeating,
+            channel.order_age,
         )
         attempts = attempts[:count]
         by_start = np.sort(attempts["start_ns"] << _INDEX_BITS | np.arange(count)) & (1 << _INDEX_BITS) - 1
@@ -127,7 +130,7 @@ class Air:
     def resume(self, relay: int) -> None:
         self._channel.live[relay] = True
         if (row := self._inboxes.row[relay]) >= 0:
-            self._wake_frame[row] = self.frame
+            self._naps.due_frame[row] = self.frame
 
     def set_cut(self, links: Iterable[Link], cut: bool) -> None:
         self._channel.cut[self._edges(links)] = cut

@@ -45,14 +45,23 @@ def new_inboxes(mesh: Mesh, owned: NDArray[np.int64]) -> Inboxes:
     )
 
 
-def half_full(inboxes: Inboxes) -> NDArray[np.bool_]:
-    room = np.array([part.shape[1] for part in (inboxes.heard, inboxes.notes, inboxes.video)])
-    return np.asarray((2 * inboxes.used > room).any(axis=1))
+@native_borrowing
+def half_full(inboxes: Inboxes, row: int) -> bool:
+    return bool(
+        2 * inboxes.used[row, HEARD] > inboxes.heard.shape[1]
+        or 2 * inboxes.used[row, NOTES] > inboxes.notes.shape[1]
+        or 2 * inboxes.used[row, VIDEO] > inboxes.video.shape[1]
+    )
 
 
-def inbox_sizes(inboxes: Inboxes, rows: NDArray[np.int64], payload_bytes: int) -> NDArray[np.int64]:
-    """At most."""
-    return np.asarray(INBOX_BYTES + inboxes.used[rows] @ np.array([1, 1, RUN_BYTES + payload_bytes]))
+@native_borrowing
+def most_bytes(inboxes: Inboxes, rows: NDArray[np.int64], payload_bytes: int) -> int:
+    """That these rows' inboxes can take together."""
+    size = 0
+    for row in rows:
+        size += INBOX_BYTES + inboxes.used[row, HEARD] + inboxes.used[row, NOTES]
+        size += inboxes.used[row, VIDEO] * (RUN_BYTES + payload_bytes)
+    return size
 
 
 @native_borrowing
@@ -61,6 +70,7 @@ def empty_inboxes(
     payloads: Payloads,
     rows: NDArray[np.int64],
     clock_ns: NDArray[np.int64],
+    lead: int,
     out: Octets,
     ends: NDArray[np.int64],
 ) -> None:
@@ -78,6 +88,7 @@ def empty_inboxes(
         write(out, head, 8, clock_ns[k] // CLOCK_GRAIN_NS * CLOCK_GRAIN_NS)
         write(out, head + 8, 2, heard // HEARD_BYTES)
         write(out, head + 10, 2, runs)
+        out[head + 12] = lead
         for part in range(3):
             inboxes.used[row, part] = 0
         inboxes.urgent[row], ends[k] = False, at
@@ -87,8 +98,8 @@ def empty_inboxes(
 def _write_runs(
     video: NDArray[np.int64], layer: int, payloads: Payloads, out: Octets, at: int
 ) -> tuple[int, int]:
-    runs = run_at = count = 0
-    continues = (-1, -1, -1)
+    runs = run_at = 0
+    continues = (-1, -1)
     for packet in range(len(video)):
         forwarded, seq = video[packet, 1], video[packet, 3]
         if video[packet, 0] != layer:
@@ -97,15 +108,13 @@ def _write_runs(
         if payloads.seq[cell] != seq:
             continue
         size = payloads.length[cell]
-        if continues != (seq, forwarded, size):
-            runs, run_at, count, at = runs + 1, at, 0, at + RUN_BYTES
+        if continues != (seq, forwarded):
+            runs, run_at, at = runs + 1, at, at + RUN_BYTES
             out[run_at], out[run_at + 1] = layer, forwarded
             write(out, run_at + 2, 2, video[packet, 2])
             write(out, run_at + 4, 4, seq)
-            write(out, run_at + 10, 2, size)
-        count += 1
-        write(out, run_at + 8, 2, count)
         copy(out, at, payloads.data[cell], 0, size)
         at += size
-        continues = (seq + 1, forwarded, size)
+        write(out, run_at + 8, 4, at - run_at - RUN_BYTES)
+        continues = (seq + 1 if size == payloads.data.shape[1] else -1, forwarded)
     return at, runs

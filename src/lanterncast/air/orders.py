@@ -16,6 +16,7 @@ from lanterncast.protocol.radio import FORWARD, LINK_HEADER_BYTES, NOTE_LENGTH_B
 ORDER_BYTES, ENTRY_BYTES, NOTE_BYTES = radio.ORDER.size, radio.ENTRY.size, radio.NOTE.size
 BEACON_BYTES = radio.BEACON.size
 SEND_HELD = 2
+NO_ORDER = -1
 NOTE_LENGTH_MASK = (1 << NOTE_LENGTH_BITS) - 1
 
 ATTEMPT = np.dtype(
@@ -115,17 +116,17 @@ def list_attempts(
     rate: NDArray[np.float64],
     payloads: Payloads,
     attempts: NDArray[np.void],
-    repeating: NDArray[np.bool_],
+    order_age: NDArray[np.int8],
 ) -> int:
     """Fills `attempts`, each at the true time that its relay's clock leads to, and returns how many."""
-    repeating.fill(False)
+    order_age.fill(NO_ORDER)
     count = at = 0
     while at < len(batch):
         relay, order = read(batch, at, 2), at + 2
         start_ns = float(read(batch, order, 8) - frame * frame_ns) - offset_ns[relay]
         length_ns = read(batch, order + 8, 4)
         in_force = live[relay] and abs(start_ns) < frame_ns / 2 and abs(length_ns - frame_ns) < frame_ns / 8
-        repeating[relay] = batch[order + 16] > 0
+        order_age[relay] = batch[order + 16]
         at = order + ORDER_BYTES
         for entry in range(read(batch, order + 18, 2)):
             slot, layer, action = read(batch, at, 2), int(batch[at + 2]), batch[at + 3]

@@ -11,9 +11,10 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from lanterncast.air.clocks import Clocks
 from lanterncast.air.inboxes import HEARD, HEARD_BYTES, NOTES, VIDEO, Inboxes
 from lanterncast.air.octets import Octets, copy, read, write
-from lanterncast.air.orders import BEACON_BYTES, NOTE_BYTES, NOTE_LENGTH_MASK
+from lanterncast.air.orders import BEACON_BYTES, NO_ORDER, NOTE_BYTES, NOTE_LENGTH_MASK
 from lanterncast.air.payloads import Payloads, cell_of
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.native import native_borrowing
@@ -33,6 +34,7 @@ SENT = np.dtype(
     ]
 )
 LOST = np.dtype([("frame", np.int64), ("slot", np.int16), ("relay", np.int32), ("sender", np.int32)])
+_NOT_IN_INBOX = 0xFFFFFFFF
 
 
 class Channel(NamedTuple):
@@ -41,8 +43,8 @@ class Channel(NamedTuple):
     frame_ns: int
     duration_ns: int
     live: NDArray[np.bool_]
-    first_edge: NDArray[np.int32]
-    receiver: NDArray[np.int32]
+    first_edge: NDArray[np.uint32]
+    receiver: NDArray[np.uint32]
     cut: NDArray[np.bool_]
     loss: NDArray[np.float64]
     interferes: Octets
@@ -52,20 +54,22 @@ class Channel(NamedTuple):
     noise_ns: NDArray[np.float64]
     busy_until_ns: NDArray[np.int64]
     """By relay: how far a transmission of the frame before reaches into this one."""
-    repeating: NDArray[np.bool_]
-    """By relay: whether its order stands from the frame before."""
-    fresh: NDArray[np.int64]
+    order_age: NDArray[np.int8]
+    """By relay: for how many frames its order has stood, or `NO_ORDER`."""
+    fresh: NDArray[np.uint32]
     """By relay and layer: a ring of the seq and inbox position of new payloads heard under its order."""
     fresh_span: NDArray[np.int32]
     """By relay and layer: how many of those have been forwarded, and how many there are."""
     tally: NDArray[np.int64]
     """By edge, in this frame: packets heard, sums of arrival and nominal times, and the beacon's place."""
+    tallied: NDArray[np.int32]
+    """Each edge that leads to an owned relay, and its sender."""
 
 
-def new_channel(
-    mesh: Mesh, offset_ns: NDArray[np.float64], rate: NDArray[np.float64], noise_ns: NDArray[np.float64]
-) -> Channel:
+def new_channel(mesh: Mesh, clocks: Clocks, owned: NDArray[np.int64]) -> Channel:
     relays, edges = len(mesh.relays), mesh.adjacency.nnz
+    senders = np.repeat(np.arange(relays), np.diff(mesh.adjacency.indptr))
+    tallied = np.flatnonzero(np.isin(mesh.adjacency.indices, owned))
     pairs = mesh.interference.tocoo()
     first, second = (np.concatenate([side, np.arange(relays)]) for side in (pairs.row, pairs.col))
     interferes = np.zeros((relays, relays // 8 + 1), np.uint8)
@@ -75,19 +79,20 @@ def new_channel(
         mesh.radio.frame_ns,
         round(mesh.radio.frame_ns / mesh.radio.slots - mesh.radio.guard_us * 1000),
         np.zeros(relays, np.bool_),
-        mesh.adjacency.indptr.astype(np.int32),
-        mesh.adjacency.indices.astype(np.int32),
+        mesh.adjacency.indptr.astype(np.uint32),
+        mesh.adjacency.indices.astype(np.uint32),
         np.zeros(edges, np.bool_),
         np.zeros(edges),
         interferes,
-        offset_ns,
-        rate,
-        noise_ns,
+        clocks.offset_ns,
+        clocks.rate,
+        clocks.noise_ns,
         np.zeros(relays, np.int64),
-        np.zeros(relays, np.bool_),
-        np.zeros((relays, len(mesh.layers) + 1, most_waiting, 2), np.int64),
+        np.full(relays, NO_ORDER, np.int8),
+        np.zeros((relays, len(mesh.layers) + 1, most_waiting, 2), np.uint32),
         np.zeros((relays, len(mesh.layers) + 1, 2), np.int32),
         np.zeros((edges, 4), np.int64),
+        np.column_stack([tallied, senders[tallied]]).astype(np.int32),
     )
 
 
@@ -107,7 +112,7 @@ def play(
     """Fills `sent`, `lost` and the inboxes, using up `by_start`. Returns how many were sent and lost."""
     fresh_span, on_air = channel.fresh_span, by_start  # those that do transmit overwrite the front of it
     for relay in range(len(channel.live)):
-        if not channel.repeating[relay]:
+        if channel.order_age[relay] == 0:
             fresh_span[relay].fill(0)
     spill_ns = 0
     for until_ns in channel.busy_until_ns:
@@ -129,7 +134,7 @@ def play(
             oldest = fresh_span[relay, layer, 0] & channel.fresh.shape[2] - 1
             fresh_span[relay, layer, 0] += 1
             attempt["seq"] = channel.fresh[relay, layer, oldest, 0]
-            if channel.fresh[relay, layer, oldest, 1] >= 0:
+            if channel.fresh[relay, layer, oldest, 1] != _NOT_IN_INBOX:
                 inboxes.video[inboxes.row[relay], channel.fresh[relay, layer, oldest, 1], 1] = 1
         size = attempt["notes_bytes"] + (BEACON_BYTES if attempt["beacon_at"] else 0)
         if attempt["seq"] >= 0:
@@ -173,32 +178,38 @@ def _deliver(
 ) -> int:
     sender, layer, seq, fresh_span = packet["relay"], packet["layer"], packet["seq"], channel.fresh_span
     cell = cell_of(payloads.ring, layer, seq) if seq >= 0 else -1
-    for edge in range(channel.first_edge[sender], channel.first_edge[sender + 1]):
+    seen = payloads.seen[cell]
+    for edge in range(np.uint64(channel.first_edge[sender]), np.uint64(channel.first_edge[sender + 1])):
         relay = channel.receiver[edge]
         if not channel.live[relay] or channel.cut[edge]:
             continue
-        draw = _mix(chance + relay)
-        if packet["collided"] or (draw & 0xFFFFFF) < channel.loss[edge] * 0x1000000:
+        if packet["collided"] or (
+            channel.loss[edge] > 0 and (_mix(chance + relay) & 0xFFFFFF) < channel.loss[edge] * 0x1000000
+        ):
             loss = lost[losses]
             loss["slot"], loss["relay"], loss["sender"] = packet["slot"], relay, sender
             losses += 1
             continue
         row = inboxes.row[relay]
-        if cell >= 0 and not payloads.seen[cell, relay]:
-            payloads.seen[cell, relay] = True
-            place = -1
+        if cell >= 0 and not seen[relay]:
+            seen[relay] = True
+            place = _NOT_IN_INBOX
             if row >= 0 and inboxes.used[row, VIDEO] < inboxes.video.shape[1]:
                 place = inboxes.used[row, VIDEO]
                 inboxes.used[row, VIDEO] += 1
                 inboxes.video[row, place, 0], inboxes.video[row, place, 1] = layer, 0
                 inboxes.video[row, place, 2], inboxes.video[row, place, 3] = sender, seq
-            newest = fresh_span[relay, layer, 1] & channel.fresh.shape[2] - 1
-            if fresh_span[relay, layer, 1] - fresh_span[relay, layer, 0] < channel.fresh.shape[2]:
+            room = channel.fresh.shape[2]
+            if (
+                channel.order_age[relay] != NO_ORDER
+                and fresh_span[relay, layer, 1] - fresh_span[relay, layer, 0] < room
+            ):
+                newest = fresh_span[relay, layer, 1] & room - 1
                 channel.fresh[relay, layer, newest, 0], channel.fresh[relay, layer, newest, 1] = seq, place
                 fresh_span[relay, layer, 1] += 1
         if row < 0:
             continue
-        noise_ns = channel.noise_ns[(draw >> 24 & 0xFFFFFF) * len(channel.noise_ns) >> 24]
+        noise_ns = channel.noise_ns[(_mix(chance + relay) >> 24 & 0xFFFFFF) * len(channel.noise_ns) >> 24]
         clock_ns = packet["start_ns"] * (1 + channel.rate[relay]) + channel.offset_ns[relay] + noise_ns
         channel.tally[edge, 0] += 1
         channel.tally[edge, 1] += round(clock_ns)
@@ -218,26 +229,26 @@ def _deliver(
 
 @native_borrowing
 def _list_beacons(channel: Channel, inboxes: Inboxes, batch: Octets, frame: int) -> None:
-    for sender in range(len(channel.live)):
-        for edge in range(channel.first_edge[sender], channel.first_edge[sender + 1]):
-            packets, beacon_at = channel.tally[edge, 0], channel.tally[edge, 3]
-            if packets == 0:
-                continue
-            row = inboxes.row[channel.receiver[edge]]
-            at, heard = 0, inboxes.heard[row]
-            if beacon_at > 0:
-                while at < inboxes.used[row, HEARD] and read(heard, at, 2) != sender:
-                    at += HEARD_BYTES
-                if at == inboxes.used[row, HEARD]:
-                    inboxes.used[row, HEARD] += HEARD_BYTES
-                    write(heard, at, 3, sender)
-                heard[at + 2], heard[at + 3] = min(heard[at + 2] + 1, 255), min(packets, 255)
-                write(heard, at + 4, 8, frame * channel.frame_ns + channel.tally[edge, 1] // packets)
-                write(heard, at + 12, 4, channel.tally[edge, 2] // packets)
-                copy(heard, at + 16, batch, beacon_at - 8, 5)  # the order's epoch and repeat
-                copy(heard, at + 21, batch, beacon_at, BEACON_BYTES)
-            for k in range(4):
-                channel.tally[edge, k] = 0
+    for position in range(len(channel.tallied)):
+        edge, sender = channel.tallied[position, 0], channel.tallied[position, 1]
+        packets, beacon_at = channel.tally[edge, 0], channel.tally[edge, 3]
+        if packets == 0:
+            continue
+        row = inboxes.row[channel.receiver[edge]]
+        at, heard = 0, inboxes.heard[row]
+        if beacon_at > 0:
+            while at < inboxes.used[row, HEARD] and read(heard, at, 2) != sender:
+                at += HEARD_BYTES
+            if at == inboxes.used[row, HEARD]:
+                inboxes.used[row, HEARD] += HEARD_BYTES
+                write(heard, at, 3, sender)
+            heard[at + 2], heard[at + 3] = min(heard[at + 2] + 1, 255), min(packets, 255)
+            write(heard, at + 4, 8, frame * channel.frame_ns + channel.tally[edge, 1] // packets)
+            write(heard, at + 12, 4, channel.tally[edge, 2] // packets)
+            copy(heard, at + 16, batch, beacon_at - 8, 5)  # the order's epoch and repeat
+            copy(heard, at + 21, batch, beacon_at, BEACON_BYTES)
+        for k in range(4):
+            channel.tally[edge, k] = 0
 
 
 @native_borrowing

@@ -2,12 +2,15 @@
 
 Each inbox is answered by one order, so an order counts only if it answers the last inbox sent. The frame
 waits for a relay that is merely slow, but not for one that is known to be stopped, nor past `STALL_S`.
+
+Dozing relays are woken a frame early, just after the batch has gone, so that they work while the hub and
+the physics would leave most cores idle, and the next frame finds their orders ready.
 """
 
 import asyncio
 import select
 import socket
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from lanterncast.model.mesh import Mesh
 from lanterncast.nodes.air_messages import Batch, RadioNews, Switch
@@ -21,6 +24,8 @@ STALL_S = 2
 MAX_ORDER_BYTES = 4 << 20
 
 _WATCH_STEP_S = 0.25
+_BLOCK_S = 0.003
+"""How long the event loop may be kept waiting for one more answer."""
 
 
 async def run_shard(cluster: Cluster, mesh: Mesh, group: int) -> None:
@@ -58,7 +63,7 @@ class Shard(Replica):
         self._poller = select.epoll()
         self._gathering = False
         self._awaited: set[int] = set()
-        self._orders: list[tuple[int, bytes]] = []
+        self._orders: dict[int, bytes] = {}
 
     async def attach(self, name: str, connection: socket.socket) -> None:
         if name not in self._names:
@@ -74,14 +79,13 @@ class Shard(Replica):
         self.hub.send(RadioNews((relay,), "attached"))
 
     async def watch(self) -> None:
-        """Takes orders as they come, and gives up on relays once none has answered for `STALL_S`."""
-        asyncio.get_running_loop().add_reader(self._poller.fileno(), self._poll)
+        """Gives up on relays once none has answered for `STALL_S`."""
         await self.started.wait()
         progress, idle_s = (0, 0), 0.0
         while True:
             await asyncio.sleep(_WATCH_STEP_S)
             before, progress = progress, (self.air.frame, len(self._awaited))
-            idle_s = idle_s + _WATCH_STEP_S if progress == before and self._awaited else 0
+            idle_s = idle_s + _WATCH_STEP_S if progress == before and self._gathering else 0
             if idle_s >= STALL_S:
                 stalled = tuple(self._awaited)
                 for relay in stalled:
@@ -91,6 +95,8 @@ class Shard(Replica):
 
     def switched(self, switch: Switch) -> None:
         relay = switch.relay
+        self._awaited.discard(relay)
+        self._orders.pop(relay, None)
         if switch.do == "boot" and relay in self._arriving:
             radio = self._radios[relay] = _Radio(relay, self._arriving.pop(relay))
             self._by_fd[radio.connection.fileno()] = radio
@@ -100,26 +106,40 @@ class Shard(Replica):
 
     def gather(self) -> None:
         self._gathering = True
-        for relay, inbox in self.air.wakes():
-            if radio := self._radios.get(relay):
-                radio.owed += 1
-                if not radio.stalled:
-                    self._awaited.add(relay)
-                self._send(radio, framed(inbox))
-        self._poll()
+        self._hand_out(self.air.wakes())
+        self._poll(0)
+        while self._awaited and self._poll(_BLOCK_S):
+            pass
+        if self._awaited:
+            asyncio.get_running_loop().add_reader(self._poller.fileno(), self._take_stragglers)
+        self._answer_if_complete()
 
     def excuse(self, relays: Sequence[int]) -> None:
         self._awaited.difference_update(relays)
         self._answer_if_complete()
 
-    def _poll(self) -> None:
-        for fd, events in self._poller.poll(0):
+    def _hand_out(self, inboxes: Iterable[tuple[int, memoryview]]) -> None:
+        for relay, inbox in inboxes:
+            if radio := self._radios.get(relay):
+                radio.owed += 1
+                if not radio.stalled:
+                    self._awaited.add(relay)
+                self._send(radio, framed(inbox))
+
+    def _take_stragglers(self) -> None:
+        self._poll(0)
+        self._answer_if_complete()
+
+    def _poll(self, seconds: float) -> bool:
+        """Says whether any radio was ready."""
+        ready = self._poller.poll(seconds, len(self._names))
+        for fd, events in ready:
             radio = self._by_fd[fd]
             if events == select.EPOLLOUT:
                 self._send(radio, b"")
             else:
                 self._receive(radio)
-        self._answer_if_complete()
+        return bool(ready)
 
     def _send(self, radio: _Radio, data: bytes) -> None:
         was_blocked = bool(radio.unsent)
@@ -145,7 +165,7 @@ class Shard(Replica):
             return
         if radio.relay in self._awaited:
             self._awaited.remove(radio.relay)
-            self._orders.append((radio.relay, orders[-1]))
+            self._orders[radio.relay] = orders[-1]
         elif radio.stalled:
             radio.stalled = False
             self.hub.send(RadioNews((radio.relay,), "answering"))
@@ -160,5 +180,7 @@ class Shard(Replica):
     def _answer_if_complete(self) -> None:
         if self._gathering and not self._awaited:
             self._gathering = False
-            orders, self._orders = self._orders, []
-            self.hub.send(Batch(self.air.frame, self.air.compact(orders)))
+            asyncio.get_running_loop().remove_reader(self._poller.fileno())
+            self.hub.send(Batch(self.air.frame, self.air.compact(list(self._orders.items()))))
+            self._orders.clear()
+            self._hand_out(self.air.early_wakes())

@@ -6,6 +6,9 @@ turn where no stream flows.
 Gateways start a *pulse* every few frames. A sender wakes in the frame after the pulse reaches it, and leaves
 a standing order until the next, so news loses no speed although senders mostly sleep. A sender that wakes to
 no new pulse stays awake, so a wave that must find a new way round a failure is not slowed either.
+
+Turns can carry a pulse by a short cut, ahead of the wave. A sender that took it would then wait awake for the
+wave to catch up, and so would all below it. So it takes one only when adrift, and as barely newer.
 """
 
 import math
@@ -24,6 +27,8 @@ PULSE_FRAMES = MAX_STANDING_FRAMES
 DEPTHS = 32
 """The pulse field is the pulse's age times this, plus the sender's hops from a gateway modulo this."""
 NO_PULSE = 0xFFFF // DEPTHS
+SHORT_CUT_FRAMES = 100
+"""How far a sender's pulse may fall behind the one that it takes from a turn."""
 RESTFUL_STEPS = BOUND_STEPS * 2 // 3
 """With a larger clock bound a sender takes the time afresh in every frame."""
 FURTHEST = 0x7FFF
@@ -43,9 +48,9 @@ class Beacons:
         self._gateway = gateway
         self._pulse_frame = NEVER
         self._depth = 0
-        self._leased = False
+        self._leased = self._streaming = False
 
-    def hear(self, records: bytes | memoryview, local_ns: int) -> int:
+    def hear(self, records: bytes, local_ns: int) -> int:
         """Takes the beacons of one inbox, and returns the frame that comes next."""
         clock, hear_neighbour = self.clock, self.neighbours.hear
         now = clock.frame_at(local_ns)
@@ -61,7 +66,11 @@ class Beacons:
             if (steps := steps + repeat + (now - frame) * aging) < best_steps:
                 best_steps, best_time = steps, (frame, record)
             age = pulse // DEPTHS
-            if made - age >= best_route[0] and age < NO_PULSE and (good or self._adrift(frame)):
+            if (
+                made - age >= best_route[0]
+                and age < NO_PULSE
+                and ((good and streaming >= self._streaming) or self._adrift(frame))
+            ):
                 nearness = (self._depth - pulse + DEPTHS // 2) % DEPTHS
                 best_route = max(best_route, (made - age, streaming, nearness, sender, pulse))
             if made + horizon > horizon_heard or not self._leased:
@@ -74,7 +83,10 @@ class Beacons:
         if self._gateway:
             self._pulse_frame, self.pulse_heard_frame = now - now % PULSE_FRAMES, now
         elif best_route[0] > self._pulse_frame:
-            self._pulse_frame, streaming, _, self.upstream, pulse = best_route
+            pulse_frame, streaming, _, self.upstream, pulse = best_route
+            if self._streaming and not streaming:
+                pulse_frame = max(self._pulse_frame + 1, pulse_frame - SHORT_CUT_FRAMES)
+            self._pulse_frame = pulse_frame
             self.pulse_heard_frame, self._depth = now, (pulse + 1) % DEPTHS if streaming else self._depth
         if self.leases is None and (self._gateway or records):
             self.leases = Leases(now)
@@ -110,6 +122,7 @@ class Beacons:
         lasting_steps = bound_steps + (PROMISED_FRAMES + PULSE_FRAMES) * self.clock.steps_per_frame
         if streaming and left >= PROMISED_FRAMES + PULSE_FRAMES and lasting_steps < BOUND_STEPS:
             left |= STREAMING
+        self._streaming = left >= STREAMING
         pulse = max(0, min(frame - self._pulse_frame, NO_PULSE)) * DEPTHS + self._depth
         start, horizon, below = stamp.start - frame, stamp.horizon - frame, stamp.epoch - stamp.previous
         if abs(horizon) > FURTHEST or start > FURTHEST:

@@ -29,6 +29,8 @@ LISTEN = 1
 STAND = 2
 """While asleep, `FORWARD` in the same stream slots with the same beacon. Wake early on an urgent note."""
 MAX_STANDING_FRAMES = 4
+DOZE = 3
+"""Take the inbox a frame before the next order is due, and have that frame in which to answer."""
 
 ENTRY = Struct("<HBBIHH")
 """Slot, layer (0 in a turn), action, seq, and the lengths of the notes and the payload that follow."""
@@ -46,14 +48,15 @@ WAKING_KINDS = 4
 """A note of a lower kind ends a standing order. The others wait for it to lapse."""
 EVERYONE = 0xFFFF
 
-INBOX = Struct("<qHH")
-"""A coarse reading of the clock, then how many `HEARD` records and `RUN`s follow. Notes fill the rest."""
+INBOX = Struct("<qHHB")
+"""A coarse reading of the clock, how many `HEARD` records and `RUN`s follow, and the *lead*: how many frames
+will pass before the one that the order is for. Notes fill the rest."""
 
 HEARD = Struct("<HBBqiIB" + _BEACON_FIELDS)
 """A neighbour, how many of its beacons were heard, and of the last frame with one: how many packets, their
 mean arrival time, their mean nominal offset into the frame (ns), their epoch, how many frames their order
 had already stood, and the beacon."""
 
-RUN = Struct("<BBHIHH")
-"""New payloads of one size with consecutive seqs, which follow: layer, whether the radio has already
-forwarded them, the first one's sender and seq, their count and their size."""
+RUN = Struct("<BBHII")
+"""New payloads with consecutive seqs, all but the last of full size, which follow end to end: layer, whether
+the radio has already forwarded them, the first one's sender and seq, and their bytes in all."""

@@ -8,10 +8,8 @@ Invariant: it sends only while its clock is within half the guard (`clock`) and 
 """
 
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
-from functools import lru_cache
-from struct import Struct
 from typing import Literal
 
 from lanterncast.model.mesh import Layer, Mesh, Radio
@@ -20,7 +18,7 @@ from lanterncast.protocol.cable import Feed, Report
 from lanterncast.protocol.clock import BOUND_STEPS
 from lanterncast.protocol.gossip import Gossip
 from lanterncast.protocol.notes import CHUNK, RESEND, SEATS, WANT, note, split_notes
-from lanterncast.protocol.radio import HEARD, INBOX, LISTEN, ORDER, RUN, SLEEP, STAND
+from lanterncast.protocol.radio import DOZE, HEARD, INBOX, LISTEN, ORDER, RUN, SLEEP, STAND
 from lanterncast.protocol.seats import Seat, Usher, read_seat, seat_in
 from lanterncast.protocol.stream import REQUEST, LayerStream
 from lanterncast.protocol.tables import Tables
@@ -84,9 +82,9 @@ class Relay:
         self._booting = True
         self._wake_frame = self._pictures_frame = 0
 
-    def step(self, inbox: bytes | memoryview) -> bytes:
-        """Takes an inbox and gives the order for the next frame."""
-        local_ns, heard, runs = INBOX.unpack_from(inbox)
+    def step(self, inbox: bytes) -> bytes:
+        """Takes an inbox and gives the order for the next frame, or the one after if the inbox has a lead."""
+        local_ns, heard, runs, lead = INBOX.unpack_from(inbox)
         at = INBOX.size + heard * HEARD.size
         if self._beacons.clock.frame_at(local_ns) > self._wake_frame + 1:
             self._lose_touch()  # this process was stopped
@@ -94,13 +92,12 @@ class Relay:
         while self._feeds:
             self._take_feed(self._feeds.popleft())
         for _ in range(runs):
-            layer, forwarded, sender, seq, count, size = RUN.unpack_from(inbox, at)
-            payloads = _splitter(count, size)(inbox, at + RUN.size)
-            self._streams[layer - 1].receive(seq, payloads, sender, forwarded, frame)
-            at += RUN.size + count * size
+            layer, forwarded, sender, seq, size = RUN.unpack_from(inbox, at)
+            at += RUN.size + size
+            self._streams[layer - 1].receive(seq, inbox[at - size : at], sender, forwarded, frame)
         if at < len(inbox):
-            self._read_notes(bytes(inbox[at:]))
-        return self._order(frame)
+            self._read_notes(inbox[at:])
+        return self._order(frame, frame + lead)
 
     def set_viewers(self, access_point: int, counts: Sequence[int]) -> None:
         if self._witness.set_viewers(access_point, counts):
@@ -128,7 +125,7 @@ class Relay:
                 self._gossip.hear_bulletin(bulletin)
         for layer, seq, payload in feed.packets:
             if 1 <= layer <= len(self._streams) and 0 < len(payload) <= self.config.radio.payload_bytes:
-                self._streams[layer - 1].receive(seq, (payload,), self.config.index, False, self.frame)
+                self._streams[layer - 1].receive(seq, payload, self.config.index, False, self.frame)
 
     def _read_notes(self, notes: bytes) -> None:
         for kind, body in split_notes(notes):
@@ -137,17 +134,18 @@ class Relay:
             elif kind == WANT:
                 self._gossip.hear_want(body)
             elif kind == SEATS:
-                self._seat = self._seat or read_seat(body, self.config.index)
+                self._sit(self._seat or read_seat(body, self.config.index))
             elif kind in BY_PRIORITY:
                 self._uplink.add(kind, body, self.frame)
             elif kind == RESEND and len(body) == REQUEST.size and 1 <= body[0] <= len(self._streams):
                 layer, low_bits, wanted = REQUEST.unpack(body)
                 self._streams[layer - 1].hear_request(low_bits, wanted, self.frame)
 
-    def _order(self, frame: int) -> bytes:
+    def _order(self, frame: int, due: int) -> bytes:
+        """All before `frame` has been heard, and the order is for `due`."""
         beacons, transmitter = self._beacons, self._transmitter
-        lease_left = beacons.lease_left(frame)
-        leases, bound_steps = beacons.leases, beacons.clock.bound_steps(frame)
+        lease_left = beacons.lease_left(due)
+        leases, bound_steps = beacons.leases, beacons.clock.bound_steps(due)
         self.epoch = leases.epoch if leases else 0
         if (self.epoch, self._tables.newest) != self._tables_used:
             self._use_tables()
@@ -155,12 +153,11 @@ class Relay:
         if not (leases and self.epoch and seat) or bound_steps > BOUND_STEPS:
             self._lose_touch()
             self._tend_streams(frame, streaming=False, speaking=False)
-            self._wake_frame = frame + (1 if self.config.gateway else LONGEST_SLEEP_FRAMES)
-            return ORDER.pack(0, 0, 0, self._wake_frame - frame, LISTEN, 0, b"")
+            self._wake_frame = due + (1 if self.config.gateway else LONGEST_SLEEP_FRAMES)
+            return ORDER.pack(0, 0, 0, self._wake_frame - due, LISTEN, 0, b"")
 
-        beacons.neighbours.cycle_frames = seat.cycle_frames
         streaming = lease_left > 0 and transmitter.slot_count > 0
-        to_turn = (seat.phase - frame) % seat.cycle_frames if seat.phase >= 0 else LONGEST_SLEEP_FRAMES
+        to_turn = (seat.phase - due) % seat.cycle_frames if seat.phase >= 0 else LONGEST_SLEEP_FRAMES
         self._tend_streams(frame, streaming=streaming, speaking=streaming or not to_turn)
         self._watch_links(frame, seat)
         transmitter.next_hop = beacons.next_hop(frame) if self._uplink.waiting else None
@@ -176,17 +173,17 @@ class Relay:
             transmitter.fill_turn(parts, seat.slot, seats, with_beacon=not streaming, offer=offer)
         entries = transmitter.slot_count * streaming + (not to_turn)
         to_turn = to_turn or seat.cycle_frames
+        mode = STAND if streaming else SLEEP
         if streaming and not transmitter.behind():
-            sleep = min(beacons.frames_to_pulse(frame, bound_steps), lease_left)
+            sleep = min(beacons.frames_to_pulse(due, bound_steps), lease_left)
             sleep = min(sleep, to_turn) if offer or self._uplink.waiting else sleep
         elif self._streams[0].keeps or self.config.gateway:
             sleep = 1
         else:
-            sleep = min(to_turn, LONGEST_SLEEP_FRAMES)
-        self._wake_frame = frame + sleep
-        beacon = beacons.beacon(frame, bound_steps, lease_left, leases.stamp, streaming)
-        mode = STAND if streaming else SLEEP
-        parts[0] = ORDER.pack(*beacons.clock.timing(frame), self.epoch, sleep, mode, entries, beacon)
+            sleep, mode = min(to_turn, LONGEST_SLEEP_FRAMES), DOZE
+        self._wake_frame = due + sleep
+        beacon = beacons.beacon(due, bound_steps, lease_left, leases.stamp, streaming)
+        parts[0] = ORDER.pack(*beacons.clock.timing(due), self.epoch, sleep, mode, entries, beacon)
         return b"".join(parts)
 
     def _use_tables(self) -> None:
@@ -196,7 +193,7 @@ class Relay:
         if tables.layout is None:
             return
         tables.retire(self.epoch)
-        self._seat = seat_in(tables.layout, index)
+        self._sit(seat_in(tables.layout, index))
         own = {
             epoch: rows[index]
             for epoch, rows in tables.rows.items()
@@ -209,6 +206,11 @@ class Relay:
             stream.keeps = layer <= kept
             if switched and offered and layer > max(offered.values()) and not self.config.gateway:
                 self.pictures.skip(layer)
+
+    def _sit(self, seat: Seat | None) -> None:
+        self._seat = seat
+        if seat:
+            self._beacons.neighbours.cycle_frames = seat.cycle_frames
 
     def _seats_to_offer(self, seat: Seat) -> bytes:
         layout, neighbours = self._tables.layout, self._beacons.neighbours
@@ -253,8 +255,3 @@ class Relay:
     def _lose_touch(self) -> None:
         self._beacons.neighbours.lose_touch()
         self._witness.lose_touch()
-
-
-@lru_cache(maxsize=256)
-def _splitter(count: int, size: int) -> Callable[[bytes | memoryview, int], tuple[bytes, ...]]:
-    return Struct(f"{size}s" * count).unpack_from

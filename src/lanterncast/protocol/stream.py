@@ -8,7 +8,7 @@ new epoch moves a relay to a shorter path, which is why a switch costs no pictur
 """
 
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Iterator
 from heapq import heappop, heappush
 from struct import Struct
 
@@ -45,7 +45,7 @@ class LayerStream:
         self.source = 0
         self.asks = 0
         """Requests made since a hole was last filled."""
-        self._layer, self._slots = layer, slots
+        self._layer, self._slots, self._stride = layer, slots, radio.payload_bytes
         self._late_frames = radio.frames(NEARLY_LATE_S)
         self._pictures = pictures
         self._expected = -1
@@ -54,25 +54,25 @@ class LayerStream:
         self._arrivals: dict[int, int] = {}
         """By place in `_ready`, when those that came out of order arrived. Breaks are dated by it."""
         self._history_span = radio.frames(HISTORY_S) * slots
-        self._history: deque[tuple[int, Sequence[bytes]]] = deque(maxlen=self._history_span)
+        self._history: deque[tuple[int, bytes]] = deque(maxlen=self._history_span)
         self._passed: dict[int, int] = {}
         self._top = self._shed_below = self._ask_frame = self._heard_frame = 0
         self._max_gap = radio.frames(LONGEST_GAP_S) * slots
         self._patience_frames = radio.frames(PATIENCE_S)
         self._restart_frames = radio.frames(RESTART_AFTER_S)
 
-    def receive(self, seq: int, payloads: Sequence[bytes], sender: int, forwarded: int, frame: int) -> None:
-        """Consecutive packets from `seq` on."""
+    def receive(self, seq: int, run: bytes, sender: int, forwarded: int, frame: int) -> None:
+        """Consecutive packets from `seq` on, end to end. They are cut apart only if something is amiss."""
         if seq == self._expected and not self._early:
-            self._expected, self.source = seq + len(payloads), sender
-            self._ready += payloads
+            self._expected, self.source = seq + 1 + (len(run) - 1) // self._stride, sender
+            self._ready.append(run)
             if self.keeps:
-                self._keep(seq, payloads, forwarded)
+                self._keep(seq, run, forwarded)
             return
-        for number, payload in enumerate(payloads, seq):
+        for number, payload in self._packets(seq, run):
             unwanted = number < self._expected and number not in self.holes
             if self._receive_out_of_order(number, payload, sender, frame) and self.keeps:
-                self._keep(number, (payload,), forwarded or unwanted)
+                self._keep(number, payload, forwarded or unwanted)
 
     def hand_on(self, frame: int) -> None:
         """Gives the packets that are in order to the reassembler."""
@@ -127,10 +127,13 @@ class LayerStream:
             heappop(self.queue)
         return heappop(self.queue)
 
-    def _keep(self, seq: int, payloads: Sequence[bytes], forwarded: int) -> None:
-        self._history.append((seq, payloads))
+    def _packets(self, seq: int, run: bytes) -> Iterator[tuple[int, bytes]]:
+        return enumerate([run[at : at + self._stride] for at in range(0, len(run), self._stride)], seq)
+
+    def _keep(self, seq: int, run: bytes, forwarded: int) -> None:
+        self._history.append((seq, run))
         if not forwarded:
-            for packet in enumerate(payloads, seq):
+            for packet in self._packets(seq, run):
                 heappush(self.queue, packet)
 
     def _shed_if_late(self, frame: int) -> None:
@@ -144,9 +147,9 @@ class LayerStream:
             self.queue.clear()
 
     def _recall(self, seq: int) -> bytes:
-        for first, payloads in reversed(self._history):
-            if first <= seq < first + len(payloads):
-                return payloads[seq - first]
+        for first, run in reversed(self._history):
+            if 0 <= (at := (seq - first) * self._stride) < len(run):
+                return run[at : at + self._stride]
         return b""
 
     def _receive_out_of_order(self, seq: int, payload: bytes, sender: int, frame: int) -> bool:

@@ -4,7 +4,7 @@ Nothing here reads the wall clock or an unseeded source of chance, so a seed fix
 """
 
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 
 from msgspec import Struct
@@ -67,6 +67,7 @@ class Simulation:
             drift_ppm=scenario.drift_ppm,
             owned=range(len(mesh.relays)),
         )
+        self._orders: dict[int, bytes] = {}
         self._relays = [_RelayNode() for _ in mesh.relays]
         for index, node in enumerate(self._relays):
             self._boot_relay(index, node)
@@ -163,19 +164,24 @@ class Simulation:
         """Plays one frame."""
         self._tick_cables()
         self._feed_gateways()
-        orders = []
-        for index, inbox in self._air.wakes():
+        self._wake(self._air.wakes())
+        batch = self._air.compact(list(self._orders.items()))
+        self._orders.clear()
+        self._wake(self._air.early_wakes())
+        self._air.step(batch)
+        self.record.sent.add(self._air.sent())
+        self.record.lost.add(self._air.lost())
+
+    def _wake(self, inboxes: Iterable[tuple[int, memoryview]]) -> None:
+        for index, inbox in inboxes:
             relay = self._relays[index].relay
             assert relay is not None
-            orders.append((index, relay.step(inbox)))
+            self._orders[index] = relay.step(bytes(inbox))
             if served := relay.pictures.served:
                 self.record.served.add([(frame, index, layers) for frame, layers in served])
                 served.clear()
             if self.mesh.relays[index].gateway and (report := relay.take_report()):
                 self.controllers.broadcast(report)
-        self._air.step(self._air.compact(orders))
-        self.record.sent.add(self._air.sent())
-        self.record.lost.add(self._air.lost())
 
     def _tick_cables(self) -> None:
         self.controllers.frame = self.frame

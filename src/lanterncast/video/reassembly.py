@@ -10,7 +10,6 @@ are joined only for the layers that someone watches.
 import math
 from collections import deque
 from collections.abc import Callable
-from operator import itemgetter
 from typing import NamedTuple
 
 from lanterncast.model.mesh import Radio
@@ -33,10 +32,9 @@ MAX_WAITING_RECORDS = 2 * PICTURES_PER_S
 _NEVER = -(1 << 40)
 _HEADER_BYTES = RECORD.size
 _unpack_header = RECORD.unpack_from
-_body = itemgetter(slice(OFFSET_BYTES, None))
 
 _Record = tuple[int, int, int, list[bytes], int, int]
-"""Picture number, encoder's frame, flags, the payloads that hold it, its start in the first, its size."""
+"""Picture number, encoder's frame, flags, the runs that hold it, its start in the first, its size."""
 
 
 class WholePicture(NamedTuple):
@@ -47,11 +45,12 @@ class WholePicture(NamedTuple):
     keyframe: bool
     records: list[_Record]
     """One for each layer."""
+    payload_bytes: int
     early: bool = False
     """It is still waiting for layers, or behind a picture that is, and will come again unless it breaks."""
 
     def layers(self, count: int | None = None, skip: int = 0) -> list[bytes]:
-        return [_join(record) for record in self.records[skip:count]]
+        return [_join(record, self.payload_bytes) for record in self.records[skip:count]]
 
 
 class _Stream:
@@ -79,6 +78,7 @@ class Reassembler:
         self.on_picture: Callable[[WholePicture], None] | None = None
         self._streams = [_Stream() for _ in range(layer_count)]
         self._base = self._streams[0].whole
+        self._stride = radio.payload_bytes
         self._interval_frames = math.ceil(1000 / PICTURES_PER_S / radio.frame_ms)
         self._late_frames = radio.frames(LATE_S)
         self._gap_frames = radio.frames(GAP_S) + self._interval_frames
@@ -90,36 +90,46 @@ class Reassembler:
         self._number = self._encoded_frame = _NEVER
         self._polled_frame = 0
 
-    def push(self, layer: int, payloads: list[bytes], frame: int) -> None:
-        """The next packets of a layer, in order and without gaps, which arrived by `frame`."""
-        if not payloads:
+    def push(self, layer: int, runs: list[bytes], frame: int) -> None:
+        """The next packets of a layer, in order and without gaps, which arrived by `frame`.
+
+        A run is one payload, or several end to end, of which only the last may be short.
+        """
+        if not runs:
             return
-        stream = self._streams[layer - 1]
+        stream, stride = self._streams[layer - 1], self._stride
         stream.heard_frame = frame
         missing, record = stream.missing_bytes, stream.open
-        for payload in payloads:
-            end = len(payload)
+        for run in runs:
+            end, run_end = 0, len(run)
             if missing:
-                record[3].append(payload)
-                at = OFFSET_BYTES + missing
-                if at > end:
-                    missing = at - end if end > OFFSET_BYTES else 0
-                    continue
-                stream.whole.append((record, frame))
-                missing = 0
-            else:
-                at = OFFSET_BYTES + int.from_bytes(payload[:OFFSET_BYTES], "little")
-            while at + _HEADER_BYTES <= end:
-                size, number, encoded_frame, flags = _unpack_header(payload, at)
-                if size > MAX_RECORD_BYTES:
-                    break
-                at += _HEADER_BYTES
-                record = (number, encoded_frame, flags, [payload], at, size)
-                at += size
-                if at > end:
-                    missing = at - end
-                else:
+                record[3].append(run)
+            while end < run_end:
+                if missing:
+                    passed = min((missing - 1) // (stride - OFFSET_BYTES), (run_end - end - 1) // stride)
+                    missing -= passed * (stride - OFFSET_BYTES)
+                    end += passed * stride
+                body, end = end + OFFSET_BYTES, min(end + stride, run_end)
+                if missing:
+                    at = body + missing
+                    if at > end:
+                        missing = at - end if end > body else 0
+                        break
                     stream.whole.append((record, frame))
+                    missing = 0
+                else:
+                    at = body + int.from_bytes(run[body - OFFSET_BYTES : body], "little")
+                while at + _HEADER_BYTES <= end:
+                    size, number, encoded_frame, flags = _unpack_header(run, at)
+                    if size > MAX_RECORD_BYTES:
+                        break
+                    at += _HEADER_BYTES
+                    record = (number, encoded_frame, flags, [run], at, size)
+                    at += size
+                    if at > end:
+                        missing = at - end
+                    else:
+                        stream.whole.append((record, frame))
         stream.missing_bytes, stream.open = missing, record
 
     def encoded_frame(self, layer: int) -> int:
@@ -182,7 +192,7 @@ class Reassembler:
         streams = self._streams[:count]
         if (on_picture := self.on_picture) is not None:  # read once: the viewers' thread may clear it
             records = [stream.whole[0][0] for stream in streams]
-            on_picture(WholePicture(number, encoded_frame, flags >= KEYFRAME, records))
+            on_picture(WholePicture(number, encoded_frame, flags >= KEYFRAME, records, self._stride))
         arrived = _NEVER
         for stream in streams:
             if (own := stream.whole.popleft()[1]) > arrived:
@@ -220,7 +230,9 @@ class Reassembler:
             top = self._streams[count - 1]
             if number > top.offered:
                 top.offered = number
-                on_picture(WholePicture(number, encoded_frame, flags >= KEYFRAME, records, early=True))
+                on_picture(
+                    WholePicture(number, encoded_frame, flags >= KEYFRAME, records, self._stride, early=True)
+                )
 
     def _fall(self, layers: int, frame: int) -> None:
         for left in reversed(range(layers, self.layers)):
@@ -232,7 +244,15 @@ class Reassembler:
         return min(stream.arrived + self._interval_frames, frame)
 
 
-def _join(record: _Record) -> bytes:
-    _, _, _, payloads, start, size = record
-    start -= OFFSET_BYTES
-    return b"".join(map(_body, payloads))[start : start + size]
+def _join(record: _Record, stride: int) -> bytes:
+    _, _, _, runs, start, size = record
+    first = (start - 1) // stride * stride
+    start -= first + OFFSET_BYTES
+    bodies, wanted = [], start + size
+    for run in runs:
+        for at in range(first, len(run), stride):
+            bodies.append(body := run[at + OFFSET_BYTES : at + stride])
+            if (wanted := wanted - len(body)) <= 0:
+                break
+        first = 0
+    return b"".join(bodies)[start : start + size]

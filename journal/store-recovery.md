@@ -46,12 +46,38 @@ syncs that index only with the next entry. Killing all three just after an ackno
 Not built: patching the commit index in a copy of the log, which depends on etcd's private file format; and a second, file-based
 copy of the state acknowledged by a majority, which would have been a replication protocol beside etcd's.
 
-## The price: it waits for everyone
+## A bare majority
 
-After a majority has died, a bare majority of kept disks cannot go on. "A is back with its own disk and B is away" looks to A and
-C exactly like "A is back with an old disk, C lagged, and only B has the last epoch". Promise 2 comes before promise 4, since the
-stream carries on meanwhile. If controllers die one at a time, removing each dead member early would let the last survivor prove
-that it has everything. That does nothing for deaths at the same moment, and was not built.
+At first the store waited for everyone. "A is back with its own disk and B is away" looks to A and C exactly like "A is back
+with an old disk, C lagged, and only B has the last epoch". But the contract lets an outage wait only for the *majority*. The
+outside checker measured a 6.8 s outage, and the swarm met the case in 4 seeds of 2,200. We called it a known limit, which was
+a name for a broken promise.
+
+No rule that reads only disks can tell the two apart, so something else has to remember, or the difference must not matter.
+Only the last of these was built; the others fell on paper.
+
+| Option | Why not |
+|---|---|
+| Leap: never let an epoch's number pass the frame's, and after a doubtful founding jump to the frame | The only one that also covers power cuts. But an old disk would vote without catching up, and a commit would really be gone. The lost epoch's lease length is gone too, and a restarted head-end must wait that out. |
+| The head-end or the gateways as witnesses | A restarted head-end is one of the two things that need the store, and it has forgotten. Any gateway may be dead. |
+| A survivor that holds a lease on being up to date | It must also prove that the others died before the lease ran out, and it is no help when all three die. |
+| The identity of the files (inode, ctime) | Tells a copied folder from a kept one, but not a rolled-back volume. Unsafe in just the case that matters. |
+| **A watermark in the keeper's memory** | Chosen. Memory can be lost but not restored, and a lost one is known to be lost. |
+
+A commit is shown only once a majority of watermarks have risen to it, so any later majority contains one that knows. The extra
+round did not show in the time of a commit: medians of 5.7 and 6.1 ms with it, 7.9 ms without, each on a machine of its own.
+
+Founding without everyone brought in Paxos's problems, which we found by writing out the argument and not by test. Two
+foundings from rolled-back disks could use the same revisions, so watermarks also keep a generation. A founding could show an
+unsettled commit that an absent disk's later one would outrank, so the seed is renumbered. And with more than one possible
+founder, an answer no longer proved that a wait was still going on.
+
+The first torture of it showed 49 s to heal. We suspected the new round, but it was three tortures sharing four busy cores: on
+machines of their own, old and new healed alike (medians of 0.18 s and 0.14 to 0.16 s). It did find a real stall, 9.85 s, in which
+the founder waited for the salvage of a controller that had just been paused. With the proof switched off, so that any majority
+founds, one of two 8-minute tortures lost commits; with it, none of ten did.
+
+What is left: if a majority of *machines* lose power and one stays away, the store still waits for it, or for a replacement.
 
 ## What the random faults found
 

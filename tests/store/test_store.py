@@ -4,6 +4,7 @@ import asyncio
 import functools
 import inspect
 import shutil
+from pathlib import Path
 
 import psutil
 from msgspec import structs
@@ -261,6 +262,18 @@ def test_a_store_that_cannot_be_read_is_not_started_afresh(tmp_path):
                 assert not await rig.try_commit(0)
                 await asyncio.sleep(0.05)
             assert (rig.disk(0) / "etcd" / "member").exists()
+
+    asyncio.run(story())
+
+
+def test_a_store_left_by_the_first_release_goes_on_from_its_last_epoch(tmp_path):
+    (tmp_path / "controller0").mkdir()
+    shutil.copy(Path(__file__).with_name("released.salvage"), tmp_path / "controller0" / "salvage")
+
+    async def story():
+        async with asyncio.timeout(PATIENCE_S), running_rig(tmp_path, 3) as rig:
+            assert (await rig.commit(1)).plan.epoch == 3
+            await assert_holds(rig, commit_of(2, mark=7), 2)
 
     asyncio.run(story())
 

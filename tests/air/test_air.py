@@ -176,6 +176,17 @@ def test_an_urgent_note_or_a_stop_ends_a_standing_order():
     assert air.sent()["relay"].tolist() == [5]
 
 
+def test_the_echo_of_a_note_to_everyone_is_delivered_but_wakes_nobody():
+    air, news, more = line(), note(1, EVERYONE, b"chunk number 1"), note(1, EVERYONE, b"another chunk")
+
+    def standing():
+        return {1: order(air, forward(1), sleep=4, mode=STAND)}
+
+    assert 1 in play(air, standing() | {0: order(air, send(10, notes=news))})
+    assert 1 not in play(air, standing() | {2: order(air, send(10, notes=news))})
+    assert len(play(air, {0: order(air, send(10, notes=more))})[1]["notes"]) == 2
+
+
 def test_loss_and_reading_noise_have_the_stated_sizes():
     air = line()
     air.set_loss(0.2, [(0, 1)])

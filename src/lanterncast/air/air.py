@@ -118,7 +118,7 @@ class Air:
         self._payloads.seen[:, relay] = False
         self.silence(relay)
         if (row := self._inboxes.row[relay]) >= 0:
-            self._inboxes.used[row] = 0
+            self._inboxes.used[row] = self._inboxes.echoes[row] = 0
         self.resume(relay)
 
     def silence(self, relay: int) -> None:

@@ -5,7 +5,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from lanterncast.air.octets import Octets, copy, write
+from lanterncast.air.octets import Octets, copy, read, write
+from lanterncast.air.orders import NOTE_BYTES
 from lanterncast.air.payloads import Payloads, cell_of
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.native import native_borrowing
@@ -14,6 +15,7 @@ from lanterncast.protocol import radio
 INBOX_BYTES, HEARD_BYTES, RUN_BYTES = radio.INBOX.size, radio.HEARD.size, radio.RUN.size
 HEARD, NOTES, VIDEO = range(3)
 """The parts of an inbox, as columns of `Inboxes.used`."""
+REMEMBERED_NOTES = 127
 CLOCK_GRAIN_NS = 100_000
 """The reading that comes with a wake is too coarse to take true time from."""
 
@@ -25,6 +27,8 @@ class Inboxes(NamedTuple):
     """For every relay: its row, or -1."""
     used: NDArray[np.int32]
     urgent: NDArray[np.bool_]
+    echoes: NDArray[np.int64]
+    """The openings of recent notes to everyone, each at a place that its value decides."""
     heard: Octets
     notes: Octets
     video: NDArray[np.int64]
@@ -39,10 +43,26 @@ def new_inboxes(mesh: Mesh, owned: NDArray[np.int64]) -> Inboxes:
         row,
         np.zeros((len(owned), 3), np.int32),
         np.zeros(len(owned), np.bool_),
+        np.zeros((len(owned), REMEMBERED_NOTES), np.int64),
         np.zeros((len(owned), 2 * (max(map(len, mesh.neighbours)) + 1) * HEARD_BYTES), np.uint8),
         np.zeros((len(owned), mesh.radio.slots * mesh.radio.slot_bytes), np.uint8),
         np.zeros((len(owned), most_heard, 4), np.int64),
     )
+
+
+@native_borrowing
+def put_note(inboxes: Inboxes, row: int, note: Octets) -> None:
+    used = inboxes.used[row, NOTES]
+    if used + len(note) > inboxes.notes.shape[1]:
+        return
+    copy(inboxes.notes[row], used, note, 0, len(note))
+    inboxes.used[row, NOTES] += len(note)
+    if read(note, 0, 2) == radio.EVERYONE and len(note) >= NOTE_BYTES + radio.ECHO_BYTES:
+        opening = read(note, NOTE_BYTES, radio.ECHO_BYTES)
+        if inboxes.echoes[row, opening % REMEMBERED_NOTES] == opening:
+            return
+        inboxes.echoes[row, opening % REMEMBERED_NOTES] = opening
+    inboxes.urgent[row] |= read(note, 2, 2) >> radio.NOTE_LENGTH_BITS < radio.WAKING_KINDS
 
 
 @native_borrowing

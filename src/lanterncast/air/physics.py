@@ -12,13 +12,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lanterncast.air.clocks import Clocks
-from lanterncast.air.inboxes import HEARD, HEARD_BYTES, NOTES, VIDEO, Inboxes
+from lanterncast.air.inboxes import HEARD, HEARD_BYTES, VIDEO, Inboxes, put_note
 from lanterncast.air.octets import Octets, copy, read, write
 from lanterncast.air.orders import BEACON_BYTES, NO_ORDER, NOTE_BYTES, NOTE_LENGTH_MASK
 from lanterncast.air.payloads import Payloads, cell_of
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.native import native_borrowing
-from lanterncast.protocol.radio import EVERYONE, LINK_HEADER_BYTES, NOTE_LENGTH_BITS, WAKING_KINDS
+from lanterncast.protocol.radio import EVERYONE, LINK_HEADER_BYTES
 
 SENT = np.dtype(
     [
@@ -218,11 +218,8 @@ def _deliver(
         at = packet["notes_at"]
         while at < packet["notes_at"] + packet["notes_bytes"]:
             addressee, size = read(batch, at, 2), NOTE_BYTES + (read(batch, at + 2, 2) & NOTE_LENGTH_MASK)
-            used = inboxes.used[row, NOTES]
-            if addressee in (np.int64(relay), EVERYONE) and used + size <= inboxes.notes.shape[1]:
-                copy(inboxes.notes[row], used, batch, at, size)
-                inboxes.used[row, NOTES] += size
-                inboxes.urgent[row] |= read(batch, at + 2, 2) >> NOTE_LENGTH_BITS < WAKING_KINDS
+            if addressee in (np.int64(relay), EVERYONE):
+                put_note(inboxes, row, batch[at : at + size])
             at += size
     return losses
 

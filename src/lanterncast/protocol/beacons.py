@@ -22,7 +22,9 @@ from lanterncast.protocol.radio import BEACON, HEARD, MAX_STANDING_FRAMES
 
 STREAMING = 0x80
 """In the lease byte: the sender will be heard in each of the next `PROMISED_FRAMES`."""
-MAX_LEASE_LEFT = 0x7F
+IN_WAVE = 0x40
+"""In the lease byte: the beacon is from a stream slot, not a turn."""
+MAX_LEASE_LEFT = 0x3F
 PULSE_FRAMES = MAX_STANDING_FRAMES
 DEPTHS = 32
 """The pulse field is the pulse's age times this, plus the sender's hops from a gateway modulo this."""
@@ -31,6 +33,8 @@ SHORT_CUT_FRAMES = 100
 """How far a sender's pulse may fall behind the one that it takes from a turn."""
 RESTFUL_STEPS = BOUND_STEPS * 2 // 3
 """With a larger clock bound a sender takes the time afresh in every frame."""
+REPEAT_STEPS = 6
+"""What each repeat of a beacon adds to its bound. An order stands only if the clock drifts no faster."""
 FURTHEST = 0x7FFF
 """How many frames from the beacon's own a stamp's start and horizon can be."""
 NEVER = -(1 << 40)
@@ -48,14 +52,14 @@ class Beacons:
         self._gateway = gateway
         self._pulse_frame = NEVER
         self._depth = 0
-        self._leased = self._streaming = False
+        self._leased = self._in_wave = False
 
     def hear(self, records: bytes, local_ns: int) -> int:
         """Takes the beacons of one inbox, and returns the frame that comes next."""
         clock, hear_neighbour = self.clock, self.neighbours.hear
         now = clock.frame_at(local_ns)
         aging, best_steps, best_time = clock.steps_per_frame, math.inf, None
-        best_route = (self._pulse_frame, True, DEPTHS, 0, 0)
+        best_route = (self._pulse_frame, True, DEPTHS, 0, 0, False)
         horizon_heard = self.leases.stamp.horizon if self.leases else NEVER
         news = []
         for record in HEARD.iter_unpack(records):
@@ -63,28 +67,26 @@ class Beacons:
             made = now - ((now - low_bits + 0x8000) & 0xFFFF) + 0x8000
             frame, streaming = made + repeat, left >= STREAMING
             good = hear_neighbour(sender, beacons, frame, streaming)
-            if (steps := steps + repeat + (now - frame) * aging) < best_steps:
+            if (steps := steps + repeat * REPEAT_STEPS + (now - frame) * aging) < best_steps:
                 best_steps, best_time = steps, (frame, record)
             age = pulse // DEPTHS
-            if (
-                made - age >= best_route[0]
-                and age < NO_PULSE
-                and ((good and streaming >= self._streaming) or self._adrift(frame))
-            ):
-                nearness = (self._depth - pulse + DEPTHS // 2) % DEPTHS
-                best_route = max(best_route, (made - age, streaming, nearness, sender, pulse))
+            if made - age >= best_route[0] and age < NO_PULSE:
+                short_cut = self._in_wave and not left & IN_WAVE
+                if (good and not short_cut) or self._adrift(frame):
+                    nearness = (self._depth - pulse + DEPTHS // 2) % DEPTHS
+                    best_route = max(best_route, (made - age, streaming, nearness, sender, pulse, short_cut))
             if made + horizon > horizon_heard or not self._leased:
                 horizon_heard = max(horizon_heard, made + horizon)
                 news.append((made, record))
         if best_time is not None:
             frame, (_, _, packets, arrival_ns, into_frame_ns, _, repeat, _, steps, *_) = best_time
-            clock.hear(frame, into_frame_ns, arrival_ns, packets or 1, steps + repeat)
+            clock.hear(frame, into_frame_ns, arrival_ns, packets or 1, steps + repeat * REPEAT_STEPS)
             now = clock.frame_at(local_ns)
         if self._gateway:
             self._pulse_frame, self.pulse_heard_frame = now - now % PULSE_FRAMES, now
         elif best_route[0] > self._pulse_frame:
-            pulse_frame, streaming, _, self.upstream, pulse = best_route
-            if self._streaming and not streaming:
+            pulse_frame, streaming, _, self.upstream, pulse, short_cut = best_route
+            if short_cut:
                 pulse_frame = max(self._pulse_frame + 1, pulse_frame - SHORT_CUT_FRAMES)
             self._pulse_frame = pulse_frame
             self.pulse_heard_frame, self._depth = now, (pulse + 1) % DEPTHS if streaming else self._depth
@@ -103,7 +105,7 @@ class Beacons:
         """For how many frames a sender's order may stand."""
         frames = (self._depth - frame - 1) % PULSE_FRAMES + 1
         on_time = frame + frames - self.pulse_heard_frame <= PULSE_FRAMES
-        restful = bound_steps < RESTFUL_STEPS and self.clock.steps_per_frame <= 1
+        restful = bound_steps < RESTFUL_STEPS and self.clock.steps_per_frame <= REPEAT_STEPS
         return frames if on_time and restful and not self._gateway else 1
 
     def lease_left(self, frame: int) -> int:
@@ -122,7 +124,8 @@ class Beacons:
         lasting_steps = bound_steps + (PROMISED_FRAMES + PULSE_FRAMES) * self.clock.steps_per_frame
         if streaming and left >= PROMISED_FRAMES + PULSE_FRAMES and lasting_steps < BOUND_STEPS:
             left |= STREAMING
-        self._streaming = left >= STREAMING
+        left |= IN_WAVE * streaming
+        self._in_wave = streaming
         pulse = max(0, min(frame - self._pulse_frame, NO_PULSE)) * DEPTHS + self._depth
         start, horizon, below = stamp.start - frame, stamp.horizon - frame, stamp.epoch - stamp.previous
         if abs(horizon) > FURTHEST or start > FURTHEST:

@@ -46,6 +46,8 @@ NOTE = Struct("<HH")
 NOTE_LENGTH_BITS = 13
 WAKING_KINDS = 4
 """A note of a lower kind ends a standing order. The others wait for it to lapse."""
+ECHO_BYTES = 8
+"""So does a note to everyone that opens with as many of the same bytes as a recent one."""
 EVERYONE = 0xFFFF
 
 INBOX = Struct("<qHHB")

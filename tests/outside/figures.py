@@ -6,14 +6,16 @@ import numpy as np
 
 from .airtime import overlaps, slot_tables
 from .hearing import Hearing
-from .record import NEVER, Breach, Record, World
+from .record import NEVER, Breach, Record, World, stretches
 from .service import Service
+
+REPAIR_S = 3
 
 # The checker and `audit` may date a break a few frames apart.
 TOLERANCE = {
-    "worst_served_mbps": 0.03,
-    "worst_5s_mbps": 0.15,
-    "viewer_mean_mbps": 0.01,
+    "worst_served_mbps": 0.01,
+    "worst_5s_mbps": 0.05,
+    "viewer_mean_mbps": 0.003,
     "longest_outage_s": 0.1,
     "delay_ms_max": 10,
     "ask_to_service_p99_s": 0.1,
@@ -59,7 +61,7 @@ def recompute(record: Record, world: World, hearing: Hearing, service: Service) 
     }
 
 
-def check_figures(record: Record, world: World, figures: dict) -> Iterator[Breach]:
+def check_figures(record: Record, world: World, service: Service, figures: dict) -> Iterator[Breach]:
     for key, mine in figures.items():
         theirs = record.report.get(key, "missing")
         if theirs == "missing" or abs((theirs or 0) - (mine or 0)) > TOLERANCE.get(key, 0) + 1e-9:
@@ -72,6 +74,20 @@ def check_figures(record: Record, world: World, figures: dict) -> Iterator[Breac
     }
     if missing := failures - {repair["frame"] for repair in record.report["repairs"]}:
         yield Breach("report repairs", f"none for the failures in frames {sorted(missing)}")
+    outages = [
+        (relay, start, min(end, record.last + 1))
+        for relay in set(record.home.values())
+        for start, end in stretches(world.reachable[relay] & (service.layers[relay] == 0))
+    ]
+    for repair in record.report["repairs"]:
+        frame = repair["frame"]
+        frames = [
+            end - start
+            for relay, start, end in outages
+            if world.reachable[relay, frame] and frame <= start < frame + REPAIR_S * record.second
+        ]
+        if repair["outage_s"] < max(frames, default=0) / record.second - TOLERANCE["longest_outage_s"]:
+            yield Breach("report repairs", f"{repair}, but an outage of {max(frames)} frames began then")
 
 
 def _waits(record, asks, serves, reachable):

@@ -166,7 +166,11 @@ def quality_flaps(record):
 
 
 def the_report_flatters(record):
-    record.report["worst_served_mbps"] += 0.1
+    record.report["worst_served_mbps"] += 0.02
+
+
+def a_repair_hides_its_outage(record):
+    say_served(record, B, (record.report["repairs"][0]["frame"] + 200, 0), (record.last - 100, 2))
 
 
 PLANTED = [
@@ -189,6 +193,7 @@ PLANTED = [
     (a_relay_streams_an_old_epoch_just_after_a_failure, {"1 one-plan-on-the-air"}),
     (quality_flaps, {"steady-quality"}),
     (the_report_flatters, {"report worst_served_mbps"}),
+    (a_repair_hides_its_outage, {"report repairs"}),
 ]
 
 
@@ -270,7 +275,8 @@ def test_a_real_run_is_believed_only_as_far_as_its_viewers_agree(tmp_path):
 
     record = Record(trial / "record")
     keep_rows(record.pictures, record.pictures["picture"] % 8 > 0)
-    assert "model layer-budget" in clauses_of(record, trial)
+    record.report["real_time_factor"] = figures["real_time_factor"] + 0.05
+    assert {"model layer-budget", "report real_time_factor"} <= clauses_of(record, trial)
 
     forged = shutil.copytree(trial, tmp_path / "forged")
     seen = json.loads((forged / "witness.json").read_text())

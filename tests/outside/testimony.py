@@ -70,7 +70,7 @@ class Testimony:
         if len(starts):
             pace = (self._frame_at(starts + 5) - self._frame_at(starts)).min() / (5 * record.second)
             self.figures["real_time_factor"] = pace
-            if record.report["real_time_factor"] > pace + 0.1:  # /status is sampled, and late under load
+            if record.report["real_time_factor"] > pace + 0.03:  # /status is sampled, and late under load
                 yield Breach(
                     "report real_time_factor", f"{record.report['real_time_factor']}, but {pace} seen"
                 )

@@ -20,7 +20,7 @@ def judge(record: Record, trial: Path | None = None) -> tuple[list[Breach], dict
         *check_airtime(record, world),
         *hearing.breaches(),
         *service.breaches(),
-        *check_figures(record, world, figures),
+        *check_figures(record, world, service, figures),
     ]
     figures |= {
         "relays": len(record.names),

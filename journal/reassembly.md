@@ -21,7 +21,8 @@ checker had been given an excuse for held keyframes, which hid how common this w
 Now no row is moved. `video/account.py` pencils changes in, lets a fall undo whatever it predates, and writes a row once no fall can come before it,
 usually at the next poll. Pictures that were handed over after the next one was due are not claimed. The same lie had a second source: packets that waited
 behind a hole were dated from their release, so they now keep their arrival. The excuses are gone, so a record from before this can fail `audit` by those frames.
-The price is that a relay killed just after a rise never writes it, which errs against us.
+The price is that a relay killed just after a rise never writes it, which errs against us. Some outages also read longer: a one-frame row for a held keyframe
+had cut one of 1.52 s in two (swarm seed 40004 on ab3090a). That happened in 2 of 47 runs.
 
 ## Who waits, and for what
 

@@ -57,10 +57,28 @@ The test is a few hundred failures of random senders, three down at a time, with
   | Closed at the top layer's expense (kept) | 7.0 | 6.9 | 17, 11 |
 
   The figure is noisy: another 400 failures gave 20.8 for the last line on lantern-bay.
-- **Not solved: the top layer and the order of slots wear out.** On lantern-bay the tenth of those asking for layer 5 who get
-  it lose it within 100 failures, and `base_wraps` goes from 2 to between 15 and 26. The search packs the slots round the gateway
-  far better than local steps do. A replan restores both, but takes the layer from some who have it and changes most rows, and
-  the worst-served rate would gain nothing.
+- **The top layer and the order of slots wear out.** On lantern-bay the tenth of those asking for layer 5 who get it lose it
+  within 100 failures, and `base_wraps` goes from 2 to between 15 and 26. The search packs the slots round the gateway far
+  better than local steps do. I first left this alone, as costing the worst-served rate nothing. That was wrong where layer 5
+  fits all who ask but not all who might: a strip city ended its night on floor 4, not 5, and the test had been narrowed
+  until it no longer saw that.
+
+## Renewing a worn plan
+
+A plan does not say how many repairs it has had, and a new leader does not know. But a fresh plan's slots are in order, so the
+wraps that reordering would save measure wear from the plan alone, and a renewed plan cannot call for another renewal.
+
+| Generated town of 900, all mended | Short of layer 5 | Senders | Wraps | CPU, s |
+|---|---|---|---|---|
+| First plan | 566 | 309 | 2 | 7 |
+| After 25, 50, 75 and 100 failures | 589 each time | 323 to 339 | 10 to 16 | |
+| Each of those renewed | 532 to 564 | 291 to 312 | 2 to 3 | 2 to 3 |
+
+In 18 nights of 25 failures (120 relays, every shape, three seeds) the floor and the cover came back in all. In one, a strip, layer 5
+came back for all who asked but not for all who might. Without renewal, 2 of the first 12 lost the floor and one more lost that margin.
+
+The controller looks only every 90 s, because a renewal floods the whole table, and the ledger may refuse it like any other
+improvement. Shifts are fresh plans, so a city on the rota needs none.
 
 ## Granting layers above the floor
 

@@ -5,7 +5,7 @@ from lanterncast.model.mesh import link
 from lanterncast.model.plan import Conditions
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import heard_layers, received_layers, score
-from lanterncast.planner.rota import next_shift
+from lanterncast.planner.rota import mended_shift, next_shift
 from lanterncast.planner.search import find_plan
 
 TOWN = generate_city(150, seed=5)
@@ -58,3 +58,13 @@ def test_a_shift_goes_round_a_dead_relay():
     received = received_layers(TOWN, plan, dead(gone))
     assert plan is not FIRST
     assert min(received[relay] for relay in HOMES if relay != gone) == 4
+
+
+def test_an_overtaken_shift_is_mended_round_a_failure_unless_that_cuts_it_off_from_its_claim():
+    draft, claims = shift(FIRST, {FARTHEST}), [float(relay == FARTHEST) + 1e-6 for relay in range(150)]
+    leaf = next(r for r, row in enumerate(draft.rows) if not row.slots and not FIRST.rows[r].slots)
+    mended = mended_shift(TOWN, FIRST, structs.replace(ASKED, down_links=dead(leaf)), claims, draft)
+    assert received_layers(TOWN, mended, dead(leaf))[FARTHEST] == 5
+    assert (
+        mended_shift(TOWN, FIRST, structs.replace(ASKED, down_links=dead(FARTHEST)), claims, draft) is FIRST
+    )

@@ -9,6 +9,7 @@ from lanterncast.maps.generate import generate_city
 from lanterncast.model.mesh import Radio
 from lanterncast.model.score import received_layers, score
 from lanterncast.planner.search import find_plan
+from lanterncast.protocol.policy import HOLD_DOWN_S
 from tests.protocol.control_room import ControlRoom
 
 SECOND = 100
@@ -82,6 +83,17 @@ def test_a_repair_does_not_wait_for_the_search_for_a_shift():
     assert room.newest.plan.rows[child].parent != parent
 
 
+def test_a_shift_that_a_failure_overtakes_is_mended_and_not_searched_for_again():
+    room = ControlRoom(TOWN)
+    while not shift_jobs(room):
+        room.wait(1)
+    child, parent = room.cut_a_tree_link()
+    layers = watch(room, round(HOLD_DOWN_S) + 2)[-1]
+    assert [job.draft is not None for _, job in room.jobs if job.claims] == [False, True]
+    assert layers.min() == 4 and (layers == 5).mean() > 0.4
+    assert room.newest.plan.rows[child].parent != parent
+
+
 def test_a_city_with_room_for_everyone_has_no_rota():
     room = ControlRoom(greedy(generate_city(80, seed=5, radio=Radio(slots=240))))
     assert watch(room, 20).min() == 5
@@ -93,6 +105,13 @@ def test_a_city_too_tight_for_wide_shifts_keeps_its_plan_and_seldom_looks_again(
     assert most_changes_in_a_minute(watch(room, 45)[2:]) == 0
     gaps = [later - earlier for earlier, later in pairwise(shift_jobs(room))]
     assert len(gaps) >= 2 and all(later > 2 * earlier for earlier, later in pairwise(gaps))
+
+
+def test_narrow_shifts_begin_once_the_night_is_long_enough_for_them_to_go_round():
+    seen = watch(ControlRoom(greedy(generate_city(120, seed=2, radio=Radio(slots=100)))), 200)
+    served = (seen == 5).mean(axis=1)
+    assert seen.min() == 4
+    assert served[:60].max() < 0.1 and 0.25 <= served[60:].max() < 0.5
 
 
 def test_a_worn_plan_is_renewed_once_and_nobody_loses_a_layer_by_it():

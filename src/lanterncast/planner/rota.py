@@ -10,11 +10,13 @@ import numpy as np
 
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions, Plan
+from lanterncast.model.score import received_layers
 from lanterncast.planner.graphs import Dice, Floats, Ints, new_dice
 from lanterncast.planner.local.dependence import dependants
 from lanterncast.planner.local.reach import Links
 from lanterncast.planner.ordering import to_plan
 from lanterncast.planner.problem import Problem
+from lanterncast.planner.repair import repair
 from lanterncast.planner.replan import replan
 from lanterncast.planner.reserve import add_standbys, ring_tolerance
 from lanterncast.planner.schedule import Schedule
@@ -32,6 +34,8 @@ MOST_EXPOSED_SHARE = 0.04
 """Of the senders: those whose failure would needlessly cost some relay the base layer."""
 LEAST_GAIN_SHARE = 0.1
 """Of the claims. Less is not worth changing most rows for."""
+KEPT_SHARE = 0.7
+"""Of the claims that a shift was planned to serve: if mending leaves less, a new search is better."""
 
 
 def next_shift(
@@ -62,6 +66,21 @@ def next_shift(
         if not reserve or _exposed_share(shift) <= MOST_EXPOSED_SHARE:
             return Plan(plan.epoch, plan.cycle_frames, to_plan(shift).rows)
     return plan
+
+
+def mended_shift(
+    mesh: Mesh, plan: Plan, conditions: Conditions, claims: Sequence[float], draft: Plan
+) -> Plan:
+    """`draft`, repaired for the links that are down now, if it is still a shift to follow `plan`."""
+    mended, shares = repair(mesh, draft, conditions), np.asarray(claims) / sum(claims)
+    meant = np.array(received_layers(mesh, draft))
+    had, has = (np.array(received_layers(mesh, each, conditions.down_links)) for each in (plan, mended))
+    served = (shares > 0) & (had > 0)
+    floor = had[served].min(initial=len(mesh.layers))
+    enough = max(shares[had > floor].sum() + LEAST_GAIN_SHARE, KEPT_SHARE * shares[meant > floor].sum())
+    if (has < np.minimum(had, np.where(served, floor, 1))).any() or shares[has > floor].sum() < enough:
+        return plan
+    return Plan(plan.epoch, plan.cycle_frames, mended.rows)
 
 
 def _search(running: Schedule, floor: int, shares: Floats, reserved_slots: int, dice: Dice) -> Schedule:

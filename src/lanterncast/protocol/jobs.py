@@ -15,7 +15,7 @@ from lanterncast.planner import repair, search
 from lanterncast.planner.improve import improve
 from lanterncast.planner.methods import Method
 from lanterncast.planner.renewal import renewed
-from lanterncast.planner.rota import next_shift
+from lanterncast.planner.rota import mended_shift, next_shift
 from lanterncast.protocol.effects import PlanDone, PlanJob
 from lanterncast.protocol.lease_length import lease_frames
 
@@ -48,6 +48,8 @@ def run_job(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> PlanDone:
         )
     elif job.kind == "repair":
         plan = repair.repair(mesh, job.plan, job.conditions)
+    elif job.draft:
+        plan = mended_shift(mesh, job.plan, job.conditions, job.claims, job.draft)
     elif options.method == "search" and job.claims:
         plan = next_shift(mesh, job.plan, job.conditions, job.claims, seed=job.seed, reserve=options.reserve)
     elif options.method == "search":

@@ -73,9 +73,11 @@ class Policy:
         self._results.pop("first", None)
         for kind in ("repair", "improve"):
             done = self._results.pop(kind, None)
-            if done is None or done.job.plan is None or done.job.plan.epoch != newest.plan.epoch:
+            if done is None or done.job.plan is None:
                 continue
-            if kind == "improve" and done.job.conditions.down_links != self._beliefs.down_links(frame):
+            moved = kind == "improve" and done.job.conditions.down_links != self._beliefs.down_links(frame)
+            if moved or done.job.plan.epoch != newest.plan.epoch:
+                self.shifts.overtaken(frame, done)
                 continue
             if kind == "improve" and not self.shifts.admit(frame, newest, done):
                 continue

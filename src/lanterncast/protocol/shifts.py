@@ -7,6 +7,7 @@ minute, unless it wins a floor. Repairs never come here.
 from msgspec.structs import replace
 
 from lanterncast.model.mesh import Mesh
+from lanterncast.model.plan import Plan
 from lanterncast.protocol.beliefs import Beliefs
 from lanterncast.protocol.cable import Commit
 from lanterncast.protocol.effects import PlanDone, PlanJob
@@ -14,9 +15,10 @@ from lanterncast.protocol.ledger import Ledger
 
 SHIFT_S = 15.5
 """Shifts this long could not make over four changes in a minute, even with no ledger."""
-WIDE_SHARE, MOST_MISSED = 0.45, 30
-"""The rota begins only with a shift that serves this share of the relays, and so many that four like it,
-placed at random, would miss few. Narrower ones take minutes to go round, and meanwhile cost the rings."""
+ROUNDS, SHORTEST_NIGHT_S = 2, 62.0
+"""The rota begins only with a shift so wide that others like it would go round the relays this many times
+in as long as the night has lasted so far. Until everyone has had a turn, shifts only cost the rings."""
+NARROWEST_SHARE = 0.25
 BROKEN_SHARE = 0.7
 """A shift ends early if repairs leave its layer to less than this share of those that had it."""
 RETRY_S = (2.0, 240.0)
@@ -33,12 +35,12 @@ class Shifts:
         self._ledger = Ledger(mesh, beliefs)
         self._frames = mesh.radio.frames
         self._small = len(mesh.relays) <= MOST_RELAYS
-        self._wide_share = max(WIDE_SHARE, 1 - (MOST_MISSED / len(mesh.relays)) ** (1 / 4))
         self._entered_at: int | None = None
         self._due_at = self._begun_at = self._ends_at = 0
         self._renew_at = self._frames(RENEWAL_S)
         self._retry_s = RETRY_S[0]
         self._running_share = 0.0
+        self._draft: Plan | None = None
         self._settled = False
         """The last ordinary improvement found nothing."""
 
@@ -52,7 +54,7 @@ class Shifts:
 
     def due(self, frame: int) -> bool:
         ledger = self._ledger
-        ready = self._small and (self._settled or ledger.widest_share >= self._wide_share)
+        ready = self._small and (self._settled or ledger.widest_share >= self._wide_share(frame))
         over = frame >= self._due_at or ledger.share_above_floor() < BROKEN_SHARE * self._running_share
         return ready and over and ledger.anyone_waits
 
@@ -62,13 +64,19 @@ class Shifts:
         if self.due(frame):
             self._begun_at, self._due_at = frame, frame + self._frames(RETRY_S[0])
             self._running_share, self._settled = 0, False
-            return replace(job, claims=self._ledger.claims())
+            draft, self._draft = self._draft, None
+            return replace(job, claims=self._ledger.claims(), draft=draft)
         if frame >= max(self._renew_at, self._ends_at):
             self._renew_at = frame + self._frames(RENEWAL_S)
             return replace(job, renew=True)
         if frame < self._ends_at:
             return replace(job, conditions=replace(job.conditions, asks=self._ledger.settled_asks()))
         return job
+
+    def overtaken(self, frame: int, done: PlanDone) -> None:
+        """The plan or the links moved during this job. Mending a shift is quicker than another search."""
+        if done.job.claims and done.job.plan and done.plan.rows != done.job.plan.rows:
+            self._draft, self._due_at = done.plan, frame
 
     def admit(self, frame: int, newest: Commit, done: PlanDone) -> bool:
         """Whether a finished improvement may be committed now."""
@@ -78,7 +86,10 @@ class Shifts:
             self._settled = same
             return frame >= steady_at
         share = self._ledger.share_above_floor(done.received)
-        if same or max(share, self._ledger.widest_share) < self._wide_share:
+        if same and done.job.draft:
+            self._due_at = frame
+            return False
+        if same or max(share, self._ledger.widest_share) < self._wide_share(frame):
             self._due_at = frame + self._frames(self._retry_s)
             self._retry_s = min(4 * self._retry_s, RETRY_S[1])
             return False
@@ -88,3 +99,7 @@ class Shifts:
         self._due_at = self._ends_at = self._begun_at + self._frames(SHIFT_S)
         self._retry_s, self._running_share = RETRY_S[0], share
         return True
+
+    def _wide_share(self, frame: int) -> float:
+        night = max(frame, self._frames(SHORTEST_NIGHT_S))
+        return max(NARROWEST_SHARE, ROUNDS * self._frames(SHIFT_S) / night)

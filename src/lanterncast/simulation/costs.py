@@ -25,11 +25,12 @@ JOB_S = {
     "repair": (0.02, 0.04),
     "improve": (0.12, 0.25),
     "replan": (0.0, 1.5),
-    "shift": (0.2, 3.0),
+    "shift": (0.3, 4.0),
     "renewal": (1.5, 6.0),
 }
 """Once, and for each thousand relays."""
 ROW_S = 0.003
+"""For each row that a repair or an ordinary improvement changes."""
 
 
 class PlanningCosts:
@@ -46,6 +47,8 @@ class PlanningCosts:
         # An improvement that has not won a lost floor back will have tried a whole new plan.
         replans = job.kind == "improve" and done.floor < self._best_floor
         renews = job.renew and score(self._mesh, job.plan, job.conditions).base_wraps >= WORN_WRAPS
-        parts = [job.kind, *["replan"] * replans, *["shift"] * bool(job.claims), *["renewal"] * renews]
+        searches = bool(job.claims) and not job.draft
+        parts = [job.kind, *["replan"] * replans, *["shift"] * searches, *["renewal"] * renews]
         rows = sum(new != old for new, old in zip(done.plan.rows, job.plan.rows, strict=True))
-        return sum(JOB_S[part][0] + JOB_S[part][1] * thousands for part in parts) + ROW_S * rows
+        local_s = 0 if job.claims or job.renew else ROW_S * rows
+        return sum(JOB_S[part][0] + JOB_S[part][1] * thousands for part in parts) + local_s

@@ -16,7 +16,7 @@ from lanterncast.protocol.head_end import HeadEnd
 from lanterncast.video.picture import EncodedPicture, tick_at
 from lanterncast.video.studio import Shot, open_studio, prepare_studio
 
-HURRY_PICTURES_BEHIND = 2
+HURRY_PICTURES_BEHIND = 4
 MAX_PICTURES_BEHIND = 6
 """An encoder that falls behind first repeats pictures. If even that is not enough, the air waits for it."""
 

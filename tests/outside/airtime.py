@@ -17,6 +17,8 @@ def check_airtime(record: Record, world: World) -> Iterator[Breach]:
         yield Breach("2 commits-rise", f"commits are {epochs}")
     if sorted(set(epochs)) != sorted(record.plans) or any(p["epoch"] != n for n, p in record.plans.items()):
         yield Breach("2 commits-stay", f"commits {epochs}, but plans {sorted(record.plans)}")
+    if record.second_versions:
+        yield Breach("2 commits-stay", f"the store changed its mind: {record.second_versions}")
     for _, plan in sorted(record.plans.items()):
         yield from plan_faults(record, plan)
     for clause, rows in _bad_transmissions(record, world):

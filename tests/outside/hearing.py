@@ -11,6 +11,7 @@ from .record import NEVER, Breach, Record, World, stretches
 LEAST_BUDGET_SHARE = 0.8
 PICTURES_PER_S = 30
 GAP_S = 0.3  # pictures that leave the encoder further apart than this are no longer one stream
+QUEUE_S = 0.4  # the longest that a picture waits at a running head-end
 HEADER_BYTES = 40
 
 
@@ -27,9 +28,6 @@ class Hearing:
         self.followed = (np.diff(self.numbers, append=NEVER) == 1) & (
             np.diff(self.made, append=NEVER) <= GAP_S * record.second
         )
-        self.left_head_end = self.made.copy()  # a pause holds back what is still queued for the cable
-        for paused, resumed in stretches(world.paused[world.head_end]):
-            self.left_head_end[(self.made <= paused) & (self.made + record.second >= resumed)] = resumed
         self.bytes, self._first, self._last = np.full((3, record.top, len(self.numbers)), -1)
         for target, name in ((self.bytes, "bytes"), (self._first, "first_seq"), (self._last, "last_seq")):
             target[table["layer"] - 1, column] = table[name]
@@ -40,6 +38,7 @@ class Hearing:
         for row in np.argsort(-table["frame"]):
             packets = slice(table["first_seq"][row], table["last_seq"][row] + 1)
             self._by_cable[table["layer"][row] - 1, packets] = table["frame"][row] * record.radio["slots"] - 1
+        self.left_head_end = self._left_head_end()
         self._sent_by, self._lost_by = _rows_by_relay(record, sent), _rows_by_relay(record, record.lost)
 
         self._unheard, self._expected_losses = [], 0.0
@@ -97,6 +96,18 @@ class Hearing:
         for restart in world.frames_of("restart", world.head_end):
             encoding[restart : self.made[self.made >= restart].min(initial=NEVER)] = False
         return stretches(encoding)
+
+    def _left_head_end(self):
+        """By [layer - 1, picture], the latest that the cable, which the record does not show, brought it."""
+        record, world, sent = self._record, self._world, self._record.sent
+        latest = self.made + round(QUEUE_S * record.second)
+        for paused, resumed in stretches(world.paused[world.head_end]):
+            latest[(self.made <= paused) & (latest >= paused)] += resumed - paused
+        video, on_air = sent["seq"] >= 0, np.full_like(self._by_cable, NEVER)
+        np.minimum.at(on_air, (sent["layer"][video] - 1, sent["seq"][video]), sent["frame"][video])
+        aired = np.take_along_axis(on_air, self._last, axis=1)
+        latest = np.maximum.accumulate(np.where(aired < NEVER, aired, latest), axis=0)
+        return np.minimum(latest, self.made + record.second)
 
     def _follow(self, relay):
         """A restart empties a relay's memory, so each of its lives is taken alone."""

@@ -55,7 +55,9 @@ class Record:
         self.commits = read_lines(folder / "commits.jsonl")
         self.real_viewers = read_lines(folder / "viewers.jsonl")
         self.controllers = json.loads((folder / "run.json").read_text())["controllers"]
-        self.plans = {int(path.stem): json.loads(path.read_text()) for path in folder.glob("epochs/*.json")}
+        plans = {path.stem: json.loads(path.read_text()) for path in folder.glob("epochs/*.json")}
+        self.plans = {int(name): plan for name, plan in plans.items() if name.isdigit()}
+        self.second_versions = sorted(name for name in plans if not name.isdigit())
         self.sent, self.lost = read_table(folder / "sent"), read_table(folder / "lost")
         self.pictures, self.served = read_table(folder / "pictures"), read_table(folder / "served")
 

@@ -169,7 +169,9 @@ class _Author:
         away, back = self.rng.choice((("isolate", "rejoin"), ("pause", "resume"), ("kill", "restart")))
         self._do(at, away, controllers=laggards)
         self._do(at + self.rng.uniform(0, 1), "kill", relays=["busiest", "busiest"])
-        self._do(at + self.rng.uniform(1.5, 3), "kill", controllers=others)
+        self._do(at + self.rng.uniform(1.5, 2.5), "kill", controllers=others)
+        self._do(at + 2.5, "restart", relays=["all"])  # so that a lost epoch would not be planned again alike
+        self._do(at + 2.6, "kill", relays=["busiest"] * 3)
         self._do(at + self.rng.uniform(3, 3.5), back, controllers=laggards)
         self._do(at + self.rng.uniform(3.05, 3.5), "restart", controllers=others[:1], disk=disk)
         self._need_a_commit(at + 3.5)

@@ -121,10 +121,10 @@ class Service:
         """A picture holds until the next if that one is good too, and otherwise until the next was due."""
         frames, possible = self._record.frames, np.zeros(self._record.frames, np.int8)
         interval_frames = -(-self._record.second // PICTURES_PER_S)
-        for arrival in hearing.ready[relay, :layers]:
+        for arrival, cabled in zip(hearing.ready[relay, :layers], hearing.left_head_end, strict=False):
             good, following = arrival < NEVER, np.append(arrival[1:], NEVER)
             unbroken = (following < NEVER) & hearing.followed
-            latest = np.maximum(arrival, hearing.left_head_end) if self._record.gateway[relay] else arrival
+            latest = cabled if self._record.gateway[relay] else arrival
             until = np.maximum(latest + interval_frames + slack_frames + 1, np.where(unbroken, following, 0))
             edges = [
                 np.bincount(edge[good].clip(0, frames), minlength=frames + 1) for edge in (arrival, until)

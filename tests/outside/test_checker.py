@@ -95,6 +95,10 @@ def a_commit_goes_back(record):
     record.commits.append({"epoch": 1, "frame": record.last})
 
 
+def a_commit_changes(record):
+    record.second_versions.append("1.again")
+
+
 def a_relay_returns_to_an_old_epoch(record):
     record.sent["epoch"][-1] = 1
 
@@ -180,6 +184,7 @@ PLANTED = [
     (a_clock_is_late, {"1 no-overlap", "report collisions"}),
     (a_plan_shares_a_slot, {"1 valid-plan"}),
     (a_commit_goes_back, {"2 commits-rise"}),
+    (a_commit_changes, {"2 commits-stay"}),
     (a_relay_returns_to_an_old_epoch, {"2 relay-epoch-rises"}),
     (a_child_outdoes_its_parent, {"3 layers-never-rise"}),
     (a_relay_invents_video, {"3 sends-what-it-heard"}),

@@ -83,6 +83,15 @@ class _Author:
             self._do(death, "kill", relays=[relay])
             self._do(death + self._while(), "restart", relays=[relay], disk=self._disk())
 
+    def relays_flap(self, at):
+        """Each is killed again while it is still starting."""
+        relays = self.rng.sample(self.roofs, min(6, len(self.roofs)))
+        self._do(at, "kill", relays=relays)
+        for place, relay in enumerate(relays):
+            self._do(at + 0.5, "restart", relays=[relay])
+            self._do(at + 0.51 + 0.02 * place, "kill", relays=[relay])
+        self._do(at + 1 + self._while(), "restart", relays=relays)
+
     def links_are_cut(self, at):
         self._do(at, "cut", links=self._links(0.08))
         self._do(at + self.rng.uniform(0, 1), "cut", links=["busiest"])

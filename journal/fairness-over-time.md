@@ -63,8 +63,59 @@ The two in bold are the risk of a short run: one relay is missed by every shift.
   drops its layer. So a broken shift is replaced at once, and that change is charged to the failure, not to the budget.
 - **lantern-bay lost.** With the rota forced on, calm stayed at 3.60 and festival fell from 3.46 to 3.39 (an earlier
   planner). A shift serves 37 to 50% of its relays, so a minute's shifts miss somebody, who meanwhile has no ring. Hence the
-  rota begins only with a wide shift. That bar was set with lantern-bay in view, and it also shuts out three-gates (43 to
-  53%), which gained 10% in one calm run with a lower bar. Such cities might gain over a whole night; that is not measured.
+  rota begins only with a wide shift. The first bar, 45% of 300 relays rising to 57% of 900, was set with lantern-bay in view.
+
+## Which cities? Measured again, on generated ones
+
+The real controllers and cost model with no radio (a relay has what the running plan's senders would bring it), the rota forced
+on, 60 s, the mean of three seeds. Without the rota every festival gave 3.55 to 3.60.
+
+| City, slots | First shift serves | Calm | Festival |
+|---|---|---|---|
+| town of 900, 120 | 68% | 4.25 | 3.92 |
+| strip of 300, 120 | 61% | 4.05 | 4.02 |
+| town of 400, 120 | 59% | 4.23 | 3.98 |
+| another town of 900, 120 | 58% | 4.20 | 3.76 |
+| river of 900, 114 | 53% | 3.84 | 3.80 |
+| the first town, 115 | 41% | 3.78 | 3.57 |
+| the other town, 114 | 38% | 3.60 | 3.61 |
+| town of 400, 112 | 32% | 3.61 | 3.72 |
+| river of 900, 110 | 28% | 3.65 | 3.67 |
+
+Width decides, and size hardly matters. So the bar is now a half: two shifts can go round, twice in a minute. Narrower ones
+need longer, so the bar falls as the night goes on, to a quarter. Over 300 s that took the last three cities from a mean of
+4.40 to 4.54 in calm and to 4.44 in a festival (one seed each).
+
+**Shifts were being thrown away.** At 900 relays a search takes seconds, and in a festival the links moved during most of those
+in the second half minute. Repairing the overtaken shift takes milliseconds. On three cities of 900, four festivals each, it gave
+3.77 against 3.58. In `simulate` one festival each went from 3.54, 3.51 and 3.60 to 3.88, 3.59 and 3.72, with the longest outage within
+0.04 s of what it was. Storms gave 3.65 against 3.48 over nine runs with no radio, but the one in `simulate` fell from 3.41 to 3.25.
+Part of all this is the cost model, which had charged a shift 2 s for its rows on top of its search. These figures charge 4.3 s for a shift
+at 900 relays. One search then took 4.8 s on a crowded machine, so the charge is now 5.1 s, and nine of those festivals give 3.71, not 3.83.
+Cities of 60 to 300 did not move on average (4.15 and 4.14 over 32 festivals with no radio), though single runs differ by up to 0.5.
+
+**lantern-bay, run last, did not gain**: 3.60 in calm and festival and 3.40 in storm, as before. Its shifts are just under the bar.
+In one of eight seeds with no radio one passed it, and then calm gave 3.82 and festival 3.57. A shift roughly doubles the
+relays' CPU for a second, so on a machine that only just keeps up it can also cost real time.
+
+## Aiming at the worst-served only
+
+Few access points ask for the top layer nearly all the time, so thin branches to just those looked better than wide shifts.
+Nothing of the kind paid. These are replays of generated asks against shifts, on cities of 400 to 900, 12 to 15 runs a line; the
+standard error is about 0.07.
+
+| Tried | Worst-served Mbps | The kept design, same runs |
+|---|---|---|
+| Each access point's true debt, sharper claims, and new branches toward the deepest debts every other step | 3.92 to 4.02 | 3.96 |
+| The same with debts inferred from the reports, which count asks but do not say whose | 3.89 | 3.96 |
+| The first, annealing for 70 steps and not 40 | 4.10 | 3.96 |
+| Relays in order of debt, each a hard constraint, annealing until it fits or is given up | 3.91 | 3.93 |
+| The same with true debts, and with inferred ones | 3.98, 3.87 | 3.93 |
+
+In the two tighter cities hard constraints fitted any three relays at once about five times in six, but ten hardly ever. My reading is that the cost lies
+in the trunks out of the gateway and not in the twigs: a dozen scattered relays need as many trunks as the whole city does. With true
+debts the ordered search served 80% of the ten deepest, where the kept one serves 59% of its own ten, but the rest then set the minimum.
+These were sketches, and were never committed.
 
 ## The price, in cities on the rota
 

@@ -74,6 +74,8 @@ wraps that reordering would save measure wear from the plan alone, and a renewed
 | After 25, 50, 75 and 100 failures | 589 each time | 323 to 339 | 10 to 16 | |
 | Each of those renewed | 532 to 564 | 291 to 312 | 2 to 3 | 2 to 3 |
 
+On lantern-bay the same four renewals took `short` from 614 to between 521 and 586, where the first plan, after 10 s of search, had 503.
+
 In 18 nights of 25 failures (120 relays, every shape, three seeds) the floor and the cover came back in all. In one, a strip, layer 5
 came back for all who asked but not for all who might. Without renewal, 2 of the first 12 lost the floor and one more lost that margin.
 

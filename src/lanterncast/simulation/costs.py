@@ -25,7 +25,7 @@ JOB_S = {
     "repair": (0.02, 0.04),
     "improve": (0.12, 0.25),
     "replan": (0.0, 1.5),
-    "shift": (0.3, 4.0),
+    "shift": (0.3, 5.0),
     "renewal": (1.5, 6.0),
 }
 """Once, and for each thousand relays."""

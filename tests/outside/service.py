@@ -85,7 +85,7 @@ class Service:
             if not record.first < frame <= record.last:
                 continue
             if asks[frame] != asks[frame - 1]:
-                best = gets[frame]
+                best = gets[frame] if asks[frame] > asks[frame - 1] else max(best, gets[frame])
                 if gets[frame] < min(gets[frame - 1], asks[frame]):
                     found.append(frame)
             elif gets[frame] > best:

@@ -169,6 +169,13 @@ def quality_flaps(record):
     say_served(record, B, *((200 + 50 * i, 1 + i % 2) for i in range(6)))
 
 
+def quality_flaps_behind_a_falling_ask(record):
+    """Asking for less does not make the way back up a first step."""
+    for frame, counts in ((60, [0, 1]), (220, [1, 0])):
+        befall(record, {"frame": frame, "do": "viewers", "ap": "at-b", "counts": counts})
+    say_served(record, B, (200, 0), (250, 1), (300, 0), (350, 1), (400, 0), (910, 1))
+
+
 def the_report_flatters(record):
     record.report["worst_served_mbps"] += 0.02
 
@@ -197,6 +204,7 @@ PLANTED = [
     (a_picture_is_larger_than_its_packets, {"model pictures-fit-their-packets"}),
     (a_relay_streams_an_old_epoch_just_after_a_failure, {"1 one-plan-on-the-air"}),
     (quality_flaps, {"steady-quality"}),
+    (quality_flaps_behind_a_falling_ask, {"steady-quality"}),
     (the_report_flatters, {"report worst_served_mbps"}),
     (a_repair_hides_its_outage, {"report repairs"}),
 ]

@@ -22,7 +22,7 @@ probably because of its 3/4 scaling. The three lower layers are a fifth of the w
 
 ## Chosen: repeat pictures
 
-When it is two pictures behind, the encoder sends VP9's one-byte "show that buffer again" for at most every other picture,
+When it is four pictures behind, the encoder sends VP9's one-byte "show that buffer again" for at most every other picture,
 gives the next one its bytes, and logs how many it repeated. Sound, picture numbers and keyframes are untouched. At the
 limit this went 1.6 to 2.2 times as fast. The same 60 relays then ran at 0.81 to 0.95 at a load average of about 45; that is not a
 like-for-like comparison, since the load differed. It also matters for cameras, which cannot wait for slow air.
@@ -32,6 +32,17 @@ many cuts. A smaller top picture would have cost every viewer on every machine.
 
 Files are decoded half a second ahead on another thread, since interleaved sound makes pictures come in bursts. A restarted
 head-end does not make the air wait for its first picture.
+
+## A cheaper built-in picture
+
+The first picture was ripples all over. With a still sky above them, one thread takes 25 ms a picture instead of 40. That is near
+the floor: in a slower minute the new picture took 41 ms, a still one 35 and a flat one 23. While the city fills the cores, threads
+hardly help (55 ms with one, 46 with four), so a saturated Xeon still repeats over a third of the pictures.
+
+The outside checker then found that, while repeating, the base layer used only 76% of its slots. Finer ripples cured the top layer
+but not the base, and a larger keyframe made it worse. The likely cause: libvpx sizes a keyframe from the average picture, which has
+doubled, and then starves the pictures after it. So a hurried keyframe aims lower, a repeat counts as a step of refinement, and
+the bytes of a repeat before a keyframe are no longer lost. Three ladders now stay above 80% at any share of repeats that I tried.
 
 ## Replay
 

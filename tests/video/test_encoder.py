@@ -73,6 +73,16 @@ def test_the_encoder_fills_most_of_each_layers_slots(layers):
     assert read_tick(luma(decode([shot.layers for shot in shots])[-1])) == 89
 
 
+@pytest.mark.parametrize("count", [3, 5])
+def test_a_hurried_encoder_fills_them_too(count):
+    radio, layers = Radio(), DEFAULT_LAYERS[:count]
+    with closing(open_studio(radio, layers, None, replay=False)) as studio:
+        shots = [studio.shoot(tick, hurried=True) for tick in range(150)]
+    for index, layer in enumerate(layers):
+        share = sum(len(shot.layers[index]) for shot in shots) / 5 / budget_bytes_per_s(radio, layer)
+        assert 0.8 <= share <= 0.9
+
+
 @pytest.mark.parametrize("codec", ["vp9", "libvpx-vp9"])
 @pytest.mark.parametrize("layers", [SMALL_LAYERS, SMALL_LAYERS[:1]])
 def test_a_hurried_encoder_repeats_every_other_picture_at_every_layer_count(codec, layers):

@@ -35,6 +35,10 @@ class QuantizerFloors:
         """The next picture shows something else, of which only the mean change in grey is known."""
         self._other = np.maximum(self._other, max(CUT_FLOOR, levels / LEVELS_A_STEP))
 
+    def repeat(self) -> None:
+        """A picture was repeated, so the next may refine by two steps."""
+        self._other = self._other * REFINE_SHARE - REFINE_STEPS
+
     def hold(self, crowded: NDArray[np.bool_]) -> None:
         """These layers have a backlog, so their next picture may be no finer than their last."""
         self._other = np.where(crowded, self._last, self._other)

@@ -77,13 +77,14 @@ class Encoder:
             picture = _faded(picture, self._sizes[-1], self._detail)
         for _ in range(KEYFRAME_TRIES if keyframe else 1):  # a keyframe forgets all, so it can be made again
             self._vp9.set_floors(self._floors.floors(keyframe))
-            frames = vp9.split_superframe(self._vp9.encode(picture, keyframe, 1 if keyframe else self._ticks))
+            frames = vp9.split_superframe(self._vp9.encode(picture, keyframe, self._ticks))
             self._floors.learn(keyframe, self._vp9.quantizers(), self._airtimes_s(frames))
             if self._airtimes_s(frames).max() <= CROWDED_S:
                 break
         if vp9.is_key_frame(frames[0]) != keyframe:
             raise RuntimeError("libvpx did not keep to the keyframe schedule")
-        self._ticks = 1
+        if not keyframe:  # which has a size of its own, and leaves a repeated picture's bytes to the next
+            self._ticks = 1
         layers = [
             slices.pack_layer(frame, size.width) for frame, size in zip(frames, self._sizes, strict=True)
         ]
@@ -92,6 +93,7 @@ class Encoder:
     def repeat(self, moment: Moment, tick: int) -> list[bytes]:
         """The last picture again, with this moment's sound. It takes no time; the next one gets its bytes."""
         self._ticks += 1
+        self._floors.repeat()
         layers = [slices.pack_repeat(layer) for layer in range(1, len(self._sizes) + 1)]
         return self._finish(layers, moment.sound, tick, keyframe=False)
 

@@ -38,8 +38,8 @@ FINEST, COARSEST = 1, 63
 SPEED = 9
 BUFFER_MS = (200, 200, 400)
 """The rate control's buffer: at the start, at its best, and in all."""
-KEYFRAME_PERCENT = 300
-"""What a keyframe aims for, as a share of an average picture."""
+KEYFRAME_PERCENT, HURRIED_KEYFRAME_PERCENT = 300, 220
+"""What a keyframe aims for, as a share of an average picture, which is larger while some are repeated."""
 
 _ABI_MISMATCH = 3
 _CONSTANT_RATE = 1
@@ -131,7 +131,7 @@ class Vp9Encoder:
         self._size = sizes[-1]
         self._context = (c_int64 * 32)()
         self._image = (c_int64 * 64)()
-        self._time = 0
+        self._time = self._last_ticks = 0
         codec = c_void_p(library.vpx_codec_vp9_cx())
         self._config = config = _Config()
         library.vpx_codec_enc_config_default(codec, byref(config), 0)
@@ -171,7 +171,6 @@ class Vp9Encoder:
             self._control(_Control.SVC_INTER_LAYER_PRED, 0)
         self._control(_Control.CPU_USED, SPEED)
         self._control(_Control.AQ_MODE, _CYCLIC_REFRESH)
-        self._control(_Control.MAX_INTRA_BITRATE_PCT, KEYFRAME_PERCENT)
         self._control(_Control.TILE_COLUMNS, 2)
         self._control(_Control.ROW_MT, 1)
         self._control(_Control.COLOR_SPACE, _BT_709)
@@ -182,6 +181,12 @@ class Vp9Encoder:
         if picture.size != width * height * 3 // 2 or not picture.flags.c_contiguous:
             raise ValueError(f"expected one contiguous {width}x{height} I420 picture")
         library.vpx_img_wrap(self._image, _I420, width, height, 1, c_void_p(picture.ctypes.data))
+        if keyframe:
+            hurried, ticks = max(ticks, self._last_ticks) > 1, 1
+            self._control(
+                _Control.MAX_INTRA_BITRATE_PCT, HURRIED_KEYFRAME_PERCENT if hurried else KEYFRAME_PERCENT
+            )
+        self._last_ticks = ticks
         flags = c_long(_FORCE_KEYFRAME * keyframe)
         self._check(
             library.vpx_codec_encode(

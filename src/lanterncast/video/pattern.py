@@ -53,7 +53,7 @@ class Pattern:
     def __init__(self, size: Size) -> None:
         self._size = size
         self._horizon = round(size.height * _SKY_SHARE)
-        self._ripples = [np.tile(_ripples(size, seed, fall), (2, 2)) for seed, fall in enumerate((1.7, 2.6))]
+        self._ripples = [np.tile(_ripples(size, seed, fall), (2, 2)) for seed, fall in enumerate((1.3, 2.6))]
         self._lanterns = np.random.default_rng(0).random((_LANTERNS, 4)).tolist()
         self._glows = [_glow(max(2, size.height // share)) for share in (44, 34, 26)]
         self._night = np.empty((size.height * 3 // 2, size.width), np.uint8)

@@ -12,8 +12,9 @@ from numpy.typing import NDArray
 
 from lanterncast.air.clocks import Clocks
 from lanterncast.air.inboxes import empty_inboxes, most_bytes, new_inboxes
+from lanterncast.air.layout import ENTRY_BYTES, RELAY_BYTES
 from lanterncast.air.naps import end_naps, new_naps
-from lanterncast.air.orders import ATTEMPT, ENTRY_BYTES, compact_orders, list_attempts
+from lanterncast.air.orders import ATTEMPT, compact_orders, list_attempts
 from lanterncast.air.payloads import new_payloads
 from lanterncast.air.physics import LOST, SENT, new_channel, play
 from lanterncast.air.standing import new_standing, repeat_orders
@@ -69,7 +70,7 @@ class Air:
         relays = np.array([relay for relay, _ in orders], np.int64)
         ends = np.cumsum([len(order) for _, order in orders], dtype=np.int64)
         rows, naps = self._inboxes.row[relays], np.zeros((len(orders), 2), np.int64)
-        batch = np.empty(len(data) + 2 * len(orders) + self._standing.repeat.size, np.uint8)
+        batch = np.empty(len(data) + RELAY_BYTES * len(orders) + self._standing.repeat.size, np.uint8)
         limits = (self._mesh.radio.slots, len(self._mesh.layers), self._mesh.radio.slot_bytes)
         size = compact_orders(data, relays, ends, limits, self._payloads, batch, naps)
         self._standing.frames_left[rows] = 0

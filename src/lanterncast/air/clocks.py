@@ -25,7 +25,8 @@ class Clocks:
         self.offset_ns = np.zeros(len(mesh.relays))
         self.rate = np.zeros(len(mesh.relays))
         draws = self._random.standard_normal(1 << 16)
-        self.noise_ns: NDArray[np.float64] = NOISE_NS * draws[np.abs(draws) <= NOISE_CUT_OFF]
+        draws = draws[np.abs(draws) <= NOISE_CUT_OFF]
+        self.noise_ns: NDArray[np.int16] = np.rint(NOISE_NS * draws).astype(np.int16)
         """A table of reading errors, which each reception indexes by a hash."""
 
     def restart(self, relay: int) -> None:

@@ -1,18 +1,34 @@
-"""What each radio has heard since its relay last woke. The byte offsets are those of `protocol.radio`."""
+"""What each radio has heard since its relay last woke."""
 
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from lanterncast.air.layout import (
+    HEARD_BYTES,
+    INBOX_BYTES,
+    INBOX_CLOCK,
+    INBOX_HEARD,
+    INBOX_LEAD,
+    INBOX_RUNS,
+    NOTE_ADDRESSEE,
+    NOTE_BYTES,
+    NOTE_OPENING,
+    NOTE_TAG,
+    RUN_BYTES,
+    RUN_FORWARDED,
+    RUN_LAYER,
+    RUN_SENDER,
+    RUN_SEQ,
+    RUN_SIZE,
+)
 from lanterncast.air.octets import Octets, copy, read, write
-from lanterncast.air.orders import NOTE_BYTES
 from lanterncast.air.payloads import Payloads, cell_of
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.native import native_borrowing
 from lanterncast.protocol import radio
 
-INBOX_BYTES, HEARD_BYTES, RUN_BYTES = radio.INBOX.size, radio.HEARD.size, radio.RUN.size
 HEARD, NOTES, VIDEO = range(3)
 """The parts of an inbox, as columns of `Inboxes.used`."""
 REMEMBERED_NOTES = 127
@@ -57,12 +73,12 @@ def put_note(inboxes: Inboxes, row: int, note: Octets) -> None:
         return
     copy(inboxes.notes[row], used, note, 0, len(note))
     inboxes.used[row, NOTES] += len(note)
-    if read(note, 0, 2) == radio.EVERYONE and len(note) >= NOTE_BYTES + radio.ECHO_BYTES:
-        opening = read(note, NOTE_BYTES, radio.ECHO_BYTES)
+    if read(note, 0, NOTE_ADDRESSEE) == radio.EVERYONE and len(note) >= NOTE_BYTES + radio.ECHO_BYTES:
+        opening = read(note, NOTE_BYTES, NOTE_OPENING)
         if inboxes.echoes[row, opening % REMEMBERED_NOTES] == opening:
             return
         inboxes.echoes[row, opening % REMEMBERED_NOTES] = opening
-    inboxes.urgent[row] |= read(note, 2, 2) >> radio.NOTE_LENGTH_BITS < radio.WAKING_KINDS
+    inboxes.urgent[row] |= read(note, 0, NOTE_TAG) >> radio.NOTE_LENGTH_BITS < radio.WAKING_KINDS
 
 
 @native_borrowing
@@ -105,10 +121,10 @@ def empty_inboxes(
             runs += added
         copy(out, at, inboxes.notes[row], 0, notes)
         at += notes
-        write(out, head, 8, clock_ns[k] // CLOCK_GRAIN_NS * CLOCK_GRAIN_NS)
-        write(out, head + 8, 2, heard // HEARD_BYTES)
-        write(out, head + 10, 2, runs)
-        out[head + 12] = lead
+        write(out, head, INBOX_CLOCK, clock_ns[k] // CLOCK_GRAIN_NS * CLOCK_GRAIN_NS)
+        write(out, head, INBOX_HEARD, heard // HEARD_BYTES)
+        write(out, head, INBOX_RUNS, runs)
+        write(out, head, INBOX_LEAD, lead)
         for part in range(3):
             inboxes.used[row, part] = 0
         inboxes.urgent[row], ends[k] = False, at
@@ -130,11 +146,12 @@ def _write_runs(
         size = payloads.length[cell]
         if continues != (seq, forwarded):
             runs, run_at, at = runs + 1, at, at + RUN_BYTES
-            out[run_at], out[run_at + 1] = layer, forwarded
-            write(out, run_at + 2, 2, video[packet, 2])
-            write(out, run_at + 4, 4, seq)
+            write(out, run_at, RUN_LAYER, layer)
+            write(out, run_at, RUN_FORWARDED, forwarded)
+            write(out, run_at, RUN_SENDER, video[packet, 2])
+            write(out, run_at, RUN_SEQ, seq)
         copy(out, at, payloads.data[cell], 0, size)
         at += size
-        write(out, run_at + 8, 4, at - run_at - RUN_BYTES)
+        write(out, run_at, RUN_SIZE, at - run_at - RUN_BYTES)
         continues = (seq + 1 if size == payloads.data.shape[1] else -1, forwarded)
     return at, runs

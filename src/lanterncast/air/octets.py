@@ -6,20 +6,22 @@ from numpy.typing import NDArray
 from lanterncast.model.native import native_borrowing
 
 Octets = NDArray[np.uint8]
+Field = tuple[np.int64, np.int64]
+"""Offset and size. With plain ints, numba would compile a function again for each field."""
 
 
 @native_borrowing
-def read(data: Octets, at: int, size: int) -> int:
+def read(data: Octets, record_at: int, field: Field) -> int:
     value = 0
-    for k in range(size):
-        value |= int(data[at + k]) << (8 * k)
+    for k in range(field[1]):
+        value |= int(data[record_at + field[0] + k]) << (8 * k)
     return value
 
 
 @native_borrowing
-def write(data: Octets, at: int, size: int, value: int) -> None:
-    for k in range(size):
-        data[at + k] = (value >> (8 * k)) & 0xFF
+def write(data: Octets, record_at: int, field: Field, value: int) -> None:
+    for k in range(field[1]):
+        data[record_at + field[0] + k] = (value >> (8 * k)) & 0xFF
 
 
 @native_borrowing

@@ -1,23 +1,42 @@
 """From relays' orders to one frame's list of attempts to transmit.
 
 A *batch* is a run of (relay, order), checked, and with every payload that all replicas already hold
-replaced by a reference to it. The byte offsets here are those of `protocol.radio`.
+replaced by a reference to it.
 """
 
 import numpy as np
 from numpy.typing import NDArray
 
-from lanterncast.air.octets import Octets, copy, read
+from lanterncast.air.layout import (
+    BATCH_RELAY,
+    BEACON_BYTES,
+    ENTRY_ACTION,
+    ENTRY_BYTES,
+    ENTRY_LAYER,
+    ENTRY_NOTES,
+    ENTRY_SEQ,
+    ENTRY_SLOT,
+    ENTRY_VIDEO,
+    NOTE_BYTES,
+    NOTE_LENGTH_MASK,
+    NOTE_TAG,
+    ORDER_BYTES,
+    ORDER_ENTRIES,
+    ORDER_EPOCH,
+    ORDER_LENGTH,
+    ORDER_MODE,
+    ORDER_REPEAT,
+    ORDER_SLEEP,
+    ORDER_START,
+    RELAY_BYTES,
+)
+from lanterncast.air.octets import Octets, copy, read, write
 from lanterncast.air.payloads import Payloads, holds, store
 from lanterncast.model.native import native_borrowing
-from lanterncast.protocol import radio
-from lanterncast.protocol.radio import FORWARD, LINK_HEADER_BYTES, NOTE_LENGTH_BITS, SEND
+from lanterncast.protocol.radio import FORWARD, LINK_HEADER_BYTES, SEND
 
-ORDER_BYTES, ENTRY_BYTES, NOTE_BYTES = radio.ORDER.size, radio.ENTRY.size, radio.NOTE.size
-BEACON_BYTES = radio.BEACON.size
 SEND_HELD = 2
 NO_ORDER = -1
-NOTE_LENGTH_MASK = (1 << NOTE_LENGTH_BITS) - 1
 
 ATTEMPT = np.dtype(
     [
@@ -28,7 +47,7 @@ ATTEMPT = np.dtype(
         ("relay", np.int32),
         ("slot", np.int32),
         ("layer", np.int32),
-        ("beacon_at", np.int32),  # in the batch; 0 without a beacon
+        ("order_at", np.int32),  # in the batch; 0 unless it carries the beacon
         ("notes_at", np.int32),
         ("notes_bytes", np.int32),
         ("forwards", np.bool_),
@@ -55,22 +74,24 @@ def compact_orders(
         begin = ends[k]
         if not _sound(order, limits, payloads.data.shape[1]):
             continue
-        naps[k, 0], naps[k, 1] = order[16], order[17]
-        entries = read(order, 18, 2)
+        naps[k, 0], naps[k, 1] = read(order, 0, ORDER_SLEEP), read(order, 0, ORDER_MODE)
+        entries = read(order, 0, ORDER_ENTRIES)
         if entries == 0:
             continue
-        batch[size], batch[size + 1] = relays[k] & 0xFF, relays[k] >> 8
-        copy(batch, size + 2, order, 0, ORDER_BYTES)
-        size += 2 + ORDER_BYTES
+        write(batch, size, BATCH_RELAY, relays[k])
+        copy(batch, size + RELAY_BYTES, order, 0, ORDER_BYTES)
+        size += RELAY_BYTES + ORDER_BYTES
         at = ORDER_BYTES
         for _ in range(entries):
-            head, video = ENTRY_BYTES + read(order, at + 8, 2), read(order, at + 10, 2)
+            head, video = ENTRY_BYTES + read(order, at, ENTRY_NOTES), read(order, at, ENTRY_VIDEO)
             payload = order[at + head : at + head + video]
-            held = video > 0 and holds(payloads, int(order[at + 2]), read(order, at + 4, 4), payload)
+            layer, seq = read(order, at, ENTRY_LAYER), read(order, at, ENTRY_SEQ)
+            held = video > 0 and holds(payloads, layer, seq, payload)
             kept = head if held else head + video
             copy(batch, size, order, at, kept)
             if held:
-                batch[size + 3], batch[size + 10], batch[size + 11] = SEND_HELD, 0, 0
+                write(batch, size, ENTRY_ACTION, SEND_HELD)
+                write(batch, size, ENTRY_VIDEO, 0)
             size += kept
             at += head + video
     return size
@@ -79,14 +100,15 @@ def compact_orders(
 @native_borrowing
 def _sound(order: Octets, limits: tuple[int, int, int], payload_bytes: int) -> bool:
     slots, layers, slot_bytes = limits
-    if len(order) < ORDER_BYTES or read(order, 18, 2) > slots:
+    if len(order) < ORDER_BYTES or read(order, 0, ORDER_ENTRIES) > slots:
         return False
     at = ORDER_BYTES
-    for entry in range(read(order, 18, 2)):
+    for entry in range(read(order, 0, ORDER_ENTRIES)):
         if at + ENTRY_BYTES > len(order):
             return False
-        slot, layer, action = read(order, at, 2), order[at + 2], order[at + 3]
-        notes, video = read(order, at + 8, 2), read(order, at + 10, 2)
+        slot, layer = read(order, at, ENTRY_SLOT), read(order, at, ENTRY_LAYER)
+        action = read(order, at, ENTRY_ACTION)
+        notes, video = read(order, at, ENTRY_NOTES), read(order, at, ENTRY_VIDEO)
         carried = payload_bytes if action == FORWARD else video
         on_air = LINK_HEADER_BYTES + (BEACON_BYTES if entry == 0 else 0) + notes + carried
         if slot >= slots or layer > layers or on_air > slot_bytes or (carried > 0 and layer == 0):
@@ -98,7 +120,7 @@ def _sound(order: Octets, limits: tuple[int, int, int], payload_bytes: int) -> b
         if end + video > len(order):
             return False
         while at + NOTE_BYTES <= end:
-            at += NOTE_BYTES + (read(order, at + 2, 2) & NOTE_LENGTH_MASK)
+            at += NOTE_BYTES + (read(order, at, NOTE_TAG) & NOTE_LENGTH_MASK)
         if at != end:
             return False
         at += video
@@ -122,15 +144,16 @@ def list_attempts(
     order_age.fill(NO_ORDER)
     count = at = 0
     while at < len(batch):
-        relay, order = read(batch, at, 2), at + 2
-        start_ns = float(read(batch, order, 8) - frame * frame_ns) - offset_ns[relay]
-        length_ns = read(batch, order + 8, 4)
+        relay, order = read(batch, at, BATCH_RELAY), at + RELAY_BYTES
+        start_ns = float(read(batch, order, ORDER_START) - frame * frame_ns) - offset_ns[relay]
+        length_ns = read(batch, order, ORDER_LENGTH)
         in_force = live[relay] and abs(start_ns) < frame_ns / 2 and abs(length_ns - frame_ns) < frame_ns / 8
-        order_age[relay] = batch[order + 16]
+        order_age[relay] = read(batch, order, ORDER_REPEAT)
         at = order + ORDER_BYTES
-        for entry in range(read(batch, order + 18, 2)):
-            slot, layer, action = read(batch, at, 2), int(batch[at + 2]), batch[at + 3]
-            seq, notes, video = read(batch, at + 4, 4), read(batch, at + 8, 2), read(batch, at + 10, 2)
+        for entry in range(read(batch, order, ORDER_ENTRIES)):
+            slot, layer = read(batch, at, ENTRY_SLOT), read(batch, at, ENTRY_LAYER)
+            action, seq = read(batch, at, ENTRY_ACTION), read(batch, at, ENTRY_SEQ)
+            notes, video = read(batch, at, ENTRY_NOTES), read(batch, at, ENTRY_VIDEO)
             notes_at = at + ENTRY_BYTES
             at = notes_at + notes + video
             if not in_force:
@@ -141,9 +164,9 @@ def list_attempts(
             attempt["start_ns"] = round((start_ns + slot * length_ns / slots) / (1 + rate[relay]))
             attempt["nominal_ns"] = slot * frame_ns // slots
             attempt["seq"] = seq if video > 0 or action == SEND_HELD else -1
-            attempt["epoch"] = read(batch, order + 12, 4)
+            attempt["epoch"] = read(batch, order, ORDER_EPOCH)
             attempt["relay"], attempt["slot"], attempt["layer"] = relay, slot, layer
-            attempt["beacon_at"] = order + ORDER_BYTES - BEACON_BYTES if entry == 0 else 0
+            attempt["order_at"] = order if entry == 0 else 0
             attempt["notes_at"], attempt["notes_bytes"] = notes_at, notes
             attempt["forwards"], attempt["collided"] = action == FORWARD, False
             count += 1

@@ -12,9 +12,27 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lanterncast.air.clocks import Clocks
-from lanterncast.air.inboxes import HEARD, HEARD_BYTES, VIDEO, Inboxes, put_note
+from lanterncast.air.inboxes import HEARD, VIDEO, Inboxes, put_note
+from lanterncast.air.layout import (
+    BEACON_BYTES,
+    HEARD_ARRIVAL,
+    HEARD_BEACONS,
+    HEARD_BYTES,
+    HEARD_EPOCH,
+    HEARD_NOMINAL,
+    HEARD_PACKETS,
+    HEARD_REPEAT,
+    HEARD_SENDER,
+    NOTE_ADDRESSEE,
+    NOTE_BYTES,
+    NOTE_LENGTH_MASK,
+    NOTE_TAG,
+    ORDER_BYTES,
+    ORDER_EPOCH,
+    ORDER_REPEAT,
+)
 from lanterncast.air.octets import Octets, copy, read, write
-from lanterncast.air.orders import BEACON_BYTES, NO_ORDER, NOTE_BYTES, NOTE_LENGTH_MASK
+from lanterncast.air.orders import NO_ORDER
 from lanterncast.air.payloads import Payloads, cell_of
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.native import native_borrowing
@@ -51,7 +69,7 @@ class Channel(NamedTuple):
     """A bit for each pair of relays, a relay with itself included."""
     offset_ns: NDArray[np.float64]
     rate: NDArray[np.float64]
-    noise_ns: NDArray[np.float64]
+    noise_ns: NDArray[np.int16]
     busy_until_ns: NDArray[np.int64]
     """By relay: how far a transmission of the frame before reaches into this one."""
     order_age: NDArray[np.int8]
@@ -61,7 +79,7 @@ class Channel(NamedTuple):
     fresh_span: NDArray[np.int32]
     """By relay and layer: how many of those have been forwarded, and how many there are."""
     tally: NDArray[np.int64]
-    """By edge, in this frame: packets heard, sums of arrival and nominal times, and the beacon's place."""
+    """By edge, in this frame: packets heard, sums of arrival and nominal times, and its order's place."""
     tallied: NDArray[np.int32]
     """Each edge that leads to an owned relay, and its sender."""
 
@@ -136,7 +154,7 @@ def play(
             attempt["seq"] = channel.fresh[relay, layer, oldest, 0]
             if channel.fresh[relay, layer, oldest, 1] != _NOT_IN_INBOX:
                 inboxes.video[inboxes.row[relay], channel.fresh[relay, layer, oldest, 1], 1] = 1
-        size = attempt["notes_bytes"] + (BEACON_BYTES if attempt["beacon_at"] else 0)
+        size = attempt["notes_bytes"] + (BEACON_BYTES if attempt["order_at"] else 0)
         if attempt["seq"] >= 0:
             cell = cell_of(payloads.ring, layer, attempt["seq"])
             size += payloads.length[cell]
@@ -214,11 +232,11 @@ def _deliver(
         channel.tally[edge, 0] += 1
         channel.tally[edge, 1] += round(clock_ns)
         channel.tally[edge, 2] += packet["nominal_ns"]
-        channel.tally[edge, 3] += packet["beacon_at"]
+        channel.tally[edge, 3] += packet["order_at"]
         at = packet["notes_at"]
         while at < packet["notes_at"] + packet["notes_bytes"]:
-            addressee, size = read(batch, at, 2), NOTE_BYTES + (read(batch, at + 2, 2) & NOTE_LENGTH_MASK)
-            if addressee in (np.int64(relay), EVERYONE):
+            size = NOTE_BYTES + (read(batch, at, NOTE_TAG) & NOTE_LENGTH_MASK)
+            if read(batch, at, NOTE_ADDRESSEE) in (np.int64(relay), EVERYONE):
                 put_note(inboxes, row, batch[at : at + size])
             at += size
     return losses
@@ -228,22 +246,31 @@ def _deliver(
 def _list_beacons(channel: Channel, inboxes: Inboxes, batch: Octets, frame: int) -> None:
     for position in range(len(channel.tallied)):
         edge, sender = channel.tallied[position, 0], channel.tallied[position, 1]
-        packets, beacon_at = channel.tally[edge, 0], channel.tally[edge, 3]
+        packets, order_at = channel.tally[edge, 0], channel.tally[edge, 3]
         if packets == 0:
             continue
         row = inboxes.row[channel.receiver[edge]]
         at, heard = 0, inboxes.heard[row]
-        if beacon_at > 0:
-            while at < inboxes.used[row, HEARD] and read(heard, at, 2) != sender:
+        if order_at > 0:
+            while at < inboxes.used[row, HEARD] and read(heard, at, HEARD_SENDER) != sender:
                 at += HEARD_BYTES
             if at == inboxes.used[row, HEARD]:
                 inboxes.used[row, HEARD] += HEARD_BYTES
-                write(heard, at, 3, sender)
-            heard[at + 2], heard[at + 3] = min(heard[at + 2] + 1, 255), min(packets, 255)
-            write(heard, at + 4, 8, frame * channel.frame_ns + channel.tally[edge, 1] // packets)
-            write(heard, at + 12, 4, channel.tally[edge, 2] // packets)
-            copy(heard, at + 16, batch, beacon_at - 8, 5)  # the order's epoch and repeat
-            copy(heard, at + 21, batch, beacon_at, BEACON_BYTES)
+                write(heard, at, HEARD_SENDER, sender)
+                write(heard, at, HEARD_BEACONS, 0)
+            write(heard, at, HEARD_BEACONS, min(read(heard, at, HEARD_BEACONS) + 1, 255))
+            write(heard, at, HEARD_PACKETS, min(packets, 255))
+            write(heard, at, HEARD_ARRIVAL, frame * channel.frame_ns + channel.tally[edge, 1] // packets)
+            write(heard, at, HEARD_NOMINAL, channel.tally[edge, 2] // packets)
+            write(heard, at, HEARD_EPOCH, read(batch, order_at, ORDER_EPOCH))
+            write(heard, at, HEARD_REPEAT, read(batch, order_at, ORDER_REPEAT))
+            copy(
+                heard,
+                at + HEARD_BYTES - BEACON_BYTES,
+                batch,
+                order_at + ORDER_BYTES - BEACON_BYTES,
+                BEACON_BYTES,
+            )
         for k in range(4):
             channel.tally[edge, k] = 0
 

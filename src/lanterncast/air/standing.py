@@ -8,8 +8,24 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from lanterncast.air.layout import (
+    BATCH_RELAY,
+    ENTRY_ACTION,
+    ENTRY_BYTES,
+    ENTRY_LAYER,
+    ENTRY_NOTES,
+    ENTRY_SLOT,
+    ENTRY_VIDEO,
+    ORDER_BYTES,
+    ORDER_ENTRIES,
+    ORDER_LENGTH,
+    ORDER_MODE,
+    ORDER_REPEAT,
+    ORDER_SLEEP,
+    ORDER_START,
+    RELAY_BYTES,
+)
 from lanterncast.air.octets import Octets, copy, read, write
-from lanterncast.air.orders import ENTRY_BYTES, ORDER_BYTES
 from lanterncast.model.native import native_borrowing
 from lanterncast.protocol.radio import FORWARD, MAX_STANDING_FRAMES, STAND
 
@@ -24,7 +40,8 @@ class Standing(NamedTuple):
 
 def new_standing(owned: int, slots: int) -> Standing:
     return Standing(
-        np.zeros(owned, np.int64), np.zeros((owned, 2 + ORDER_BYTES + slots * ENTRY_BYTES), np.uint8)
+        np.zeros(owned, np.int64),
+        np.zeros((owned, RELAY_BYTES + ORDER_BYTES + slots * ENTRY_BYTES), np.uint8),
     )
 
 
@@ -35,27 +52,29 @@ def repeat_orders(standing: Standing, rows: NDArray[np.int32], batch: Octets, si
     for row in range(len(standing.frames_left)):
         if standing.frames_left[row] > 0:
             standing.frames_left[row] -= 1
-            order = standing.repeat[row, 2:]
-            write(order, 0, 8, read(order, 0, 8) + read(order, 8, 4))
-            order[16] += 1
-            length = 2 + ORDER_BYTES + read(order, 18, 2) * ENTRY_BYTES
+            order = standing.repeat[row, RELAY_BYTES:]
+            write(order, 0, ORDER_START, read(order, 0, ORDER_START) + read(order, 0, ORDER_LENGTH))
+            write(order, 0, ORDER_REPEAT, read(order, 0, ORDER_REPEAT) + 1)
+            length = RELAY_BYTES + ORDER_BYTES + read(order, 0, ORDER_ENTRIES) * ENTRY_BYTES
             copy(batch, size, standing.repeat[row], 0, length)
             size += length
     at = 0
     while at < fresh:
-        row, head = rows[read(batch, at, 2)], at + 2
-        stands, repeat, kept = batch[head + 17] == STAND, standing.repeat[row], 0
+        row, head = rows[read(batch, at, BATCH_RELAY)], at + RELAY_BYTES
+        stands, repeat, kept = read(batch, head, ORDER_MODE) == STAND, standing.repeat[row], 0
         if stands:
-            standing.frames_left[row] = min(batch[head + 16], MAX_STANDING_FRAMES) - 1
-        batch[head + 16] = 0  # in a batch, this byte counts the repeats
-        copy(repeat, 0, batch, at, 2 + ORDER_BYTES)
+            standing.frames_left[row] = min(read(batch, head, ORDER_SLEEP), MAX_STANDING_FRAMES) - 1
+        write(batch, head, ORDER_REPEAT, 0)
+        copy(repeat, 0, batch, at, RELAY_BYTES + ORDER_BYTES)
         at = head + ORDER_BYTES
-        for _ in range(read(batch, head + 18, 2)):
-            if stands and batch[at + 2] > 0:
-                entry = 2 + ORDER_BYTES + kept * ENTRY_BYTES
-                copy(repeat, entry, batch, at, 3)
-                repeat[entry + 3] = FORWARD
+        for _ in range(read(batch, head, ORDER_ENTRIES)):
+            layer = read(batch, at, ENTRY_LAYER)
+            if stands and layer > 0:
+                entry = RELAY_BYTES + ORDER_BYTES + kept * ENTRY_BYTES
+                write(repeat, entry, ENTRY_SLOT, read(batch, at, ENTRY_SLOT))
+                write(repeat, entry, ENTRY_LAYER, layer)
+                write(repeat, entry, ENTRY_ACTION, FORWARD)
                 kept += 1
-            at += ENTRY_BYTES + read(batch, at + 8, 2) + read(batch, at + 10, 2)
-        write(repeat, 2 + 18, 2, kept)
+            at += ENTRY_BYTES + read(batch, at, ENTRY_NOTES) + read(batch, at, ENTRY_VIDEO)
+        write(repeat, RELAY_BYTES, ORDER_ENTRIES, kept)
     return size

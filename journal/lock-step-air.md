@@ -64,8 +64,29 @@ One deadlock came from this. On `resume` the hub was told at once that the head-
 while the conductor waited for the next frame before sending SIGCONT. The stall timer broke it after 6 s and wrote a
 false `pause`, which is how a test found it. "Not live" now holds at once, and "live" only from the next frame.
 
+## Where the slack went
+
+The factor was 0.97 to 0.998 on free machines, and I expected hiccups: the collector, Parquet flushes, keyframes. I logged
+every frame's stages in the hub and the shards, on 18 cores of the Xeon. The hub never waited for the head-end, the recorder
+or the conductor (0.08 ms at most), and no frame of the counted span took over 22 ms. Instead the *mean* frame took 9.75 ms:
+about 3.7 in the hub, the physics and the batch, when most cores are idle, and the rest in 195 wakes of 400 µs. The slowest
+frames were bursts of up to 410 wakes at each new epoch. The machine's own speed also varied by half from minute to minute,
+with what ran on its other cores.
+
+| Option | Result |
+|---|---|
+| A frame of slack for every order | Not built. A stamp would take two frames a hop, so the lease, and every repair, would be some 40 frames longer. |
+| A frame of slack for relays without stream slots (`DOZE`) | Kept. They are 70 of the wakes, no stamp waits for them, and they now run during the idle 3.7 ms. Their alerts and requests are a frame staler. |
+| The shard waits for answers in `epoll`, not in the event loop | Kept, with the above. |
+| Physics that skips what no owned relay or forwarder needs | Kept: 1.76 to 1.21 ms with cold caches, with the same output. Forcing numba to inline gained nothing. |
+| `SCHED_BATCH` or niceness for relays, short slices for shards, `SCHED_IDLE` for the planner | Switched every 0.4 s within one run: 9.65 to 10.5 ms against 9.83. None kept. |
+| 5 shards, not 8 | 0.8 cores fewer and 8% slower. |
+
+[Relays' own costs](relay-cpu.md) fell in the same commit (2580207). Run side by side on the same 18 cores, so that noise fell on
+both, the old code reached 0.37 of real time at 17.7 cores and the new 0.53 at 14.1.
+
 ## What is left
 
-A frame ends when its slowest relay answers, so one busy core costs the whole city. With other work on half to two thirds of
-this machine, the run fell to between 0.2 and 0.5 of real time. Giving orders one frame of slack would hide that, at
-the price of a frame more for every request that crosses a hop. It has not been tried.
+The run now keeps about 85% of its cores busy when it is short of them, so only less work can help. With other work on the
+Xeon's remaining 14 cores a wake took 510 µs, the city needed 15 to 16 cores, and 18 gave 0.84 to 0.95. A frame still takes a
+round trip to every shard, which is what limits runs across machines.

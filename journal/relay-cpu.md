@@ -38,3 +38,25 @@ At first every note woke its addressee, so load followed the traffic: asks and r
 the machine could least afford them. Letting those two wait for the next pulse took a simulated frame of lantern-bay
 from 193 wakes to 177 under churn, and from 250 to 190 under 1% loss. The slowest picture under loss went from 380
 to 420 ms.
+
+## Why relays woke
+
+Timing the parts of a wake in the real run showed that its cost is nearly fixed: a relay with eight frames to take spent 360 µs,
+and one with four 340. So I counted each wake by its cause in the simulator. In a steady lantern-bay 156 a frame are needed.
+
+| Cause | Extra wakes | Cure |
+|---|---|---|
+| A turn carried the pulse by a short cut. Senders beyond it were ahead of the wave, and stayed awake for a newer pulse. | 8 to 40 a frame, for good | A sender takes a pulse from a turn only when adrift, and as one frame newer than its own. |
+| Each neighbour's echo of a table chunk woke a sender again. | About 1,700 an epoch, now 500 | The radio delivers an echo without waking. |
+| No order could stand until the clock's rate was known to 1.6 ppm. | About 9,000 in the first counted second | A repeated beacon's bound grows by 6 steps, not 1. The wave carries fresh beacons, so this does not add up along a path. |
+
+My first cure for short cuts told a turn from a stream slot by the beacon's promise to keep sending. That promise ends with the
+lease, so every switch of epoch broke the wave and cost 1,200 wakes. The beacon now has a bit for it.
+
+Cutting runs into payloads was about 15% of a relay's time, mostly in `malloc`. Runs now stay whole unless a packet is missing or
+must be sent. That also removed a cache of up to 256 `Struct`s in each relay, the likely cause of most of the creep in memory: over
+the same ten minutes of a 300-relay festival, a relay's private memory grew by 470 kB before and 210 kB after. In the last five it
+grew by 11 kB a minute against 29. The rest has not been traced.
+
+Not built: letting the radio repeat a turn, so that relays without slots wake half as often. It would save a fifth of the wakes,
+but date breaks up to 8 frames earlier, and do nothing for the bursts.

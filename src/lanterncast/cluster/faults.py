@@ -71,6 +71,9 @@ class Faults:
         commands: list[Command] = []
         for action in map(self._possible, actions):
             self.world.apply(action)
+            if action.do == "restart" and not noticed:
+                # A process that was killed as it started may have attached since.
+                self.attached.difference_update(action.relays)
             commands += self._commands(action)
             done.append(action)
         silenced = tuple(c.relay for c in commands if isinstance(c, Switch) and c.do == "silence")

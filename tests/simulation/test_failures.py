@@ -112,3 +112,10 @@ def test_clocks_left_to_themselves_collide(tmp_path):
         city.wait(1)
     assert city.report.collisions > 0
     assert not city.report.kept(1)
+
+
+def test_a_hub_keeps_the_base_layer_flowing_to_fifty_leaves_that_each_lose_2_percent(tmp_path):
+    with running(sketch(*(f"g{leaf}" for leaf in map(chr, range(0x100, 0x132))), asks=1), tmp_path) as city:
+        city.do("loss", rate=0.02)
+        city.wait(8)
+    assert city.report.longest_outage_s < 1.2

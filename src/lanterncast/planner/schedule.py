@@ -23,12 +23,13 @@ class Schedule:
 
     @staticmethod
     def of(problem: Problem, plan: Plan) -> "Schedule":
-        """Senders keep only the layers that reach them."""
+        """Senders keep only the layers that reach them, and no extra slots."""
         level = np.array([len(row.slots) for row in plan.rows])
         level = np.minimum(level, problem.received(level))
-        held = np.zeros_like(problem.barred)
+        held, layers = np.zeros_like(problem.barred), problem.mesh.layers
         for relay, row in enumerate(plan.rows):
-            held[relay, [slot for layer in row.slots[: level[relay]] for slot in layer]] = True
+            for layer, slots in zip(layers, row.slots[: level[relay]], strict=False):
+                held[relay, list(slots[: layer.slots])] = True
         return Schedule(problem, level, held)
 
     def copy(self) -> "Schedule":

@@ -13,6 +13,7 @@ from lanterncast.planner.annealer import Annealer
 from lanterncast.planner.budget import Budget
 from lanterncast.planner.cover import cover
 from lanterncast.planner.graphs import new_dice
+from lanterncast.planner.headroom import with_headroom
 from lanterncast.planner.methods import METHODS, Method
 from lanterncast.planner.ordering import to_plan
 from lanterncast.planner.problem import Problem
@@ -53,6 +54,7 @@ def find_plan(
     if (seconds is not None and not seconds >= 0) or (steps is not None and steps < 0):
         raise UserError("the search's seconds and steps must be 0 or more")
     warm_up()
+    conditions = conditions or Conditions.of(mesh)
 
     def report(spent: float) -> None:
         if progress:
@@ -62,7 +64,7 @@ def find_plan(
     dice = [new_dice(seed, thread) for thread in range(budget.threads)]
     route = baselines.shortest_path_tree if method == "shortest-path" else baselines.greedy_backbone
     for control in [turns] if turns else (assign_turns(mesh, fewest_slots=few) for few in (False, True)):
-        problem = Problem.of(mesh, conditions or Conditions.of(mesh), control, base_for_all=base_for_all)
+        problem = Problem.of(mesh, conditions, control, base_for_all=base_for_all)
         tree = route(problem)
         textbook, floor = baselines.schedule_floor(problem, tree, dice[0])
         stages = Stages(textbook.copy(), floor, budget, dice)
@@ -80,7 +82,7 @@ def find_plan(
         return to_plan(textbook, ordered=ordered)
     if reserve:
         stages.spend_on_reserve()
-        return to_plan(stages.best, ordered=ordered)
+        return with_headroom(mesh, to_plan(stages.best, ordered=ordered), conditions)
     rivals = []
     if floor == stages.floor:
         baselines.hand_out_layers(textbook, tree, dice[0])

@@ -12,6 +12,7 @@ from lanterncast.model.plan import Conditions, Plan
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import heard_layers, received_layers, score
 from lanterncast.planner import repair, search
+from lanterncast.planner.headroom import with_headroom
 from lanterncast.planner.improve import improve
 from lanterncast.planner.methods import Method
 from lanterncast.planner.renewal import renewed
@@ -59,6 +60,8 @@ def run_job(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> PlanDone:
         )
     else:
         plan = job.plan
+    if options.reserve:
+        plan = with_headroom(mesh, plan, job.conditions)
     return vet(mesh, job, plan)
 
 

@@ -87,10 +87,12 @@ class Draft:
     def interferers(self, relay: int) -> Ints:
         return self.air.to[self.air.start[relay] : self.air.start[relay + 1]]
 
-    def find_slots(self, relay: int, chains: int) -> bool:
+    def find_slots(self, relay: int, chains: int, extra_base_slots: int = 0) -> bool:
         """Finds the slots that a raised `level` calls for. After a failure, try again or `restore`."""
         dice = np.array([(self.seed * 7919 + relay) % (1 << 31)], np.int64)
-        return fill(self.air, relay, self.needs[: self.level[relay]], chains, dice)
+        needs = self.needs[: self.level[relay]].copy()
+        needs[:1] += extra_base_slots
+        return fill(self.air, relay, needs, chains, dice)
 
     def is_full(self) -> bool:
         """Whether about `most_rows` rows have changed, counting relays that will need a new parent."""

@@ -109,14 +109,19 @@ def _open(draft: Draft, path: Ints, layer: int, effort: Effort) -> int | None:
     """Makes every relay of the path send `layer`, or names the one that could not."""
     draft.level[path], draft.air.touched[path] = layer, True
     for relay in path.tolist():
-        while not draft.find_slots(relay, effort.chains):
-            victim = next(_victims(draft, relay, path, max(layer, effort.take_above), effort), None)
-            if victim is None:
-                return int(relay)
-            draft.cut(np.array([victim]), int(draft.level[victim]) - 1)
-        if draft.air.free[relay] < effort.leave_free:
+        if not make_room(draft, relay, path, layer, effort) or draft.air.free[relay] < effort.leave_free:
             return int(relay)
     return None
+
+
+def make_room(draft: Draft, relay: int, path: Ints, layer: int, effort: Effort, extra: int = 0) -> bool:
+    """Finds `relay` its slots, and `extra` more for the base layer, taking from any but `path`."""
+    while not draft.find_slots(relay, effort.chains, extra):
+        victim = next(_victims(draft, relay, path, max(layer, effort.take_above), effort), None)
+        if victim is None:
+            return False
+        draft.cut(np.array([victim]), int(draft.level[victim]) - 1)
+    return True
 
 
 def _victims(draft: Draft, relay: int, path: Ints, protected: int, effort: Effort) -> Iterator[int]:

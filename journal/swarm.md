@@ -34,3 +34,21 @@ The last was kept, and then stopped resending what it had dropped (error-repair.
   such reboots were dark for 2.40, 2.68 and 3.01 s, so the promise has no slack there.
 - A flat charge for a repair was too kind: a district's reboot took 390 ms of planning against the 56 charged. A job now pays for each
   row that it changes, and an improvement for the whole replan that it tries while a floor is lost.
+
+## Rebooting everything behind cut links
+
+Seed 52099 was dark for 3.12 s: 1.31 s until the store had a leader, 0.56 s of grace before any roster, 0.37 s of repairs as the rosters
+came in, 0.52 s until the last one started, and 0.36 s for a keyframe. It was no rare case. I rebooted 96 cities of 25 to 60 relays, three in
+four of them with all but one of the links round a district cut meanwhile. Each row adds to the one above:
+
+| Change | Over 3 s | Worst |
+|---|---|---|
+| None | 26 | 3.81 s |
+| Rosters are no witnesses of a death. They had condemned the live relays behind the cuts, for up to 1 s | 24 | 3.54 s |
+| While the mesh lights up, the second's one extra keyframe waits for a repair that can still use it | 12 | 3.28 s |
+| The first grace runs from the boot, but lasts until every page of seats can have been offered | 0 | 2.85 s |
+
+Shortening the grace only for relays whose table came before their seat left 5 over: those behind the cuts get the seat first. On 96 other
+cities the count fell from 19 to 0 (worst 4.36 to 2.91 s), and on 48 with 2% loss from 13 to 0. The seed now takes 2.5 s.
+
+Large cities gain less, since their seats take longer to go round: of 16 with 300 relays, 6 are still over 3 s (9 before; worst 4.02 to 3.44 s).

@@ -62,6 +62,11 @@ def test_rosters_that_repeat_two_old_cuts_are_no_new_witnesses():
     assert down_after(beliefs, 900, lost(1, 4, 890), lost(2, 4, 895)) == {(1, 4), (2, 4)}
 
 
+def test_rosters_that_never_heard_a_relay_are_no_witnesses_of_its_death():
+    rosters = [LinkFact(origin, 60, 0, 6, good=(0,), poor=()) for origin in (1, 2)]
+    assert down_after(Beliefs(city()), 62, hears(3, 4, 58), *rosters) == {(1, 4), (2, 4)}
+
+
 def test_a_wrong_presumption_gives_way_by_itself_within_a_second():
     beliefs = Beliefs(city())
     down_after(beliefs, 10, lost(1, 4, 8), lost(2, 4, 8))

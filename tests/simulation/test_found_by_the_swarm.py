@@ -4,6 +4,7 @@ import pytest
 
 from lanterncast.maps.generate import generate_city
 from lanterncast.protocol.gossip import Gossip
+from lanterncast.simulation.swarm import run_seed
 from tests.simulation.stories import layers_at, running, sketch
 
 
@@ -67,3 +68,7 @@ def test_a_relay_that_holds_a_keyframe_under_heavy_loss_dates_its_break_truly(tm
     with running(generate_city(20, seed=0, shape="strip"), tmp_path) as city:
         city.do("loss", rate=0.4)
         city.wait(6)
+
+
+def test_a_district_that_was_nearly_cut_off_while_everything_was_down_is_lit_in_time():
+    assert run_seed(52099).problems == ()

@@ -34,7 +34,7 @@ class Beliefs:
         self._reported_at: dict[Link, int] = {}
         self._faulty: dict[Link, Quality] = {}
         self._changed_at: dict[Link, int] = {}
-        """Rosters repeat that a link is down, but only the first of them is a witness of a death."""
+        """Only an alert is a witness of a death: a roster does not say when a neighbour fell silent."""
         self._inherited: set[Link] = set()
         self._alive_at = [-1] * len(mesh.relays)
         self._presumed_since: dict[int, int] = {}
@@ -121,7 +121,8 @@ class Beliefs:
                 if quality == Quality.GOOD:
                     self._faulty.pop(pair, None)
                 elif quality != before:
-                    self._faulty[pair], self._changed_at[pair] = quality, fact.frame
+                    alert = fact.low == fact.high
+                    self._faulty[pair], self._changed_at[pair] = quality, fact.frame if alert else -1
 
     def _hear_asks(self, fact: AskFact) -> None:
         points = self._mesh.access_points_at[fact.origin]

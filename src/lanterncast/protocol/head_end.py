@@ -16,7 +16,7 @@ from lanterncast.protocol.leases import Lessor
 from lanterncast.protocol.relay import LONGEST_SLEEP_FRAMES
 from lanterncast.protocol.tables import Delta, Layout, Snapshot, Tables, encode
 from lanterncast.video.packets import Packetizer
-from lanterncast.video.picture import EncodedPicture
+from lanterncast.video.picture import EncodedPicture, last_extra_keyframe_tick, tick_at
 
 STATUS_EVERY_FRAMES = 5
 CHECKPOINT_EVERY_FRAMES = 100
@@ -42,8 +42,8 @@ class HeadEnd:
         self._announced: Commit | None = None
         """Its bulletin is on its way, and its stamp follows in `_switch_frame`."""
         self._switch_frame = self._checkpoint_frame = 0
-        self._starts: list[tuple[int, int, bool]] = []
-        """Of the epochs stamped but not yet running: frame, epoch, and whether it wants a keyframe."""
+        self._starts: list[tuple[int, Commit]] = []
+        """The epochs that are stamped but not yet running, each after its first frame."""
         self._wants_keyframe = False
         self._lighting = range(0)
         self._status_polls = 0
@@ -70,8 +70,9 @@ class HeadEnd:
             return None
         self._lessor.renew(frame)
         while self._starts and self._starts[0][0] <= frame:
-            _, self.running_epoch, keyframe = self._starts.pop(0)
-            self._wants_keyframe |= keyframe
+            _, commit = self._starts.pop(0)
+            self.running_epoch = commit.plan.epoch
+            self._wants_keyframe |= commit.keyframe
             self._tables.retire(self.running_epoch)
         second = self._mesh.radio.frames(1)
         self._wants_keyframe |= frame % second == second // 2 and frame in self._lighting
@@ -89,8 +90,23 @@ class HeadEnd:
         return HeadEndStatus(self._nonce, self.epoch, start)
 
     def take_keyframe_request(self) -> bool:
+        if self._wants_keyframe and self._frame in self._lighting and self._repair_is_near():
+            return False
         wanted, self._wants_keyframe = self._wants_keyframe, False
         return wanted
+
+    def _repair_is_near(self) -> bool:
+        """Whether a repair starts in time for this second's one extra keyframe.
+
+        While the mesh lights up, all have been dark equally long, so it is kept for those reached last.
+        """
+        radio, stamped_at = self._mesh.radio, max(self._frame, self._switch_frame)
+        unstamped = [(stamped_at + c.lease_frames, c) for c in (self._announced, self._waiting) if c]
+        last_tick = last_extra_keyframe_tick(tick_at(radio, self._frame))
+        return any(
+            commit.keyframe and commit.down_links and tick_at(radio, start) < last_tick
+            for start, commit in self._starts + unstamped
+        )
 
     def _announce(self, commit: Commit, frame: int) -> None:
         plan, tables = commit.plan, self._tables
@@ -118,7 +134,7 @@ class HeadEnd:
             self._lighting = range(start, start + self._mesh.radio.frames(LIGHTING_S))
         else:
             self._lessor.switch(epoch, frame, commit.lease_frames)
-        self._starts.append((self._lessor.stamp.start, epoch, keyframe))
+        self._starts.append((self._lessor.stamp.start, replace(commit, keyframe=keyframe)))
         self._announced, self._switch_frame = None, frame + SHORTEST_EPOCH_FRAMES
 
     def _layout(self, plan: Plan) -> Layout:

@@ -44,6 +44,7 @@ class Neighbours:
         """When the grace ends, or None while this relay is out of touch."""
         self._known: dict[int, _Neighbour] = {}
         self._excused_frame = self._judgement_frame = 0
+        self._grace_frames = GRACE_FRAMES
 
     def hear(self, sender: int, beacons: int, frame: int, streaming: bool) -> bool:
         """Takes a count of beacons, the last of them from `frame`, and says whether the link is good."""
@@ -63,6 +64,15 @@ class Neighbours:
         neighbour.every_frames = 1 if streaming else self.cycle_frames
         return neighbour.quality is GOOD
 
+    def shorten_first_grace(self, frame: int, waited_frames: int, seating_frames: int) -> None:
+        """Call when the first table comes. Neighbours have had that wait to boot, and need only a seat."""
+        grace_frames = min(GRACE_FRAMES, max(GRACE_FRAMES - waited_frames, seating_frames))
+        if self.settled_frame is None:
+            self._grace_frames = grace_frames
+        else:
+            turns_frames = MISSED_TURNS * self.cycle_frames
+            self.settled_frame = min(self.settled_frame, frame + grace_frames + turns_frames)
+
     def lose_touch(self) -> None:
         self.settled_frame = None
 
@@ -71,7 +81,8 @@ class Neighbours:
         turns_frames = MISSED_TURNS * self.cycle_frames
         if self.settled_frame is None:
             self._excused_frame = frame
-            self.settled_frame = frame + GRACE_FRAMES + turns_frames
+            self.settled_frame = frame + self._grace_frames + turns_frames
+            self._grace_frames = GRACE_FRAMES
         elif frame < self._judgement_frame:
             return
         self._judgement_frame = frame + PROMISED_FRAMES

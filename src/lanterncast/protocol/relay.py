@@ -80,12 +80,17 @@ class Relay:
         self._tables_used = (0, 0)
         self._layers_sent = 0
         self._booting = True
+        self._boot_ns: int | None = None
+        self._waited_frames = 0
         self._wake_frame = self._pictures_frame = 0
 
     def step(self, inbox: bytes) -> bytes:
         """Takes an inbox and gives the order for the next frame, or the one after if the inbox has a lead."""
         local_ns, heard, runs, lead = INBOX.unpack_from(inbox)
         at = INBOX.size + heard * HEARD.size
+        if self._tables.layout is None:
+            self._boot_ns = local_ns if self._boot_ns is None else self._boot_ns
+            self._waited_frames = (local_ns - self._boot_ns) // self.config.radio.frame_ns
         if self._beacons.clock.frame_at(local_ns) > self._wake_frame + 1:
             self._lose_touch()  # this process was stopped
         frame = self.frame = self._beacons.hear(inbox[INBOX.size : at], local_ns)
@@ -188,12 +193,15 @@ class Relay:
 
     def _use_tables(self) -> None:
         tables, index = self._tables, self.config.index
-        switched = self.epoch != self._tables_used[0]
+        switched, first_table = self.epoch != self._tables_used[0], not self._tables_used[1]
         self._tables_used = (self.epoch, tables.newest)
         if tables.layout is None:
             return
         tables.retire(self.epoch)
         self._sit(seat_in(tables.layout, index))
+        if first_table:
+            seating_frames = self._usher.round_frames(tables.layout)
+            self._beacons.neighbours.shorten_first_grace(self.frame, self._waited_frames, seating_frames)
         own = {
             epoch: rows[index]
             for epoch, rows in tables.rows.items()

@@ -56,6 +56,10 @@ class Usher:
         self._page_relays = min(radio.payload_bytes * 3 // 4, MAX_BODY_BYTES - PAGE.size) // TURN.size
         self._named = self._paged = self._turns = 0
 
+    def round_frames(self, layout: Layout) -> int:
+        """How long it takes to offer every page."""
+        return 2 * -(-len(layout.degrees) // self._page_relays) * layout.cycle_frames
+
     def notes(self, layout: Layout, silent: Sequence[int], strangers: bool) -> bytes:
         """For one turn. Pages take every other turn, and leave the rest to the table."""
         self._turns += 1

@@ -34,6 +34,11 @@ def tick_at(radio: Radio, frame: int) -> int:
     return frame * radio.frame_ns * PICTURES_PER_S // 1_000_000_000
 
 
+def last_extra_keyframe_tick(tick: int) -> int:
+    """The last of this second at which a request can still be met."""
+    return tick - tick % PICTURES_PER_S + PICTURES_PER_S - _KEYFRAME_SPACING_TICKS
+
+
 class KeyframeSchedule:
     """A keyframe on every whole second of air time, and at most one more in between, on request."""
 

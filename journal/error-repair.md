@@ -40,3 +40,25 @@ stayed dark for over 3 s after the loss had ended.
 
 That a lower threshold was worse gave it away. The neighbours saw the dropped packets as a hole and asked for them,
 which put the queue straight back.
+
+## What went wrong: hubs
+
+Every test of loss had used rooftop towns, where nearly every relay hears two senders. A sweep of 64 generated 900-relay
+cities, run to settle something else, had two hub-and-spoke storms in it, with outages of 9 and 20 s at only 1% loss. NYC Mesh's
+real layout gave 7.4 s. The swarm's cities are too small to have such hubs.
+
+A hub with 77 leaves that hear nobody else must resend about half of its packets, since each leaf loses different ones. The
+headroom is 15%.
+
+| Option | Result |
+|---|---|
+| One XOR for several leaves' losses | Not built. On paper a window of 16 needs 12% at 1% loss but 27% at 2%, so it would not keep the promise. |
+| Resend the base in an upper layer's slots | Not allowed: promise 1 ties slots to layers. |
+| A second base slot, from free slots and layers above the floor | 20 s → 1.5 s and 9 s → 1.7 s. NYC Mesh's largest hubs found no slot. |
+| The same, and standbys give way too (kept) | Its largest hubs all got one, and the floor stayed at 3. Eight storms at 1 and 2%: 1.8 to 3.2 s. |
+
+A standby guards against one failure for the second that a repair takes, while a starved hub is dark for as long as the loss lasts.
+
+Upper layers get no extra slots, so in such a storm the leaves of a large hub keep the base layer and little else (0.5 to 1.3 Mbps).
+Covering all five would take 25 slots a hub in place of 15, and cost the floor on every dry night. Giving them only while loss is
+seen needs a new report from hubs, and has not been tried.

@@ -98,6 +98,16 @@ Cities of 60 to 300 did not move on average (4.15 and 4.14 over 32 festivals wit
 In one of eight seeds with no radio one passed it, and then calm gave 3.82 and festival 3.57. A shift roughly doubles the
 relays' CPU for a second, so on a machine that only just keeps up it can also cost real time.
 
+A few single runs made the new bar look worse on small cities, so both versions (b15d6c2 and 86b9923) ran on fresh generated ones:
+
+| Pairs | Change in the worst-served rate, Mbps | Change in the longest outage, s |
+|---|---|---|
+| 48 festivals of 60 to 200 relays, real processes | 0.00 ± 0.02 | −0.01 ± 0.02 |
+| 48 festivals and 16 storms of 900 relays, simulated | +0.03 ± 0.02 (from −0.49 to +0.51) | +0.01 ± 0.02 |
+
+So in a one-minute run the gain is barely above the noise, and storms lean the other way. It stays because the rule no longer
+comes from a shared mesh.
+
 ## Aiming at the worst-served only
 
 Few access points ask for the top layer nearly all the time, so thin branches to just those looked better than wide shifts.

@@ -43,3 +43,30 @@ The outside checker found a leaf of a 900-relay city dark for 6 s. Its only neig
 leaf was dead, so the table came a chunk a turn, and during a burst of commits the snapshot kept being replaced before it was
 whole. Without the table the leaf had no turn; unheard, it was given no sender. Turns never change, so they are now handed
 over apart: 10 bytes by name to a neighbour that fell silent, or a page of them for one never heard.
+
+## Where a district's three seconds went
+
+In a generated 900-relay storm (town, seed 6054) 45 relays reboot after their slots have gone to others, and one was dark for 3.07 s:
+
+| Until | Seconds |
+|---|---|
+| the first link is reported | 0.25 |
+| the repair is begun: links kept returning, so it waited its full 0.4 s | 0.40 |
+| it is committed, and its epoch starts | 0.92 |
+| the last relay has packets. Each sender first needs the whole table, so it missed the epoch's keyframe by five packets | 0.34 |
+| the next keyframe is whole there | 0.77 |
+| that is handed over. It waited in vain for layer 2, which the table's chunks had put 0.6 s behind | 0.39 |
+
+Three changes were tried on the first 25 s of such storms. *Hurry*: in a long outage a keyframe waits only 0.08 s for upper layers.
+*Encore*: an epoch that brings links back asks for a second keyframe. Longest outage, and worst-served Mbps:
+
+| | 6054 | 6058 (ring) | 6026 (ring) |
+|---|---|---|---|
+| Before | 3.07 s, 3.487 | 2.60 s, 3.254 | 2.50 s, 3.269 |
+| **Hurry after 2.4 s, and the encore** | 2.79 s, 3.487 | 2.48 s, 3.254 | 2.38 s, 3.262 |
+| Also the repair waits 0.2 s at most | 2.43 s, 3.247 | 2.48 s, 3.237 | 2.44 s, 3.254 |
+| Also hurry after 2 s | 2.16 s, 3.255 | 2.48 s, 3.237 | 2.44 s, 3.254 |
+
+The last two rows buy slack with rate in these cities (though seed 6014 gained both), so they were not kept. The encore showed its worth with the
+earlier repair, where it took 6054 from 2.77 s to 2.17 s. In the kept row that request goes unmet, since a second has room for only one extra keyframe.
+Having neighbours offer different pages of turns made no steady difference. What remains is the table's slow way into a district with no senders.

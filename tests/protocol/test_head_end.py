@@ -60,3 +60,19 @@ def test_while_the_mesh_lights_up_the_extra_keyframe_waits_for_a_repair_that_can
         head_end.tick(frame)
         asked += [frame] * head_end.take_keyframe_request()
     assert asked == [60, *expected]
+
+
+def test_an_epoch_that_brings_links_back_asks_for_a_second_keyframe_for_those_that_join_it_late():
+    def requests(before, after):
+        head_end, asked = HeadEnd(MESH, NONCE, 0), []
+        for frame in range(900):
+            if frame in (0, 500):
+                commit = committed(1 + frame).commit
+                down_links = frozenset(after if frame else before)
+                head_end.hear(Committed(replace(commit, keyframe=True, down_links=down_links), NONCE))
+            head_end.tick(frame)
+            asked += [frame] if head_end.take_keyframe_request() and frame >= 500 else []
+        return asked
+
+    assert requests(before=[], after=[(0, 1)]) == [539]
+    assert requests(before=[(0, 1)], after=[]) == [539, 584]

@@ -186,6 +186,20 @@ def test_a_keyframe_that_waits_for_a_rise_does_not_postpone_the_date_of_a_break(
     assert channel.levels == [1, 0] and channel.relay.served[-1][0] <= 224 + 5 + INTERVAL_FRAMES
 
 
+@pytest.mark.parametrize(
+    ("lit_frames", "dark_frames", "levels", "latest_frame"),
+    [(190, 100, [5, 0, 5], 355), (40, 250, [5, 0, 1, 5], 330), (0, 290, [1, 5], 330)],
+    ids=["short", "long", "since its boot"],
+)
+def test_only_a_long_outage_ends_without_waiting_for_upper_layers(
+    lit_frames, dark_frames, levels, latest_frame
+):
+    channel = Channel(first_frame=1000).run(lit_frames).run(dark_frames, lambda frame, layer: None)
+    channel.run(200, lambda frame, layer: 5 if layer == 1 else 18 + 2 * (frame > 1300) * layer)
+    assert channel.levels[: len(levels)] == levels
+    assert channel.dark_frames[-1] < 1000 + latest_frame
+
+
 def test_a_keyframe_does_not_wait_for_a_layer_that_has_stalled():
     channel = Channel().run(300, lambda frame, layer: 5 if layer == 1 or 170 <= frame < 190 else None)
     assert channel.levels == [1]

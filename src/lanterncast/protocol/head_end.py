@@ -5,9 +5,11 @@ Invariant: it stamps only committed epochs, in rising order, starting from one t
 this process began.
 """
 
+from collections import deque
+
 from msgspec.structs import replace
 
-from lanterncast.model.mesh import Mesh
+from lanterncast.model.mesh import Link, Mesh
 from lanterncast.model.plan import Plan
 from lanterncast.protocol.beacons import PULSE_FRAMES
 from lanterncast.protocol.cable import Commit, Committed, Feed, HeadEndStatus
@@ -24,6 +26,9 @@ SHORTEST_EPOCH_FRAMES = LONGEST_SLEEP_FRAMES + 2 * PULSE_FRAMES
 """A sleeping relay hears only its neighbours' last beacons, and must still hear a stamp for every epoch."""
 LIGHTING_S = 3
 """After its start the whole mesh may be booting, so for this long there is a keyframe every half second."""
+ENCORE_S = 0.45
+"""A district that has rebooted joins an epoch hop by hop, as the slot table arrives, and its far end can miss
+the epoch's keyframe. So one that brings links back asks again this much later."""
 
 
 class HeadEnd:
@@ -46,6 +51,8 @@ class HeadEnd:
         """The epochs that are stamped but not yet running, each after its first frame."""
         self._wants_keyframe = False
         self._lighting = range(0)
+        self._down_links: frozenset[Link] = frozenset()
+        self._encore_frames: deque[int] = deque()
         self._status_polls = 0
 
     def hear(self, committed: Committed) -> None:
@@ -76,6 +83,9 @@ class HeadEnd:
             self._tables.retire(self.running_epoch)
         second = self._mesh.radio.frames(1)
         self._wants_keyframe |= frame % second == second // 2 and frame in self._lighting
+        while self._encore_frames and self._encore_frames[0] <= frame:
+            self._encore_frames.popleft()
+            self._wants_keyframe = True
         return Feed(self._lessor.stamp, self._bulletins, packets)
 
     def take_status(self) -> HeadEndStatus | None:
@@ -136,6 +146,9 @@ class HeadEnd:
             self._lessor.switch(epoch, frame, commit.lease_frames)
         self._starts.append((self._lessor.stamp.start, replace(commit, keyframe=keyframe)))
         self._announced, self._switch_frame = None, frame + SHORTEST_EPOCH_FRAMES
+        if keyframe and self._down_links - commit.down_links:
+            self._encore_frames.append(self._lessor.stamp.start + self._mesh.radio.frames(ENCORE_S))
+        self._down_links = commit.down_links
 
     def _layout(self, plan: Plan) -> Layout:
         turns = [row.turns[0] if row.turns else (-1, 0) for row in plan.rows]

@@ -21,6 +21,10 @@ QUIET_S = 0.6
 """A layer that brings nothing for this long has stopped: any hole would have been filled by now."""
 RISE_WAIT_S = 0.4
 """How long a keyframe waits for a layer that is not yet served."""
+LONG_OUTAGE_S, HURRIED_WAIT_S = 2.4, 0.08
+"""In an outage this long the base layer matters more than a rise, and a keyframe waits only this long."""
+LAUNCH_S = 5
+"""While the mesh first lights up there is no hurry."""
 STALLED_S = 0.15
 """It does not wait for one that has brought nothing while the base flowed for this long."""
 EARLY_AFTER_S = 0.1
@@ -84,11 +88,15 @@ class Reassembler:
         self._gap_frames = radio.frames(GAP_S) + self._interval_frames
         self._quiet_frames = radio.frames(QUIET_S)
         self._rise_frames = radio.frames(RISE_WAIT_S)
+        self._outage_frames = radio.frames(LONG_OUTAGE_S)
+        self._hurried_frames = radio.frames(HURRIED_WAIT_S)
+        self._launch_frames = radio.frames(LAUNCH_S)
         self._stalled_frames = radio.frames(STALLED_S)
         self._early_frames = radio.frames(EARLY_AFTER_S)
         self._slack_frames = radio.frames(POLL_SLACK_S)
         self._number = self._encoded_frame = _NEVER
         self._polled_frame = 0
+        self._boot_frame: int | None = None
 
     def push(self, layer: int, runs: list[bytes], frame: int) -> None:
         """The next packets of a layer, in order and without gaps, which arrived by `frame`.
@@ -143,6 +151,8 @@ class Reassembler:
 
     def poll(self, frame: int) -> None:
         """Hands over the pictures that are whole, or can wait no longer."""
+        if self._boot_frame is None:
+            self._boot_frame = frame
         base = self._base
         while base:
             number, encoded_frame, flags, _, _, _ = base[0][0]
@@ -217,9 +227,13 @@ class Reassembler:
         arrived = self._base[0][1]
         silent_since = stream.heard_frame if self.layers else max(stream.heard_frame, arrived)
         return (
-            frame - arrived <= self._rise_frames
+            frame - arrived <= (self._hurried_frames if self._long_dark(frame) else self._rise_frames)
             and self._streams[0].heard_frame - silent_since <= self._stalled_frames
         )
+
+    def _long_dark(self, frame: int) -> bool:
+        since = max(self._encoded_frame, self._boot_frame or 0)
+        return frame - since > self._outage_frames and frame > self._launch_frames
 
     def _offer_early(self, on_picture: Callable[[WholePicture], None]) -> None:
         """Each waiting picture with the layers that it has, whenever it has gained one."""

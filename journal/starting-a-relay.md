@@ -63,10 +63,11 @@ Three changes were tried on the first 25 s of such storms. *Hurry*: in a long ou
 | | 6054 | 6058 (ring) | 6026 (ring) |
 |---|---|---|---|
 | Before | 3.07 s, 3.487 | 2.60 s, 3.254 | 2.50 s, 3.269 |
-| **Hurry after 2.4 s, and the encore** | 2.79 s, 3.487 | 2.48 s, 3.254 | 2.38 s, 3.262 |
+| Hurry after 2.4 s, and the encore (26d08a1) | 2.79 s, 3.487 | 2.48 s, 3.254 | 2.38 s, 3.262 |
 | Also the repair waits 0.2 s at most | 2.43 s, 3.247 | 2.48 s, 3.237 | 2.44 s, 3.254 |
-| Also hurry after 2 s | 2.16 s, 3.255 | 2.48 s, 3.237 | 2.44 s, 3.254 |
+| **Also hurry after 2 s** | 2.16 s, 3.255 | 2.48 s, 3.237 | 2.44 s, 3.254 |
 
-The last two rows buy slack with rate in these cities (though seed 6014 gained both), so they were not kept. The encore showed its worth with the
-earlier repair, where it took 6054 from 2.77 s to 2.17 s. In the kept row that request goes unmet, since a second has room for only one extra keyframe.
+The last two rows cost 6054 some rate, and at first were not kept. But a strip of 500 at 2% loss (seed 7047) was still dark for 3.16 s without
+them, and 2.55 s with, and a rate counts only if the promise holds. The encore shows its worth only with the earlier repair, where it took
+6054 from 2.77 s to 2.17 s: a second has room for just one extra keyframe.
 Having neighbours offer different pages of turns made no steady difference. What remains is the table's slow way into a district with no senders.

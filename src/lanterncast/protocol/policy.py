@@ -17,7 +17,7 @@ from lanterncast.protocol.shifts import Shifts
 
 GATHER_FRAMES = 3
 """One failure's alerts come by paths of different lengths."""
-RETURN_S = (0.15, 0.4)
+RETURN_S = (0.15, 0.2)
 """When links only come back, a repair waits until none has for so long, but no longer than this in all.
 
 A rebooting district is heard link by link, and squeezing it through the first would cost others layers.

@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 
 from lanterncast.nodes import air_messages, keeper_messages
 from lanterncast.nodes.config import Address
-from lanterncast.nodes.connections import dial_once, listen, serve
+from lanterncast.nodes.connections import dial, dial_once, listen, serve
 from lanterncast.nodes.transport import LENGTH, Channel, Deframer, framed, packed
 from lanterncast.protocol.cable import Heartbeat, Message
 
@@ -91,3 +91,21 @@ def test_only_a_holder_of_the_secret_is_admitted():
 
     asyncio.run(story())
     assert admitted == ["friend"]
+
+
+def test_a_dialler_does_not_wait_out_a_connection_that_never_speaks(monkeypatch):
+    monkeypatch.setattr("lanterncast.nodes.connections.HANDSHAKE_S", 3600)
+
+    async def welcome(name, connection):
+        connection.close()
+
+    async def story():
+        listener = listen(Address("127.0.0.1", 0))
+        dialling = asyncio.create_task(dial(Address(*listener.getsockname()), "secret", "gateway 0"))
+        mute, _ = await asyncio.get_running_loop().sock_accept(listener)
+        serving = asyncio.create_task(serve(listener, "secret", welcome))
+        with mute, await asyncio.wait_for(dialling, 60) as connection:
+            assert connection.getsockname() != mute.getpeername()
+        serving.cancel()
+
+    asyncio.run(story())

@@ -10,7 +10,7 @@ from collections.abc import Callable
 from typing import Literal
 
 from lanterncast.nodes.config import Address, Cluster
-from lanterncast.nodes.connections import dial, listen, serve
+from lanterncast.nodes.connections import REDIAL_S, dial, listen, serve
 from lanterncast.nodes.transport import Channel, packed
 from lanterncast.protocol.cable import Message
 
@@ -62,6 +62,7 @@ class Cables:
     async def _keep_dialling(self, name: str, address: Address) -> None:
         while True:
             await self._carry(name, await dial(address, self._cluster.secret, f"{self._role} {self._index}"))
+            await asyncio.sleep(REDIAL_S)  # A dying peer's port can outlast its connections.
 
     async def _carry(self, name: str, connection: socket.socket) -> None:
         channel = Channel[Message](Message, self._receive)

@@ -21,6 +21,8 @@ from lanterncast.nodes.config import Address
 MAX_HANDSHAKES = 1024
 CONNECT_S = 0.5
 HANDSHAKE_S = 10
+FIRST_CHALLENGE_S = 0.5
+"""A connection made as its listener dies may never hear of that. The wait doubles, for one that is slow."""
 REDIAL_S = 0.05
 DEAD_PEER_S = 2
 
@@ -105,20 +107,24 @@ async def serve_near_and_far(
 
 async def dial(address: Address | str, secret: str, name: str) -> socket.socket:
     """Tries until a listener at `address` and this process have proved themselves to each other."""
-    warned = False
+    warned, challenge_s = False, FIRST_CHALLENGE_S
     while True:
         try:
-            return await dial_once(address, secret, name)
+            return await dial_once(address, secret, name, challenge_s)
         except PermissionError:
             if not warned:
                 log.warning("%s: %s does not hold this cluster's secret", name, address)
             warned = True
             await asyncio.sleep(1)
-        except OSError:
+        except OSError as error:
+            silent = isinstance(error, TimeoutError)
+            challenge_s = min(2 * challenge_s, HANDSHAKE_S) if silent else FIRST_CHALLENGE_S
             await asyncio.sleep(REDIAL_S)
 
 
-async def dial_once(address: Address | str, secret: str, name: str) -> socket.socket:
+async def dial_once(
+    address: Address | str, secret: str, name: str, challenge_s: float = HANDSHAKE_S
+) -> socket.socket:
     loop = asyncio.get_running_loop()
     place: Any
     if isinstance(address, str):
@@ -137,8 +143,9 @@ async def dial_once(address: Address | str, secret: str, name: str) -> socket.so
         async with asyncio.timeout(CONNECT_S):
             await loop.sock_connect(connection, place)
         _tune(connection)
-        async with asyncio.timeout(HANDSHAKE_S):
+        async with asyncio.timeout(challenge_s):
             challenge = await _receive(connection, _NONCE_BYTES)
+        async with asyncio.timeout(HANDSHAKE_S):
             hello, expected = _hello(secret, name, challenge)
             await loop.sock_sendall(connection, hello)
             answer = await _receive(connection, _PROOF_BYTES)

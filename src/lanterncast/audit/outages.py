@@ -23,6 +23,7 @@ def find_outages(history: History, service: list[Steps], end_frame: int) -> dict
 
 def check_outages(
     outages: dict[int, list[Span]],
+    first_frame: int,
     history: History,
     running: Steps,
     plan_of: Callable[[int], Plan | None],
@@ -32,7 +33,8 @@ def check_outages(
     limit, launch = radio.frames(MAX_OUTAGE_S), radio.frames(LAUNCH_S)
 
     def too_long(spans: list[Span]) -> list[Span]:
-        return [(start, end) for start, end in spans if end > max(start + limit, launch)]
+        """Only an outage that began before the run counted has the allowance for launch."""
+        return [(a, b) for a, b in spans if b - a > limit and (a >= first_frame or b > launch)]
 
     long = {relay: spans for relay, found in outages.items() if (spans := too_long(found))}
     if not long:

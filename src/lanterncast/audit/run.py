@@ -83,7 +83,7 @@ class Audit:
         self.service = self._verify_service(decoding, max(last_sent, end - 1))
         """For each relay, the layers that it served from each frame on."""
         self._outages = find_outages(self.history, self.service, end)
-        check_outages(self._outages, self.history, self.running, self.commits.plan, findings)
+        check_outages(self._outages, self.counted[0], self.history, self.running, self.commits.plan, findings)
         self.stretches = [
             quality.stretches_of(point, self.history, self.service, self.counted)
             for point in range(len(mesh.access_points))

@@ -239,6 +239,10 @@ class TestServedIsNotTakenOnTrust:
 
 
 class TestBaseLayerInThreeSeconds:
+    def test_an_early_outage_has_no_share_in_the_allowance_for_launch(self, stage):
+        stage.serve([3], (200, 0), (600, 2))
+        assert first_breach(stage.play().audit()) == (4, "outage", 200, "r3")
+
     @pytest.mark.parametrize(("back", "ok"), [(1000, True), (1001, False)])
     def test_three_seconds_is_the_limit(self, stage, back, ok):
         stage.serve([3], (700, 0), (back, 2))

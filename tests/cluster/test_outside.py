@@ -77,7 +77,11 @@ def test_no_process_outlives_the_launcher(number, start, ladder):
 
 
 def test_an_interrupt_while_starting_leaves_nothing_behind(start, ladder):
-    run = start("run", ladder, "--encoding", "replay", "--plan-seconds", 600)
+    def as_in_a_background_job():
+        signal.signal(signal.SIGINT, signal.SIG_IGN)
+
+    words = ("run", ladder, "--encoding", "replay", "--plan-seconds", 600)
+    run = start(*words, preexec_fn=as_in_a_background_job)
     run.named("lc recorder")
     family = run.family()
 

@@ -102,6 +102,7 @@ def _explaining_a_wait(line: str) -> Iterator[None]:
 @contextmanager
 def _forked(mains: Iterable[tuple[str, Main]]) -> Iterator[dict[str, socket.socket]]:
     """Yields, for each process, a line that carries its last words and closes when it ends."""
+    signal.signal(signal.SIGINT, signal.default_int_handler)  # A script's background job begins deaf to it.
     pids, lines = [], {}
     on_term = signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:

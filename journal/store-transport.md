@@ -36,3 +36,10 @@ Time from killing etcd's leader to the next commit, over 40 kills, with an elect
 
 A metro-sized run was ten times slower than its commits could explain. Decoding a plan of 9,000 rows took 72 ms with Python's
 garbage collector at its default threshold, and 5 ms without it. A controller now collects far less often.
+
+## A redial that never hears back
+
+Once, after a head-end restart, a whole city stayed dark until 10.10 s after the kill: the handshake's limit and two redial pauses.
+The listener speaks first, and loopback connections have no keepalive, so a connection made as the listener dies could wait in silence.
+That is inferred from the timing alone: some 6,000 kills of a bare listener did not reproduce it. A dialler now gives the first challenge
+0.5 s, doubling, which bounds the stall whatever caused the silence.

@@ -52,3 +52,13 @@ Shortening the grace only for relays whose table came before their seat left 5 o
 cities the count fell from 19 to 0 (worst 4.36 to 2.91 s), and on 48 with 2% loss from 13 to 0. The seed now takes 2.5 s.
 
 Large cities gain less, since their seats take longer to go round: of 16 with 300 relays, 6 are still over 3 s (9 before; worst 4.02 to 3.44 s).
+
+## A check that could hardly fail
+
+The contract allows 10 s from launch, and `audit` took that to excuse any outage that *ended* in the first 10 s. A swarm run
+lasts about that long, so most of its faults were never held to promise 4. The outside checker had read the contract properly
+all along. With the allowance kept for outages that begin before the run counts, 2,400 small cities were still clean, and 600 of
+up to 400 relays had four breaches in place of three.
+
+The larger blind spot was size. No run of up to 60 relays failed in those 2,400, while hubs, slow districts and slow reboots all
+showed within the first hundred or so cities of 400 to 900.

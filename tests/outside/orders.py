@@ -21,17 +21,17 @@ def check_orders(
     shown = defaultdict(list)
     for event in record.events:
         shown[event.get("at"), event["do"]].append(event)
-    for order in script:
+    for place, order in enumerate(script):
         due = record.first + round(order["at"] * record.second)
         soon = slice(due, due + round(LATE_EVENT_S * record.second) + 1)
         events = shown[order["at"], order["do"]]
         on_time = all(soon.start <= event["frame"] < soon.stop for event in events)
-        if not (on_time and _carried_out(world, order, events, soon)):
+        if not (on_time and _carried_out(world, order, events, soon, script[place + 1 :])):
             yield Breach("run plays-the-scenario", f"{order}, due in frame {due}, shows as {events}"[:400])
     yield from _check_signals(record, world, {(order["at"], order["do"]) for order in script}, signals)
 
 
-def _carried_out(world, order, events, soon):
+def _carried_out(world, order, events, soon, later_orders):
     """An order may find its targets as it wants them, so most are judged by their effect."""
     verb = order["do"]
     if verb == "viewers":
@@ -60,10 +60,26 @@ def _carried_out(world, order, events, soon):
         "isolate": world.isolated,
         "rejoin": ~world.isolated,
     }[verb][:, soon].any(1)
+    if verb == "restart":
+        as_wanted[_up_until_killed_next(world, events, later_orders)] = True
     listed = {node for event in events for node in world.nodes_of(event)}
     return all(as_wanted[node] or node in listed for node in nodes) and (
         "busiest" not in order.get("relays", ()) or any(event.get("relays") for event in events)
     )
+
+
+def _up_until_killed_next(world, events, later_orders):
+    """The nodes that a restart found running, and that a later order killed in the same frame."""
+    if not events:
+        return []
+    restart, frame = events[0], events[0]["frame"]
+    place = world.faults.index(restart)
+    later = {order["at"] for order in later_orders if order["do"] == "kill"}
+    before, after = set(), set()
+    for number, event in enumerate(world.faults):
+        if (event["frame"], event["do"]) == (frame, "kill"):
+            (after if number > place and event.get("at") in later else before).update(world.nodes_of(event))
+    return [node for node in after - before if not world.dead[node, max(0, frame - 1)]]
 
 
 def _undone_at_once(world, events):

@@ -140,8 +140,10 @@ async def dial_once(
     connection = socket.socket(family)
     try:
         connection.setblocking(False)
-        async with asyncio.timeout(CONNECT_S):
-            await loop.sock_connect(connection, place)
+        try:
+            await asyncio.wait_for(loop.sock_connect(connection, place), CONNECT_S)
+        except TimeoutError as error:
+            raise ConnectionError("unreachable") from error  # which is not the same as slow
         _tune(connection)
         async with asyncio.timeout(challenge_s):
             challenge = await _receive(connection, _NONCE_BYTES)

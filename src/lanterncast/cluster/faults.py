@@ -71,8 +71,8 @@ class Faults:
         commands: list[Command] = []
         for action in map(self._possible, actions):
             self.world.apply(action)
-            if action.do == "restart" and not noticed:
-                # A process that was killed as it started may have attached since.
+            # A restart too, since a process that was killed as it started may have attached afterwards.
+            if action.do == "kill" or (action.do == "restart" and not noticed):
                 self.attached.difference_update(action.relays)
             commands += self._commands(action)
             done.append(action)
@@ -159,8 +159,6 @@ class Faults:
             return [Cut(action.links or (), action.do == "cut")]
         if action.do == "loss":
             return [Loss(action.rate, action.links)]
-        if action.do == "kill":
-            self.attached.difference_update(action.relays)
         return [command for relay in action.relays for command in self._switch(relay)]
 
     def _switch(self, relay: int) -> Iterator[Switch]:

@@ -9,12 +9,11 @@ import numpy as np
 
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions, Plan
+from lanterncast.model.world import USABLE_LOSS
 from lanterncast.planner.graphs import Ints
 from lanterncast.planner.local.draft import Draft
 from lanterncast.planner.local.grant import Effort, always, make_room
 
-USABLE_LOSS = 0.02
-"""The most that a link may lose while promise 4 still holds behind it."""
 VIDEO_SHARE, BUSIEST_SHARE = 0.85, 0.92
 """Of a layer's slots: what the encoder fills, and the most at which a keyframe's queue drains in time."""
 MOST_SENDS = 6

@@ -11,15 +11,15 @@ from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 
-from .city import draw_city
 from .commands import check_commands
 from .crowd import draw_crowd
-from .schedule import EPISODES, draw_schedule
-from .trial import play
+from .disasters import DISASTERS
+from .draw import FIRST_DISASTER_SEED, draw_trial
+from .schedule import EPISODES
+from .trial import play, simulate
 from .verdict import judge_folder
 
-CALM_EVERY = 6  # such a city has churn only, for long enough to count a minute's switches
-CALM_SECONDS = 65
+REAL_TIME = 0.98
 
 
 def main() -> int:
@@ -29,25 +29,40 @@ def main() -> int:
             jobs = {pool.submit(judge_folder, folder): folder for folder in args.judge}
         else:
             out = args.out or Path(tempfile.mkdtemp(prefix="lanterncast-outside-"))
-            print(f"--seed {args.seed}; records are kept in {out}", flush=True)
-            seeds = range(args.seed, args.seed + args.cities)
+            seeds = _seeds(args.seed, args.cities)
+            print(f"records are kept in {out}, each under its seed", flush=True)
             jobs = {pool.submit(_try_city, out / str(seed), seed, args): out / str(seed) for seed in seeds}
             if not args.no_commands:
-                jobs[pool.submit(_try_commands, out / "commands", args.seed)] = out / "commands"
+                jobs[pool.submit(_try_commands, out / "commands", seeds[0])] = out / "commands"
         failed = sum(_tell(jobs[job], job) for job in as_completed(jobs))
     print(f"{failed} of {len(jobs)} broke a promise or could not be judged")
+    if slow := sum(not job.exception() and _slow(job.result()[1]) for job in jobs):
+        print(f"{slow} ran slower than real time, which flatters their outages")
     return 1 if failed else 0
 
 
 def _arguments():
     parser = argparse.ArgumentParser(prog="python -m tests.outside", description=__doc__)
-    parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="of the first city")
+    parser.add_argument(
+        "--seed",
+        type=int,
+        help=f"of the first city; disasters begin at {FIRST_DISASTER_SEED} (default: half of each)",
+    )
     parser.add_argument("--cities", type=int, default=10)
-    parser.add_argument("--relays", type=int, help="in each city (default: 40 to 250)")
+    parser.add_argument(
+        "--relays", type=int, help="in each city (default: 40 to 250; 120 to 400 in disasters)"
+    )
     parser.add_argument("--controllers", type=int, choices=(3, 5), help="(default: 5 in every third city)")
-    parser.add_argument("--seconds", type=int, default=45, help="of air time in each")
+    parser.add_argument("--seconds", type=int, help="of air time in each (default: 45; 60 in disasters)")
     parser.add_argument("--viewers", type=int, default=150, help="real ones, in each")
-    parser.add_argument("--episodes", nargs="*", choices=EPISODES, metavar="NAME", help=", ".join(EPISODES))
+    parser.add_argument(
+        "--episodes",
+        nargs="*",
+        choices=EPISODES + DISASTERS,
+        metavar="NAME",
+        help=f"{', '.join(EPISODES)}; or disasters: {', '.join(DISASTERS)}",
+    )
+    parser.add_argument("--simulate", action="store_true", help="on the virtual clock: no viewers or signals")
     parser.add_argument("--encoding", choices=("live", "replay"), help="passed on to run")
     parser.add_argument("--jobs", type=int, default=max(1, os.cpu_count() // 8), help="cities at once")
     parser.add_argument("--no-commands", action="store_true", help="skip the checks of the commands")
@@ -55,23 +70,35 @@ def _arguments():
     parser.add_argument(
         "--judge", type=Path, nargs="+", metavar="DIR", help="only judge kept trials or records"
     )
-    return parser.parse_args()
+    args = parser.parse_args()
+    if len({name in DISASTERS for name in args.episodes or ()}) > 1:
+        parser.error("--episodes takes everyday faults or disasters, not both")
+    return args
+
+
+def _seeds(first, count):
+    if first is not None:
+        return range(first, first + count)
+    first = random.randrange(FIRST_DISASTER_SEED - count)
+    return [first + place // 2 + place % 2 * FIRST_DISASTER_SEED for place in range(count)]
 
 
 def _try_city(folder, seed, args):
-    mesh = draw_city(seed, args.relays or random.Random(seed).randint(40, 250))
-    seconds, episodes = args.seconds, args.episodes
-    if episodes is None:
-        calm = seed % CALM_EVERY == 0
-        seconds, episodes = (CALM_SECONDS, ()) if calm else (seconds, EPISODES)
-    schedule = draw_schedule(seed, mesh, seconds, tuple(episodes), args.controllers)
-    options = ["--encoding", args.encoding] if args.encoding else []
-    play(folder, mesh, schedule, draw_crowd(seed, mesh, seconds, args.viewers), options)
+    mesh, schedule = draw_trial(seed, args.relays, args.seconds, args.episodes, args.controllers)
+    if args.simulate:
+        simulate(folder, mesh, schedule)
+    else:
+        crowd = draw_crowd(seed, mesh, schedule.header["seconds"], args.viewers)
+        play(folder, mesh, schedule, crowd, ["--encoding", args.encoding] if args.encoding else [])
     return judge_folder(folder)
 
 
 def _try_commands(folder, seed):
     return list(check_commands(folder, seed)), {}
+
+
+def _slow(figures):
+    return figures.get("real_time_factor", 1) < REAL_TIME
 
 
 def _tell(folder, job):
@@ -80,7 +107,7 @@ def _tell(folder, job):
         return True
     breaches, figures = job.result()
     rounded = {key: value and round(float(value), 3) for key, value in figures.items()}
-    print("BROKEN" if breaches else "kept  ", folder, json.dumps(rounded))
+    print("BROKEN" if breaches else "slow  " if _slow(figures) else "kept  ", folder, json.dumps(rounded))
     details = defaultdict(list)
     for clause, detail in breaches:
         details[clause].append(detail)

@@ -2,6 +2,7 @@
 
 import math
 import random
+from itertools import pairwise
 
 RANGE_M = 400
 SHAPES = ("square", "band", "ring", "villages", "streets")
@@ -44,6 +45,49 @@ def draw_city(seed: int, count: int) -> dict:
             for i, home in enumerate(homes)
         ],
     }
+
+
+def draw_city_with_hubs(seed: int, count: int) -> dict:
+    """Up to half the relays have one long link, to a hub that has 24 to 90 of them. Some hubs see others."""
+    rng = random.Random(f"hubs {seed}")
+    leaves = [min(rng.randint(24, 90), count // 2)]
+    while sum(leaves) + (more := rng.randint(24, 90)) <= count // 2:
+        leaves.append(more)
+    mesh = draw_city(seed, count - sum(leaves))
+    town = _joined(mesh)
+    hubs = rng.sample(town, len(leaves))
+    for hub, size in zip(hubs, leaves, strict=True):
+        for _ in range(size):
+            _add_relay(rng, mesh, hub, rng.uniform(0, math.tau), rng.uniform(100, 2000), [hub])
+    for a, b in pairwise(hub["id"] for hub in hubs):
+        if rng.random() < 0.5 and [a, b] not in mesh["links"] and [b, a] not in mesh["links"]:
+            mesh["links"].append([a, b])
+    return mesh | {"name": f"hubs-{mesh['name']}"}
+
+
+def draw_city_with_a_valley(seed: int, count: int) -> dict:
+    """A road of up to 25 hops leaves the town. Each of its relays hears the two before it."""
+    rng = random.Random(f"valley {seed}")
+    length = min(rng.randint(30, 50), count // 2)
+    mesh = draw_city(seed, count - length)
+    road = [max(_joined(mesh), key=lambda relay: relay["x"])]
+    for _ in range(length):
+        road.append(_add_relay(rng, mesh, road[-1], rng.gauss(0, 0.3), RANGE_M / 2, road[-2:]))
+    return mesh | {"name": f"valley-{mesh['name']}"}
+
+
+def _joined(mesh):
+    ids = set(largest_part([relay["id"] for relay in mesh["relays"]], mesh["links"]))
+    return [relay for relay in mesh["relays"] if relay["id"] in ids]
+
+
+def _add_relay(rng, mesh, origin, angle, away_m, neighbours):
+    name, spots = f"n{len(mesh['relays'])}", mesh["access_points"]
+    x, y = round(origin["x"] + away_m * math.cos(angle)), round(origin["y"] + away_m * math.sin(angle))
+    mesh["relays"].append({"id": name, "x": x, "y": y, "gateway": False})
+    mesh["links"] += [[name, other["id"]] for other in neighbours]
+    spots.append({"id": f"spot{len(spots)}", "relay": name, "asks": rng.randint(1, len(mesh["layers"]))})
+    return mesh["relays"][-1]
 
 
 def _places(rng, shape, count, area_m2):

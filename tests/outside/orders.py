@@ -18,7 +18,7 @@ def check_orders(
     """Every order and signal shows, on time, and nothing else does."""
     if record.last + 1 - record.first != header["seconds"] * record.second:
         yield Breach("run plays-the-scenario", f"it counted frames {record.first} to {record.last}")
-    shown = defaultdict(list)
+    shown, ordered = defaultdict(list), defaultdict(list)
     for event in record.events:
         shown[event.get("at"), event["do"]].append(event)
     for place, order in enumerate(script):
@@ -28,7 +28,34 @@ def check_orders(
         on_time = all(soon.start <= event["frame"] < soon.stop for event in events)
         if not (on_time and _carried_out(world, order, events, soon, script[place + 1 :])):
             yield Breach("run plays-the-scenario", f"{order}, due in frame {due}, shows as {events}"[:400])
-    yield from _check_signals(record, world, {(order["at"], order["do"]) for order in script}, signals)
+        ordered[order["at"], order["do"]].append(order)
+    for key, orders in ordered.items():
+        if key[1] != "viewers" and _overdone(record, orders, shown[key]):
+            yield Breach("run nothing-fails-by-itself", f"{key} went beyond its order: {shown[key]}"[:400])
+    yield from _check_signals(record, world, set(ordered), signals)
+
+
+def _overdone(record, orders, events):
+    """The record's failures excuse outages, so it may show none that was not ordered."""
+    if orders[0]["do"] == "loss":
+        if {event["rate"] for event in events} - {order["rate"] for order in orders}:
+            return True
+        if any("links" not in order for order in orders):
+            return False
+        if any(event.get("links") is None for event in events):
+            return True
+    for role in ("relays", "controllers", "links"):
+        asked, done = (_targets(entries, role) for entries in (orders, events))
+        unnamed = set(done) - set(asked)
+        if "all" not in asked and len(unnamed) > sum(target in WORDS for target in asked):
+            return True
+        if role == "relays" and "all" not in asked and any(record.gateway[record.index[r]] for r in unnamed):
+            return True
+    return any(e.get("head_end") for e in events) and not any(order.get("head_end") for order in orders)
+
+
+def _targets(entries, role):
+    return [frozenset(t) if isinstance(t, list) else t for entry in entries for t in entry.get(role) or ()]
 
 
 def _carried_out(world, order, events, soon, later_orders):
@@ -49,7 +76,8 @@ def _carried_out(world, order, events, soon, later_orders):
         state, wanted = (
             (world.loss, np.float32(order["rate"])) if verb == "loss" else (world.cut, verb == "cut")
         )
-        return bool((state[links, soon] == wanted).any(1).all()) or _undone_at_once(world, events)
+        as_wanted = (state[:, soon] == wanted).any(1) | _undone_at_once(world, order, events)
+        return bool(as_wanted[links].all())
     nodes = world.nodes_of({**named, "head_end": order.get("head_end")})
     nodes += [node for role in named if "all" in order[role] for node in world.all_nodes(role)]
     as_wanted = {
@@ -82,10 +110,19 @@ def _up_until_killed_next(world, events, later_orders):
     return [node for node in after - before if not world.dead[node, max(0, frame - 1)]]
 
 
-def _undone_at_once(world, events):
-    """Another change to the links came in the same frame."""
-    frames = {event["frame"] for event in events}
-    return sum(e["frame"] in frames and e["do"] in ("cut", "mend", "loss") for e in world.faults) > 1
+def _undone_at_once(world, order, events):
+    """The links to which a contrary change came in the same frame."""
+    frames = {event["frame"] for event in events if event.get("rate") == order.get("rate")}
+    undone = np.zeros(len(world.cut), bool)
+    contrary = {"cut": "mend", "mend": "cut", "loss": "loss"}[order["do"]]
+    for event in world.faults:
+        if (
+            event["frame"] in frames
+            and event["do"] == contrary
+            and event.get("rate", -1) != order.get("rate")
+        ):
+            undone[world.links_of(event)] = True
+    return undone
 
 
 def _check_signals(record, world, ordered, sent):

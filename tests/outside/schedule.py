@@ -19,26 +19,34 @@ class Schedule:
     events: list[dict] = field(default_factory=list)
     signals: list[dict] = field(default_factory=list)  # at, signal, target, and for SIGSTOP `for_s`
 
+    @classmethod
+    def empty(cls, seed: int, seconds: int, controllers: int | None) -> "Schedule":
+        return cls({"seconds": seconds, "seed": seed, "controllers": controllers or (3, 5, 3)[seed % 3]})
+
+    def in_order(self) -> "Schedule":
+        """Without what would come in the last second."""
+        events, signals = (
+            sorted((e for e in entries if e["at"] < self.header["seconds"] - 1), key=lambda e: e["at"])
+            for entries in (self.events, self.signals)
+        )
+        return Schedule(self.header, events, signals)
+
 
 def draw_schedule(
     seed: int, mesh: dict, seconds: int, episodes: tuple[str, ...], controllers: int | None = None
 ) -> Schedule:
     rng = random.Random(f"schedule {seed}")
-    header = {"seconds": seconds, "seed": seed, "controllers": controllers or (3, 5, 3)[seed % 3]}
-    author = _Author(rng, mesh, Schedule(header))
+    author = Author(rng, mesh, Schedule.empty(seed, seconds, controllers))
     author.churn(seconds)
     deck, at = [], float(QUIET_START_S)
     while episodes and at < seconds - QUIET_END_S:
         deck = deck or rng.sample(episodes, len(episodes))
         getattr(author, deck.pop())(at)
         at += rng.choice((0.1, 0.4, 0.8, 2, 3.5, 5))
-    schedule = author.schedule
-    for entries in (schedule.events, schedule.signals):
-        entries[:] = sorted((e for e in entries if e["at"] < seconds - 1), key=lambda e: e["at"])
-    return schedule
+    return author.schedule.in_order()
 
 
-class _Author:
+class Author:
     """Each public method but `churn` writes one episode, from its failure to its cure."""
 
     def __init__(self, rng, mesh, schedule):
@@ -69,11 +77,8 @@ class _Author:
         self._do(at + self._while(), "resume", relays=["all"])
 
     def district_reboots(self, at):
-        centre = self.rng.choice(self.mesh["relays"])
-        by_distance = sorted(
-            self.mesh["relays"], key=lambda r: math.hypot(r["x"] - centre["x"], r["y"] - centre["y"])
-        )
-        district = [r["id"] for r in by_distance[: min(60, len(by_distance) // self.rng.randint(4, 10) + 1)]]
+        by_distance = self._around_a_relay()
+        district = by_distance[: min(60, len(by_distance) // self.rng.randint(4, 10) + 1)]
         self._do(at, "kill", relays=district)
         self._do(at + self._while(), "restart", relays=district, disk="empty")
 
@@ -196,6 +201,14 @@ class _Author:
             self.free_at["head_end"] = end
         self._do(end, "restart", controllers=["all"], relays=["all"], disk="kept")
 
+    def _around_a_relay(self):
+        """Every relay, nearest first."""
+        centre = self.rng.choice(self.mesh["relays"])
+        by_distance = sorted(
+            self.mesh["relays"], key=lambda r: math.hypot(r["x"] - centre["x"], r["y"] - centre["y"])
+        )
+        return [relay["id"] for relay in by_distance]
+
     def _shuffled(self):
         return self.rng.sample(range(self.controllers), self.controllers)
 
@@ -233,4 +246,4 @@ class _Author:
         return self.rng.choice(("kept", "old", "empty"))
 
 
-EPISODES = tuple(name for name in vars(_Author) if not name.startswith("_") and name != "churn")
+EPISODES = tuple(name for name in vars(Author) if not name.startswith("_") and name != "churn")

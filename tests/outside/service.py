@@ -143,9 +143,10 @@ class Service:
                 excused[:, start:end] = ~record.flood(world.live[:, start], world.usable[:, start], sends)[
                     :, None
                 ]
-        on_air = np.unique(record.sent["frame"][record.sent["seq"] >= 0])
+        sent, pictures = record.sent, record.pictures
         for restart in world.frames_of("restart", world.head_end):
-            back = on_air[on_air > restart + record.second // 2]
-            waiting = slice(restart, back[0] if len(back) else None)
+            its_own = pictures["first_seq"][(pictures["layer"] == 1) & (pictures["frame"] >= restart)]
+            on_air = (sent["layer"] == 1) & (sent["seq"] >= its_own.min(initial=NEVER))
+            waiting = slice(restart, sent["frame"][on_air].min(initial=NEVER))
             excused[:, waiting] |= ~world.majority[waiting]
         return excused

@@ -3,19 +3,22 @@
 import copy
 import json
 import shutil
-import subprocess
+import zlib
+from collections import Counter
+from itertools import pairwise
 
 import numpy as np
 import pytest
 
 from tests.outside.city import draw_city
-from tests.outside.crowd import Viewer
+from tests.outside.crowd import Viewer, draw_crowd
+from tests.outside.disasters import DISASTERS, RECOVERY_S
+from tests.outside.draw import FIRST_DISASTER_SEED, draw_trial
 from tests.outside.hearing import Hearing
-from tests.outside.launch import COMMAND, write_inputs
 from tests.outside.orders import check_orders
 from tests.outside.record import Record, World
 from tests.outside.schedule import EPISODES, Schedule, draw_schedule
-from tests.outside.trial import play
+from tests.outside.trial import play, simulate
 from tests.outside.verdict import judge, judge_folder
 
 RELAYS = ["gate", "a", "b", "c", "d"]
@@ -33,9 +36,8 @@ RING = {
 @pytest.fixture(scope="module")
 def sound(tmp_path_factory):
     folder = tmp_path_factory.mktemp("outside") / "ring"
-    write_inputs(folder, RING, {"seconds": 14}, [{"at": 9, "do": "kill", "relays": ["busiest"]}])
-    words = ["simulate", "city.json", "--scenario", "scenario.jsonl", "--out", "record"]
-    subprocess.run([COMMAND, *words], cwd=folder, check=True, capture_output=True)
+    simulate(folder, RING, Schedule({"seconds": 14}, [{"at": 9, "do": "kill", "relays": ["busiest"]}]))
+    assert judge_folder(folder)[0] == []
     return Record(folder / "record")
 
 
@@ -241,6 +243,49 @@ def test_a_restarted_head_end_may_wait_only_while_those_that_count_are_no_majori
     assert ("4 base-in-3-s" in clauses_of(record)) == owed
 
 
+def test_a_restarted_head_end_has_no_excuse_once_its_video_has_been_on_the_air(sound):
+    record = copy.deepcopy(sound)
+    befall(
+        record,
+        {"frame": 290, "do": "kill", "head_end": True},
+        {"frame": 300, "do": "restart", "head_end": True},
+        {"frame": 330, "do": "kill", "controllers": [0, 1]},
+    )
+    silence_video(record, 340, 700)
+    assert "4 base-in-3-s" in clauses_of(record)
+
+
+def clauses_of_orders(sound, orders, events):
+    record = copy.copy(sound)
+    record.events = [{"at": 1, "frame": record.first + 100, **event} for event in events]
+    script = [{"at": 1, **order} for order in orders]
+    return {breach.clause for breach in check_orders(record, World(record), {"seconds": 14}, script, [])}
+
+
+@pytest.mark.parametrize(
+    ("order", "shown"),
+    [
+        ({"do": "kill", "relays": ["b"]}, {"relays": ["b", "c"]}),
+        ({"do": "kill", "relays": ["busiest"]}, {"relays": ["b", "c"]}),
+        ({"do": "kill", "relays": ["busiest"]}, {"relays": ["gate"]}),
+        ({"do": "kill", "relays": ["b"]}, {"head_end": True}),
+        ({"do": "pause", "controllers": ["leader"]}, {"controllers": [1, 2]}),
+        ({"do": "cut", "links": [["a", "b"]]}, {"links": [["b", "a"], ["b", "c"]]}),
+        ({"do": "loss", "rate": 0.5, "links": [["a", "b"]]}, {"links": None}),
+    ],
+)
+def test_a_failure_that_the_launcher_adds_to_an_order_is_no_excuse(sound, order, shown):
+    assert clauses_of_orders(sound, [order], [order | shown]) == {"run nothing-fails-by-itself"}
+
+
+def test_a_change_to_other_links_in_the_same_frame_does_not_excuse_an_order(sound):
+    orders = [{"do": "cut", "links": [["a", "b"]]}, {"do": "cut", "links": [["b", "c"]]}]
+    assert clauses_of_orders(sound, orders, orders) == set()
+    assert clauses_of_orders(sound, orders, [orders[0], orders[1] | {"links": []}]) == {
+        "run plays-the-scenario"
+    }
+
+
 @pytest.mark.parametrize(
     ("order", "shown"),
     [
@@ -254,14 +299,9 @@ def test_a_restarted_head_end_may_wait_only_while_those_that_count_are_no_majori
     ],
 )
 def test_an_order_that_the_launcher_softens_is_caught(sound, order, shown):
-    def breaches(**changes):
-        record = copy.copy(sound)
-        resolved = {"relays": ["b"]} if "relays" in order else {}
-        record.events = [{"at": 1, "frame": record.first + 100, **order, **resolved, **changes}]
-        return list(check_orders(record, World(record), {"seconds": 14}, [{"at": 1, **order}], []))
-
-    assert breaches() == []
-    assert {breach.clause for breach in breaches(**shown)} == {"run plays-the-scenario"}
+    event = order | ({"relays": ["b"]} if "relays" in order else {})
+    assert clauses_of_orders(sound, [order], [event]) == set()
+    assert "run plays-the-scenario" in clauses_of_orders(sound, [order], [event | shown])
 
 
 def test_a_seed_always_draws_the_same_trial_and_other_seeds_others():
@@ -270,6 +310,34 @@ def test_a_seed_always_draws_the_same_trial_and_other_seeds_others():
         return city, draw_schedule(seed, city, 60, EPISODES)
 
     assert draw(1) == draw(1) != draw(2)
+
+
+@pytest.mark.parametrize(
+    ("seed", "relays", "checksum"),
+    [(8202, None, 905109312), (8901, 900, 133503533), (9104, None, 2318535824), (9303, None, 1400343535)],
+)
+def test_a_cited_seed_draws_what_it_drew_when_it_was_cited(seed, relays, checksum):
+    mesh, schedule = draw_trial(seed, relays)
+    crowd = draw_crowd(seed, mesh, schedule.header["seconds"], 150)
+    drawn = [mesh, vars(schedule), [vars(viewer) for viewer in crowd]]
+    assert zlib.crc32(json.dumps(drawn).encode()) == checksum
+
+
+def test_some_cities_have_a_hub_that_dozens_of_relays_depend_on():
+    mesh, _ = draw_trial(FIRST_DISASTER_SEED, relays=200)
+    links_of = Counter(relay for link in mesh["links"] for relay in link)
+    leaves_of = Counter(hub for leaf, hub in mesh["links"] if links_of[leaf] == 1)
+    assert len(mesh["relays"]) == 200
+    assert max(leaves_of.values()) >= 24
+
+
+@pytest.mark.parametrize("disaster", DISASTERS)
+def test_each_disaster_is_left_alone_for_longer_than_an_outage_may_last(disaster):
+    _, schedule = draw_trial(FIRST_DISASTER_SEED, relays=60, episodes=[disaster])
+    faults = [event for event in schedule.events if event["do"] != "viewers"]
+    quiet_s = [b["at"] - a["at"] for a, b in pairwise(faults) if (b["do"], b.get("rate")) == ("loss", 0)]
+    cleared = sum(event.get("links") == ["all"] for event in faults)
+    assert sum(gap_s > RECOVERY_S - 0.02 for gap_s in quiet_s) >= cleared >= 2
 
 
 def test_a_real_run_is_believed_only_as_far_as_its_viewers_agree(tmp_path):

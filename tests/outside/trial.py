@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import json
 import signal
+import subprocess
 import time
 import zlib
 from collections import Counter
@@ -13,7 +14,7 @@ import aiohttp
 import psutil
 
 from .crowd import KEPT_STREAMS, Viewer, watch
-from .launch import Launch, write_inputs
+from .launch import COMMAND, Launch, write_inputs
 from .schedule import Schedule
 
 POLL_S = 0.05
@@ -34,6 +35,14 @@ def play(folder: Path, mesh: dict, schedule: Schedule, crowd: list[Viewer], opti
             "viewers": [vars(viewer) for viewer in crowd if viewer.joined],
         }
     (folder / "witness.json").write_text(json.dumps(seen))
+
+
+def simulate(folder: Path, mesh: dict, schedule: Schedule) -> None:
+    """The scenario alone, on the virtual clock. It has no witness, but repeats exactly."""
+    write_inputs(folder, mesh, schedule.header, schedule.events)
+    with (folder / "record.log").open("w") as log:
+        words = ["simulate", "city.json", "--scenario", "scenario.jsonl", "--out", "record"]
+        subprocess.run([COMMAND, *words], cwd=folder, stdout=log, stderr=log, check=False)
 
 
 class _Witness:

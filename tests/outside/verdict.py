@@ -5,7 +5,8 @@ from pathlib import Path
 from .airtime import check_airtime
 from .figures import check_figures, recompute
 from .hearing import LEAST_BUDGET_SHARE, Hearing
-from .record import Breach, Record, World
+from .orders import check_orders
+from .record import Breach, Record, World, read_lines
 from .service import Service
 from .testimony import Testimony
 
@@ -28,7 +29,7 @@ def judge(record: Record, trial: Path | None = None) -> tuple[list[Breach], dict
         "transmissions": len(record.sent["frame"]),
         "unexcused_outage_s": service.longest_outage_s(service.owed),
     }
-    if trial:
+    if trial and record.report["real_time_factor"] is not None:
         testimony = Testimony(trial, record, world, hearing, service)
         breaches += testimony.breaches()
         shares = hearing.budget_shares()
@@ -37,6 +38,11 @@ def judge(record: Record, trial: Path | None = None) -> tuple[list[Breach], dict
             breaches.append(
                 Breach("model layer-budget", f"the layers use {shares.round(3).tolist()} of theirs")
             )
+    elif trial:
+        header, *script = read_lines(trial / "scenario.jsonl")
+        breaches += check_orders(record, world, header, script, [])
+        if not record.report["ok"]:
+            breaches.append(Breach("simulate audit", str(record.report["breach_counts"])))
     return breaches, figures
 
 

@@ -1,0 +1,33 @@
+"""Which city and which faults a seed stands for. Seeds are cited, so what one draws must never change."""
+
+import random
+
+from .city import draw_city, draw_city_with_a_valley, draw_city_with_hubs
+from .disasters import DISASTERS, draw_disasters
+from .schedule import EPISODES, Schedule, draw_schedule
+
+FIRST_DISASTER_SEED = 10**6
+CALM_EVERY = 6  # such a city has churn only, for long enough to count a minute's switches
+SECONDS, CALM_SECONDS, DISASTER_SECONDS = 45, 65, 60
+DISASTER_CITIES = (draw_city_with_hubs, draw_city, draw_city_with_hubs, draw_city_with_a_valley)
+
+
+def draw_trial(
+    seed: int,
+    relays: int | None = None,
+    seconds: int | None = None,
+    episodes: list[str] | None = None,
+    controllers: int | None = None,
+) -> tuple[dict, Schedule]:
+    """`episodes` are all everyday ones or all disasters, and suit the city of any seed."""
+    if seed < FIRST_DISASTER_SEED:
+        mesh, usual = draw_city(seed, relays or random.Random(seed).randint(40, 250)), EPISODES
+        if episodes is None and seed % CALM_EVERY == 0:
+            seconds, episodes = CALM_SECONDS, []
+    else:
+        city = DISASTER_CITIES[seed % len(DISASTER_CITIES)]
+        mesh, usual = city(seed, relays or random.Random(seed).randint(120, 400)), DISASTERS
+    names = usual if episodes is None else tuple(episodes)
+    if set(names) & set(DISASTERS):
+        return mesh, draw_disasters(seed, mesh, seconds or DISASTER_SECONDS, names, controllers)
+    return mesh, draw_schedule(seed, mesh, seconds or SECONDS, names, controllers)

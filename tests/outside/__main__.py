@@ -29,11 +29,11 @@ def main() -> int:
             jobs = {pool.submit(judge_folder, folder): folder for folder in args.judge}
         else:
             out = args.out or Path(tempfile.mkdtemp(prefix="lanterncast-outside-"))
-            seeds = _seeds(args.seed, args.cities)
-            print(f"records are kept in {out}, each under its seed", flush=True)
+            first, seeds = _seeds(args.seed, args.cities)
+            print(f"from seed {first}; records are kept in {out}, each under its seed", flush=True)
             jobs = {pool.submit(_try_city, out / str(seed), seed, args): out / str(seed) for seed in seeds}
             if not args.no_commands:
-                jobs[pool.submit(_try_commands, out / "commands", seeds[0])] = out / "commands"
+                jobs[pool.submit(_try_commands, out / "commands", first)] = out / "commands"
         failed = sum(_tell(jobs[job], job) for job in as_completed(jobs))
     print(f"{failed} of {len(jobs)} broke a promise or could not be judged")
     if slow := sum(not job.exception() and _slow(job.result()[1]) for job in jobs):
@@ -78,9 +78,9 @@ def _arguments():
 
 def _seeds(first, count):
     if first is not None:
-        return range(first, first + count)
+        return first, range(first, first + count)
     first = random.randrange(FIRST_DISASTER_SEED - count)
-    return [first + place // 2 + place % 2 * FIRST_DISASTER_SEED for place in range(count)]
+    return first, [first + place // 2 + place % 2 * FIRST_DISASTER_SEED for place in range(count)]
 
 
 def _try_city(folder, seed, args):

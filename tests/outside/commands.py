@@ -15,6 +15,7 @@ import numpy as np
 
 from .airtime import plan_faults
 from .city import draw_city
+from .forgeries import FORGERIES
 from .launch import COMMAND, Launch, write_inputs
 from .orders import check_orders
 from .record import Breach, Record, World
@@ -69,12 +70,12 @@ def _simulate_plan_and_audit(folder, schedule):
         _call(folder, "plan", "city.json", "--out", out, "--seconds", "2", *reserve).check_returncode()
         yield from plan_faults(first, json.loads((folder / out).read_text()))
 
-    commits = folder / "second" / "commits.jsonl"
-    codes = [_call(folder, "audit", "second").returncode]
-    commits.write_text(commits.read_text() + json.dumps({"epoch": 1, "frame": first.last}) + "\n")
-    codes.append(_call(folder, "audit", "second").returncode)
-    if codes != [0, 1]:
-        yield Breach("audit exit-code", f"{codes} before and after a commit was made to go back")
+    if code := _call(folder, "audit", "second").returncode:
+        yield Breach("audit exit-code", f"{code} for the record as it was written")
+    for forge in FORGERIES:
+        forge(shutil.copytree(folder / "second", folder / forge.__name__), second)
+        if (code := _call(folder, "audit", forge.__name__).returncode) != 1:
+            yield Breach("audit exit-code", f"{code} after {forge.__name__}")
 
 
 def _contents(record):

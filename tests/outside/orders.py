@@ -26,7 +26,8 @@ def check_orders(
         soon = slice(due, due + round(LATE_EVENT_S * record.second) + 1)
         events = shown[order["at"], order["do"]]
         on_time = all(soon.start <= event["frame"] < soon.stop for event in events)
-        if not (on_time and _carried_out(world, order, events, soon, script[place + 1 :])):
+        done = _carried_out(world, order, events, soon, script[place + 1 :])
+        if not (on_time and done) or _too_few_busiest(record, world, order, events):
             yield Breach("run plays-the-scenario", f"{order}, due in frame {due}, shows as {events}"[:400])
         ordered[order["at"], order["do"]].append(order)
     for key, orders in ordered.items():
@@ -91,9 +92,15 @@ def _carried_out(world, order, events, soon, later_orders):
     if verb == "restart":
         as_wanted[_up_until_killed_next(world, events, later_orders)] = True
     listed = {node for event in events for node in world.nodes_of(event)}
-    return all(as_wanted[node] or node in listed for node in nodes) and (
-        "busiest" not in order.get("relays", ()) or any(event.get("relays") for event in events)
-    )
+    return all(as_wanted[node] or node in listed for node in nodes)
+
+
+def _too_few_busiest(record, world, order, events):
+    """Each "busiest" is one more relay, for as long as any but a gateway is live."""
+    if not (wanted := order.get("relays", []).count("busiest")):
+        return False
+    taken = set(_targets(events, "relays")) - set(order["relays"])
+    return len(taken) < wanted and (not events or world.live[~record.gateway, events[0]["frame"]].any())
 
 
 def _up_until_killed_next(world, events, later_orders):

@@ -278,6 +278,12 @@ def test_a_failure_that_the_launcher_adds_to_an_order_is_no_excuse(sound, order,
     assert clauses_of_orders(sound, [order], [order | shown]) == {"run nothing-fails-by-itself"}
 
 
+def test_many_trunks_that_are_ordered_dead_are_not_made_one(sound):
+    order = {"do": "kill", "relays": ["busiest"] * 2}
+    assert clauses_of_orders(sound, [order], [order | {"relays": ["a", "d"]}]) == set()
+    assert clauses_of_orders(sound, [order], [order | {"relays": ["a"]}]) == {"run plays-the-scenario"}
+
+
 def test_a_change_to_other_links_in_the_same_frame_does_not_excuse_an_order(sound):
     orders = [{"do": "cut", "links": [["a", "b"]]}, {"do": "cut", "links": [["b", "c"]]}]
     assert clauses_of_orders(sound, orders, orders) == set()

@@ -1,12 +1,15 @@
 """Scenarios played on real processes."""
 
 import json
+import subprocess
+import sys
+import time
 from pathlib import Path
 
 import psutil
 import pyarrow.parquet as pq
 
-from tests.cluster.rig import LEAN, QUICK, Command, eventually, still_running, write_scenario
+from tests.cluster.rig import LEAN, PATIENCE_S, QUICK, Command, eventually, still_running, write_scenario
 
 CITIES = Path(__file__).parents[2] / "benchmarks" / "cities"
 
@@ -23,6 +26,39 @@ def test_old_towns_festival_keeps_every_promise(start):
     assert any(events[1]["frame"] < commit["frame"] < events[2]["frame"] for commit in commits), "no failover"
     assert report["collisions"] == 0
     assert report["last_frame"] - report["first_frame"] == 2999
+
+
+def test_the_air_waits_for_a_conductor_that_stalls_before_an_event(start, ladder, tmp_path):
+    asks = [{"at": n / 10, "do": "viewers", "ap": "at-b2", "counts": [n]} for n in range(60)]
+    run = start("run", ladder, "--scenario", write_scenario(tmp_path, 6, *asks), *QUICK).until_ready()
+    conductor = psutil.Process(run.process.pid)
+    conductor.suspend()
+    time.sleep(1.5)
+    conductor.resume()
+    first_frame = run.report()["first_frame"]
+
+    events = map(json.loads, (run.record / "events.jsonl").read_text().splitlines())
+    late = [event["frame"] - first_frame - round(100 * event["at"]) for event in events]
+    assert len(late) == 60 and 0 <= min(late) <= max(late) <= 5
+
+
+def test_the_conductors_collector_does_not_walk_the_libraries(ladder, tmp_path):
+    script = """
+import gc, sys
+from lanterncast.cli.main import main
+from lanterncast.model.record import RecordWriter
+
+def start_counting(record, frame, start=RecordWriter.start_counting):
+    print(len(gc.get_objects()), flush=True)
+    start(record, frame)
+
+RecordWriter.start_counting = start_counting
+sys.exit(main())
+"""
+    words = ("run", ladder, "--scenario", write_scenario(tmp_path, 1), "--out", tmp_path / "record", *QUICK)
+    command = [sys.executable, "-c", script, *words, "--port", "0"]
+    printed = subprocess.run(command, capture_output=True, check=True, timeout=PATIENCE_S).stdout
+    assert int(printed.split()[0]) < 20_000
 
 
 def test_faults_are_real_signals_and_a_silenced_relay_sends_nothing(start, ladder, tmp_path):

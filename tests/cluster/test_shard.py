@@ -25,7 +25,7 @@ def test_a_relay_that_stops_answering_is_left_behind_until_it_answers(ladder, tm
 
         async def next_news():
             while not isinstance(message := await heard.get(), air.RadioNews):
-                hub.send(air.Seen(message.frame))
+                hub.send(air.Allow(message.frame + 50))
             return message.relays, message.news
 
         await hub.open(await dial(cluster.hub, cluster.secret, air.CONDUCTOR))

@@ -1,6 +1,7 @@
 """The course of a run: gather the roles, start the air, count, play the scenario, and stop in good order."""
 
 import asyncio
+import gc
 import logging
 import secrets
 import shutil
@@ -14,7 +15,6 @@ from lanterncast.cluster.live_run import PACE_WINDOW_S, LiveRun
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.record import LINGER_S, RecordWriter
-from lanterncast.model.scenario import Event
 from lanterncast.model.world import Action, State
 from lanterncast.nodes.air_messages import CONDUCTOR, Halt, Release
 from lanterncast.nodes.config import Address, Cluster
@@ -111,6 +111,8 @@ class Conductor:
         log.info(
             "planning, and starting %d relays; the operator's page is at %s", len(live.served), self._url
         )
+        # Walking numba's and pyarrow's objects would hold up this loop for 0.1 to 0.3 s at a time.
+        gc.freeze()
         await self._start_air()
         await self._warm_up()
         if self.interrupted:
@@ -140,6 +142,7 @@ class Conductor:
     async def _warm_up(self) -> None:
         live, mesh = self.live, self._mesh
         while not self.interrupted:
+            live.expect_event(live.frame + 1)  # The count may begin with any frame, and an event with it.
             await self._next_frame()
             reachable = live.world.reachable()
             dark = [p.id for p in mesh.access_points if p.relay in reachable and not live.served[p.relay]]
@@ -157,19 +160,23 @@ class Conductor:
         if live.has_old_disks:
             live.keepers.send_all(SaveDisk())
 
-        def is_due(events: deque[Event]) -> bool:
-            return bool(events) and first_frame + frames(events[0].at) <= live.frame + 1
+        def next_due() -> int | None:
+            return first_frame + frames(events[0].at) if events else None
+
+        def is_due() -> bool:
+            return (frame := next_due()) is not None and frame <= live.frame + 1
 
         def due() -> Iterator[Action]:
-            while is_due(events):
+            while is_due():
                 yield live.resolve(events.popleft())
 
         while live.frame < last_frame + linger:
             if self.interrupted:
                 events.clear()
                 last_frame = min(last_frame, max(live.frame - linger, first_frame))
-            elif is_due(events):
+            elif is_due():
                 live.faults.carry_out(due())
+            live.expect_event(next_due())
             await self._next_frame()
         live.record.stop_counting(last_frame)
 

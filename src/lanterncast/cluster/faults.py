@@ -62,6 +62,11 @@ class Faults:
         self._radios_on: set[int] = set()
         self._pending: deque[_Pending] = deque()
 
+    @property
+    def under_way(self) -> bool:
+        """Whether the hub has been told of something that is not yet known to be in force."""
+        return bool(self._pending)
+
     def carry_out(self, actions: Iterable[Action], noticed: str = "") -> asyncio.Event:
         """Each action changes `world` before the next is drawn. The event is set once all are in force.
 

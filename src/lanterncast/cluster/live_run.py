@@ -25,6 +25,10 @@ from lanterncast.nodes.transport import Channel
 from lanterncast.protocol.cable import Commit
 
 PACE_WINDOW_S = 5
+LAG_S = 0.5
+"""How far the air may run ahead of the conductor."""
+LATE_S = 0.05
+"""How far it may run past an event that is due, or one whose processes have yet to be signalled."""
 
 P = ParamSpec("P")
 log = logging.getLogger(__name__)
@@ -58,6 +62,8 @@ class LiveRun:
         self.ending = self.halted = False
 
         self._cluster, self._mesh = cluster, mesh
+        self._lag_frames, self._late_frames = (max(mesh.radio.frames(s), 1) for s in (LAG_S, LATE_S))
+        self._due_frame: int | None = 0
         self._paces: deque[tuple[int, float]] = deque()
         self._terms: dict[int, int] = {}
         self._last_leader: int | None = None
@@ -81,6 +87,18 @@ class LiveRun:
         if relay not in self.faults.attached or relay not in self._viewer_ports:
             return None
         return self._cluster.groups[self._cluster.group_of(relay)].viewer_host, self._viewer_ports[relay]
+
+    def expect_event(self, frame: int | None) -> None:
+        """Lets the air run on to the next event, which is due in `frame`, or for good if there is none."""
+        if frame != self._due_frame:
+            self._due_frame = frame
+            self._allow_frames()
+
+    def _allow_frames(self) -> None:
+        allowed = self.frame + (self._late_frames if self.faults.under_way else self._lag_frames)
+        if self._due_frame is not None:
+            allowed = min(allowed, self._due_frame + self._late_frames - 1)
+        self.hub.send(air.Allow(allowed))
 
     def resolve(self, event: Event) -> Action:
         running = [plan for plan in self.commits if plan.epoch <= self.running_epoch] or self.commits
@@ -142,7 +160,7 @@ class LiveRun:
         self._paces.append((began.frame, began.wall_s))
         while len(self._paces) > 2 and self._paces[1][1] <= began.wall_s - PACE_WINDOW_S:
             self._paces.popleft()
-        self.hub.send(air.Seen(began.frame))
+        self._allow_frames()
 
     def _record_event(self, frame: int, action: Action) -> None:
         self.record.event(frame, action)

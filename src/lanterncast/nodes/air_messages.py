@@ -109,7 +109,7 @@ class Release(_Message, frozen=True):
 
 
 class Began(_Message, frozen=True):
-    """Hub to conductor, for each frame. It answers with `Seen`."""
+    """Hub to conductor, for each frame. It answers with `Allow`."""
 
     frame: int
     wall_s: float
@@ -118,11 +118,13 @@ class Began(_Message, frozen=True):
     recorded: Recorded
 
 
-class Seen(_Message, frozen=True):
+class Allow(_Message, frozen=True):
+    """Conductor to hub: no frame after this one may begin until I say so."""
+
     frame: int
 
 
 ToReplica = Physics | Advance | Excuse | Halt
 FromShard = Batch | RadioNews
-FromConductor = Apply | Release | Seen | Halt
+FromConductor = Apply | Release | Allow | Halt
 ToConductor = Began | RadioNews | HeadEndNews | Pictures | Halt

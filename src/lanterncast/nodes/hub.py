@@ -1,8 +1,9 @@
 """The air's hub: it counts frames, paces them, and keeps every replica of the air in step.
 
 Every replica gets the same batches and commands in the same order, so all compute the same physics. A frame
-begins only when its wall-clock time has come, every shard has answered for the frame before, and nobody who
-follows the air is too far behind. A shard or head-end that stops answering is left behind, and reported.
+begins only when its wall-clock time has come, every shard has answered for the frame before, the conductor
+allows it, and nobody who follows the air is too far behind. A shard or head-end that stops answering is left
+behind, and reported.
 """
 
 import asyncio
@@ -21,7 +22,6 @@ from lanterncast.nodes.ticks import Tick
 from lanterncast.nodes.transport import Channel, packed
 
 HEAD_END_LAG_FRAMES = 5
-CONDUCTOR_LAG_FRAMES = 50
 RECORDER_LAG_FRAMES = 100
 STALL_S = 6
 """Longer than a shard waits for a relay."""
@@ -53,7 +53,7 @@ class Hub:
         self._recorded = air.Recorded(0, 0, 0)
 
         self._conductor = Channel[air.FromConductor](air.FromConductor, self._hear_conductor)
-        self._conductor_frame = 0
+        self._allowed_frame = 0
         self._applies: list[air.Apply] = []
         self._isolated: tuple[int, ...] = ()
 
@@ -152,10 +152,7 @@ class Hub:
         return (
             self._halting
             or not self._recorder.is_open
-            or (
-                self._frame - self._recorded.frame < RECORDER_LAG_FRAMES
-                and self._frame - self._conductor_frame < CONDUCTOR_LAG_FRAMES
-            )
+            or self._frame < min(self._recorded.frame + RECORDER_LAG_FRAMES, self._allowed_frame)
         )
 
     async def _within(self, seconds: float, holds: Callable[[], bool]) -> bool:
@@ -231,8 +228,8 @@ class Hub:
 
     def _hear_conductor(self, message: air.FromConductor) -> None:
         match message:
-            case air.Seen():
-                self._conductor_frame = message.frame
+            case air.Allow():
+                self._allowed_frame = message.frame
             case air.Release():
                 self._released = True
             case air.Halt():

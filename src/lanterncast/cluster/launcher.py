@@ -31,6 +31,7 @@ from lanterncast.nodes.reporting import Failed, read_notes
 
 GRACE_S = 5
 EXPLAIN_AFTER_S = 5
+INTERRUPTS = (signal.SIGINT, signal.SIGTERM)
 
 Main = Callable[[], Coroutine[Any, Any, None]]
 
@@ -102,9 +103,9 @@ def _explaining_a_wait(line: str) -> Iterator[None]:
 @contextmanager
 def _forked(mains: Iterable[tuple[str, Main]]) -> Iterator[dict[str, socket.socket]]:
     """Yields, for each process, a line that carries its last words and closes when it ends."""
-    signal.signal(signal.SIGINT, signal.default_int_handler)  # A script's background job begins deaf to it.
+    # SIGINT too, since a script's background job begins deaf to it.
+    handlers = {number: signal.signal(number, signal.default_int_handler) for number in INTERRUPTS}
     pids, lines = [], {}
-    on_term = signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
         for name, main in mains:
             lines[name], theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
@@ -115,7 +116,8 @@ def _forked(mains: Iterable[tuple[str, Main]]) -> Iterator[dict[str, socket.sock
         _end(pids)
         for line in lines.values():
             line.close()
-        signal.signal(signal.SIGTERM, on_term)
+        for number, handler in handlers.items():
+            signal.signal(number, handler)
 
 
 def _run(main: Main) -> None:
@@ -151,7 +153,7 @@ def _watch(lines: Mapping[str, socket.socket], on_end: Callable[[str, str | None
 
 
 def _on_interrupt(handler: Callable[[], object]) -> None:
-    for number in (signal.SIGINT, signal.SIGTERM):
+    for number in INTERRUPTS:
         asyncio.get_running_loop().add_signal_handler(number, handler)
 
 

@@ -29,7 +29,7 @@ def test_a_relay_that_stops_answering_is_left_behind_until_it_answers(ladder, tm
             return message.relays, message.news
 
         await hub.open(await dial(cluster.hub, cluster.secret, air.CONDUCTOR))
-        with await dial(cluster.groups[0].shard, cluster.secret, "relay 3") as radio:
+        with await dial(cluster.groups[0].shard, cluster.secret, "relay 3 0") as radio:
             assert await next_news() == ((3,), "attached")
             hub.send(air.Apply([air.Switch(3, "boot")], (), (), head_end_live=False))
             hub.send(air.Release())

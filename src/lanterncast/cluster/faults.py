@@ -9,7 +9,7 @@ import asyncio
 import logging
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from typing import NamedTuple
+from dataclasses import dataclass, field
 
 import msgspec
 
@@ -34,10 +34,12 @@ _STEPS: dict[tuple[State, State], tuple[Verb, ...]] = {
 log = logging.getLogger(__name__)
 
 
-class _Pending(NamedTuple):
-    actions: list[Action]
-    noticed: str
-    done: asyncio.Event
+@dataclass
+class _Pending:
+    actions: Sequence[Action] = ()
+    orders: Sequence[tuple[Role, ToKeeper]] = ()
+    noticed: str = ""
+    done: asyncio.Event = field(default_factory=asyncio.Event)
 
 
 class Faults:
@@ -59,6 +61,9 @@ class Faults:
         self._cluster, self._mesh = cluster, mesh
         self._to_hub, self._to_keeper, self._on_event = to_hub, to_keeper, on_event
         self._unbooted: set[int] = set()
+        self._life = 0
+        self._lives: dict[int, int] = {}
+        """The life in which each relay was restarted. News of an earlier one may still be on its way."""
         self._radios_on: set[int] = set()
         self._pending: deque[_Pending] = deque()
 
@@ -74,29 +79,28 @@ class Faults:
         """
         done: list[Action] = []
         commands: list[Command] = []
+        orders: list[tuple[Role, ToKeeper]] = []
         for action in map(self._possible, actions):
             self.world.apply(action)
-            # A restart too, since a process that was killed as it started may have attached afterwards.
-            if action.do == "kill" or (action.do == "restart" and not noticed):
-                self.attached.difference_update(action.relays)
+            self._forget_processes(action, noticed)
             commands += self._commands(action)
+            orders += () if noticed else self._orders(action)
             done.append(action)
         silenced = tuple(c.relay for c in commands if isinstance(c, Switch) and c.do == "silence")
-        return self._apply(commands, silenced if noticed else (), done, noticed)
+        return self._apply(commands, silenced if noticed else (), _Pending(done, orders, noticed))
 
     def in_force(self, frame: int, applied: int) -> None:
         """The hub has begun `frame` with this many more of our messages."""
         for _ in range(applied):
-            actions, noticed, done = self._pending.popleft()
-            for action in actions:
+            pending = self._pending.popleft()
+            cause = pending.noticed and f" ({pending.noticed})"
+            for action in pending.actions:
                 self._on_event(frame, action)
                 if action.do != "viewers":
-                    log.info(
-                        "%6.2f s: %s%s", action.at, action.in_words(self._mesh), noticed and f" ({noticed})"
-                    )
-                for role, order in () if noticed else self._orders(action):
-                    self._to_keeper(role, order)
-            done.set()
+                    log.info("%6.2f s: %s%s", action.at, action.in_words(self._mesh), cause)
+            for role, order in pending.orders:
+                self._to_keeper(role, order)
+            pending.done.set()
 
     def found(self, role: Role, nodes: Iterable[int], state: State, why: str) -> None:
         """Records that these nodes are in `state`, though no event put them there."""
@@ -108,6 +112,15 @@ class Faults:
             if some:
                 self.carry_out([self._action(verb, role, tuple(some))], noticed=why)
 
+    def lose_keeper(self, role: Role) -> None:
+        """Its machine may be dead or only cut off. Either way its nodes are not live until it is back."""
+        self.out_of_reach.add(role)
+        nodes = role.nodes(self._cluster, self._mesh)
+        for relay in nodes if role.kind == "relays" else ():
+            self._lives.pop(relay, None)  # A keeper that is started afresh begins again from life 0.
+        live = [node for node in nodes if self.state_of(role, node) is State.LIVE]
+        self.found(role, live, State.PAUSED, f"{role} is out of reach")
+
     def state_of(self, role: Role, node: int) -> State:
         if role.kind == "head-end":
             return self.world.head_end
@@ -118,9 +131,10 @@ class Faults:
         role = Role("relays")
         match news.news:
             case "attached":
+                relays = [relay for relay in relays if news.life >= self._lives.get(relay, 0)]
                 self.attached.update(relays)
                 self._unbooted.update(relays)
-                self._apply([command for relay in relays for command in self._switch(relay)], (), [], "")
+                self._apply([command for relay in relays for command in self._switch(relay)], (), _Pending())
             case "detached":
                 self.found(role, self.attached.intersection(relays), State.DEAD, "its radio lost its process")
                 self.attached.difference_update(relays)
@@ -138,13 +152,22 @@ class Faults:
         role = Role("relays", self._cluster.group_of(relay))
         return role, Scripted(relay, position, self.world.viewers[access_point])
 
-    def _apply(
-        self, commands: list[Command], excused: tuple[int, ...], actions: list[Action], noticed: str
-    ) -> asyncio.Event:
+    def _forget_processes(self, action: Action, noticed: str) -> None:
+        if action.do == "kill":
+            self.attached.difference_update(action.relays)
+            for relay in action.relays:
+                self._lives.pop(relay, None)
+        elif action.do == "restart" and not noticed:
+            # A process that was killed as it started may have attached since, or may yet be heard of.
+            self.attached.difference_update(action.relays)
+            self._life += 1
+            self._lives.update(dict.fromkeys(action.relays, self._life))
+
+    def _apply(self, commands: list[Command], excused: tuple[int, ...], pending: _Pending) -> asyncio.Event:
         world = self.world
         self._to_hub(Apply(commands, excused, tuple(world.isolated), world.head_end is State.LIVE))
-        self._pending.append(_Pending(actions, noticed, asyncio.Event()))
-        return self._pending[-1].done
+        self._pending.append(pending)
+        return pending.done
 
     def _possible(self, action: Action) -> Action:
         if action.do not in ("resume", "restart") or not self.out_of_reach:
@@ -186,7 +209,7 @@ class Faults:
             for relay in action.relays:
                 nodes.setdefault(Role("relays", self._cluster.group_of(relay)), []).append(relay)
             for role, some in nodes.items():
-                yield role, Order(action.do, tuple(some), action.disk)
+                yield role, Order(action.do, tuple(some), action.disk, self._life)
 
     def _action(self, verb: Verb, role: Role, nodes: tuple[int, ...]) -> Action:
         if role.kind == "head-end":

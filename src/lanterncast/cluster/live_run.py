@@ -225,9 +225,5 @@ class LiveRun:
                 self.keepers.send(role, scripted)
 
     def _lose_keeper(self, role: Role) -> None:
-        """Its machine may be dead or only cut off. Either way its nodes are not live until it is back."""
         if not self.ending:
-            self.faults.out_of_reach.add(role)
-            nodes = role.nodes(self._cluster, self._mesh)
-            live = [node for node in nodes if self.faults.state_of(role, node) is State.LIVE]
-            self.faults.found(role, live, State.PAUSED, f"{role} is out of reach")
+            self.faults.lose_keeper(role)

@@ -82,7 +82,7 @@ class _RelayKeeper(Keeper):
     def title(self, node: int) -> str:
         return f"relay {self.mesh.relays[node].id}"
 
-    def main(self, node: int, welcome: Welcome, line: socket.socket) -> None:
+    def main(self, node: int, life: int, welcome: Welcome, line: socket.socket) -> None:
         config = dataclasses.replace(
             self._configs[node],
             drift_ppm=welcome.drift_ppm,
@@ -91,7 +91,7 @@ class _RelayKeeper(Keeper):
         shard = self._place.shard.seen_from(self._place.host)
         viewers_at = Address(self._place.viewer_host, self.viewer_ports[node])
         access_points = [self.mesh.access_points[point].id for point in self.mesh.access_points_at[node]]
-        self._run_relay(self.cluster, config, shard, viewers_at, access_points, line)
+        self._run_relay(self.cluster, config, life, shard, viewers_at, access_points, line)
 
 
 class _HeadEndKeeper(Keeper):
@@ -109,7 +109,7 @@ class _HeadEndKeeper(Keeper):
     def title(self, node: int) -> str:
         return "head-end"
 
-    def main(self, node: int, welcome: Welcome, line: socket.socket) -> None:
+    def main(self, node: int, life: int, welcome: Welcome, line: socket.socket) -> None:
         asyncio.run(self._run_head_end(self.cluster, self.mesh))
 
 
@@ -135,7 +135,7 @@ class _ControllerKeeper(Keeper):
     def title(self, node: int) -> str:
         return f"controller {node}"
 
-    def main(self, node: int, welcome: Welcome, line: socket.socket) -> None:
+    def main(self, node: int, life: int, welcome: Welcome, line: socket.socket) -> None:
         asyncio.run(self._run_controller(self.cluster, self.mesh, node, self._disk, self._watermark))
 
     def save_disk(self) -> None:

@@ -71,6 +71,8 @@ class RadioNews(_Message, frozen=True):
 
     relays: tuple[int, ...]
     news: Literal["attached", "detached", "stalled", "answering", "lost"]
+    life: int = 0
+    """Of the process that has attached."""
 
 
 class HeadEndNews(_Message, frozen=True):

@@ -55,8 +55,8 @@ class Keeper:
         self._held: deque[bytes] = deque(maxlen=MAX_HELD_NOTES)
         self._scripted: dict[int, dict[int, messages.Scripted]] = {}
 
-    def main(self, node: int, welcome: messages.Welcome, line: socket.socket) -> None:
-        """The life of one node, in its own process."""
+    def main(self, node: int, life: int, welcome: messages.Welcome, line: socket.socket) -> None:
+        """One life of one node, in its own process."""
         raise NotImplementedError
 
     def title(self, node: int) -> str:
@@ -115,7 +115,7 @@ class Keeper:
                 case messages.Order(do="restart"):
                     self._kill(message.nodes)
                     self.swap_disk(message.disk)
-                    self._start(message.nodes)
+                    self._start(message.nodes, message.life)
                 case messages.SaveDisk():
                     running = [node for node, child in self._children.items() if child.state is State.LIVE]
                     self._pause(running)
@@ -154,12 +154,13 @@ class Keeper:
         else:
             self._held.append(data)
 
-    def _start(self, nodes: Iterable[int]) -> None:
+    def _start(self, nodes: Iterable[int], life: int = 0) -> None:
         for node in nodes:
             if self._welcome and node in self._nodes:
                 ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
                 with theirs:
-                    pid = fork(self.title(node), partial(self.main, node, self._welcome, theirs), theirs)
+                    main = partial(self.main, node, life, self._welcome, theirs)
+                    pid = fork(self.title(node), main, theirs)
                 ours.setblocking(False)
                 self._children[node] = _Child(pid, ours)
                 asyncio.get_running_loop().add_reader(ours, self._forward_notes, ours)

@@ -25,6 +25,8 @@ class Order(_Message, frozen=True):
     do: Literal["kill", "pause", "resume", "restart"]
     nodes: tuple[int, ...]
     disk: Disk = "kept"
+    life: int = 0
+    """Tells the processes of this restart from all earlier ones."""
 
 
 class Scripted(_Message, frozen=True):

@@ -25,6 +25,7 @@ _decode_scripted = msgspec.msgpack.Decoder(Scripted).decode
 def run_relay(
     cluster: Cluster,
     config: RelayConfig,
+    life: int,
     shard: Address | str,
     viewers_at: Address,
     access_points: Sequence[str],
@@ -32,7 +33,7 @@ def run_relay(
 ) -> None:
     """Returns when the radio goes away. `line` brings the scripted viewers of its access points."""
     listener = listen(viewers_at)
-    radio = dial_blocking(shard, cluster.secret, f"relay {config.index}")
+    radio = dial_blocking(shard, cluster.secret, f"relay {config.index} {life}")
     shell = _Shell(cluster, config, radio, access_points, line)
     try:
         if config.gateway:

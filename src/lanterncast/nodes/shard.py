@@ -66,7 +66,8 @@ class Shard(Replica):
         self._orders: dict[int, bytes] = {}
 
     async def attach(self, name: str, connection: socket.socket) -> None:
-        if name not in self._names:
+        name, _, life = name.rpartition(" ")
+        if name not in self._names or not life.isdecimal():
             connection.close()
             return
         relay = self._names[name]
@@ -76,7 +77,7 @@ class Shard(Replica):
             self._detach(self._radios[relay])
             self._answer_if_complete()
         self._arriving[relay] = connection
-        self.hub.send(RadioNews((relay,), "attached"))
+        self.hub.send(RadioNews((relay,), "attached", int(life)))
 
     async def watch(self) -> None:
         """Gives up on relays once none has answered for `STALL_S`."""

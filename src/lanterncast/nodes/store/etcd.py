@@ -6,7 +6,7 @@ member there; it is really the mouth of a tunnel (see `peers`).
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -18,14 +18,14 @@ from lanterncast.nodes.store.binary import etcd_environment
 from lanterncast.nodes.store.disk import Disk
 
 HEARTBEAT_MS = 40
-ELECTION_MS = 200
+LONE_HEARTBEAT_MS = 2
+"""A member with no peers sits out an election timeout too, and has nobody to be patient with."""
+ELECTION_HEARTBEATS = 5
 MAX_REQUEST_BYTES = 8 << 20
 CLIENT_SOCKET = "127.0.0.1:0"
 """etcd wants the name of a Unix socket to look like a host and a port."""
 
 _FLAGS = (
-    f"--heartbeat-interval={HEARTBEAT_MS}",
-    f"--election-timeout={ELECTION_MS}",
     "--pre-vote=true",
     # The strict check refuses any change of members for 5 s after a peer has connected.
     "--strict-reconfig-check=false",
@@ -91,7 +91,7 @@ class Etcd:
 
 @contextlib.asynccontextmanager
 async def running_etcd(
-    binary: Path, disk: Disk, seat: int, seats: Iterable[int], *flags: str
+    binary: Path, disk: Disk, seat: int, seats: Sequence[int], *flags: str, heartbeat_ms: int = HEARTBEAT_MS
 ) -> AsyncIterator[Etcd]:
     """Ends in SIGKILL, which etcd must be able to bear anyway."""
     for left_behind in (CLIENT_SOCKET, peer_socket(seat)):
@@ -105,6 +105,8 @@ async def running_etcd(
         f"--listen-peer-urls={peer_url(seat)}",
         f"--initial-advertise-peer-urls={peer_url(seat)}",
         "--initial-cluster=" + ",".join(f"controller{other}={peer_url(other)}" for other in seats),
+        f"--heartbeat-interval={heartbeat_ms}",
+        f"--election-timeout={ELECTION_HEARTBEATS * heartbeat_ms}",
         *_FLAGS,
         *flags,
         cwd=disk.sockets,

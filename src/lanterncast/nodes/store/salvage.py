@@ -6,13 +6,13 @@ from pathlib import Path
 
 from lanterncast.nodes.store.client import everything_in
 from lanterncast.nodes.store.disk import Disk
-from lanterncast.nodes.store.etcd import Etcd, EtcdError, running_etcd
+from lanterncast.nodes.store.etcd import LONE_HEARTBEAT_MS, Etcd, EtcdError, running_etcd
 from lanterncast.nodes.store.keys import Contents, revision_of
 from lanterncast.nodes.store.rules import Level, Salvaged
 
 ATTEMPTS = 3
 ATTEMPT_S = 60
-POLL_S = 0.02
+POLL_S = 0.005
 
 log = logging.getLogger(__name__)
 
@@ -22,7 +22,9 @@ async def salvage(binary: Path, disk: Disk, seat: int, level: Level | None) -> S
     damaged = disk.salvage() is None
     if disk.has_log:
         for _ in range(ATTEMPTS):
-            async with running_etcd(binary, disk, seat, [seat], "--force-new-cluster") as etcd:
+            async with running_etcd(
+                binary, disk, seat, [seat], "--force-new-cluster", heartbeat_ms=LONE_HEARTBEAT_MS
+            ) as etcd:
                 contents = await _contents(etcd)
             if contents is not None:
                 disk.keep(contents)

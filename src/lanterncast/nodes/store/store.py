@@ -41,6 +41,7 @@ from lanterncast.protocol.effects import ReadStore, StoreFailed, StoreRead, Stor
 
 DEADLINE_S = 1.0
 WATCH_S = 0.25
+EAGER_POLL_S = 0.005
 TRANSFER_S = 10
 MAX_FALSE_STARTS = 10
 
@@ -101,8 +102,11 @@ class Store:
 
     async def _wait(self) -> Admission | Founding:
         self._roll.forget()
+        known, changed_s = None, 0.0
         while True:
             statuses = await self._roll.call() | {self._seat: self._waiting}
+            if statuses != known:
+                known, changed_s = statuses, time.monotonic()
             if offer := rules.offered_founding(self._waiting, statuses):
                 if await self._fetch_salvage(offer[0], self._waiting.wait):
                     return offer[1]
@@ -117,7 +121,8 @@ class Store:
                 continue
             elif self._seat == min(statuses) and (founding := await self._found(statuses)):
                 return founding
-            await asyncio.sleep(POLL_S)
+            # One change is soon followed by the next, and a long wait should cost little.
+            await asyncio.sleep(min(max((time.monotonic() - changed_s) / 4, EAGER_POLL_S), POLL_S))
 
     async def _found(self, statuses: rules.Statuses) -> Founding | None:
         if not (founding := rules.founding(secrets.token_hex(4), statuses, self._seats)):

@@ -5,10 +5,13 @@ import secrets
 from collections import deque
 from concurrent.futures import Future, ThreadPoolExecutor
 
+from msgspec.structs import replace
+
 from lanterncast.model.mesh import Mesh
 from lanterncast.nodes.air_messages import Pictures
 from lanterncast.nodes.cables import Cables
 from lanterncast.nodes.config import Cluster, Settings
+from lanterncast.nodes.sluice import Sluice
 from lanterncast.nodes.ticks import Tick, ticks
 from lanterncast.nodes.transport import Channel
 from lanterncast.protocol.cable import Committed, Message
@@ -37,7 +40,7 @@ async def run_head_end(cluster: Cluster, mesh: Mesh) -> None:
         if head_end is not None and isinstance(message, Committed):
             head_end.hear(message)
 
-    studio = PacedStudio(mesh, cluster.settings)
+    studio, sluice = PacedStudio(mesh, cluster.settings), Sluice(mesh.layers)
     cables = Cables(cluster, "head-end", 0, hear)
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(cables.run())
@@ -47,11 +50,12 @@ async def run_head_end(cluster: Cluster, mesh: Mesh) -> None:
             for picture in await studio.pictures(tick.frame):
                 head_end.add_picture(picture)
             feed = head_end.tick(tick.frame)
-            if (rows := head_end.packetizer.rows) and hub.is_open:
-                hub.send(Pictures(list(rows)))
-                rows.clear()
-            if feed is not None and not rows:  # no packet is sent unrecorded
-                cables.send("gateway", feed)
+            if hub.is_open:  # no packet is sent unrecorded
+                rows, packets = sluice.pass_on(tick.frame, head_end.packetizer, feed.packets if feed else ())
+                if rows:
+                    hub.send(Pictures(list(rows)))
+                if feed is not None:
+                    cables.send("gateway", replace(feed, packets=packets))
             if (status := head_end.take_status()) is not None:
                 cables.send("controller", status)
             if head_end.take_keyframe_request():

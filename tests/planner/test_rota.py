@@ -5,6 +5,7 @@ from lanterncast.model.mesh import link
 from lanterncast.model.plan import Conditions
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import heard_layers, received_layers, score
+from lanterncast.planner.reserve import ring_tolerance
 from lanterncast.planner.rota import mended_shift, next_shift
 from lanterncast.planner.search import find_plan
 
@@ -68,3 +69,20 @@ def test_an_overtaken_shift_is_mended_round_a_failure_unless_that_cuts_it_off_fr
     assert (
         mended_shift(TOWN, FIRST, structs.replace(ASKED, down_links=dead(FARTHEST)), claims, draft) is FIRST
     )
+
+
+def most_who_lose_the_floor_with_one_sender(plan):
+    senders = [relay for relay, row in enumerate(plan.rows) if row.slots and relay not in TOWN.gateways]
+    heard = {sender: heard_layers(TOWN, plan, dead(sender)) for sender in senders}
+    return max(sum(heard[sender][relay] < 4 for relay in TOWN.hops(dead(sender))) for sender in senders)
+
+
+def test_shift_after_shift_no_failure_takes_the_floor_from_more_relays_than_with_no_rota():
+    plan, waiting = FIRST, set(HOMES)
+    allowed = max(most_who_lose_the_floor_with_one_sender(FIRST), ring_tolerance(len(TOWN.relays)))
+    for _ in range(3):
+        plan, before = shift(plan, waiting), plan
+        assert plan is not before
+        assert most_who_lose_the_floor_with_one_sender(plan) <= allowed
+        received = received_layers(TOWN, plan)
+        waiting = {relay for relay in HOMES if received[relay] == 4}

@@ -8,7 +8,7 @@ import copy
 
 import numpy as np
 
-from lanterncast.planner.backbone import HEAT, Costs, anneal
+from lanterncast.planner.backbone import HEAT, Costs, Rings, anneal
 from lanterncast.planner.crowds import CrowdPool
 from lanterncast.planner.graphs import Dice, Flags, Ints
 from lanterncast.planner.schedule import Schedule
@@ -35,6 +35,7 @@ class Annealer:
         self.overfilled: Flags = np.zeros(0, bool)
         self.stuck: Flags = np.zeros(0, bool)
         """The crowds that stay overfilled however dear they are."""
+        self.rings = Rings(self.problem.reach)
         self.steps = 0
 
     def twin(self, dice: Dice) -> "Annealer":
@@ -55,7 +56,7 @@ class Annealer:
             load = self.problem.weight[self.level]
             crowds = self.pool.refresh(load, self.room - self.margin, free, FIRST_PRICE * rise, self.dice)
             for _ in range(sweeps):
-                anneal(links, gateway, costs, crowds, self.level, free, self.dice, heat, moves)
+                anneal(links, gateway, costs, self.rings, crowds, self.level, free, self.dice, heat, moves)
                 crowds.price[:] += rise * (crowds.excess > 0)
         self.overfilled = crowds.excess > 0
         self.stuck = self.overfilled & (crowds.price >= STUCK_PRICE * rise)

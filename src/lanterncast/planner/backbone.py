@@ -1,7 +1,8 @@
 """Anneals who sends how many layers, against the prices of overfilled crowds.
 
 Invariant: every sender is joined to a gateway through senders of at least its own level. So a relay
-receives as much as its highest neighbour sends, and a move is judged from the neighbourhood alone.
+receives as much as its highest neighbour sends, and a move is judged from the neighbourhood alone. Only
+keeping rings takes a look at the whole backbone.
 """
 
 from typing import NamedTuple
@@ -11,6 +12,8 @@ import numpy as np
 from lanterncast.model.native import native, native_borrowing
 from lanterncast.planner.crowds import Crowds
 from lanterncast.planner.graphs import Dice, Flags, Graph, Ints, roll
+from lanterncast.planner.local.dependence import exposure
+from lanterncast.planner.local.reach import Links
 
 HEAT = 1000
 """The unit of cost: at this heat, a move that costs this much is taken about one time in e."""
@@ -36,6 +39,15 @@ class Costs(NamedTuple):
     """The levels that a move may propose."""
 
 
+class Rings(NamedTuple):
+    """What no move may add to: the `exposure` of a layer to single failures."""
+
+    links: Links
+    layer: int = 0
+    """0 if no rings are kept."""
+    tolerated: int = 0
+
+
 def sender_costs(weight: Ints, most: int) -> Ints:
     """By level, where `most` is the usual one: half the cost is for sending at all, half for the slots."""
     return np.asarray(SENDER_COST * (weight + weight[most] * (weight > 0)) // (2 * weight[most]))
@@ -46,6 +58,7 @@ def anneal(
     links: Graph,
     gateway: Flags,
     costs: Costs,
+    rings: Rings,
     crowds: Crowds,
     level: Ints,
     free: Flags,
@@ -61,6 +74,9 @@ def anneal(
     focus = np.flatnonzero(free)
     near_riser = np.full(size, -1)
     scratch = np.zeros((4, size + 2), np.int64)
+    # While all of these still send the rings' layer, the exposure is no higher than this.
+    measured = level >= rings.layer
+    exposed = exposure(rings.links, measured, rings.tolerated) if rings.layer else 0
     for move in range(moves):
         faller = riser = focus[roll(dice, len(focus))]
         kind = roll(dice, 8)
@@ -118,7 +134,14 @@ def anneal(
             if faller >= 0:
                 level[faller] = low
             limit = SEARCH_LIMIT if riser < 0 else HANDOVER_LIMIT
-            if faller < 0 or _still_joined(links, gateway, level, faller, was, scratch, limit):
+            sound = faller < 0 or _still_joined(links, gateway, level, faller, was, scratch, limit)
+            if sound and faller >= 0 and low < rings.layer and measured[faller]:
+                sends = level >= rings.layer
+                now = exposure(rings.links, sends, rings.tolerated)
+                sound = now <= exposed
+                if sound:
+                    measured, exposed = sends, now
+            if sound:
                 for moved in (faller, riser):
                     if moved >= 0:
                         for edge in range(links.start[moved], links.start[moved + 1]):

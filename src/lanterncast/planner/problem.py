@@ -5,6 +5,7 @@ the order of slots follow from those (`ordering`).
 """
 
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 from numpy.typing import NDArray
@@ -14,6 +15,7 @@ from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions
 from lanterncast.planner import demand
 from lanterncast.planner.graphs import NO_FAILURE, Flags, Graph, Ints, count_hops
+from lanterncast.planner.local.reach import Links
 from lanterncast.planner.turns import Turns
 
 
@@ -73,6 +75,12 @@ class Problem:
             asking,
             viewers,
         )
+
+    @cached_property
+    def reach(self) -> Links:
+        """`links` and the gateways, as `local` takes them."""
+        start, to = self.links
+        return Links(start.astype(np.int64), to.astype(np.int64), np.flatnonzero(self.gateway))
 
     @property
     def top(self) -> int:

@@ -2,6 +2,9 @@
 
 A shift is a whole new backbone, thin wherever the layer must pass. Local changes seldom get it far from a
 gateway, because the senders that they leave in place fill the air on the way.
+
+The search starts from the floor's rings and never opens one. Otherwise those who still wait for their turn
+would pay for every trunk failure, and be worse off than with no rota.
 """
 
 from collections.abc import Sequence
@@ -11,9 +14,9 @@ import numpy as np
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions, Plan
 from lanterncast.model.score import received_layers
+from lanterncast.planner.backbone import Rings
 from lanterncast.planner.graphs import Dice, Floats, Ints, new_dice
 from lanterncast.planner.local.dependence import dependants
-from lanterncast.planner.local.reach import Links
 from lanterncast.planner.ordering import to_plan
 from lanterncast.planner.problem import Problem
 from lanterncast.planner.repair import repair
@@ -91,12 +94,16 @@ def _search(running: Schedule, floor: int, shares: Floats, reserved_slots: int, 
     worth[:, floor + 1] = shares * min(MEAN_WORTH * served.sum(), MOST_TOTAL_WORTH)
     barred = problem.barred | (np.arange(start.held.shape[1]) >= problem.stream_slots - reserved_slots)
     start.refit(np.minimum(start.level, floor), problem.barred, dice)
+    rings = Rings(problem.reach, floor if reserved_slots else 0, ring_tolerance(int(problem.joined.sum())))
+    if rings.layer:
+        add_standbys(start, floor, dice, tolerated=rings.tolerated)
     spread = Spread(start, floor + 1, worth, np.zeros_like(start.level), barred, dice)
+    spread.annealer.rings = rings
     _raise_paths(problem, spread.annealer.level, floor, np.argsort(-shares, kind="stable")[:FIRST_BRANCHES])
     spread.anneal(np.arange(STEPS) / STEPS)
     if reserved_slots:
         add_standbys(spread.best, 1, dice)
-        add_standbys(spread.best, floor, dice, tolerated=ring_tolerance(int(problem.joined.sum())))
+        add_standbys(spread.best, floor, dice, tolerated=rings.tolerated)
     spread.annealer.barred = problem.barred
     spread.top_up(range(TOP_UP_STEPS))
     return spread.best
@@ -115,8 +122,7 @@ def _raise_paths(problem: Problem, level: Ints, floor: int, ends: Ints) -> None:
 
 def _exposed_share(schedule: Schedule) -> float:
     problem, sends = schedule.problem, schedule.level > 0
-    start, to = problem.links.start.astype(np.int64), problem.links.to.astype(np.int64)
-    links, each = Links(start, to, np.flatnonzero(problem.gateway)), problem.joined.astype(np.int64)
+    links, each = problem.reach, problem.joined.astype(np.int64)
     cut_off, anyway = (
         dependants(links, senders, problem.joined, each) for senders in (sends, problem.joined)
     )

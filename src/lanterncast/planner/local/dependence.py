@@ -22,6 +22,14 @@ def dependants(links: Links, sends: Flags, live: Flags, worth: Ints) -> Ints:
 
 
 @native
+def exposure(links: Links, sends: Flags, tolerated: int) -> int:
+    """Summed over single failures of senders: the relays that lose the layer, beyond those tolerated."""
+    cut_off = dependants(links, sends, np.zeros_like(sends), np.ones(len(sends), np.int64))
+    cut_off[links.gateways] = 0
+    return int(np.maximum(cut_off - tolerated, 0).sum())
+
+
+@native
 def sole_senders(links: Links, sends: Flags, live: Flags) -> Ints:
     """For each relay that would lose the flood if one of its links failed, the neighbour there; else -1."""
     order, above = _dominators(links, sends, live)
@@ -77,8 +85,8 @@ def _dominators(links: Links, sends: Flags, live: Flags) -> tuple[Ints, Ints]:
     senders, is_gateway = count, np.zeros(len(sends), np.bool_)
     is_gateway[gateways] = True
     for sender in order[:senders]:
-        for edge in range(start[sender], start[sender + 1]):
-            relay = to[edge]
+        for edge in range(np.uint32(start[sender]), np.uint32(start[sender + 1])):
+            relay = np.uint32(to[edge])
             if sends[relay] or is_gateway[relay]:
                 continue
             if rank[relay] < 0:
@@ -109,16 +117,18 @@ def _search_senders(links: Links, sends: Flags, live: Flags) -> tuple[Ints, int,
         order[count], rank[root], group[root], sender = root, count, (root + 1) * (low[root] >= 0), root
         count += 1
         while sender >= 0:
-            if next_edge[sender] == start[sender + 1]:
+            edge, end = np.uint32(next_edge[sender]), np.uint32(start[sender + 1])
+            while edge < end and not sends[np.uint32(to[edge])]:
+                edge += np.uint32(1)
+            if edge == end:
                 if above[sender] >= 0:
                     low[above[sender]] = min(low[above[sender]], low[sender])
                 sender = above[sender]
                 continue
-            other = to[next_edge[sender]]
-            next_edge[sender] += 1
+            other, next_edge[sender] = to[edge], edge + 1
             if rank[other] >= 0:
                 low[sender] = min(low[sender], rank[other])
-            elif sends[other]:
+            else:
                 order[count], rank[other], above[other], group[other] = other, count, sender, group[sender]
                 count += 1
                 sender = other

@@ -6,7 +6,8 @@
     python benchmarks/repair.py --replan 20              # also a full replan for the first 20 single failures
 
 Times are the calling thread's CPU time. A bystander is a relay that the failure did not cut from the tree and
-that ends with fewer layers, whether or not it asks for them.
+that ends with fewer layers, whether or not it asks for them. A controller's job is the repair, then
+hubs' extra slots, then the checks before a commit.
 """
 
 import argparse
@@ -24,16 +25,21 @@ from lanterncast.model.plan import Conditions, Plan, load_plan
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import heard_layers, received_layers, score
 from lanterncast.planner import search
+from lanterncast.planner.headroom import with_headroom
 from lanterncast.planner.improve import improve
 from lanterncast.planner.renewal import renewed
-from lanterncast.planner.repair import repair, warm_up
+from lanterncast.planner.repair import repair
 from lanterncast.planner.replan import replan
+from lanterncast.protocol.effects import PlanJob
+from lanterncast.protocol.jobs import PlannerOptions, run_job, warm_up
 
 CITIES = Path(__file__).parent / "cities"
 MANY = 45
 DOWN_AT_ONCE = 3
 IMPROVE_STEPS = 200
 MOST_IMPROVEMENTS = 30
+LARGE = 2000
+"""With more relays, winning back a floor takes seconds each time, so `--later` and `--night` default to 0."""
 
 
 def links_at(mesh: Mesh, relays: Iterable[int]) -> frozenset[Link]:
@@ -80,6 +86,14 @@ def replan_all(mesh: Mesh, plan: Plan, conditions: Conditions) -> Plan:
     return replan(mesh, plan, conditions, floor, rounds=40, seed=0, reserve=True) or plan
 
 
+def repair_with_headroom(mesh: Mesh, plan: Plan, conditions: Conditions) -> Plan:
+    return with_headroom(mesh, repair(mesh, plan, conditions), conditions, since=plan)
+
+
+def repair_job(mesh: Mesh, plan: Plan, conditions: Conditions) -> Plan:
+    return run_job(mesh, PlanJob("repair", plan, conditions, 0), PlannerOptions()).plan
+
+
 def small_step(mesh: Mesh, plan: Plan, conditions: Conditions, seed: int) -> Plan:
     return improve(mesh, plan, conditions, steps=IMPROVE_STEPS, seed=seed, renew=False)
 
@@ -120,10 +134,8 @@ def measure(
             tries = (small_step(mesh, after, conditions, seed) for seed in range(later))
             won += any(score(mesh, better, conditions).floor >= floor for better in tries)
     columns = ", ".join(map(spread, ("ms", "rows", "bystanders"), zip(*results, strict=True)))
-    print(
-        f"{name}: {columns}; floor back at once in {kept} of {len(cases)}, later in {won};",
-        f"base lost in {dark}",
-    )
+    back = f"at once in {kept} of {len(cases)}" + (f", later in {won}" if later else "")
+    print(f"{name}: {columns}; floor back {back}; base lost in {dark}")
 
 
 def night(mesh: Mesh, plan: Plan, count: int) -> None:
@@ -174,11 +186,14 @@ def main() -> None:
     parser.add_argument("--gateways", type=int, default=1)
     parser.add_argument("--plan", help="by default, the result of 10 s of search")
     parser.add_argument("--failures", type=int, default=200)
-    parser.add_argument("--night", type=int, default=400, help="failures in a row")
-    parser.add_argument("--later", type=int, default=3, help="tries of `improve` at a floor that stays lost")
+    parser.add_argument("--night", type=int, help="failures in a row (400)")
+    parser.add_argument("--later", type=int, help="tries of `improve` at a floor that stays lost (3)")
     parser.add_argument("--replan", type=int, default=0)
     args = parser.parse_args()
     mesh = generate_city(args.relays, 1, args.shape, args.gateways) if args.shape else load_mesh(args.mesh)
+    if len(mesh.relays) <= LARGE:
+        parser.set_defaults(night=400, later=3)
+        args = parser.parse_args()
     plan = load_plan(args.plan, mesh) if args.plan else search.find_plan(mesh, seconds=10)
     warm_up()
     describe(mesh.name, mesh, plan)
@@ -188,8 +203,11 @@ def main() -> None:
     for name, cases in kinds.items():
         if cases:
             measure(name, repair, mesh, plan, cases, args.later)
+    singles = next(iter(kinds.values()))
+    measure("one, with hubs' slots", repair_with_headroom, mesh, plan, singles)
+    measure("one, as a controller's job", repair_job, mesh, plan, singles)
     if args.replan:
-        cases = next(iter(kinds.values()))[: args.replan]
+        cases = singles[: args.replan]
         measure("the first few, repaired", repair, mesh, plan, cases)
         measure("the same, replanned", replan_all, mesh, plan, cases)
     if args.night:

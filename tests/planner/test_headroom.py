@@ -1,11 +1,15 @@
 """Hubs whose listeners hear no other sender."""
 
-from lanterncast.model.mesh import AccessPoint, Layer, Mesh, Radio, Site
-from lanterncast.model.plan import Conditions
+from msgspec.structs import replace
+
+from lanterncast.model.mesh import AccessPoint, Layer, Mesh, Radio, Site, link
+from lanterncast.model.plan import Conditions, Plan, Row
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import score
 from lanterncast.planner.headroom import with_headroom
 from lanterncast.planner.search import find_plan
+from lanterncast.protocol.effects import PlanJob
+from lanterncast.protocol.jobs import PlannerOptions, run_job
 
 
 def star(leaves, slots=120):
@@ -29,3 +33,47 @@ def test_the_floor_is_not_given_up_for_it():
     plan = find_plan(mesh, steps=5)
     assert score(mesh, plan).floor == 2
     assert len(plan.rows[0].slots[0]) == 1
+
+
+def by_hand(links, senders, slots):
+    """One layer, and every relay interferes with every other. `senders` gives each sender's slots."""
+    size = 1 + max(map(max, links))
+    sites = tuple(Site(f"r{k}", k, 0, gateway=k == 0) for k in range(size))
+    points = tuple(AccessPoint(f"ap{k}", k, 1) for k in range(size))
+    mesh = Mesh("by hand", Radio(slots=slots), (Layer(0.4, 1),), sites, tuple(sorted(links)), points)
+    rows = tuple(
+        Row(
+            min(mesh.neighbours[k]) if k else None,
+            (senders[k],) if k in senders else (),
+            ((k, slots - 1),),
+        )
+        for k in range(size)
+    )
+    plan = Plan(1, size, rows)
+    assert not broken_rules(mesh, plan)
+    return mesh, plan
+
+
+def base_slots(plan):
+    return {relay: len(row.slots[0]) for relay, row in enumerate(plan.rows) if row.slots}
+
+
+def test_a_hub_that_is_left_alone_when_a_standby_gives_way_gets_its_slot_in_the_same_call():
+    links = {(0, 1), (0, 2), (0, 3), (0, 4)}
+    links |= {(1, leaf) for leaf in range(5, 11)}
+    links |= {(sender, leaf) for sender in (2, 3) for leaf in range(11, 17)} | {(2, 17)}
+    mesh, plan = by_hand(links, {k: (k,) for k in range(5)}, 6)
+    assert base_slots(with_headroom(mesh, plan, Conditions.of(mesh))) == {0: 1, 1: 2, 2: 2}
+
+
+def test_a_repair_gives_a_slot_to_the_hub_that_it_makes_and_leaves_older_wants_to_an_improvement():
+    links = {(0, 1), (0, 2), (0, 3)}
+    links |= {(1, leaf) for leaf in range(4, 10)}
+    links |= {(sender, leaf) for sender in (2, 3) for leaf in range(10, 16)}
+    mesh, plan = by_hand(links, {k: (k,) for k in range(4)}, 20)
+    failed = replace(Conditions.of(mesh), down_links=frozenset(link(2, n) for n in mesh.neighbours[2]))
+
+    repaired = run_job(mesh, PlanJob("repair", plan, failed, 0), PlannerOptions()).plan
+    assert (base_slots(repaired)[1], base_slots(repaired)[3]) == (1, 2)
+    improved = run_job(mesh, PlanJob("improve", repaired, failed, 0), PlannerOptions()).plan
+    assert (base_slots(improved)[1], base_slots(improved)[3]) == (2, 2)

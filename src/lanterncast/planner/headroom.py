@@ -10,9 +10,10 @@ import numpy as np
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions, Plan
 from lanterncast.model.world import USABLE_LOSS
-from lanterncast.planner.graphs import Ints
+from lanterncast.planner.graphs import Flags, Ints
 from lanterncast.planner.local.draft import Draft
 from lanterncast.planner.local.grant import Effort, always, make_room
+from lanterncast.planner.local.reach import Links
 
 VIDEO_SHARE, BUSIEST_SHARE = 0.85, 0.92
 """Of a layer's slots: what the encoder fills, and the most at which a keyframe's queue drains in time."""
@@ -20,28 +21,47 @@ MOST_SENDS = 6
 CHAINS = 12
 
 
-def with_headroom(mesh: Mesh, plan: Plan, conditions: Conditions) -> Plan:
-    """`plan` itself if no hub lacks a slot that can be found. Anything but the floor gives way."""
+def with_headroom(mesh: Mesh, plan: Plan, conditions: Conditions, since: Plan | None = None) -> Plan:
+    """`plan` itself if no hub lacks a slot that can be found. Anything but the floor gives way.
+
+    Hubs that went without in `since`, with every link up, are not tried again unless they have more
+    listeners now. Failing to find room is the slow part.
+    """
     draft, usual = Draft(mesh, plan, conditions), mesh.layers[0].slots
-    listeners = sole_listeners(draft)
-    needs = base_slots(usual, listeners)
-    lacking = np.flatnonzero((draft.level > 0) & (needs > (draft.air.layer == 1).sum(axis=1)))
     effort = Effort(0, CHAINS, max(draft.floor, draft.asked_floor(draft.heard())), always, take_rings=True)
-    found = False
-    for hub in lacking[np.argsort(-listeners[lacking], kind="stable")].tolist():
+    refused = _refused(draft.all_links, since, usual) if since else 0
+
+    def give(hub: int, slots: int) -> bool:
         before = draft.checkpoint()
-        if draft.level[hub] and make_room(draft, hub, np.array([hub]), 1, effort, int(needs[hub]) - usual):
-            found = True
-        else:
-            draft.restore(before)
-    return draft.finish() if found else plan
+        if draft.level[hub] and make_room(draft, hub, np.array([hub]), 1, effort, slots - usual):
+            return True
+        draft.restore(before)
+        return False
+
+    # A standby that gives way leaves others with more sole listeners, so it can take several rounds.
+    found = False
+    while True:
+        listeners = sole_listeners(draft.links, (draft.level > 0) & draft.live)
+        needs = base_slots(usual, listeners)
+        hubs = np.flatnonzero((needs > usual) & (listeners > refused))
+        hubs = hubs[needs[hubs] > (draft.air.layer[hubs] == 1).sum(axis=1)]
+        hubs = hubs[np.argsort(-listeners[hubs], kind="stable")].tolist()
+        if not sum(give(hub, int(needs[hub])) for hub in hubs):
+            return draft.finish() if found else plan
+        found = True
 
 
-def sole_listeners(draft: Draft) -> Ints:
+def _refused(links: Links, plan: Plan, layer_slots: int) -> Ints:
+    """For each sender that lacks a base slot, its sole listeners; else 0."""
+    held = np.array([len(row.slots[0]) if row.slots else 0 for row in plan.rows])
+    listeners = sole_listeners(links, held > 0)
+    return np.asarray(listeners * (base_slots(layer_slots, listeners) > held))
+
+
+def sole_listeners(links: Links, sends: Flags) -> Ints:
     """For each sender, the neighbours that hear the base layer from it alone."""
-    size, links = len(draft.level), draft.links
+    size = len(sends)
     listener = np.repeat(np.arange(size), np.diff(links.start))
-    sends = (draft.level > 0) & draft.live
     alone = np.bincount(listener[sends[links.to]], minlength=size) == 1
     alone[links.gateways] = False
     return np.bincount(links.to[alone[listener]], minlength=size) * sends

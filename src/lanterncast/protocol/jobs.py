@@ -60,8 +60,9 @@ def run_job(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> PlanDone:
         )
     else:
         plan = job.plan
-    if options.reserve:
-        plan = with_headroom(mesh, plan, job.conditions)
+    has_headroom = job.plan is None and options.method == "search"
+    if options.reserve and not has_headroom:
+        plan = with_headroom(mesh, plan, job.conditions, since=job.plan if job.kind == "repair" else None)
     return vet(mesh, job, plan)
 
 

@@ -1,3 +1,4 @@
+import pytest
 from msgspec import structs
 
 from lanterncast.maps.generate import generate_city
@@ -5,8 +6,8 @@ from lanterncast.model.mesh import link
 from lanterncast.model.plan import Conditions
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import heard_layers, received_layers, score
-from lanterncast.planner.reserve import ring_tolerance
-from lanterncast.planner.rota import mended_shift, next_shift
+from lanterncast.planner.repair import repair
+from lanterncast.planner.rota import MOST_AT_STAKE, mended_shift, next_shift
 from lanterncast.planner.search import find_plan
 
 TOWN = generate_city(150, seed=5)
@@ -21,8 +22,8 @@ def shift(plan, claimants, conditions=ASKED):
     return next_shift(TOWN, plan, conditions, claims, seed=1, reserve=True)
 
 
-def dead(relay):
-    return frozenset(link(relay, other) for other in TOWN.neighbours[relay])
+def dead(relay, mesh=TOWN):
+    return frozenset(link(relay, other) for other in mesh.neighbours[relay])
 
 
 def test_the_strongest_claim_is_served_however_far_away_and_all_keep_the_floor():
@@ -71,18 +72,39 @@ def test_an_overtaken_shift_is_mended_round_a_failure_unless_that_cuts_it_off_fr
     )
 
 
-def most_who_lose_the_floor_with_one_sender(plan):
-    senders = [relay for relay, row in enumerate(plan.rows) if row.slots and relay not in TOWN.gateways]
-    heard = {sender: heard_layers(TOWN, plan, dead(sender)) for sender in senders}
-    return max(sum(heard[sender][relay] < 4 for relay in TOWN.hops(dead(sender))) for sender in senders)
+@pytest.fixture(scope="module")
+def city():
+    """Large enough for rings in its shifts."""
+    mesh = generate_city(400, seed=1)
+    return mesh, find_plan(mesh, steps=100)
 
 
-def test_shift_after_shift_no_failure_takes_the_floor_from_more_relays_than_with_no_rota():
-    plan, waiting = FIRST, set(HOMES)
-    allowed = max(most_who_lose_the_floor_with_one_sender(FIRST), ring_tolerance(len(TOWN.relays)))
-    for _ in range(3):
-        plan, before = shift(plan, waiting), plan
+def at_stake(mesh, plan, down=frozenset()):
+    """The most relays that one more failure would take the floor from, though they still have a path."""
+    senders = [relay for relay, row in enumerate(plan.rows) if len(row.slots) >= 4]
+    failures = [down | dead(sender, mesh) for sender in senders if sender not in mesh.gateways]
+    heard = ((links, heard_layers(mesh, plan, links)) for links in failures)
+    return max(sum(layers[relay] < 4 for relay in mesh.hops(links)) for links, layers in heard)
+
+
+def test_shift_after_shift_no_failure_takes_the_floor_from_a_large_branch(city):
+    mesh, plan = city
+    for seed in range(3):
+        claims = [1.0 if layers == 4 else 0.01 for layers in received_layers(mesh, plan)]
+        plan, before = next_shift(mesh, plan, Conditions.of(mesh), claims, seed=seed, reserve=True), plan
         assert plan is not before
-        assert most_who_lose_the_floor_with_one_sender(plan) <= allowed
-        received = received_layers(TOWN, plan)
-        waiting = {relay for relay in HOMES if received[relay] == 4}
+        assert at_stake(mesh, plan) <= MOST_AT_STAKE
+
+
+def test_an_overtaken_shift_is_given_up_if_the_failure_has_opened_its_ring(city):
+    mesh, plan = city
+    calm, claims = Conditions.of(mesh), [1.0] * len(mesh.relays)
+    draft, kept = next_shift(mesh, plan, calm, claims, seed=0, reserve=True), []
+    for relay, (old, new) in enumerate(zip(plan.rows, draft.rows, strict=True)):
+        if len(new.slots) == 4 and not old.slots:
+            failed = structs.replace(calm, down_links=dead(relay, mesh))
+            running = repair(mesh, plan, failed)
+            mended = mended_shift(mesh, running, failed, claims, draft)
+            kept.append(mended is not running)
+            assert at_stake(mesh, mended, failed.down_links) <= MOST_AT_STAKE
+    assert any(kept) and not all(kept)

@@ -3,8 +3,8 @@
 A shift is a whole new backbone, thin wherever the layer must pass. Local changes seldom get it far from a
 gateway, because the senders that they leave in place fill the air on the way.
 
-The search starts from the floor's rings and never opens one. Otherwise those who still wait for their turn
-would pay for every trunk failure, and be worse off than with no rota.
+The search starts from the floor's rings and keeps the large ones. Otherwise those who still wait for their
+turn would pay for every trunk failure, and be worse off than with no rota.
 """
 
 from collections.abc import Sequence
@@ -16,7 +16,8 @@ from lanterncast.model.plan import Conditions, Plan
 from lanterncast.model.score import received_layers
 from lanterncast.planner.backbone import Rings
 from lanterncast.planner.graphs import Dice, Floats, Ints, new_dice
-from lanterncast.planner.local.dependence import dependants
+from lanterncast.planner.local.dependence import dependants, exposure
+from lanterncast.planner.local.table import links_of, table_of, without
 from lanterncast.planner.ordering import to_plan
 from lanterncast.planner.problem import Problem
 from lanterncast.planner.repair import repair
@@ -35,6 +36,9 @@ STANDBY_COLOURS = (5, 8)
 """Room for so many standbys in one place is left out of the search: first little, then more if need be."""
 MOST_EXPOSED_SHARE = 0.04
 """Of the senders: those whose failure would needlessly cost some relay the base layer."""
+MOST_AT_STAKE = 100
+"""Relays that one failure in a shift may take the floor from. A smaller branch seldom holds one that every
+shift misses, and rings round all of them would halve what the rota gains in a small city."""
 LEAST_GAIN_SHARE = 0.1
 """Of the claims. Less is not worth changing most rows for."""
 KEPT_SHARE = 0.7
@@ -74,7 +78,10 @@ def next_shift(
 def mended_shift(
     mesh: Mesh, plan: Plan, conditions: Conditions, claims: Sequence[float], draft: Plan
 ) -> Plan:
-    """`draft`, repaired for the links that are down now, if it is still a shift to follow `plan`."""
+    """`draft`, repaired for the links that are down now, if it is still a shift to follow `plan`.
+
+    It is not if the failure has opened a large ring of its own that `plan` has closed.
+    """
     mended, shares = repair(mesh, draft, conditions), np.asarray(claims) / sum(claims)
     meant = np.array(received_layers(mesh, draft))
     had, has = (np.array(received_layers(mesh, each, conditions.down_links)) for each in (plan, mended))
@@ -83,7 +90,11 @@ def mended_shift(
     enough = max(shares[had > floor].sum() + LEAST_GAIN_SHARE, KEPT_SHARE * shares[meant > floor].sum())
     if (has < np.minimum(had, np.where(served, floor, 1))).any() or shares[has > floor].sum() < enough:
         return plan
-    return Plan(plan.epoch, plan.cycle_frames, mended.rows)
+    links = without(links_of(mesh), conditions.down_links)
+    was_exposed, exposed = (
+        exposure(links, table_of(mesh, each.rows).level >= floor, MOST_AT_STAKE) for each in (plan, mended)
+    )
+    return plan if exposed > was_exposed else Plan(plan.epoch, plan.cycle_frames, mended.rows)
 
 
 def _search(running: Schedule, floor: int, shares: Floats, reserved_slots: int, dice: Dice) -> Schedule:
@@ -94,16 +105,17 @@ def _search(running: Schedule, floor: int, shares: Floats, reserved_slots: int, 
     worth[:, floor + 1] = shares * min(MEAN_WORTH * served.sum(), MOST_TOTAL_WORTH)
     barred = problem.barred | (np.arange(start.held.shape[1]) >= problem.stream_slots - reserved_slots)
     start.refit(np.minimum(start.level, floor), problem.barred, dice)
-    rings = Rings(problem.reach, floor if reserved_slots else 0, ring_tolerance(int(problem.joined.sum())))
+    size = int(problem.joined.sum())
+    rings = Rings(problem.reach, floor if reserved_slots and size > MOST_AT_STAKE else 0, MOST_AT_STAKE)
     if rings.layer:
-        add_standbys(start, floor, dice, tolerated=rings.tolerated)
+        add_standbys(start, floor, dice, tolerated=MOST_AT_STAKE)
     spread = Spread(start, floor + 1, worth, np.zeros_like(start.level), barred, dice)
     spread.annealer.rings = rings
     _raise_paths(problem, spread.annealer.level, floor, np.argsort(-shares, kind="stable")[:FIRST_BRANCHES])
     spread.anneal(np.arange(STEPS) / STEPS)
     if reserved_slots:
         add_standbys(spread.best, 1, dice)
-        add_standbys(spread.best, floor, dice, tolerated=rings.tolerated)
+        add_standbys(spread.best, floor, dice, tolerated=ring_tolerance(size))
     spread.annealer.barred = problem.barred
     spread.top_up(range(TOP_UP_STEPS))
     return spread.best

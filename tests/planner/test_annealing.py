@@ -5,7 +5,7 @@ from scipy import sparse
 from lanterncast.maps.generate import generate_city
 from lanterncast.model.plan import Conditions
 from lanterncast.planner import baselines
-from lanterncast.planner.backbone import HEAT, Costs, anneal
+from lanterncast.planner.backbone import HEAT, Costs, Rings, anneal
 from lanterncast.planner.crowds import CrowdPool
 from lanterncast.planner.graphs import Graph, new_dice
 from lanterncast.planner.problem import Problem
@@ -24,10 +24,10 @@ def test_however_hot_no_sender_is_cut_off_and_crowd_loads_stay_true(shape, gatew
     pool, room = CrowdPool(problem.clash), np.full(80, 30)
     indifferent = np.zeros((80, problem.top + 1), np.int64)
     costs = Costs(indifferent, indifferent + 50 * problem.weight, problem.weight, np.arange(problem.top + 1))
-    seen = set()
+    rings, seen = Rings(problem.reach), set()
     for _ in range(150):
         crowds = pool.refresh(problem.weight[level], room, problem.joined, 1, dice)
-        anneal(problem.links, problem.gateway, costs, crowds, level, problem.joined, dice, HEAT, 500)
+        anneal(problem.links, problem.gateway, costs, rings, crowds, level, problem.joined, dice, HEAT, 500)
         assert (level <= problem.received(level)).all()
         assert (crowds.excess == pool.excess(problem.weight[level], room)).all()
         seen.add(level.tobytes())

@@ -42,7 +42,7 @@ def with_headroom(mesh: Mesh, plan: Plan, conditions: Conditions, since: Plan | 
     found = False
     while True:
         listeners = sole_listeners(draft.links, (draft.level > 0) & draft.live)
-        needs = base_slots(usual, listeners)
+        needs = slots_to_resend(usual, listeners)
         hubs = np.flatnonzero((needs > usual) & (listeners > refused))
         hubs = hubs[needs[hubs] > (draft.air.layer[hubs] == 1).sum(axis=1)]
         hubs = hubs[np.argsort(-listeners[hubs], kind="stable")].tolist()
@@ -55,7 +55,7 @@ def _refused(links: Links, plan: Plan, layer_slots: int) -> Ints:
     """For each sender that lacks a base slot, its sole listeners; else 0."""
     held = np.array([len(row.slots[0]) if row.slots else 0 for row in plan.rows])
     listeners = sole_listeners(links, held > 0)
-    return np.asarray(listeners * (base_slots(layer_slots, listeners) > held))
+    return np.asarray(listeners * (slots_to_resend(layer_slots, listeners) > held))
 
 
 def sole_listeners(links: Links, sends: Flags) -> Ints:
@@ -67,7 +67,7 @@ def sole_listeners(links: Links, sends: Flags) -> Ints:
     return np.bincount(links.to[alone[listener]], minlength=size) * sends
 
 
-def base_slots(layer_slots: int, listeners: Ints) -> Ints:
+def slots_to_resend(layer_slots: int, listeners: Ints) -> Ints:
     """Enough to send each packet until all of so many listeners have it."""
     sends = 1 + sum(1 - (1 - USABLE_LOSS**tries) ** listeners for tries in range(1, MOST_SENDS))
     return np.asarray(np.ceil(layer_slots * sends * VIDEO_SHARE / BUSIEST_SHARE), np.int64)

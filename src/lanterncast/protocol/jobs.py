@@ -14,6 +14,7 @@ from lanterncast.model.score import heard_layers, received_layers, score
 from lanterncast.planner import repair, search
 from lanterncast.planner.headroom import with_headroom
 from lanterncast.planner.improve import improve
+from lanterncast.planner.loans import with_loans, without_loans
 from lanterncast.planner.methods import Method
 from lanterncast.planner.renewal import renewed
 from lanterncast.planner.rota import mended_shift, next_shift
@@ -38,32 +39,43 @@ class BrokenPlan(Exception):
 
 def run_job(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> PlanDone:
     if job.plan is None:
-        plan = search.find_plan(
-            mesh,
-            job.conditions,
-            seconds=options.first_seconds,
-            steps=options.first_steps,
-            seed=job.seed,
-            reserve=options.reserve,
-            method=options.method,
-        )
-    elif job.kind == "repair":
-        plan = repair.repair(mesh, job.plan, job.conditions)
+        plan = _first_plan(mesh, job, options)
+    else:
+        plan = _next_plan(mesh, without_loans(mesh, job.plan), job, options)
+    if options.reserve:
+        plan = with_loans(mesh, plan, job.conditions, job.plan)
+    return vet(mesh, job, job.plan if job.plan and plan == job.plan else plan)
+
+
+def _first_plan(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> Plan:
+    plan = search.find_plan(
+        mesh,
+        job.conditions,
+        seconds=options.first_seconds,
+        steps=options.first_steps,
+        seed=job.seed,
+        reserve=options.reserve,
+        method=options.method,
+    )
+    lacks_headroom = options.reserve and options.method != "search"
+    return with_headroom(mesh, plan, job.conditions) if lacks_headroom else plan
+
+
+def _next_plan(mesh: Mesh, running: Plan, job: PlanJob, options: PlannerOptions) -> Plan:
+    conditions, reserve = job.conditions, options.reserve
+    if job.kind == "repair":
+        plan = repair.repair(mesh, running, conditions)
     elif job.draft:
-        plan = mended_shift(mesh, job.plan, job.conditions, job.claims, job.draft)
+        plan = mended_shift(mesh, running, conditions, job.claims, without_loans(mesh, job.draft))
     elif options.method == "search" and job.claims:
-        plan = next_shift(mesh, job.plan, job.conditions, job.claims, seed=job.seed, reserve=options.reserve)
+        plan = next_shift(mesh, running, conditions, job.claims, seed=job.seed, reserve=reserve)
     elif options.method == "search":
         better = renewed if job.renew else partial(improve, renew=False)
-        plan = better(
-            mesh, job.plan, job.conditions, steps=IMPROVE_STEPS, seed=job.seed, reserve=options.reserve
-        )
+        plan = better(mesh, running, conditions, steps=IMPROVE_STEPS, seed=job.seed, reserve=reserve)
     else:
-        plan = job.plan
-    has_headroom = job.plan is None and options.method == "search"
-    if options.reserve and not has_headroom:
-        plan = with_headroom(mesh, plan, job.conditions, since=job.plan if job.kind == "repair" else None)
-    return vet(mesh, job, plan)
+        plan = running
+    since = running if job.kind == "repair" else None
+    return with_headroom(mesh, plan, conditions, since) if reserve else plan
 
 
 def vet(mesh: Mesh, job: PlanJob, plan: Plan) -> PlanDone:

@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lanterncast.model.native import native
+from lanterncast.model.plan import Slots
 from lanterncast.planner.graphs import Flags, Ints
 
 TURN = 1 << 14
@@ -35,6 +36,10 @@ class Airtime(NamedTuple):
     """For each relay, the slots in which it sends."""
     touched: Flags
     """Rows that differ from the running plan already, so that changing them again costs nothing."""
+
+
+def slots_of(air: Airtime, relay: int, layers: int) -> Slots:
+    return tuple(tuple(np.flatnonzero(air.layer[relay] == k + 1).tolist()) for k in range(layers))
 
 
 @native

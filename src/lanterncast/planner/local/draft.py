@@ -13,7 +13,7 @@ from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions, Plan, Row
 from lanterncast.planner.demand import asking
 from lanterncast.planner.graphs import Flags, Ints
-from lanterncast.planner.local.airtime import fill, write
+from lanterncast.planner.local.airtime import fill, slots_of, write
 from lanterncast.planner.local.dependence import dependants
 from lanterncast.planner.local.reach import flood, shortfall
 from lanterncast.planner.local.table import copy_of, links_of, table_of, without
@@ -161,7 +161,7 @@ class Draft:
         old, layer = self.plan.rows[relay], self.air.layer[relay]
         slots = old.slots
         if (layer != self.old.air.layer[relay]).any():
-            slots = tuple(tuple(np.flatnonzero(layer == k + 1).tolist()) for k in range(self.level[relay]))
+            slots = slots_of(self.air, relay, self.level[relay])
         return Row(None if parent < 0 else parent, slots, old.turns)
 
     def _turns_to_move(self, needs: Ints) -> Ints:

@@ -86,6 +86,17 @@ def test_faults_are_real_signals_and_a_silenced_relay_sends_nothing(start, ladde
     assert (before, after) == ({0, 1, 2, 3, 4, 5}, {0, 1, 2, 4})
 
 
+def test_relays_are_started_from_the_gateway_outward(start, ladder):
+    mesh = json.loads(ladder.read_text())
+    ladder.write_text(json.dumps(mesh | {"relays": mesh["relays"][::-1]}))
+    run = start("run", ladder, *LEAN).until_ready()
+
+    keeper, pids = run.named("lc relays:0"), int(Path("/proc/sys/kernel/pid_max").read_text())
+    relays = sorted(keeper.children(), key=lambda relay: (relay.pid - keeper.pid) % pids)
+    names = [relay.name().removeprefix("relay ") for relay in relays]
+    assert (names[0], set(names[1:4]), set(names[4:])) == ("a0", {"b0", "a1", "b1"}, {"a2", "b2"})
+
+
 def test_the_head_end_and_controllers_come_back_from_every_fault(start, ladder, tmp_path):
     scenario = write_scenario(
         tmp_path,

@@ -7,8 +7,10 @@ into every relay.
 import asyncio
 import dataclasses
 import fcntl
+import math
 import shutil
 import socket
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Literal, NamedTuple, get_args
 
@@ -71,6 +73,7 @@ class _RelayKeeper(Keeper):
         self._run_relay = run_relay
         self._place = place = cluster.groups[role.number]
         self._configs = {relay: RelayConfig.of(mesh, relay, drift_ppm=0) for relay in relays}
+        self._hops = mesh.hops()
         self._held_ports = [
             bind(Address(place.viewer_host, place.first_viewer_port and place.first_viewer_port + offset))
             for offset in range(len(relays))
@@ -81,6 +84,10 @@ class _RelayKeeper(Keeper):
 
     def title(self, node: int) -> str:
         return f"relay {self.mesh.relays[node].id}"
+
+    def in_starting_order(self, nodes: Iterable[int]) -> Iterable[int]:
+        """Forks come one by one. No controller leads without a gateway, and the mesh lights up from there."""
+        return sorted(nodes, key=lambda relay: self._hops.get(relay, math.inf))
 
     def main(self, node: int, life: int, welcome: Welcome, line: socket.socket) -> None:
         config = dataclasses.replace(

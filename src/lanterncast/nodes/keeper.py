@@ -63,6 +63,9 @@ class Keeper:
         """What `ps` calls the node."""
         raise NotImplementedError
 
+    def in_starting_order(self, nodes: Iterable[int]) -> Iterable[int]:
+        return nodes
+
     def save_disk(self) -> None:
         """Called while the nodes are stopped."""
 
@@ -155,7 +158,7 @@ class Keeper:
             self._held.append(data)
 
     def _start(self, nodes: Iterable[int], life: int = 0) -> None:
-        for node in nodes:
+        for node in self.in_starting_order(nodes):
             if self._welcome and node in self._nodes:
                 ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
                 with theirs:

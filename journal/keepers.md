@@ -35,6 +35,26 @@ on the line that brings the ticks, before their packets go to a gateway, and the
 drops a connection when a write fails, without reading what is left, so a channel now reads it. One gap remains: a partition that parts the head-end from the
 air but not from a gateway, between a tick and its answer, can lose a few frames' rows, and `audit` would then fail the run. Closing it means a round trip before each packet.
 
+## Nodes that die as they start
+
+A relay's attachment reaches the conductor by way of its shard, so it can arrive after that process was killed and the next one ordered. Its
+detachment then read as the death of the new one. Leaving deaths to the keeper would have cured that, but the stale attachment would still boot the
+new process's radio twice, and step its clock. So each restart has a number, the relay gives it when it dials, and an older one is ignored.
+
+Killing the head-end over and over, under load, made `audit` report repeated packet numbers. One that died in its first frames had recorded a
+keyframe's whole range, and its successor began inside it. None had repeated on the air, but a record with two pictures on one number cannot show
+that. A row and its layer now wait until no successor can begin so low, which only happens in a head-end's first moments.
+
+## The order of a restart
+
+A fork takes 2 to 5 ms, and a keeper has over a hundred relays. They were started in the mesh file's order, and no controller leads until it hears a gateway.
+In a generated 900-relay city whose gateway is number 857, restarting everything on 10 cores of a busy machine, three times each:
+
+| | The head-end has an epoch | Longest outage |
+|---|---|---|
+| In the file's order, two runs | 0.9 to 1.5 s | 2.2 to 3.0 s |
+| From the gateways outward | 0.44 to 0.50 s | 1.9 to 2.1 s |
+
 ## Machines that vanish
 
 The conductor cannot tell a dead machine from a partitioned one. It records `pause`, which claims only that the nodes

@@ -55,6 +55,10 @@ A relay's private memory is nearly all copied pages of its parent's heap, not it
 For the same reason a relay runs a bare `epoll` loop until its first viewer connects, and the keepers are forked
 before the launcher imports numba, pyarrow or the web server.
 
+The conductor's PSS grows through a long scenario, which looked like a leak. Over 12 minutes of a festival with 352,000 events its
+anonymous memory stayed between 241.7 and 242.2 MB while its private share rose 2.4 MB a minute; with no events, 0.2 MB. The scenario is loaded
+before the forks, and playing an event touches its reference counts, which copies its page. The scenario's size bounds it.
+
 ## Who waits for whom
 
 The air waits for a running head-end (5 frames ahead at most), so a slow encoder slows the run and starves nobody.
@@ -63,6 +67,21 @@ It waits for no controller, since a slow controller is a fault that the protocol
 One deadlock came from this. On `resume` the hub was told at once that the head-end was live, and waited for it,
 while the conductor waited for the next frame before sending SIGCONT. The stall timer broke it after 6 s and wrote a
 false `pause`, which is how a test found it. "Not live" now holds at once, and "live" only from the next frame.
+
+## Events that came late
+
+The outside checker twice saw scripted events played 0.3 s late, at a real-time factor of 0.99. The air could run 50 frames ahead of
+the conductor, and something had stalled it. I suspected the record's writes, beside etcd's syncs. Timing every callback of its loop
+in two replays of that city showed one stall in each, and both were full collections: 105 ms, and 163 ms in a run that had just
+compiled. The collector was walking 176,000 objects, nearly all the libraries'. They are now frozen before the air starts.
+
+That removes one cause, not the possibility. So the conductor now names the last frame that may begin.
+
+| Option | Result |
+|---|---|
+| Send events to the hub ahead of time | Not built. `busiest` and `leader` are resolved when the event fires, and the signal still needs the conductor, so the record would be on time and the fault late. |
+| Always stay within 5 frames of the conductor | Not built. A busy operator's page would slow a run that has no events at all. |
+| Stop 50 ms past the next event, or past a fault not yet signalled; otherwise 0.5 s ahead | Kept. In 30 s of a 900-relay festival with 10,400 events it never held the air. |
 
 ## Where the slack went
 

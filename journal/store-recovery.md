@@ -79,6 +79,22 @@ founds, one of two 8-minute tortures lost commits; with it, none of ten did.
 
 What is left: if a majority of *machines* lose power and one stays away, the store still waits for it, or for a replacement.
 
+## Founding sooner
+
+When everything restarts at once, the founding comes out of promise 4's 3 s. Medians of 9 restarts of a generated 300-relay city, a minority's
+disks kept, old and empty in turn, at a load of 30. Seconds from the event:
+
+| | Controllers run | Old data read | Store writable | The head-end has an epoch | Longest outage |
+|---|---|---|---|---|---|
+| 3 controllers, before | 0.05 | 0.47 | 0.65 | 0.68 | 1.41 |
+| after | 0.07 | 0.16 | 0.37 | 0.42 | 1.42 |
+| 5 controllers, before | 0.05 | 0.50 | 0.72 | 0.79 | 1.43 |
+| after | 0.07 | 0.19 | 0.41 | 0.48 | 1.33 |
+
+The etcd that reads the old data was sitting out an election timeout with nobody to wait for, so it now has one of 10 ms. Waiting controllers also ask
+each other every 5 ms just after a change. The outage did not move: the head-end must sit out a lease of about 0.5 s anyway, and relays then wait for
+a keyframe. The founders' own election, 0.1 to 0.2 s, was left alone, since the same timeout must bear a busy machine.
+
 ## What the random faults found
 
 `benchmarks/store_faults.py` never found a lost commit, though it does within seconds if settling is switched off. Its recovery

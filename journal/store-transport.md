@@ -41,5 +41,6 @@ garbage collector at its default threshold, and 5 ms without it. A controller no
 
 Once, after a head-end restart, a whole city stayed dark until 10.10 s after the kill: the handshake's limit and two redial pauses.
 The listener speaks first, and loopback connections have no keepalive, so a connection made as the listener dies could wait in silence.
-That is inferred from the timing alone: some 6,000 kills of a bare listener did not reproduce it. A dialler now gives the first challenge
-0.5 s, doubling, which bounds the stall whatever caused the silence.
+Some 6,000 kills of a bare listener did not reproduce it, but a listener that opens and closes in a tight loop does: of 22 connections that
+succeeded in 35,000 dials, 3 heard nothing in 1.5 s, not even a reset. A dialler now gives the first challenge 0.5 s, doubling. In 545 restarts and 148
+resumes of a real head-end, on cores shared with busy loops, all three gateways were fed again within 0.51 s.

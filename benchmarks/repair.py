@@ -20,6 +20,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from lanterncast.maps.generate import SHAPES, generate_city
+from lanterncast.model.garbage import collect_rarely
 from lanterncast.model.mesh import Link, Mesh, link, load_mesh
 from lanterncast.model.plan import Conditions, Plan, load_plan
 from lanterncast.model.rules import broken_rules
@@ -196,6 +197,7 @@ def main() -> None:
         args = parser.parse_args()
     plan = load_plan(args.plan, mesh) if args.plan else search.find_plan(mesh, seconds=10)
     warm_up()
+    collect_rarely()  # As a controller does.
     describe(mesh.name, mesh, plan)
     repair(mesh, plan, Conditions.of(mesh))  # The first call on a mesh builds its tables.
     print("each figure is median / 99th percentile / most")
@@ -203,9 +205,9 @@ def main() -> None:
     for name, cases in kinds.items():
         if cases:
             measure(name, repair, mesh, plan, cases, args.later)
-    singles = next(iter(kinds.values()))
+    singles, running = next(iter(kinds.values())), repair_job(mesh, plan, Conditions.of(mesh))
     measure("one, with hubs' slots", repair_with_headroom, mesh, plan, singles)
-    measure("one, as a controller's job", repair_job, mesh, plan, singles)
+    measure("one, as a controller's job", repair_job, mesh, running, singles)
     if args.replan:
         cases = singles[: args.replan]
         measure("the first few, repaired", repair, mesh, plan, cases)

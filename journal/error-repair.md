@@ -59,6 +59,26 @@ headroom is 15%.
 
 A standby guards against one failure for the second that a repair takes, while a starved hub is dark for as long as the loss lasts.
 
-Upper layers get no extra slots, so in such a storm the leaves of a large hub keep the base layer and little else (0.5 to 1.3 Mbps).
-Covering all five would take 25 slots a hub in place of 15, and cost the floor on every dry night. Giving them only while loss is
-seen needs a new report from hubs, and has not been tried.
+Every job used to retry the hubs that had found no room. On metro that was 46 ms on top of a 21 ms repair. Trying only those that the
+failure has made or enlarged takes 4 ms, and the next improvement tries the rest.
+
+## Hubs' upper layers
+
+With extra base slots alone, the leaves of a large hub keep the base layer and little else. Covering all five layers takes up to 25 slots
+a hub in place of 15, and I had assumed that this must cost the floor on every dry night. But generated hub-and-spoke cities give everyone
+all five layers and still leave 10 to 40 slots free round each hub. So free slots are now lent, and the planner is shown the plan without them.
+
+`simulate`, `generate storm` with the loss shown, one run each. No promise was broken.
+
+| City, loss | Worst-served Mbps, before → after | Longest outage, s |
+|---|---|---|
+| hub-and-spoke of 300, 1% | 1.24 → 5.34 | 1.41 → 2.03 |
+| another, 1% | 1.16 → 5.39 | 1.82 → 1.55 |
+| another, 2% | 0.86 → 4.82 | 1.69 → 1.28 |
+| hub-and-spoke of 200, 2% | 1.08 → 5.40 | 1.32 → 1.07 |
+| hub-and-spoke of 900, 1% | 0.82 → 4.07 | 2.11 → 2.00 |
+| hub-and-spoke of 300, a festival with no loss | 5.87 → 5.87 | 1.15 → 1.15 |
+| nycmesh, 1% | 0.54 → 0.54 | 2.28 → 2.13 |
+
+The price is up to 13 more rows changed in a repair. nycmesh's three largest hubs have no slot or one to borrow. Taking them from the floor
+only while loss is seen needs a new report from hubs, and has not been tried.

@@ -108,6 +108,38 @@ A few single runs made the new bar look worse on small cities, so both versions 
 So in a one-minute run the gain is barely above the noise, and storms lean the other way. It stays because the rule no longer
 comes from a shared mesh.
 
+## Why a rota could end under the floor
+
+With that bar, lantern-bay's festival ended at 3.43 to 3.45 in two runs of five, where a fixed plan holds 3.60. The annealer treated
+rings as waste, and they were put back only if room was left. So in a shift one sender had, on average, 470 of 900 relays hanging on it.
+Each trunk failure cost them about 0.05 Mbps over the minute, and one that no shift reached had nothing to set against that.
+
+I had assumed that rings and the next layer could not both leave the gateway. They can, if the annealer shapes the backbone round both. It now
+refuses any move that leaves more relays hanging on one sender, beyond a tolerance. On twelve cities of 900, a shift served 41% of
+the relays with every ring and 43% with none.
+
+Worst-served Mbps, with the real controllers and head-end but no radio, 60 s, on generated cities. In brackets, the runs that ended over
+0.02 below the same run with no rota. A search is charged 2 s a thousand relays without rings, and 3.5 or 4 s with them.
+
+| Shifts keep | 48 festivals, 60 to 300 relays | 48 calm runs, the same | 48 festivals, 700 to 900 | 32 calm runs, the same |
+|---|---|---|---|---|
+| No rota | 3.86 | 4.12 | 3.60 | |
+| No rings | 4.33 (2) | 4.74 | 3.72 (9) | 3.88 |
+| Every ring (ebc987e) | 4.07 (0) | 4.40 | | |
+| Rings round over 100 relays | | | 3.70 (4) | |
+| The same, with the bar at a quarter from the start | | | 3.70 (5) | |
+| Rings round over 100, and no mended shift with an open one (kept) | 4.31 (0) | 4.66 | 3.70 (2) | 3.80 |
+
+A small city is one crowd, so its rings take the next layer's slots, and it needs them least, because everyone gets a turn. Hence a number
+of relays and not a share. On other cities 60 was a little safer at 900 relays and 150 gained a little more at 150 to 450; 100 lies between.
+
+In `simulate`, with the same charge for both, festivals in eight more towns of 900 went from a mean of 3.58 to 3.81. Each gained. Four had
+ended under 3.60, and now none did. lantern-bay, run last with the bar lowered so that the rota starts, went from 3.45, 3.47 and 3.64 to 3.60 in all three.
+
+The price is about 0.08 Mbps on a calm night, and a search that takes twice as long, since each move is checked against the whole backbone.
+Half as many steps cut a shift from 42% to 30%. Checking only the moves that look risky from close by saved an eighth of the time, and was not kept.
+It is still no guarantee: a second failure can come while the first has left a ring open, and the worst such run lost 0.09.
+
 ## Aiming at the worst-served only
 
 Few access points ask for the top layer nearly all the time, so thin branches to just those looked better than wide shifts.
@@ -136,7 +168,8 @@ These were sketches, and were never committed.
 | Unasked changes a minute in a festival, failures included | 2 to 3 | 4 to 11 |
 | Rows changed within 3 s of the busiest relay's failure | the repair's | most, when a shift follows |
 
-Rings get only the room that is left, so a trunk failure more often drops a district to the base layer for about a second.
+These figures are from before shifts kept their large rings. Small ones still get only the room that is left, so a failure more
+often drops a small district to the base layer for about a second.
 The 2 s target for raises cannot hold along with shifts: a raise that used to be refused is now granted late. The
 worst-served rate is the headline, so it wins.
 

@@ -95,3 +95,9 @@ Free airtime is also what makes repairs small. Slots that a top-layer sender mus
 | 0 | 487 to 490 | 45 to 61 | 41 to 47 |
 | 4, half a floor sender (kept) | 531 to 534 | 37 to 44 | 0 |
 | 9 | 541 | 34 | 0 |
+
+## A benchmark that seemed to hang
+
+`benchmarks/repair.py` did not finish on metro in 400 s, and the search for hubs' slots got the blame. But the benchmark never made that
+search. Half of metro's repairs lose the floor, and for each the benchmark ran whole replans of about 5 s to win it back. Those parts are
+now off by default above 2,000 relays. Timing the controller's whole job showed that the checks before a commit cost about ten times the repair.

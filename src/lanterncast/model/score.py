@@ -99,6 +99,12 @@ def heard_layers(mesh: Mesh, plan: Plan, down_links: Container[Link] = ()) -> li
     return heard
 
 
+def stranded(mesh: Mesh, plan: Plan, down_links: Container[Link]) -> list[int]:
+    """The relays with access points that links still join to a gateway, but that hear no layer."""
+    heard = heard_layers(mesh, plan, down_links)
+    return [relay for relay in mesh.hops(down_links) if not heard[relay] and mesh.access_points_at[relay]]
+
+
 def control_share(mesh: Mesh, plan: Plan) -> float:
     """The largest share of a frame's slots that control turns take around any relay."""
     clash = mesh.interference

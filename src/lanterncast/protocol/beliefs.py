@@ -40,6 +40,7 @@ class Beliefs:
         self._presumed_since: dict[int, int] = {}
         self._gateway_heard_at: dict[int, int] = dict.fromkeys(mesh.gateways, 0)
         self._silent_gateways: set[int] = set()
+        self._last_reports: dict[int, Report] = {}
         self._asked_at = [-1] * len(mesh.relays)
         self._asks = [point.asks for point in mesh.access_points]
         self._viewers = [1] * len(mesh.access_points)
@@ -52,6 +53,7 @@ class Beliefs:
         if report.gateway not in self._gateway_heard_at:
             return
         self._gateway_heard_at[report.gateway] = frame
+        self._last_reports[report.gateway] = report
         self._sign_of_life(report.gateway, report.frame)
         for fact in report.facts:
             if 0 <= fact.origin < len(self._alive_at) and fact.frame <= report.frame:
@@ -73,6 +75,20 @@ class Beliefs:
     def cabled(self, frame: int) -> bool:
         """Whether any gateway is heard."""
         return frame - max(self._gateway_heard_at.values()) <= self._silence_frames
+
+    def gateway_reports(self) -> list[Report]:
+        """The latest from each gateway that is heard."""
+        return [report for g, report in self._last_reports.items() if g not in self._silent_gateways]
+
+    def surveyed(self, since: int) -> bool:
+        """Whether every link that a plan might use has been reported on since that frame."""
+        down = self._down_links
+        joined = self._mesh.hops(down)
+        unknown = (pair for pair in self._mesh.links if self._reported_at.get(link(*pair), -1) < since)
+        return not any(a in joined and link(a, b) not in down for a, b in unknown)
+
+    def poor_links(self) -> set[Link]:
+        return {pair for pair, quality in self._faulty.items() if quality == Quality.POOR}
 
     def down_links(self, frame: int) -> frozenset[Link]:
         """The links that a plan must not use. The same object for as long as they stay the same."""
@@ -144,7 +160,7 @@ class Beliefs:
             self._viewers[point] = -(-max(0, fact.viewers) // len(points))
 
     def _judge(self, frame: int) -> frozenset[Link]:
-        poor = {pair for pair, quality in self._faulty.items() if quality == Quality.POOR}
+        poor = self.poor_links()
         reported = self._faulty.keys() - poor
         self._presumed_since = {r: self._presumed_since.get(r, frame) for r in self._lost_relays(reported)}
         verdicts = {r: since + self._presumption_frames for r, since in self._presumed_since.items()}

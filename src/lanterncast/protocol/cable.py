@@ -24,6 +24,8 @@ class Commit(Struct, frozen=True):
     """Some relay gains a layer, so the head-end sends a keyframe as the epoch starts."""
     down_links: frozenset[Link] = frozenset()
     """What the plan assumed, for the next leader to start from."""
+    ashore: Plan | None = None
+    """If `plan` is the lifeboat: the plan to go back to."""
 
 
 class Stamp(Struct, frozen=True, array_like=True):
@@ -91,6 +93,10 @@ class Report(Struct, frozen=True, tag=True):
     gateway: int
     frame: int
     facts: list[Fact]
+    blank: bool = False
+    """The gateway has had no slot table since it booted."""
+    loss: float = 0
+    """On the gateway's best link, over about the last second."""
 
 
 class Heartbeat(Struct, frozen=True, tag=True):

@@ -22,6 +22,11 @@ BOUND_STEPS = 255
 """A beacon carries the bound as one byte, in steps of the limit."""
 
 
+def wander_bound(span_ns: int) -> float:
+    """How far the rate can be from its mean over the span just past."""
+    return WANDER_BOUND * (1 + span_ns / 3e9)
+
+
 class Clock:
     """Local time is true time plus `_offset_ns` at true time `_anchor_ns`, and gains `_rate` from there."""
 
@@ -35,7 +40,7 @@ class Clock:
         self._anchor_ns = self._rate_ns = 0
         self._offset_ns = self._rate = 0.0
         self._bound_ns = 0.0 if exact else math.inf
-        self._rate_bound = self._drift
+        self._rate_bound = 0.0 if exact else self._drift
         self._growth = self._curve = 0.0
         """After `t` ns without a copy the bound has grown by `t * (_growth + t * _curve)`."""
         self._marks: list[tuple[int, float, float]] = []
@@ -63,6 +68,20 @@ class Clock:
             return
         self._anchor_ns, self._offset_ns, self._bound_ns = true_ns, local_ns - true_ns, bound_ns
         self._measure_rate()
+        self._set_growth()
+
+    def rate(self) -> tuple[float, float]:
+        """The estimate, and the bound on its error."""
+        return self._rate, self._rate_bound_now()
+
+    def learn_rate(self, true_ns: int, rate: float, bound: float) -> None:
+        """Takes a measurement, if it is better than the estimate."""
+        if bound < self._rate_bound_now():
+            self._rate = max(-self._drift, min(self._drift, rate))
+            self._rate_bound, self._rate_ns = bound, true_ns
+            self._set_growth()
+
+    def _set_growth(self) -> None:
         self._growth, self._curve = self._rate_bound_now(), WANDER_BOUND / 2e9
         self.steps_per_frame = self._growth * self._frame_ns / self._step_ns
 
@@ -81,7 +100,5 @@ class Clock:
         then_ns, offset_ns, bound_ns = marks[0]
         span_ns = now_ns - then_ns
         if span_ns > 0:
-            bound = math.hypot(bound_ns, self._bound_ns) / span_ns + WANDER_BOUND * (1 + span_ns / 3e9)
-            if bound < self._rate_bound_now():
-                self._rate = max(-self._drift, min(self._drift, (self._offset_ns - offset_ns) / span_ns))
-                self._rate_bound, self._rate_ns = bound, now_ns
+            bound = math.hypot(bound_ns, self._bound_ns) / span_ns + wander_bound(span_ns)
+            self.learn_rate(now_ns, (self._offset_ns - offset_ns) / span_ns, bound)

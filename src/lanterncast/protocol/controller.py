@@ -108,6 +108,8 @@ class Controller:
         commit = self.commit
         if commit is None or status.epoch >= commit.plan.epoch or frame < self._resend_at:
             return []
+        if self._policy.distress.relights(frame, commit, status):
+            return []  # The lifeboat is a moment away, and would wait a whole lease behind this epoch.
         message = Committed(commit) if status.epoch else self._proof_for(status)
         if message is None:
             return []
@@ -123,7 +125,8 @@ class Controller:
             return []  # Deposed, or the store has lost a majority of its disks: a commit could only do harm.
         if proposal := self._policy.proposal(frame, newest):
             return [self._leadership.swap(proposal)]
-        if status and status.epoch == 0 and self.commit and not self._proof_for(status):
+        relights = self.commit is not None and self._policy.distress.relights(frame, self.commit, status)
+        if status and status.epoch == 0 and self.commit and not (relights or self._proof_for(status)):
             return [self._leadership.swap()]
-        job = self._policy.job(frame, newest)
+        job = self._policy.job(frame, newest, relights=relights)
         return [job] if job else []

@@ -61,6 +61,8 @@ class PlanJob(Struct, frozen=True):
     """A shift that was planned for other links. It is mended, or given up, with no new search."""
     renew: bool = False
     """The improvement is a fresh plan if the running one is worn, and otherwise nothing."""
+    lifeboat: bool = False
+    """The repair is a lifeboat made from `plan`."""
 
 
 class PlanDone(Struct, frozen=True):
@@ -74,6 +76,8 @@ class PlanDone(Struct, frozen=True):
     floor: int
     gains: bool
     """Some relay gets a layer from this plan that the job's plan did not bring it."""
+    ashore: Plan | None = None
+    """If `plan` is a lifeboat, the plan that it was made from."""
 
 
 Effect = Heartbeat | Committed | ReadStore | SwapStore | PlanJob

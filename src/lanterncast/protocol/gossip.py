@@ -18,6 +18,7 @@ from lanterncast.protocol.tables import Bulletin, Tables
 
 CHUNK_HEAD = Struct("<IHHH")
 """Epoch, a checksum of the whole bulletin, this chunk's position, and how many there are."""
+EPOCH_AND_CHECKSUM_BYTES = 6
 HELD_EPOCH = Struct("<I")
 MAX_QUEUED_CHUNKS = 1024
 MAX_PARTIAL_BULLETINS = 64
@@ -44,6 +45,7 @@ class Gossip:
         self._tables = tables
         self._partial: dict[tuple[int, int, int], dict[int, bytes]] = {}
         self._offered = relay  # so that neighbours start at different chunks
+        self._backward = relay % 2 == 1
         self._quiet_since: int | None = None
 
     def hear_bulletin(self, data: bytes) -> None:
@@ -65,8 +67,15 @@ class Gossip:
         self._queue([chunk])
         if len(parts) == count and not self._tables.accept(b"".join(parts[k] for k in range(count))):
             parts.clear()
+        elif len(parts) == count:
+            self._stagger(chunk[:EPOCH_AND_CHECKSUM_BYTES])
         keys = sorted(key for key in self._partial if key[0] > self._tables.newest)
         self._partial = {key: self._partial[key] for key in keys[-MAX_PARTIAL_BULLETINS:]}
+
+    def retire(self, running: int) -> None:
+        """Stops pushing what a snapshot that is now running has replaced."""
+        if (start := self._tables.fresh_start) <= running:
+            self.queued = {chunk: None for chunk in self.queued if HELD_EPOCH.unpack_from(chunk)[0] >= start}
 
     def hear_want(self, body: bytes) -> None:
         if len(body) == HELD_EPOCH.size:
@@ -97,6 +106,13 @@ class Gossip:
             notes += note(CHUNK, EVERYONE, chunk)
             self._offered += 1
         return notes
+
+    def _stagger(self, bulletin: bytes) -> None:
+        """Every other relay pushes a whole bulletin backward, so that two together take half the time."""
+        waiting = [chunk for chunk in self.queued if chunk.startswith(bulletin)]
+        waiting.sort(key=CHUNK_HEAD.unpack_from, reverse=self._backward)
+        in_order = iter(waiting)
+        self.queued = {next(in_order) if chunk.startswith(bulletin) else chunk: None for chunk in self.queued}
 
     def _chunks(self, held: int) -> list[bytes]:
         return [chunk for item in self._tables.catch_up(held) for chunk in split_bulletin(self._radio, item)]

@@ -18,14 +18,14 @@ from lanterncast.protocol.leases import Lessor
 from lanterncast.protocol.relay import LONGEST_SLEEP_FRAMES
 from lanterncast.protocol.tables import Delta, Layout, Snapshot, Tables, encode
 from lanterncast.video.packets import Packetizer
-from lanterncast.video.picture import EncodedPicture, last_extra_keyframe_tick, tick_at
+from lanterncast.video.picture import EncodedPicture, spaces_keyframes_evenly, tick_at
 
 STATUS_EVERY_FRAMES = 5
 CHECKPOINT_EVERY_FRAMES = 100
 SHORTEST_EPOCH_FRAMES = LONGEST_SLEEP_FRAMES + 2 * PULSE_FRAMES
 """A sleeping relay hears only its neighbours' last beacons, and must still hear a stamp for every epoch."""
-LIGHTING_S = 3
-"""After its start the whole mesh may be booting, so for this long there is a keyframe every half second."""
+LIGHTING_S = 2
+"""After its start, or the lifeboat's, relays join one by one, so for this long keyframes are frequent."""
 ENCORE_S = 0.45
 """A district that has rebooted joins an epoch hop by hop, as the slot table arrives, and its far end can miss
 the epoch's keyframe. So one that brings links back asks again this much later."""
@@ -49,7 +49,7 @@ class HeadEnd:
         self._switch_frame = self._checkpoint_frame = 0
         self._starts: list[tuple[int, Commit]] = []
         """The epochs that are stamped but not yet running, each after its first frame."""
-        self._wants_keyframe = False
+        self._wants_keyframe = self._afloat = False
         self._lighting = range(0)
         self._down_links: frozenset[Link] = frozenset()
         self._encore_frames: deque[int] = deque()
@@ -81,8 +81,6 @@ class HeadEnd:
             self.running_epoch = commit.plan.epoch
             self._wants_keyframe |= commit.keyframe
             self._tables.retire(self.running_epoch)
-        second = self._mesh.radio.frames(1)
-        self._wants_keyframe |= frame % second == second // 2 and frame in self._lighting
         while self._encore_frames and self._encore_frames[0] <= frame:
             self._encore_frames.popleft()
             self._wants_keyframe = True
@@ -100,28 +98,19 @@ class HeadEnd:
         return HeadEndStatus(self._nonce, self.epoch, start)
 
     def take_keyframe_request(self) -> bool:
-        if self._wants_keyframe and self._frame in self._lighting and self._repair_is_near():
-            return False
-        wanted, self._wants_keyframe = self._wants_keyframe, False
+        """While the mesh lights up, all have waited equally long, so a request keeps to the even spacing."""
+        wanted = self._wants_keyframe
+        if self._frame in self._lighting:
+            tick, following = (tick_at(self._mesh.radio, self._frame + ahead) for ahead in (0, 1))
+            wanted = following > tick and spaces_keyframes_evenly(following)
+        self._wants_keyframe &= not wanted
         return wanted
-
-    def _repair_is_near(self) -> bool:
-        """Whether a repair starts in time for this second's one extra keyframe.
-
-        While the mesh lights up, all have been dark equally long, so it is kept for those reached last.
-        """
-        radio, stamped_at = self._mesh.radio, max(self._frame, self._switch_frame)
-        unstamped = [(stamped_at + c.lease_frames, c) for c in (self._announced, self._waiting) if c]
-        last_tick = last_extra_keyframe_tick(tick_at(radio, self._frame))
-        return any(
-            commit.keyframe and commit.down_links and tick_at(radio, start) < last_tick
-            for start, commit in self._starts + unstamped
-        )
 
     def _announce(self, commit: Commit, frame: int) -> None:
         plan, tables = commit.plan, self._tables
         rows = [row.slots for row in plan.rows]
-        if tables.layout is None:
+        afloat, self._afloat = self._afloat, commit.ashore is not None
+        if tables.layout is None or afloat != self._afloat:
             bulletin = encode(Snapshot(plan.epoch, self._layout(plan), rows))
         else:
             checkpoint = frame - self._checkpoint_frame >= CHECKPOINT_EVERY_FRAMES
@@ -144,6 +133,9 @@ class HeadEnd:
             self._lighting = range(start, start + self._mesh.radio.frames(LIGHTING_S))
         else:
             self._lessor.switch(epoch, frame, commit.lease_frames)
+            if commit.ashore:
+                start = self._lessor.stamp.start
+                self._lighting = range(start, start + self._mesh.radio.frames(LIGHTING_S))
         self._starts.append((self._lessor.stamp.start, replace(commit, keyframe=keyframe)))
         self._announced, self._switch_frame = None, frame + SHORTEST_EPOCH_FRAMES
         if keyframe and self._down_links - commit.down_links:

@@ -5,15 +5,16 @@ Invariant: the plan in every `PlanDone` keeps `model.rules`, and has the turns o
 
 from functools import partial
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from lanterncast.model.mesh import Layer, Mesh, Radio, Site
 from lanterncast.model.plan import Conditions, Plan
 from lanterncast.model.rules import broken_rules
-from lanterncast.model.score import heard_layers, received_layers, score
+from lanterncast.model.score import heard_layers, received_layers, score, stranded
 from lanterncast.planner import repair, search
 from lanterncast.planner.headroom import with_headroom
 from lanterncast.planner.improve import improve
+from lanterncast.planner.lifeboat import lifeboat
 from lanterncast.planner.loans import with_loans, without_loans
 from lanterncast.planner.methods import Method
 from lanterncast.planner.renewal import renewed
@@ -38,6 +39,8 @@ class BrokenPlan(Exception):
 
 
 def run_job(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> PlanDone:
+    if job.plan is not None and job.lifeboat:
+        return _launch(mesh, job.plan, job)
     if job.plan is None:
         plan = _first_plan(mesh, job, options)
     else:
@@ -76,6 +79,15 @@ def _next_plan(mesh: Mesh, running: Plan, job: PlanJob, options: PlannerOptions)
         plan = running
     since = running if job.kind == "repair" else None
     return with_headroom(mesh, plan, conditions, since) if reserve else plan
+
+
+def _launch(mesh: Mesh, ashore: Plan, job: PlanJob) -> PlanDone:
+    """In a city too crowded for all to send, the lifeboat may need a repaired backbone."""
+    plan = lifeboat(mesh, ashore, job.conditions)
+    if stranded(mesh, plan, job.conditions.down_links):
+        ashore = repair.repair(mesh, without_loans(mesh, ashore), job.conditions)
+        plan = lifeboat(mesh, ashore, job.conditions)
+    return structs.replace(vet(mesh, job, plan), ashore=ashore)
 
 
 def vet(mesh: Mesh, job: PlanJob, plan: Plan) -> PlanDone:

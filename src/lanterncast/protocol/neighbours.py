@@ -8,6 +8,8 @@ Loss is judged by a cumulative sum: each missed beacon adds 1 and each expected 
 away. That ignores the 2% that a usable link may lose, and finds 20% within half a second.
 """
 
+import math
+
 from lanterncast.model.plan import MAX_CYCLE_FRAMES
 from lanterncast.protocol.cable import Quality
 
@@ -18,19 +20,20 @@ GRACE_FRAMES = 40
 """After a boot or an absence, neighbours have this long and their turns to be heard."""
 
 TOLERATED_LOSS = 0.06
+LOSS_MEMORY_FRAMES = 100
 POOR_SCORE, MAX_SCORE, FLAP_SCORE = 6.0, 12.0, 3.5
 
 DOWN, POOR, GOOD = Quality.DOWN, Quality.POOR, Quality.GOOD
 
 
 class _Neighbour:
-    __slots__ = ("every_frames", "heard_frame", "quality", "score")
+    __slots__ = ("every_frames", "heard", "heard_frame", "missed", "quality", "score")
 
     def __init__(self, frame: int) -> None:
         self.heard_frame = frame
         self.every_frames = 1
         self.quality = GOOD
-        self.score = 0.0
+        self.score = self.heard = self.missed = 0.0
 
 
 class Neighbours:
@@ -60,6 +63,7 @@ class Neighbours:
             or neighbour.quality is not GOOD
         ):
             self._score(sender, neighbour, beacons, frame, streaming)
+        neighbour.heard += beacons
         neighbour.heard_frame = frame
         neighbour.every_frames = 1 if streaming else self.cycle_frames
         return neighbour.quality is GOOD
@@ -100,6 +104,15 @@ class Neighbours:
                 self.up -= 1
                 self.changes[sender] = DOWN
 
+    def least_loss(self, frames: int) -> float:
+        """Lately, on the best link from a neighbour that streams. The last call was `frames` ago."""
+        kept, losses = math.exp(-frames / LOSS_MEMORY_FRAMES), []
+        for known in self._known.values():
+            known.heard, known.missed = known.heard * kept, known.missed * kept
+            if known.heard + known.missed >= LOSS_MEMORY_FRAMES / 2:
+                losses.append(known.missed / (known.heard + known.missed))
+        return min(losses, default=0)
+
     def quality(self, sender: int) -> Quality:
         return self._known[sender].quality if sender in self._known else DOWN
 
@@ -122,6 +135,7 @@ class Neighbours:
         elif self.settled_frame is not None and neighbour.heard_frame >= self._excused_frame:
             every_frames = neighbour.every_frames if streaming else self.cycle_frames
             expected = max(beacons, (frame - neighbour.heard_frame) // every_frames)
+            neighbour.missed += expected - beacons
             neighbour.score += expected - beacons - expected * TOLERATED_LOSS
         neighbour.score = max(0.0, min(MAX_SCORE, neighbour.score))
         poor = neighbour.score >= POOR_SCORE or (neighbour.quality is POOR and neighbour.score > 0)

@@ -2,7 +2,8 @@
 
 Invariant: a repair waits only for the rest of the same news, and for the repair before it.
 Improvements run only while the links are calm, and are dropped if the plan or the links have moved. Every
-proposal was planned from the newest commit, and takes the next epoch.
+proposal was planned from the newest commit, and takes the next epoch. While that is the lifeboat
+(`distress`), repairs start from the plan that it left, and nothing is improved.
 """
 
 from typing import Literal
@@ -12,6 +13,7 @@ from msgspec import structs
 from lanterncast.model.mesh import Link, Mesh
 from lanterncast.protocol.beliefs import Beliefs
 from lanterncast.protocol.cable import Commit
+from lanterncast.protocol.distress import Distress
 from lanterncast.protocol.effects import PlanDone, PlanJob
 from lanterncast.protocol.shifts import Shifts
 
@@ -37,6 +39,7 @@ class Policy:
     def __init__(self, mesh: Mesh, beliefs: Beliefs) -> None:
         self._mesh, self._beliefs = mesh, beliefs
         self.shifts = Shifts(mesh, beliefs)
+        self.distress = Distress(mesh, beliefs)
         self._frames = mesh.radio.frames
         self._lost_at: dict[str, int] = {}
         """The kinds of job that are under way."""
@@ -81,8 +84,10 @@ class Policy:
                 continue
             if kind == "improve" and not self.shifts.admit(frame, newest, done):
                 continue
+            if newest.ashore and not done.ashore and self.distress.missed(frame, done.job.conditions):
+                continue
             self._adopt(done)
-            if done.plan.rows != newest.plan.rows or done.lease_frames > newest.lease_frames:
+            if _differs(done, newest):
                 self._improve_gap_s = IMPROVE_GAP_S[0]
                 return self._commit(done, newest)
             self._repaired = (newest.plan.epoch, done.job.conditions.down_links)
@@ -91,10 +96,12 @@ class Policy:
         return None
 
     def committed(self, commit: Commit) -> None:
+        if not commit.ashore:
+            self.distress.land()
         self._repaired = (commit.plan.epoch, commit.down_links)
 
-    def job(self, frame: int, newest: Commit | None) -> PlanJob | None:
-        """What the leader should have planned next, if anything."""
+    def job(self, frame: int, newest: Commit | None, *, relights: bool = False) -> PlanJob | None:
+        """What the leader should have planned next, if anything. `relights`: the whole mesh has rebooted."""
         if self._lost_at:
             self._lost_at = {kind: at for kind, at in self._lost_at.items() if at > frame}
         if not self._fits(newest):
@@ -103,15 +110,20 @@ class Policy:
         down_links = self._beliefs.down_links(frame)
         if down_links is not self._down_links:
             self._notice(frame, down_links)
+        if newest.ashore and self.distress.over(frame, newest):
+            return self._start(frame, "repair", newest)
+        if not newest.ashore and (relights or self.distress.lossy()):
+            return self._start(frame, "repair", newest, lifeboat=True)
         if self._repaired == (newest.plan.epoch, down_links):
             self._repair_by = None
-            return self._start(frame, "improve", newest) if self._should_improve(frame) else None
+            improves = not newest.ashore and self._should_improve(frame)
+            return self._start(frame, "improve", newest) if improves else None
         still_at = self._links_moved_at + max(GATHER_FRAMES, self._frames(RETURN_S[0]))
-        if self._repair_by is not None and frame < min(self._repair_by, still_at):
+        if self._busy("repair") or (self._repair_by is not None and frame < min(self._repair_by, still_at)):
             return None
-        if job := self._start(frame, "repair", newest):
-            self._repair_by = None
-        return job
+        self._repair_by = None
+        lifeboat = bool(newest.ashore) or self.distress.calls(frame, newest)
+        return self._start(frame, "repair", newest, lifeboat=lifeboat)
 
     def _adopt(self, done: PlanDone) -> None:
         self._received, self._floor = done.received, done.floor
@@ -119,6 +131,7 @@ class Policy:
 
     def _notice(self, frame: int, down_links: frozenset[Link]) -> None:
         served = self._received
+        self.distress.notice(frame, down_links)
         failure = not served or any(served[a] and served[b] for a, b in down_links - self._down_links)
         if failure and served:
             self._held_until = frame + self._frames(HOLD_DOWN_S)
@@ -144,23 +157,43 @@ class Policy:
     def _fits(self, commit: Commit | None) -> bool:
         return commit is not None and commit.mesh_fingerprint == self._mesh.fingerprint
 
+    def _busy(self, kind: str) -> bool:
+        return kind in self._lost_at or kind in self._results
+
     def _start(
-        self, frame: int, kind: Literal["first", "repair", "improve"], newest: Commit | None
+        self,
+        frame: int,
+        kind: Literal["first", "repair", "improve"],
+        newest: Commit | None,
+        *,
+        lifeboat: bool = False,
     ) -> PlanJob | None:
-        if kind in self._lost_at or kind in self._results:
+        if self._busy(kind):
             return None
         self._lost_at[kind] = frame + self._frames(LOST_JOB_S[kind])
         self._jobs += 1
         seed = self._jobs if newest else 0
-        job = PlanJob(kind, newest.plan if newest else None, self._beliefs.conditions(frame), seed)
+        plan = structs.replace(newest.ashore or newest.plan, epoch=newest.plan.epoch) if newest else None
+        job = PlanJob(kind, plan, self._beliefs.conditions(frame), seed, lifeboat=lifeboat)
         return self.shifts.brief(frame, newest, job) if newest and kind == "improve" else job
 
     def _commit(self, done: PlanDone, newest: Commit | None) -> Commit:
+        longest = max(done.lease_frames, newest.longest_lease_frames if newest else 0)
         return Commit(
             plan=structs.replace(done.plan, epoch=newest.plan.epoch + 1 if newest else 1),
             mesh_fingerprint=self._mesh.fingerprint,
-            lease_frames=done.lease_frames,
-            longest_lease_frames=max(done.lease_frames, newest.longest_lease_frames if newest else 0),
-            keyframe=done.gains,
+            lease_frames=longest if done.job.lifeboat else done.lease_frames,
+            longest_lease_frames=longest,
+            keyframe=done.gains or done.job.lifeboat or bool(newest and newest.ashore),
             down_links=done.job.conditions.down_links,
+            ashore=done.ashore,
         )
+
+
+def _differs(done: PlanDone, newest: Commit) -> bool:
+    """Whether a result is worth an epoch. In the lifeboat the tree means nothing."""
+    if done.lease_frames > newest.lease_frames or done.job.lifeboat != bool(newest.ashore):
+        return True
+    if done.job.lifeboat:
+        return any(new.slots != old.slots for new, old in zip(done.plan.rows, newest.plan.rows, strict=True))
+    return done.plan.rows != newest.plan.rows

@@ -17,11 +17,12 @@ from lanterncast.protocol.beacons import Beacons
 from lanterncast.protocol.cable import Feed, Report
 from lanterncast.protocol.clock import BOUND_STEPS
 from lanterncast.protocol.gossip import Gossip
-from lanterncast.protocol.notes import CHUNK, RESEND, SEATS, WANT, note, split_notes
+from lanterncast.protocol.notes import CHUNK, RESEND, WANT, WELCOME, note, split_notes
 from lanterncast.protocol.radio import DOZE, HEARD, INBOX, LISTEN, ORDER, RUN, SLEEP, STAND
 from lanterncast.protocol.seats import Seat, Usher, read_seat, seat_in
 from lanterncast.protocol.stream import REQUEST, LayerStream
 from lanterncast.protocol.tables import Tables
+from lanterncast.protocol.tempo import Tempo
 from lanterncast.protocol.transmitter import Transmitter
 from lanterncast.protocol.uplink import BY_PRIORITY, Reporter, Uplink
 from lanterncast.protocol.witness import Witness
@@ -62,6 +63,7 @@ class Relay:
         self.epoch = 0
         self.pictures = Reassembler(radio, layer_count)
         self._beacons = Beacons(radio, config.drift_ppm, gateway=config.gateway, discipline=config.discipline)
+        self._tempo = Tempo(radio, config.index, self._beacons.clock)
         self._tables = Tables()
         self._seat: Seat | None = None
         self._usher = Usher(radio)
@@ -93,7 +95,8 @@ class Relay:
             self._waited_frames = (local_ns - self._boot_ns) // self.config.radio.frame_ns
         if self._beacons.clock.frame_at(local_ns) > self._wake_frame + 1:
             self._lose_touch()  # this process was stopped
-        frame = self.frame = self._beacons.hear(inbox[INBOX.size : at], local_ns)
+        records = inbox[INBOX.size : at]
+        frame = self.frame = self._beacons.hear(records, local_ns)
         while self._feeds:
             self._take_feed(self._feeds.popleft())
         for _ in range(runs):
@@ -101,7 +104,7 @@ class Relay:
             at += RUN.size + size
             self._streams[layer - 1].receive(seq, inbox[at - size : at], sender, forwarded, frame)
         if at < len(inbox):
-            self._read_notes(inbox[at:])
+            self._read_notes(inbox[at:], records)
         return self._order(frame, frame + lead)
 
     def set_viewers(self, access_point: int, counts: Sequence[int]) -> None:
@@ -119,7 +122,10 @@ class Relay:
         self._feeds.append(feed)
 
     def take_report(self) -> Report | None:
-        return self._reporter.report(self._uplink, self.frame) if self._reporter else None
+        if self._reporter is None:
+            return None
+        blank = self._tables.layout is None
+        return self._reporter.report(self._uplink, self.frame, self._beacons.neighbours, blank=blank)
 
     def _take_feed(self, feed: Feed) -> None:
         if self._beacons.leases is not None:
@@ -132,13 +138,15 @@ class Relay:
             if 1 <= layer <= len(self._streams) and 0 < len(payload) <= self.config.radio.payload_bytes:
                 self._streams[layer - 1].receive(seq, payload, self.config.index, False, self.frame)
 
-    def _read_notes(self, notes: bytes) -> None:
+    def _read_notes(self, notes: bytes, records: bytes) -> None:
         for kind, body in split_notes(notes):
             if kind == CHUNK:
                 self._gossip.hear_chunk(body)
             elif kind == WANT:
                 self._gossip.hear_want(body)
-            elif kind == SEATS:
+            elif kind == WELCOME and body.startswith(b"\0"):
+                self._tempo.hear(body, records, self.frame)
+            elif kind == WELCOME:
                 self._sit(self._seat or read_seat(body, self.config.index))
             elif kind in BY_PRIORITY:
                 self._uplink.add(kind, body, self.frame)
@@ -170,6 +178,7 @@ class Relay:
             transmitter.request(self._gossip.want(frame, beacons.upstream))
 
         parts = [b""]
+        transmitter.tempo = self._tempo.note(due) if streaming or not to_turn else b""
         if streaming:
             transmitter.fill_stream(parts)
         offer = beacons.neighbours.up < seat.degree
@@ -198,6 +207,7 @@ class Relay:
         if tables.layout is None:
             return
         tables.retire(self.epoch)
+        self._gossip.retire(self.epoch)
         self._sit(seat_in(tables.layout, index))
         if first_table:
             seating_frames = self._usher.round_frames(tables.layout)

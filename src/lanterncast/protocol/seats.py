@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from lanterncast.model.mesh import MAX_RELAYS, Radio
 from lanterncast.model.plan import MAX_CYCLE_FRAMES
-from lanterncast.protocol.notes import MAX_BODY_BYTES, SEATS, note
+from lanterncast.protocol.notes import MAX_BODY_BYTES, WELCOME, note
 from lanterncast.protocol.radio import EVERYONE
 from lanterncast.protocol.tables import Layout
 
@@ -75,4 +75,4 @@ class Usher:
 def _page(layout: Layout, first: int, count: int, addressee: int) -> bytes:
     span = slice(first, first + count)
     turns = b"".join(map(TURN.pack, layout.turn_phases[span], layout.turn_slots[span]))
-    return note(SEATS, addressee, PAGE.pack(layout.cycle_frames, first) + turns)
+    return note(WELCOME, addressee, PAGE.pack(layout.cycle_frames, first) + turns)

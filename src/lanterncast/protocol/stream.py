@@ -45,7 +45,7 @@ class LayerStream:
         self.source = 0
         self.asks = 0
         """Requests made since a hole was last filled."""
-        self._layer, self._slots, self._stride = layer, slots, radio.payload_bytes
+        self._layer, self.slots, self._stride = layer, slots, radio.payload_bytes
         self._late_frames = radio.frames(NEARLY_LATE_S)
         self._pictures = pictures
         self._expected = -1
@@ -86,7 +86,7 @@ class LayerStream:
             history, oldest = self._history, self._expected - self._history_span
             while history and history[0][0] < oldest:
                 history.popleft()
-            if len(self.queue) > SLOWER_PATH_FRAMES * self._slots:
+            if len(self.queue) > SLOWER_PATH_FRAMES * self.slots:
                 self._shed_if_late(frame)
 
     def review_holes(self, frame: int) -> bool:
@@ -142,7 +142,7 @@ class LayerStream:
         What is shed is never resent, or the neighbours' requests would put it straight back.
         """
         waiting = len(self.queue) - max(0, self._top - self._expected)
-        if frame - self._pictures.encoded_frame(self._layer) + waiting / self._slots > self._late_frames:
+        if frame - self._pictures.encoded_frame(self._layer) + waiting / self.slots > self._late_frames:
             self._shed_below = max(self.queue)[0] + 1
             self.queue.clear()
 

@@ -9,13 +9,14 @@ the checkpoints, so neighbours offer the same bytes and a newcomer can take some
 """
 
 import zlib
+from collections import Counter
 from typing import Annotated
 
 import msgspec
 from msgspec import Meta, Struct
 
 from lanterncast.model.mesh import MAX_LAYERS
-from lanterncast.model.plan import MAX_CYCLE_FRAMES, Slots
+from lanterncast.model.plan import MAX_CYCLE_FRAMES, Slots, Turn
 
 MAX_DELTAS = 32
 MAX_BULLETIN_BYTES = 4 << 20
@@ -37,10 +38,21 @@ class Layout(Struct, frozen=True, array_like=True):
     degrees: list[int]
 
 
-class Snapshot(Struct, frozen=True, array_like=True, tag=0):
+class Snapshot(Struct, frozen=True):
     epoch: _Epoch
     layout: Layout
     rows: list[_Slots]
+
+
+class _PackedSnapshot(Struct, frozen=True, array_like=True, tag=0):
+    """Relays with the same turn mostly have the same slots: none, or in the lifeboat those of the turn."""
+
+    epoch: _Epoch
+    layout: Layout
+    usual: list[_Slots]
+    """For each turn that is held, in order."""
+    rows: list[_Slots | None]
+    """None for a relay whose slots are usual."""
 
 
 class Delta(Struct, frozen=True, array_like=True, tag=1):
@@ -53,24 +65,44 @@ class Delta(Struct, frozen=True, array_like=True, tag=1):
 Bulletin = tuple[int, bytes]
 """An epoch, and its encoded snapshot or delta."""
 
-_decoder = msgspec.msgpack.Decoder(Snapshot | Delta)
+_decoder = msgspec.msgpack.Decoder(_PackedSnapshot | Delta)
 
 
 def encode(content: Snapshot | Delta) -> bytes:
-    return zlib.compress(msgspec.msgpack.encode(content), 9)
+    # Short blocks give each list its own Huffman code, and these lists have few repeats worth seeking.
+    deflater = zlib.compressobj(9, zlib.DEFLATED, -zlib.MAX_WBITS, memLevel=3, strategy=zlib.Z_FILTERED)
+    data = msgspec.msgpack.encode(_pack(content) if isinstance(content, Snapshot) else content)
+    return deflater.compress(data) + deflater.flush()
 
 
 def decode(data: bytes) -> Snapshot | Delta | None:
     try:
-        content: Snapshot | Delta = _decoder.decode(zlib.decompressobj().decompress(data, MAX_BULLETIN_BYTES))
-    except (zlib.error, msgspec.DecodeError):
+        content = _decoder.decode(zlib.decompressobj(-zlib.MAX_WBITS).decompress(data, MAX_BULLETIN_BYTES))
+        return _unpack(content) if isinstance(content, _PackedSnapshot) else content
+    except (zlib.error, ValueError):
         return None
-    if isinstance(content, Snapshot):
-        layout = content.layout
-        sizes = {len(part) for part in (content.rows, layout.turn_phases, layout.turn_slots, layout.degrees)}
-        if len(sizes) > 1:
-            return None
-    return content
+
+
+def _pack(snapshot: Snapshot) -> _PackedSnapshot:
+    turns = _turns(snapshot.layout)
+    counts: dict[Turn, Counter[Slots]] = {turn: Counter() for turn in sorted(set(turns))}
+    for turn, row in zip(turns, snapshot.rows, strict=True):
+        counts[turn][row] += 1
+    usual = {turn: max(rows, key=lambda row: (rows[row], not row)) for turn, rows in counts.items()}
+    unusual = [None if row == usual[turn] else row for turn, row in zip(turns, snapshot.rows, strict=True)]
+    return _PackedSnapshot(snapshot.epoch, snapshot.layout, list(usual.values()), unusual)
+
+
+def _unpack(packed: _PackedSnapshot) -> Snapshot:
+    """Raises `ValueError` if the lists do not match."""
+    layout, turns = packed.layout, _turns(packed.layout)
+    usual = dict(zip(sorted(set(turns)), packed.usual, strict=True))
+    entries = zip(turns, packed.rows, layout.degrees, strict=True)
+    return Snapshot(packed.epoch, layout, [usual[turn] if row is None else row for turn, row, _ in entries])
+
+
+def _turns(layout: Layout) -> list[Turn]:
+    return list(zip(layout.turn_phases, layout.turn_slots, strict=True))
 
 
 class Tables:
@@ -80,6 +112,8 @@ class Tables:
         self.layout: Layout | None = None
         self.rows: dict[int, list[Slots]] = {}
         self.newest = 0
+        self.fresh_start = 0
+        """The epoch of the last snapshot that was taken. Once it runs, nobody needs an earlier bulletin."""
         self._checkpoints: list[int] = []
         self._snapshot: Bulletin = (0, b"")
         self._deltas: dict[int, Bulletin] = {}
@@ -93,7 +127,7 @@ class Tables:
             return 0
         if isinstance(content, Snapshot):
             self.layout, self.newest = content.layout, content.epoch
-            self.rows[content.epoch] = content.rows
+            self.rows[content.epoch], self.fresh_start = content.rows, content.epoch
             self._checkpoints, self._snapshot, self._deltas = [content.epoch], (content.epoch, data), {}
         elif content.base < content.epoch:
             self._early[content.base] = (content, data)

@@ -1,7 +1,7 @@
 """Filling a relay's slots: video first, and notes in the bytes that it leaves.
 
 The one exception is a chunk of a new slot table, which borrows a slot of the relay's top layer. The packet
-that it displaces follows in that layer's headroom.
+that it displaces follows in that layer's headroom. A pile of facts takes a slot too, but only a spare one.
 """
 
 from lanterncast.model.mesh import HEADER_BYTES, Radio
@@ -9,7 +9,7 @@ from lanterncast.model.plan import Slots
 from lanterncast.protocol.gossip import Gossip
 from lanterncast.protocol.radio import BEACON, ENTRY, FORWARD, LINK_HEADER_BYTES, SEND
 from lanterncast.protocol.stream import LayerStream
-from lanterncast.protocol.uplink import BY_PRIORITY, URGENT, Uplink
+from lanterncast.protocol.uplink import BY_PRIORITY, UNHURRIED_FACTS, URGENT, Uplink
 
 PIGGYBACK_BYTES = HEADER_BYTES - LINK_HEADER_BYTES
 MAX_REQUESTS = 16
@@ -19,6 +19,8 @@ class Transmitter:
     def __init__(self, radio: Radio, streams: list[LayerStream], gossip: Gossip, uplink: Uplink) -> None:
         self.slot_count = 0
         self.next_hop: int | None = None
+        self.tempo = b""
+        """A note that is true only of the order being filled, and goes in it if there is room."""
         self._requests: list[bytes] = []
         self._whole_bytes = radio.slot_bytes - LINK_HEADER_BYTES
         self._streams, self._gossip, self._uplink = streams, gossip, uplink
@@ -41,12 +43,17 @@ class Transmitter:
     def fill_stream(self, parts: list[bytes]) -> None:
         """Appends an entry for each stream slot; the first goes with the beacon."""
         beacon_bytes, top = BEACON.size, len(self._layers)
-        talking = bool(self._requests) or (self._uplink.waiting > 0 and self.next_hop is not None)
+        talking = bool(self._requests or self.tempo) or (
+            self._uplink.waiting > 0 and self.next_hop is not None
+        )
         for layer, stream, slots, forward_from in self._layers:
             for position, slot in enumerate(slots):
                 if layer == top and self._gossip.queued:
                     notes = self._gossip.push(self._whole_bytes - beacon_bytes)
                     notes += self._notes(self._whole_bytes - beacon_bytes - len(notes))
+                    parts += ENTRY.pack(slot, layer, SEND, 0, len(notes), 0), notes
+                elif position == stream.slots and talking and self._swamped(stream):
+                    notes = self._notes(self._whole_bytes)
                     parts += ENTRY.pack(slot, layer, SEND, 0, len(notes), 0), notes
                 elif stream.queue or talking:
                     notes = self._notes(PIGGYBACK_BYTES - beacon_bytes) if talking else b""
@@ -59,6 +66,10 @@ class Transmitter:
                     beacon_bytes = 0
                     break
                 beacon_bytes = 0
+
+    def _swamped(self, stream: LayerStream) -> bool:
+        """Facts are piling up, and no video waits for a slot that is only there for resending."""
+        return self._uplink.waiting > UNHURRIED_FACTS and self.next_hop is not None and not stream.queue
 
     def behind(self) -> bool:
         """Whether something still waits that the next frame's stream slots could carry."""
@@ -87,6 +98,8 @@ class Transmitter:
         )
         while self._requests and len(notes) + len(self._requests[0]) <= room:
             notes += self._requests.pop(0)
+        if self.tempo and len(notes) + len(self.tempo) <= room:
+            notes, self.tempo = notes + self.tempo, b""
         if carrying and self.next_hop is not None:
             notes += self._uplink.take(room - len(notes), self.next_hop, kinds)
         return notes

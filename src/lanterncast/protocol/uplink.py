@@ -1,7 +1,7 @@
 """Carrying facts to a gateway, on a fixed budget.
 
-Invariant: facts use only turns and the bytes that video leaves in a packet, alerts always go first, and a
-relay holds at most one fact on each subject. So a storm of asks can delay nothing but itself.
+Invariant: facts use only turns, idle spare slots and the bytes that video leaves in a packet, alerts always
+go first, and a relay holds at most one fact on each subject. So a storm of asks can delay nothing but itself.
 
 The route needs no tree. Every beacon says how old its sender's latest *pulse* from a gateway is, and facts
 go to the neighbour that last brought a newer one. Pulses only come from gateways, so the route has no
@@ -12,6 +12,7 @@ from collections import deque
 
 from lanterncast.protocol.cable import Fact, Report
 from lanterncast.protocol.facts import frame_of, read_fact, split_facts, subject
+from lanterncast.protocol.neighbours import Neighbours
 from lanterncast.protocol.notes import ALERTS, ALL_GOOD, ASKS, MAX_BODY_BYTES, ROSTER, note
 from lanterncast.protocol.radio import NOTE
 
@@ -76,8 +77,9 @@ class Reporter:
         self._known: dict[tuple[int, bytes], Fact] = {}
         self._replay: deque[tuple[int, bytes]] = deque()
         self._report_frame = -REPORT_EVERY_FRAMES
+        self._loss = 0.0
 
-    def report(self, uplink: Uplink, frame: int) -> Report | None:
+    def report(self, uplink: Uplink, frame: int, neighbours: Neighbours, *, blank: bool) -> Report | None:
         facts: list[Fact] = []
         for kind, data in uplink.drain() if uplink.waiting else ():
             key, fact = (kind, subject(kind, data)), read_fact(kind, data, frame, self._layer_count)
@@ -85,10 +87,11 @@ class Reporter:
                 self._known[key] = fact
                 facts.append(fact)
         if frame - self._report_frame >= REPORT_EVERY_FRAMES:
+            self._loss = neighbours.least_loss(frame - self._report_frame)
             self._report_frame = frame
             self._replay = self._replay or deque(self._known)
             share = min(len(self._replay), len(self._known) * REPORT_EVERY_FRAMES // REPLAY_FRAMES + 1)
             facts += [self._known[self._replay.popleft()] for _ in range(share)]
         elif not facts:
             return None
-        return Report(self._gateway, frame, facts)
+        return Report(self._gateway, frame, facts, blank, self._loss)

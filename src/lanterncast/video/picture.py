@@ -11,6 +11,7 @@ GAP_S = 0.25
 """A longer gap between two pictures is a break, which only a keyframe ends."""
 TARGET_SHARE = 0.84
 """The share of each layer's budget that the encoder aims for. The rest is for bursts and repair."""
+MOST_EXTRA_KEYFRAMES = 2
 _KEYFRAME_SPACING_TICKS = 7
 """A forced keyframe keeps this far from its neighbours, so that two bursts never queue up together."""
 
@@ -34,19 +35,19 @@ def tick_at(radio: Radio, frame: int) -> int:
     return frame * radio.frame_ns * PICTURES_PER_S // 1_000_000_000
 
 
-def last_extra_keyframe_tick(tick: int) -> int:
-    """The last of this second at which a request can still be met."""
-    return tick - tick % PICTURES_PER_S + PICTURES_PER_S - _KEYFRAME_SPACING_TICKS
+def spaces_keyframes_evenly(tick: int) -> bool:
+    """Whether an extra keyframe here leaves the shortest gaps, if all that are allowed are wanted."""
+    return tick % PICTURES_PER_S != 0 and tick % (PICTURES_PER_S // (MOST_EXTRA_KEYFRAMES + 1)) == 0
 
 
 class KeyframeSchedule:
-    """A keyframe on every whole second of air time, and at most one more in between, on request."""
+    """A keyframe on every whole second of air time, and at most two more in between, on request."""
 
     def __init__(self) -> None:
         self._tick: int | None = None
         self._keyframe_tick = 0
         self._requested = False
-        self._forced = False
+        self._forced = 0
 
     def request(self) -> None:
         self._requested = True
@@ -55,9 +56,9 @@ class KeyframeSchedule:
         """Call once for each picture, in order."""
         previous, self._tick = self._tick, tick
         if previous is None or tick // PICTURES_PER_S != previous // PICTURES_PER_S:
-            self._forced = False
+            self._forced = 0
         elif tick - previous > GAP_S * PICTURES_PER_S or (self._requested and self._may_force(tick)):
-            self._forced = True
+            self._forced += 1
         else:
             return False
         self._keyframe_tick, self._requested = tick, False
@@ -65,4 +66,4 @@ class KeyframeSchedule:
 
     def _may_force(self, tick: int) -> bool:
         nearest = min(tick - self._keyframe_tick, -tick % PICTURES_PER_S)
-        return not self._forced and nearest >= _KEYFRAME_SPACING_TICKS
+        return self._forced < MOST_EXTRA_KEYFRAMES and nearest >= _KEYFRAME_SPACING_TICKS

@@ -23,7 +23,7 @@ CLIP_SECONDS = 10
 """Of the built-in picture."""
 MAX_CLIP_SECONDS = 30
 CLIP_GROUP_TICKS = PICTURES_PER_S // 2
-"""A clip cannot make a keyframe on request, so it always has the extra one that a repair may ask for."""
+"""A clip cannot make a keyframe on request, so it always has an extra one."""
 MAX_CACHED_CLIPS = 8
 WARN_EVERY_TICKS = 20 * PICTURES_PER_S
 

@@ -1,0 +1,103 @@
+"""When the leader gives up repairing and launches the lifeboat (`planner.lifeboat`), and when it comes back.
+
+A repair routes round the failures that have been reported, but a dark district reports slowly, and a repair
+takes a lease to start. When failures come in numbers, one repair only uncovers the need for the next.
+The lifeboat needs no reports, and while it runs every relay reports quickly. Its price is the upper layers.
+
+Invariant: this only chooses between two valid plans, so a wrong guess costs time or quality and nothing else.
+"""
+
+import os
+from collections import deque
+
+from lanterncast.model.mesh import Link, Mesh
+from lanterncast.model.plan import Conditions
+from lanterncast.model.score import stranded
+from lanterncast.protocol.beliefs import Beliefs
+from lanterncast.protocol.cable import Commit, HeadEndStatus
+
+PATIENCE_S = float(os.environ.get("PAT", 0.5))
+"""A relay that still needs a repair this long after it first did has no time left for one more after that."""
+RECOVERY_S = 2.0
+"""After the last repair that a relay needed, it has its picture back within this long."""
+MASS_LINKS, MASS_S = int(os.environ.get("MASS", 100)), 1.0
+RETURNING_RELAYS = int(os.environ.get("RET", 100))
+"""So many would take longer to fetch an ordinary table, hop by hop, than the lifeboat takes to start."""
+HEAVY_LOSS, LASTING_LOSS, POOR_LINKS = 0.11, 0.09, 10
+"""An ordinary plan still brings the base layer at 10% loss, and no longer at 15%. The best link reads low."""
+LAUNCH_S = 1.0
+"""A run's own launch has time to light up with its ordinary plan."""
+RELIGHT_S = 1.0
+"""The head-end is kept waiting no longer than this, in case the lifeboat's job is lost."""
+STAY_S, CALM_S, LONGEST_STAY_S = float(os.environ.get("STAY", 1.0)), 0.3, 8.0
+
+
+class Distress:
+    def __init__(self, mesh: Mesh, beliefs: Beliefs) -> None:
+        self._mesh, self._beliefs, self._frames = mesh, beliefs, mesh.radio.frames
+        self._stranded: dict[int, tuple[int, int]] = {}
+        """When each relay was first and last found without the base layer."""
+        self._broken: frozenset[Link] = frozenset()
+        """The links that are down, and not merely poor."""
+        self._breaks: deque[int] = deque(maxlen=MASS_LINKS)
+        self._broken_moved_at = self._relit_at = 0
+        self._blank = False
+        self._stay_from: int | None = None
+
+    def notice(self, frame: int, down_links: frozenset[Link]) -> None:
+        broken = down_links - self._beliefs.poor_links()
+        if broken != self._broken:
+            self._breaks.extend([frame] * len(broken - self._broken))
+            self._broken, self._broken_moved_at = broken, frame
+
+    def relights(self, frame: int, newest: Commit, head_end: HeadEndStatus | None) -> bool:
+        """Whether the mesh and the head-end have rebooted together, and are waiting for the lifeboat."""
+        reports = self._beliefs.gateway_reports()
+        blank = (
+            bool(reports) and all(report.blank for report in reports) and not (head_end and head_end.epoch)
+        )
+        if blank and not self._blank:
+            self._relit_at, self._stay_from = frame, None
+        self._blank = blank
+        in_time = self._frames(LAUNCH_S) < frame < self._relit_at + self._frames(RELIGHT_S)
+        return blank and in_time and not newest.ashore
+
+    def land(self) -> None:
+        self._stay_from = None
+
+    def calls(self, frame: int, newest: Commit) -> bool:
+        """Whether the repair that is due should be the lifeboat."""
+        mesh, recent = self._mesh, frame - self._frames(RECOVERY_S)
+        known = self._stranded = {relay: span for relay, span in self._stranded.items() if span[1] > recent}
+        dark = stranded(mesh, newest.plan, self._broken)
+        for relay in dark:
+            known[relay] = (known[relay][0] if relay in known else frame, frame)
+        mass = len(self._breaks) == MASS_LINKS and frame - self._breaks[0] <= self._frames(MASS_S)
+        if any(mass or frame - known[relay][0] >= self._frames(PATIENCE_S) for relay in dark):
+            return True
+        returning = mesh.hops(self._broken).keys() - mesh.hops(newest.down_links).keys()
+        return len(returning) >= RETURNING_RELAYS
+
+    def over(self, frame: int, newest: Commit) -> bool:
+        """Whether to leave the lifeboat, which `newest` is."""
+        if self._stay_from is None:
+            self._stay_from = frame + newest.lease_frames
+        if self.lossy(LASTING_LOSS):
+            self._stay_from = max(self._stay_from, frame)
+        self._stranded.clear()
+        self._breaks.clear()
+        stayed, calm = frame - self._stay_from, frame - self._broken_moved_at >= self._frames(CALM_S)
+        if stayed >= self._frames(LONGEST_STAY_S):
+            return True
+        return stayed >= self._frames(STAY_S) and calm and self._beliefs.surveyed(self._relit_at)
+
+    def missed(self, frame: int, conditions: Conditions) -> bool:
+        """Whether a way back that was planned for these conditions has been overtaken by a failure."""
+        overdue = frame - (self._stay_from or frame) >= self._frames(LONGEST_STAY_S)
+        return not overdue and not self._broken <= conditions.down_links
+
+    def lossy(self, loss: float = HEAVY_LOSS) -> bool:
+        """Under heavy loss few reports get through, so the gateways' own counts stand for the mesh."""
+        reports = self._beliefs.gateway_reports()
+        heavy = bool(reports) and all(report.loss >= loss for report in reports)
+        return heavy and len(self._beliefs.poor_links()) >= min(POOR_LINKS, len(self._mesh.links) // 2)

@@ -19,7 +19,7 @@ from lanterncast.simulation.random_runs import draw_run
 from lanterncast.simulation.swarm import MOST_RELAYS
 
 model_for = functools.cache(costs.PlanningCosts)
-timings = {"first": [], "repair": [], "improve": []}
+timings = {"first": [], "lifeboat": [], "repair": [], "improve": []}
 
 
 def timed_job(mesh, job, options):
@@ -40,7 +40,7 @@ def main():
     for mesh, scenario, planner in runs:
         with tempfile.TemporaryDirectory() as out, RecordWriter(out, mesh, mode="simulate") as record:
             simulation.Simulation(mesh, scenario, record, simulation.Options(planner=planner)).play()
-    for kind in ("repair", "improve"):
+    for kind in filter(timings.get, ("lifeboat", "repair", "improve")):
         took, charged = zip(*timings[kind], strict=True)
         figures = {
             "jobs": len(took),

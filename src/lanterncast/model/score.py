@@ -84,9 +84,9 @@ def received_layers(mesh: Mesh, plan: Plan, down_links: Container[Link] = ()) ->
     return received
 
 
-def heard_layers(mesh: Mesh, plan: Plan, down_links: Container[Link] = ()) -> list[int]:
+def heard_layers(mesh: Mesh, plan: Plan, down_links: Container[Link] = (), most: int = 0) -> list[int]:
     """For each relay, the layers that reach it from any neighbour, as in a running mesh before a repair."""
-    top = len(mesh.layers)
+    top = most or len(mesh.layers)
     heard = [top if site.gateway else 0 for site in mesh.relays]
     for layers in range(top, 0, -1):
         reached = [relay for relay, count in enumerate(heard) if count >= layers]
@@ -101,7 +101,7 @@ def heard_layers(mesh: Mesh, plan: Plan, down_links: Container[Link] = ()) -> li
 
 def stranded(mesh: Mesh, plan: Plan, down_links: Container[Link]) -> list[int]:
     """The relays with access points that links still join to a gateway, but that hear no layer."""
-    heard = heard_layers(mesh, plan, down_links)
+    heard = heard_layers(mesh, plan, down_links, most=1)
     return [relay for relay in mesh.hops(down_links) if not heard[relay] and mesh.access_points_at[relay]]
 
 

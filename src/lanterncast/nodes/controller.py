@@ -19,7 +19,7 @@ from lanterncast.protocol.cable import Committed, Heartbeat, Message
 from lanterncast.protocol.controller import Controller
 from lanterncast.protocol.effects import Answer, Effect, PlanJob, ReadStore, SwapStore
 
-NICENESS = {"first": 0, "repair": 0, "improve": 10}
+NICENESS = {"first": 0, "lifeboat": 0, "repair": 0, "improve": 10}
 """Each kind of job has a process to itself, so a repair waits behind no other kind."""
 
 

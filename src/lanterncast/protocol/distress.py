@@ -16,8 +16,10 @@ from lanterncast.model.score import stranded
 from lanterncast.protocol.beliefs import Beliefs
 from lanterncast.protocol.cable import Commit, HeadEndStatus
 
-PATIENCE_S = float(os.environ.get("PAT", 0.5))
+PATIENCE_S = float(os.environ.get("PAT", 0.4))
 """A relay that still needs a repair this long after it first did has no time left for one more after that."""
+LOOK_S = 0.05
+MINDARK = int(os.environ.get("MINDARK", 1))
 RECOVERY_S = 2.0
 """After the last repair that a relay needed, it has its picture back within this long."""
 MASS_LINKS, MASS_S = int(os.environ.get("MASS", 100)), 1.0
@@ -40,15 +42,15 @@ class Distress:
         self._broken: frozenset[Link] = frozenset()
         """The links that are down, and not merely poor."""
         self._breaks: deque[int] = deque(maxlen=MASS_LINKS)
-        self._broken_moved_at = self._relit_at = 0
-        self._blank = False
+        self._broken_moved_at = self._relit_at = self._looked_at = 0
+        self._blank = self._unsettled = False
         self._stay_from: int | None = None
 
     def notice(self, frame: int, down_links: frozenset[Link]) -> None:
         broken = down_links - self._beliefs.poor_links()
         if broken != self._broken:
             self._breaks.extend([frame] * len(broken - self._broken))
-            self._broken, self._broken_moved_at = broken, frame
+            self._broken, self._broken_moved_at, self._unsettled = broken, frame, True
 
     def relights(self, frame: int, newest: Commit, head_end: HeadEndStatus | None) -> bool:
         """Whether the mesh and the head-end have rebooted together, and are waiting for the lifeboat."""
@@ -66,14 +68,22 @@ class Distress:
         self._stay_from = None
 
     def calls(self, frame: int, newest: Commit) -> bool:
-        """Whether the repair that is due should be the lifeboat."""
+        """Whether to launch the lifeboat."""
+        if self._lossy(HEAVY_LOSS):
+            return True
+        if not self._unsettled or frame < self._looked_at + self._frames(LOOK_S):
+            return False
         mesh, recent = self._mesh, frame - self._frames(RECOVERY_S)
         known = self._stranded = {relay: span for relay, span in self._stranded.items() if span[1] > recent}
         dark = stranded(mesh, newest.plan, self._broken)
+        self._unsettled, self._looked_at = bool(dark), frame
         for relay in dark:
             known[relay] = (known[relay][0] if relay in known else frame, frame)
         mass = len(self._breaks) == MASS_LINKS and frame - self._breaks[0] <= self._frames(MASS_S)
-        if any(mass or frame - known[relay][0] >= self._frames(PATIENCE_S) for relay in dark):
+        if any(
+            (mass and len(dark) >= MINDARK) or frame - known[relay][0] >= self._frames(PATIENCE_S)
+            for relay in dark
+        ):
             return True
         returning = mesh.hops(self._broken).keys() - mesh.hops(newest.down_links).keys()
         return len(returning) >= RETURNING_RELAYS
@@ -82,7 +92,7 @@ class Distress:
         """Whether to leave the lifeboat, which `newest` is."""
         if self._stay_from is None:
             self._stay_from = frame + newest.lease_frames
-        if self.lossy(LASTING_LOSS):
+        if self._lossy(LASTING_LOSS):
             self._stay_from = max(self._stay_from, frame)
         self._stranded.clear()
         self._breaks.clear()
@@ -96,7 +106,7 @@ class Distress:
         overdue = frame - (self._stay_from or frame) >= self._frames(LONGEST_STAY_S)
         return not overdue and not self._broken <= conditions.down_links
 
-    def lossy(self, loss: float = HEAVY_LOSS) -> bool:
+    def _lossy(self, loss: float) -> bool:
         """Under heavy loss few reports get through, so the gateways' own counts stand for the mesh."""
         reports = self._beliefs.gateway_reports()
         heavy = bool(reports) and all(report.loss >= loss for report in reports)

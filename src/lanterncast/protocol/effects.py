@@ -7,6 +7,8 @@ from msgspec import Struct
 from lanterncast.model.plan import Conditions, Plan
 from lanterncast.protocol.cable import Commit, Committed, Heartbeat
 
+JobKind = Literal["first", "lifeboat", "repair", "improve"]
+
 
 class Head(Struct, frozen=True):
     """The one key that every write swaps, so that a deposed leader can commit nothing."""
@@ -49,9 +51,9 @@ class StoreFailed(Struct, frozen=True):
 
 
 class PlanJob(Struct, frozen=True):
-    """Answered by `PlanDone`. A repair must never wait behind a job of another kind."""
+    """Answered by `PlanDone`. No job may wait behind one of another kind."""
 
-    kind: Literal["first", "repair", "improve"]
+    kind: JobKind
     plan: Plan | None
     conditions: Conditions
     seed: int
@@ -61,8 +63,6 @@ class PlanJob(Struct, frozen=True):
     """A shift that was planned for other links. It is mended, or given up, with no new search."""
     renew: bool = False
     """The improvement is a fresh plan if the running one is worn, and otherwise nothing."""
-    lifeboat: bool = False
-    """The repair is a lifeboat made from `plan`."""
 
 
 class PlanDone(Struct, frozen=True):

@@ -39,7 +39,7 @@ class BrokenPlan(Exception):
 
 
 def run_job(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> PlanDone:
-    if job.plan is not None and job.lifeboat:
+    if job.plan is not None and job.kind == "lifeboat":
         return _launch(mesh, job.plan, job)
     if job.plan is None:
         plan = _first_plan(mesh, job, options)

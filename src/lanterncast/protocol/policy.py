@@ -6,15 +6,13 @@ proposal was planned from the newest commit, and takes the next epoch. While tha
 (`distress`), repairs start from the plan that it left, and nothing is improved.
 """
 
-from typing import Literal
-
 from msgspec import structs
 
 from lanterncast.model.mesh import Link, Mesh
 from lanterncast.protocol.beliefs import Beliefs
 from lanterncast.protocol.cable import Commit
 from lanterncast.protocol.distress import Distress
-from lanterncast.protocol.effects import PlanDone, PlanJob
+from lanterncast.protocol.effects import JobKind, PlanDone, PlanJob
 from lanterncast.protocol.shifts import Shifts
 
 GATHER_FRAMES = 3
@@ -24,6 +22,8 @@ RETURN_S = (0.15, 0.2)
 
 A rebooting district is heard link by link, and squeezing it through the first would cost others layers.
 """
+LAUNCH_S = 0.3
+"""For this long after asking for the lifeboat no other job starts, since its epoch would only be in the way."""
 CALM_S = 0.3
 HOLD_DOWN_S = 3.0
 """After a failure that spares the floor, so as not to rebuild the reserve round a relay that reboots."""
@@ -31,7 +31,7 @@ RAISE_GAP_S = 0.2
 """The least time between two improvements, when a raised ask is waiting."""
 IMPROVE_GAP_S = (0.5, 8.0)
 """The time between two improvements otherwise: it doubles while they find nothing."""
-LOST_JOB_S = {"first": 600.0, "repair": 2.0, "improve": 20.0}
+LOST_JOB_S = {"first": 600.0, "lifeboat": 2.0, "repair": 2.0, "improve": 20.0}
 """A job is given up after this long, in case its worker has died."""
 
 
@@ -56,6 +56,7 @@ class Policy:
         self._improved_at = 0
         self._improve_gap_s = IMPROVE_GAP_S[0]
         self._raise_waiting = False
+        self._launched_at: int | None = None
         self._jobs = 0
 
     def finish(self, frame: int, done: PlanDone) -> None:
@@ -74,12 +75,13 @@ class Policy:
             return self._commit(first, newest)
         assert newest is not None
         self._results.pop("first", None)
-        for kind in ("repair", "improve"):
+        for kind in ("lifeboat", "repair", "improve"):
             done = self._results.pop(kind, None)
             if done is None or done.job.plan is None:
                 continue
             moved = kind == "improve" and done.job.conditions.down_links != self._beliefs.down_links(frame)
-            if moved or done.job.plan.epoch != newest.plan.epoch:
+            launches = kind == "lifeboat" and self._launched_at is not None and not newest.ashore
+            if moved or (done.job.plan.epoch != newest.plan.epoch and not launches):
                 self.shifts.overtaken(frame, done)
                 continue
             if kind == "improve" and not self.shifts.admit(frame, newest, done):
@@ -110,20 +112,26 @@ class Policy:
         down_links = self._beliefs.down_links(frame)
         if down_links is not self._down_links:
             self._notice(frame, down_links)
-        if newest.ashore and self.distress.over(frame, newest):
-            return self._start(frame, "repair", newest)
-        if not newest.ashore and (relights or self.distress.lossy()):
-            return self._start(frame, "repair", newest, lifeboat=True)
-        if self._repaired == (newest.plan.epoch, down_links):
-            self._repair_by = None
-            improves = not newest.ashore and self._should_improve(frame)
-            return self._start(frame, "improve", newest) if improves else None
-        still_at = self._links_moved_at + max(GATHER_FRAMES, self._frames(RETURN_S[0]))
-        if self._busy("repair") or (self._repair_by is not None and frame < min(self._repair_by, still_at)):
+        repaired = self._repaired == (newest.plan.epoch, down_links)
+        if newest.ashore:
+            self._launched_at = None
+            if self.distress.over(frame, newest):
+                return self._start(frame, "repair", newest)
+            return None if repaired else self._start(frame, "lifeboat", newest)
+        if not self._busy("lifeboat") and (relights or self.distress.calls(frame, newest)):
+            self._launched_at = frame
+            return self._start(frame, "lifeboat", newest)
+        if self._launched_at is not None and frame < self._launched_at + self._frames(LAUNCH_S):
             return None
-        self._repair_by = None
-        lifeboat = bool(newest.ashore) or self.distress.calls(frame, newest)
-        return self._start(frame, "repair", newest, lifeboat=lifeboat)
+        if repaired:
+            self._repair_by = None
+            return self._start(frame, "improve", newest) if self._should_improve(frame) else None
+        still_at = self._links_moved_at + max(GATHER_FRAMES, self._frames(RETURN_S[0]))
+        if self._repair_by is not None and frame < min(self._repair_by, still_at):
+            return None
+        if job := self._start(frame, "repair", newest):
+            self._repair_by = None
+        return job
 
     def _adopt(self, done: PlanDone) -> None:
         self._received, self._floor = done.received, done.floor
@@ -160,21 +168,14 @@ class Policy:
     def _busy(self, kind: str) -> bool:
         return kind in self._lost_at or kind in self._results
 
-    def _start(
-        self,
-        frame: int,
-        kind: Literal["first", "repair", "improve"],
-        newest: Commit | None,
-        *,
-        lifeboat: bool = False,
-    ) -> PlanJob | None:
+    def _start(self, frame: int, kind: JobKind, newest: Commit | None) -> PlanJob | None:
         if self._busy(kind):
             return None
         self._lost_at[kind] = frame + self._frames(LOST_JOB_S[kind])
         self._jobs += 1
         seed = self._jobs if newest else 0
         plan = structs.replace(newest.ashore or newest.plan, epoch=newest.plan.epoch) if newest else None
-        job = PlanJob(kind, plan, self._beliefs.conditions(frame), seed, lifeboat=lifeboat)
+        job = PlanJob(kind, plan, self._beliefs.conditions(frame), seed)
         return self.shifts.brief(frame, newest, job) if newest and kind == "improve" else job
 
     def _commit(self, done: PlanDone, newest: Commit | None) -> Commit:
@@ -182,9 +183,9 @@ class Policy:
         return Commit(
             plan=structs.replace(done.plan, epoch=newest.plan.epoch + 1 if newest else 1),
             mesh_fingerprint=self._mesh.fingerprint,
-            lease_frames=longest if done.job.lifeboat else done.lease_frames,
+            lease_frames=longest if done.ashore else done.lease_frames,
             longest_lease_frames=longest,
-            keyframe=done.gains or done.job.lifeboat or bool(newest and newest.ashore),
+            keyframe=done.gains or bool(done.ashore or (newest and newest.ashore)),
             down_links=done.job.conditions.down_links,
             ashore=done.ashore,
         )
@@ -192,8 +193,8 @@ class Policy:
 
 def _differs(done: PlanDone, newest: Commit) -> bool:
     """Whether a result is worth an epoch. In the lifeboat the tree means nothing."""
-    if done.lease_frames > newest.lease_frames or done.job.lifeboat != bool(newest.ashore):
+    if done.lease_frames > newest.lease_frames or bool(done.ashore) != bool(newest.ashore):
         return True
-    if done.job.lifeboat:
+    if done.ashore:
         return any(new.slots != old.slots for new, old in zip(done.plan.rows, newest.plan.rows, strict=True))
     return done.plan.rows != newest.plan.rows

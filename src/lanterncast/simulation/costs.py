@@ -23,7 +23,7 @@ HEAD_END_START_S = 0.5
 
 JOB_S = {
     "repair": (0.02, 0.04),
-    "lifeboat": (0.0, 0.02),
+    "lifeboat": (0.02, 0.06),
     "improve": (0.12, 0.25),
     "replan": (0.0, 1.5),
     "shift": (0.3, 5.0),
@@ -50,7 +50,6 @@ class PlanningCosts:
         renews = job.renew and score(self._mesh, job.plan, job.conditions).base_wraps >= WORN_WRAPS
         searches = bool(job.claims) and not job.draft
         parts = [job.kind, *["replan"] * replans, *["shift"] * searches, *["renewal"] * renews]
-        parts += ["lifeboat"] * job.lifeboat
         repaired = done.ashore or done.plan
         rows = sum(new != old for new, old in zip(repaired.rows, job.plan.rows, strict=True))
         local_s = 0 if job.claims or job.renew else ROW_S * rows

@@ -3,7 +3,7 @@ import random
 from lanterncast.model.mesh import Radio
 from lanterncast.protocol.gossip import Gossip
 from lanterncast.protocol.notes import split_notes
-from lanterncast.protocol.tables import Delta, Layout, Snapshot, Tables, encode
+from lanterncast.protocol.tables import Delta, Layout, Snapshot, Tables, decode, encode
 
 RELAYS = 400
 
@@ -65,3 +65,36 @@ def test_a_relay_too_far_behind_for_deltas_is_sent_a_snapshot():
     while neighbour.queued:
         carry(neighbour.push(512), laggard)
     assert tables.rows[60] == rows
+
+
+def test_two_neighbours_that_have_just_got_the_table_pass_it_on_in_half_the_time():
+    bulletins, rows = history(1)
+    chunks = list(holder(bulletins)[0].queued)
+    neighbours, (newcomer, tables) = [holder([], relay=relay)[0] for relay in (4, 7)], holder([])
+    for neighbour in neighbours:
+        for chunk in chunks:
+            neighbour.hear_chunk(chunk)
+    for neighbour in neighbours * ((len(chunks) + 1) // 2):
+        carry(neighbour.push(512), newcomer)
+    assert len(chunks) > 2
+    assert tables.rows[1] == rows
+
+
+def test_once_a_snapshot_runs_the_bulletins_that_it_replaced_are_not_pushed():
+    bulletins, rows = history(5)
+    snapshot = encode(Snapshot(6, decode(bulletins[0]).layout, rows))
+    gossip, _ = holder([*bulletins, snapshot])
+    everything = list(gossip.queued)
+    gossip.retire(5)
+    assert list(gossip.queued) == everything
+    gossip.retire(6)
+    assert list(gossip.queued) == list(holder([snapshot])[0].queued)
+
+
+def test_slots_that_follow_the_turn_take_almost_no_room_in_a_snapshot():
+    chance = random.Random(0)
+    turns = [chance.randrange(48) for _ in range(RELAYS)]
+    layout = Layout(6, [turn % 6 for turn in turns], [119 - turn // 6 for turn in turns], [3] * RELAYS)
+    snapshot = Snapshot(1, layout, [((turn, 48 + turn),) for turn in turns[:-1]] + [()])
+    assert decode(encode(snapshot)) == snapshot
+    assert len(encode(snapshot)) < len(encode(Snapshot(1, layout, [()] * RELAYS))) + 250

@@ -44,22 +44,19 @@ def test_a_new_head_end_asks_for_keyframes_between_the_regular_ones_while_the_me
     head_end = HeadEnd(MESH, NONCE, 20)
     head_end.hear(committed(1, NONCE))
     asked = [frame for frame in range(20, 900) if head_end.tick(frame) and head_end.take_keyframe_request()]
-    assert asked == [60, 150, 250, 350]
+    assert asked == [66, 133, 166, 233]
 
 
-@pytest.mark.parametrize(("heard_at", "expected"), [(125, [164, 250]), (145, [150, 184, 250])])
-def test_while_the_mesh_lights_up_the_extra_keyframe_waits_for_a_repair_that_can_still_use_it(
-    heard_at, expected
-):
+@pytest.mark.parametrize(("heard_at", "expected"), [(105, []), (205, [260])])
+def test_while_the_mesh_lights_up_a_repairs_keyframe_keeps_to_the_spacing_and_is_not_lost(heard_at, expected):
     head_end, asked = HeadEnd(MESH, NONCE, 20), []
     head_end.hear(committed(1, NONCE))
-    repair = replace(committed(2).commit, keyframe=True, down_links=frozenset(MESH.links))
-    for frame in range(20, 300):
+    for frame in range(20, 400):
         if frame == heard_at:
-            head_end.hear(Committed(repair))
+            head_end.hear(Committed(replace(committed(2).commit, keyframe=True)))
         head_end.tick(frame)
         asked += [frame] * head_end.take_keyframe_request()
-    assert asked == [60, *expected]
+    assert asked == [66, 133, 166, 233, *expected]
 
 
 def test_an_epoch_that_brings_links_back_asks_for_a_second_keyframe_for_those_that_join_it_late():

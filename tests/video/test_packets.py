@@ -248,13 +248,13 @@ def test_a_layer_that_bursts_is_left_out_until_the_next_keyframe():
     assert [row.picture for row in packetizer.rows if row.layer == 3] == [0, 3]
 
 
-def test_requests_force_at_most_one_keyframe_between_the_fixed_ones():
+def test_requests_force_at_most_two_keyframes_between_the_fixed_ones():
     schedule, keyframes = KeyframeSchedule(), []
     for tick in range(90):
         schedule.request()
         if schedule.is_keyframe(tick):
             keyframes.append(tick)
-    assert keyframes == [0, 7, 30, 37, 60, 67]
+    assert keyframes == [0, 7, 14, 30, 37, 44, 60, 67, 74]
 
 
 @settings(deadline=None, max_examples=25)

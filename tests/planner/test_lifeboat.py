@@ -1,0 +1,52 @@
+import random
+
+import pytest
+
+from lanterncast.maps.generate import SHAPES, generate_city
+from lanterncast.model.mesh import Radio
+from lanterncast.model.plan import Conditions
+from lanterncast.model.rules import broken_rules
+from lanterncast.model.score import stranded
+from lanterncast.protocol.effects import PlanJob
+from lanterncast.protocol.jobs import PlannerOptions, run_job
+
+OPTIONS = PlannerOptions(first_steps=200)
+
+
+def launch(mesh, down_links=frozenset()):
+    whole = Conditions.of(mesh)
+    plan = run_job(mesh, PlanJob("first", None, whole, 0), OPTIONS).plan
+    conditions = Conditions(whole.asks, whole.viewers, down_links)
+    return plan, run_job(mesh, PlanJob("lifeboat", plan, conditions, 0), OPTIONS)
+
+
+def base_slots(row):
+    return len(row.slots[0]) if row.slots else 0
+
+
+@pytest.mark.parametrize("shape", SHAPES)
+def test_it_reaches_whoever_can_be_reached_after_failures_that_it_was_not_told_of(shape):
+    mesh = generate_city(150, seed=4, shape=shape)
+    plan, done = launch(mesh)
+    assert broken_rules(mesh, done.plan) == []
+    assert done.ashore == plan
+    disasters = [mesh.links_at(random.Random(seed).sample(range(150), 40)) for seed in range(20)]
+    assert not any(stranded(mesh, done.plan, down) for down in disasters)
+    assert any(stranded(mesh, plan, down) for down in disasters)
+
+
+def test_hubs_keep_their_extra_base_slots():
+    mesh = generate_city(400, seed=2, shape="hub-and-spoke", radio=Radio(interference_m=3000))
+    plan, done = launch(mesh)
+    assert max(map(base_slots, plan.rows)) > 1
+    rows = zip(plan.rows, done.plan.rows, mesh.neighbours, strict=True)
+    assert all(base_slots(new) >= base_slots(old) for old, new, near in rows if len(near) > 1)
+
+
+def test_where_not_all_fit_it_still_serves_everyone_round_the_known_failures():
+    mesh = generate_city(120, seed=1, radio=Radio(slots=60, interference_m=50_000))
+    down = mesh.links_at(random.Random(0).sample(range(120), 25))
+    _, done = launch(mesh, down)
+    assert broken_rules(mesh, done.plan) == []
+    assert 50 <= sum(bool(row.slots) for row in done.plan.rows) < 60
+    assert stranded(mesh, done.plan, down) == []

@@ -1,0 +1,82 @@
+"""When the lifeboat is launched, what it saves, and that the city gets its layers back."""
+
+import random
+
+import pytest
+
+from lanterncast.maps.generate import generate_city
+from lanterncast.simulation.swarm import run_seed
+from tests.simulation.stories import running
+
+TOWN = generate_city(120, seed=3)
+EVERYTHING = {"relays": ["all"], "controllers": ["all"], "head_end": True}
+
+
+def lifeboats(city):
+    return [epoch for epoch, commit in city.commits.items() if commit.ashore]
+
+
+def fewest_layers(city):
+    return min(city.layers(relay) for relay in city.world.reachable() if city.mesh.access_points_at[relay])
+
+
+def some_relays(count):
+    return random.Random(1).sample([site.id for site in TOWN.relays if not site.gateway], count)
+
+
+def test_a_launch_and_single_failures_need_none(tmp_path):
+    with running(TOWN, tmp_path, reserve=False) as city:
+        for verb, fields in (("kill", "relays"), ("cut", "links"), ("pause", "relays")):
+            city.do(verb, **{fields: ["busiest"]})
+            city.wait(3)
+        city.do("kill", head_end=True)
+        city.do("restart", head_end=True)
+        city.wait(3)
+        assert lifeboats(city) == []
+
+
+def test_a_city_that_reboots_without_a_third_of_its_relays_lights_up_at_once(tmp_path):
+    with running(TOWN, tmp_path) as city:
+        city.do("kill", **EVERYTHING)
+        epoch, dead = max(city.commits), some_relays(40)
+        city.do("restart", **EVERYTHING | {"relays": [r.id for r in TOWN.relays if r.id not in dead]})
+        city.wait(2.3)
+        assert lifeboats(city)[0] == epoch + 1
+        assert city.dark() == []
+        city.wait(4)
+        assert fewest_layers(city) > 1
+
+
+def test_the_base_layer_survives_heavy_loss_and_the_others_return_after_it(tmp_path):
+    with running(TOWN, tmp_path) as city:
+        city.do("loss", rate=0.3)
+        city.wait(5)
+        assert sum(city.layers(relay) > 0 for relay in range(120)) > 110
+        city.do("loss", rate=0)
+        city.wait(5)
+        assert fewest_layers(city) > 1
+
+
+@pytest.mark.parametrize("loss", [{"rate": 0.06}, {"rate": 0.5, "links": ["busiest"]}])
+def test_loss_that_an_ordinary_plan_can_bear_does_not_cost_the_upper_layers(loss, tmp_path):
+    with running(TOWN, tmp_path) as city:
+        city.do("loss", **loss)
+        city.wait(8)
+        assert lifeboats(city) == []
+
+
+def test_a_new_leader_brings_the_city_back_from_the_old_ones_lifeboat(tmp_path):
+    with running(TOWN, tmp_path) as city:
+        city.do("kill", relays=some_relays(40))
+        for _ in range(100):
+            city.wait(0.01 * (not lifeboats(city)))
+        assert lifeboats(city)
+        city.do("kill", controllers=["leader"])
+        city.wait(5)
+        assert city.commits[max(city.commits)].ashore is None
+        assert fewest_layers(city) > 1
+
+
+@pytest.mark.parametrize("seed", [60033, 84039, 85072, 86088, 87121])
+def test_disasters_that_repairs_alone_were_too_slow_for(seed):
+    assert run_seed(seed, 400).problems == ()

@@ -17,7 +17,7 @@ from collections.abc import Iterable, Sequence
 
 from lanterncast.model.mesh import MAX_RELAYS, Link, Mesh, link
 from lanterncast.model.plan import Conditions
-from lanterncast.protocol.cable import AllGoodFact, AskFact, LinkFact, Quality, Report
+from lanterncast.protocol.cable import AllGoodFact, AskFact, BootFact, LinkFact, Quality, Report
 
 GATEWAY_SILENCE_FRAMES = 16
 """Three missed reports."""
@@ -41,6 +41,7 @@ class Beliefs:
         self._gateway_heard_at: dict[int, int] = dict.fromkeys(mesh.gateways, 0)
         self._silent_gateways: set[int] = set()
         self._last_reports: dict[int, Report] = {}
+        self._booted_at: dict[int, int] = {}
         self._asked_at = [-1] * len(mesh.relays)
         self._asks = [point.asks for point in mesh.access_points]
         self._viewers = [1] * len(mesh.access_points)
@@ -64,6 +65,8 @@ class Beliefs:
                     case AllGoodFact():
                         near = self._mesh.neighbours[fact.origin]
                         self._hear_links(LinkFact(fact.origin, fact.frame, 0, MAX_RELAYS, near, ()))
+                    case BootFact():
+                        self._booted_at[fact.origin] = fact.frame
                     case AskFact():
                         self._hear_asks(fact)
 
@@ -86,6 +89,11 @@ class Beliefs:
         joined = self._mesh.hops(down)
         unknown = (pair for pair in self._mesh.links if self._reported_at.get(link(*pair), -1) < since)
         return not any(a in joined and link(a, b) not in down for a, b in unknown)
+
+    def booted_since(self, frame: int) -> int:
+        """How many relays have. The frame must never fall."""
+        self._booted_at = {relay: at for relay, at in self._booted_at.items() if at >= frame}
+        return len(self._booted_at)
 
     def poor_links(self) -> set[Link]:
         return {pair for pair, quality in self._faulty.items() if quality == Quality.POOR}

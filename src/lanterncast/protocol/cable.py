@@ -10,6 +10,9 @@ from msgspec import Struct
 from lanterncast.model.mesh import Link
 from lanterncast.model.plan import Plan
 
+LAUNCH_S = 1.0
+"""What boots before this is the run's own launch, which has time to light up with an ordinary plan."""
+
 
 class Commit(Struct, frozen=True):
     """One epoch, as the store holds it."""
@@ -66,6 +69,13 @@ class AllGoodFact(Struct, frozen=True, tag=True, array_like=True):
     frame: int
 
 
+class BootFact(Struct, frozen=True, tag=True, array_like=True):
+    """`origin` has rebooted since the run's launch, and has just got the slot table."""
+
+    origin: int
+    frame: int
+
+
 class AskFact(Struct, frozen=True, tag=True, array_like=True):
     origin: int
     frame: int
@@ -75,7 +85,7 @@ class AskFact(Struct, frozen=True, tag=True, array_like=True):
     """At all of them together, roughly."""
 
 
-Fact = LinkFact | AllGoodFact | AskFact
+Fact = LinkFact | AllGoodFact | BootFact | AskFact
 
 
 class Feed(Struct, frozen=True, tag=True):

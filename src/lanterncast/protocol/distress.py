@@ -14,7 +14,7 @@ from lanterncast.model.mesh import Link, Mesh
 from lanterncast.model.plan import Conditions
 from lanterncast.model.score import stranded
 from lanterncast.protocol.beliefs import Beliefs
-from lanterncast.protocol.cable import Commit, HeadEndStatus
+from lanterncast.protocol.cable import LAUNCH_S, Commit, HeadEndStatus
 
 PATIENCE_S = float(os.environ.get("PAT", 0.4))
 """A relay that still needs a repair this long after it first did has no time left for one more after that."""
@@ -23,12 +23,10 @@ MINDARK = int(os.environ.get("MINDARK", 1))
 RECOVERY_S = 2.0
 """After the last repair that a relay needed, it has its picture back within this long."""
 MASS_LINKS, MASS_S = int(os.environ.get("MASS", 100)), 1.0
-RETURNING_RELAYS = int(os.environ.get("RET", 100))
+BOOTING_RELAYS = int(os.environ.get("BOOT", 50))
 """So many would take longer to fetch an ordinary table, hop by hop, than the lifeboat takes to start."""
 HEAVY_LOSS, LASTING_LOSS, POOR_LINKS = 0.11, 0.09, 10
 """An ordinary plan still brings the base layer at 10% loss, and no longer at 15%. The best link reads low."""
-LAUNCH_S = 1.0
-"""A run's own launch has time to light up with its ordinary plan."""
 RELIGHT_S = 1.0
 """The head-end is kept waiting no longer than this, in case the lifeboat's job is lost."""
 STAY_S, CALM_S, LONGEST_STAY_S = float(os.environ.get("STAY", 1.0)), 0.3, 8.0
@@ -42,7 +40,7 @@ class Distress:
         self._broken: frozenset[Link] = frozenset()
         """The links that are down, and not merely poor."""
         self._breaks: deque[int] = deque(maxlen=MASS_LINKS)
-        self._broken_moved_at = self._relit_at = self._looked_at = 0
+        self._broken_moved_at = self._relit_at = self._looked_at = self._afloat_at = 0
         self._blank = self._unsettled = False
         self._stay_from: int | None = None
 
@@ -69,6 +67,10 @@ class Distress:
 
     def calls(self, frame: int, newest: Commit) -> bool:
         """Whether to launch the lifeboat."""
+        booting = self._beliefs.booted_since(max(frame - self._frames(MASS_S), self._afloat_at))
+        if booting >= BOOTING_RELAYS:
+            self._relit_at = 0
+            return True
         if self._lossy(HEAVY_LOSS):
             return True
         if not self._unsettled or frame < self._looked_at + self._frames(LOOK_S):
@@ -80,13 +82,8 @@ class Distress:
         for relay in dark:
             known[relay] = (known[relay][0] if relay in known else frame, frame)
         mass = len(self._breaks) == MASS_LINKS and frame - self._breaks[0] <= self._frames(MASS_S)
-        if any(
-            (mass and len(dark) >= MINDARK) or frame - known[relay][0] >= self._frames(PATIENCE_S)
-            for relay in dark
-        ):
-            return True
-        returning = mesh.hops(self._broken).keys() - mesh.hops(newest.down_links).keys()
-        return len(returning) >= RETURNING_RELAYS
+        overdue = any(frame - known[relay][0] >= self._frames(PATIENCE_S) for relay in dark)
+        return overdue or (mass and len(known) >= MINDARK)
 
     def over(self, frame: int, newest: Commit) -> bool:
         """Whether to leave the lifeboat, which `newest` is."""
@@ -94,6 +91,7 @@ class Distress:
             self._stay_from = frame + newest.lease_frames
         if self._lossy(LASTING_LOSS):
             self._stay_from = max(self._stay_from, frame)
+        self._afloat_at = frame
         self._stranded.clear()
         self._breaks.clear()
         stayed, calm = frame - self._stay_from, frame - self._broken_moved_at >= self._frames(CALM_S)

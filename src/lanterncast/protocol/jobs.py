@@ -104,7 +104,9 @@ def vet(mesh: Mesh, job: PlanJob, plan: Plan) -> PlanDone:
             had = heard_layers(mesh, before, down_links)
             gains = any(now > then for now, then in zip(received, had, strict=True))
     floor = score(mesh, plan, job.conditions).floor
-    return PlanDone(job, plan, lease_frames(mesh, plan, down_links), tuple(received), floor, gains)
+    # Links may come back while there is no majority to lengthen the lease.
+    lease = max(lease_frames(mesh, plan, down) for down in {down_links, frozenset()})
+    return PlanDone(job, plan, lease, tuple(received), floor, gains)
 
 
 def warm_up() -> None:

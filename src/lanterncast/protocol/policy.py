@@ -22,8 +22,10 @@ RETURN_S = (0.15, 0.2)
 
 A rebooting district is heard link by link, and squeezing it through the first would cost others layers.
 """
-LAUNCH_S = 0.3
+CLEAR_WAY_S = 0.3
 """For this long after asking for the lifeboat no other job starts, since its epoch would only be in the way."""
+DETOUR_FRAMES = 15
+"""The lifeboat's lease allows this much more for the failures that are not yet known."""
 CALM_S = 0.3
 HOLD_DOWN_S = 3.0
 """After a failure that spares the floor, so as not to rebuild the reserve round a relay that reboots."""
@@ -121,7 +123,7 @@ class Policy:
         if not self._busy("lifeboat") and (relights or self.distress.calls(frame, newest)):
             self._launched_at = frame
             return self._start(frame, "lifeboat", newest)
-        if self._launched_at is not None and frame < self._launched_at + self._frames(LAUNCH_S):
+        if self._launched_at is not None and frame < self._launched_at + self._frames(CLEAR_WAY_S):
             return None
         if repaired:
             self._repair_by = None
@@ -179,7 +181,8 @@ class Policy:
         return self.shifts.brief(frame, newest, job) if newest and kind == "improve" else job
 
     def _commit(self, done: PlanDone, newest: Commit | None) -> Commit:
-        longest = max(done.lease_frames, newest.longest_lease_frames if newest else 0)
+        detour_frames = DETOUR_FRAMES if done.ashore else 0
+        longest = max(done.lease_frames + detour_frames, newest.longest_lease_frames if newest else 0)
         return Commit(
             plan=structs.replace(done.plan, epoch=newest.plan.epoch + 1 if newest else 1),
             mesh_fingerprint=self._mesh.fingerprint,

@@ -14,7 +14,7 @@ from typing import Literal
 
 from lanterncast.model.mesh import Layer, Mesh, Radio
 from lanterncast.protocol.beacons import Beacons
-from lanterncast.protocol.cable import Feed, Report
+from lanterncast.protocol.cable import LAUNCH_S, Feed, Report
 from lanterncast.protocol.clock import BOUND_STEPS
 from lanterncast.protocol.gossip import Gossip
 from lanterncast.protocol.notes import CHUNK, RESEND, WANT, WELCOME, note, split_notes
@@ -212,6 +212,8 @@ class Relay:
         if first_table:
             seating_frames = self._usher.round_frames(tables.layout)
             self._beacons.neighbours.shorten_first_grace(self.frame, self._waited_frames, seating_frames)
+            if self.frame - self._waited_frames > self.config.radio.frames(LAUNCH_S):
+                self._witness.say_booted(self.frame)
         own = {
             epoch: rows[index]
             for epoch, rows in tables.rows.items()

@@ -8,9 +8,9 @@ go to the neighbour that last brought a newer one. Pulses only come from gateway
 loops that last, and it mends itself as fast as pulses travel. Nothing is acknowledged: origins repeat.
 """
 
-from collections import deque
+from collections import OrderedDict, deque
 
-from lanterncast.protocol.cable import Fact, Report
+from lanterncast.protocol.cable import Fact, Quality, Report
 from lanterncast.protocol.facts import frame_of, read_fact, split_facts, subject
 from lanterncast.protocol.neighbours import Neighbours
 from lanterncast.protocol.notes import ALERTS, ALL_GOOD, ASKS, MAX_BODY_BYTES, ROSTER, note
@@ -28,7 +28,7 @@ class Uplink:
     def __init__(self, layer_count: int) -> None:
         self.waiting = 0
         self._layer_count = layer_count
-        self._held: dict[int, dict[bytes, bytes]] = {kind: {} for kind in BY_PRIORITY}
+        self._held: dict[int, OrderedDict[bytes, bytes]] = {kind: OrderedDict() for kind in BY_PRIORITY}
 
     def add(self, kind: int, body: bytes, frame: int) -> None:
         held = self._held[kind]
@@ -40,6 +40,8 @@ class Uplink:
             elif len(held) < MAX_HELD_FACTS:
                 held[key] = fact
                 self.waiting += 1
+            if kind == ALERTS and fact[-1] == Quality.DOWN and key in held:
+                held.move_to_end(key, last=False)  # After heavy loss, thousands of lesser alerts are queued.
 
     def take(self, room: int, neighbour: int, kinds: tuple[int, ...] = BY_PRIORITY) -> bytes:
         """Notes of at most `room` bytes in all."""

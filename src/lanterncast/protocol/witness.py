@@ -40,6 +40,9 @@ class Witness:
         self._asks_changed |= changed
         return changed
 
+    def say_booted(self, frame: int) -> None:
+        self._say(ALERTS, ALERT.pack(self._relay, Quality.GOOD), frame, repeat=False)
+
     def lose_touch(self) -> None:
         self._refresh_frame = None
         self._repeats.clear()

@@ -17,7 +17,7 @@ CHAIN = sketch("g" + "".join(chr(0x100 + hop) for hop in range(25)), radio=Radio
 
 
 def light_up(directory, seed):
-    """How long the last relay takes to get the time, and the largest share of its bound that any rate is off."""
+    """When the last relay has the time, and the most that any rate was off, as a share of its bound."""
     with RecordWriter(directory, CHAIN, mode="simulate") as record:
         city, worst = Simulation(CHAIN, Scenario(seconds=9, seed=seed, drift_ppm=40), record), 0
         while not city.relay(25).epoch:

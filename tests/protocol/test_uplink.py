@@ -67,3 +67,11 @@ def test_a_sender_whose_lease_runs_out_raises_no_alarm():
 def test_two_percent_loss_is_good_and_twenty_is_poor():
     assert verdicts(lambda frame: frame % 50) == []
     assert [quality for _, quality in verdicts(lambda frame: frame % 5)] == [Quality.POOR]
+
+
+def test_a_dead_link_overtakes_the_alerts_that_heavy_loss_has_left_queued():
+    uplink = Uplink(5)
+    for origin in range(500):
+        uplink.add(ALERTS, head(origin, NOW - 9) + ALERT.pack(900, Quality.POOR), NOW)
+    uplink.add(ALERTS, head(400, NOW) + ALERT.pack(900, Quality.DOWN), NOW)
+    assert at_gateway(uplink.take(BESIDE_BEACON_AND_VIDEO, 1)) == [LinkFact(400, NOW, 900, 900, (), ())]

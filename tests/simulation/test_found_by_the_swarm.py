@@ -5,7 +5,7 @@ import pytest
 from lanterncast.maps.generate import generate_city
 from lanterncast.protocol.gossip import Gossip
 from lanterncast.simulation.swarm import run_seed
-from tests.simulation.stories import layers_at, running, sketch
+from tests.simulation.stories import layers_at, parent_of, running, sketch
 
 
 def test_queues_left_by_heavy_loss_do_not_keep_the_far_end_dark(tmp_path):
@@ -72,3 +72,16 @@ def test_a_relay_that_holds_a_keyframe_under_heavy_loss_dates_its_break_truly(tm
 
 def test_a_district_that_was_nearly_cut_off_while_everything_was_down_is_lit_in_time():
     assert run_seed(52099).problems == ()
+
+
+def test_a_long_branch_that_returns_while_there_is_no_majority_is_within_the_lease(tmp_path):
+    chain = "".join(chr(0x100 + hop) for hop in range(35))
+    with running(sketch("ga" + chain, "gbx", "gcx", asks=1), tmp_path, reserve=False) as city:
+        city.do("cut", links=[["g", "a"]])
+        city.wait(1.5)
+        city.do("cut", links=[[parent_of(city, "x"), "x"]])
+        city.wait(2)
+        city.do("kill", controllers=[0, 1])
+        city.do("mend", links=["all"])
+        city.wait(3)
+        assert city.dark() == []

@@ -80,3 +80,15 @@ def test_a_new_leader_brings_the_city_back_from_the_old_ones_lifeboat(tmp_path):
 @pytest.mark.parametrize("seed", [60033, 84039, 85072, 86088, 87121])
 def test_disasters_that_repairs_alone_were_too_slow_for(seed):
     assert run_seed(seed, 400).problems == ()
+
+
+@pytest.mark.parametrize(
+    ("rebooted", "launched"), [(["all"], True), ([TOWN.relays[TOWN.gateways[0]].id], False)]
+)
+def test_relays_that_reboot_in_numbers_get_it_though_the_head_end_stayed_up(rebooted, launched, tmp_path):
+    with running(TOWN, tmp_path) as city:
+        city.do("kill", relays=rebooted)
+        city.wait(0.5)
+        city.do("restart", relays=["all"])
+        city.wait(2)
+        assert bool(lifeboats(city)) == launched

@@ -21,6 +21,7 @@ class StagedRun:
         self.frame = self.first_frame = self.collisions = self.leader = 0
         self.real_time_factor = 1.0
         self.commits, self.running_epoch = [plan], plan.epoch
+        self.lifeboats = []
         self.watching = {}
         self.address = None
         self._serve()

@@ -2,7 +2,8 @@ import pytest
 from msgspec.structs import replace
 
 from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Mesh, Radio, Site
-from lanterncast.model.plan import Plan, Row
+from lanterncast.model.plan import Conditions, Plan, Row
+from lanterncast.planner.lifeboat import lifeboat
 from lanterncast.web.metrics import metrics_text
 from lanterncast.web.operator_log import Log
 from lanterncast.web.operator_monitor import Monitor
@@ -125,3 +126,14 @@ def test_the_log_tells_a_failure_and_its_repair(run):
     log.sample()
     told = [entry.text for entry in log.entries]
     assert told == ["Relay hill down", "Controller 0 down", "Controller 2 leads", "Epoch 2: 3 rows changed"]
+
+
+def test_the_operator_is_told_of_the_lifeboat(run, monitor):
+    log = Log(run)
+    log.sample()
+    run.lifeboats.append(2)
+    run.commit(lifeboat(run.world.mesh, run.commits[-1], Conditions.of(run.world.mesh)))
+    wait(monitor, 0.1)
+    log.sample()
+    assert log.entries[-1].text == "Epoch 2: the lifeboat, base layer only"
+    assert "only the base layer is sent" in verdict(monitor, 1).reason

@@ -50,6 +50,7 @@ class LiveRun:
         self.frame = 0
         self.first_frame: int | None = None
         self.commits: deque[Plan] = deque(maxlen=16)
+        self.lifeboats: deque[int] = deque(maxlen=16)
         self.running_epoch = 0
         self.collisions = 0
         self.served = [0] * len(mesh.relays)
@@ -118,6 +119,8 @@ class LiveRun:
         """A stored plan for another mesh is no part of this run."""
         if commit.mesh_fingerprint == self._mesh.fingerprint:
             self.commits.append(commit.plan)
+            if commit.ashore:
+                self.lifeboats.append(commit.plan.epoch)
             self.record.commit(self.frame, commit.plan)
             log.debug("frame %d: epoch %d is committed", self.frame, commit.plan.epoch)
 

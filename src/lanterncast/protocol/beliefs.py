@@ -47,6 +47,8 @@ class Beliefs:
         self._viewers = [1] * len(mesh.access_points)
         self._raised: set[int] = set()
         self._down_links: frozenset[Link] = frozenset()
+        self.broken_links: frozenset[Link] = frozenset()
+        """Those of the last `down_links` that are not merely poor. The same object until they change."""
         self._stale = False
         self._review_at: int | None = None
 
@@ -181,7 +183,9 @@ class Beliefs:
             poor -= self._bridges(poor, down | doubtful)
         if doubtful:
             doubtful -= self._lifelines(doubtful, down | poor)
-        return frozenset(down | poor | doubtful)
+        if down | doubtful != self.broken_links:
+            self.broken_links = frozenset(down | doubtful)
+        return self.broken_links | poor
 
     def _lost_relays(self, reported: Iterable[Link]) -> list[int]:
         witnesses: dict[int, int] = {}

@@ -10,7 +10,7 @@ Invariant: this only chooses between two valid plans, so a wrong guess costs tim
 import os
 from collections import deque
 
-from lanterncast.model.mesh import Link, Mesh
+from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions
 from lanterncast.model.score import stranded
 from lanterncast.protocol.beliefs import Beliefs
@@ -37,16 +37,16 @@ class Distress:
         self._mesh, self._beliefs, self._frames = mesh, beliefs, mesh.radio.frames
         self._stranded: dict[int, tuple[int, int]] = {}
         """When each relay was first and last found without the base layer."""
-        self._broken: frozenset[Link] = frozenset()
-        """The links that are down, and not merely poor."""
+        self._broken = beliefs.broken_links
         self._breaks: deque[int] = deque(maxlen=MASS_LINKS)
         self._broken_moved_at = self._relit_at = self._looked_at = self._afloat_at = 0
-        self._blank = self._unsettled = False
+        self._unsettled = False
+        self.blank = False
+        """The gateways have no table, and the head-end no epoch."""
         self._stay_from: int | None = None
 
-    def notice(self, frame: int, down_links: frozenset[Link]) -> None:
-        broken = down_links - self._beliefs.poor_links()
-        if broken != self._broken:
+    def watch(self, frame: int) -> None:
+        if (broken := self._beliefs.broken_links) is not self._broken:
             self._breaks.extend([frame] * len(broken - self._broken))
             self._broken, self._broken_moved_at, self._unsettled = broken, frame, True
 
@@ -56,9 +56,9 @@ class Distress:
         blank = (
             bool(reports) and all(report.blank for report in reports) and not (head_end and head_end.epoch)
         )
-        if blank and not self._blank:
+        if blank and not self.blank:
             self._relit_at, self._stay_from = frame, None
-        self._blank = blank
+        self.blank = blank
         in_time = self._frames(LAUNCH_S) < frame < self._relit_at + self._frames(RELIGHT_S)
         return blank and in_time and not newest.ashore
 
@@ -68,10 +68,7 @@ class Distress:
     def calls(self, frame: int, newest: Commit) -> bool:
         """Whether to launch the lifeboat."""
         booting = self._beliefs.booted_since(max(frame - self._frames(MASS_S), self._afloat_at))
-        if booting >= BOOTING_RELAYS:
-            self._relit_at = 0
-            return True
-        if self._lossy(HEAVY_LOSS):
+        if booting >= BOOTING_RELAYS or self._lossy(HEAVY_LOSS):
             return True
         if not self._unsettled or frame < self._looked_at + self._frames(LOOK_S):
             return False

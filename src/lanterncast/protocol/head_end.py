@@ -78,6 +78,8 @@ class HeadEnd:
         self._lessor.renew(frame)
         while self._starts and self._starts[0][0] <= frame:
             _, commit = self._starts.pop(0)
+            if commit.ashore or not self.running_epoch:
+                self._lighting = range(frame, frame + self._mesh.radio.frames(LIGHTING_S))
             self.running_epoch = commit.plan.epoch
             self._wants_keyframe |= commit.keyframe
             self._tables.retire(self.running_epoch)
@@ -110,7 +112,7 @@ class HeadEnd:
         plan, tables = commit.plan, self._tables
         rows = [row.slots for row in plan.rows]
         afloat, self._afloat = self._afloat, commit.ashore is not None
-        if tables.layout is None or afloat != self._afloat:
+        if tables.layout is None or afloat != self._afloat:  # every row changes, and any relay may be behind
             bulletin = encode(Snapshot(plan.epoch, self._layout(plan), rows))
         else:
             checkpoint = frame - self._checkpoint_frame >= CHECKPOINT_EVERY_FRAMES
@@ -129,13 +131,8 @@ class HeadEnd:
         keyframe = commit.keyframe or self._lessor is None
         if self._lessor is None:
             self._lessor = Lessor(epoch, self._first_frame, commit.lease_frames, commit.longest_lease_frames)
-            start = max(frame, self._lessor.stamp.start)
-            self._lighting = range(start, start + self._mesh.radio.frames(LIGHTING_S))
         else:
             self._lessor.switch(epoch, frame, commit.lease_frames)
-            if commit.ashore:
-                start = self._lessor.stamp.start
-                self._lighting = range(start, start + self._mesh.radio.frames(LIGHTING_S))
         self._starts.append((self._lessor.stamp.start, replace(commit, keyframe=keyframe)))
         self._announced, self._switch_frame = None, frame + SHORTEST_EPOCH_FRAMES
         if keyframe and self._down_links - commit.down_links:

@@ -23,9 +23,9 @@ RETURN_S = (0.15, 0.2)
 A rebooting district is heard link by link, and squeezing it through the first would cost others layers.
 """
 CLEAR_WAY_S = 0.3
-"""For this long after asking for the lifeboat no other job starts, since its epoch would only be in the way."""
+"""For this long after asking for the lifeboat no other job starts, since its epoch would be in the way."""
 DETOUR_FRAMES = 15
-"""The lifeboat's lease allows this much more for the failures that are not yet known."""
+"""Added to the lifeboat's lease for unknown failures, unless a new head-end would have to wait it out."""
 CALM_S = 0.3
 HOLD_DOWN_S = 3.0
 """After a failure that spares the floor, so as not to rebuild the reserve round a relay that reboots."""
@@ -114,6 +114,7 @@ class Policy:
         down_links = self._beliefs.down_links(frame)
         if down_links is not self._down_links:
             self._notice(frame, down_links)
+        self.distress.watch(frame)
         repaired = self._repaired == (newest.plan.epoch, down_links)
         if newest.ashore:
             self._launched_at = None
@@ -141,7 +142,6 @@ class Policy:
 
     def _notice(self, frame: int, down_links: frozenset[Link]) -> None:
         served = self._received
-        self.distress.notice(frame, down_links)
         failure = not served or any(served[a] and served[b] for a, b in down_links - self._down_links)
         if failure and served:
             self._held_until = frame + self._frames(HOLD_DOWN_S)
@@ -181,7 +181,7 @@ class Policy:
         return self.shifts.brief(frame, newest, job) if newest and kind == "improve" else job
 
     def _commit(self, done: PlanDone, newest: Commit | None) -> Commit:
-        detour_frames = DETOUR_FRAMES if done.ashore else 0
+        detour_frames = DETOUR_FRAMES if done.ashore and not self.distress.blank else 0
         longest = max(done.lease_frames + detour_frames, newest.longest_lease_frames if newest else 0)
         return Commit(
             plan=structs.replace(done.plan, epoch=newest.plan.epoch + 1 if newest else 1),

@@ -77,6 +77,8 @@ class Log:
         for plan in run.commits:
             if self._plan is None:
                 yield "control", f"Epoch {plan.epoch}: the first plan"
+            elif plan.epoch > self._plan.epoch and plan.epoch in run.lifeboats:
+                yield "control", f"Epoch {plan.epoch}: the lifeboat, base layer only"
             elif plan.epoch > self._plan.epoch:
                 changed = sum(old != new for old, new in zip(self._plan.rows, plan.rows, strict=True))
                 yield (

@@ -61,6 +61,8 @@ def _reason(monitor: Monitor, relay: int, asks: int, gets: int) -> tuple[str, in
     down_links = unusable | mesh.links_at(down_relays)
     if (heard := heard_layers(mesh, plan, down_links)[relay]) > gets:
         return f"The plan brings it {_layers(heard)}. It is waiting for the stream, or for a keyframe.", None
+    if heard and plan.epoch in monitor.run.lifeboats:
+        return "The city is in the lifeboat: only the base layer is sent until the trouble has passed.", None
     needs = "A repair needs a new epoch" + ("." if world.has_majority() else ", and a controller majority.")
     for below, above in pairwise(path):
         if above in down_relays:

@@ -1,6 +1,6 @@
 """What the front port needs from whoever runs the cluster."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 from typing import Protocol
 
 from lanterncast.model.plan import Plan
@@ -29,6 +29,10 @@ class RunView(Protocol):
     @property
     def commits(self) -> Sequence[Plan]:
         """The last few plans seen in the store, in the store's order."""
+
+    @property
+    def lifeboats(self) -> Container[int]:
+        """The epochs that give up the upper layers to ride out a disaster."""
 
     @property
     def running_epoch(self) -> int:

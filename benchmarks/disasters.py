@@ -1,0 +1,116 @@
+"""Simulated disasters in cities of 300, 500 and 900 relays: many runs, each audited.
+
+python benchmarks/disasters.py [KIND ...] [--seed 0] [--runs 24]
+
+It prints a line of JSON for each run, then one for each kind, and exits 1 if a promise was broken.
+"""
+
+import argparse
+import json
+import multiprocessing
+import random
+import statistics
+import sys
+import tempfile
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from lanterncast.audit import examine
+from lanterncast.maps.generate import SHAPES, generate_city
+from lanterncast.maps.scenarios import generate_scenario
+from lanterncast.model.record import RecordWriter
+from lanterncast.model.scenario import Event, Scenario
+from lanterncast.protocol.jobs import warm_up
+from lanterncast.simulation.random_runs import _Faults
+from lanterncast.simulation.simulation import Simulation
+
+KINDS = {
+    "reboot": "everything reboots, and usually one blow follows",
+    "blip": "every relay reboots, with or without the gateways, and one blow may follow",
+    "loss": "10 to 50% loss for 1 to 3 s, and a blow as it ends",
+    "mass": "one to three blows, up to 1.5 s apart, at 0 to 2% loss",
+    "storm": "30 s of `generate storm`",
+    "festival": "30 s of `generate festival`",
+}
+AFTERMATH_S = 4.5
+
+
+def later(by_s, events):
+    return [replace(event, at=round(by_s + event.at, 2)) for event in events]
+
+
+def draw(kind, seed):
+    """A blow takes 5 to 30% of the relays, a district, all but one of its links, or up to 40 trunk relays."""
+    chance = random.Random(f"{kind}{seed}")
+    relays, shape = chance.choice((300, 500, 900)), SHAPES[seed % len(SHAPES)]
+    mesh = generate_city(relays, seed, shape, gateways=chance.choice((1, 1, 2)))
+    if kind in ("storm", "festival"):
+        return mesh, generate_scenario(mesh, kind, 30, seed)
+    faults = _Faults(chance, mesh, 3)
+    unaimed = [faults._scattered_relays_fail, faults._district_reboots, faults._only_a_detour_is_left]
+    blows = [*unaimed, lambda: faults._outage(0, relays=("busiest",) * chance.randint(3, 40))]
+    if kind in ("reboot", "blip"):
+        if kind == "reboot":
+            events = later(0.5, faults._everything_reboots())
+        else:
+            killed = ("all",) if seed % 4 < 2 else tuple(site.id for site in mesh.relays if not site.gateway)
+            back = Event(round(0.5 + faults._a_while(), 2), "restart", relays=("all",))
+            events = [Event(0.5, "kill", relays=killed), back]
+        if chance.random() < (0.7 if kind == "reboot" else 0.5):
+            events += later(events[-1].at + chance.uniform(0, 1.5), chance.choice(unaimed)())
+    elif kind == "loss":
+        end = 0.5 + chance.uniform(1, 3)
+        events = [Event(0.5, "loss", rate=chance.uniform(0.1, 0.5)), Event(round(end, 2), "loss", rate=0)]
+        events += later(end + chance.uniform(-0.5, 1.5), chance.choice(blows)())
+    else:
+        events, at = [Event(0, "loss", rate=chance.choice((0, 0, 0.01, 0.02)))], 0.5
+        for _ in range(chance.randint(1, 3)):
+            events += later(at, chance.choice(blows)())
+            at += chance.uniform(0, 1.5)
+    events.sort(key=lambda event: event.at)
+    return mesh, Scenario(round(events[-1].at + AFTERMATH_S, 2), seed, events=tuple(events))
+
+
+def play(job):
+    kind, seed = job
+    mesh, scenario = draw(kind, seed)
+    with tempfile.TemporaryDirectory() as out:
+        with RecordWriter(out, mesh, mode="simulate", controllers=scenario.controllers, seed=seed) as record:
+            Simulation(mesh, scenario, record).play()
+        report = examine(Path(out)).report
+    return {
+        "kind": kind,
+        "seed": seed,
+        "city": mesh.name,
+        "outage_s": report.longest_outage_s,
+        "mbps": report.worst_served_mbps,
+        "breaches": [str(breach) for breach in report.breaches[:2]],
+    }
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, epilog=json.dumps(KINDS))
+    parser.add_argument("kinds", nargs="*", default=list(KINDS)[:4])
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--runs", type=int, default=24)
+    args = parser.parse_args()
+    if unknown := set(args.kinds) - set(KINDS):
+        parser.error(f"no kind {unknown.pop()!r}; there are {', '.join(KINDS)}")
+    warm_up()
+    jobs = [(kind, args.seed + run) for kind in args.kinds for run in range(args.runs)]
+    runs = []
+    with multiprocessing.Pool(maxtasksperchild=8) as pool:
+        for run in pool.imap_unordered(play, jobs):
+            print(json.dumps(run), flush=True)
+            runs.append(run)
+    for kind in args.kinds:
+        outages = [run["outage_s"] for run in runs if run["kind"] == kind]
+        broken = sorted(run["seed"] for run in runs if run["kind"] == kind and run["breaches"])
+        figures = {"median_s": round(statistics.median(outages), 2), "most_s": max(outages), "broken": broken}
+        print(json.dumps({kind: figures}))
+    sys.exit(any(run["breaches"] for run in runs))
+
+
+if __name__ == "__main__":
+    main()

@@ -12,7 +12,7 @@ def at_gateway(*notes):
     uplink = Uplink(5)
     for kind, body in split_notes(b"".join(notes)):
         uplink.add(kind, body, NOW)
-    return list(dict.fromkeys(Reporter(0, 5).report(uplink, NOW, Neighbours(), blank=False).facts))
+    return list(dict.fromkeys(Reporter(0, 5).report(uplink, NOW, Neighbours()).facts))
 
 
 def test_an_alert_overtakes_a_storm_of_asks_in_the_smallest_room():

@@ -17,7 +17,7 @@ from collections.abc import Iterable, Sequence
 
 from lanterncast.model.mesh import MAX_RELAYS, Link, Mesh, link
 from lanterncast.model.plan import Conditions
-from lanterncast.protocol.cable import AllGoodFact, AskFact, BootFact, LinkFact, Quality, Report
+from lanterncast.protocol.cable import AllGoodFact, AskFact, BootFact, DarkFact, LinkFact, Quality, Report
 
 GATEWAY_SILENCE_FRAMES = 16
 """Three missed reports."""
@@ -42,6 +42,7 @@ class Beliefs:
         self._silent_gateways: set[int] = set()
         self._last_reports: dict[int, Report] = {}
         self._booted_at: dict[int, int] = {}
+        self._dark_at: dict[int, int] = {}
         self._asked_at = [-1] * len(mesh.relays)
         self._asks = [point.asks for point in mesh.access_points]
         self._viewers = [1] * len(mesh.access_points)
@@ -69,6 +70,8 @@ class Beliefs:
                         self._hear_links(LinkFact(fact.origin, fact.frame, 0, MAX_RELAYS, near, ()))
                     case BootFact():
                         self._booted_at[fact.origin] = fact.frame
+                    case DarkFact():
+                        self._dark_at[fact.origin] = fact.frame
                     case AskFact():
                         self._hear_asks(fact)
 
@@ -96,6 +99,11 @@ class Beliefs:
         """How many relays have. The frame must never fall."""
         self._booted_at = {relay: at for relay, at in self._booted_at.items() if at >= frame}
         return len(self._booted_at)
+
+    def take_dark(self, since: int) -> set[int]:
+        """The relays that have said since then, and since the last call, that they have no video."""
+        said, self._dark_at = self._dark_at, {}
+        return {relay for relay, at in said.items() if at >= since}
 
     def poor_links(self) -> set[Link]:
         return {pair for pair, quality in self._faulty.items() if quality == Quality.POOR}

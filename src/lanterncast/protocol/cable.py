@@ -10,6 +10,7 @@ from msgspec import Struct
 from lanterncast.model.mesh import Link
 from lanterncast.model.plan import Plan
 
+DARK_S = 0.4
 LAUNCH_S = 1.0
 """What boots before this is the run's own launch, which has time to light up with an ordinary plan."""
 
@@ -76,6 +77,13 @@ class BootFact(Struct, frozen=True, tag=True, array_like=True):
     frame: int
 
 
+class DarkFact(Struct, frozen=True, tag=True, array_like=True):
+    """`origin` has an access point and hears of the head-end, but has had no video for `DARK_S`."""
+
+    origin: int
+    frame: int
+
+
 class AskFact(Struct, frozen=True, tag=True, array_like=True):
     origin: int
     frame: int
@@ -85,7 +93,7 @@ class AskFact(Struct, frozen=True, tag=True, array_like=True):
     """At all of them together, roughly."""
 
 
-Fact = LinkFact | AllGoodFact | BootFact | AskFact
+Fact = LinkFact | AllGoodFact | BootFact | DarkFact | AskFact
 
 
 class Feed(Struct, frozen=True, tag=True):
@@ -105,6 +113,8 @@ class Report(Struct, frozen=True, tag=True):
     facts: list[Fact]
     blank: bool = False
     """The gateway has had no slot table since it booted."""
+    fed_frame: int = 0
+    """When the head-end last sent it video."""
     loss: float = 0
     """On the gateway's best link, over about the last second."""
 

@@ -12,35 +12,29 @@ from collections import deque
 
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions
-from lanterncast.model.score import stranded
 from lanterncast.protocol.beliefs import Beliefs
 from lanterncast.protocol.cable import LAUNCH_S, Commit, HeadEndStatus
+from lanterncast.protocol.darkness import Darkness
 
-PATIENCE_S = float(os.environ.get("PAT", 0.4))
-"""A relay that still needs a repair this long after it first did has no time left for one more after that."""
-LOOK_S = 0.05
-MINDARK = int(os.environ.get("MINDARK", 1))
-RECOVERY_S = 2.0
-"""After the last repair that a relay needed, it has its picture back within this long."""
-MASS_LINKS, MASS_S = int(os.environ.get("MASS", 100)), 1.0
-BOOTING_RELAYS = int(os.environ.get("BOOT", 50))
+MASS_S = 1.0
+MASS_LINKS, MASS_STRANDED = 100, int(os.environ.get("MINDARK", 20))
+"""Behind so many breaks, so large a dark district probably hides more."""
+BOOTING_RELAYS = 50
 """So many would take longer to fetch an ordinary table, hop by hop, than the lifeboat takes to start."""
 HEAVY_LOSS, LASTING_LOSS, POOR_LINKS = 0.11, 0.09, 10
 """An ordinary plan still brings the base layer at 10% loss, and no longer at 15%. The best link reads low."""
 RELIGHT_S = 1.0
 """The head-end is kept waiting no longer than this, in case the lifeboat's job is lost."""
-STAY_S, CALM_S, LONGEST_STAY_S = float(os.environ.get("STAY", 1.0)), 0.3, 8.0
+STAY_S, CALM_S, LONGEST_STAY_S = float(os.environ.get("STAY", 0.5)), 0.3, 8.0
 
 
 class Distress:
     def __init__(self, mesh: Mesh, beliefs: Beliefs) -> None:
         self._mesh, self._beliefs, self._frames = mesh, beliefs, mesh.radio.frames
-        self._stranded: dict[int, tuple[int, int]] = {}
-        """When each relay was first and last found without the base layer."""
+        self._darkness = Darkness(mesh, beliefs)
         self._broken = beliefs.broken_links
         self._breaks: deque[int] = deque(maxlen=MASS_LINKS)
-        self._broken_moved_at = self._relit_at = self._looked_at = self._afloat_at = 0
-        self._unsettled = False
+        self._broken_moved_at = self._relit_at = self._afloat_at = 0
         self.blank = False
         """The gateways have no table, and the head-end no epoch."""
         self._stay_from: int | None = None
@@ -48,7 +42,7 @@ class Distress:
     def watch(self, frame: int) -> None:
         if (broken := self._beliefs.broken_links) is not self._broken:
             self._breaks.extend([frame] * len(broken - self._broken))
-            self._broken, self._broken_moved_at, self._unsettled = broken, frame, True
+            self._broken, self._broken_moved_at = broken, frame
 
     def relights(self, frame: int, newest: Commit, head_end: HeadEndStatus | None) -> bool:
         """Whether the mesh and the head-end have rebooted together, and are waiting for the lifeboat."""
@@ -68,19 +62,14 @@ class Distress:
     def calls(self, frame: int, newest: Commit) -> bool:
         """Whether to launch the lifeboat."""
         booting = self._beliefs.booted_since(max(frame - self._frames(MASS_S), self._afloat_at))
-        if booting >= BOOTING_RELAYS or self._lossy(HEAVY_LOSS):
+        if (
+            booting >= BOOTING_RELAYS
+            or self._lossy(HEAVY_LOSS)
+            or self._darkness.beyond_repair(frame, newest)
+        ):
             return True
-        if not self._unsettled or frame < self._looked_at + self._frames(LOOK_S):
-            return False
-        mesh, recent = self._mesh, frame - self._frames(RECOVERY_S)
-        known = self._stranded = {relay: span for relay, span in self._stranded.items() if span[1] > recent}
-        dark = stranded(mesh, newest.plan, self._broken)
-        self._unsettled, self._looked_at = bool(dark), frame
-        for relay in dark:
-            known[relay] = (known[relay][0] if relay in known else frame, frame)
         mass = len(self._breaks) == MASS_LINKS and frame - self._breaks[0] <= self._frames(MASS_S)
-        overdue = any(frame - known[relay][0] >= self._frames(PATIENCE_S) for relay in dark)
-        return overdue or (mass and len(known) >= MINDARK)
+        return mass and len(self._darkness.lately) >= MASS_STRANDED
 
     def over(self, frame: int, newest: Commit) -> bool:
         """Whether to leave the lifeboat, which `newest` is."""
@@ -89,7 +78,7 @@ class Distress:
         if self._lossy(LASTING_LOSS):
             self._stay_from = max(self._stay_from, frame)
         self._afloat_at = frame
-        self._stranded.clear()
+        self._darkness.forget(frame, newest)
         self._breaks.clear()
         stayed, calm = frame - self._stay_from, frame - self._broken_moved_at >= self._frames(CALM_S)
         if stayed >= self._frames(LONGEST_STAY_S):

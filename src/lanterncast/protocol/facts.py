@@ -8,13 +8,13 @@ import math
 from collections.abc import Sequence
 from struct import Struct, iter_unpack, pack
 
-from lanterncast.protocol.cable import AllGoodFact, AskFact, BootFact, Fact, LinkFact, Quality
+from lanterncast.protocol.cable import AllGoodFact, AskFact, BootFact, DarkFact, Fact, LinkFact, Quality
 from lanterncast.protocol.notes import ALERTS, ALL_GOOD, ASKS, ROSTER, nearest
 
 HEAD = Struct("<HH")
 """Origin, and the low bits of the frame."""
 ALERT = Struct("<HB")
-"""A neighbour and the link's quality. A relay that names itself has just booted."""
+"""A neighbour and the link's quality. A relay names itself as good on booting, and as poor while it is dark."""
 RANGE = Struct("<HH")
 ROSTER_PIECE = 7
 POOR_BIT = 0x8000
@@ -73,7 +73,7 @@ def read_fact(kind: int, fact: bytes, now: int, layer_count: int) -> Fact:
     if kind == ALERTS:
         other, quality = ALERT.unpack(rest)
         if other == origin:
-            return BootFact(origin, frame)
+            return (BootFact if quality == Quality.GOOD else DarkFact)(origin, frame)
         good, poor = ((other,) * (quality == level) for level in (Quality.GOOD, Quality.POOR))
         return LinkFact(origin, frame, other, other, good, poor)
     low, high = RANGE.unpack_from(rest)

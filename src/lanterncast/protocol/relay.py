@@ -12,6 +12,8 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Literal
 
+from msgspec.structs import replace
+
 from lanterncast.model.mesh import Layer, Mesh, Radio
 from lanterncast.protocol.beacons import Beacons
 from lanterncast.protocol.cable import LAUNCH_S, Feed, Report
@@ -69,7 +71,7 @@ class Relay:
         self._usher = Usher(radio)
         self._gossip = Gossip(radio, config.index, self._tables)
         self._uplink = Uplink(layer_count)
-        self._witness = Witness(config.index, config.asks, layer_count, self._uplink)
+        self._witness = Witness(config.index, config.asks, layer_count, self._uplink, radio)
         self._reporter = Reporter(config.index, layer_count) if config.gateway else None
         self._streams = [
             LayerStream(radio, number, layer.slots, self.pictures)
@@ -84,7 +86,7 @@ class Relay:
         self._booting = True
         self._boot_ns: int | None = None
         self._waited_frames = 0
-        self._wake_frame = self._pictures_frame = 0
+        self._wake_frame = self._pictures_frame = self._fed_frame = 0
 
     def step(self, inbox: bytes) -> bytes:
         """Takes an inbox and gives the order for the next frame, or the one after if the inbox has a lead."""
@@ -124,8 +126,8 @@ class Relay:
     def take_report(self) -> Report | None:
         if self._reporter is None:
             return None
-        blank = self._tables.layout is None
-        return self._reporter.report(self._uplink, self.frame, self._beacons.neighbours, blank=blank)
+        report = self._reporter.report(self._uplink, self.frame, self._beacons.neighbours)
+        return report and replace(report, blank=self._tables.layout is None, fed_frame=self._fed_frame)
 
     def _take_feed(self, feed: Feed) -> None:
         if self._beacons.leases is not None:
@@ -137,6 +139,7 @@ class Relay:
         for layer, seq, payload in feed.packets:
             if 1 <= layer <= len(self._streams) and 0 < len(payload) <= self.config.radio.payload_bytes:
                 self._streams[layer - 1].receive(seq, payload, self.config.index, False, self.frame)
+                self._fed_frame = self.frame
 
     def _read_notes(self, notes: bytes, records: bytes) -> None:
         for kind, body in split_notes(notes):
@@ -172,7 +175,7 @@ class Relay:
         streaming = lease_left > 0 and transmitter.slot_count > 0
         to_turn = (seat.phase - due) % seat.cycle_frames if seat.phase >= 0 else LONGEST_SLEEP_FRAMES
         self._tend_streams(frame, streaming=streaming, speaking=streaming or not to_turn)
-        self._watch_links(frame, seat)
+        self._watch_links(frame, seat, leases.stamp.horizon)
         transmitter.next_hop = beacons.next_hop(frame) if self._uplink.waiting else None
         if leases.stamp.epoch > self._tables.newest and beacons.upstream is not None:
             transmitter.request(self._gossip.want(frame, beacons.upstream))
@@ -264,13 +267,14 @@ class Relay:
                 stream.hand_on(earliest_arrival)
             self.pictures.poll(frame)
 
-    def _watch_links(self, frame: int, seat: Seat) -> None:
+    def _watch_links(self, frame: int, seat: Seat, horizon: int) -> None:
         neighbours = self._beacons.neighbours
         if frame - self._beacons.pulse_heard_frame > 3 * seat.cycle_frames + LONGEST_SLEEP_FRAMES:
             self._lose_touch()
         else:
             neighbours.judge(frame)
             self._witness.speak(frame, neighbours, seat.degree)
+            self._witness.watch_video(frame, horizon, self._streams[0].newest_seq())
 
     def _lose_touch(self) -> None:
         self._beacons.neighbours.lose_touch()

@@ -74,6 +74,9 @@ class LayerStream:
             if self._receive_out_of_order(number, payload, sender, frame) and self.keeps:
                 self._keep(number, payload, forwarded or unwanted)
 
+    def newest_seq(self) -> int:
+        return max(self._top, self._expected) - 1
+
     def hand_on(self, frame: int) -> None:
         """Gives the packets that are in order to the reassembler."""
         if self._ready:

@@ -81,7 +81,7 @@ class Reporter:
         self._report_frame = -REPORT_EVERY_FRAMES
         self._loss = 0.0
 
-    def report(self, uplink: Uplink, frame: int, neighbours: Neighbours, *, blank: bool) -> Report | None:
+    def report(self, uplink: Uplink, frame: int, neighbours: Neighbours) -> Report | None:
         facts: list[Fact] = []
         for kind, data in uplink.drain() if uplink.waiting else ():
             key, fact = (kind, subject(kind, data)), read_fact(kind, data, frame, self._layer_count)
@@ -96,4 +96,4 @@ class Reporter:
             facts += [self._known[self._replay.popleft()] for _ in range(share)]
         elif not facts:
             return None
-        return Report(self._gateway, frame, facts, blank, self._loss)
+        return Report(self._gateway, frame, facts, loss=self._loss)

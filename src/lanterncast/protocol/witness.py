@@ -1,4 +1,4 @@
-"""What a relay says about itself, and when: its links and its access points' asks.
+"""What a relay says about itself, and when: its links, its want of video and its access points' asks.
 
 Nothing on the uplink is acknowledged, so news is repeated a few times and all state is sent again now
 and then.
@@ -7,8 +7,9 @@ and then.
 from collections.abc import Sequence
 from heapq import heappop, heappush
 
+from lanterncast.model.mesh import Radio
 from lanterncast.model.world import asks_of
-from lanterncast.protocol.cable import Quality
+from lanterncast.protocol.cable import DARK_S, Quality
 from lanterncast.protocol.facts import ALERT, ask_summary, head, roster_pieces
 from lanterncast.protocol.neighbours import Neighbours
 from lanterncast.protocol.notes import ALERTS, ALL_GOOD, ASKS, ROSTER
@@ -20,7 +21,9 @@ MAX_REPEATS = 512
 
 
 class Witness:
-    def __init__(self, relay: int, asks: Sequence[int], layer_count: int, uplink: Uplink) -> None:
+    def __init__(
+        self, relay: int, asks: Sequence[int], layer_count: int, uplink: Uplink, radio: Radio
+    ) -> None:
         self.asks = list(asks)
         self._relay = relay
         self._default_asks = tuple(asks)
@@ -28,6 +31,10 @@ class Witness:
         self._layer_count = layer_count
         self._uplink = uplink
         self._asks_changed = False
+        self._dark_frames = radio.frames(DARK_S)
+        self._last_seq: int | None = None
+        self._dark_at = (0, 0)
+        """The frame and the stamp's horizon at which to say so, if no video has come by then."""
         self._repeats: list[tuple[int, int, bytes]] = []
         self._refresh_frame: int | None = None
         """None until the roster has been sent."""
@@ -43,8 +50,16 @@ class Witness:
     def say_booted(self, frame: int) -> None:
         self._say(ALERTS, ALERT.pack(self._relay, Quality.GOOD), frame, repeat=False)
 
+    def watch_video(self, frame: int, horizon: int, seq: int) -> None:
+        """Call while in touch with a gateway. If the stamps have stopped too, there is no video to be had."""
+        if seq == self._last_seq:
+            if frame < self._dark_at[0] or horizon < self._dark_at[1] or not self.asks:
+                return
+            self._say(ALERTS, ALERT.pack(self._relay, Quality.POOR), frame, repeat=False)
+        self._last_seq, self._dark_at = seq, (frame + self._dark_frames, horizon + self._dark_frames // 2)
+
     def lose_touch(self) -> None:
-        self._refresh_frame = None
+        self._refresh_frame = self._last_seq = None
         self._repeats.clear()
 
     def speak(self, frame: int, neighbours: Neighbours, degree: int) -> None:

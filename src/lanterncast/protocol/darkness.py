@@ -1,0 +1,77 @@
+"""Who is without the base layer, and whether the repairs under way can be trusted to end that in time.
+
+There are two witnesses. The plan and the reported links say who *should* be dark, within a few frames of a
+failure. The relays themselves say so later, but whatever the cause.
+"""
+
+from collections import deque
+
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.plan import Plan
+from lanterncast.model.score import stranded
+from lanterncast.protocol.beliefs import Beliefs
+from lanterncast.protocol.cable import DARK_S, Commit
+
+LOOK_S = 0.05
+PATIENCE_S = 0.4
+"""A relay that still needs a repair this long after it first did has no time left for one more after that."""
+RECOVERY_S = 2.0
+"""After the last repair that a relay needed, it has its picture back within this long."""
+DRY_S, TRANSIT_S = 0.2, 1.0
+EXCUSED_S = 30.0
+"""A relay that nothing can serve must not keep the whole city in the lifeboat."""
+
+
+class Darkness:
+    def __init__(self, mesh: Mesh, beliefs: Beliefs) -> None:
+        self.lately: dict[int, tuple[int, int]] = {}
+        """When each relay was first and last found stranded, if that is within `RECOVERY_S`."""
+        self._mesh, self._beliefs, self._frames = mesh, beliefs, mesh.radio.frames
+        self._plans: deque[tuple[int, Plan]] = deque()
+        """Those that relays may still be running, each after the frame in which it was first seen."""
+        self._broken = beliefs.broken_links
+        self._excused_until: dict[int, int] = {}
+        self._look_at = self._believe_from = 0
+        self._anyone_stranded = False
+
+    def forget(self, frame: int, newest: Commit) -> None:
+        """Call while the lifeboat runs."""
+        self.lately.clear()
+        self._plans.clear()
+        self._believe_from = frame + newest.lease_frames
+
+    def beyond_repair(self, frame: int, newest: Commit) -> bool:
+        if frame < self._look_at:
+            return False
+        recent = frame - self._frames(RECOVERY_S)
+        self.lately = {relay: span for relay, span in self.lately.items() if span[1] > recent}
+        victims = self._overdue(frame, newest.plan) | self._unexplained(frame, newest)
+        victims = {relay for relay in victims if self._excused_until.get(relay, 0) <= frame}
+        self._excused_until |= dict.fromkeys(victims, frame + self._frames(EXCUSED_S))
+        return bool(victims)
+
+    def _overdue(self, frame: int, plan: Plan) -> set[int]:
+        broken = self._beliefs.broken_links
+        if broken is self._broken and not self._anyone_stranded:
+            return set()
+        dark = stranded(self._mesh, plan, broken)
+        self._broken, self._anyone_stranded, self._look_at = broken, bool(dark), frame + self._frames(LOOK_S)
+        for relay in dark:
+            self.lately[relay] = (self.lately[relay][0] if relay in self.lately else frame, frame)
+        return {relay for relay in dark if frame - self.lately[relay][0] >= self._frames(PATIENCE_S)}
+
+    def _unexplained(self, frame: int, newest: Commit) -> set[int]:
+        """Those that say that they are dark, when no reported failure, poor link or want of video says why."""
+        beliefs, plans, transit = self._beliefs, self._plans, self._frames(TRANSIT_S)
+        if not plans or plans[-1][1].epoch != newest.plan.epoch:
+            plans.append((frame, newest.plan))
+        while len(plans) > 1 and plans[1][0] < frame - newest.lease_frames - transit:
+            plans.popleft()
+        if any(report.frame - report.fed_frame > self._frames(DRY_S) for report in beliefs.gateway_reports()):
+            self._believe_from = max(self._believe_from, frame + self._frames(DARK_S) + transit)
+        said = beliefs.take_dark(max(self._believe_from, frame - transit)) - self.lately.keys()
+        if not said:
+            return said
+        self._look_at, broken = frame + self._frames(LOOK_S), beliefs.broken_links
+        lossy = self._mesh.hops(broken).keys() - self._mesh.hops(broken | beliefs.poor_links()).keys()
+        return said - lossy - set(stranded(self._mesh, plans[0][1], broken))

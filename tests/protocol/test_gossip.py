@@ -1,9 +1,9 @@
 import random
 
 from lanterncast.model.mesh import Radio
-from lanterncast.protocol.gossip import Gossip
+from lanterncast.protocol.gossip import Gossip, split_bulletin
 from lanterncast.protocol.notes import split_notes
-from lanterncast.protocol.tables import Delta, Layout, Snapshot, Tables, decode, encode
+from lanterncast.protocol.tables import Delta, Layout, Snapshot, Tables, encode
 
 RELAYS = 400
 
@@ -82,13 +82,13 @@ def test_two_neighbours_that_have_just_got_the_table_pass_it_on_in_half_the_time
 
 def test_once_a_snapshot_runs_the_bulletins_that_it_replaced_are_not_pushed():
     bulletins, rows = history(5)
-    snapshot = encode(Snapshot(6, decode(bulletins[0]).layout, rows))
+    snapshot = encode(Snapshot(6, holder(bulletins)[1].layout, rows))
     gossip, _ = holder([*bulletins, snapshot])
     everything = list(gossip.queued)
-    gossip.retire(5)
+    gossip.retire(5, booting=False)
     assert list(gossip.queued) == everything
-    gossip.retire(6)
-    assert list(gossip.queued) == list(holder([snapshot])[0].queued)
+    gossip.retire(6, booting=False)
+    assert gossip.queued and {chunk[0] for chunk in gossip.queued} == {6}
 
 
 def test_slots_that_follow_the_turn_take_almost_no_room_in_a_snapshot():
@@ -96,5 +96,19 @@ def test_slots_that_follow_the_turn_take_almost_no_room_in_a_snapshot():
     turns = [chance.randrange(48) for _ in range(RELAYS)]
     layout = Layout(6, [turn % 6 for turn in turns], [119 - turn // 6 for turn in turns], [3] * RELAYS)
     snapshot = Snapshot(1, layout, [((turn, 48 + turn),) for turn in turns[:-1]] + [()])
-    assert decode(encode(snapshot)) == snapshot
-    assert len(encode(snapshot)) < len(encode(Snapshot(1, layout, [()] * RELAYS))) + 250
+    assert holder([encode(snapshot)])[1].rows[1] == snapshot.rows
+    assert len(split_bulletin(Radio(), (1, encode(snapshot, with_layout=False)))) == 1
+
+
+def test_a_snapshot_without_the_layout_waits_for_an_older_one_that_has_it():
+    bulletins, rows = history(3)
+    neighbour, _ = holder(bulletins)
+    neighbour.queued.clear()
+    neighbour.hear_bulletin(encode(Snapshot(4, holder(bulletins)[1].layout, rows)))
+    newcomer, tables = holder([])
+    while neighbour.queued:
+        carry(neighbour.push(512), newcomer)
+    assert tables.newest == 0
+    for chunk in holder(bulletins[:1])[0].queued:
+        newcomer.hear_chunk(chunk)
+    assert tables.rows[4] == rows

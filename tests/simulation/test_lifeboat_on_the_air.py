@@ -5,6 +5,7 @@ import random
 import pytest
 
 from lanterncast.maps.generate import generate_city
+from lanterncast.protocol.neighbours import Neighbours
 from lanterncast.simulation.swarm import run_seed
 from tests.simulation.stories import running
 
@@ -92,3 +93,23 @@ def test_relays_that_reboot_in_numbers_get_it_though_the_head_end_stayed_up(rebo
         city.do("restart", relays=["all"])
         city.wait(2)
         assert bool(lifeboats(city)) == launched
+
+
+def test_relays_that_say_they_are_dark_get_it_even_if_no_failure_is_ever_reported(tmp_path, monkeypatch):
+    with running(TOWN, tmp_path, reserve=False) as city:
+        monkeypatch.setattr(Neighbours, "judge", lambda neighbours, frame: None)
+        city.do("kill", relays=["busiest"] * 3)
+        city.wait(2.5)
+        assert lifeboats(city)
+        assert city.dark() == []
+        monkeypatch.undo()
+
+
+@pytest.mark.parametrize("seconds", [0.3, 0.6, 2])
+def test_a_stalled_head_end_is_no_reason_for_it(seconds, tmp_path):
+    with running(TOWN, tmp_path) as city:
+        city.do("pause", head_end=True)
+        city.wait(seconds)
+        city.do("resume", head_end=True)
+        city.wait(3)
+        assert lifeboats(city) == []

@@ -100,10 +100,10 @@ class Beliefs:
         self._booted_at = {relay: at for relay, at in self._booted_at.items() if at >= frame}
         return len(self._booted_at)
 
-    def take_dark(self, since: int) -> set[int]:
-        """The relays that have said since then, and since the last call, that they have no video."""
-        said, self._dark_at = self._dark_at, {}
-        return {relay for relay, at in said.items() if at >= since}
+    def dark_since(self, frame: int) -> set[int]:
+        """The relays that have said since then that they have no video. The frame must never fall."""
+        self._dark_at = {relay: at for relay, at in self._dark_at.items() if at >= frame}
+        return set(self._dark_at)
 
     def poor_links(self) -> set[Link]:
         return {pair for pair, quality in self._faulty.items() if quality == Quality.POOR}

@@ -18,6 +18,8 @@ PATIENCE_S = 0.4
 RECOVERY_S = 2.0
 """After the last repair that a relay needed, it has its picture back within this long."""
 DRY_S, TRANSIT_S = 0.2, 1.0
+DISTRICT_RELAYS = 20
+"""A poor link is no excuse for so many. After heavy loss, links are believed poor that no longer are."""
 EXCUSED_S = 30.0
 """A relay that nothing can serve must not keep the whole city in the lifeboat."""
 
@@ -61,7 +63,7 @@ class Darkness:
         return {relay for relay in dark if frame - self.lately[relay][0] >= self._frames(PATIENCE_S)}
 
     def _unexplained(self, frame: int, newest: Commit) -> set[int]:
-        """Those that say that they are dark, when no reported failure, poor link or want of video says why."""
+        """Those that say they are dark, when no reported failure, poor link or want of video says why."""
         beliefs, plans, transit = self._beliefs, self._plans, self._frames(TRANSIT_S)
         if not plans or plans[-1][1].epoch != newest.plan.epoch:
             plans.append((frame, newest.plan))
@@ -69,9 +71,10 @@ class Darkness:
             plans.popleft()
         if any(report.frame - report.fed_frame > self._frames(DRY_S) for report in beliefs.gateway_reports()):
             self._believe_from = max(self._believe_from, frame + self._frames(DARK_S) + transit)
-        said = beliefs.take_dark(max(self._believe_from, frame - transit)) - self.lately.keys()
+        said = beliefs.dark_since(max(self._believe_from, frame - transit)) - self.lately.keys()
         if not said:
             return said
         self._look_at, broken = frame + self._frames(LOOK_S), beliefs.broken_links
         lossy = self._mesh.hops(broken).keys() - self._mesh.hops(broken | beliefs.poor_links()).keys()
-        return said - lossy - set(stranded(self._mesh, plans[0][1], broken))
+        said -= set(stranded(self._mesh, plans[0][1], broken))
+        return said if len(said) >= DISTRICT_RELAYS else said - lossy

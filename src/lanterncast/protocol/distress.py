@@ -7,7 +7,6 @@ The lifeboat needs no reports, and while it runs every relay reports quickly. It
 Invariant: this only chooses between two valid plans, so a wrong guess costs time or quality and nothing else.
 """
 
-import os
 from collections import deque
 
 from lanterncast.model.mesh import Mesh
@@ -17,15 +16,18 @@ from lanterncast.protocol.cable import LAUNCH_S, Commit, HeadEndStatus
 from lanterncast.protocol.darkness import Darkness
 
 MASS_S = 1.0
-MASS_LINKS, MASS_STRANDED = 100, int(os.environ.get("MINDARK", 20))
+MASS_LINKS, MASS_STRANDED = 100, 20
 """Behind so many breaks, so large a dark district probably hides more."""
 BOOTING_RELAYS = 50
 """So many would take longer to fetch an ordinary table, hop by hop, than the lifeboat takes to start."""
 HEAVY_LOSS, LASTING_LOSS, POOR_LINKS = 0.11, 0.09, 10
 """An ordinary plan still brings the base layer at 10% loss, and no longer at 15%. The best link reads low."""
+NOTABLE_LOSS, PASSED_LOSS, SCARRED_SHARE = 0.06, 0.035, 0.25
+"""Links that carry only turns take many seconds to prove good again. In the lifeboat they take two."""
+LOSS_AFTERMATH_S = 2.0
 RELIGHT_S = 1.0
 """The head-end is kept waiting no longer than this, in case the lifeboat's job is lost."""
-STAY_S, CALM_S, LONGEST_STAY_S = float(os.environ.get("STAY", 0.5)), 0.3, 8.0
+STAY_S, CALM_S, LONGEST_STAY_S = 0.5, 0.3, 8.0
 
 
 class Distress:
@@ -34,7 +36,7 @@ class Distress:
         self._darkness = Darkness(mesh, beliefs)
         self._broken = beliefs.broken_links
         self._breaks: deque[int] = deque(maxlen=MASS_LINKS)
-        self._broken_moved_at = self._relit_at = self._afloat_at = 0
+        self._broken_moved_at = self._relit_at = self._afloat_at = self._loss_seen_at = 0
         self.blank = False
         """The gateways have no table, and the head-end no epoch."""
         self._stay_from: int | None = None
@@ -61,6 +63,13 @@ class Distress:
 
     def calls(self, frame: int, newest: Commit) -> bool:
         """Whether to launch the lifeboat."""
+        if self._gateway_loss() >= NOTABLE_LOSS:
+            self._loss_seen_at = frame
+        if (
+            self._loss_seen_at > max(frame - self._frames(LOSS_AFTERMATH_S), self._afloat_at)
+            and self._scarred()
+        ):
+            return True
         booting = self._beliefs.booted_since(max(frame - self._frames(MASS_S), self._afloat_at))
         if (
             booting >= BOOTING_RELAYS
@@ -83,15 +92,24 @@ class Distress:
         stayed, calm = frame - self._stay_from, frame - self._broken_moved_at >= self._frames(CALM_S)
         if stayed >= self._frames(LONGEST_STAY_S):
             return True
-        return stayed >= self._frames(STAY_S) and calm and self._beliefs.surveyed(self._relit_at)
+        if stayed < self._frames(STAY_S) or not calm or self._scarred():
+            return False
+        return self._beliefs.surveyed(self._relit_at)
 
     def missed(self, frame: int, conditions: Conditions) -> bool:
         """Whether a way back that was planned for these conditions has been overtaken by a failure."""
         overdue = frame - (self._stay_from or frame) >= self._frames(LONGEST_STAY_S)
         return not overdue and not self._broken <= conditions.down_links
 
-    def _lossy(self, loss: float) -> bool:
+    def _gateway_loss(self) -> float:
         """Under heavy loss few reports get through, so the gateways' own counts stand for the mesh."""
-        reports = self._beliefs.gateway_reports()
-        heavy = bool(reports) and all(report.loss >= loss for report in reports)
-        return heavy and len(self._beliefs.poor_links()) >= min(POOR_LINKS, len(self._mesh.links) // 2)
+        return min((report.loss for report in self._beliefs.gateway_reports()), default=0)
+
+    def _lossy(self, loss: float) -> bool:
+        enough = min(POOR_LINKS, len(self._mesh.links) // 2)
+        return self._gateway_loss() >= loss and len(self._beliefs.poor_links()) >= enough
+
+    def _scarred(self) -> bool:
+        """Loss has passed, but left much of the mesh marked poor, so slow to report and hard to repair."""
+        many = SCARRED_SHARE * len(self._mesh.links)
+        return self._gateway_loss() <= PASSED_LOSS and len(self._beliefs.poor_links()) >= many

@@ -14,7 +14,7 @@ from lanterncast.protocol.notes import ALERTS, ALL_GOOD, ASKS, ROSTER, nearest
 HEAD = Struct("<HH")
 """Origin, and the low bits of the frame."""
 ALERT = Struct("<HB")
-"""A neighbour and the link's quality. A relay names itself as good on booting, and as poor while it is dark."""
+"""A neighbour and the link's quality. A relay names itself as good on booting, and as poor while dark."""
 RANGE = Struct("<HH")
 ROSTER_PIECE = 7
 POOR_BIT = 0x8000
@@ -60,6 +60,12 @@ def split_facts(kind: int, body: bytes, layer_count: int) -> list[bytes]:
 def subject(kind: int, fact: bytes) -> bytes:
     """The origin, and the neighbour or the start of the range that the fact is about."""
     return fact[:2] + fact[4:6] if kind in (ALERTS, ROSTER) else fact[:2]
+
+
+def is_grave(alert: bytes) -> bool:
+    """Whether it tells of a dead link or a dark relay."""
+    other, quality = ALERT.unpack_from(alert, HEAD.size)
+    return bool(quality == (Quality.POOR if other == HEAD.unpack_from(alert)[0] else Quality.DOWN))
 
 
 def read_fact(kind: int, fact: bytes, now: int, layer_count: int) -> Fact:

@@ -50,8 +50,9 @@ class Gossip:
 
     def hear_bulletin(self, data: bytes) -> None:
         """A whole one, from the head-end's cable."""
-        if epoch := self._tables.accept(data):
-            self._queue(split_bulletin(self._radio, (epoch, data)))
+        held = self._tables.newest
+        if self._tables.accept(data):
+            self._queue(self._chunks(held))
 
     def hear_chunk(self, chunk: bytes) -> None:
         if len(chunk) < CHUNK_HEAD.size:
@@ -72,10 +73,16 @@ class Gossip:
         keys = sorted(key for key in self._partial if key[0] > self._tables.newest)
         self._partial = {key: self._partial[key] for key in keys[-MAX_PARTIAL_BULLETINS:]}
 
-    def retire(self, running: int) -> None:
-        """Stops pushing what a snapshot that is now running has replaced."""
+    def retire(self, running: int, *, booting: bool) -> None:
+        """Stops pushing what a snapshot that is now running has replaced.
+
+        A relay that is `booting` was probably passing on the layout, so it pushes the new snapshot in full.
+        """
         if (start := self._tables.fresh_start) <= running:
-            self.queued = {chunk: None for chunk in self.queued if HELD_EPOCH.unpack_from(chunk)[0] >= start}
+            kept = {chunk: None for chunk in self.queued if HELD_EPOCH.unpack_from(chunk)[0] >= start}
+            dropped, self.queued = len(kept) < len(self.queued), kept
+            if dropped and booting:
+                self._queue(self._chunks(0))
 
     def hear_want(self, body: bytes) -> None:
         if len(body) == HELD_EPOCH.size:

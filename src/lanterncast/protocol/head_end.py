@@ -120,9 +120,10 @@ class HeadEnd:
             old = tables.rows[tables.newest]
             changed = {relay: slots for relay, slots in enumerate(rows) if slots != old[relay]}
             bulletin = encode(Delta(plan.epoch, tables.newest, checkpoint, changed))
+        held = tables.newest
         tables.accept(bulletin)
         self._bulletins = tuple(data for _, data in tables.catch_up(0))
-        chunks = len(split_bulletin(self._mesh.radio, (plan.epoch, bulletin)))
+        chunks = len(split_bulletin(self._mesh.radio, tables.catch_up(held)[-1]))
         self._waiting, self._announced = None, commit
         self._switch_frame = frame + chunks - 1 if self._lessor else frame
 

@@ -210,7 +210,7 @@ class Relay:
         if tables.layout is None:
             return
         tables.retire(self.epoch)
-        self._gossip.retire(self.epoch)
+        self._gossip.retire(self.epoch, booting=self._booting)
         self._sit(seat_in(tables.layout, index))
         if first_table:
             seating_frames = self._usher.round_frames(tables.layout)

@@ -10,8 +10,8 @@ loops that last, and it mends itself as fast as pulses travel. Nothing is acknow
 
 from collections import OrderedDict, deque
 
-from lanterncast.protocol.cable import Fact, Quality, Report
-from lanterncast.protocol.facts import frame_of, read_fact, split_facts, subject
+from lanterncast.protocol.cable import Fact, Report
+from lanterncast.protocol.facts import frame_of, is_grave, read_fact, split_facts, subject
 from lanterncast.protocol.neighbours import Neighbours
 from lanterncast.protocol.notes import ALERTS, ALL_GOOD, ASKS, MAX_BODY_BYTES, ROSTER, note
 from lanterncast.protocol.radio import NOTE
@@ -40,7 +40,7 @@ class Uplink:
             elif len(held) < MAX_HELD_FACTS:
                 held[key] = fact
                 self.waiting += 1
-            if kind == ALERTS and fact[-1] == Quality.DOWN and key in held:
+            if kind == ALERTS and is_grave(fact) and key in held:
                 held.move_to_end(key, last=False)  # After heavy loss, thousands of lesser alerts are queued.
 
     def take(self, room: int, neighbour: int, kinds: tuple[int, ...] = BY_PRIORITY) -> bytes:

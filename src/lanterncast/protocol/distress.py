@@ -16,15 +16,15 @@ from lanterncast.protocol.cable import LAUNCH_S, Commit, HeadEndStatus
 from lanterncast.protocol.darkness import Darkness
 
 MASS_S = 1.0
-MASS_LINKS, MASS_STRANDED = 100, 20
+MASS_LINKS, MASS_STRANDED = 40, 20
 """Behind so many breaks, so large a dark district probably hides more."""
 BOOTING_RELAYS = 50
 """So many would take longer to fetch an ordinary table, hop by hop, than the lifeboat takes to start."""
 HEAVY_LOSS, LASTING_LOSS, POOR_LINKS = 0.11, 0.09, 10
 """An ordinary plan still brings the base layer at 10% loss, and no longer at 15%. The best link reads low."""
-NOTABLE_LOSS, PASSED_LOSS, SCARRED_SHARE = 0.06, 0.035, 0.25
+NOTABLE_LOSS, PASSED_LOSS = 0.06, 0.035
+CLEAR_SHARE, SCARRED_SHARE, SQUALL_S = 0.05, 0.25, 2.0
 """Links that carry only turns take many seconds to prove good again. In the lifeboat they take two."""
-LOSS_AFTERMATH_S = 2.0
 RELIGHT_S = 1.0
 """The head-end is kept waiting no longer than this, in case the lifeboat's job is lost."""
 STAY_S, CALM_S, LONGEST_STAY_S = 0.5, 0.3, 8.0
@@ -36,7 +36,7 @@ class Distress:
         self._darkness = Darkness(mesh, beliefs)
         self._broken = beliefs.broken_links
         self._breaks: deque[int] = deque(maxlen=MASS_LINKS)
-        self._broken_moved_at = self._relit_at = self._afloat_at = self._loss_seen_at = 0
+        self._broken_moved_at = self._relit_at = self._afloat_at = self._changeable_at = 0
         self.blank = False
         """The gateways have no table, and the head-end no epoch."""
         self._stay_from: int | None = None
@@ -63,19 +63,8 @@ class Distress:
 
     def calls(self, frame: int, newest: Commit) -> bool:
         """Whether to launch the lifeboat."""
-        if self._gateway_loss() >= NOTABLE_LOSS:
-            self._loss_seen_at = frame
-        if (
-            self._loss_seen_at > max(frame - self._frames(LOSS_AFTERMATH_S), self._afloat_at)
-            and self._scarred()
-        ):
-            return True
         booting = self._beliefs.booted_since(max(frame - self._frames(MASS_S), self._afloat_at))
-        if (
-            booting >= BOOTING_RELAYS
-            or self._lossy(HEAVY_LOSS)
-            or self._darkness.beyond_repair(frame, newest)
-        ):
+        if booting >= BOOTING_RELAYS or self._squall(frame) or self._darkness.beyond_repair(frame, newest):
             return True
         mass = len(self._breaks) == MASS_LINKS and frame - self._breaks[0] <= self._frames(MASS_S)
         return mass and len(self._darkness.lately) >= MASS_STRANDED
@@ -100,6 +89,14 @@ class Distress:
         """Whether a way back that was planned for these conditions has been overtaken by a failure."""
         overdue = frame - (self._stay_from or frame) >= self._frames(LONGEST_STAY_S)
         return not overdue and not self._broken <= conditions.down_links
+
+    def _squall(self, frame: int) -> bool:
+        """Loss is heavy, or a lesser loss has just passed: one that the gateways saw, or that came suddenly."""
+        poor_share = len(self._beliefs.poor_links()) / max(1, len(self._mesh.links))
+        if poor_share < CLEAR_SHARE or self._gateway_loss() >= NOTABLE_LOSS:
+            self._changeable_at = frame
+        lately = self._changeable_at > max(frame - self._frames(SQUALL_S), self._afloat_at)
+        return self._lossy(HEAVY_LOSS) or (lately and self._scarred())
 
     def _gateway_loss(self) -> float:
         """Under heavy loss few reports get through, so the gateways' own counts stand for the mesh."""

@@ -5,6 +5,7 @@ import random
 import pytest
 
 from lanterncast.maps.generate import generate_city
+from lanterncast.protocol.distress import Distress
 from lanterncast.protocol.neighbours import Neighbours
 from lanterncast.simulation.swarm import run_seed
 from tests.simulation.stories import running
@@ -113,3 +114,18 @@ def test_a_stalled_head_end_is_no_reason_for_it(seconds, tmp_path):
         city.do("resume", head_end=True)
         city.wait(3)
         assert lifeboats(city) == []
+
+
+def links_left_poor(directory):
+    with running(TOWN, directory) as city:
+        city.do("loss", rate=0.1)
+        city.wait(1.5)
+        city.do("loss", rate=0)
+        city.wait(5)
+        return len(city.controllers[city.controllers.leader].beliefs.poor_links())
+
+
+def test_it_clears_most_of_the_links_that_a_brief_lesser_loss_leaves_marked_poor(tmp_path, monkeypatch):
+    left = links_left_poor(tmp_path / "with")
+    monkeypatch.setattr(Distress, "calls", lambda *arguments: False)
+    assert left < links_left_poor(tmp_path / "without") / 4

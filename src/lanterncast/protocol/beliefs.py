@@ -42,7 +42,8 @@ class Beliefs:
         self._silent_gateways: set[int] = set()
         self._last_reports: dict[int, Report] = {}
         self._booted_at: dict[int, int] = {}
-        self._dark_at: dict[int, int] = {}
+        self._dark_at: dict[int, tuple[int, int]] = {}
+        """When each relay first and last said so."""
         self._asked_at = [-1] * len(mesh.relays)
         self._asks = [point.asks for point in mesh.access_points]
         self._viewers = [1] * len(mesh.access_points)
@@ -71,7 +72,8 @@ class Beliefs:
                     case BootFact():
                         self._booted_at[fact.origin] = fact.frame
                     case DarkFact():
-                        self._dark_at[fact.origin] = fact.frame
+                        first, last = self._dark_at.get(fact.origin, (fact.frame, fact.frame))
+                        self._dark_at[fact.origin] = (first, max(last, fact.frame))
                     case AskFact():
                         self._hear_asks(fact)
 
@@ -100,10 +102,10 @@ class Beliefs:
         self._booted_at = {relay: at for relay, at in self._booted_at.items() if at >= frame}
         return len(self._booted_at)
 
-    def dark_since(self, frame: int) -> set[int]:
+    def dark_since(self, frame: int, *, twice: bool) -> set[int]:
         """The relays that have said since then that they have no video. The frame must never fall."""
-        self._dark_at = {relay: at for relay, at in self._dark_at.items() if at >= frame}
-        return set(self._dark_at)
+        self._dark_at = {relay: span for relay, span in self._dark_at.items() if span[1] >= frame}
+        return {relay for relay, (first, last) in self._dark_at.items() if last > first or not twice}
 
     def poor_links(self) -> set[Link]:
         return {pair for pair, quality in self._faulty.items() if quality == Quality.POOR}

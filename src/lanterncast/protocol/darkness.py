@@ -11,6 +11,7 @@ from lanterncast.model.plan import Plan
 from lanterncast.model.score import stranded
 from lanterncast.protocol.beliefs import Beliefs
 from lanterncast.protocol.cable import DARK_S, Commit
+from lanterncast.protocol.lease_length import SLACK_FRAMES
 
 LOOK_S = 0.05
 PATIENCE_S = 0.4
@@ -71,7 +72,9 @@ class Darkness:
             plans.popleft()
         if any(report.frame - report.fed_frame > self._frames(DRY_S) for report in beliefs.gateway_reports()):
             self._believe_from = max(self._believe_from, frame + self._frames(DARK_S) + transit)
-        said = beliefs.dark_since(max(self._believe_from, frame - transit)) - self.lately.keys()
+        # Video that turns to the long way round a large ring pauses for as long, and does no harm.
+        twice = newest.lease_frames - SLACK_FRAMES > self._frames(DARK_S)
+        said = beliefs.dark_since(max(self._believe_from, frame - transit), twice=twice) - self.lately.keys()
         if not said:
             return said
         self._look_at, broken = frame + self._frames(LOOK_S), beliefs.broken_links

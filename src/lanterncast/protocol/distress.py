@@ -91,7 +91,7 @@ class Distress:
         return not overdue and not self._broken <= conditions.down_links
 
     def _squall(self, frame: int) -> bool:
-        """Loss is heavy, or a lesser loss has just passed: one that the gateways saw, or that came suddenly."""
+        """Loss is heavy, or a lesser one has just passed that was sudden or that the gateways saw."""
         poor_share = len(self._beliefs.poor_links()) / max(1, len(self._mesh.links))
         if poor_share < CLEAR_SHARE or self._gateway_loss() >= NOTABLE_LOSS:
             self._changeable_at = frame

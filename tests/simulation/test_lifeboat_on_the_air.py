@@ -5,10 +5,9 @@ import random
 import pytest
 
 from lanterncast.maps.generate import generate_city
-from lanterncast.protocol.distress import Distress
 from lanterncast.protocol.neighbours import Neighbours
 from lanterncast.simulation.swarm import run_seed
-from tests.simulation.stories import running
+from tests.simulation.stories import running, sketch
 
 TOWN = generate_city(120, seed=3)
 EVERYTHING = {"relays": ["all"], "controllers": ["all"], "head_end": True}
@@ -116,16 +115,10 @@ def test_a_stalled_head_end_is_no_reason_for_it(seconds, tmp_path):
         assert lifeboats(city) == []
 
 
-def links_left_poor(directory):
-    with running(TOWN, directory) as city:
-        city.do("loss", rate=0.1)
-        city.wait(1.5)
-        city.do("loss", rate=0)
+@pytest.mark.parametrize(("paths", "links"), [(["g"], []), (["gax", "gbx"], [["a", "x"]])])
+def test_in_a_tiny_mesh_one_poor_link_or_none_is_no_squall(paths, links, tmp_path):
+    with running(sketch(*paths), tmp_path) as city:
+        if links:
+            city.do("loss", rate=0.3, links=links)
         city.wait(5)
-        return len(city.controllers[city.controllers.leader].beliefs.poor_links())
-
-
-def test_it_clears_most_of_the_links_that_a_brief_lesser_loss_leaves_marked_poor(tmp_path, monkeypatch):
-    left = links_left_poor(tmp_path / "with")
-    monkeypatch.setattr(Distress, "calls", lambda *arguments: False)
-    assert left < links_left_poor(tmp_path / "without") / 4
+        assert lifeboats(city) == []

@@ -24,7 +24,7 @@ HEAVY_LOSS, LASTING_LOSS, POOR_LINKS = 0.11, 0.09, 10
 """An ordinary plan still brings the base layer at 10% loss, and no longer at 15%. The best link reads low."""
 NOTABLE_LOSS, PASSED_LOSS = 0.06, 0.035
 CLEAR_SHARE, SCARRED_SHARE, SQUALL_S = 0.05, 0.25, 2.0
-"""Links that carry only turns take many seconds to prove good again. In the lifeboat they take two."""
+"""Until so many poor links have proved good again, reports are slow and repairs are large."""
 RELIGHT_S = 1.0
 """The head-end is kept waiting no longer than this, in case the lifeboat's job is lost."""
 STAY_S, CALM_S, LONGEST_STAY_S = 0.5, 0.3, 8.0
@@ -108,5 +108,5 @@ class Distress:
 
     def _scarred(self) -> bool:
         """Loss has passed, but left much of the mesh marked poor, so slow to report and hard to repair."""
-        many = SCARRED_SHARE * len(self._mesh.links)
+        many = max(POOR_LINKS, SCARRED_SHARE * len(self._mesh.links))
         return self._gateway_loss() <= PASSED_LOSS and len(self._beliefs.poor_links()) >= many

@@ -108,5 +108,8 @@ class Distress:
 
     def _scarred(self) -> bool:
         """Loss has passed, but left much of the mesh marked poor, so slow to report and hard to repair."""
-        many = max(POOR_LINKS, SCARRED_SHARE * len(self._mesh.links))
-        return self._gateway_loss() <= PASSED_LOSS and len(self._beliefs.poor_links()) >= many
+        many, poor = max(POOR_LINKS, SCARRED_SHARE * len(self._mesh.links)), self._beliefs.poor_links()
+        if self._gateway_loss() > PASSED_LOSS or len(poor) < many:
+            return False
+        joined = self._mesh.hops(self._broken)  # The others' marks stay until they are heard from.
+        return sum(a in joined and b in joined for a, b in poor) >= many

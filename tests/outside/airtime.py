@@ -23,6 +23,8 @@ def check_airtime(record: Record, world: World) -> Iterator[Breach]:
         yield from plan_faults(record, plan)
     for clause, rows in _bad_transmissions(record, world):
         yield from blame(record, clause, rows)
+    astray = abs(record.sent["error_ns"]) > record.radio["guard_us"] * 1000 / 2
+    yield from blame(record, "clock within-half-the-guard", np.flatnonzero(astray))
 
 
 def blame(record: Record, clause: str, rows: np.ndarray) -> Iterator[Breach]:

@@ -15,6 +15,7 @@ from tests.outside.crowd import Viewer, draw_crowd
 from tests.outside.disasters import DISASTERS, RECOVERY_S
 from tests.outside.draw import FIRST_DISASTER_SEED, draw_trial
 from tests.outside.hearing import Hearing
+from tests.outside.lifeboat import check_lifeboat
 from tests.outside.orders import check_orders
 from tests.outside.record import Record, World
 from tests.outside.schedule import EPISODES, Schedule, draw_schedule
@@ -86,6 +87,10 @@ def a_relay_takes_the_gateways_slot(record):
 def a_clock_is_late(record):
     row = video_row(record)
     record.sent["error_ns"][row] = (record.sent["slot"][row + 1] - record.sent["slot"][row]) * 83_333 - 70_000
+
+
+def a_clock_is_late_but_hits_nothing(record):
+    record.sent["error_ns"][video_row(record)] = 4001
 
 
 def a_plan_shares_a_slot(record):
@@ -191,6 +196,7 @@ PLANTED = [
     (a_relay_mixes_epochs, {"1 one-epoch-a-frame", "1 switch-together"}),
     (a_relay_takes_the_gateways_slot, {"1 slot-is-given", "1 no-shared-slot"}),
     (a_clock_is_late, {"1 no-overlap", "report collisions"}),
+    (a_clock_is_late_but_hits_nothing, {"clock within-half-the-guard"}),
     (a_plan_shares_a_slot, {"1 valid-plan"}),
     (a_commit_goes_back, {"2 commits-rise"}),
     (a_commit_changes, {"2 commits-stay"}),
@@ -253,6 +259,26 @@ def test_a_restarted_head_end_has_no_excuse_once_its_video_has_been_on_the_air(s
     )
     silence_video(record, 340, 700)
     assert "4 base-in-3-s" in clauses_of(record)
+
+
+@pytest.mark.parametrize(
+    ("faults", "clauses"),
+    [
+        ([], {"lifeboat has-a-cause", "lifeboat is-left"}),
+        ([(90, "loss", {"rate": 0.02})], {"lifeboat is-left"}),
+        ([(90, "loss", {"rate": 0.2})], set()),
+        ([(90, "loss", {"rate": 0.2}), (150, "loss", {"rate": 0})], {"lifeboat is-left"}),
+        ([(90, "loss", {"rate": 0.2}), (600, "loss", {"rate": 0})], set()),
+        ([(90, "kill", {"controllers": [0]})], {"lifeboat is-left"}),
+        ([(90, "kill", {"controllers": [0, 1]})], set()),
+    ],
+)
+def test_a_lifeboat_needs_a_cause_and_a_reason_to_stay(sound, faults, clauses):
+    record = copy.deepcopy(sound)
+    record.events = [{"frame": frame, "do": verb, **fields} for frame, verb, fields in faults]
+    record.plans[99] = {"relays": {name: {"slots": [[slot]]} for slot, name in enumerate(RELAYS)}}
+    record.sent["epoch"][record.sent["frame"] >= 100] = 99
+    assert {breach.clause for breach in check_lifeboat(record, World(record))} == clauses
 
 
 def clauses_of_orders(sound, orders, events):

@@ -5,6 +5,7 @@ from pathlib import Path
 from .airtime import check_airtime
 from .figures import check_figures, recompute
 from .hearing import LEAST_BUDGET_SHARE, Hearing
+from .lifeboat import check_lifeboat, lifeboat_figures
 from .orders import check_orders
 from .record import Breach, Record, World, read_lines
 from .service import Service
@@ -21,6 +22,7 @@ def judge(record: Record, trial: Path | None = None) -> tuple[list[Breach], dict
         *check_airtime(record, world),
         *hearing.breaches(),
         *service.breaches(),
+        *check_lifeboat(record, world),
         *check_figures(record, world, service, figures),
     ]
     figures |= {
@@ -28,6 +30,8 @@ def judge(record: Record, trial: Path | None = None) -> tuple[list[Breach], dict
         "faults": len(world.faults),
         "transmissions": len(record.sent["frame"]),
         "unexcused_outage_s": service.longest_outage_s(service.owed),
+        "worst_clock_error_ns": abs(record.sent["error_ns"]).max(),
+        **lifeboat_figures(record),
     }
     if trial and record.report["real_time_factor"] is not None:
         testimony = Testimony(trial, record, world, hearing, service)

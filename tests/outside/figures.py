@@ -54,7 +54,7 @@ def recompute(record: Record, world: World, hearing: Hearing, service: Service) 
         "collisions": len(overlaps(record)),
         "epochs": len(record.commits),
         "delay_ms_max": _slowest_picture(record, hearing, service) * record.radio["frame_ms"],
-        "ask_to_service_p99_s": np.percentile(granted, 99, method="higher") if granted else 0,
+        "ask_to_service_p99_s": np.percentile(granted, 99, method="inverted_cdf") if granted else 0,
         "asks_unmet_share": 1 - len(granted) / len(waits) if waits else 0,
         "unasked_switches_per_min_max": max(switches),
         "control_share": max(_control_share(record, plan) for plan in record.plans.values()),

@@ -3,10 +3,10 @@ BIN := .venv/bin
 
 .PHONY: demo test lint lock
 
-demo: .venv/installed
+demo: .venv/compiled
 	$(BIN)/lanterncast demo
 
-test: .venv/installed
+test: .venv/compiled
 	$(BIN)/pytest -q -n auto --maxprocesses 8
 
 lint: .venv/installed
@@ -25,4 +25,9 @@ lock: .venv/installed
 	@$(PYTHON) -m venv .venv
 	@$(BIN)/pip install --quiet --requirement requirements.lock
 	@$(BIN)/pip install --quiet --no-deps --editable .
+	@touch $@
+
+# numba's cache misses a change to a function that another file calls, so any change to the source clears it.
+.venv/compiled: .venv/installed $(shell find src -name '*.py')
+	@find src -name '*.nb[ic]' -delete
 	@touch $@

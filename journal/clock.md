@@ -31,3 +31,15 @@ the radio averages their arrival times, and by the same arithmetic reaches well 
 
 The deepest generated city, a 900-relay ring, has a radius of 41. A mesh that is both deeper than 50 hops and
 carries only the base layer would leave its far end silent. That is the safe way to fail, and it is a stated limit.
+
+## A cold start was limited by the rate, not the offset
+
+With the slot table made short (lifeboat.md), a rebooted city with 20 ms frames, a 6 µs guard and 40 ppm clocks still lit at 110 ms a hop,
+and a band of relays had the table but not the time. A relay that does not know its rate adds 0.8 µs a hop. It measured the rate against the
+copied time, whose bound near the front is almost the whole limit, so that took a fifth of a second to beat the prior.
+
+The copied time's true error barely changes, but the listener cannot know that. So a young sender now says what correction it applies, and the
+listener compares bare oscillators, with only reading noise between them. Swarm seed 84039 went from 5.8 s to 3.04 s. A least-squares fit in
+place of first and last readings, with the short table, made it 2.92 s. Adding the wander in quadrature gained nothing that I could measure.
+
+The danger is a sender that reboots between two readings, with a new oscillator. Each note therefore names its sender's first frame.

@@ -47,7 +47,7 @@ reachable, and the planner squeezed it through that link. One run of each on lan
 Under heavy loss everywhere, links turn poor one by one, and each turn is a repair: 13 epochs in 2 s on 20 relays at 10% loss.
 They break no promise, and stop once every link is poor. Damping them would also delay the case that matters, one bad link.
 
-## Unsolved: deaths just after heavy loss
+## Deaths just after heavy loss
 
 In a long, narrow city of 900, 3 s of 45% loss was followed 1.25 s later by 37 trunk deaths. Real processes were dark for 6.9 s. In
 the simulator the loss alone gives 2.90 s and the deaths alone 1.96 s.
@@ -62,4 +62,5 @@ The first guess was the uplink, and about 3,000 alerts do queue there, so news o
 | No planning until the deaths (to diagnose only) | 3.08 | | |
 
 The larger cause is the 20 or so repairs committed during the loss. Their tables are still queued when it ends, the running epoch is
-about 8 behind, and the two outages merge. None of these was committed. Pacing repairs while loss is widespread is the thing to try next.
+about 8 behind, and the two outages merge. None of these was committed. I meant to try pacing the repairs next. What worked was
+to stop repairing altogether (lifeboat.md).

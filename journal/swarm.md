@@ -52,6 +52,7 @@ Shortening the grace only for relays whose table came before their seat left 5 o
 cities the count fell from 19 to 0 (worst 4.36 to 2.91 s), and on 48 with 2% loss from 13 to 0. The seed now takes 2.5 s.
 
 Large cities gain less, since their seats take longer to go round: of 16 with 300 relays, 6 are still over 3 s (9 before; worst 4.02 to 3.44 s).
+Those needed another design (lifeboat.md).
 
 ## A check that could hardly fail
 

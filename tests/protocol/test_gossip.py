@@ -108,6 +108,7 @@ def test_a_snapshot_without_the_layout_waits_for_an_older_one_that_has_it():
     newcomer, tables = holder([])
     while neighbour.queued:
         carry(neighbour.push(512), newcomer)
+    newcomer.hear_bulletin(encode(Snapshot(2, holder(bulletins)[1].layout, rows), with_layout=False))
     assert tables.newest == 0
     for chunk in holder(bulletins[:1])[0].queued:
         newcomer.hear_chunk(chunk)

@@ -126,7 +126,7 @@ class Tables:
         self._snapshots: dict[bool, Bulletin] = {}
         """The last that was encoded, with the layout and without."""
         self._unreadable: _PackedSnapshot | None = None
-        """One that came before the layout."""
+        """The newest that came before the layout."""
         self._deltas: dict[int, Bulletin] = {}
         """By base, oldest first."""
         self._early: dict[int, tuple[Delta, bytes]] = {}
@@ -138,7 +138,7 @@ class Tables:
             return 0
         if isinstance(content, _PackedSnapshot):
             if content.layout is None and self.layout is None:
-                self._unreadable = content
+                self._unreadable = max(content, self._unreadable or content, key=lambda held: held.epoch)
             elif not self._start_afresh(content, data):
                 return 0
         elif content.base < content.epoch:

@@ -12,7 +12,7 @@ NONCE = 7
 
 
 def committed(epoch, nonce=0):
-    plan = Plan(epoch, 2, (Row(None, ((0,),), ((0, 119),)), Row(0, (), ((1, 119),))))
+    plan = Plan(epoch, 2, (Row(None, ((epoch % 100,),), ((0, 119),)), Row(0, (), ((1, 119),))))
     return Committed(Commit(plan, MESH.fingerprint, lease_frames=40, longest_lease_frames=40), nonce)
 
 
@@ -44,7 +44,7 @@ def test_a_new_head_end_asks_for_keyframes_between_the_regular_ones_while_the_me
     head_end = HeadEnd(MESH, NONCE, 20)
     head_end.hear(committed(1, NONCE))
     asked = [frame for frame in range(20, 900) if head_end.tick(frame) and head_end.take_keyframe_request()]
-    assert asked == [66, 133, 166, 233]
+    assert asked == [33, 66, 133, 166, 233]
 
 
 @pytest.mark.parametrize(("heard_at", "expected"), [(105, []), (205, [260])])
@@ -56,7 +56,7 @@ def test_while_the_mesh_lights_up_a_repairs_keyframe_keeps_to_the_spacing_and_is
             head_end.hear(Committed(replace(committed(2).commit, keyframe=True)))
         head_end.tick(frame)
         asked += [frame] * head_end.take_keyframe_request()
-    assert asked == [66, 133, 166, 233, *expected]
+    assert asked == [33, 66, 133, 166, 233, *expected]
 
 
 def test_an_epoch_that_brings_links_back_asks_for_a_second_keyframe_for_those_that_join_it_late():
@@ -73,3 +73,19 @@ def test_an_epoch_that_brings_links_back_asks_for_a_second_keyframe_for_those_th
 
     assert requests(before=[], after=[(0, 1)]) == [539]
     assert requests(before=[(0, 1)], after=[]) == [539, 584]
+
+
+def test_an_epoch_that_changes_no_slot_does_not_hold_up_one_that_does():
+    def start_of_last(*epochs):
+        head_end = HeadEnd(MESH, NONCE, 0)
+        head_end.hear(committed(1, NONCE))
+        heard_at = dict(zip(range(300, 0, -5), reversed(epochs), strict=False))
+        for frame in range(500):
+            if frame in heard_at:
+                head_end.hear(committed(heard_at[frame]))
+            head_end.tick(frame)
+            if head_end.running_epoch == epochs[-1]:
+                return frame
+
+    assert start_of_last(101, 102) == start_of_last(102) < start_of_last(2, 102)
+    assert start_of_last(101) is not None

@@ -24,6 +24,8 @@ STATUS_EVERY_FRAMES = 5
 CHECKPOINT_EVERY_FRAMES = 100
 SHORTEST_EPOCH_FRAMES = LONGEST_SLEEP_FRAMES + 2 * PULSE_FRAMES
 """A sleeping relay hears only its neighbours' last beacons, and must still hear a stamp for every epoch."""
+IDLE_S = 0.5
+"""An epoch that changes nothing on the air waits this long for a newer one, so as not to delay it."""
 LIGHTING_S = 2
 """After its start, or the lifeboat's, relays join one by one, so for this long keyframes are frequent."""
 ENCORE_S = 0.45
@@ -46,7 +48,7 @@ class HeadEnd:
         self._waiting: Commit | None = None
         self._announced: Commit | None = None
         """Its bulletin is on its way, and its stamp follows in `_switch_frame`."""
-        self._switch_frame = self._checkpoint_frame = 0
+        self._announce_frame = self._switch_frame = self._checkpoint_frame = self._lease_frames = 0
         self._starts: list[tuple[int, Commit]] = []
         """The epochs that are stamped but not yet running, each after its first frame."""
         self._wants_keyframe = self._afloat = False
@@ -62,6 +64,9 @@ class HeadEnd:
             skipped_keyframe = self._waiting is not None and self._waiting.keyframe
             self._waiting = replace(commit, keyframe=commit.keyframe or skipped_keyframe)
             self.epoch = commit.plan.epoch
+            self._announce_frame = self._frame + self._mesh.radio.frames(IDLE_S) * self._is_idle(
+                self._waiting
+            )
 
     def add_picture(self, picture: EncodedPicture) -> None:
         self.packetizer.add(picture)
@@ -69,7 +74,7 @@ class HeadEnd:
     def tick(self, frame: int) -> Feed | None:
         self._frame = frame
         packets = self.packetizer.take(frame)
-        if self._waiting and not self._announced and frame >= self._switch_frame:
+        if self._waiting and not self._announced and frame >= max(self._switch_frame, self._announce_frame):
             self._announce(self._waiting, frame)
         if self._announced and frame >= self._switch_frame:
             self._switch(self._announced, frame)
@@ -78,7 +83,7 @@ class HeadEnd:
         self._lessor.renew(frame)
         while self._starts and self._starts[0][0] <= frame:
             _, commit = self._starts.pop(0)
-            if commit.ashore or not self.running_epoch:
+            if commit.ashore:
                 self._lighting = range(frame, frame + self._mesh.radio.frames(LIGHTING_S))
             self.running_epoch = commit.plan.epoch
             self._wants_keyframe |= commit.keyframe
@@ -108,6 +113,11 @@ class HeadEnd:
         self._wants_keyframe &= not wanted
         return wanted
 
+    def _is_idle(self, commit: Commit) -> bool:
+        """Whether it changes only parents, which relays do not use."""
+        same = [row.slots for row in commit.plan.rows] == self._tables.rows.get(self._tables.newest)
+        return same and commit.lease_frames <= self._lease_frames and not commit.keyframe
+
     def _announce(self, commit: Commit, frame: int) -> None:
         plan, tables = commit.plan, self._tables
         rows = [row.slots for row in plan.rows]
@@ -124,7 +134,7 @@ class HeadEnd:
         tables.accept(bulletin)
         self._bulletins = tuple(data for _, data in tables.catch_up(0))
         chunks = len(split_bulletin(self._mesh.radio, tables.catch_up(held)[-1]))
-        self._waiting, self._announced = None, commit
+        self._waiting, self._announced, self._lease_frames = None, commit, commit.lease_frames
         self._switch_frame = frame + chunks - 1 if self._lessor else frame
 
     def _switch(self, commit: Commit, frame: int) -> None:
@@ -132,6 +142,9 @@ class HeadEnd:
         keyframe = commit.keyframe or self._lessor is None
         if self._lessor is None:
             self._lessor = Lessor(epoch, self._first_frame, commit.lease_frames, commit.longest_lease_frames)
+            # Relays that hold this epoch already resume at once, and the others when it starts.
+            start = max(frame, self._lessor.stamp.start)
+            self._lighting = range(frame, start + self._mesh.radio.frames(LIGHTING_S))
         else:
             self._lessor.switch(epoch, frame, commit.lease_frames)
         self._starts.append((self._lessor.stamp.start, replace(commit, keyframe=keyframe)))

@@ -52,6 +52,7 @@ Each trigger is there because runs failed without it, and three were replaced.
 |---|---|
 | Many links break, and relays are stranded | Without it, 13 of 192 mass runs broke the promise, against 1. At 100 links a storm with 81 was dark for 3.06 s, so it is 40. |
 | Many relays *return* (b7a52d2) | Removed in 09203e5. It made no difference to the breaches and cost 0.14 Mbps in mass runs. It also missed whole-city blips, where nothing is committed. |
+| ...but back, where the lease is 1 s or more | The outside checker reconnected a district 66 hops deep. Eight repairs came first, and it was dark for 3.87 s. |
 | Many relays say that they have *rebooted* | Blips: 4 of 96 over 3 s (worst 4.92) became none (2.09, on other seeds). |
 | Half the reported links are poor | Removed. It could not tell 5% loss from 15%, and cut a steady 5% from 4 layers to 1. |
 | The gateway's own count of loss | Replaced it. Its mean over links would let two bad links hold a healthy city in the lifeboat, so it is the best link's. That reads low, so the threshold is 11%. |
@@ -60,6 +61,9 @@ Each trigger is there because runs failed without it, and three were replaced.
 | A quarter of the links are poor, and the loss has passed | After 10 to 12% loss, deaths took a second to be reported. Two runs went from 3.6 and 3.3 s to 1.7 and 1.1. |
 
 At first the lifeboat was a kind of repair, and queued behind one of 300 rows for over a second. It now has its own process.
+
+Two more delays showed only on fresh seeds. Epochs that changed nothing but parents each held the next one up for 20 frames, so they now wait.
+And a hub's leaves, which never send, had been given their turns' share of the slots, leaving a deep valley one packet a frame to keep time with.
 
 Steady loss, in a town of 400. Mean layers, and the share of relays dark:
 

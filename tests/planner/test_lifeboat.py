@@ -50,3 +50,11 @@ def test_where_not_all_fit_it_still_serves_everyone_round_the_known_failures():
     assert broken_rules(mesh, done.plan) == []
     assert 50 <= sum(bool(row.slots) for row in done.plan.rows) < 60
     assert stranded(mesh, done.plan, down) == []
+
+
+def test_the_turns_of_a_hubs_leaves_take_no_slots_from_those_who_send():
+    mesh = generate_city(400, seed=2, shape="hub-and-spoke", radio=Radio(slots=64))
+    _, done = launch(mesh)
+    senders = [row for row in done.plan.rows if row.slots]
+    assert len({row.turns for row in done.plan.rows}) > 32
+    assert sum(base_slots(row) > 1 for row in senders) > 0.9 * len(senders)

@@ -113,3 +113,13 @@ def test_a_snapshot_without_the_layout_waits_for_an_older_one_that_has_it():
     for chunk in holder(bulletins[:1])[0].queued:
         newcomer.hear_chunk(chunk)
     assert tables.rows[4] == rows
+
+
+def test_a_booting_relay_that_drops_the_layout_from_its_queue_pushes_the_new_snapshot_in_full():
+    bulletins, rows = history(1)
+    gossip, _ = holder([*bulletins, encode(Snapshot(2, holder(bulletins)[1].layout, rows))])
+    gossip.retire(2, booting=True)
+    newcomer, tables = holder([])
+    while gossip.queued:
+        carry(gossip.push(512), newcomer)
+    assert list(tables.rows) == [2]

@@ -6,6 +6,7 @@ from lanterncast.model.plan import Plan, Row
 from lanterncast.protocol.cable import Commit, Committed
 from lanterncast.protocol.head_end import HeadEnd
 from lanterncast.protocol.leases import Leases
+from lanterncast.protocol.tables import Tables
 
 MESH = generate_city(2)
 NONCE = 7
@@ -89,3 +90,17 @@ def test_an_epoch_that_changes_no_slot_does_not_hold_up_one_that_does():
 
     assert start_of_last(101, 102) == start_of_last(102) < start_of_last(2, 102)
     assert start_of_last(101) is not None
+
+
+def test_the_lifeboat_comes_as_a_whole_table_and_brings_frequent_keyframes():
+    head_end, asked = HeadEnd(MESH, NONCE, 0), []
+    head_end.hear(committed(1, NONCE))
+    for frame in range(900):
+        if frame == 500:
+            head_end.hear(Committed(replace(committed(2).commit, ashore=committed(1).commit.plan)))
+        feed = head_end.tick(frame)
+        asked += [frame] if head_end.take_keyframe_request() and frame >= 500 else []
+        if frame == 501:
+            (bulletin,) = feed.bulletins
+    assert Tables().accept(bulletin) == 2
+    assert asked == [566, 633, 666, 733]

@@ -29,7 +29,7 @@ def lifeboat(mesh: Mesh, plan: Plan, conditions: Conditions) -> Plan:
     useful = problem.joined & ((np.diff(problem.links.start) > 1) | problem.gateway)
     had = before.sum(axis=1) * useful
     need = np.maximum(had, slots * useful)
-    held = _filled(problem, _by_turn(problem, slots) & useful[:, None], need)
+    held = _filled(problem, _by_turn(problem, useful, slots), need)
     if (held.sum(axis=1) < had).any():
         held = _filled(problem, before, need)
     parents = _parents(mesh, np.asarray(held.any(axis=1)), conditions)
@@ -40,10 +40,10 @@ def lifeboat(mesh: Mesh, plan: Plan, conditions: Conditions) -> Plan:
     return Plan(plan.epoch, plan.cycle_frames, tuple(rows))
 
 
-def _by_turn(problem: Problem, slots: int) -> Flags:
+def _by_turn(problem: Problem, useful: Flags, slots: int) -> Flags:
     """Relays that share a turn do not interfere, so they can share slots, which keeps the table short."""
     free = np.flatnonzero(~problem.barred.any(axis=0))
-    turns = [held[0] if held else None for held in problem.turns.of_relay]
+    turns = [held[0] if held and useful[relay] else None for relay, held in enumerate(problem.turns.of_relay)]
     crowds = [turn for turn, _ in Counter(filter(None, turns)).most_common(len(free) // slots)]
     shares = {turn: free[place :: len(crowds)][: MOST_SHARES * slots] for place, turn in enumerate(crowds)}
     held = np.zeros_like(problem.barred)

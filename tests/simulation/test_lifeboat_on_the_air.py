@@ -68,7 +68,9 @@ def test_loss_that_an_ordinary_plan_can_bear_does_not_cost_the_upper_layers(loss
 
 def test_a_new_leader_brings_the_city_back_from_the_old_ones_lifeboat(tmp_path):
     with running(TOWN, tmp_path) as city:
-        city.do("kill", relays=some_relays(40))
+        dead = some_relays(40)
+        city.do("kill", relays=["all"])
+        city.do("restart", relays=[site.id for site in TOWN.relays if site.id not in dead])
         for _ in range(100):
             city.wait(0.01 * (not lifeboats(city)))
         assert lifeboats(city)

@@ -58,6 +58,7 @@ Each trigger is there because runs failed without it, and three were replaced.
 | The gateway's own count of loss | Replaced it. Its mean over links would let two bad links hold a healthy city in the lifeboat, so it is the best link's. That reads low, so the threshold is 11%. |
 | A relay says that it is dark (152ee4f) | In mass 1131, 161 relays were dark for 4.6 s while the controller believed all was well. |
 | ...but twice, if the lease is long | Once was enough to launch it in 2 of 96 *festivals*: a cut ring pauses the stream for 0.5 s and loses nothing. Now none does. |
+| ...and only if it has had video | Swarm seed 140301 lit up slowly, launched it with nothing failed, and its booting relays switched late. |
 | A quarter of the links are poor, and the loss has passed | After 10 to 12% loss, deaths took a second to be reported. Two runs went from 3.6 and 3.3 s to 1.7 and 1.1. |
 
 At first the lifeboat was a kind of repair, and queued behind one of 300 rows for over a second. It now has its own process.

@@ -85,3 +85,11 @@ def test_a_large_district_that_returns_calls_for_it_only_if_the_lease_is_long(
     near = MESH.neighbours[gateway]
     assert not bridge.calls(lambda frame: LinkFact(gateway, frame, 0, 63, (), ()))
     assert bridge.calls(lambda frame: LinkFact(gateway, frame, 0, 63, near, ())) == called
+
+
+@pytest.mark.parametrize(("links", "relays", "called"), [(40, 20, True), (39, 20, False), (40, 19, False)])
+def test_many_breaks_call_for_it_if_they_strand_many(links, relays, called, monkeypatch):
+    monkeypatch.setattr("lanterncast.protocol.darkness.stranded", lambda *arguments: list(range(relays)))
+    monkeypatch.setattr("lanterncast.protocol.beliefs.WITNESSES", 99)  # A presumed death would break more.
+    cut = [lambda frame, a=a, b=b: LinkFact(a, frame, b, b, (), ()) for a, b in MESH.links[:links]]
+    assert Bridge().calls(*cut) == called

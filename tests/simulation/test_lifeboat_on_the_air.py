@@ -124,3 +124,18 @@ def test_in_a_tiny_mesh_one_poor_link_or_none_is_no_squall(paths, links, tmp_pat
             city.do("loss", rate=0.3, links=links)
         city.wait(5)
         assert lifeboats(city) == []
+
+
+def test_a_city_that_is_slow_to_light_up_at_launch_is_left_to_it():
+    assert run_seed(140301, 400).problems == ()
+
+
+def test_it_stays_until_most_links_that_a_brief_loss_marked_poor_have_proved_good(tmp_path):
+    with running(TOWN, tmp_path) as city:
+        city.do("loss", rate=0.12)
+        city.wait(1.5)
+        city.do("loss", rate=0)
+        for _ in range(600):
+            city.wait(0.01 * (not lifeboats(city) or max(city.commits) in lifeboats(city)))
+        assert lifeboats(city) and max(city.commits) not in lifeboats(city)
+        assert len(city.controllers[city.controllers.leader].beliefs.poor_links()) < len(TOWN.links) / 4

@@ -51,9 +51,13 @@ class Witness:
         self._say(ALERTS, ALERT.pack(self._relay, Quality.GOOD), frame, repeat=False)
 
     def watch_video(self, frame: int, horizon: int, seq: int) -> None:
-        """Call while in touch with a gateway. If the stamps have stopped too, there is no video to be had."""
+        """Call while in touch with a gateway.
+
+        If the stamps have stopped too, there is no video to be had. Before the first `seq` the mesh may
+        only be lighting up.
+        """
         if seq == self._last_seq:
-            if frame < self._dark_at[0] or horizon < self._dark_at[1] or not self.asks:
+            if frame < self._dark_at[0] or horizon < self._dark_at[1] or not self.asks or seq < 0:
                 return
             self._say(ALERTS, ALERT.pack(self._relay, Quality.POOR), frame, repeat=False)
         self._last_seq, self._dark_at = seq, (frame + self._dark_frames, horizon + self._dark_frames // 2)

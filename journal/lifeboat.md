@@ -94,3 +94,6 @@ it stayed dark under a plan that served it. The lease now covers the plan with e
 When everything reboots *and* cuts leave a path of 80 hops or so, time itself cannot cross in what is left of 3 s (reboot 1000: 3.94 s). Reading noise alone takes
 most of the guard at that depth, so each relay must listen for a few frames before it may speak. The same holds for a district that has been cut off
 long enough to lose the time, 66 hops deep, where the lease alone is 1.2 s (outside seed 9727).
+
+On fresh seeds 4 of 1,536 disasters still take 3.1 to 3.5 s, all in cities of 900 that are rings or rivers. I did not trace them. In those that I did trace the lease,
+which is over a second there, was the largest single part, so a switch that need not wait for it is what I would try next.

@@ -21,7 +21,7 @@ MOST_SHARES = 4
 
 
 def lifeboat(mesh: Mesh, plan: Plan, conditions: Conditions) -> Plan:
-    """With `plan`'s turns. Whoever sends the base layer in `plan` still does."""
+    """With `plan`'s turns. Whoever sends the base layer in `plan` still does, unless it is a leaf."""
     problem, slots = Problem.of(mesh, Conditions.of(mesh), Turns.of(plan)), mesh.layers[0].slots
     before = np.zeros_like(problem.barred)
     for relay, row in enumerate(plan.rows):

@@ -78,6 +78,7 @@ class Darkness:
         if not said:
             return said
         self._look_at, broken = frame + self._frames(LOOK_S), beliefs.broken_links
-        lossy = self._mesh.hops(broken).keys() - self._mesh.hops(broken | beliefs.poor_links()).keys()
         said -= set(stranded(self._mesh, plans[0][1], broken))
-        return said if len(said) >= DISTRICT_RELAYS else said - lossy
+        if not said or len(said) >= DISTRICT_RELAYS:
+            return said
+        return said - (self._mesh.hops(broken).keys() - self._mesh.hops(broken | beliefs.poor_links()).keys())

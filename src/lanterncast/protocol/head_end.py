@@ -48,10 +48,11 @@ class HeadEnd:
         self._waiting: Commit | None = None
         self._announced: Commit | None = None
         """Its bulletin is on its way, and its stamp follows in `_switch_frame`."""
-        self._announce_frame = self._switch_frame = self._checkpoint_frame = self._lease_frames = 0
+        self._announce_frame = self._switch_frame = self._checkpoint_frame = 0
+        self._last_announced: Commit | None = None
         self._starts: list[tuple[int, Commit]] = []
         """The epochs that are stamped but not yet running, each after its first frame."""
-        self._wants_keyframe = self._afloat = False
+        self._wants_keyframe = False
         self._lighting = range(0)
         self._down_links: frozenset[Link] = frozenset()
         self._encore_frames: deque[int] = deque()
@@ -64,9 +65,8 @@ class HeadEnd:
             skipped_keyframe = self._waiting is not None and self._waiting.keyframe
             self._waiting = replace(commit, keyframe=commit.keyframe or skipped_keyframe)
             self.epoch = commit.plan.epoch
-            self._announce_frame = self._frame + self._mesh.radio.frames(IDLE_S) * self._is_idle(
-                self._waiting
-            )
+            wait_s = IDLE_S if self._is_idle(self._waiting) else 0
+            self._announce_frame = self._frame + self._mesh.radio.frames(wait_s)
 
     def add_picture(self, picture: EncodedPicture) -> None:
         self.packetizer.add(picture)
@@ -115,14 +115,17 @@ class HeadEnd:
 
     def _is_idle(self, commit: Commit) -> bool:
         """Whether it changes only parents, which relays do not use."""
-        same = [row.slots for row in commit.plan.rows] == self._tables.rows.get(self._tables.newest)
-        return same and commit.lease_frames <= self._lease_frames and not commit.keyframe
+        last = self._last_announced
+        if last is None or commit.keyframe or commit.lease_frames > last.lease_frames:
+            return False
+        return [row.slots for row in commit.plan.rows] == self._tables.rows[self._tables.newest]
 
     def _announce(self, commit: Commit, frame: int) -> None:
         plan, tables = commit.plan, self._tables
         rows = [row.slots for row in plan.rows]
-        afloat, self._afloat = self._afloat, commit.ashore is not None
-        if tables.layout is None or afloat != self._afloat:  # every row changes, and any relay may be behind
+        last, self._last_announced = self._last_announced, commit
+        # Entering or leaving the lifeboat changes every row, and any relay may be behind.
+        if last is None or bool(last.ashore) != bool(commit.ashore):
             bulletin = encode(Snapshot(plan.epoch, self._layout(plan), rows))
         else:
             checkpoint = frame - self._checkpoint_frame >= CHECKPOINT_EVERY_FRAMES
@@ -134,7 +137,7 @@ class HeadEnd:
         tables.accept(bulletin)
         self._bulletins = tuple(data for _, data in tables.catch_up(0))
         chunks = len(split_bulletin(self._mesh.radio, tables.catch_up(held)[-1]))
-        self._waiting, self._announced, self._lease_frames = None, commit, commit.lease_frames
+        self._waiting, self._announced = None, commit
         self._switch_frame = frame + chunks - 1 if self._lessor else frame
 
     def _switch(self, commit: Commit, frame: int) -> None:

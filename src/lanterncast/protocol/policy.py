@@ -2,8 +2,8 @@
 
 Invariant: a repair waits only for the rest of the same news, and for the repair before it.
 Improvements run only while the links are calm, and are dropped if the plan or the links have moved. Every
-proposal was planned from the newest commit, and takes the next epoch. While that is the lifeboat
-(`distress`), repairs start from the plan that it left, and nothing is improved.
+proposal takes the next epoch, and all but a lifeboat's launch (`distress`) were planned from the newest
+commit. While that is the lifeboat, repairs start from the plan that it left, and nothing is improved.
 """
 
 from msgspec import structs

@@ -5,8 +5,8 @@ Parents are left out: a relay takes packets from whoever sends them first.
 
 A *bulletin* is a snapshot of one epoch, or a delta from one epoch to a later one. A snapshot for a relay that
 already holds some table leaves out the layout, and the lifeboat's then fits one packet. Relays answer a
-newcomer with the snapshot of the last *checkpoint* that has started to run, then the deltas since. The head-
-end marks the checkpoints, so neighbours offer the same bytes and a newcomer can take some from each.
+newcomer with the snapshot of the last *checkpoint* that has started to run, then the deltas since. The
+head-end marks the checkpoints, so neighbours offer the same bytes and a newcomer can take some from each.
 """
 
 import zlib

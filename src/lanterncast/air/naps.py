@@ -7,7 +7,7 @@ from numpy.typing import NDArray
 
 from lanterncast.air.inboxes import HEARD, Inboxes, half_full
 from lanterncast.model.native import native_borrowing
-from lanterncast.protocol.radio import DOZE, LISTEN, STAND
+from lanterncast.protocol.radio import DOZE, LISTEN
 
 
 class Naps(NamedTuple):
@@ -34,7 +34,7 @@ def end_naps(
         if lead:
             due &= mode == DOZE
         elif not due:
-            roused = inboxes.urgent[row] if mode == STAND else mode == LISTEN and inboxes.used[row, HEARD] > 0
+            roused = inboxes.used[row, HEARD] > 0 if mode == LISTEN else mode != DOZE and inboxes.urgent[row]
             due = roused or half_full(inboxes, row)
         if due and live[naps.relay[row]]:
             naps.due_frame[row] = frame + lead + 1  # unless it answers

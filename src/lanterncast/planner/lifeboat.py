@@ -7,11 +7,14 @@ by the shortest way. Where they do not, the senders of the plan that it is made 
 from collections import Counter
 
 import numpy as np
+from msgspec.structs import replace
 
 from lanterncast.model.mesh import Mesh, link
 from lanterncast.model.plan import Conditions, Plan, Row
+from lanterncast.model.score import stranded
 from lanterncast.planner.graphs import Flags, Ints, new_dice
 from lanterncast.planner.problem import Problem
+from lanterncast.planner.repair import repair
 from lanterncast.planner.slots import fill_slots
 from lanterncast.planner.turns import Turns
 
@@ -28,16 +31,27 @@ def lifeboat(mesh: Mesh, plan: Plan, conditions: Conditions) -> Plan:
         before[relay, list(row.slots[0] if row.slots else ())] = True
     useful = problem.joined & ((np.diff(problem.links.start) > 1) | problem.gateway)
     had = before.sum(axis=1) * useful
-    need = np.maximum(had, slots * useful)
-    held = _filled(problem, _by_turn(problem, useful, slots), need)
+    need, shares = np.maximum(had, slots * useful), _by_turn(problem, useful, slots)
+    held = _filled(problem, shares, need)
     if (held.sum(axis=1) < had).any():
-        held = _filled(problem, before, need)
+        backbone = shares.copy()
+        if fill_slots(problem.clash, problem.barred, had, backbone, new_dice(0)).any():
+            backbone = before
+        shares &= ~problem.around(backbone)
+        held = _filled(problem, backbone | (shares & ((shares | backbone).sum(axis=1) >= need)[:, None]), need)
     parents = _parents(mesh, np.asarray(held.any(axis=1)), conditions)
     rows = [Row(turns=row.turns) for row in plan.rows]
     for relay, parent in parents.items():
         own = tuple(np.flatnonzero(held[relay]).tolist())
         rows[relay] = Row(parent, (own,) if own else (), rows[relay].turns)
     return Plan(plan.epoch, plan.cycle_frames, tuple(rows))
+
+
+def mended_lifeboat(mesh: Mesh, boat: Plan, conditions: Conditions) -> Plan:
+    """`boat` itself unless it strands someone, which it can only where not all fit. Few rows change."""
+    if not stranded(mesh, boat, conditions.down_links):
+        return boat
+    return repair(mesh, boat, replace(conditions, asks=(1,) * len(conditions.asks)))
 
 
 def _by_turn(problem: Problem, useful: Flags, slots: int) -> Flags:

@@ -60,7 +60,7 @@ class PlanJob(Struct, frozen=True):
     claims: tuple[float, ...] = ()
     """If there are any, the improvement is the rota's next shift: each relay's claim to be served by it."""
     draft: Plan | None = None
-    """A shift that was planned for other links. It is mended, or given up, with no new search."""
+    """A shift or a lifeboat that was planned for other links. It is mended, with no new search."""
     renew: bool = False
     """The improvement is a fresh plan if the running one is worn, and otherwise nothing."""
 

@@ -10,11 +10,11 @@ from msgspec import Struct, structs
 from lanterncast.model.mesh import Layer, Mesh, Radio, Site
 from lanterncast.model.plan import Conditions, Plan
 from lanterncast.model.rules import broken_rules
-from lanterncast.model.score import heard_layers, received_layers, score, stranded
+from lanterncast.model.score import heard_layers, received_layers, score
 from lanterncast.planner import repair, search
 from lanterncast.planner.headroom import with_headroom
 from lanterncast.planner.improve import improve
-from lanterncast.planner.lifeboat import lifeboat
+from lanterncast.planner.lifeboat import lifeboat, mended_lifeboat
 from lanterncast.planner.loans import with_loans, without_loans
 from lanterncast.planner.methods import Method
 from lanterncast.planner.renewal import renewed
@@ -82,11 +82,7 @@ def _next_plan(mesh: Mesh, running: Plan, job: PlanJob, options: PlannerOptions)
 
 
 def _launch(mesh: Mesh, ashore: Plan, job: PlanJob) -> PlanDone:
-    """In a city too crowded for all to send, the lifeboat may need a repaired backbone."""
-    plan = lifeboat(mesh, ashore, job.conditions)
-    if stranded(mesh, plan, job.conditions.down_links):
-        ashore = repair.repair(mesh, without_loans(mesh, ashore), job.conditions)
-        plan = lifeboat(mesh, ashore, job.conditions)
+    plan = mended_lifeboat(mesh, job.draft or lifeboat(mesh, ashore, job.conditions), job.conditions)
     return structs.replace(vet(mesh, job, plan), ashore=ashore)
 
 

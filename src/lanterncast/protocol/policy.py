@@ -25,7 +25,7 @@ A rebooting district is heard link by link, and squeezing it through the first w
 CLEAR_WAY_S = 0.3
 """For this long after asking for the lifeboat no other job starts, since its epoch would be in the way."""
 DETOUR_FRAMES = 15
-"""Added to the lifeboat's lease for unknown failures, unless a new head-end would have to wait it out."""
+"""Added to the lifeboat's lease for unknown failures."""
 CALM_S = 0.3
 HOLD_DOWN_S = 3.0
 """After a failure that spares the floor, so as not to rebuild the reserve round a relay that reboots."""
@@ -177,11 +177,12 @@ class Policy:
         self._jobs += 1
         seed = self._jobs if newest else 0
         plan = structs.replace(newest.ashore or newest.plan, epoch=newest.plan.epoch) if newest else None
-        job = PlanJob(kind, plan, self._beliefs.conditions(frame), seed)
+        afloat = newest.plan if newest and newest.ashore and kind == "lifeboat" else None
+        job = PlanJob(kind, plan, self._beliefs.conditions(frame), seed, draft=afloat)
         return self.shifts.brief(frame, newest, job) if newest and kind == "improve" else job
 
     def _commit(self, done: PlanDone, newest: Commit | None) -> Commit:
-        detour_frames = DETOUR_FRAMES if done.ashore and not self.distress.blank else 0
+        detour_frames = DETOUR_FRAMES if done.ashore else 0
         longest = max(done.lease_frames + detour_frames, newest.longest_lease_frames if newest else 0)
         return Commit(
             plan=structs.replace(done.plan, epoch=newest.plan.epoch + 1 if newest else 1),

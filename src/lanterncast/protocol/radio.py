@@ -24,10 +24,11 @@ ORDER = Struct(f"<qiIBBH{BEACON.size}s")
 that follow, and the beacon."""
 
 SLEEP = 0
+"""Wake early on an urgent note."""
 LISTEN = 1
 """Wake early on hearing any beacon."""
 STAND = 2
-"""While asleep, `FORWARD` in the same stream slots with the same beacon. Wake early on an urgent note."""
+"""As `SLEEP`, and meanwhile `FORWARD` in the same stream slots with the same beacon."""
 MAX_STANDING_FRAMES = 4
 DOZE = 3
 """Take the inbox a frame before the next order is due, and have that frame in which to answer."""
@@ -45,7 +46,7 @@ NOTE = Struct("<HH")
 """Addressee, then the kind above `NOTE_LENGTH_BITS` bits of length."""
 NOTE_LENGTH_BITS = 13
 WAKING_KINDS = 4
-"""A note of a lower kind ends a standing order. The others wait for it to lapse."""
+"""A note of a lower kind is urgent. The others wait for the next wake."""
 ECHO_BYTES = 8
 """So does a note to everyone that opens with as many of the same bytes as a recent one."""
 EVERYONE = 0xFFFF

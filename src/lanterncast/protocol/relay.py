@@ -83,7 +83,8 @@ class Relay:
         self._asked_frames = [0] * len(config.asks)
         self._tables_used = (0, 0)
         self._layers_sent = 0
-        self._booting = True
+        self._booting = self._catching_up = True
+        """Since its boot, and since it last lacked the running table, it has not passed the table on."""
         self._boot_ns: int | None = None
         self._waited_frames = 0
         self._wake_frame = self._pictures_frame = self._fed_frame = 0
@@ -107,7 +108,7 @@ class Relay:
             self._streams[layer - 1].receive(seq, inbox[at - size : at], sender, forwarded, frame)
         if at < len(inbox):
             self._read_notes(inbox[at:], records)
-        return self._order(frame, frame + lead)
+        return self._order(frame, frame + lead, lit=runs > 0)
 
     def set_viewers(self, access_point: int, counts: Sequence[int]) -> None:
         if self._witness.set_viewers(access_point, counts):
@@ -157,8 +158,8 @@ class Relay:
                 layer, low_bits, wanted = REQUEST.unpack(body)
                 self._streams[layer - 1].hear_request(low_bits, wanted, self.frame)
 
-    def _order(self, frame: int, due: int) -> bytes:
-        """All before `frame` has been heard, and the order is for `due`."""
+    def _order(self, frame: int, due: int, *, lit: bool) -> bytes:
+        """All before `frame` has been heard, and the order is for `due`. `lit`: the inbox had video."""
         beacons, transmitter = self._beacons, self._transmitter
         lease_left = beacons.lease_left(due)
         leases, bound_steps = beacons.leases, beacons.clock.bound_steps(due)
@@ -183,7 +184,7 @@ class Relay:
         parts = [b""]
         transmitter.tempo = self._tempo.note(due) if streaming or not to_turn else b""
         if streaming:
-            transmitter.fill_stream(parts)
+            transmitter.fill_stream(parts, table_first=self._catching_up)
         offer = beacons.neighbours.up < seat.degree
         if not to_turn:
             seats = self._seats_to_offer(seat) if offer else b""
@@ -194,10 +195,14 @@ class Relay:
         if streaming and not transmitter.behind():
             sleep = min(beacons.frames_to_pulse(due, bound_steps), lease_left)
             sleep = min(sleep, to_turn) if offer or self._uplink.waiting else sleep
-        elif self._streams[0].keeps or self.config.gateway:
+        elif streaming or self.config.gateway:
             sleep = 1
         else:
-            sleep, mode = min(to_turn, LONGEST_SLEEP_FRAMES), DOZE
+            sleep = min(to_turn, LONGEST_SLEEP_FRAMES)
+            if self._streams[0].keeps:  # It may have to send as soon as a stamp comes, or this epoch ends.
+                sleep = max(1, min(sleep, lease_left))
+            elif lit and leases.stamp.epoch <= self._tables.newest:
+                mode = DOZE
         self._wake_frame = due + sleep
         beacon = beacons.beacon(due, bound_steps, lease_left, leases.stamp, streaming)
         parts[0] = ORDER.pack(*beacons.clock.timing(due), self.epoch, sleep, mode, entries, beacon)
@@ -246,9 +251,12 @@ class Relay:
         return {other: len(rows[other]) for other in self._beacons.neighbours.heard() if other < len(rows)}
 
     def _tend_streams(self, frame: int, *, streaming: bool, speaking: bool) -> None:
-        # A sender that has just booted starts its video after the table, or each hop would add that delay.
-        self._booting = self._booting and (not streaming or bool(self._gossip.queued))
-        sent = self._layers_sent - self._booting if streaming else 0
+        # A sender that has just caught up starts its video after the table, or each hop would add that delay.
+        if self.epoch > self._tables.newest:
+            self._catching_up = True
+        elif self.epoch and not self._gossip.queued:
+            self._booting = self._catching_up = False
+        sent = self._layers_sent if streaming and not self._catching_up else 0
         for layer, stream in enumerate(self._streams, 1):
             if stream.holes and stream.review_holes(frame) and speaking:
                 neighbour = stream.source

@@ -1,7 +1,8 @@
 """Filling a relay's slots: video first, and notes in the bytes that it leaves.
 
 The one exception is a chunk of a new slot table, which borrows a slot of the relay's top layer. The packet
-that it displaces follows in that layer's headroom. A pile of facts takes a slot too, but only a spare one.
+that it displaces follows in that layer's headroom. A relay that has only just caught up has nobody's
+picture to protect, so there the table takes every slot. A pile of facts takes a slot too, but only a spare.
 """
 
 from lanterncast.model.mesh import HEADER_BYTES, Radio
@@ -40,7 +41,7 @@ class Transmitter:
         if note and note not in self._requests:
             self._requests = [*self._requests[1 - MAX_REQUESTS :], note]
 
-    def fill_stream(self, parts: list[bytes]) -> None:
+    def fill_stream(self, parts: list[bytes], *, table_first: bool) -> None:
         """Appends an entry for each stream slot; the first goes with the beacon."""
         beacon_bytes, top = BEACON.size, len(self._layers)
         talking = bool(self._requests or self.tempo) or (
@@ -48,7 +49,7 @@ class Transmitter:
         )
         for layer, stream, slots, forward_from in self._layers:
             for position, slot in enumerate(slots):
-                if layer == top and self._gossip.queued:
+                if self._gossip.queued and (layer == top or table_first):
                     notes = self._gossip.push(self._whole_bytes - beacon_bytes)
                     notes += self._notes(self._whole_bytes - beacon_bytes - len(notes))
                     parts += ENTRY.pack(slot, layer, SEND, 0, len(notes), 0), notes

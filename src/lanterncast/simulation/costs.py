@@ -5,6 +5,7 @@ Each figure is no kinder than the measured one; benchmarks/planning_costs.py che
 
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.score import score
+from lanterncast.planner.lifeboat import lifeboat
 from lanterncast.planner.renewal import WORN_WRAPS
 from lanterncast.protocol.effects import PlanDone
 
@@ -50,7 +51,7 @@ class PlanningCosts:
         renews = job.renew and score(self._mesh, job.plan, job.conditions).base_wraps >= WORN_WRAPS
         searches = bool(job.claims) and not job.draft
         parts = [job.kind, *["replan"] * replans, *["shift"] * searches, *["renewal"] * renews]
-        repaired = done.ashore or done.plan
-        rows = sum(new != old for new, old in zip(repaired.rows, job.plan.rows, strict=True))
+        before = (job.draft or lifeboat(self._mesh, job.plan, job.conditions)) if done.ashore else job.plan
+        rows = sum(new != old for new, old in zip(done.plan.rows, before.rows, strict=True))
         local_s = 0 if job.claims or job.renew else ROW_S * rows
         return sum(JOB_S[part][0] + JOB_S[part][1] * thousands for part in parts) + local_s

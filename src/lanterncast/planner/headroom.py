@@ -7,13 +7,14 @@ the row, so repairs and improvements move them like any other.
 
 import numpy as np
 
-from lanterncast.model.mesh import Mesh
+from lanterncast.model.mesh import Link, Mesh
 from lanterncast.model.plan import Conditions, Plan
 from lanterncast.model.world import USABLE_LOSS
 from lanterncast.planner.graphs import Flags, Ints
 from lanterncast.planner.local.draft import Draft
 from lanterncast.planner.local.grant import Effort, always, make_room
 from lanterncast.planner.local.reach import Links
+from lanterncast.planner.local.table import without
 
 VIDEO_SHARE, BUSIEST_SHARE = 0.85, 0.92
 """Of a layer's slots: what the encoder fills, and the most at which a keyframe's queue drains in time."""
@@ -21,15 +22,21 @@ MOST_SENDS = 6
 CHAINS = 12
 
 
-def with_headroom(mesh: Mesh, plan: Plan, conditions: Conditions, since: Plan | None = None) -> Plan:
+def with_headroom(
+    mesh: Mesh,
+    plan: Plan,
+    conditions: Conditions,
+    since: Plan | None = None,
+    down_then: frozenset[Link] = frozenset(),
+) -> Plan:
     """`plan` itself if no hub lacks a slot that can be found. Anything but the floor gives way.
 
-    Hubs that went without in `since`, with every link up, are not tried again unless they have more
-    listeners now. Failing to find room is the slow part.
+    Hubs that went without in `since`, which was planned round `down_then`, are not tried again unless they
+    have more listeners now. Failing to find room is the slow part.
     """
     draft, usual = Draft(mesh, plan, conditions), mesh.layers[0].slots
     effort = Effort(0, CHAINS, max(draft.floor, draft.asked_floor(draft.heard())), always, take_rings=True)
-    refused = _refused(draft.all_links, since, usual) if since else 0
+    refused = _refused(without(draft.all_links, down_then), since, usual) if since else 0
 
     def give(hub: int, slots: int) -> bool:
         before = draft.checkpoint()

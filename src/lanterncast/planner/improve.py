@@ -48,10 +48,15 @@ def improve(
     if repaired is not plan:
         return repaired
     draft = Draft(mesh, plan, conditions, seed)
+    if steps and draft.asked_floor(draft.heard()) >= draft.floor:
+        # Before the reserve, whose steps the controller may have to refuse for changing someone too often.
+        if raised := _higher_floor(mesh, plan, conditions, 0, seed, reserve):
+            return raised
     stepped = _small_step(mesh, draft, steps, Standbys(draft) if reserve else None)
     if stepped is not plan and draft.asked_floor(draft.heard()) >= draft.floor:
         return stepped
-    stepped = _higher_floor(mesh, stepped, conditions, steps, seed, reserve) or stepped
+    if steps:
+        stepped = _higher_floor(mesh, stepped, conditions, steps, seed, reserve) or stepped
     if stepped is plan and renew and steps:
         return renewed(mesh, plan, conditions, steps=steps, seed=seed, reserve=reserve)
     return stepped
@@ -108,10 +113,13 @@ def _grant_above_floor(mesh: Mesh, draft: Draft, layer: int, reserve: bool) -> N
 def _higher_floor(
     mesh: Mesh, plan: Plan, conditions: Conditions, steps: int, seed: int, reserve: bool
 ) -> Plan | None:
-    """Brings the lowest layer that anyone lacks to all, whatever that costs above it, or to none."""
+    """Brings the lowest layer that anyone lacks to all, whatever that costs above it, or to none.
+
+    With no `steps` it tries only local changes.
+    """
     draft = Draft(mesh, plan, conditions, seed)
     layer = draft.asked_floor(draft.heard()) + 1
-    if layer > draft.top or not steps:
+    if layer > draft.top:
         return None
     if layer > draft.floor and not within_reach(mesh, conditions.down_links, layer):
         return None
@@ -121,5 +129,7 @@ def _higher_floor(
     if grant(draft, layer, worth, Effort(2 * FAILURES, CHAINS, layer, always, take_rings=True)):
         trim(draft)
         return draft.finish(SHORTCUTS)
+    if not steps:
+        return None
     new = replan(mesh, plan, conditions, layer, rounds=steps // STEPS_PER_ROUND, seed=seed, reserve=reserve)
     return new and with_dormant_rows(mesh, new, conditions)

@@ -4,6 +4,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from lanterncast.model.mesh import Link
 from lanterncast.model.plan import Conditions, Plan
 from lanterncast.protocol.cable import Commit, Committed, Heartbeat
 
@@ -63,6 +64,8 @@ class PlanJob(Struct, frozen=True):
     """A shift or a lifeboat that was planned for other links. It is mended, with no new search."""
     renew: bool = False
     """The improvement is a fresh plan if the running one is worn, and otherwise nothing."""
+    planned_round: frozenset[Link] | None = frozenset()
+    """The links that were down when `plan` was made, if that is known."""
 
 
 class PlanDone(Struct, frozen=True):

@@ -77,8 +77,9 @@ def _next_plan(mesh: Mesh, running: Plan, job: PlanJob, options: PlannerOptions)
         plan = better(mesh, running, conditions, steps=IMPROVE_STEPS, seed=job.seed, reserve=reserve)
     else:
         plan = running
-    since = running if job.kind == "repair" else None
-    return with_headroom(mesh, plan, conditions, since) if reserve else plan
+    if reserve and job.kind == "repair" and job.planned_round is not None:
+        return with_headroom(mesh, plan, conditions, running, job.planned_round)
+    return with_headroom(mesh, plan, conditions) if reserve else plan
 
 
 def _launch(mesh: Mesh, ashore: Plan, job: PlanJob) -> PlanDone:

@@ -6,6 +6,8 @@ proposal takes the next epoch, and all but a lifeboat's launch (`distress`) were
 commit. While that is the lifeboat, repairs start from the plan that it left, and nothing is improved.
 """
 
+from functools import partial
+
 from msgspec import structs
 
 from lanterncast.model.mesh import Link, Mesh
@@ -175,11 +177,14 @@ class Policy:
             return None
         self._lost_at[kind] = frame + self._frames(LOST_JOB_S[kind])
         self._jobs += 1
-        seed = self._jobs if newest else 0
-        plan = structs.replace(newest.ashore or newest.plan, epoch=newest.plan.epoch) if newest else None
-        afloat = newest.plan if newest and newest.ashore and kind == "lifeboat" else None
-        job = PlanJob(kind, plan, self._beliefs.conditions(frame), seed, draft=afloat)
-        return self.shifts.brief(frame, newest, job) if newest and kind == "improve" else job
+        job = partial(PlanJob, kind, conditions=self._beliefs.conditions(frame), seed=self._jobs)
+        if newest is None:
+            return job(None, seed=0)
+        if newest.ashore:
+            ashore = structs.replace(newest.ashore, epoch=newest.plan.epoch)
+            return job(ashore, draft=newest.plan if kind == "lifeboat" else None, planned_round=None)
+        running = job(newest.plan, planned_round=newest.down_links)
+        return self.shifts.brief(frame, newest, running) if kind == "improve" else running
 
     def _commit(self, done: PlanDone, newest: Commit | None) -> Commit:
         detour_frames = DETOUR_FRAMES if done.ashore else 0

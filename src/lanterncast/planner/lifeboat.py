@@ -38,7 +38,9 @@ def lifeboat(mesh: Mesh, plan: Plan, conditions: Conditions) -> Plan:
         if fill_slots(problem.clash, problem.barred, had, backbone, new_dice(0)).any():
             backbone = before
         shares &= ~problem.around(backbone)
-        held = _filled(problem, backbone | (shares & ((shares | backbone).sum(axis=1) >= need)[:, None]), need)
+        held = _filled(
+            problem, backbone | (shares & ((shares | backbone).sum(axis=1) >= need)[:, None]), need
+        )
     parents = _parents(mesh, np.asarray(held.any(axis=1)), conditions)
     rows = [Row(turns=row.turns) for row in plan.rows]
     for relay, parent in parents.items():

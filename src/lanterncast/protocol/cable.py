@@ -23,7 +23,7 @@ class Commit(Struct, frozen=True):
     lease_frames: int
     """How far ahead the head-end stamps this epoch: longer than a stamp takes to cross the mesh."""
     longest_lease_frames: int
-    """The most that any epoch so far has had. A restarted head-end waits it out."""
+    """The most that any epoch so far has had, which a restarted head-end waits out."""
     keyframe: bool = False
     """Some relay gains a layer, so the head-end sends a keyframe as the epoch starts."""
     down_links: frozenset[Link] = frozenset()
@@ -144,8 +144,6 @@ class Committed(Struct, frozen=True, tag=True):
     commit: Commit
     nonce: int = 0
     """If not 0: a swap in the store, begun after this nonce was seen, proved that no epoch is newer."""
-    longest_before: int | None = None
-    """The longest lease committed before that swap. No earlier head-end can have used a later one."""
 
 
 Message = Feed | Report | Heartbeat | HeadEndStatus | Committed

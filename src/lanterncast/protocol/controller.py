@@ -39,7 +39,7 @@ class Controller:
         self._policy = Policy(mesh, self.beliefs)
         self._head_end: HeadEndStatus | None = None
         self._swapping: Commit | None = None
-        self._nonce_before_swap = self._longest_before_swap = 0
+        self._nonce_before_swap = 0
         self._proof: Committed | None = None
         self._resend_at = 0
         self._resend_frames = max(1, mesh.radio.frames(RESEND_S))
@@ -79,8 +79,6 @@ class Controller:
             if isinstance(effect, SwapStore):
                 self._swapping = effect.commit
                 self._nonce_before_swap = self._head_end.nonce if self._head_end else 0
-                before = self._leadership.commit
-                self._longest_before_swap = before.longest_lease_frames if before else 0
         return effects
 
     def _hear_store(self, frame: int, answer: StoreRead | StoreSwapped | StoreFailed) -> list[Effect]:
@@ -99,7 +97,7 @@ class Controller:
             )
             self._policy.committed(self._swapping)
         if commit:
-            self._proof = Committed(commit, self._nonce_before_swap, self._longest_before_swap)
+            self._proof = Committed(commit, self._nonce_before_swap)
             self._resend_at = frame
             if self._head_end:
                 effects += self._catch_up_head_end(frame, self._head_end)

@@ -14,8 +14,9 @@ from lanterncast.protocol.cable import DARK_S, Commit
 from lanterncast.protocol.lease_length import SLACK_FRAMES
 
 LOOK_S = 0.05
-PATIENCE_S = 0.4
-"""A relay that still needs a repair this long after it first did has no time left for one more after that."""
+TWO_TRIES_S = 1.5
+"""What 3 s leaves, after reports, commits and a keyframe, for waiting and for two leases: a repair's, and
+the lifeboat's in case the repair is not enough."""
 RECOVERY_S = 2.0
 """After the last repair that a relay needed, it has its picture back within this long."""
 DRY_S, TRANSIT_S = 0.2, 1.0
@@ -48,20 +49,24 @@ class Darkness:
             return False
         recent = frame - self._frames(RECOVERY_S)
         self.lately = {relay: span for relay, span in self.lately.items() if span[1] > recent}
-        victims = self._overdue(frame, newest.plan) | self._unexplained(frame, newest)
-        victims = {relay for relay in victims if self._excused_until.get(relay, 0) <= frame}
+        if self._overdue(frame, newest):
+            return True
+        victims = {r for r in self._unexplained(frame, newest) if self._excused_until.get(r, 0) <= frame}
         self._excused_until |= dict.fromkeys(victims, frame + self._frames(EXCUSED_S))
         return bool(victims)
 
-    def _overdue(self, frame: int, plan: Plan) -> set[int]:
-        broken = self._beliefs.broken_links
+    def _overdue(self, frame: int, newest: Commit) -> set[int]:
+        """Those that need a repair too late for two tries, unless the planner knew and could not help."""
+        broken, plan = self._beliefs.broken_links, newest.plan
         if broken is self._broken and not self._anyone_stranded:
             return set()
         dark = stranded(self._mesh, plan, broken)
         self._broken, self._anyone_stranded, self._look_at = broken, bool(dark), frame + self._frames(LOOK_S)
         for relay in dark:
             self.lately[relay] = (self.lately[relay][0] if relay in self.lately else frame, frame)
-        return {relay for relay in dark if frame - self.lately[relay][0] >= self._frames(PATIENCE_S)}
+        patience = self._frames(TWO_TRIES_S) - 2 * newest.lease_frames
+        overdue = {relay for relay in dark if frame - self.lately[relay][0] >= patience}
+        return overdue and overdue - set(stranded(self._mesh, plan, newest.down_links))
 
     def _unexplained(self, frame: int, newest: Commit) -> set[int]:
         """Those that say they are dark, when no reported failure, poor link or want of video says why."""

@@ -41,7 +41,7 @@ class Distress:
         self._broken_moved_at = self._relit_at = self._afloat_at = self._changeable_at = 0
         self._joined = mesh.hops().keys()
         self._district_returned = False
-        self._blank = False
+        self.blank = False
         """The gateways have no table, and the head-end no epoch."""
         self._stay_from: int | None = None
 
@@ -58,9 +58,9 @@ class Distress:
         blank = (
             bool(reports) and all(report.blank for report in reports) and not (head_end and head_end.epoch)
         )
-        if blank and not self._blank:
+        if blank and not self.blank:
             self._relit_at, self._stay_from = frame, None
-        self._blank = blank
+        self.blank = blank
         in_time = self._frames(LAUNCH_S) < frame < self._relit_at + self._frames(RELIGHT_S)
         return blank and in_time and not newest.ashore
 

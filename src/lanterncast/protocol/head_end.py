@@ -45,8 +45,6 @@ class HeadEnd:
         self._tables = Tables()
         self._bulletins: tuple[bytes, ...] = ()
         self._lessor: Lessor | None = None
-        self._wait_frames = 0
-        """From its start, until no stamp of an earlier head-end is valid."""
         self._waiting: Commit | None = None
         self._announced: Commit | None = None
         """Its bulletin is on its way, and its stamp follows in `_switch_frame`."""
@@ -64,9 +62,6 @@ class HeadEnd:
         commit = committed.commit
         proven = self.epoch > 0 or committed.nonce == self._nonce
         if proven and commit.plan.epoch > self.epoch and commit.mesh_fingerprint == self._mesh.fingerprint:
-            if not self.epoch:
-                before = committed.longest_before
-                self._wait_frames = commit.longest_lease_frames if before is None else before
             skipped_keyframe = self._waiting is not None and self._waiting.keyframe
             self._waiting = replace(commit, keyframe=commit.keyframe or skipped_keyframe)
             self.epoch = commit.plan.epoch
@@ -79,7 +74,7 @@ class HeadEnd:
     def tick(self, frame: int) -> Feed | None:
         self._frame = frame
         packets = self.packetizer.take(frame)
-        if self._waiting and not self._announced and frame >= max(self._switch_frame, self._announce_frame):
+        if self._waiting and not self._announced and frame >= self._announce_at(self._waiting):
             self._announce(self._waiting, frame)
         if self._announced and frame >= self._switch_frame:
             self._switch(self._announced, frame)
@@ -118,6 +113,10 @@ class HeadEnd:
         self._wants_keyframe &= not wanted
         return wanted
 
+    def _announce_at(self, commit: Commit) -> int:
+        """The lifeboat waits only for the senders. Something has failed, so a sleeper may switch late."""
+        return max(self._switch_frame - LONGEST_SLEEP_FRAMES * bool(commit.ashore), self._announce_frame)
+
     def _is_idle(self, commit: Commit) -> bool:
         """Whether it changes only parents, which relays do not use."""
         last = self._last_announced
@@ -149,7 +148,7 @@ class HeadEnd:
         epoch = commit.plan.epoch
         keyframe = commit.keyframe or self._lessor is None
         if self._lessor is None:
-            self._lessor = Lessor(epoch, self._first_frame, commit.lease_frames, self._wait_frames)
+            self._lessor = Lessor(epoch, self._first_frame, commit.lease_frames, commit.longest_lease_frames)
             # Relays that hold this epoch already resume at once, and the others when it starts.
             start = max(frame, self._lessor.stamp.start)
             self._lighting = range(frame, start + self._mesh.radio.frames(LIGHTING_S))

@@ -45,13 +45,17 @@ def run_job(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> PlanDone:
         plan = _first_plan(mesh, job, options)
     else:
         plan = _next_plan(mesh, without_loans(mesh, job.plan), job, options)
+    if job.kind == "repair" and job.planned_round is not None:
+        plan = with_headroom(mesh, plan, job.conditions, job.plan, job.planned_round)
+    else:
+        plan = with_headroom(mesh, plan, job.conditions)
     if options.reserve:
         plan = with_loans(mesh, plan, job.conditions, job.plan)
     return vet(mesh, job, job.plan if job.plan and plan == job.plan else plan)
 
 
 def _first_plan(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> Plan:
-    plan = search.find_plan(
+    return search.find_plan(
         mesh,
         job.conditions,
         seconds=options.first_seconds,
@@ -60,26 +64,20 @@ def _first_plan(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> Plan:
         reserve=options.reserve,
         method=options.method,
     )
-    lacks_headroom = options.reserve and options.method != "search"
-    return with_headroom(mesh, plan, job.conditions) if lacks_headroom else plan
 
 
 def _next_plan(mesh: Mesh, running: Plan, job: PlanJob, options: PlannerOptions) -> Plan:
     conditions, reserve = job.conditions, options.reserve
     if job.kind == "repair":
-        plan = repair.repair(mesh, running, conditions)
-    elif job.draft:
-        plan = mended_shift(mesh, running, conditions, job.claims, without_loans(mesh, job.draft))
-    elif options.method == "search" and job.claims:
-        plan = next_shift(mesh, running, conditions, job.claims, seed=job.seed, reserve=reserve)
-    elif options.method == "search":
-        better = renewed if job.renew else partial(improve, renew=False)
-        plan = better(mesh, running, conditions, steps=IMPROVE_STEPS, seed=job.seed, reserve=reserve)
-    else:
-        plan = running
-    if reserve and job.kind == "repair" and job.planned_round is not None:
-        return with_headroom(mesh, plan, conditions, running, job.planned_round)
-    return with_headroom(mesh, plan, conditions) if reserve else plan
+        return repair.repair(mesh, running, conditions)
+    if job.draft:
+        return mended_shift(mesh, running, conditions, job.claims, without_loans(mesh, job.draft))
+    if options.method != "search":
+        return running
+    if job.claims:
+        return next_shift(mesh, running, conditions, job.claims, seed=job.seed, reserve=reserve)
+    better = renewed if job.renew else partial(improve, renew=False)
+    return better(mesh, running, conditions, steps=IMPROVE_STEPS, seed=job.seed, reserve=reserve)
 
 
 def _launch(mesh: Mesh, ashore: Plan, job: PlanJob) -> PlanDone:

@@ -25,9 +25,9 @@ RETURN_S = (0.15, 0.2)
 A rebooting district is heard link by link, and squeezing it through the first would cost others layers.
 """
 CLEAR_WAY_S = 0.3
-"""For this long after asking for the lifeboat no other job starts, since its epoch would be in the way."""
+"""For this long after asking for the lifeboat no repair starts or is committed: it would be in the way."""
 DETOUR_FRAMES = 15
-"""Added to the lifeboat's lease for unknown failures."""
+"""Added to the lifeboat's lease for unknown failures, unless a new head-end would have to wait it out."""
 CALM_S = 0.3
 HOLD_DOWN_S = 3.0
 """After a failure that spares the floor, so as not to rebuild the reserve round a relay that reboots."""
@@ -81,7 +81,7 @@ class Policy:
         self._results.pop("first", None)
         for kind in ("lifeboat", "repair", "improve"):
             done = self._results.pop(kind, None)
-            if done is None or done.job.plan is None:
+            if done is None or done.job.plan is None or (kind == "repair" and self._launching(frame)):
                 continue
             moved = kind == "improve" and done.job.conditions.down_links != self._beliefs.down_links(frame)
             launches = kind == "lifeboat" and self._launched_at is not None and not newest.ashore
@@ -126,7 +126,7 @@ class Policy:
         if not self._busy("lifeboat") and (relights or self.distress.calls(frame, newest)):
             self._launched_at = frame
             return self._start(frame, "lifeboat", newest)
-        if self._launched_at is not None and frame < self._launched_at + self._frames(CLEAR_WAY_S):
+        if self._launching(frame):
             return None
         if repaired:
             self._repair_by = None
@@ -137,6 +137,9 @@ class Policy:
         if job := self._start(frame, "repair", newest):
             self._repair_by = None
         return job
+
+    def _launching(self, frame: int) -> bool:
+        return self._launched_at is not None and frame < self._launched_at + self._frames(CLEAR_WAY_S)
 
     def _adopt(self, done: PlanDone) -> None:
         self._received, self._floor = done.received, done.floor
@@ -187,7 +190,7 @@ class Policy:
         return self.shifts.brief(frame, newest, running) if kind == "improve" else running
 
     def _commit(self, done: PlanDone, newest: Commit | None) -> Commit:
-        detour_frames = DETOUR_FRAMES if done.ashore else 0
+        detour_frames = DETOUR_FRAMES if done.ashore and not self.distress.blank else 0
         longest = max(done.lease_frames + detour_frames, newest.longest_lease_frames if newest else 0)
         return Commit(
             plan=structs.replace(done.plan, epoch=newest.plan.epoch + 1 if newest else 1),

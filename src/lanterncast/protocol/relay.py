@@ -68,7 +68,7 @@ class Relay:
         self._tempo = Tempo(radio, config.index, self._beacons.clock)
         self._tables = Tables()
         self._seat: Seat | None = None
-        self._usher = Usher(radio)
+        self._usher: Usher | None = None
         self._gossip = Gossip(radio, config.index, self._tables)
         self._uplink = Uplink(layer_count)
         self._witness = Witness(config.index, config.asks, layer_count, self._uplink, radio)
@@ -210,15 +210,16 @@ class Relay:
 
     def _use_tables(self) -> None:
         tables, index = self._tables, self.config.index
-        switched, first_table = self.epoch != self._tables_used[0], not self._tables_used[1]
+        switched = self.epoch != self._tables_used[0]
         self._tables_used = (self.epoch, tables.newest)
         if tables.layout is None:
             return
         tables.retire(self.epoch)
         self._gossip.retire(self.epoch, booting=self._booting)
         self._sit(seat_in(tables.layout, index))
-        if first_table:
-            seating_frames = self._usher.round_frames(tables.layout)
+        if self._usher is None:
+            self._usher = Usher(self.config.radio, tables.layout)
+            seating_frames = self._usher.round_frames()
             self._beacons.neighbours.shorten_first_grace(self.frame, self._waited_frames, seating_frames)
             if self.frame - self._waited_frames > self.config.radio.frames(LAUNCH_S):
                 self._witness.say_booted(self.frame)
@@ -241,9 +242,9 @@ class Relay:
             self._beacons.neighbours.cycle_frames = seat.cycle_frames
 
     def _seats_to_offer(self, seat: Seat) -> bytes:
-        layout, neighbours = self._tables.layout, self._beacons.neighbours
+        usher, neighbours = self._usher, self._beacons.neighbours
         silent = neighbours.silent()
-        return self._usher.notes(layout, silent, neighbours.up + len(silent) < seat.degree) if layout else b""
+        return usher.notes(silent, neighbours.up + len(silent) < seat.degree) if usher else b""
 
     def _senders(self) -> dict[int, int]:
         """How many layers each neighbour that is heard sends in the running epoch."""

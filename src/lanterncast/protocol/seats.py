@@ -16,9 +16,10 @@ from lanterncast.protocol.notes import MAX_BODY_BYTES, WELCOME, note
 from lanterncast.protocol.radio import EVERYONE
 from lanterncast.protocol.tables import Layout
 
-PAGE = Struct("<BH")
-"""The cycle, and the first of the relays whose turns follow."""
-TURN = Struct("<bH")
+PAGE = Struct("<BHHB")
+"""The cycle, the first of the relays whose turns follow, the highest slot of any, and the bytes for each.
+
+A turn is 1, plus its phase, plus a cycle for each slot below the highest; or 0 for none."""
 MOST_NAMED = 4
 """In one turn. These fit beside a chunk of the table."""
 
@@ -44,35 +45,43 @@ def seat_in(layout: Layout, relay: int) -> Seat | None:
 def read_seat(body: bytes, relay: int) -> Seat | None:
     if len(body) < PAGE.size:
         return None
-    cycle_frames, first = PAGE.unpack_from(body)
-    at = PAGE.size + (relay - first) * TURN.size
-    if relay < first or at + TURN.size > len(body) or not 1 <= cycle_frames <= MAX_CYCLE_FRAMES:
+    cycle_frames, first, highest, width = PAGE.unpack_from(body)
+    at = PAGE.size + (relay - first) * width
+    if relay < first or not at < at + width <= len(body) or not 1 <= cycle_frames <= MAX_CYCLE_FRAMES:
         return None
-    return Seat(cycle_frames, *TURN.unpack_from(body, at))
+    below, phase = divmod(int.from_bytes(body[at : at + width], "little") - 1, cycle_frames)
+    return Seat(cycle_frames, phase, highest - below) if 0 <= below <= highest else None
 
 
 class Usher:
-    def __init__(self, radio: Radio) -> None:
-        self._page_relays = min(radio.payload_bytes * 3 // 4, MAX_BODY_BYTES - PAGE.size) // TURN.size
+    def __init__(self, radio: Radio, layout: Layout) -> None:
+        turns = list(zip(layout.turn_phases, layout.turn_slots, strict=True))
+        self._cycle_frames, self._highest = layout.cycle_frames, max(layout.turn_slots, default=0)
+        codes = [
+            (phase >= 0) * (1 + phase + (self._highest - slot) * layout.cycle_frames) for phase, slot in turns
+        ]
+        self._relays, self._width = len(codes), -(-max([1, *codes]).bit_length() // 8)
+        self._codes = b"".join(code.to_bytes(self._width, "little") for code in codes)
+        self._page_relays = min(radio.payload_bytes * 3 // 4, MAX_BODY_BYTES - PAGE.size) // self._width
         self._named = self._paged = self._turns = 0
 
-    def round_frames(self, layout: Layout) -> int:
+    def round_frames(self) -> int:
         """How long it takes to offer every page."""
-        return 2 * -(-len(layout.degrees) // self._page_relays) * layout.cycle_frames
+        return 2 * -(-self._relays // self._page_relays) * self._cycle_frames
 
-    def notes(self, layout: Layout, silent: Sequence[int], strangers: bool) -> bytes:
+    def notes(self, silent: Sequence[int], strangers: bool) -> bytes:
         """For one turn. Pages take every other turn, and leave the rest to the table."""
         self._turns += 1
         if strangers and self._turns % 2:
-            first = self._paged if self._paged < len(layout.degrees) else 0
+            first = self._paged if self._paged < self._relays else 0
             self._paged = first + self._page_relays
-            return _page(layout, first, self._page_relays, EVERYONE)
+            return self._page(first, self._page_relays, EVERYONE)
         chosen = [silent[(self._named + k) % len(silent)] for k in range(min(len(silent), MOST_NAMED))]
         self._named += len(chosen)
-        return b"".join(_page(layout, relay, 1, relay) for relay in chosen)
+        return b"".join(self._page(relay, 1, relay) for relay in chosen)
 
-
-def _page(layout: Layout, first: int, count: int, addressee: int) -> bytes:
-    span = slice(first, first + count)
-    turns = b"".join(map(TURN.pack, layout.turn_phases[span], layout.turn_slots[span]))
-    return note(WELCOME, addressee, PAGE.pack(layout.cycle_frames, first) + turns)
+    def _page(self, first: int, count: int, addressee: int) -> bytes:
+        codes = self._codes[first * self._width : (first + count) * self._width]
+        return note(
+            WELCOME, addressee, PAGE.pack(self._cycle_frames, first, self._highest, self._width) + codes
+        )

@@ -22,8 +22,8 @@ from lanterncast.maps.scenarios import generate_scenario
 from lanterncast.model.record import RecordWriter
 from lanterncast.model.scenario import Event, Scenario
 from lanterncast.protocol.jobs import warm_up
-from lanterncast.simulation.random_runs import _Faults
 from lanterncast.simulation.simulation import Simulation
+from lanterncast.simulation.stories import Stories
 
 KINDS = {
     "reboot": "everything reboots, and usually one blow follows",
@@ -47,15 +47,15 @@ def draw(kind, seed):
     mesh = generate_city(relays, seed, shape, gateways=chance.choice((1, 1, 2)))
     if kind in ("storm", "festival"):
         return mesh, generate_scenario(mesh, kind, 30, seed)
-    faults = _Faults(chance, mesh, 3)
-    unaimed = [faults._scattered_relays_fail, faults._district_reboots, faults._only_a_detour_is_left]
-    blows = [*unaimed, lambda: faults._outage(0, relays=("busiest",) * chance.randint(3, 40))]
+    stories = Stories(chance, mesh, 3)
+    unaimed = [stories.scattered_relays_fail, stories.district_reboots, stories.only_a_detour_is_left]
+    blows = [*unaimed, lambda: stories.trunk_relays_fail(most=40)]
     if kind in ("reboot", "blip"):
         if kind == "reboot":
-            events = later(0.5, faults._everything_reboots())
+            events = later(0.5, stories.everything_reboots())
         else:
             killed = ("all",) if seed % 4 < 2 else tuple(site.id for site in mesh.relays if not site.gateway)
-            back = Event(round(0.5 + faults._a_while(), 2), "restart", relays=("all",))
+            back = Event(round(0.5 + stories.a_while(), 2), "restart", relays=("all",))
             events = [Event(0.5, "kill", relays=killed), back]
         if chance.random() < (0.7 if kind == "reboot" else 0.5):
             events += later(events[-1].at + chance.uniform(0, 1.5), chance.choice(unaimed)())

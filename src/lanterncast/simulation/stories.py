@@ -1,0 +1,188 @@
+"""Faults drawn by chance, from which the swarm and the disaster benchmark build their scenarios."""
+
+import math
+import random
+from collections.abc import Callable, Iterator
+from typing import Any
+
+from msgspec import structs
+
+from lanterncast.model.mesh import Link, Mesh, link
+from lanterncast.model.scenario import Disk, Event, Verb
+
+DISKS: tuple[Disk, ...] = ("kept", "old", "empty")
+
+Story = Callable[[], Iterator[Event]]
+
+
+class Stories:
+    """Each story is a few events, timed from its own start. Stories overlap.
+
+    Most draw from `chance` only as their events are taken, so a seed's run depends on that order too.
+    """
+
+    def __init__(self, chance: random.Random, mesh: Mesh, controllers: int) -> None:
+        self._chance, self._mesh, self._controllers = chance, mesh, controllers
+        self.drawn_by_the_swarm: list[Story] = [
+            self.relay_fails,
+            self.link_fails,
+            self.failure_during_a_repair,
+            self.relay_and_leader_fail,
+            self.scattered_relays_fail,
+            self.district_reboots,
+            self.link_flaps,
+            self.relay_flaps,
+            self.only_a_detour_is_left,
+            self.links_turn_lossy,
+            self.everything_turns_lossy,
+            self.gateway_fails,
+            self.head_end_fails,
+            self.minority_fails,
+            self.majority_fails,
+            self.everything_reboots,
+        ]
+
+    def churn(self, seconds: float) -> Iterator[Event]:
+        chance, top = self._chance, len(self._mesh.layers)
+        for _ in range(round(seconds * chance.choice((0, 2, 20)))):
+            point = chance.choice(self._mesh.access_points).id
+            counts = tuple(chance.choice((0, 0, 1, 7)) for _ in range(top))
+            yield Event(round(chance.uniform(0, seconds), 2), "viewers", ap=point, counts=counts)
+
+    def relay_fails(self) -> Iterator[Event]:
+        return self._outage(0, relays=(self._chance.choice(("busiest", self._any_relay())),))
+
+    def link_fails(self) -> Iterator[Event]:
+        yield Event(0, "cut", links=self._chance.choice((("busiest",), self._any_links(3))))
+        yield from self._perhaps(Event(self.a_while(), "mend", links=("all",)))
+
+    def failure_during_a_repair(self) -> Iterator[Event]:
+        """The second comes while the first is being noticed, committed, flooded or switched to."""
+        yield from self.relay_fails()
+        second = self._chance.choice((self.relay_fails, self.link_fails, self.head_end_fails))
+        delay_s = self._chance.uniform(0.05, 1.1)
+        yield from (structs.replace(event, at=event.at + delay_s) for event in second())
+
+    def relay_and_leader_fail(self) -> Iterator[Event]:
+        yield from self._outage(0, relays=("busiest",))
+        yield from self._controllers_fail(self._chance.uniform(0, 0.5), ("leader",))
+
+    def scattered_relays_fail(self) -> Iterator[Event]:
+        count = math.ceil(len(self._mesh.relays) * self._chance.uniform(0.05, 0.3))
+        return self._outage(0, relays=tuple(self._any_relay() for _ in range(count)))
+
+    def trunk_relays_fail(self, most: int) -> Iterator[Event]:
+        return self._outage(0, relays=("busiest",) * self._chance.randint(3, most))
+
+    def district_reboots(self) -> Iterator[Event]:
+        return self._outage(0, relays=tuple(self._mesh.relays[relay].id for relay in self._district()))
+
+    def link_flaps(self) -> Iterator[Event]:
+        links = self._chance.choice((("busiest",), self._any_links(1)))
+        for at, gap_s in self._flaps():
+            yield Event(at, "cut", links=links)
+            yield Event(at + gap_s, "mend", links=("all",))
+
+    def relay_flaps(self) -> Iterator[Event]:
+        relays = (self._any_relay(),)
+        down, up = self._down_and_up()
+        for at, gap_s in self._flaps():
+            yield Event(at, down, relays=relays)
+            yield Event(at + gap_s, up, relays=relays)
+
+    def only_a_detour_is_left(self) -> Iterator[Event]:
+        """Of the links out of a district, only the one furthest from a gateway stays."""
+        inside, hops = set(self._district()), self._mesh.hops()
+        border = [link(a, b) for a, b in self._mesh.links if (a in inside) != (b in inside)]
+        border.sort(key=lambda pair: hops[pair[0]] + hops[pair[1]])
+        yield Event(0, "cut", links=self._named(border[:-1]))
+        yield from self._perhaps(Event(self.a_while(), "mend", links=("all",)))
+
+    def links_turn_lossy(self) -> Iterator[Event]:
+        links = self._chance.choice((("busiest",), self._any_links(4)))
+        yield Event(0, "loss", rate=self._chance.choice((0.02, 0.05, 0.2, 0.5, 0.9)), links=links)
+        yield from self._perhaps(Event(self.a_while(), "loss", rate=0))
+
+    def everything_turns_lossy(self) -> Iterator[Event]:
+        rate = self._chance.choice((0.005, 0.01, 0.02, 0.1, 0.4))
+        yield Event(0, "loss", rate=rate)
+        yield Event(self.a_while() + 2, "loss", rate=0)
+
+    def gateway_fails(self) -> Iterator[Event]:
+        return self._outage(0, relays=(self._mesh.relays[self._chance.choice(self._mesh.gateways)].id,))
+
+    def head_end_fails(self) -> Iterator[Event]:
+        return self._outage(0, head_end=True, always_ends=True)
+
+    def minority_fails(self) -> Iterator[Event]:
+        others = self._chance.randrange(self._controllers // 2)
+        return self._controllers_fail(
+            0, (self._chance.choice(("leader", "follower")), *["follower"] * others)
+        )
+
+    def majority_fails(self) -> Iterator[Event]:
+        count = self._chance.randint(self._controllers // 2 + 1, self._controllers)
+        names = tuple(self._chance.sample(range(self._controllers), count))
+        return self._controllers_fail(0, names, disk="kept")
+
+    def everything_reboots(self) -> Iterator[Event]:
+        everything: dict[str, Any] = {"relays": ("all",), "controllers": ("all",), "head_end": True}
+        yield Event(0, "kill", **everything)
+        yield Event(self.a_while(), "restart", **everything)
+
+    def a_while(self) -> float:
+        """The seconds until a fault ends."""
+        return self._chance.choice((self._chance.uniform(0.02, 1), self._chance.uniform(1, 5)))
+
+    def _controllers_fail(
+        self, at: float, names: tuple[int | str, ...], disk: Disk | None = None
+    ) -> Iterator[Event]:
+        down, up = self._chance.choice((self._down_and_up(), self._down_and_up(), ("isolate", "rejoin")))
+        yield Event(at, down, controllers=names)
+        disk = (disk or self._chance.choice(DISKS)) if up == "restart" else "kept"
+        yield Event(at + self.a_while(), up, controllers=("all",), disk=disk)
+
+    def _outage(
+        self,
+        at: float,
+        relays: tuple[str, ...] | None = None,
+        head_end: bool = False,
+        always_ends: bool = False,
+    ) -> Iterator[Event]:
+        down, up = self._down_and_up()
+        yield Event(at, down, relays=relays, head_end=head_end)
+        which = ("all",) if relays and "busiest" in relays else relays
+        end = Event(at + self.a_while(), up, relays=which, head_end=head_end)
+        yield from (end,) if always_ends else self._perhaps(end)
+
+    def _down_and_up(self) -> tuple[Verb, Verb]:
+        return self._chance.choice((("kill", "restart"), ("pause", "resume")))
+
+    def _flaps(self) -> Iterator[tuple[float, float]]:
+        at = 0.0
+        for _ in range(self._chance.randint(3, 6)):
+            gap_s = self._chance.uniform(0.05, 0.7)
+            yield at, gap_s
+            at += gap_s + self._chance.uniform(0.05, 0.7)
+
+    def _perhaps(self, event: Event) -> tuple[Event, ...]:
+        return (event,) if self._chance.random() < 0.7 else ()
+
+    def _any_relay(self) -> str:
+        sites = self._mesh.relays
+        return self._chance.choice([site for site in sites if not site.gateway] or sites).id
+
+    def _any_links(self, most: int) -> tuple[tuple[str, str], ...]:
+        count = min(len(self._mesh.links), self._chance.randint(1, most))
+        return self._named(self._chance.sample(self._mesh.links, count))
+
+    def _named(self, links: list[Link]) -> tuple[tuple[str, str], ...]:
+        return tuple((self._mesh.relays[a].id, self._mesh.relays[b].id) for a, b in links)
+
+    def _district(self) -> list[int]:
+        sites, centre = self._mesh.relays, self._chance.choice(self._mesh.relays)
+        nearest = sorted(
+            range(len(sites)), key=lambda r: math.dist((sites[r].x, sites[r].y), (centre.x, centre.y))
+        )
+        size = math.ceil(len(sites) * self._chance.uniform(0.1, 0.5))
+        return [relay for relay in nearest if not sites[relay].gateway][:size]

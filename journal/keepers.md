@@ -43,7 +43,9 @@ new process's radio twice, and step its clock. So each restart has a number, the
 
 Killing the head-end over and over, under load, made `audit` report repeated packet numbers. One that died in its first frames had recorded a
 keyframe's whole range, and its successor began inside it. None had repeated on the air, but a record with two pictures on one number cannot show
-that. A row and its layer now wait until no successor can begin so low, which only happens in a head-end's first moments.
+that. The packetizer now pauses until no successor can begin so low, which only happens in a head-end's first moments. It pauses every
+layer, since a base layer that goes ahead alone is served alone until the next keyframe. Over 16 simulated restarts in cities of 40, the
+slowest picture took 420 ms with a pause, and 600 ms when the waiting packets were let go in one burst.
 
 ## The order of a restart
 

@@ -5,13 +5,10 @@ import secrets
 from collections import deque
 from concurrent.futures import Future, ThreadPoolExecutor
 
-from msgspec.structs import replace
-
 from lanterncast.model.mesh import Mesh
 from lanterncast.nodes.air_messages import Pictures
 from lanterncast.nodes.cables import Cables
 from lanterncast.nodes.config import Cluster, Settings
-from lanterncast.nodes.sluice import Sluice
 from lanterncast.nodes.ticks import Tick, ticks
 from lanterncast.nodes.transport import Channel
 from lanterncast.protocol.cable import Committed, Message
@@ -40,7 +37,7 @@ async def run_head_end(cluster: Cluster, mesh: Mesh) -> None:
         if head_end is not None and isinstance(message, Committed):
             head_end.hear(message)
 
-    studio, sluice = PacedStudio(mesh, cluster.settings), Sluice(mesh.layers)
+    studio = PacedStudio(mesh, cluster.settings)
     cables = Cables(cluster, "head-end", 0, hear)
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(cables.run())
@@ -51,11 +48,11 @@ async def run_head_end(cluster: Cluster, mesh: Mesh) -> None:
                 head_end.add_picture(picture)
             feed = head_end.tick(tick.frame)
             if hub.is_open:  # no packet is sent unrecorded
-                rows, packets = sluice.pass_on(tick.frame, head_end.packetizer, feed.packets if feed else ())
-                if rows:
+                if rows := head_end.packetizer.rows:
                     hub.send(Pictures(list(rows)))
+                    rows.clear()
                 if feed is not None:
-                    cables.send("gateway", replace(feed, packets=packets))
+                    cables.send("gateway", feed)
             if (status := head_end.take_status()) is not None:
                 cables.send("controller", status)
             if head_end.take_keyframe_request():

@@ -6,6 +6,11 @@ a receiver finds its place again after a gap. A record's header never straddles 
 
 Invariant: a layer that is left out of one picture stays out, with all above it, until a keyframe. So
 whatever is sent can be decoded by a relay that hears all of it.
+
+Invariant: no two head-ends put one packet number on record. One that starts in frame `f` numbers a layer from
+`f * slots`, which no earlier one can have sent. But a picture's row names its last packet as soon as the
+first is taken, and in a head-end's first moments that can lie further ahead. So that packet waits until no
+successor can begin that low. The other layers wait with it, so that a picture's layers stay together.
 """
 
 import struct
@@ -27,6 +32,9 @@ BUSY_SLOTS, OF_SLOTS = 11, 12
 MAX_BACKLOG_S = 0.4
 MAX_BASE_BACKLOG_S = 0.9
 """The encoder keeps the base far below this. Past it, a picture would be too late for any relay."""
+
+Packet = tuple[int, int, bytes]
+"""Layer, seq and payload."""
 
 
 class PictureRow(NamedTuple):
@@ -61,11 +69,12 @@ class Packetizer:
         for queue, data in zip(self._queues[:count], offered, strict=False):
             queue.add(picture, data, count)
 
-    def take(self, frame: int) -> list[tuple[int, int, bytes]]:
-        """This frame's packets, as layer, seq and payload. Call at most once a frame."""
-        packets: list[tuple[int, int, bytes]] = []
-        for queue in self._queues:
-            queue.take(frame, packets, self.rows)
+    def take(self, frame: int) -> list[Packet]:
+        """This frame's packets. Call at most once a frame."""
+        packets: list[Packet] = []
+        if not any(queue.is_ahead_of(frame) for queue in self._queues):
+            for queue in self._queues:
+                queue.take(frame, packets, self.rows)
         return packets
 
 
@@ -78,7 +87,7 @@ class _Queue:
         backlog_frames = radio.frames(MAX_BASE_BACKLOG_S if layer == 1 else MAX_BACKLOG_S)
         self._max_packets = backlog_frames * slots * BUSY_SLOTS / OF_SLOTS
         self._hold_frames = radio.frames(1 / PICTURES_PER_S) + 2
-        self._seq = first_frame * slots  # no earlier head-end can have come this far
+        self._seq = first_frame * slots
         self._credit = 0
         self._full: deque[bytes] = deque()
         self._rows: deque[PictureRow] = deque()
@@ -88,6 +97,11 @@ class _Queue:
 
     def has_room(self, size: int) -> bool:
         return len(self._full) + size / self._body_bytes <= self._max_packets
+
+    def is_ahead_of(self, frame: int) -> bool:
+        """Whether a row that may begin now names a packet that a head-end starting now would use."""
+        due = (row for row in self._rows if row.first_seq < self._seq + self._slots)
+        return any(row.last_seq >= frame * self._slots for row in due)
 
     def add(self, picture: EncodedPicture, data: bytes, layer_count: int) -> None:
         if len(self._open) + RECORD.size > self._body_bytes:
@@ -111,7 +125,7 @@ class _Queue:
             )
         )
 
-    def take(self, frame: int, packets: list[tuple[int, int, bytes]], rows: list[PictureRow]) -> None:
+    def take(self, frame: int, packets: list[Packet], rows: list[PictureRow]) -> None:
         if self._open and not self._full and frame - self._open_frame >= self._hold_frames:
             self._close()  # the next picture has not come to fill it
         self._credit = min(self._credit + self._slots * BUSY_SLOTS, (self._slots + 1) * OF_SLOTS - 1)

@@ -1,0 +1,36 @@
+"""A head-end that dies in its first frames, and the one that follows it."""
+
+import pytest
+
+from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
+from lanterncast.video.packets import Packetizer
+from lanterncast.video.synthetic import SyntheticSource
+
+
+def live(frames: range):
+    """The rows that one head-end records, and the packets that it sends."""
+    source = SyntheticSource(Radio(), DEFAULT_LAYERS, frames[0], seed=1)
+    packetizer, sent = Packetizer(Radio(), DEFAULT_LAYERS, frames[0]), []
+    for frame in frames:
+        for picture in source.pictures(frame):
+            packetizer.add(picture)
+        sent += (packets := packetizer.take(frame))
+        for layer, seq, _ in packets:
+            assert any(row.layer == layer and row.first_seq <= seq <= row.last_seq for row in packetizer.rows)
+    return packetizer.rows, sent
+
+
+@pytest.mark.parametrize("death", range(1001, 1040, 2))
+def test_no_packet_number_is_on_record_for_two_head_ends(death):
+    first, second = live(range(1000, death + 1))[0], live(range(death, death + 50))[0]
+    assert {row.layer for row in second} == {1, 2, 3, 4, 5}
+    assert all(old.last_seq < new.first_seq for old in first for new in second if old.layer == new.layer)
+
+
+def test_every_packet_is_passed_on_in_its_layers_order():
+    rows, sent = live(range(1000, 1250))
+    for number, layer in enumerate(DEFAULT_LAYERS, 1):
+        seqs = [seq for of, seq, _ in sent if of == number]
+        assert seqs == list(range(1000 * layer.slots, seqs[-1] + 1))
+        newest = max(row for row in rows if row.layer == number)
+        assert newest.frame > 1200 and newest.first_seq <= seqs[-1]

@@ -28,6 +28,21 @@ def test_the_etcd_on_path_comes_first_unless_it_is_too_old(tmp_path, version, go
     assert find_afresh() == (on_path if good_enough else cached)
 
 
+@pytest.mark.parametrize(
+    ("version", "doubt"),
+    [
+        ("3.5.0", "lose a commit"),
+        ("3.5.2", "lose a commit"),
+        ("3.6.0-rc.1", "not been tested"),
+        ("3.5.3", ""),
+    ],
+)
+def test_a_doubtful_etcd_is_used_with_a_warning(tmp_path, caplog, version, doubt):
+    on_path = fake_etcd(tmp_path / "bin", version)
+    assert find_afresh() == on_path
+    assert [doubt in line for line in caplog.messages] == [True] * bool(doubt)
+
+
 def test_a_cache_that_cannot_be_made_gives_one_line(tmp_path):
     (tmp_path / "cache").write_text("a file")
     with pytest.raises(UserError, match=r"cannot install etcd into .*put one on PATH"):

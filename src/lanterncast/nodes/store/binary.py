@@ -3,6 +3,8 @@
 import asyncio
 import fcntl
 import functools
+import logging
+import math
 import os
 import re
 import shutil
@@ -18,11 +20,26 @@ OLDEST_VERSION = (3, 4)
 TESTED_VERSIONS = "etcd >=3.4.16,<3.6"
 INSTALL_S = 600
 
+_DOUBTS = (
+    ((3, 5, 0), (3, 5, 3), "can lose a commit when it is killed; 3.5.3 mends that"),
+    (
+        (3, 6, 0),
+        (math.inf,),
+        "has not been tested with lanterncast, and may fail to read a killed member's data",
+    ),
+)
+"""From a version, up to another. These are used all the same, since an older etcd may not open their data."""
+
+log = logging.getLogger(__name__)
+
 
 @functools.cache
 def find_etcd() -> Path:
     on_path = shutil.which("etcd")
-    if on_path and _is_usable(Path(on_path)):
+    if on_path and (version := _version(Path(on_path))) >= OLDEST_VERSION:
+        for first, beyond, doubt in _DOUBTS:
+            if first <= version < beyond:
+                log.warning("%s is etcd %s, which %s", on_path, ".".join(map(str, version)), doubt)
         return Path(on_path).absolute()
     cache = cache_folder()
     prefix = cache / "etcd"
@@ -41,12 +58,17 @@ def find_etcd() -> Path:
 
 
 def _is_usable(binary: Path) -> bool:
+    return _version(binary) >= OLDEST_VERSION
+
+
+def _version(binary: Path) -> tuple[int, ...]:
+    """Empty if it does not run, or is not etcd."""
     try:
         run = subprocess.run([binary, "--version"], capture_output=True, env=etcd_environment(), timeout=60)
     except (OSError, subprocess.TimeoutExpired):
-        return False
-    version = re.search(rb"etcd Version: (\d+)\.(\d+)", run.stdout)
-    return version is not None and (int(version[1]), int(version[2])) >= OLDEST_VERSION
+        return ()
+    version = re.search(rb"etcd Version: (\d+)\.(\d+)\.(\d+)", run.stdout)
+    return tuple(map(int, version.groups())) if version else ()
 
 
 def etcd_environment() -> dict[str, str]:

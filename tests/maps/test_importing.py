@@ -146,6 +146,27 @@ def test_each_bad_link_is_dropped_under_its_own_reason(imported):
     assert noted(notes, "Sites that are offline") == ["kiosk"]
 
 
+@pytest.mark.parametrize(
+    ("heading", "good", "bad"),
+    [("quality", "0.9", "0.02"), ("quality", "90%", "2 %"), ("Quality (%)", "90", "1"), ("LQ %", "90%", "2")],
+)
+def test_a_quality_is_a_share_unless_its_cell_or_heading_says_percent(imported, heading, good, bad):
+    mesh, notes = imported(SITES, f"source,target,{heading}\nmill,school,{good}\nschool,bakery,{bad}\n")
+    assert (links(mesh), noted(notes, "quality below")) == ({"mill-school"}, ["school to bakery"])
+
+
+def test_a_quality_that_cannot_be_read_is_not_passed_over_in_silence(imported):
+    mesh, notes = imported(SITES, "source,target,tq\nmill,school,3\nschool,bakery,poor\nmill,bakery,n/a\n")
+    assert len(mesh.links) == 3
+    assert noted(notes, "neither 0 to 1") == ["mill to school", "school to bakery"]
+
+
+def test_a_link_may_name_a_site_in_full_width_digits(imported):
+    sites = SITES.replace("mill", "7")
+    mesh, _ = imported(sites, "source,target\n\N{FULLWIDTH DIGIT SEVEN},school\n")
+    assert links(mesh) == {"7-school"}
+
+
 def test_without_links_the_range_decides_and_says_so(imported):
     mesh, notes = imported(SITES)
     assert links(mesh) == {"mill-school", "school-bakery"}
@@ -248,6 +269,28 @@ def test_netjson_without_positions_is_sketched_and_only_its_links_interfere(impo
     assert (links(mesh), gateways(mesh)) == ({"a-b", "b-c", "c-d", "d-e"}, {"c"})
     assert mesh.interference.toarray()[0].tolist() == [False, True, True, False, False]
     assert noted(notes, "optimistic") == []
+
+
+@pytest.mark.parametrize("broken", ["INFINITE", 4294967295])
+def test_netjson_drops_a_link_whose_etx_is_infinite(imported, broken):
+    edges = [{"source": a, "target": b, "cost": cost} for a, b, cost in [("a", "b", 1), ("b", "c", broken)]]
+    nodes = [{"id": name} for name in "abc"]
+    mesh, notes = imported({"type": "NetworkGraph", "metric": "ETX", "nodes": nodes, "links": edges})
+    assert (links(mesh), noted(notes, "quality below")) == ({"a-b"}, ["b to c"])
+
+
+def test_the_networks_behind_olsrv2_routers_are_not_relays(imported):
+    types = {"a": "local", "b": "node", "a_10.1.0.0/24": "lan", "b_0.0.0.0/0": "attached"}
+    nodes = [{"id": name, "properties": {"type": kind}} for name, kind in types.items()]
+    edges = [
+        {"source": a, "target": b, "cost": 2000, "properties": {"type": types[b]}}
+        for a, b in [("a", "b"), ("a", "a_10.1.0.0/24"), ("b", "b_0.0.0.0/0")]
+    ]
+    graph = {"protocol": "olsrv2", "metric": "ff_dat_metric", "nodes": nodes, "links": edges}
+    mesh, notes = imported(graph)
+    assert (list(mesh.relay_index), links(mesh)) == (["a", "b"], {"a-b"})
+    assert [note.items for note in notes if note.kind == "dropped"] == [["a_10.1.0.0/24", "b_0.0.0.0/0"]]
+    assert noted(notes, "not an ETX")[0].endswith("links[0]")
 
 
 def test_in_meshviewer_the_gateways_are_the_roofs_with_a_tunnel_and_not_the_servers(imported):

@@ -1,5 +1,7 @@
 """The JSON formats: GeoJSON (RFC 7946), NetJSON's NetworkGraph, and Freifunk's meshviewer.json."""
 
+import math
+import re
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -10,6 +12,9 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.files import decode_json
 
 Object = dict[str, Any]
+
+_OLSR_ROUTERS, _OLSR_NETWORKS = ("local", "node"), ("lan", "attached")
+"""The types that olsrd2 gives its nodes and links. Its graph also holds the networks behind each router."""
 
 
 def read_json(survey: Survey, text: str, path: Path) -> None:
@@ -89,8 +94,13 @@ def _vertex(coordinates: object) -> Position | None:
 
 def _read_netjson(survey: Survey, graph: Object, path: Path | str) -> None:
     """The format has no positions. Its tools put them in `location`, on the node or among its properties."""
+    is_olsr, networks = text_of(graph.get("protocol")).lower().startswith("olsr"), set[str]()
     for where, node in _objects(graph, "nodes", path):
         properties = _part(node, "properties")
+        if is_olsr and properties.get("type") in _OLSR_NETWORKS:
+            networks.add(name := text_of(node.get("id")))
+            survey.note("dropped", "Address ranges that a router announces, and the links to them", name)
+            continue
         location = _part(node, "location") or _part(properties, "location") or _part(node, "geometry")
         fields = fields_of(properties.items()) | fields_of(node.items()) | _lat_and_lon(location)
         if fields.get("gateway", "").count(".") == 3 or ":" in fields.get("gateway", ""):
@@ -100,12 +110,24 @@ def _read_netjson(survey: Survey, graph: Object, path: Path | str) -> None:
         survey.add(roof)
     counts_tries = text_of(graph.get("metric")).lower().startswith("etx")
     for where, entry in _objects(graph, "links" if "edges" not in graph else "edges", path):
-        span = span_of(
-            survey, fields_of(_part(entry, "properties").items()) | fields_of(entry.items()), where
-        )
-        if counts_tries and (cost := degrees(text_of(entry.get("cost")))) is not None:
-            span.quality = 1 / max(1, cost)
+        fields = fields_of(_part(entry, "properties").items()) | fields_of(entry.items())
+        if networks & {fields.get("source"), fields.get("target")}:
+            continue
+        if is_olsr and fields.get("type") in _OLSR_ROUTERS:
+            del fields["type"]  # Which router reported the link, not what carries it.
+        span, cost = span_of(survey, fields, where), text_of(entry.get("cost"))
+        if counts_tries and (tries := _tries(cost)) is not None:
+            span.quality = 1 / max(1, tries)
+        elif cost and span.quality is None:
+            survey.note("assumed", "Links whose cost is not an ETX are good", where)
         survey.add(span)
+
+
+def _tries(cost: str) -> float | None:
+    """OLSR gives a broken link the cost INFINITE, or a huge number."""
+    if re.fullmatch(r"inf\w*|\d{10,}", cost.lower()):
+        return math.inf
+    return degrees(cost)
 
 
 def _read_meshviewer(survey: Survey, document: Object, path: Path | str) -> None:

@@ -69,11 +69,19 @@ def meaning(heading: str) -> tuple[str, int] | None:
 
 
 def fields_of(pairs: Iterable[tuple[str, object]]) -> Fields:
-    known = [(found, text) for key, value in pairs if (found := meaning(key)) and (text := text_of(value))]
+    known = [
+        (found, _in_percent(text) if found[0] == "quality" and "%" in key else text)
+        for key, value in pairs
+        if (found := meaning(key)) and (text := text_of(value))
+    ]
     known.sort(key=lambda pair: pair[0][1], reverse=True)
     fields = {name: text for (name, _), text in known if text.lower() not in _BLANK}
     names = {name: text for (name, _), text in known if name in ("id", "name", "source", "target")}
     return fields | {name: re.sub(r"^(\d+)\.0$", r"\1", text) for name, text in names.items()}
+
+
+def _in_percent(text: str) -> str:
+    return f"{text}%" if text[-1].isdigit() else text
 
 
 def text_of(value: object) -> str:
@@ -149,12 +157,21 @@ def span_of(survey: Survey, fields: Fields, where: str, line: tuple[Position, ..
             "assumed", f"Links of type {kind!r} are radio (if not: --wired TYPE)", _named(ends, where)
         )
     online = _is_online(survey, fields, where) and not _words(fields, "type") & _DOWN
-    quality = degrees(fields.get("quality", "").rstrip("% "))
-    if quality is not None and fields["quality"].endswith("%"):
-        quality /= 100
-    return Span(
-        where, ends, line, wired, online, quality if quality is not None and 0 <= quality <= 1 else None
-    )
+    quality = _share(fields.get("quality", ""))
+    if quality is None and "quality" in fields and not wired:
+        survey.note(
+            "assumed",
+            "Links whose quality is neither 0 to 1 nor written with % are good",
+            _named(ends, where),
+        )
+    return Span(where, ends, line, wired, online, quality)
+
+
+def _share(text: str) -> float | None:
+    number = degrees(text.rstrip("% "))
+    if number is not None and text.endswith("%"):
+        number /= 100
+    return number if number is not None and 0 <= number <= 1 else None
 
 
 def _named(ends: tuple[str, str] | None, where: str) -> str:

@@ -1,6 +1,7 @@
 """Gives every site one id that is safe to publish, and finds the two sites that each link joins."""
 
 import re
+import unicodedata
 from collections import defaultdict
 from collections.abc import Iterator
 from itertools import count, pairwise
@@ -41,7 +42,7 @@ class Names:
     def find(self, survey: Survey, name: str, where: str) -> int | None:
         found = self._tiers[0].get(name) or self._tiers[1].get(name)
         if not found and (found := self._tiers[2].get(_loosely(name))):
-            survey.note("assumed", "Names mean the site whose id differs only in case or in zeros", name)
+            survey.note("assumed", "Names mean the site whose id differs only in case, width or zeros", name)
         if found and len(found) > 1:
             raise UserError(
                 f"{where}: {len(found)} different sites are called {name!r}; give each its own id"
@@ -133,5 +134,6 @@ class _Drawing:
 
 
 def _loosely(name: str) -> str:
+    name = unicodedata.normalize("NFKC", name)
     number = re.fullmatch(r"'?(\d+)(?:[.,]00?)?", name)
     return number[1].lstrip("0") if number else name.casefold()

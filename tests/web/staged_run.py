@@ -12,7 +12,7 @@ from lanterncast.model.scenario import Event
 from lanterncast.model.score import heard_layers
 from lanterncast.model.world import World
 from lanterncast.planner.repair import repair
-from lanterncast.web.operator import front_port
+from lanterncast.web.operator.port import front_port
 
 
 class StagedRun:

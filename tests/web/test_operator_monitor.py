@@ -4,10 +4,10 @@ from msgspec.structs import replace
 from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Mesh, Radio, Site
 from lanterncast.model.plan import Conditions, Plan, Row
 from lanterncast.planner.lifeboat import lifeboat
-from lanterncast.web.metrics import metrics_text
-from lanterncast.web.operator_log import Log
-from lanterncast.web.operator_monitor import Monitor
-from lanterncast.web.operator_reasons import verdict
+from lanterncast.web.operator.log import Log
+from lanterncast.web.operator.metrics import metrics_text
+from lanterncast.web.operator.monitor import Monitor
+from lanterncast.web.operator.reasons import verdict
 from tests.web.staged_run import StagedRun
 
 # gate - hill - far, and a way round through lane. A frame has no room for hill to send a third layer.

@@ -12,7 +12,7 @@ from lanterncast.maps.generate import generate_city
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import AccessPoint
 from lanterncast.planner.search import find_plan
-from lanterncast.web.operator import front_port, operator_app
+from lanterncast.web.operator.port import front_port, operator_app
 from tests.web.staged_run import StagedRun, serving
 
 ODD_ID = "café/2 50%?#\r\nX: y"

@@ -15,8 +15,8 @@ from lanterncast.model.plan import Plan, load_plan
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import score
 from lanterncast.planner.what_if import Loss, Prospect, likely_roof, prospect, worst_losses
-from lanterncast.web.report_page import check_replaceable
-from lanterncast.web.report_plan import answers, plan_figures, plan_page
+from lanterncast.web.report.page import check_replaceable
+from lanterncast.web.report.plan import answers, plan_figures, plan_page
 
 MAX_SECONDS = 3600
 RULES_SHOWN = 10

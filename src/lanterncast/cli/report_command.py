@@ -5,8 +5,8 @@ import json
 from pathlib import Path
 
 from lanterncast.cli.audit_command import examine_with_progress
-from lanterncast.web.report_page import check_replaceable
-from lanterncast.web.report_record import record_page
+from lanterncast.web.report.page import check_replaceable
+from lanterncast.web.report.record import record_page
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

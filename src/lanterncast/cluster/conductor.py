@@ -22,7 +22,7 @@ from lanterncast.nodes.connections import dial, listen, serve
 from lanterncast.nodes.keeper_messages import SaveDisk, Stop, Welcome
 from lanterncast.nodes.processes import first_of
 from lanterncast.nodes.store.reader import committed
-from lanterncast.web.operator import front_port
+from lanterncast.web.operator.port import front_port
 
 START_S = 180
 """Wall time for the nodes to start and the first plan to be committed, beyond the search itself."""

@@ -15,7 +15,7 @@ from lanterncast.nodes.keeper_messages import Scripted
 from lanterncast.nodes.processes import first_of
 from lanterncast.nodes.reporting import Served, Watching, read_notes, tell_conductor
 from lanterncast.nodes.transport import Deframer, framed
-from lanterncast.nodes.viewers import ViewerServer
+from lanterncast.nodes.viewers.server import ViewerServer
 from lanterncast.protocol.cable import Feed, Message
 from lanterncast.protocol.relay import Relay, RelayConfig
 

@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from lanterncast.web.report_page import Html, tag
+from lanterncast.web.report.page import Html, tag
 
 WIDTH, LEFT, RIGHT, ABOVE, BELOW = 1060, 46, 14, 16, 20
 PLOT_WIDTH = WIDTH - LEFT - RIGHT

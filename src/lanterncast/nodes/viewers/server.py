@@ -21,8 +21,8 @@ import msgspec
 from aiohttp import WSMsgType, hdrs, web
 
 from lanterncast.model.mesh import Layer
-from lanterncast.nodes.viewers_audience import TEXT, Audience, Viewer, message
-from lanterncast.nodes.viewers_door import Connection, admit
+from lanterncast.nodes.viewers.audience import TEXT, Audience, Viewer, message
+from lanterncast.nodes.viewers.door import Connection, admit
 from lanterncast.video.ladder import layer_sizes
 from lanterncast.video.picture import PICTURES_PER_S
 from lanterncast.video.reassembly import Reassembler, WholePicture

@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from lanterncast.model.plan import Plan
 from lanterncast.model.world import State
-from lanterncast.web.operator_run import RunView
+from lanterncast.web.operator.run import RunView
 
 MAX_ENTRIES = 60
 

@@ -10,9 +10,9 @@ from lanterncast.audit import Audit
 from lanterncast.audit.quality import mean_rate_mbps, rate_mbps, unasked_switches
 from lanterncast.audit.report import PROMISES
 from lanterncast.audit.spans import Span, intersect, lasting, subtract, value_at
-from lanterncast.web.report_charts import Chart
-from lanterncast.web.report_map import draw_map, tree_order
-from lanterncast.web.report_page import (
+from lanterncast.web.report.charts import Chart
+from lanterncast.web.report.map import draw_map, tree_order
+from lanterncast.web.report.page import (
     Html,
     layer_colour,
     layers_legend,

@@ -12,7 +12,7 @@ from msgspec import Struct
 
 from lanterncast.model.plan import Plan
 from lanterncast.model.world import State, asks_of
-from lanterncast.web.operator_run import RunView
+from lanterncast.web.operator.run import RunView
 
 POINT_S = 0.5
 HISTORY_POINTS = 240

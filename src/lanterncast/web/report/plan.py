@@ -9,9 +9,9 @@ from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Plan
 from lanterncast.model.score import Score, control_share, received_layers, score
 from lanterncast.planner.what_if import Loss, Prospect, most_cut_off
-from lanterncast.web.report_charts import Chart
-from lanterncast.web.report_map import draw_map, tree_order
-from lanterncast.web.report_page import (
+from lanterncast.web.report.charts import Chart
+from lanterncast.web.report.map import draw_map, tree_order
+from lanterncast.web.report.page import (
     UNREACHABLE,
     Html,
     counted,

@@ -8,7 +8,7 @@ from lanterncast.model.mesh import Mesh, link
 from lanterncast.model.plan import Plan
 from lanterncast.model.score import heard_layers
 from lanterncast.model.world import State
-from lanterncast.web.operator_monitor import Monitor
+from lanterncast.web.operator.monitor import Monitor
 
 
 class Verdict(Struct, frozen=True):

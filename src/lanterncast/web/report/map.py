@@ -9,8 +9,8 @@ from numpy.typing import NDArray
 from lanterncast.model.mesh import Link, Mesh
 from lanterncast.model.plan import Plan, children_of
 from lanterncast.model.score import tree_links
-from lanterncast.web.report_charts import WIDTH, round_step
-from lanterncast.web.report_page import Html, layer_colour, tag
+from lanterncast.web.report.charts import WIDTH, round_step
+from lanterncast.web.report.page import Html, layer_colour, tag
 
 MAX_HEIGHT, MARGIN = 760, 34
 MAX_LINKS_DRAWN = 20_000

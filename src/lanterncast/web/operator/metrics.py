@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 
 from lanterncast.model.world import State
-from lanterncast.web.operator_monitor import Monitor
+from lanterncast.web.operator.monitor import Monitor
 
 CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 _BYTES_PER_MEGABIT = 125_000

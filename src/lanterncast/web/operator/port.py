@@ -21,12 +21,12 @@ from lanterncast.model.plan import Plan, relays_below
 from lanterncast.model.scenario import parse_event
 from lanterncast.model.score import received_layers
 from lanterncast.model.world import State
-from lanterncast.web import metrics
-from lanterncast.web.operator_guard import add_headers, guard, host_name
-from lanterncast.web.operator_log import Log
-from lanterncast.web.operator_monitor import Monitor
-from lanterncast.web.operator_reasons import free_slots, interferers, verdict
-from lanterncast.web.operator_run import RunView
+from lanterncast.web.operator import metrics
+from lanterncast.web.operator.guard import add_headers, guard, host_name
+from lanterncast.web.operator.log import Log
+from lanterncast.web.operator.monitor import Monitor
+from lanterncast.web.operator.reasons import free_slots, interferers, verdict
+from lanterncast.web.operator.run import RunView
 
 SAMPLE_S = 0.1
 MAX_ACTION_BYTES = 64 << 10

@@ -1,0 +1,1 @@
+"""How a relay serves the people who watch at its access points."""

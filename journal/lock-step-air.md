@@ -52,8 +52,12 @@ A relay's private memory is nearly all copied pages of its parent's heap, not it
 | a relay dials its radio without starting an event loop, which touched 1 MB | relays 3.88 |
 | shards and recorder are forked after one warm-up of the compiled physics | shards 0.32; 5.0 GB in all |
 
-For the same reason a relay runs a bare `epoll` loop until its first viewer connects, and the keepers are forked
+For the same reason a relay runs a bare `epoll` loop until its first viewer connects, and the relays' keepers are forked
 before the launcher imports numba, pyarrow or the web server.
+
+The controllers' keepers are forked after one warm-up of the planner, instead of each loading it. At 300 relays on 6 cores that took PSS from 2.40
+to 2.20 GB, and from 3.0 to 2.65 GB in a run that compiles. That first launch is longer, 26 s against 18, since the air now compiles after the planner;
+on 2 cores both take 24 s. Filling the holes in the relays' keeper's heap, so that a relay's own objects would land on fresh pages, saved nothing.
 
 The conductor's PSS grows through a long scenario, which looked like a leak. Over 12 minutes of a festival with 352,000 events its
 anonymous memory stayed between 241.7 and 242.2 MB while its private share rose 2.4 MB a minute; with no events, 0.2 MB. The scenario is loaded

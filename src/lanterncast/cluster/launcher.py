@@ -59,12 +59,13 @@ def take_part(cluster: Cluster, mesh: Mesh, roles: Sequence[Role], state_dir: Pa
 def _mains(
     cluster: Cluster, mesh: Mesh, roles: Sequence[Role], state_dir: Path, job: Job | None
 ) -> Iterator[tuple[str, Main]]:
-    """What to fork, in an order that keeps the keepers small and lets the air's replicas share its code."""
+    """What to fork, in an order that keeps the relays small and lets the rest share compiled code."""
     check_memory(sum(len(role.nodes(cluster, mesh)) for role in roles if role.kind == "relays"))
     claim_file_descriptors(max((len(role.nodes(cluster, mesh)) for role in roles), default=0))
     shards = [role for role in roles if role.kind == "shard"]
+    controllers = [role for role in roles if role.kind == "controller"]
     for role in roles:
-        if role not in shards:
+        if role not in shards + controllers:
             yield str(role), partial(run_keeper, cluster, mesh, role, state_dir)
     if job:
         scenario = job.scenario
@@ -74,11 +75,18 @@ def _mains(
         from lanterncast.model.record import check_unused
 
         check_unused(job.out)
+    if controllers:
+        from lanterncast.nodes.controller import preload
+
+        with _explaining_a_wait("compiling the planner; later runs will not need to"):
+            preload()
+        for role in controllers:
+            yield str(role), partial(run_keeper, cluster, mesh, role, state_dir)
     if job or shards:
         from lanterncast.nodes.replica import warm_up
         from lanterncast.nodes.shard import run_shard
 
-        with _explaining_a_wait("compiling the air and the planner; later runs will not need to"):
+        with _explaining_a_wait("compiling the air; later runs will not need to"):
             warm_up(mesh)
         for role in shards:
             yield str(role), partial(run_shard, cluster, mesh, role.number)

@@ -137,7 +137,6 @@ class _ControllerKeeper(Keeper):
             fcntl.lockf(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except OSError as error:
             raise UserError(f"{state_dir} is in use by another run") from error
-        controller.preload()
 
     def title(self, node: int) -> str:
         return f"controller {node}"

@@ -1,3 +1,5 @@
+import pytest
+
 from lanterncast.model.mesh import Radio
 from lanterncast.protocol.stream import REQUEST, LayerStream
 
@@ -50,11 +52,26 @@ def test_one_packet_of_a_run_can_be_resent():
     assert sorted(parent.queue) == [(2, packets[1]), (3, packets[2])] and not parent.holes
 
 
-def test_packets_that_waited_behind_a_hole_keep_the_frame_in_which_they_came():
-    stream, taken = relay(0, 2, frame=10)
-    give(stream, [3], frame=20)
+def test_packets_that_waited_behind_a_hole_keep_the_earliest_frame_in_which_they_can_have_come():
+    stream, taken = relay(frame=10)
+    give(stream, [0, 2], frame=20)
+    give(stream, [3], frame=30)
     give(stream, [1, 4], frame=40)
-    assert taken.payloads == [0, 1, 2, 3, 4] and taken.frames == [10, 40, 10, 20, 40]
+    assert taken.payloads == [0, 1, 2, 3, 4] and taken.frames == [10, 30, 10, 20, 30]
+
+
+@pytest.mark.parametrize(
+    ("before", "after"),
+    [([], [1, 2]), ([], [2, 1]), ([2], [1]), ([], [1, 2, 200]), ([3], [1, 2, 5])],
+    ids=["in order", "out of order", "filling a hole", "before a restart", "before a hole is given up"],
+)
+def test_packets_that_lay_in_the_radio_through_a_pause_are_dated_before_it(before, after):
+    stream, taken = relay(0, *before, frame=10)
+    for seq in after:
+        stream.receive(seq, bytes([seq]), 5, True, 60)
+    stream.review_holes(200)
+    stream.hand_on(200)
+    assert taken.payloads[:3] == [0, 1, 2] and max(taken.frames) == 10
 
 
 def test_lost_packets_are_asked_for_resent_once_and_put_back_in_order():
@@ -90,7 +107,7 @@ def test_a_new_parent_fetches_packets_from_before_it_had_the_layer():
 
 def test_a_backlog_is_kept_while_its_pictures_can_arrive_in_time_and_shed_when_they_cannot():
     for frame, kept in ((30, 20), (70, 0)):
-        sender, _ = relay()
+        sender, _ = relay(frame=frame)
         give(sender, range(20), frame, forwarded=False)
         assert len(sender.queue) == kept
 

@@ -5,6 +5,9 @@ Invariant: a relay sends only payloads that it has heard, each once unless a nei
 A packet is passed on as soon as it arrives, so a hole delays only itself. A relay with a hole asks the
 neighbour that feeds it, which resends from the layer's headroom. The same exchange bridges the gap when a
 new epoch moves a relay to a shorter path, which is why a switch costs no picture.
+
+Breaks are dated by when packets came, which the radio does not say: they may have lain in its inbox through
+a sleep or a pause. So a packet is never dated by when it is read, only by the last `hand_on` before that.
 """
 
 from collections import deque
@@ -51,8 +54,10 @@ class LayerStream:
         self._expected = -1
         self._ready: list[bytes] = []
         self._early: dict[int, tuple[bytes, int]] = {}
+        self._since_frame = 0
+        """The earliest that a packet which is read now can have come."""
         self._arrivals: dict[int, int] = {}
-        """By place in `_ready`, when those that came out of order arrived. Breaks are dated by it."""
+        """By place in `_ready`, the same for those that came out of order."""
         self._history_span = radio.frames(HISTORY_S) * slots
         self._history: deque[tuple[int, bytes]] = deque(maxlen=self._history_span)
         self._passed: dict[int, int] = {}
@@ -78,19 +83,10 @@ class LayerStream:
         return max(self._top, self._expected) - 1
 
     def hand_on(self, frame: int) -> None:
-        """Gives the packets that are in order to the reassembler."""
+        """Gives the reassembler the packets that are in order. All that came before `frame` has been read."""
         if self._ready:
-            if self._arrivals:
-                for place, payload in enumerate(self._ready):
-                    self._pictures.push(self._layer, [payload], min(self._arrivals.pop(place, frame), frame))
-            else:
-                self._pictures.push(self._layer, self._ready, frame)
-            self._ready, self._heard_frame = [], frame
-            history, oldest = self._history, self._expected - self._history_span
-            while history and history[0][0] < oldest:
-                history.popleft()
-            if len(self.queue) > SLOWER_PATH_FRAMES * self.slots:
-                self._shed_if_late(frame)
+            self._push_ready(frame)
+        self._since_frame = frame
 
     def review_holes(self, frame: int) -> bool:
         """Gives up on those that are too old, and says whether it is time to ask for the others."""
@@ -139,13 +135,27 @@ class LayerStream:
             for packet in self._packets(seq, run):
                 heappush(self.queue, packet)
 
-    def _shed_if_late(self, frame: int) -> None:
+    def _push_ready(self, frame: int) -> None:
+        if self._arrivals:
+            for place, payload in enumerate(self._ready):
+                self._pictures.push(self._layer, [payload], self._arrivals.pop(place, self._since_frame))
+        else:
+            self._pictures.push(self._layer, self._ready, self._since_frame)
+        self._ready, self._heard_frame = [], frame
+        history, oldest = self._history, self._expected - self._history_span
+        while history and history[0][0] < oldest:
+            history.popleft()
+        if len(self.queue) > SLOWER_PATH_FRAMES * self.slots:
+            self._shed_if_late()
+
+    def _shed_if_late(self) -> None:
         """Queues along a path add up and drain slowly, so one that makes pictures late goes at once.
 
         What is shed is never resent, or the neighbours' requests would put it straight back.
         """
         waiting = len(self.queue) - max(0, self._top - self._expected)
-        if frame - self._pictures.encoded_frame(self._layer) + waiting / self.slots > self._late_frames:
+        age_frames = self._since_frame - self._pictures.encoded_frame(self._layer)
+        if age_frames + waiting / self.slots > self._late_frames:
             self._shed_below = max(self.queue)[0] + 1
             self.queue.clear()
 
@@ -178,12 +188,13 @@ class LayerStream:
         elif seq >= self._expected or self._recall(seq):
             return False
         if seq >= self._expected:
-            self._early[seq] = payload, frame
+            self._early[seq] = payload, self._since_frame
             self._drain()
         return True
 
     def _skip_to(self, seq: int, frame: int) -> None:
-        self.hand_on(frame)
+        if self._ready:
+            self._push_ready(frame)
         self._pictures.skip(self._layer)
         self._expected, self._heard_frame = seq, frame
         self._drain()

@@ -269,11 +269,9 @@ class Relay:
             if layer > sent and stream.queue:
                 stream.queue.clear()
         if frame - self._pictures_frame >= PICTURES_EVERY_FRAMES:
-            # The earliest that the packets can have come, so that no break is dated late.
-            earliest_arrival = max(self._pictures_frame, frame - LONGEST_SLEEP_FRAMES)
             self._pictures_frame = frame
             for stream in self._streams:
-                stream.hand_on(earliest_arrival)
+                stream.hand_on(frame)
             self.pictures.poll(frame)
 
     def _watch_links(self, frame: int, seat: Seat, horizon: int) -> None:

@@ -91,6 +91,15 @@ def test_a_relay_that_a_failure_cuts_off_adds_nothing_to_its_repair(stage):
     assert (repair.outage_s, repair.floor_back_s, repair.bystanders) == (0, 0, 0)
 
 
+def test_a_break_that_a_relay_had_no_time_to_report_counts_from_when_it_was_due(stage):
+    stage.lost.append((710, 2, 3, 2))
+    stage.event(716, "viewers", ap="ap3", counts=[1, 0, 0])
+    stage.event(718, "viewers", ap="ap3", counts=[0, 1, 0])
+    stage.event(760, "kill", relays=["r3"])
+    report = stage.play().audit()
+    assert report.ok and (report.longest_outage_s, report.raises) == (0.48, 1)
+
+
 def test_the_real_time_factor_is_that_of_the_worst_five_seconds(stage):
     directory = stage.play().write()
     stalled = [{"frame": f, "wall_s": f / 100 + (1 if f > 800 else 0)} for f in range(0, 1700, 10)]

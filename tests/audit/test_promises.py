@@ -175,8 +175,8 @@ class TestServedIsNotTakenOnTrust:
     def test_one_lost_packet_breaks_the_picture_until_the_next_keyframe(self, stage):
         stage.lost.append((710, 2, 3, 2))
         report = stage.play().audit()
-        assert first_breach(report) == (3, "served-unheard-video", 726, "r3")
-        assert report.longest_outage_s == pytest.approx(0.77)
+        assert first_breach(report) == (3, "served-unheard-video", 722, "r3")
+        assert report.longest_outage_s == 0.92  # from 712, when the next picture was due
 
     def test_owning_up_to_it_is_no_breach(self, stage):
         stage.lost.append((710, 2, 3, 2))
@@ -184,10 +184,18 @@ class TestServedIsNotTakenOnTrust:
         report = stage.play().audit()
         assert report.ok and report.longest_outage_s == 0.92
 
-    def test_a_break_may_not_be_dated_from_when_it_was_noticed(self, stage):
+    @pytest.mark.parametrize(("dated", "ok"), [(722, True), (723, False), (770, False)])
+    def test_a_break_counts_from_when_it_was_due_and_may_be_dated_only_a_little_later(self, stage, dated, ok):
         stage.lost.append((710, 2, 3, 2))
-        stage.serve([3], (770, 0), (804, 2))
-        assert first_breach(stage.play().audit())[1] == "served-unheard-video"
+        stage.serve([3], (dated, 0), (804, 2))
+        report = stage.play().audit()
+        assert report.breach_counts == ({} if ok else {"served-unheard-video": 1})
+        assert report.longest_outage_s == 0.92
+
+    def test_a_gap_at_the_encoder_is_a_break_even_if_no_number_is_missing(self, stage):
+        kept = [row for row in stage.play().pictures if not 750 < row[0] < 800]
+        stage.pictures = [(frame, number - 12 * (frame > 750), *rest) for frame, number, *rest in kept]
+        assert (766, "r3") in [(b.frame, b.relay) for b in stage.audit().breaches if "served" in b.clause]
 
     @pytest.mark.parametrize(("resent_after", "ok"), [(95, True), (105, False)])
     def test_a_packet_sent_again_helps_only_within_a_second(self, stage, resent_after, ok):
@@ -276,7 +284,7 @@ class TestBaseLayerInThreeSeconds:
         stage.event(1100, "pause", relays=["r3"])
         stage.event(1210, "resume", relays=["r3"])
         report = stage.play().audit()
-        assert report.ok and report.longest_outage_s == 0.93
+        assert report.ok and report.longest_outage_s == 0.94
 
     @staticmethod
     def needs_a_new_plan(ring):

@@ -39,8 +39,7 @@ class Decoding:
         self._since: Frames = self._arrived.copy()
         self._latest: Frames = np.zeros(shape, np.int32)
         """The same for whichever picture so far was whole last."""
-        pause = np.diff(pictures.frame, prepend=0) > pictures.late_frames + pictures.interval_frames
-        self._apart = pause | ~pictures.follows
+        self._apart = ~pictures.unbroken
         self.chains: dict[tuple[int, int], list[Chain]] = defaultdict(list)
         """By relay and number of layers, oldest first."""
         self.delay_frames: int | None = None

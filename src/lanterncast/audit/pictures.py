@@ -10,6 +10,8 @@ from lanterncast.model.mesh import Mesh
 
 LATE_S = 1.0
 """A picture that takes longer from the encoder to a relay is missing."""
+GAP_S = 0.3
+"""Pictures that leave the encoder further apart than this have a break between them."""
 
 SEQ_BITS = 58
 MAX_SEQ = (1 << SEQ_BITS) - 1
@@ -34,7 +36,11 @@ class Pictures:
         numbers = rows["picture"][begins]
         self.follows = np.diff(numbers, prepend=numbers[:1]) == 1
         """Whether the picture before it in the table is the one from which it was predicted."""
-        self.interval_frames = int(np.ceil(np.median(np.diff(self.frame)))) if len(self.frame) > 1 else 1
+        gaps = np.diff(self.frame, prepend=self.frame[:1])
+        self.unbroken = self.follows & (gaps <= mesh.radio.frames(GAP_S))
+        """Whether it also followed that one soon enough."""
+        self.interval_frames = int(np.ceil(gaps[self.unbroken].mean())) if self.unbroken.any() else 1
+        """How long after one picture the next is due."""
         first, last = (packet_keys(rows["layer"], rows[name]) for name in ("first_seq", "last_seq"))
         cell, shape = (np.cumsum(begins) - 1, rows["layer"] - 1), (len(self.frame), len(mesh.layers))
         self.first_key, self.last_key = np.zeros(shape, np.int64), np.zeros(shape, np.int64)

@@ -18,7 +18,7 @@ from lanterncast.audit.pictures import Pictures
 from lanterncast.audit.repairs import Repairs
 from lanterncast.audit.report import Clause, Findings, Report
 from lanterncast.audit.schedule import ScheduleCheck
-from lanterncast.audit.service import verified_service
+from lanterncast.audit.service import Leeway, verified_service
 from lanterncast.audit.spans import FOREVER, Span, Steps, intersect, subtract, union
 from lanterncast.audit.tables import TableReader
 from lanterncast.audit.window import Sent
@@ -29,7 +29,6 @@ from lanterncast.model.tables import trimmed_before
 
 SETTLE_S = 5.0
 """How long after the last fault or loss a run counts as one in which nothing fails."""
-DATING_SLACK_S = 0.1
 
 Progress = Callable[[float], None]
 """Told the share of the air's record that has been checked."""
@@ -128,15 +127,9 @@ class Audit:
         if self._from_frame:
             keyframes = pictures.frame[pictures.keyframe[:, 0] & (pictures.frame > self._from_frame)]
             start = int(keyframes.min(initial=last_frame)) + pictures.late_frames
-        slack_frames = (
-            pictures.interval_frames
-            + min(self.commits.cycle_frames, MAX_CYCLE_FRAMES)
-            + self.mesh.radio.frames(DATING_SLACK_S)
-        )
+        leeway = Leeway.of(self.mesh.radio, pictures, min(self.commits.cycle_frames, MAX_CYCLE_FRAMES))
         checkable = (start, last_frame - pictures.late_frames)
-        return verified_service(
-            self.mesh, self._claims, decoding.chains, checkable, slack_frames, self._findings
-        )
+        return verified_service(self.mesh, self._claims, decoding.chains, checkable, leeway, self._findings)
 
     def _report(self, delay_frames: int | None, switches: list[list[int]]) -> Report:
         mesh, counts, frame_s = self.mesh, self._findings.counts, self.mesh.radio.frame_ms / 1000

@@ -1,14 +1,35 @@
-"""What each relay served: its own account, less whatever the air's record cannot support."""
+"""What each relay served: its own account, less whatever the air's record cannot support.
+
+A break is dated from when the next picture was due, whatever the relay says or had no time to say. The
+allowances here decide only whether it is blamed for saying otherwise, and never add to a figure.
+"""
+
+from typing import NamedTuple
 
 from lanterncast.audit.claims import Claims
 from lanterncast.audit.decoding import Chain
-from lanterncast.audit.pictures import LATE_S
+from lanterncast.audit.pictures import Pictures
 from lanterncast.audit.report import Clause, Findings
 from lanterncast.audit.spans import Span, Steps, at_least, intersect, stacked, subtract, union
-from lanterncast.model.mesh import Mesh
+from lanterncast.model.mesh import Mesh, Radio
 
 EARLY_FRAMES = 1
 """A relay dates its rows by its own clock."""
+DATING_SLACK_S = 0.1
+
+
+class Leeway(NamedTuple):
+    due_frames: int
+    """From the last good picture to the break."""
+    slack_frames: int
+    """How much later than that a relay may date it without blame."""
+    notice_frames: int
+    """How long a relay may take to notice a break."""
+
+    @staticmethod
+    def of(radio: Radio, pictures: Pictures, cycle_frames: int) -> "Leeway":
+        due, slack = pictures.interval_frames, radio.frames(DATING_SLACK_S)
+        return Leeway(due, slack, pictures.late_frames + due + cycle_frames + slack)
 
 
 def verified_service(
@@ -16,36 +37,26 @@ def verified_service(
     claims: Claims,
     chains: dict[tuple[int, int], list[Chain]],
     checkable: Span,
-    slack_frames: int,
+    leeway: Leeway,
     findings: Findings,
 ) -> list[Steps]:
-    """`slack_frames` is how long after it handed over its last good picture a relay may date a break."""
     service, overclaims = [], []
-    notice_frames = mesh.radio.frames(LATE_S) + slack_frames
+    due_frames, slack_frames, notice_frames = leeway
     for relay, steps in enumerate(claims.steps):
-        levels = [at_least(steps, layers) for layers in range(1, len(mesh.layers) + 1)]
-        own = [chains.get((relay, layers), []) for layers in range(1, len(levels) + 1)]
-        false_levels = _unsupported(levels, own, checkable, slack_frames)
-        service.append(stacked(list(map(subtract, levels, false_levels))) if any(false_levels) else steps)
         # A relay that is stopped before it could notice a break has not lied, though its claim is cut short.
         excused = union(claims.stale[relay] + [(stop - notice_frames, stop) for stop in claims.stops[relay]])
-        for layers, false in enumerate(false_levels, start=1):
+        levels = []
+        for layers in range(1, len(mesh.layers) + 1):
+            claimed, own = at_least(steps, layers), chains.get((relay, layers), [])
+            decodable = union((chain.first_arrived, chain.last_arrived + due_frames) for chain in own)
+            unsupported = subtract(intersect(claimed, [checkable]), decodable)
+            levels.append(subtract(claimed, unsupported))
+            allowed = union((start - EARLY_FRAMES, end + slack_frames) for start, end in decodable)
+            false = subtract(unsupported, allowed)
             overclaims += [(start, end, relay, layers) for start, end in subtract(false, excused)]
             excused = union([*excused, *false])
+        service.append(stacked(levels))
     for start, end, relay, layers in sorted(overclaims):
         what = f"says that it served layer {layers} until frame {end}, but had not heard enough to decode it"
         findings.add(Clause.OVERCLAIM, start, relay, what)
     return service
-
-
-def _unsupported(
-    levels: list[list[Span]], chains: list[list[Chain]], checkable: Span, slack_frames: int
-) -> list[list[Span]]:
-    """For each number of layers, when it was claimed without a chain of pictures to show for it."""
-    false_levels: list[list[Span]] = []
-    handed_over: list[Span] = []
-    for claimed, own in zip(reversed(levels), reversed(chains), strict=True):
-        handed_over += [(chain.first_arrived, chain.last_arrived) for chain in own]
-        support = union((start - EARLY_FRAMES, end + slack_frames) for start, end in handed_over)
-        false_levels.append(subtract(intersect(claimed, [checkable]), support))
-    return false_levels[::-1]

@@ -106,7 +106,7 @@ def _waits(record, asks, serves, reachable):
 
 def _slowest_picture(record, hearing, service):
     slowest, layer = 0, np.arange(1, record.top + 1)[:, None]
-    for ready, serves in zip(hearing.ready, service.layers, strict=True):
+    for ready, serves in zip(hearing.ready, service.claimed, strict=True):
         served = (
             (ready >= record.first) & (ready <= record.last) & (serves[ready.clip(0, record.last)] >= layer)
         )

@@ -15,21 +15,20 @@ LONGEST_SLEEP_FRAMES = 12  # a relay may take a packet from its radio, and so ha
 class Service:
     """`layers[relay, frame]` is what the relay says that it served, cut down to what it could decode.
 
-    `dark` gives it no time to take packets from its radio, so outages are never shorter than they were.
+    Each break in it is dated from when the next picture was due. `credible` gives the relay time to take
+    packets from its radio, and only a claim beyond that is a lie.
     """
 
     def __init__(self, record: Record, world: World, hearing: Hearing):
         self._record, self._world = record, world
         claimed, unchecked = self._claims()
         relays = range(len(claimed))
-        possible = np.array(
-            [self._possible(hearing, relay, record.top, LONGEST_SLEEP_FRAMES) for relay in relays]
+        self.layers, self.credible = (
+            np.minimum(claimed, [self._possible(hearing, relay, slack_frames) for relay in relays])
+            for slack_frames in (0, LONGEST_SLEEP_FRAMES + 1)
         )
-        has_base = np.array([self._possible(hearing, relay, 1, 0) for relay in relays])
-        self.dark = (claimed == 0) | (has_base == 0)
-        self.layers = np.minimum(claimed, possible)
-        self._trimmed = claimed > possible
-        self._false_claims = self._trimmed & ~unchecked
+        self.claimed, self.dark = claimed, self.layers == 0
+        self._false_claims = (claimed > self.credible) & ~unchecked
         self.excused = self._excused()
         self.owed = world.reachable & ~self.excused
         self.owed[:, record.last + 1 :] = False
@@ -49,7 +48,7 @@ class Service:
             yield Breach("4 cold-start", f"the run began to count in frame {record.first}")
         for relay in sorted(set(record.home.values())):
             dark = self.owed[relay] & self.dark[relay]
-            if dark[record.first] and not self.layers[relay, record.first]:
+            if dark[record.first]:
                 yield Breach("4 cold-start", f"{record.names[relay]} is dark in the first counted frame")
             for start, end in stretches(dark):
                 if end - start > OUTAGE_S * record.second and (start or end > COLD_START_S * record.second):
@@ -90,8 +89,8 @@ class Service:
                     found.append(frame)
             elif gets[frame] > best:
                 best = gets[frame]
-            elif gets[frame] > gets[frame - 1] or not self._trimmed[relay, frame - 1]:
-                found.append(frame)  # a break that the relay never reported counts once, not once a layer
+            else:
+                found.append(frame)
         return np.array([frame for frame in found if self._world.reachable[relay, frame]], int)
 
     def most_in_a_minute(self, frames: np.ndarray) -> int:
@@ -117,19 +116,21 @@ class Service:
         unchecked[:, -notice:] = True
         return claimed * world.live, unchecked
 
-    def _possible(self, hearing, relay, layers, slack_frames):
+    def _possible(self, hearing, relay, slack_frames):
         """A picture holds until the next if that one is good too, and otherwise until the next was due."""
         frames, possible = self._record.frames, np.zeros(self._record.frames, np.int8)
         interval_frames = -(-self._record.second // PICTURES_PER_S)
-        for arrival, cabled in zip(hearing.ready[relay, :layers], hearing.left_head_end, strict=False):
+        for below, (arrival, cabled) in enumerate(
+            zip(hearing.ready[relay], hearing.left_head_end, strict=True)
+        ):
             good, following = arrival < NEVER, np.append(arrival[1:], NEVER)
             unbroken = (following < NEVER) & hearing.followed
             latest = cabled if self._record.gateway[relay] else arrival
-            until = np.maximum(latest + interval_frames + slack_frames + 1, np.where(unbroken, following, 0))
+            until = np.maximum(latest + interval_frames + slack_frames, np.where(unbroken, following, 0))
             edges = [
                 np.bincount(edge[good].clip(0, frames), minlength=frames + 1) for edge in (arrival, until)
             ]
-            possible += np.cumsum(edges[0] - edges[1])[:frames] > 0
+            possible += (np.cumsum(edges[0] - edges[1])[:frames] > 0) & (possible == below)
         return possible
 
     def _excused(self):

@@ -19,6 +19,7 @@ from tests.outside.lifeboat import check_lifeboat
 from tests.outside.orders import check_orders
 from tests.outside.record import Record, World
 from tests.outside.schedule import EPISODES, Schedule, draw_schedule
+from tests.outside.service import Service
 from tests.outside.trial import play, simulate
 from tests.outside.verdict import judge, judge_folder
 
@@ -224,6 +225,17 @@ def test_each_planted_breach_is_caught_in_a_record_that_was_sound(sound):
         record = copy.deepcopy(sound)
         plant(record)
         assert clauses <= clauses_of(record), plant.__name__
+
+
+def test_a_break_that_a_relay_had_no_time_to_report_counts_from_when_it_was_due(sound):
+    record = copy.deepcopy(sound)
+    silence_video(record, 300, 400)
+    befall(record, {"frame": 350, "do": "kill", "relays": ["b"]})
+    world = World(record)
+    hearing = Hearing(record, world)
+    due = max(frame for frame in hearing.ready[B, 0] if frame < 350) + 4
+    layers = Service(record, world, hearing).layers[B]
+    assert layers[due - 1] > 0 and not layers[due:].any()
 
 
 @pytest.mark.parametrize(

@@ -159,7 +159,7 @@ class Testimony:
         got[column] = most
         opened, closed = self._frame_at([connection["opened"], connection["closed"]])
         for layers in range(1, viewer["layers"] + 1):
-            served = self._service.layers[relay] >= layers
+            served = self._service.credible[relay] >= layers
             served[:opened] = served[min(closed, record.last) :] = False
             steady = ~widened(~served, record.second, 2 * record.second)
             short = steady[hearing.made.clip(0, record.frames - 1)] & (got < layers)

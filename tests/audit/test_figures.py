@@ -72,6 +72,27 @@ def test_raises_are_timed_and_their_grants_are_not_unasked(stage):
     assert report.ok and report.unasked_switches_per_min_max == 0
 
 
+@pytest.mark.parametrize(
+    ("asks", "layers", "switches"),
+    [((1, 2), (1, 1), 0), ((1, 2), (0, 1), 2), ((2, 1), (1, 1), 0), ((2, 1), (0, 1), 2)],
+    ids=["no change", "a fall as it asks for more", "a fall that it asks for", "a deeper fall"],
+)
+def test_a_change_in_the_frame_of_an_ask_is_judged_by_what_the_viewer_gets(stage, asks, layers, switches):
+    for frame, ask in zip((100, 400), asks, strict=True):
+        stage.event(frame, "viewers", ap="ap3", counts=[int(layer == ask) for layer in (1, 2, 3)])
+    stage.serve([3], *zip((400, 504), layers, strict=True))
+    assert stage.play().audit().unasked_switches_per_min_max == switches
+
+
+def test_a_change_in_the_first_reachable_frame_counts_like_any_later_one(stage):
+    stage.event(700, "cut", links=[["r2", "r3"]])
+    stage.event(750, "mend", links=["all"])
+    stage.event(750, "loss", rate=0.5, links=[["r2", "r3"]])
+    stage.event(804, "loss", rate=0)
+    stage.serve([3], (700, 0), (804, 2))
+    assert stage.play().audit().unasked_switches_per_min_max == 1
+
+
 def test_a_repair_is_measured_until_the_floor_is_back(ring):
     ring.event(700, "kill", relays=["r1"])
     ring.commit(720, revised(FIRST_PLAN, 2, r1={"slots": ()}, r2={"parent": 0}))

@@ -83,14 +83,12 @@ class Service:
         for frame in np.flatnonzero(np.diff(gets) | np.diff(asks)) + 1:
             if not record.first < frame <= record.last:
                 continue
-            if asks[frame] != asks[frame - 1]:
-                best = gets[frame] if asks[frame] > asks[frame - 1] else max(best, gets[frame])
-                if gets[frame] < min(gets[frame - 1], asks[frame]):
-                    found.append(frame)
-            elif gets[frame] > best:
-                best = gets[frame]
-            else:
+            had = gets[frame - 1]
+            if asks[frame] > asks[frame - 1]:
+                best = had
+            if gets[frame] < min(had, asks[frame]) or had < gets[frame] <= best:
                 found.append(frame)
+            best = max(best, gets[frame])
         return np.array([frame for frame in found if self._world.reachable[relay, frame]], int)
 
     def most_in_a_minute(self, frames: np.ndarray) -> int:

@@ -177,11 +177,15 @@ def quality_flaps(record):
     say_served(record, B, *((200 + 50 * i, 1 + i % 2) for i in range(6)))
 
 
-def quality_flaps_behind_a_falling_ask(record):
+def quality_flaps_behind_a_falling_ask(record, ask_frame=220):
     """Asking for less does not make the way back up a first step."""
-    for frame, counts in ((60, [0, 1]), (220, [1, 0])):
+    for frame, counts in ((60, [0, 1]), (ask_frame, [1, 0])):
         befall(record, {"frame": frame, "do": "viewers", "ap": "at-b", "counts": counts})
     say_served(record, B, (200, 0), (250, 1), (300, 0), (350, 1), (400, 0), (910, 1))
+
+
+def quality_flaps_in_step_with_the_ask(record):
+    quality_flaps_behind_a_falling_ask(record, ask_frame=250)
 
 
 def the_report_flatters(record):
@@ -214,6 +218,7 @@ PLANTED = [
     (a_relay_streams_an_old_epoch_just_after_a_failure, {"1 one-plan-on-the-air"}),
     (quality_flaps, {"steady-quality"}),
     (quality_flaps_behind_a_falling_ask, {"steady-quality"}),
+    (quality_flaps_in_step_with_the_ask, {"steady-quality"}),
     (the_report_flatters, {"report worst_served_mbps"}),
     (a_repair_hides_its_outage, {"report repairs"}),
 ]

@@ -120,10 +120,10 @@ def unasked_switches(stretches: list[Stretch]) -> list[int]:
     """The frames in which the layers changed, other than with the ask or toward it for the first time."""
     frames, best = [], stretches[0].gets
     for before, after in pairwise(stretches):
-        expected = min(after.asks, before.receives)
         if after.asks > before.asks:
-            best = expected
-        if after.gets != expected and after.gets <= best and before.reachable and after.reachable:
+            best = before.gets
+        follows_ask = after.gets == min(after.asks, before.receives)
+        if after.reachable and after.gets != before.gets and after.gets <= best and not follows_ask:
             frames.append(after.start)
         best = max(best, after.gets)
     return frames

@@ -70,6 +70,9 @@ def revised(plan, epoch, **rows):
     return Plan(epoch, plan.cycle_frames, tuple(changed))
 
 
+WITH_SPARE_SLOT = revised(FIRST_PLAN, 1, r2={"slots": ((2, 3), (12,))})
+
+
 @dataclass
 class Packet:
     frame: int

@@ -5,7 +5,7 @@ import json
 import pytest
 
 from lanterncast.audit import run_audit
-from tests.audit.stage import FIRST_PLAN, revised
+from tests.audit.stage import FIRST_PLAN, WITH_SPARE_SLOT, revised
 
 
 def test_a_quiet_run(stage):
@@ -119,6 +119,32 @@ def test_a_break_that_a_relay_had_no_time_to_report_counts_from_when_it_was_due(
     stage.event(760, "kill", relays=["r3"])
     report = stage.play().audit()
     assert report.ok and (report.longest_outage_s, report.raises) == (0.48, 1)
+
+
+def test_a_packet_that_comes_after_a_restart_does_not_mend_a_break_from_before_it(stage):
+    stage.commits = [(0, WITH_SPARE_SLOT)]
+    stage.lost.append((710, 2, 3, 2))
+    stage.event(760, "kill", relays=["r3"])
+    stage.event(770, "restart", relays=["r3"])
+    stage.serve([3], (804, 2))
+    stage.play().also_send(stage.packet(710, relay=2), frame=780, slot=3)
+    report = stage.audit()
+    assert report.ok and report.longest_outage_s == 0.48
+
+
+def test_a_fall_that_is_dated_inside_a_pause_holds_after_it(stage):
+    stage.event(700, "pause", relays=["r3"])
+    stage.event(703, "resume", relays=["r3"])
+    stage.serve([3], (702, 1))
+    assert stage.play().audit().worst_5s_mbps <= 0.4
+
+
+@pytest.mark.parametrize(("lost", "delay_ms"), [(90, 520), (1590, 40)])
+def test_the_slowest_picture_is_among_those_that_came_in_the_counted_span(stage, lost, delay_ms):
+    stage.commits = [(0, WITH_SPARE_SLOT)]
+    stage.lost.append((lost, 2, 3, 2))
+    stage.play().also_send(stage.packet(lost, relay=2), frame=lost + 50, slot=3)
+    assert stage.audit().delay_ms_max == delay_ms
 
 
 def test_the_real_time_factor_is_that_of_the_worst_five_seconds(stage):

@@ -3,10 +3,9 @@
 import pytest
 
 from lanterncast.audit import tables
-from tests.audit.stage import END, FIRST_PLAN, revised
+from tests.audit.stage import END, FIRST_PLAN, WITH_SPARE_SLOT, revised
 
 SECOND_PLAN = revised(FIRST_PLAN, 2)
-WITH_SPARE_SLOT = revised(FIRST_PLAN, 1, r2={"slots": ((2, 3), (12,))})
 
 
 def first_breach(report):

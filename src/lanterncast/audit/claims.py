@@ -24,15 +24,15 @@ class Claims:
         """When a relay had been resumed, but its last row was still from before the pause."""
         self.stops: list[list[int]] = [[] for _ in mesh.relays]
         """When each relay was killed or paused."""
-        killed: list[list[int]] = [[] for _ in mesh.relays]
+        self.kills: list[list[int]] = [[] for _ in mesh.relays]
         for frame, action in history.faults:
             for relay in action.relays if action.do in ("kill", "pause") else ():
                 self.stops[relay].append(frame)
                 if action.do == "kill":
-                    killed[relay].append(frame)
+                    self.kills[relay].append(frame)
         for relay, down in enumerate(history.down):
-            if down or killed[relay]:
-                self._interrupt(relay, down, killed[relay])
+            if down or self.kills[relay]:
+                self._interrupt(relay, down, self.kills[relay])
         changes = [
             (relay << 32 | f, k) for relay, steps in enumerate(self.steps) for f, k in [(0, 0), *steps]
         ]
@@ -42,9 +42,12 @@ class Claims:
         return np.asarray(self._layers[np.searchsorted(self._keys, relay << 32 | frame, side="right") - 1])
 
     def _interrupt(self, relay: int, down: list[Span], killed: list[int]) -> None:
-        said = self.steps[relay]
-        believed = [(frame, layers) for frame, layers in said if not layers or not covers(down, frame)]
-        steps = sorted([(frame, 0) for frame in killed] + believed, key=lambda step: step[0])
+        """A fall can be dated while the relay was down, since the picture was due then. A rise cannot."""
+        steps: Steps = [(0, 0)]
+        said = sorted([(frame, 0) for frame in killed] + self.steps[relay], key=lambda step: step[0])
+        for frame, layers in said:
+            if layers < steps[-1][1] or not layers or not covers(down, frame):
+                steps.append((frame, layers))
         self.steps[relay] = stacked([subtract(at_least(steps, k), down) for k in range(1, self._top + 1)])
         self.stale[relay] = union(
             (back, end) for start, end, _ in lasting(steps) for _, back in down if start < back < end

@@ -42,6 +42,10 @@ class Decoding:
         self._apart = ~pictures.unbroken
         self.chains: dict[tuple[int, int], list[Chain]] = defaultdict(list)
         """By relay and number of layers, oldest first."""
+        kills = [(relay, frame) for relay, frames in enumerate(claims.kills) for frame in frames]
+        self._kills = np.array([kill for kill in kills if not hearing.gateway[kill[0]]], int).reshape(-1, 2)
+        self._before_kill: Frames = np.zeros((shape[0], len(self._kills)), np.int32)
+        """For each number of layers and each kill, when the last picture before it was whole."""
         self.delay_frames: int | None = None
         """Encoder to relay, for the slowest picture served in the counted span."""
 
@@ -53,11 +57,13 @@ class Decoding:
             arrivals = self._arrivals(batch)
             self._measure_delay(batch, arrivals)
             self._link(batch, arrivals)
+            self._note_kills(batch, arrivals)
             self._next = batch.stop
 
     def finish(self) -> None:
         self.advance(2 * FOREVER)
         self._end_chains(self._next - 1, self._latest, self._arrived < FOREVER)
+        self._cut_at_kills()
 
     def _arrivals(self, batch: slice) -> Frames:
         pictures, keys = self._pictures, self._hearing.keys
@@ -92,11 +98,32 @@ class Decoding:
             last = deadline if self._hearing.gateway[relay] else int(latest[layer, relay])
             self.chains[relay, layer + 1].append(Chain(int(self._since[layer, relay]), last))
 
+    def _note_kills(self, batch: slice, arrivals: Frames) -> None:
+        left, (relay, killed) = self._pictures.frame[batch], self._kills.T
+        near = np.flatnonzero((left[0] < killed) & (killed <= left[-1] + 2 * self._pictures.late_frames))
+        own = arrivals[:, :, relay[near]]
+        latest = np.where(own < killed[near], own, 0).max(axis=0)
+        self._before_kill[:, near] = np.maximum(self._before_kill[:, near], latest)
+
+    def _cut_at_kills(self) -> None:
+        """What a relay hears after a restart does not mend a break from before it."""
+        for (relay, killed), before in zip(self._kills.tolist(), self._before_kill.T.tolist(), strict=True):
+            for layers, last_before in enumerate(before, start=1):
+                cut: list[Chain] = []
+                for first, last in self.chains[relay, layers]:
+                    spans_kill = first < killed <= last
+                    cut += (
+                        [Chain(first, last_before), Chain(killed, last)]
+                        if spans_kill
+                        else [Chain(first, last)]
+                    )
+                self.chains[relay, layers] = cut
+
     def _measure_delay(self, batch: slice, arrivals: Frames) -> None:
         left = self._pictures.frame[batch]
-        counted = (self._counted[0] <= left) & (left < self._counted[1])
         to_beat = left + (-1 if self.delay_frames is None else self.delay_frames)
-        slower = (arrivals > np.where(counted, to_beat, FOREVER)[:, None, None]) & (arrivals < FOREVER)
+        from_frame = np.maximum(to_beat + 1, self._counted[0])
+        slower = (arrivals >= from_frame[:, None, None]) & (arrivals < self._counted[1])
         picture, layer, relay = np.nonzero(slower)
         arrived = arrivals[slower].astype(np.int64)
         delays = (arrived - left[picture])[self._claims.layers_at(relay, arrived) > layer]

@@ -34,6 +34,32 @@ found 196 times in 200.
 I was wrong about the first and third: they were the relay's fault, not false alarms. A relay that holds a picture has not postponed the
 next one. It now [dates breaks by arrival alone](reassembly.md#dating-two-bugs-with-one-cause), and both allowances are gone.
 
+## An allowance is not a date
+
+The outside checker found a higher switch count, raise p99 or repair outage than the report in four disasters (1000468, 1000492, 1000513, 1000520 on
+e0c0165). They had one cause. Each had a relay stopped before it could report a break. Both judges then cut its claim where their *allowance*
+ended, and the allowances differed: a picture, a control cycle and 0.1 s here, a picture and 13 frames there. An ask that came between the two cuts was a raise for one judge only, and
+since the relay then died, it waited ten seconds and set the p99.
+
+Making the allowances equal would have hidden it. Both were wrong, since a break dates from when the next picture was due. So both now cut there, and use the allowance only for blame.
+`audit`'s has lost its control cycle, which covered relays that dated packets by their waking. Over 74 simulated cities the worst-served rate fell in 20, by at most 0.032 Mbps, and no longest outage moved.
+
+Comparing the figures hides most differences, since each is a maximum or has a tolerance. Comparing every relay in every frame, and every access point's switches, found these:
+
+| Wrong | What |
+|---|---|
+| `audit` | The picture interval was the median gap, 3 frames and not 4. Upper layers that came late held up the claim to lower ones. |
+| `audit` | A resend after a restart mended a break from before the kill. |
+| `audit` | It missed a switch in the first reachable frame, and counted one where a higher ask and a fall cancelled out. |
+| `audit` | The slowest picture was chosen by when it left the encoder, which left out those under way as the count began (seed 32004). |
+| checker | It added up the layers that were possible, even above a base that was not. An unreported break counted as one switch, however many steps it had. |
+| checker | It missed a return that came in the same frame as a lower ask. |
+
+Reading the code found two more in `audit`: it dropped a fall to fewer layers that was dated inside a pause, and took an encoder's gap of up to 1 s for no break.
+
+After that the two agreed in every frame of those 74 cities, but for 13 frames at one gateway that was stopped before it could report a break. The record does not show the cable: `audit` assumes
+the picture's deadline, and the checker its first time on the air.
+
 ## Memory
 
 Who heard what is a table of packets by relays: 5 MB a second on Lantern Bay, 10 GB for half an hour. Only packets that were on

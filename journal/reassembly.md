@@ -24,6 +24,22 @@ behind a hole were dated from their release, so they now keep their arrival. The
 The price is that a relay killed just after a rise never writes it, which errs against us. Some outages also read longer: a one-frame row for a held keyframe
 had cut one of 1.52 s in two (swarm seed 40004 on ab3090a). That happened in 2 of 47 runs.
 
+## A third: when a packet came
+
+Swarm seed 140804 (400 relays) had a relay paused in frame 176 and resumed in 210. The packet that completed its last picture had come by
+165 and lain in the radio's inbox. It filled a hole, so it was dated by the frame in which it was read, and the break became 214. `audit` called that
+0.04 s, which was only the part after the resume: the date was 0.45 s late.
+
+The radio does not say when a packet came, and there were three guesses. Packets in order took the previous hand-over, but at most one sleep back. Packets out of
+order, and all that were flushed when a hole was given up, took the frame of reading. The seed showed only the out-of-order path, but a test with no loss at all
+fails too: "at most one sleep" is as false after a pause. It mostly went unseen, because its late row fell inside the pause. Now a stream has one date, that of the previous
+hand-over. Stamping packets in the radio would be exact, but it would break up the runs that keep a relay cheap.
+
+| 400 cities of up to 30 relays, 12,270 resumes, 0 to 50% loss | Runs that fail `audit` | Claims that outlast the next picture's due frame | Mean layers served |
+|---|---|---|---|
+| before | 2 | 6 | 2.250 |
+| after | 0 | 0 | 2.247 |
+
 ## Who waits, and for what
 
 Never waiting cannot work: a layer that trails the base can only join if the base waits for it once. So I logged every wait for a rise, on 6 generated

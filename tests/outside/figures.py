@@ -11,7 +11,7 @@ from .service import Service
 
 REPAIR_S = 3
 
-# The checker and `audit` may date a break a few frames apart.
+# At a gateway, whose cable the record does not show, the checker and `audit` may date a break differently.
 TOLERANCE = {
     "worst_served_mbps": 0.01,
     "worst_5s_mbps": 0.05,

@@ -31,6 +31,9 @@ def with_headroom(
 ) -> Plan:
     """`plan` itself if no hub lacks a slot that can be found. Anything but the floor gives way.
 
+    Even the floor does where resending would need more than all of a hub's base slots, since a usable loss
+    would then leave its listeners dark.
+
     Hubs that went without in `since`, which was planned round `down_then`, are not tried again unless they
     have more listeners now. Failing to find room is the slow part.
     """
@@ -38,9 +41,11 @@ def with_headroom(
     effort = Effort(0, CHAINS, max(draft.floor, draft.asked_floor(draft.heard())), always, take_rings=True)
     refused = _refused(without(draft.all_links, down_then), since, usual) if since else 0
 
-    def give(hub: int, slots: int) -> bool:
+    def give(hub: int, slots: int, effort: Effort) -> bool:
         before = draft.checkpoint()
-        if draft.level[hub] and make_room(draft, hub, np.array([hub]), 1, effort, slots - usual):
+        if (draft.air.layer[hub] == 1).sum() >= slots or not draft.level[hub]:
+            return False
+        if make_room(draft, hub, np.array([hub]), 1, effort, slots - usual):
             return True
         draft.restore(before)
         return False
@@ -53,7 +58,8 @@ def with_headroom(
         hubs = np.flatnonzero((needs > usual) & (listeners > refused))
         hubs = hubs[needs[hubs] > (draft.air.layer[hubs] == 1).sum(axis=1)]
         hubs = hubs[np.argsort(-listeners[hubs], kind="stable")].tolist()
-        if not sum(give(hub, int(needs[hub])) for hub in hubs):
+        least, firmly = slots_to_resend(usual, listeners, busiest=1), effort._replace(take_above=1)
+        if not sum(give(hub, int(needs[hub]), effort) or give(hub, int(least[hub]), firmly) for hub in hubs):
             return draft.finish() if found else plan
         found = True
 
@@ -74,7 +80,7 @@ def sole_listeners(links: Links, sends: Flags) -> Ints:
     return np.bincount(links.to[alone[listener]], minlength=size) * sends
 
 
-def slots_to_resend(layer_slots: int, listeners: Ints) -> Ints:
+def slots_to_resend(layer_slots: int, listeners: Ints, busiest: float = BUSIEST_SHARE) -> Ints:
     """Enough to send each packet until all of so many listeners have it."""
     sends = 1 + sum(1 - (1 - USABLE_LOSS**tries) ** listeners for tries in range(1, MOST_SENDS))
-    return np.asarray(np.ceil(layer_slots * sends * VIDEO_SHARE / BUSIEST_SHARE), np.int64)
+    return np.asarray(np.ceil(layer_slots * sends * VIDEO_SHARE / busiest), np.int64)

@@ -45,10 +45,7 @@ def run_job(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> PlanDone:
         plan = _first_plan(mesh, job, options)
     else:
         plan = _next_plan(mesh, without_loans(mesh, job.plan), job, options)
-    if job.kind == "repair" and job.planned_round is not None:
-        plan = with_headroom(mesh, plan, job.conditions, job.plan, job.planned_round)
-    else:
-        plan = with_headroom(mesh, plan, job.conditions)
+    plan = _with_headroom(mesh, plan, job)
     if options.reserve:
         plan = with_loans(mesh, plan, job.conditions, job.plan)
     return vet(mesh, job, job.plan if job.plan and plan == job.plan else plan)
@@ -78,6 +75,18 @@ def _next_plan(mesh: Mesh, running: Plan, job: PlanJob, options: PlannerOptions)
         return next_shift(mesh, running, conditions, job.claims, seed=job.seed, reserve=reserve)
     better = renewed if job.renew else partial(improve, renew=False)
     return better(mesh, running, conditions, steps=IMPROVE_STEPS, seed=job.seed, reserve=reserve)
+
+
+def _with_headroom(mesh: Mesh, plan: Plan, job: PlanJob) -> Plan:
+    conditions = job.conditions
+    if job.kind == "repair" and job.planned_round is not None:
+        return with_headroom(mesh, plan, conditions, job.plan, job.planned_round)
+    roomy = with_headroom(mesh, plan, conditions)
+    if job.kind == "improve" and job.plan and roomy is not plan:
+        wanted, got, had = (score(mesh, each, conditions) for each in (plan, roomy, job.plan))
+        if got.floor < wanted.floor and got.short >= had.short:  # It only traded a hub's slot for the floor.
+            return with_headroom(mesh, without_loans(mesh, job.plan), conditions)
+    return roomy
 
 
 def _launch(mesh: Mesh, ashore: Plan, job: PlanJob) -> PlanDone:

@@ -136,6 +136,13 @@ def test_a_sleeping_relay_gets_everything_when_it_wakes():
     assert play(air, {})[3]["payloads"] == [b"\x01", b"\x02"]
 
 
+@pytest.mark.parametrize(("mode", "kind", "woken"), [(SLEEP, 1, True), (SLEEP, 5, False), (DOZE, 1, False)])
+def test_an_urgent_note_wakes_a_sleeping_relay_but_not_a_dozing_one(mode, kind, woken):
+    air = line()
+    orders = {3: order(air, sleep=9, mode=mode), 2: order(air, send(3, notes=note(kind, 3, b"table")))}
+    assert (3 in play(air, orders)) == woken
+
+
 def test_a_dozing_relay_is_woken_a_frame_early_and_hears_that_frame_next_time():
     air, early = line(), {}
     orders = {3: order(air, sleep=3, mode=DOZE)}

@@ -1,5 +1,6 @@
 """Hubs whose listeners hear no other sender."""
 
+import pytest
 from msgspec.structs import replace
 
 from lanterncast.model.mesh import AccessPoint, Layer, Mesh, Radio, Site, link
@@ -28,11 +29,16 @@ def test_only_a_hub_with_many_listeners_gets_a_second_base_slot():
         assert with_headroom(mesh, plan, Conditions.of(mesh)) is plan
 
 
-def test_the_floor_is_not_given_up_for_it():
-    mesh = star(20, slots=4)
+@pytest.mark.parametrize(("leaves", "floor", "slots"), [(8, 2, 1), (20, 1, 2)])
+def test_the_floor_is_given_up_for_it_only_where_resending_cannot_keep_up_at_all(leaves, floor, slots):
+    mesh = star(leaves, slots=4)
     plan = find_plan(mesh, steps=5)
-    assert score(mesh, plan).floor == 2
-    assert len(plan.rows[0].slots[0]) == 1
+    assert score(mesh, plan).floor == floor
+    assert len(plan.rows[0].slots[0]) == slots
+    for seed in range(3):
+        assert (
+            run_job(mesh, PlanJob("improve", plan, Conditions.of(mesh), seed), PlannerOptions()).plan is plan
+        )
 
 
 def by_hand(links, senders, slots):
@@ -77,3 +83,9 @@ def test_a_repair_gives_a_slot_to_the_hub_that_it_makes_and_leaves_older_wants_t
     assert (base_slots(repaired)[1], base_slots(repaired)[3]) == (1, 2)
     improved = run_job(mesh, PlanJob("improve", repaired, failed, 0), PlannerOptions()).plan
     assert (base_slots(improved)[1], base_slots(improved)[3]) == (2, 2)
+
+
+def test_a_hub_whose_leaves_return_gets_its_slot_in_the_same_repair():
+    mesh, plan = by_hand({(0, 1), *((1, leaf) for leaf in range(2, 20))}, {0: (0,), 1: (1,)}, 20)
+    job = PlanJob("repair", plan, Conditions.of(mesh), 0, planned_round=mesh.links_at(range(2, 20)))
+    assert base_slots(run_job(mesh, job, PlannerOptions()).plan)[1] == 2

@@ -1,6 +1,7 @@
 import random
 
 import pytest
+from msgspec.structs import replace
 
 from lanterncast.maps.generate import SHAPES, generate_city
 from lanterncast.model.mesh import Radio
@@ -58,3 +59,17 @@ def test_the_turns_of_a_hubs_leaves_take_no_slots_from_those_who_send():
     senders = [row for row in done.plan.rows if row.slots]
     assert len({row.turns for row in done.plan.rows}) > 32
     assert sum(base_slots(row) > 1 for row in senders) > 0.9 * len(senders)
+
+
+def test_where_not_all_fit_more_failures_change_only_a_few_rows():
+    mesh = generate_city(120, seed=1, radio=Radio(slots=60, interference_m=50_000))
+    plan, done = launch(mesh)
+    senders = [relay for relay, row in enumerate(done.plan.rows) if row.slots and relay not in mesh.gateways]
+    down = mesh.links_at(random.Random(0).sample(senders, 15))
+    assert stranded(mesh, done.plan, down)
+    job = PlanJob("lifeboat", plan, replace(Conditions.of(mesh), down_links=down), 0, draft=done.plan)
+    mended = run_job(mesh, job, OPTIONS)
+    assert stranded(mesh, mended.plan, down) == []
+    assert mended.ashore == plan
+    assert max(len(row.slots) for row in mended.plan.rows) == 1
+    assert sum(new.slots != old.slots for new, old in zip(mended.plan.rows, done.plan.rows, strict=True)) < 20

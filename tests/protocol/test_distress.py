@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from lanterncast.maps.generate import generate_city
+from lanterncast.model.mesh import link
 from lanterncast.model.plan import Conditions
 from lanterncast.protocol.beliefs import Beliefs
 from lanterncast.protocol.cable import Commit, DarkFact, LinkFact, Report
@@ -43,6 +44,16 @@ def dark(frame):
 
 def poor(links):
     return [lambda frame, a=a, b=b: LinkFact(a, frame, b, b, (), (b,)) for a, b in links]
+
+
+def cut_off_from_senders(plan):
+    """Reports that leave a relay only its links to relays that do not send."""
+    sends = [bool(row.slots) for row in plan.rows]
+    relay = next(
+        r for r, near in enumerate(MESH.neighbours) if not sends[r] and not all(sends[n] for n in near)
+    )
+    senders = [other for other in MESH.neighbours[relay] if sends[other]]
+    return [lambda frame, other=other: LinkFact(relay, frame, other, other, (), ()) for other in senders]
 
 
 def test_a_relay_that_stays_dark_for_no_known_reason_gets_it_once_in_half_a_minute():
@@ -85,6 +96,21 @@ def test_a_large_district_that_returns_calls_for_it_only_if_the_lease_is_long(
     near = MESH.neighbours[gateway]
     assert not bridge.calls(lambda frame: LinkFact(gateway, frame, 0, 63, (), ()))
     assert bridge.calls(lambda frame: LinkFact(gateway, frame, 0, 63, near, ())) == called
+
+
+@pytest.mark.parametrize(("lease_frames", "frames"), [(40, 70), (60, 30), (80, 0)])
+def test_a_stranded_relay_waits_for_repairs_only_while_two_leases_still_fit(lease_frames, frames):
+    bridge = Bridge(lease_frames)
+    assert not frames or not bridge.calls(*cut_off_from_senders(bridge.commit.plan), frames=frames)
+    assert bridge.calls(*cut_off_from_senders(bridge.commit.plan), frames=1)
+
+
+def test_a_relay_that_the_planner_could_not_serve_does_not_call_for_it():
+    bridge = Bridge(lease_frames=80)
+    cuts = cut_off_from_senders(bridge.commit.plan)
+    known = frozenset(link(fact(0).origin, fact(0).low) for fact in cuts)
+    bridge.commit = replace(bridge.commit, down_links=known)
+    assert not bridge.calls(*cuts, frames=200)
 
 
 @pytest.mark.parametrize(("links", "relays", "called"), [(40, 20, True), (39, 20, False), (40, 19, False)])

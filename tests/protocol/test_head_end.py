@@ -104,3 +104,18 @@ def test_the_lifeboat_comes_as_a_whole_table_and_brings_frequent_keyframes():
             (bulletin,) = feed.bulletins
     assert Tables().accept(bulletin) == 2
     assert asked == [566, 633, 666, 733]
+
+
+def test_the_lifeboat_waits_less_behind_an_epoch_than_another_plan_does():
+    def start_of_third(ashore):
+        head_end = HeadEnd(MESH, NONCE, 0)
+        commits = {0: committed(1, NONCE), 300: committed(2)}
+        commits[301] = Committed(replace(committed(3).commit, ashore=ashore))
+        for frame in range(500):
+            if frame in commits:
+                head_end.hear(commits[frame])
+            head_end.tick(frame)
+            if head_end.running_epoch == 3:
+                return frame
+
+    assert (start_of_third(committed(1).commit.plan), start_of_third(None)) == (347, 359)

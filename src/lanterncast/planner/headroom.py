@@ -29,26 +29,27 @@ def with_headroom(
     since: Plan | None = None,
     down_then: frozenset[Link] = frozenset(),
 ) -> Plan:
-    """`plan` itself if no hub lacks a slot that can be found. Anything but the floor gives way.
-
-    Even the floor does where resending would need more than all of a hub's base slots, since a usable loss
-    would then leave its listeners dark.
+    """`plan` itself if no hub lacks a slot that can be found. Anything but the floor gives way, and
+    even that if resending would need more than all of a hub's slots, which leaves its listeners dark.
 
     Hubs that went without in `since`, which was planned round `down_then`, are not tried again unless they
     have more listeners now. Failing to find room is the slow part.
     """
     draft, usual = Draft(mesh, plan, conditions), mesh.layers[0].slots
-    effort = Effort(0, CHAINS, max(draft.floor, draft.asked_floor(draft.heard())), always, take_rings=True)
+    firmly = Effort(0, CHAINS, 1, always, take_rings=True)
+    gently = firmly._replace(take_above=max(draft.floor, draft.asked_floor(draft.heard())))
     refused = _refused(without(draft.all_links, down_then), since, usual) if since else 0
 
     def give(hub: int, slots: int, effort: Effort) -> bool:
         before = draft.checkpoint()
         if (draft.air.layer[hub] == 1).sum() >= slots or not draft.level[hub]:
             return False
-        if make_room(draft, hub, np.array([hub]), 1, effort, slots - usual):
-            return True
-        draft.restore(before)
-        return False
+        while not make_room(draft, hub, np.array([hub]), 1, effort, slots - usual):
+            if effort is gently or draft.level[hub] == 1:
+                draft.restore(before)
+                return False
+            draft.cut(np.array([hub]), draft.level[hub] - 1)
+        return True
 
     # A standby that gives way leaves others with more sole listeners, so it can take several rounds.
     found = False
@@ -58,8 +59,8 @@ def with_headroom(
         hubs = np.flatnonzero((needs > usual) & (listeners > refused))
         hubs = hubs[needs[hubs] > (draft.air.layer[hubs] == 1).sum(axis=1)]
         hubs = hubs[np.argsort(-listeners[hubs], kind="stable")].tolist()
-        least, firmly = slots_to_resend(usual, listeners, busiest=1), effort._replace(take_above=1)
-        if not sum(give(hub, int(needs[hub]), effort) or give(hub, int(least[hub]), firmly) for hub in hubs):
+        least = slots_to_resend(usual, listeners, busiest=1)
+        if not sum(give(hub, int(needs[hub]), gently) or give(hub, int(least[hub]), firmly) for hub in hubs):
             return draft.finish() if found else plan
         found = True
 

@@ -48,10 +48,10 @@ def improve(
     if repaired is not plan:
         return repaired
     draft = Draft(mesh, plan, conditions, seed)
-    if steps and draft.asked_floor(draft.heard()) >= draft.floor:
-        # Before the reserve, whose steps the controller may have to refuse for changing someone too often.
-        if raised := _higher_floor(mesh, plan, conditions, 0, seed, reserve):
-            return raised
+    # A higher floor goes first: the controller may refuse a lesser step for changing someone too often.
+    has_floor = draft.asked_floor(draft.heard()) >= draft.floor
+    if steps and has_floor and (raised := _higher_floor(mesh, plan, conditions, 0, seed, reserve)):
+        return raised
     stepped = _small_step(mesh, draft, steps, Standbys(draft) if reserve else None)
     if stepped is not plan and draft.asked_floor(draft.heard()) >= draft.floor:
         return stepped

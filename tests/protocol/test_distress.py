@@ -98,7 +98,7 @@ def test_a_large_district_that_returns_calls_for_it_only_if_the_lease_is_long(
     assert bridge.calls(lambda frame: LinkFact(gateway, frame, 0, 63, near, ())) == called
 
 
-@pytest.mark.parametrize(("lease_frames", "frames"), [(40, 70), (60, 30), (80, 0)])
+@pytest.mark.parametrize(("lease_frames", "frames"), [(40, 110), (80, 30), (100, 0)])
 def test_a_stranded_relay_waits_for_repairs_only_while_two_leases_still_fit(lease_frames, frames):
     bridge = Bridge(lease_frames)
     assert not frames or not bridge.calls(*cut_off_from_senders(bridge.commit.plan), frames=frames)
@@ -106,7 +106,7 @@ def test_a_stranded_relay_waits_for_repairs_only_while_two_leases_still_fit(leas
 
 
 def test_a_relay_that_the_planner_could_not_serve_does_not_call_for_it():
-    bridge = Bridge(lease_frames=80)
+    bridge = Bridge(lease_frames=100)
     cuts = cut_off_from_senders(bridge.commit.plan)
     known = frozenset(link(fact(0).origin, fact(0).low) for fact in cuts)
     bridge.commit = replace(bridge.commit, down_links=known)

@@ -14,7 +14,7 @@ from lanterncast.protocol.cable import DARK_S, Commit
 from lanterncast.protocol.lease_length import SLACK_FRAMES
 
 LOOK_S = 0.05
-TWO_TRIES_S = 1.5
+TWO_TRIES_S = 1.9
 """What 3 s leaves, after reports, commits and a keyframe, for waiting and for two leases: a repair's, and
 the lifeboat's in case the repair is not enough."""
 RECOVERY_S = 2.0

@@ -1,5 +1,7 @@
 import random
 
+import pytest
+
 from lanterncast.model.mesh import Radio
 from lanterncast.protocol.gossip import Gossip, split_bulletin
 from lanterncast.protocol.notes import split_notes
@@ -65,6 +67,18 @@ def test_a_relay_too_far_behind_for_deltas_is_sent_a_snapshot():
     while neighbour.queued:
         carry(neighbour.push(512), laggard)
     assert tables.rows[60] == rows
+
+
+@pytest.mark.parametrize(("every_frames", "asks"), [(1, False), (5, True)])
+def test_a_newcomer_asks_for_the_table_if_it_only_trickles_in(every_frames, asks):
+    radio = Radio(slot_bytes=140)
+    chunks = split_bulletin(radio, (1, history(1)[0][0]))[:-1]
+    newcomer, wants = Gossip(radio, 1, Tables()), b""
+    for frame in range(len(chunks) * every_frames):
+        wants += newcomer.want(100 + frame, 0)
+        newcomer.hear_chunk(chunks[frame // every_frames])
+    assert len(chunks) > 8
+    assert bool(wants) == asks
 
 
 def test_two_neighbours_that_have_just_got_the_table_pass_it_on_in_half_the_time():

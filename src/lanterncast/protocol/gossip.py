@@ -23,6 +23,8 @@ HELD_EPOCH = Struct("<I")
 MAX_QUEUED_CHUNKS = 1024
 MAX_PARTIAL_BULLETINS = 64
 PULL_AFTER_FRAMES = 6
+CHUNK_FRAMES = 2
+"""Each chunk that comes puts a pull off by this much: a push brings them faster, and offers more slowly."""
 
 
 def split_bulletin(radio: Radio, bulletin: Bulletin) -> list[bytes]:
@@ -46,7 +48,7 @@ class Gossip:
         self._partial: dict[tuple[int, int, int], dict[int, bytes]] = {}
         self._offered = relay  # so that neighbours start at different chunks
         self._backward = relay % 2 == 1
-        self._quiet_since: int | None = None
+        self._pull_frame: int | None = None
 
     def hear_bulletin(self, data: bytes) -> None:
         """A whole one, from the head-end's cable."""
@@ -64,11 +66,12 @@ class Gossip:
         if position in parts:
             return
         parts[position] = chunk[CHUNK_HEAD.size :]
-        self._quiet_since = None
+        self._pull_frame = self._pull_frame and self._pull_frame + CHUNK_FRAMES
         self._queue([chunk])
         if len(parts) == count and not self._tables.accept(b"".join(parts[k] for k in range(count))):
             parts.clear()
         elif len(parts) == count:
+            self._pull_frame = None
             self._stagger(chunk[:EPOCH_AND_CHECKSUM_BYTES])
         keys = sorted(key for key in self._partial if key[0] > self._tables.newest)
         self._partial = {key: self._partial[key] for key in keys[-MAX_PARTIAL_BULLETINS:]}
@@ -89,12 +92,12 @@ class Gossip:
             self._queue(self._chunks(*HELD_EPOCH.unpack(body)))
 
     def want(self, frame: int, neighbour: int) -> bytes:
-        """Call while a stamp names an epoch that is not held. Asks once chunks have stopped coming."""
-        if self._quiet_since is None:
-            self._quiet_since = frame
-        if frame - self._quiet_since < PULL_AFTER_FRAMES:
+        """Call while a stamp names an epoch that is not held. Asks unless chunks are coming fast."""
+        if self._pull_frame is None:
+            self._pull_frame = frame + PULL_AFTER_FRAMES
+        if frame < self._pull_frame:
             return b""
-        self._quiet_since = frame + PULL_AFTER_FRAMES
+        self._pull_frame = frame + 2 * PULL_AFTER_FRAMES
         return note(WANT, neighbour, HELD_EPOCH.pack(self._tables.newest))
 
     def push(self, room: int) -> bytes:

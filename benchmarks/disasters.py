@@ -1,6 +1,6 @@
 """Simulated disasters in cities of 300, 500 and 900 relays: many runs, each audited.
 
-python benchmarks/disasters.py [KIND ...] [--seed 0] [--runs 24]
+python benchmarks/disasters.py [KIND ...] [--seed 0] [--runs 24] [--radios]
 
 It prints a line of JSON for each run, then one for each kind, and exits 1 if a promise was broken.
 """
@@ -19,9 +19,11 @@ from msgspec.structs import replace
 from lanterncast.audit import examine
 from lanterncast.maps.generate import SHAPES, generate_city
 from lanterncast.maps.scenarios import generate_scenario
+from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
 from lanterncast.model.record import RecordWriter
 from lanterncast.model.scenario import Event, Scenario
 from lanterncast.protocol.jobs import warm_up
+from lanterncast.simulation.random_runs import draw_radio
 from lanterncast.simulation.simulation import Simulation
 from lanterncast.simulation.stories import Stories
 
@@ -40,13 +42,16 @@ def later(by_s, events):
     return [replace(event, at=round(by_s + event.at, 2)) for event in events]
 
 
-def draw(kind, seed):
+def draw(kind, seed, radios=False):
     """A blow takes 5 to 30% of the relays, a district, all but one of its links, or up to 40 trunk relays."""
     chance = random.Random(f"{kind}{seed}")
     relays, shape = chance.choice((300, 500, 900)), SHAPES[seed % len(SHAPES)]
-    mesh = generate_city(relays, seed, shape, gateways=chance.choice((1, 1, 2)))
+    hardware = random.Random(f"r-{kind}{seed}")
+    radio, layers = draw_radio(hardware) if radios else (Radio(), DEFAULT_LAYERS)
+    drift_ppm = hardware.choice((20, 20, 5, 40)) if radios else 20
+    mesh = generate_city(relays, seed, shape, gateways=chance.choice((1, 1, 2)), radio=radio, layers=layers)
     if kind in ("storm", "festival"):
-        return mesh, generate_scenario(mesh, kind, 30, seed)
+        return mesh, replace(generate_scenario(mesh, kind, 30, seed), drift_ppm=drift_ppm)
     stories = Stories(chance, mesh, 3)
     unaimed = [stories.scattered_relays_fail, stories.district_reboots, stories.only_a_detour_is_left]
     blows = [*unaimed, lambda: stories.trunk_relays_fail(most=40)]
@@ -69,12 +74,14 @@ def draw(kind, seed):
             events += later(at, chance.choice(blows)())
             at += chance.uniform(0, 1.5)
     events.sort(key=lambda event: event.at)
-    return mesh, Scenario(round(events[-1].at + AFTERMATH_S, 2), seed, events=tuple(events))
+    return mesh, Scenario(
+        round(events[-1].at + AFTERMATH_S, 2), seed, drift_ppm=drift_ppm, events=tuple(events)
+    )
 
 
 def play(job):
-    kind, seed = job
-    mesh, scenario = draw(kind, seed)
+    kind, seed, _ = job
+    mesh, scenario = draw(*job)
     with tempfile.TemporaryDirectory() as out:
         with RecordWriter(out, mesh, mode="simulate", controllers=scenario.controllers, seed=seed) as record:
             Simulation(mesh, scenario, record).play()
@@ -94,11 +101,12 @@ def main():
     parser.add_argument("kinds", nargs="*", default=list(KINDS)[:4])
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--runs", type=int, default=24)
+    parser.add_argument("--radios", action="store_true", help="draw other radios, layers and clocks too")
     args = parser.parse_args()
     if unknown := set(args.kinds) - set(KINDS):
         parser.error(f"no kind {unknown.pop()!r}; there are {', '.join(KINDS)}")
     warm_up()
-    jobs = [(kind, args.seed + run) for kind in args.kinds for run in range(args.runs)]
+    jobs = [(kind, args.seed + run, args.radios) for kind in args.kinds for run in range(args.runs)]
     runs = []
     with multiprocessing.Pool(maxtasksperchild=8) as pool:
         for run in pool.imap_unordered(play, jobs):

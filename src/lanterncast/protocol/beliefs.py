@@ -13,7 +13,7 @@ but soon gives way wherever that link is all that joins a relay to a gateway. Fa
 """
 
 from collections import deque
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Sequence, Set
 
 from lanterncast.model.mesh import MAX_RELAYS, Link, Mesh, link
 from lanterncast.model.plan import Conditions
@@ -33,6 +33,7 @@ class Beliefs:
         self._presumption_frames = mesh.radio.frames(PRESUMPTION_S)
         self._reported_at: dict[Link, int] = {}
         self._faulty: dict[Link, Quality] = {}
+        self._poor: set[Link] = set()
         self._changed_at: dict[Link, int] = {}
         """Only an alert is a witness of a death: a roster does not say when a neighbour fell silent."""
         self._inherited: set[Link] = set()
@@ -107,8 +108,8 @@ class Beliefs:
         self._dark_at = {relay: span for relay, span in self._dark_at.items() if span[1] >= frame}
         return {relay for relay, (first, last) in self._dark_at.items() if last > first or not twice}
 
-    def poor_links(self) -> set[Link]:
-        return {pair for pair, quality in self._faulty.items() if quality == Quality.POOR}
+    def poor_links(self) -> Set[Link]:
+        return self._poor
 
     def down_links(self, frame: int) -> frozenset[Link]:
         """The links that a plan must not use. The same object for as long as they stay the same."""
@@ -154,6 +155,7 @@ class Beliefs:
                 self._reported_at[pair] = fact.frame
                 self._stale |= quality != before or pair in self._inherited
                 self._inherited.discard(pair)
+                (self._poor.add if quality == Quality.POOR else self._poor.discard)(pair)
                 if quality == Quality.GOOD:
                     self._faulty.pop(pair, None)
                 elif quality != before:
@@ -180,7 +182,7 @@ class Beliefs:
             self._viewers[point] = -(-max(0, fact.viewers) // len(points))
 
     def _judge(self, frame: int) -> frozenset[Link]:
-        poor = self.poor_links()
+        poor = set(self._poor)
         reported = self._faulty.keys() - poor
         self._presumed_since = {r: self._presumed_since.get(r, frame) for r in self._lost_relays(reported)}
         verdicts = {r: since + self._presumption_frames for r, since in self._presumed_since.items()}

@@ -51,7 +51,7 @@ def draw_run(seed: int, most_relays: int) -> tuple[Mesh, Scenario, PlannerOption
 
 
 def _draw_city(chance: random.Random, seed: int, most_relays: int) -> Mesh:
-    radio, layers = _draw_radio(chance) if chance.random() < 0.4 else (Radio(), DEFAULT_LAYERS)
+    radio, layers = draw_radio(chance) if chance.random() < 0.4 else (Radio(), DEFAULT_LAYERS)
     relays = chance.randint(min(3, most_relays), most_relays)
     mesh = generate_city(
         relays,
@@ -70,7 +70,7 @@ def _draw_city(chance: random.Random, seed: int, most_relays: int) -> Mesh:
     return mesh
 
 
-def _draw_radio(chance: random.Random) -> tuple[Radio, tuple[Layer, ...]]:
+def draw_radio(chance: random.Random) -> tuple[Radio, tuple[Layer, ...]]:
     frame_ms, slots = chance.choice(((10, 120), (10, 60), (10, 200), (5, 60), (20, 240)))
     radio = Radio(
         frame_ms=frame_ms,

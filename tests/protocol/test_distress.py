@@ -87,17 +87,6 @@ def test_a_lasting_lesser_loss_calls_for_it_only_as_it_ends():
     assert bridge.calls(loss=0.02)
 
 
-@pytest.mark.parametrize(("lease_frames", "called"), [(60, False), (110, True)])
-def test_a_large_district_that_returns_calls_for_it_only_if_the_lease_is_long(
-    lease_frames, called, monkeypatch
-):
-    monkeypatch.setattr("lanterncast.protocol.distress.RETURNING_RELAYS", 50)
-    bridge, gateway = Bridge(lease_frames), MESH.gateways[0]
-    near = MESH.neighbours[gateway]
-    assert not bridge.calls(lambda frame: LinkFact(gateway, frame, 0, 63, (), ()))
-    assert bridge.calls(lambda frame: LinkFact(gateway, frame, 0, 63, near, ())) == called
-
-
 @pytest.mark.parametrize(("lease_frames", "frames"), [(40, 110), (80, 30), (100, 0)])
 def test_a_stranded_relay_waits_for_repairs_only_while_two_leases_still_fit(lease_frames, frames):
     bridge = Bridge(lease_frames)

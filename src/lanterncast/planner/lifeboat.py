@@ -33,14 +33,13 @@ def lifeboat(mesh: Mesh, plan: Plan, conditions: Conditions) -> Plan:
     had = before.sum(axis=1) * useful
     need, shares = np.maximum(had, slots * useful), _by_turn(problem, useful, slots)
     held = _filled(problem, shares, need)
-    if (held.sum(axis=1) < had).any():
+    if (held.sum(axis=1) < had).any():  # The backbone goes first, and the others keep what shares they can.
         backbone = shares.copy()
         if fill_slots(problem.clash, problem.barred, had, backbone, new_dice(0)).any():
             backbone = before
         shares &= ~problem.around(backbone)
-        held = _filled(
-            problem, backbone | (shares & ((shares | backbone).sum(axis=1) >= need)[:, None]), need
-        )
+        enough = (shares | backbone).sum(axis=1) >= need
+        held = _filled(problem, backbone | (shares & enough[:, None]), need)
     parents = _parents(mesh, np.asarray(held.any(axis=1)), conditions)
     rows = [Row(turns=row.turns) for row in plan.rows]
     for relay, parent in parents.items():

@@ -20,8 +20,6 @@ MASS_LINKS, MASS_STRANDED = 40, 20
 """Behind so many breaks, so large a dark district probably hides more."""
 BOOTING_RELAYS = 50
 """So many would take longer to fetch an ordinary table, hop by hop, than the lifeboat takes to start."""
-RETURNING_RELAYS, LONG_LEASE_S = 100, 1.0
-"""With so long a lease, 3 s has room for one epoch only, so a large district's first must be sure to work."""
 HEAVY_LOSS, LASTING_LOSS, POOR_LINKS = 0.11, 0.09, 10
 """An ordinary plan still brings the base layer at 10% loss, and no longer at 15%. The best link reads low."""
 NOTABLE_LOSS, PASSED_LOSS = 0.06, 0.035
@@ -39,8 +37,6 @@ class Distress:
         self._broken = beliefs.broken_links
         self._breaks: deque[int] = deque(maxlen=MASS_LINKS)
         self._broken_moved_at = self._relit_at = self._afloat_at = self._changeable_at = 0
-        self._joined = mesh.hops().keys()
-        self._district_returned = False
         self.blank = False
         """The gateways have no table, and the head-end no epoch."""
         self._stay_from: int | None = None
@@ -49,8 +45,6 @@ class Distress:
         if (broken := self._beliefs.broken_links) is not self._broken:
             self._breaks.extend([frame] * len(broken - self._broken))
             self._broken, self._broken_moved_at = broken, frame
-            before, self._joined = self._joined, self._mesh.hops(broken).keys()
-            self._district_returned |= len(self._joined - before) >= RETURNING_RELAYS
 
     def relights(self, frame: int, newest: Commit, head_end: HeadEndStatus | None) -> bool:
         """Whether the mesh and the head-end have rebooted together, and are waiting for the lifeboat."""
@@ -69,9 +63,6 @@ class Distress:
 
     def calls(self, frame: int, newest: Commit) -> bool:
         """Whether to launch the lifeboat."""
-        returned, self._district_returned = self._district_returned, False
-        if returned and newest.lease_frames >= self._frames(LONG_LEASE_S):
-            return True
         booting = self._beliefs.booted_since(max(frame - self._frames(MASS_S), self._afloat_at))
         if booting >= BOOTING_RELAYS or self._squall(frame) or self._darkness.beyond_repair(frame, newest):
             return True
@@ -87,7 +78,6 @@ class Distress:
         self._afloat_at = frame
         self._darkness.forget(frame, newest)
         self._breaks.clear()
-        self._district_returned = False
         stayed, calm = frame - self._stay_from, frame - self._broken_moved_at >= self._frames(CALM_S)
         if stayed >= self._frames(LONGEST_STAY_S):
             return True
@@ -121,5 +111,5 @@ class Distress:
         many, poor = max(POOR_LINKS, SCARRED_SHARE * len(self._mesh.links)), self._beliefs.poor_links()
         if self._gateway_loss() > PASSED_LOSS or len(poor) < many:
             return False
-        # The others' marks stay until they are heard from.
-        return sum(a in self._joined and b in self._joined for a, b in poor) >= many
+        joined = self._mesh.hops(self._broken)  # The others' marks stay until they are heard from.
+        return sum(a in joined and b in joined for a, b in poor) >= many

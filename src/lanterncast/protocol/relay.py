@@ -183,6 +183,7 @@ class Relay:
 
         parts = [b""]
         transmitter.tempo = self._tempo.note(due) if streaming or not to_turn else b""
+        transmitter.filler = self._tempo.filler(due)
         if streaming:
             transmitter.fill_stream(parts, table_first=self._catching_up)
         offer = beacons.neighbours.up < seat.degree

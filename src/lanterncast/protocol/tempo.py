@@ -21,6 +21,7 @@ TEMPO = Struct("<xHHHIff")
 the bound on that. The opening zero tells it from a page of seats."""
 YOUTH_S = 1.5
 """After this long its neighbours' own measurements are nearly as good."""
+NEWBORN_FRAMES = 30
 GOOD_ENOUGH = 0.5e-6
 OFFSETS = 1 << 32
 
@@ -41,6 +42,11 @@ class Tempo:
         offset_ns = (self._clock.timing(frame)[0] - frame * self._frame_ns) % OFFSETS
         body = TEMPO.pack(self._relay, frame & 0xFFFF, self._born & 0xFFFF, offset_ns, *self._clock.rate())
         return note(WELCOME, EVERYONE, body)
+
+    def filler(self, frame: int) -> bytes:
+        """In its first frames, a note to nobody: every packet gives the neighbours one more reading."""
+        newborn = self._born is not None and frame - self._born < NEWBORN_FRAMES
+        return note(WELCOME, self._relay, b"") if newborn else b""
 
     def hear(self, body: bytes, records: bytes, now: int) -> None:
         """`records` are the beacons of the same inbox."""

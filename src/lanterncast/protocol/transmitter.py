@@ -22,6 +22,8 @@ class Transmitter:
         self.next_hop: int | None = None
         self.tempo = b""
         """A note that is true only of the order being filled, and goes in it if there is room."""
+        self.filler = b""
+        """While there is one, every stream slot of every frame is sent, if only with this note."""
         self._requests: list[bytes] = []
         self._whole_bytes = radio.slot_bytes - LINK_HEADER_BYTES
         self._streams, self._gossip, self._uplink = streams, gossip, uplink
@@ -56,9 +58,10 @@ class Transmitter:
                 elif position == stream.slots and talking and self._swamped(stream):
                     notes = self._notes(self._whole_bytes)
                     parts += ENTRY.pack(slot, layer, SEND, 0, len(notes), 0), notes
-                elif stream.queue or talking:
+                elif stream.queue or talking or self.filler:
                     notes = self._notes(PIGGYBACK_BYTES - beacon_bytes) if talking else b""
                     talking = bool(notes or (talking and beacon_bytes))
+                    notes = notes or self.filler
                     seq, payload = stream.next_to_send() if stream.queue else (0, b"")
                     action = SEND if payload else FORWARD
                     parts += ENTRY.pack(slot, layer, action, seq, len(notes), len(payload)), notes, payload
@@ -77,7 +80,7 @@ class Transmitter:
         waiting = (
             self._requests or self._gossip.queued or (self.next_hop is not None and self._uplink.pressing())
         )
-        return bool(waiting) or any(stream.queue for stream in self._streams)
+        return bool(waiting or self.filler) or any(stream.queue for stream in self._streams)
 
     def fill_turn(
         self, parts: list[bytes], slot: int, seats: bytes, *, with_beacon: bool, offer: bool

@@ -43,3 +43,5 @@ listener compares bare oscillators, with only reading noise between them. Swarm 
 place of first and last readings, with the short table, made it 2.92 s. Adding the wander in quadrature gained nothing that I could measure.
 
 The danger is a sender that reboots between two readings, with a new oscillator. Each note therefore names its sender's first frame.
+
+A newborn sender now also fills its idle slots, to give more readings: relighting.md.

@@ -62,6 +62,25 @@ A standby guards against one failure for the second that a repair takes, while a
 Every job used to retry the hubs that had found no room. On metro that was 46 ms on top of a 21 ms repair. Trying only those that the
 failure has made or enlarged takes 4 ms, and the next improvement tries the rest.
 
+### Hubs that still went dark
+
+Two outside seeds had outages of 3.1 and 4.3 s at 2% loss, long after the last failure. Both were hubs with one base slot, for three reasons.
+
+| Cause | Change |
+|---|---|
+| A hub planned while its leaves were down looked like one that had been refused a slot, so their return did not try it | Refusal is judged under the links that were down then |
+| The improvement that gave the slot also took one relay's top layer, its fourth change in a minute, so it was refused, again and again. The city sat on one layer for 6 s with room for three | A floor that local changes can reach now goes before the reserve |
+| The frame was full, and the floor never gave way | It does where resending needs more than the whole slot |
+
+A hub with one slot at 2% loss for 120 s, two seeds each:
+
+| Sole listeners | 6 | 9 | 12 | 16 | 20 | 28 |
+|---|---|---|---|---|---|---|
+| Longest outage, s | 0, 0 | 0, 0 | 3.5, 3.2 | 3.3, 3.5 | 4.5, 4.2 | 5.6, 5.4 |
+
+The arithmetic puts the edge at 10. I considered giving up the floor only once a hub says that it is swamped, which would cost nothing on a dry night. But
+that hiccup can follow straight on from a failure's outage, and the plain rule changed no default plan of six shared and eight generated hub cities.
+
 ## Hubs' upper layers
 
 With extra base slots alone, the leaves of a large hub keep the base layer and little else. Covering all five layers takes up to 25 slots

@@ -52,7 +52,7 @@ Each trigger is there because runs failed without it, and three were replaced.
 |---|---|
 | Many links break, and relays are stranded | Without it, 13 of 192 mass runs broke the promise, against 1. At 100 links a storm with 81 was dark for 3.06 s, so it is 40. |
 | Many relays *return* (b7a52d2) | Removed in 09203e5. It made no difference to the breaches and cost 0.14 Mbps in mass runs. It also missed whole-city blips, where nothing is committed. |
-| ...but back, where the lease is 1 s or more | The outside checker reconnected a district 66 hops deep. Eight repairs came first, and it was dark for 3.87 s. It is still 3.41 s: see below. |
+| ...but back, where the lease is 1 s or more | The outside checker reconnected a district 66 hops deep. Eight repairs came first, and it was dark for 3.87 s. Removed again in e76da89, once the real cause was found (relighting.md). |
 | Many relays say that they have *rebooted* | Blips: 4 of 96 over 3 s (worst 4.92) became none (2.09, on other seeds). |
 | Half the reported links are poor | Removed. It could not tell 5% loss from 15%, and cut a steady 5% from 4 layers to 1. |
 | The gateway's own count of loss | Replaced it. Its mean over links would let two bad links hold a healthy city in the lifeboat, so it is the best link's. That reads low, so the threshold is 11%. |
@@ -89,11 +89,7 @@ district, and its table would not fit one packet. Not built.
 The lease was sized for the links that were up. If a deep branch came back while there was no majority to lengthen it, the stamps expired before its far end, and
 it stayed dark under a plan that served it. The lease now covers the plan with every link up as well.
 
-## Not solved
+## What was left
 
-When everything reboots *and* cuts leave a path of 80 hops or so, time itself cannot cross in what is left of 3 s (reboot 1000: 3.94 s). Reading noise alone takes
-most of the guard at that depth, so each relay must listen for a few frames before it may speak. The same holds for a district that has been cut off
-long enough to lose the time, 66 hops deep, where the lease alone is 1.2 s (outside seed 9727).
-
-On fresh seeds 4 of 1,536 disasters still take 3.1 to 3.5 s, all in cities of 900 that are rings or rivers. I did not trace them. In those that I did trace the lease,
-which is over a second there, was the largest single part, so a switch that need not wait for it is what I would try next.
+On fresh seeds 4 of 1,536 disasters still took 3.1 to 3.5 s, all in rings or rivers of 900. I blamed the lease without tracing them, and
+was mostly wrong: relighting.md.

@@ -21,6 +21,9 @@ def check_airtime(record: Record, world: World) -> Iterator[Breach]:
         yield Breach("2 commits-stay", f"the store changed its mind: {record.second_versions}")
     for _, plan in sorted(record.plans.items()):
         yield from plan_faults(record, plan)
+    for (_, earlier), (epoch, later) in pairwise(sorted(record.plans.items())):
+        if _turns(earlier) != _turns(later):
+            yield Breach("1 turns-stay", f"epoch {epoch} moves a control turn")
     for clause, rows in _bad_transmissions(record, world):
         yield from blame(record, clause, rows)
     astray = abs(record.sent["error_ns"]) > record.radio["guard_us"] * 1000 / 2
@@ -79,6 +82,10 @@ def _broken_rules(record, plan):
             yield "1 valid-plan", f"{name} cannot have the parent {parent}"
         if sizes and not _fed(record, rows, name):
             yield "3 layers-never-rise", f"{name} sends more layers than come down the tree"
+
+
+def _turns(plan):
+    return plan["cycle_frames"], {name: row["turns"] for name, row in plan["relays"].items() if row["turns"]}
 
 
 def _fed(record, rows, name):

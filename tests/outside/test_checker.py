@@ -99,6 +99,11 @@ def a_plan_shares_a_slot(record):
     rows["b"]["turns"] = rows["c"]["turns"]
 
 
+def a_later_plan_moves_the_turns(record):
+    plan = record.plans[max(record.plans)]
+    plan["relays"]["b"]["turns"], plan["relays"]["c"]["turns"] = (plan["relays"][n]["turns"] for n in "cb")
+
+
 def a_commit_goes_back(record):
     record.commits.append({"epoch": 1, "frame": record.last})
 
@@ -203,6 +208,7 @@ PLANTED = [
     (a_clock_is_late, {"1 no-overlap", "report collisions"}),
     (a_clock_is_late_but_hits_nothing, {"clock within-half-the-guard"}),
     (a_plan_shares_a_slot, {"1 valid-plan"}),
+    (a_later_plan_moves_the_turns, {"1 turns-stay"}),
     (a_commit_goes_back, {"2 commits-rise"}),
     (a_commit_changes, {"2 commits-stay"}),
     (a_relay_returns_to_an_old_epoch, {"2 relay-epoch-rises"}),

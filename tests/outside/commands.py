@@ -33,6 +33,17 @@ def check_commands(folder: Path, seed: int) -> Iterator[Breach]:
     yield from _simulate_plan_and_audit(folder, schedule)
     for stop in (signal.SIGINT, signal.SIGTERM, signal.SIGKILL):
         yield from _run_until(folder, mesh, stop)
+    yield from _run_twice_on_one_store(folder / "resumed", mesh)
+    yield from _demo(folder)
+
+
+def check_resumed(earlier: Record, later: Record) -> Iterator[Breach]:
+    """`later` ran on the store that `earlier` left."""
+    last = max(earlier.plans)
+    if (lowest := min(*later.plans, later.sent["epoch"].min())) < last:
+        yield Breach("2 state-goes-on", f"epoch {lowest} follows a run that reached {last}")
+    elif later.plans.get(last, earlier.plans[last]) != earlier.plans[last]:
+        yield Breach("2 state-goes-on", f"epoch {last} has another plan in the later run")
 
 
 def _call(folder, *words, program=COMMAND):
@@ -107,6 +118,30 @@ def _run_until(folder, mesh, stop):
             yield Breach("run stops-everything", f"after {stop.name}: {left[:3]}")
         if stop != signal.SIGKILL and (code != 0 or not (launch.record / "report.json").exists()):
             yield Breach("run exit-code", f"{code} after {stop.name}")
+
+
+def _run_twice_on_one_store(folder, mesh):
+    """Heavy loss makes the first run commit more than its first plan."""
+    write_inputs(folder, mesh, {"seconds": 8}, [{"at": 1, "do": "loss", "rate": 0.3}])
+    records = []
+    for out in ("earlier", "later"):
+        with Launch(folder, *SCENARIO[1:], "--state", "store", "--encoding", "replay", record=out) as launch:
+            if code := launch.launcher.wait(PATIENCE_S):
+                yield Breach("run exit-code", f"{code} for {launch.record}")
+                return
+        records.append(Record(launch.record))
+        yield from judge(records[-1])[0]
+    if len(records[0].plans) < 2:
+        yield Breach("checker needs a second epoch", "a store that began afresh would look the same")
+    yield from check_resumed(*records)
+
+
+def _demo(folder):
+    words = "demo", "--relays", "40", "--seconds", "5", "--encoding", "replay", "--out", "demo"
+    if (ended := _call(folder, *words)).returncode:
+        yield Breach("demo exit-code", f"{ended.returncode}: {ended.stderr[-300:]}")
+    else:
+        yield from judge(Record(folder / "demo"))[0]
 
 
 def _get(url):

@@ -11,11 +11,12 @@ import numpy as np
 import pytest
 
 from tests.outside.city import draw_city
+from tests.outside.commands import check_resumed
 from tests.outside.crowd import Viewer, draw_crowd
 from tests.outside.disasters import DISASTERS, RECOVERY_S
 from tests.outside.draw import FIRST_DISASTER_SEED, draw_trial
 from tests.outside.hearing import Hearing
-from tests.outside.lifeboat import check_lifeboat
+from tests.outside.lifeboat import check_lifeboat, check_relaunches
 from tests.outside.orders import check_orders
 from tests.outside.record import Record, World
 from tests.outside.schedule import EPISODES, Schedule, draw_schedule
@@ -302,6 +303,35 @@ def test_a_lifeboat_needs_a_cause_and_a_reason_to_stay(sound, faults, clauses):
     record.plans[99] = {"relays": {name: {"slots": [[slot]]} for slot, name in enumerate(RELAYS)}}
     record.sent["epoch"][record.sent["frame"] >= 100] = 99
     assert {breach.clause for breach in check_lifeboat(record, World(record))} == clauses
+
+
+@pytest.mark.parametrize(
+    ("links", "unlit", "blamed"),
+    [
+        ([["a", "b"], ["b", "c"]], [B], True),
+        ([["a", "b"], ["c", "d"]], [B], False),
+        ([["a", "b"], ["b", "c"]], [B, B + 1], False),
+    ],
+)
+def test_one_relay_alone_may_not_launch_the_lifeboat_twice(sound, links, unlit, blamed):
+    record = copy.deepcopy(sound)
+    record.events = [{"frame": 90, "do": "loss", "rate": 0.8, "links": links}]
+    world, frame = World(record), record.sent["frame"]
+    for epoch, start, layers in ((97, 200, 1), (98, 400, 2), (99, 600, 1)):
+        record.plans[epoch] = {"relays": {"gate": {"slots": [[0], [1, 2]][:layers]}}}
+        record.sent["epoch"][frame >= start] = epoch
+    dark = np.zeros_like(world.live)
+    dark[unlit, 150:250] = True
+    assert bool(list(check_relaunches(record, world, dark))) == blamed
+
+
+def test_a_later_run_on_the_same_store_may_neither_go_back_nor_change_the_last_plan(sound):
+    later, last = copy.deepcopy(sound), max(sound.plans)
+    assert [breach.clause for breach in check_resumed(sound, later)] == ["2 state-goes-on"]
+    later.plans, later.sent["epoch"][:] = {last: later.plans[last]}, last
+    assert list(check_resumed(sound, later)) == []
+    later.plans[last]["relays"]["gate"]["slots"].pop()
+    assert [breach.clause for breach in check_resumed(sound, later)] == ["2 state-goes-on"]
 
 
 def clauses_of_orders(sound, orders, events):

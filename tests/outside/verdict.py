@@ -5,7 +5,7 @@ from pathlib import Path
 from .airtime import check_airtime
 from .figures import check_figures, recompute
 from .hearing import LEAST_BUDGET_SHARE, Hearing
-from .lifeboat import check_lifeboat, lifeboat_figures
+from .lifeboat import check_lifeboat, check_relaunches, lifeboat_figures
 from .orders import check_orders
 from .record import Breach, Record, World, read_lines
 from .service import Service
@@ -23,6 +23,7 @@ def judge(record: Record, trial: Path | None = None) -> tuple[list[Breach], dict
         *hearing.breaches(),
         *service.breaches(),
         *check_lifeboat(record, world),
+        *check_relaunches(record, world, service.dark),
         *check_figures(record, world, service, figures),
     ]
     figures |= {

@@ -80,6 +80,8 @@ A hub with one slot at 2% loss for 120 s, two seeds each:
 
 The arithmetic puts the edge at 10. I considered giving up the floor only once a hub says that it is swamped, which would cost nothing on a dry night. But
 that hiccup can follow straight on from a failure's outage, and the plain rule changed no default plan of six shared and eight generated hub cities.
+In a cramped one it does cost a layer with no loss at all (6.0 to 3.6 Mbps, in 33 slots). An independent check also found 13 of 515 such meshes
+that never settled: an improvement won the floor, the hub took it back, and the leftovers counted as a gain. Only a higher floor counts now.
 
 ## Hubs' upper layers
 

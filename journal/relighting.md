@@ -40,6 +40,10 @@ I had chosen 1.5 so that a city like lantern-bay would behave as before. It laun
 tail, so it is 1.9. Then each older trigger was switched off alone. Without the one for returning districts, 285 runs came out no worse, and it is gone.
 Without the one for rebooted relays a blip took 3.2 s, and it stays.
 
+I also exempted this trigger from the rule that one relay may cause a launch only once in 30 s, so that a second disaster would get a
+lifeboat as promptly as the first. An independent check found the price: in a ring with a long lease, one roof at 80% loss launched five a minute, and
+the worst-served rate fell from 5.1 to 2.0 Mbps. The rule is back, and such a roof now launches none.
+
 ## The clock, again
 
 What was left in the standard radio was one kind of run: everything reboots, in a city over 50 hops deep. Beyond 15 hops the front moved at

@@ -1,9 +1,11 @@
 """Hubs whose listeners hear no other sender."""
 
+import random
+
 import pytest
 from msgspec.structs import replace
 
-from lanterncast.model.mesh import AccessPoint, Layer, Mesh, Radio, Site, link
+from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Layer, Mesh, Radio, Site, link
 from lanterncast.model.plan import Conditions, Plan, Row
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import score
@@ -89,3 +91,30 @@ def test_a_hub_whose_leaves_return_gets_its_slot_in_the_same_repair():
     mesh, plan = by_hand({(0, 1), *((1, leaf) for leaf in range(2, 20))}, {0: (0,), 1: (1,)}, 20)
     job = PlanJob("repair", plan, Conditions.of(mesh), 0, planned_round=mesh.links_at(range(2, 20)))
     assert base_slots(run_job(mesh, job, PlannerOptions()).plan)[1] == 2
+
+
+def town_with_hubs(seed):
+    """A few linked roofs, up to three of them with a crowd of leaves, in a frame that is seldom enough."""
+    chance = random.Random(seed)
+    roofs = chance.randint(2, 14)
+    places = [(chance.uniform(0, 2500), chance.uniform(0, 800)) for _ in range(roofs)]
+    links = {link(roof, chance.randrange(roof)) for roof in range(1, roofs)}
+    for hub in chance.sample(range(roofs), min(3, roofs)):
+        for _ in range(chance.randint(6, 40)):
+            links.add(link(hub, len(places)))
+            places.append(tuple(at + chance.uniform(-900, 900) for at in places[hub]))
+    sites = tuple(Site(f"r{k}", *place, gateway=k == 0) for k, place in enumerate(places))
+    points = tuple(AccessPoint(f"ap{k}", k, chance.randint(1, 5)) for k in range(len(sites)))
+    return Mesh(
+        "hubs", Radio(slots=chance.randint(20, 50)), DEFAULT_LAYERS, sites, tuple(sorted(links)), points
+    )
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_improvements_settle_although_a_hubs_slot_costs_the_floor(seed):
+    mesh = town_with_hubs(seed)
+    conditions, options = Conditions.of(mesh), PlannerOptions(first_steps=5)
+    plans = [run_job(mesh, PlanJob("first", None, conditions, 0), options).plan]
+    for step in range(12):
+        plans.append(run_job(mesh, PlanJob("improve", plans[-1], conditions, step), options).plan)
+    assert plans[-1] is plans[-5]

@@ -4,7 +4,6 @@ import pytest
 from msgspec.structs import replace
 
 from lanterncast.maps.generate import generate_city
-from lanterncast.model.mesh import link
 from lanterncast.model.plan import Conditions
 from lanterncast.protocol.beliefs import Beliefs
 from lanterncast.protocol.cable import Commit, DarkFact, LinkFact, Report
@@ -94,11 +93,17 @@ def test_a_stranded_relay_waits_for_repairs_only_while_two_leases_still_fit(leas
     assert bridge.calls(*cut_off_from_senders(bridge.commit.plan), frames=1)
 
 
-def test_a_relay_that_the_planner_could_not_serve_does_not_call_for_it():
+def test_a_relay_that_stays_stranded_gets_it_once_in_half_a_minute():
+    bridge = Bridge(lease_frames=100)
+    assert bridge.calls(*cut_off_from_senders(bridge.commit.plan))
+    assert not bridge.calls(frames=2900)
+    assert bridge.calls(frames=200)
+
+
+def test_a_stranded_relay_with_only_poor_links_left_does_not_call_for_it():
     bridge = Bridge(lease_frames=100)
     cuts = cut_off_from_senders(bridge.commit.plan)
-    known = frozenset(link(fact(0).origin, fact(0).low) for fact in cuts)
-    bridge.commit = replace(bridge.commit, down_links=known)
+    bridge.calls(*poor(MESH.links_at([cuts[0](0).origin])))
     assert not bridge.calls(*cuts, frames=200)
 
 

@@ -28,7 +28,7 @@ def add_settings(parser: argparse.ArgumentParser, plan_seconds: float | None = N
         help="replay encodes a clip once and loops it (default: live on 4 cores or more)",
     )
     parser.add_argument("--method", choices=METHODS, default="search", help="the planner, or a baseline")
-    parser.add_argument("--no-reserve", action="store_true", help="hold back no airtime for failures")
+    parser.add_argument("--no-reserve", action="store_true", help="hold back no standbys or spare slots")
     parser.add_argument(
         "--plan-seconds",
         type=between(float, 0.01, 3600),

@@ -24,7 +24,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--out", type=Path, required=True, metavar="DIR", help="a new folder for the record")
     parser.add_argument("--seed", type=int, help="instead of the scenario's seed")
     parser.add_argument("--method", choices=METHODS, default="search", help="how to plan (default: search)")
-    parser.add_argument("--no-reserve", action="store_true", help="hold back no airtime for failures")
+    parser.add_argument("--no-reserve", action="store_true", help="hold back no standbys or spare slots")
     parser.add_argument("--steps", type=int, help="the search's budget for the first plan")
     parser.add_argument("--plan", type=Path, metavar="FILE", help="start from this plan instead of searching")
     parser.add_argument(

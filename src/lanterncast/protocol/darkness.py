@@ -49,27 +49,29 @@ class Darkness:
             return False
         recent = frame - self._frames(RECOVERY_S)
         self.lately = {relay: span for relay, span in self.lately.items() if span[1] > recent}
-        if self._overdue(frame, newest):
-            return True
-        victims = {r for r in self._unexplained(frame, newest) if self._excused_until.get(r, 0) <= frame}
+        victims = self._overdue(frame, newest) | self._unexplained(frame, newest)
+        if 0 < len(victims) < DISTRICT_RELAYS:
+            broken = self._beliefs.broken_links
+            poor_or_broken = broken | self._beliefs.poor_links()
+            victims -= self._mesh.hops(broken).keys() - self._mesh.hops(poor_or_broken).keys()
+        victims = {relay for relay in victims if self._excused_until.get(relay, 0) <= frame}
         self._excused_until |= dict.fromkeys(victims, frame + self._frames(EXCUSED_S))
         return bool(victims)
 
     def _overdue(self, frame: int, newest: Commit) -> set[int]:
-        """Those that need a repair too late for two tries, unless the planner knew and could not help."""
-        broken, plan = self._beliefs.broken_links, newest.plan
+        """Those that need a repair too late for two tries."""
+        broken = self._beliefs.broken_links
         if broken is self._broken and not self._anyone_stranded:
             return set()
-        dark = stranded(self._mesh, plan, broken)
+        dark = stranded(self._mesh, newest.plan, broken)
         self._broken, self._anyone_stranded, self._look_at = broken, bool(dark), frame + self._frames(LOOK_S)
         for relay in dark:
             self.lately[relay] = (self.lately[relay][0] if relay in self.lately else frame, frame)
         patience = self._frames(TWO_TRIES_S) - 2 * newest.lease_frames
-        overdue = {relay for relay in dark if frame - self.lately[relay][0] >= patience}
-        return overdue and overdue - set(stranded(self._mesh, plan, newest.down_links))
+        return {relay for relay in dark if frame - self.lately[relay][0] >= patience}
 
     def _unexplained(self, frame: int, newest: Commit) -> set[int]:
-        """Those that say they are dark, when no reported failure, poor link or want of video says why."""
+        """Those that say they are dark, when no reported failure or want of video says why."""
         beliefs, plans, transit = self._beliefs, self._plans, self._frames(TRANSIT_S)
         if not plans or plans[-1][1].epoch != newest.plan.epoch:
             plans.append((frame, newest.plan))
@@ -82,8 +84,5 @@ class Darkness:
         said = beliefs.dark_since(max(self._believe_from, frame - transit), twice=twice) - self.lately.keys()
         if not said:
             return said
-        self._look_at, broken = frame + self._frames(LOOK_S), beliefs.broken_links
-        said -= set(stranded(self._mesh, plans[0][1], broken))
-        if not said or len(said) >= DISTRICT_RELAYS:
-            return said
-        return said - (self._mesh.hops(broken).keys() - self._mesh.hops(broken | beliefs.poor_links()).keys())
+        self._look_at = frame + self._frames(LOOK_S)
+        return said - set(stranded(self._mesh, plans[0][1], beliefs.broken_links))

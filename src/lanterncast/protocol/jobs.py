@@ -84,7 +84,7 @@ def _with_headroom(mesh: Mesh, plan: Plan, job: PlanJob) -> Plan:
     roomy = with_headroom(mesh, plan, conditions)
     if job.kind == "improve" and job.plan and roomy is not plan:
         wanted, got, had = (score(mesh, each, conditions) for each in (plan, roomy, job.plan))
-        if got.floor < wanted.floor and got.short >= had.short:  # It only traded a hub's slot for the floor.
+        if got.floor < wanted.floor and got.floor <= had.floor:  # It only traded a hub's slot for the floor.
             return with_headroom(mesh, without_loans(mesh, job.plan), conditions)
     return roomy
 

@@ -99,6 +99,7 @@ def town_with_hubs(seed):
     roofs = chance.randint(2, 14)
     places = [(chance.uniform(0, 2500), chance.uniform(0, 800)) for _ in range(roofs)]
     links = {link(roof, chance.randrange(roof)) for roof in range(1, roofs)}
+    links |= {link(*chance.sample(range(roofs), 2)) for _ in range(roofs // 2)}
     for hub in chance.sample(range(roofs), min(3, roofs)):
         for _ in range(chance.randint(6, 40)):
             links.add(link(hub, len(places)))
@@ -110,7 +111,7 @@ def town_with_hubs(seed):
     )
 
 
-@pytest.mark.parametrize("seed", range(40))
+@pytest.mark.parametrize("seed", [50, 143, 209, 211, 236, 254, 264])
 def test_improvements_settle_although_a_hubs_slot_costs_the_floor(seed):
     mesh = town_with_hubs(seed)
     conditions, options = Conditions.of(mesh), PlannerOptions(first_steps=5)

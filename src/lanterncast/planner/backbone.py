@@ -24,6 +24,8 @@ SEARCH_LIMIT = 256
 """A relay keeps its level if this many senders show no way round it."""
 HANDOVER_LIMIT = 12
 """The same when it hands its level on: then the way round is close by, or almost surely missing."""
+UNCHECKED_HANDOVERS = 16
+"""About one handover in 200 opens a ring, so they are checked this many at a time, and undone together."""
 LUCK = np.round(-np.log((np.arange(1024) + 0.5) / 1024) * 256).astype(np.int64)
 """Quantiles of the exponential distribution, in 256ths: how far uphill a move may go."""
 
@@ -74,10 +76,19 @@ def anneal(
     focus = np.flatnonzero(free)
     near_riser = np.full(size, -1)
     scratch = np.zeros((4, size + 2), np.int64)
-    # While all of these still send the rings' layer, the exposure is no higher than this.
-    measured = level >= rings.layer
-    exposed = exposure(rings.links, measured, rings.tolerated) if rings.layer else 0
-    for move in range(moves):
+    checked, unchecked = level.copy(), 0
+    exposed = exposure(rings.links, level >= rings.layer, rings.tolerated) if rings.layer else 0
+    for move in range(moves + 1):
+        if unchecked and (unchecked == UNCHECKED_HANDOVERS or move == moves):
+            now = exposure(rings.links, level >= rings.layer, rings.tolerated)
+            if now > exposed:
+                for relay in np.flatnonzero(level != checked):
+                    _load(crowds, relay, costs.weight[checked[relay]] - costs.weight[level[relay]])
+                    level[relay] = checked[relay]
+                    _announce(links, gateway, level, top, relay, best, second)
+            checked[:], exposed, unchecked = level, min(now, exposed), 0
+        if move == moves:
+            break
         faller = riser = focus[roll(dice, len(focus))]
         kind = roll(dice, 8)
         if kind < 3:
@@ -135,23 +146,32 @@ def anneal(
                 level[faller] = low
             limit = SEARCH_LIMIT if riser < 0 else HANDOVER_LIMIT
             sound = faller < 0 or _still_joined(links, gateway, level, faller, was, scratch, limit)
-            if sound and faller >= 0 and low < rings.layer and measured[faller]:
-                sends = level >= rings.layer
-                now = exposure(rings.links, sends, rings.tolerated)
-                sound = now <= exposed
-                if sound:
-                    measured, exposed = sends, now
+            if sound and faller >= 0 and low < rings.layer <= checked[faller]:
+                if riser >= 0:
+                    unchecked += 1
+                else:
+                    now = exposure(rings.links, level >= rings.layer, rings.tolerated)
+                    sound = now <= exposed
+                    if sound:
+                        checked[:], exposed, unchecked = level, now, 0
             if sound:
                 for moved in (faller, riser):
                     if moved >= 0:
-                        for edge in range(links.start[moved], links.start[moved + 1]):
-                            _listen(links, gateway, level, top, links.to[edge], best, second)
+                        _announce(links, gateway, level, top, moved, best, second)
                 continue
             level[faller] = was
             if riser >= 0:
                 level[riser] = low
         _load(crowds, faller, fall)
         _load(crowds, riser, -rise)
+
+
+@native_borrowing
+def _announce(
+    links: Graph, gateway: Flags, level: Ints, top: int, moved: int, best: Ints, second: Ints
+) -> None:
+    for edge in range(links.start[moved], links.start[moved + 1]):
+        _listen(links, gateway, level, top, links.to[edge], best, second)
 
 
 @native_borrowing

@@ -5,6 +5,7 @@ Where slots run out, the relays nearby are given a margin, which makes their cro
 """
 
 import copy
+from typing import NamedTuple
 
 import numpy as np
 
@@ -14,15 +15,23 @@ from lanterncast.planner.graphs import Dice, Flags, Ints
 from lanterncast.planner.schedule import Schedule
 from lanterncast.planner.slots import fill_slots
 
-PHASES = ((HEAT, 8), (HEAT // 8, 1), (HEAT // 8, 1))
-"""Heat and sweeps. Each phase begins by looking for crowds that the one before has overfilled."""
+COOLING = ((HEAT // 8, 1), (HEAT // 8, 1))
+"""Heat and sweeps of a step's last phases. Each begins by looking for crowds that are newly overfilled."""
 MOVES_PER_RELAY = 10
 """In a sweep. After each, the price of every overfilled crowd rises."""
-FIRST_PRICE, STUCK_PRICE = 10, 60
+FIRST_PRICE = 10
 """In rises."""
 PRICE_MEMORY_STEPS = 25
 FIRST_MARGIN_PERCENT, MOST_MARGIN_PERCENT = 4, 10
 MARGIN_MEMORY_STEPS = 12
+
+
+class Pace(NamedTuple):
+    heat: int = HEAT
+    sweeps: int = 8
+    """At that heat, before a step cools."""
+    stuck_price: int = 60
+    """In rises."""
 
 
 class Annealer:
@@ -36,6 +45,7 @@ class Annealer:
         self.stuck: Flags = np.zeros(0, bool)
         """The crowds that stay overfilled however dear they are."""
         self.rings = Rings(self.problem.reach)
+        self.pace = Pace()
         self.steps = 0
 
     def twin(self, dice: Dice) -> "Annealer":
@@ -52,14 +62,14 @@ class Annealer:
             self.margin -= self.margin > 0
         links, gateway = self.problem.links, self.problem.gateway
         moves = MOVES_PER_RELAY * int(np.count_nonzero(free))
-        for heat, sweeps in PHASES:
+        for heat, sweeps in ((self.pace.heat, self.pace.sweeps), *COOLING):
             load = self.problem.weight[self.level]
             crowds = self.pool.refresh(load, self.room - self.margin, free, FIRST_PRICE * rise, self.dice)
             for _ in range(sweeps):
                 anneal(links, gateway, costs, self.rings, crowds, self.level, free, self.dice, heat, moves)
                 crowds.price[:] += rise * (crowds.excess > 0)
         self.overfilled = crowds.excess > 0
-        self.stuck = self.overfilled & (crowds.price >= STUCK_PRICE * rise)
+        self.stuck = self.overfilled & (crowds.price >= self.pace.stuck_price * rise)
         crowds.price[:] -= crowds.price // PRICE_MEMORY_STEPS + FIRST_PRICE * rise * self.stuck
 
     def excess(self) -> Ints:

@@ -15,7 +15,8 @@ from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions, Plan
 from lanterncast.model.score import received_layers
 from lanterncast.planner.backbone import Rings
-from lanterncast.planner.graphs import Dice, Floats, Ints, new_dice
+from lanterncast.planner.branching import Branching
+from lanterncast.planner.graphs import Dice, Floats, new_dice
 from lanterncast.planner.local.dependence import dependants, exposure
 from lanterncast.planner.local.table import links_of, table_of, without
 from lanterncast.planner.ordering import to_plan
@@ -24,14 +25,13 @@ from lanterncast.planner.repair import repair
 from lanterncast.planner.replan import replan
 from lanterncast.planner.reserve import add_standbys, ring_tolerance
 from lanterncast.planner.schedule import Schedule
-from lanterncast.planner.spread import Spread
 from lanterncast.planner.turns import Turns
 
-STEPS = 40
+STEPS = 150
+FOR_ALL_ROUNDS = 40
 TOP_UP_STEPS = 5
 MEAN_WORTH, MOST_TOTAL_WORTH = 0.6, 200
 """Of the claims, in access points. With more, the annealer holds on to branches that cannot fit."""
-FIRST_BRANCHES = 10
 STANDBY_COLOURS = (5, 8)
 """Room for so many standbys in one place is left out of the search: first little, then more if need be."""
 MOST_EXPOSED_SHARE = 0.04
@@ -60,7 +60,9 @@ def next_shift(
     shares = np.asarray(claims) * served
     if not 0 < floor < problem.top or not shares.any():
         return plan
-    if for_all := replan(mesh, plan, conditions, floor + 1, rounds=STEPS, seed=seed, reserve=reserve):
+    if for_all := replan(
+        mesh, plan, conditions, floor + 1, rounds=FOR_ALL_ROUNDS, seed=seed, reserve=reserve
+    ):
         return for_all
     shares = shares / shares.sum()
     enough = shares[received > floor].sum() + LEAST_GAIN_SHARE
@@ -109,9 +111,8 @@ def _search(running: Schedule, floor: int, shares: Floats, reserved_slots: int, 
     rings = Rings(problem.reach, floor if reserved_slots and size > MOST_AT_STAKE else 0, MOST_AT_STAKE)
     if rings.layer:
         add_standbys(start, floor, dice, tolerated=MOST_AT_STAKE)
-    spread = Spread(start, floor + 1, worth, np.zeros_like(start.level), barred, dice)
+    spread = Branching(start, floor + 1, worth, barred, dice)
     spread.annealer.rings = rings
-    _raise_paths(problem, spread.annealer.level, floor, np.argsort(-shares, kind="stable")[:FIRST_BRANCHES])
     spread.anneal(np.arange(STEPS) / STEPS)
     if reserved_slots:
         add_standbys(spread.best, 1, dice)
@@ -119,17 +120,6 @@ def _search(running: Schedule, floor: int, shares: Floats, reserved_slots: int, 
     spread.annealer.barred = problem.barred
     spread.top_up(range(TOP_UP_STEPS))
     return spread.best
-
-
-def _raise_paths(problem: Problem, level: Ints, floor: int, ends: Ints) -> None:
-    """Adds a layer along the backbone to each end, fit or not. The annealer would not cross to them alone."""
-    hops = problem.hops(level, floor)
-    for relay in ends.tolist():
-        while hops[relay] > 0:
-            near = problem.links.around(relay)
-            near = near[(level[near] >= floor) & (hops[near] == hops[relay] - 1)]
-            relay = int(near[level[near].argmax()])
-            level[relay] = floor + 1
 
 
 def _exposed_share(schedule: Schedule) -> float:

@@ -53,11 +53,12 @@ class Spread:
         for into in steps:
             if not self.record:
                 return
+            free = self._begin_step()
             value = FIRST_VALUE + (LAST_VALUE - FIRST_VALUE) * into
             missing = np.outer(self.gain * value, levels < layer).astype(np.int64)
             hearing = np.where(levels < self.needs[:, None], FORBIDDEN, missing)
             annealer.step(
-                Costs(hearing, sending, problem.weight, choices), 1 + int(value / (7 * added)), problem.joined
+                Costs(hearing, sending, problem.weight, choices), 1 + int(value / (7 * added)), free
             )
             if annealer.stuck.any():
                 self._unstick()
@@ -76,6 +77,10 @@ class Spread:
             untried[relay] = False
             best.squeeze_in([relay], self.layer, annealer.barred, annealer.dice)
         self.best, self.record = best, self._missed(best.level)
+
+    def _begin_step(self) -> Flags:
+        """Returns the relays that may move in it."""
+        return self.problem.joined
 
     def _unstick(self) -> None:
         """Cuts the layer back in stuck crowds. One with nothing to cut can only be short of margin."""

@@ -1,0 +1,59 @@
+"""A spread that lays branches of its layer, takes up those that jam, and lays them again another way.
+
+The annealer alone grows a layer a relay at a time, so it never crosses to a distant claim, and a trunk that
+it loses at a bottleneck grows back through the same one.
+"""
+
+import numpy as np
+
+from lanterncast.planner.annealer import Pace
+from lanterncast.planner.backbone import HEAT
+from lanterncast.planner.graphs import Dice, Flags
+from lanterncast.planner.local.reach import best_path
+from lanterncast.planner.schedule import Schedule
+from lanterncast.planner.spread import Spread, Worth
+
+PACE = Pace(heat=13 * HEAT // 10, sweeps=3, stuck_price=20)
+"""Short steps that soon give up on a jam, since another way is tried at once."""
+BRANCHES_PER_STEP = 2
+NEW_SENDER_COST = 1.7
+"""Against giving the layer to a relay that sends all those below it."""
+CROWDING_POWER = 5
+JAM_COST = 0.5
+"""Added to a relay's cost, as a share of it, each time that it is in a stuck crowd."""
+
+
+class Branching(Spread):
+    def __init__(self, start: Schedule, layer: int, worth: Worth, barred: Flags, dice: Dice) -> None:
+        super().__init__(start, layer, worth, np.zeros_like(start.level), barred, dice)
+        self.annealer.pace = PACE
+        self._jams = np.zeros_like(start.level)
+
+    def _begin_step(self) -> Flags:
+        """Lays branches, fit or not. Only relays beside a jam move, and in every other step beside the layer."""
+        problem, annealer = self.problem, self.annealer
+        for _ in range(BRANCHES_PER_STEP):
+            self._lay_branch()
+        pool, load = annealer.pool, problem.weight[annealer.level]
+        busy = pool.inside(pool.excess(load, annealer.room - annealer.margin) > 0)
+        if annealer.steps % 2 == 0:
+            busy |= annealer.level >= self.layer
+        free = (busy | problem.adjacency @ busy) & problem.joined
+        return free if annealer.steps and free.any() else problem.joined
+
+    def _lay_branch(self) -> None:
+        problem, level = self.problem, self.annealer.level
+        crowding = problem.mesh.interference @ problem.weight[level] + problem.weight[self.layer]
+        cost = (crowding / crowding.mean()) ** CROWDING_POWER * (1 + JAM_COST * self._jams)
+        cost[level < self.layer - 1] *= NEW_SENDER_COST
+        hops, worth = problem.hops(level, self.layer), (self.gain * HEAT).astype(np.int64)
+        level[best_path(problem.reach, hops >= 0, level >= self.layer, cost, worth, hops)] = self.layer
+
+    def _unstick(self) -> None:
+        """A crowd that is over only its margin loses some of that instead: cutting a trunk costs far more."""
+        annealer = self.annealer
+        self._jams += annealer.pool.inside(annealer.stuck)
+        fits = annealer.stuck & (annealer.excess() <= 0)
+        annealer.margin -= annealer.pool.inside(fits) & (annealer.margin > 0)
+        annealer.stuck &= ~fits
+        super()._unstick()

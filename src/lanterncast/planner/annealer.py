@@ -15,8 +15,7 @@ from lanterncast.planner.graphs import Dice, Flags, Ints
 from lanterncast.planner.schedule import Schedule
 from lanterncast.planner.slots import fill_slots
 
-COOLING = ((HEAT // 8, 1), (HEAT // 8, 1))
-"""Heat and sweeps of a step's last phases. Each begins by looking for crowds that are newly overfilled."""
+COOLING = (HEAT // 8, 1)
 MOVES_PER_RELAY = 10
 """In a sweep. After each, the price of every overfilled crowd rises."""
 FIRST_PRICE = 10
@@ -27,9 +26,8 @@ MARGIN_MEMORY_STEPS = 12
 
 
 class Pace(NamedTuple):
-    heat: int = HEAT
-    sweeps: int = 8
-    """At that heat, before a step cools."""
+    phases: tuple[tuple[int, int], ...] = ((HEAT, 8), COOLING, COOLING)
+    """Heat and sweeps. Each phase begins by looking for crowds that the one before has overfilled."""
     stuck_price: int = 60
     """In rises."""
 
@@ -62,7 +60,7 @@ class Annealer:
             self.margin -= self.margin > 0
         links, gateway = self.problem.links, self.problem.gateway
         moves = MOVES_PER_RELAY * int(np.count_nonzero(free))
-        for heat, sweeps in ((self.pace.heat, self.pace.sweeps), *COOLING):
+        for heat, sweeps in self.pace.phases:
             load = self.problem.weight[self.level]
             crowds = self.pool.refresh(load, self.room - self.margin, free, FIRST_PRICE * rise, self.dice)
             for _ in range(sweeps):

@@ -27,10 +27,10 @@ from lanterncast.planner.reserve import add_standbys, ring_tolerance
 from lanterncast.planner.schedule import Schedule
 from lanterncast.planner.turns import Turns
 
-STEPS = 150
+STEPS = 100
 FOR_ALL_ROUNDS = 40
 TOP_UP_STEPS = 5
-MEAN_WORTH, MOST_TOTAL_WORTH = 0.6, 200
+MEAN_WORTH, MOST_TOTAL_WORTH = 0.6, 80
 """Of the claims, in access points. With more, the annealer holds on to branches that cannot fit."""
 STANDBY_COLOURS = (5, 8)
 """Room for so many standbys in one place is left out of the search: first little, then more if need be."""

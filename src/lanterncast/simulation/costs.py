@@ -27,7 +27,7 @@ JOB_S = {
     "lifeboat": (0.02, 0.06),
     "improve": (0.12, 0.25),
     "replan": (0.0, 1.5),
-    "shift": (0.3, 8.0),
+    "shift": (0.6, 3.5),
     "renewal": (1.5, 6.0),
 }
 """Once, and for each thousand relays."""

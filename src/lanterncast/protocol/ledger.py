@@ -3,8 +3,8 @@
 Invariant: the ledger only steers, so an empty or a wrong one costs fairness and never a promise. Followers
 keep one too, from the same asks and commits, and a new leader goes on from its own.
 
-Asks are reported by relay, so a relay's debt grows while any of its access points is short. That is at
-least what its worst-served access point has missed.
+A relay reports how many of its access points ask for each layer, but not which. So one debt is kept for
+those that ask alike, and an access point that changes its ask takes that debt to its new group.
 """
 
 import numpy as np
@@ -18,10 +18,10 @@ from lanterncast.protocol.cable import Commit
 LONGEST_ENTRY_S = 0.5
 """A controller that has been away for longer does not know who was short meanwhile."""
 DEBT_HALF_LIFE_S = 300.0
-URGENCY_S = 5.0
-"""A relay that has waited this much longer than another has e times its claim."""
+URGENCY_S = 3.0
+"""An access point that has waited this much longer than another has e times its claim."""
 IDLE_CLAIM = 0.25
-"""What is left of a claim while nobody at the relay asks for more than the floor."""
+"""What is left of a claim while its access point asks for no more than the floor."""
 MOST_CHANGES = 3
 """Unasked, at one relay, in `CHANGES_WINDOW_S`. The limit is 4 in 60 s."""
 CHANGES_WINDOW_S = 62.0
@@ -45,7 +45,9 @@ class Ledger:
         self._received: Ints = np.zeros(size, np.int64)
         self._had: Ints = np.zeros(size, np.int64)
         """The most layers that each relay has had since its ask was last below them."""
-        self._debt_mbit = np.zeros(size)
+        self._groups = self._count_asks()
+        self._debt_mbit = np.zeros(self._groups.shape)
+        """By relay and ask, as `_groups` is."""
         self._steady_at: Ints = np.zeros((size, MOST_CHANGES), np.int64)
         """For each relay, when each of its latest changes leaves the window, soonest first."""
         self._floor = self._floor_held_at = self._aftermath_until = 0
@@ -58,11 +60,11 @@ class Ledger:
         """Brings the account up to this frame and commit."""
         seconds = min((frame - self._entered_at) * self._mesh.radio.frame_ms / 1000, LONGEST_ENTRY_S)
         self._entered_at = frame
-        self._asked[:] = 0
-        np.maximum.at(self._asked, self._homes, np.array(self._beliefs.asks, np.int64))
-        short = (self._received > 0) & (self._received < self._asked)
+        self._regroup(self._count_asks())
+        asks = np.arange(self._groups.shape[1]) * (self._groups > 0)
+        self._asked, has = asks.max(axis=1), self._received[:, None]
         self._debt_mbit *= 0.5 ** (seconds / DEBT_HALF_LIFE_S)
-        self._debt_mbit += seconds * short * self._missed_mbps[self._received]
+        self._debt_mbit += seconds * ((has > 0) & (has < asks)) * self._missed_mbps[has]
         self._had = np.minimum(np.maximum(self._had, self._received), self._asked)
         if self._commit is None or newest.plan.epoch != self._commit.plan.epoch:
             received = np.array(received_layers(self._mesh, newest.plan, newest.down_links))
@@ -85,11 +87,10 @@ class Ledger:
 
     def claims(self) -> tuple[float, ...]:
         """Each relay's claim on the layer above the floor."""
-        floor, wants = self._floor, self._asked > self._floor
-        served = (self._asked > 0) & (self._received > 0)
-        waited_s = self._debt_mbit / max(self._missed_mbps[floor], 1e-9)
-        urgency = np.exp(np.minimum(waited_s - waited_s[served].max(), 0) / URGENCY_S)
-        return tuple((urgency * served * np.where(wants, 1, IDLE_CLAIM)).tolist())
+        served, debt = self._groups * (self._received[:, None] > 0), self._debt_mbit
+        urgency = np.exp(np.minimum(debt - debt[served > 0].max(), 0) / self._urgency_mbit())
+        wants = np.arange(served.shape[1]) > self._floor
+        return tuple((urgency * served * np.where(wants, 1, IDLE_CLAIM)).sum(axis=1).tolist())
 
     def share_above_floor(self, received: ArrayLike | None = None) -> float:
         """Of the relays with access points, now or with these layers."""
@@ -110,6 +111,28 @@ class Ledger:
         if mended.any() or self._floor_of(received) > self._floor_of(self._received):
             return 0
         return int(self._steady_at[self._unasked_changes(received), 0].max(initial=0))
+
+    def _count_asks(self) -> Ints:
+        """By relay and ask, the access points."""
+        groups = np.zeros((len(self._mesh.relays), len(self._mesh.layers) + 1), np.int64)
+        np.add.at(groups, (self._homes, np.array(self._beliefs.asks, np.int64)), 1)
+        return groups
+
+    def _regroup(self, groups: Ints) -> None:
+        """Debts that meet are averaged as urgencies, so that a relay's whole urgency stays as it was."""
+        relays, scale = (groups != self._groups).any(axis=1), self._urgency_mbit()
+        before, after, debt = self._groups[relays], groups[relays], self._debt_mbit[relays]
+        stayed, deepest = np.minimum(before, after), debt.max(axis=1, keepdims=True)
+        urgency, left = np.exp((debt - deepest) / scale), before - stayed
+        moved = (urgency * left).sum(axis=1, keepdims=True) / left.sum(axis=1, keepdims=True)
+        mean = (urgency * stayed + moved * (after - stayed)) / np.maximum(after, 1)
+        with np.errstate(divide="ignore"):
+            self._debt_mbit[relays] = np.maximum(deepest + scale * np.log(mean), 0)
+        self._groups = groups
+
+    def _urgency_mbit(self) -> float:
+        """What is missed in `URGENCY_S` on the floor. With the top layer as the floor, on the one below."""
+        return URGENCY_S * max(float(self._missed_mbps[min(self._floor, len(self._mesh.layers) - 1)]), 1e-9)
 
     def _unasked_changes(self, received: Ints) -> NDArray[np.bool_]:
         """Falls, and rises that only undo a fall."""

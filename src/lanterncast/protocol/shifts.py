@@ -6,7 +6,7 @@ minute, unless it wins a floor. Repairs never come here.
 
 from msgspec.structs import replace
 
-from lanterncast.model.mesh import Mesh
+from lanterncast.model.mesh import Link, Mesh
 from lanterncast.model.plan import Plan
 from lanterncast.protocol.beliefs import Beliefs
 from lanterncast.protocol.cable import Commit
@@ -15,12 +15,12 @@ from lanterncast.protocol.ledger import Ledger
 
 SHIFT_S = 15.5
 """Shifts this long could not make over four changes in a minute, even with no ledger."""
-ROUNDS, SHORTEST_NIGHT_S = 2, 62.0
-"""The rota begins only with a shift so wide that others like it would go round the relays this many times
-in as long as the night has lasted so far. Until everyone has had a turn, shifts only cost the rings."""
 NARROWEST_SHARE = 0.25
+"""Of the relays. The rota begins only with a shift this wide: narrower ones take too long to go round."""
 BROKEN_SHARE = 0.7
 """A shift ends early if repairs leave its layer to less than this share of those that had it."""
+MAKESHIFT_S = 7.0
+"""A shift that was planned round a failure is narrow, so it lasts only this long once a link is back."""
 RETRY_S = (2.0, 240.0)
 """The wait after a search that found no shift worth making. It grows fourfold while they find none."""
 RENEWAL_S = 90.0
@@ -40,6 +40,8 @@ class Shifts:
         self._renew_at = self._frames(RENEWAL_S)
         self._retry_s = RETRY_S[0]
         self._running_share = 0.0
+        self._planned_round: frozenset[Link] = frozenset()
+        """The links that were down when the running shift was planned."""
         self._draft: Plan | None = None
         self._settled = False
         """The last ordinary improvement found nothing."""
@@ -51,10 +53,13 @@ class Shifts:
         if self._entered_at is None or frame - self._entered_at >= self._frames(ENTRY_S):
             self._entered_at = frame
             self._ledger.enter(frame, newest)
+            if self._planned_round - newest.down_links:
+                self._due_at = min(self._due_at, self._begun_at + self._frames(MAKESHIFT_S))
+                self._planned_round = frozenset()
 
     def due(self, frame: int) -> bool:
         ledger = self._ledger
-        ready = self._small and (self._settled or ledger.widest_share >= self._wide_share(frame))
+        ready = self._small and (self._settled or ledger.widest_share >= NARROWEST_SHARE)
         over = frame >= self._due_at or ledger.share_above_floor() < BROKEN_SHARE * self._running_share
         return ready and over and ledger.anyone_waits
 
@@ -63,7 +68,7 @@ class Shifts:
         self._ledger.enter(frame, newest)
         if self.due(frame):
             self._begun_at, self._due_at = frame, frame + self._frames(RETRY_S[0])
-            self._running_share, self._settled = 0, False
+            self._running_share, self._settled, self._planned_round = 0, False, frozenset()
             draft, self._draft = self._draft, None
             return replace(job, claims=self._ledger.claims(), draft=draft)
         if frame >= max(self._renew_at, self._ends_at):
@@ -89,7 +94,7 @@ class Shifts:
         if same and done.job.draft:
             self._due_at = frame
             return False
-        if same or max(share, self._ledger.widest_share) < self._wide_share(frame):
+        if same or max(share, self._ledger.widest_share) < NARROWEST_SHARE:
             self._due_at = frame + self._frames(self._retry_s)
             self._retry_s = min(4 * self._retry_s, RETRY_S[1])
             return False
@@ -98,8 +103,5 @@ class Shifts:
             return False
         self._due_at = self._ends_at = self._begun_at + self._frames(SHIFT_S)
         self._retry_s, self._running_share = RETRY_S[0], share
+        self._planned_round = done.job.conditions.down_links
         return True
-
-    def _wide_share(self, frame: int) -> float:
-        night = max(frame, self._frames(SHORTEST_NIGHT_S))
-        return max(NARROWEST_SHARE, ROUNDS * self._frames(SHIFT_S) / night)

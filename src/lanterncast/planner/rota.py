@@ -32,8 +32,8 @@ FOR_ALL_ROUNDS = 40
 TOP_UP_STEPS = 5
 MEAN_WORTH, MOST_TOTAL_WORTH = 0.6, 80
 """Of the claims, in access points. With more, the annealer holds on to branches that cannot fit."""
-STANDBY_COLOURS = (5, 8)
-"""Room for so many standbys in one place is left out of the search: first little, then more if need be."""
+STANDBY_COLOURS, MORE_COLOURS, COLOURS_PER_EXPOSED_SHARE = 5, 2, 20
+"""Room for so many standbys in one place is left out of the search. A second gets more, by what it lacked."""
 MOST_EXPOSED_SHARE = 0.04
 """Of the senders: those whose failure would needlessly cost some relay the base layer."""
 MOST_AT_STAKE = 100
@@ -68,12 +68,14 @@ def next_shift(
     enough = shares[received > floor].sum() + LEAST_GAIN_SHARE
     if enough > 1:
         return plan
-    for colours in STANDBY_COLOURS if reserve else (0,):
+    colours = STANDBY_COLOURS * reserve
+    for _ in range(2):
         shift = _search(running, floor, shares, colours * int(problem.weight[1]), dice)
         if shares[problem.received(shift.level) > floor].sum() < enough:
             break
-        if not reserve or _exposed_share(shift) <= MOST_EXPOSED_SHARE:
+        if not reserve or (exposed := _exposed_share(shift)) <= MOST_EXPOSED_SHARE:
             return Plan(plan.epoch, plan.cycle_frames, to_plan(shift).rows)
+        colours += MORE_COLOURS + round(COLOURS_PER_EXPOSED_SHARE * exposed)
     return plan
 
 

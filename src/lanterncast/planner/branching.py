@@ -24,13 +24,15 @@ NEW_SENDER_COST = 1.7
 CROWDING_POWER = 5
 JAM_COST = 0.5
 """Added to a relay's cost, as a share of it, each time that it is in a stuck crowd."""
+COST_SCATTER = 0.5
+"""Without it a town that is all one crowd would be tried the same way every time."""
 
 
 class Branching(Spread):
     def __init__(self, start: Schedule, layer: int, worth: Worth, barred: Flags, dice: Dice) -> None:
         super().__init__(start, layer, worth, np.zeros_like(start.level), barred, dice)
         self.annealer.pace = PACE
-        self._jams = np.zeros_like(start.level)
+        self._jams, self._chance = np.zeros_like(start.level), np.random.default_rng(dice)
 
     def _begin_step(self) -> Flags:
         """Only relays beside a jam move, and in every other step those beside the layer."""
@@ -50,6 +52,7 @@ class Branching(Spread):
         problem, level = self.problem, self.annealer.level
         crowding = problem.mesh.interference @ problem.weight[level] + problem.weight[self.layer]
         cost = (crowding / crowding.mean()) ** CROWDING_POWER * (1 + JAM_COST * self._jams)
+        cost *= self._chance.lognormal(0, COST_SCATTER, len(cost))
         cost[level < self.layer - 1] *= NEW_SENDER_COST
         cost[level >= self.layer] = 0
         start, to = (part.astype(np.int32) for part in problem.links)

@@ -106,7 +106,7 @@ def _search(running: Schedule, floor: int, shares: Floats, reserved_slots: int, 
     served = problem.asking[:, 0] > 0
     worth = np.zeros(problem.asking.shape)
     worth[served, : floor + 1] = 1
-    worth[:, floor + 1] = shares * min(MEAN_WORTH * served.sum(), MOST_TOTAL_WORTH)
+    worth[:, floor + 1] = _tilted(problem.mesh, shares) * min(MEAN_WORTH * served.sum(), MOST_TOTAL_WORTH)
     barred = problem.barred | (np.arange(start.held.shape[1]) >= problem.stream_slots - reserved_slots)
     start.refit(np.minimum(start.level, floor), problem.barred, dice)
     size = int(problem.joined.sum())
@@ -122,6 +122,15 @@ def _search(running: Schedule, floor: int, shares: Floats, reserved_slots: int, 
     spread.annealer.barred = problem.barred
     spread.top_up(range(TOP_UP_STEPS))
     return spread.best
+
+
+def _tilted(mesh: Mesh, shares: Floats) -> Floats:
+    """Leans toward one side of the city, so that the next shift is left a district and not every outskirt."""
+    places = np.array([(site.x, site.y) for site in mesh.relays])
+    outward_m = np.hypot(*(places - places[list(mesh.gateways)].mean(axis=0)).T)
+    away_m = np.hypot(*(places - places[(shares * outward_m).argmax()]).T)
+    tilted = shares * np.exp(-away_m / max(away_m.max(), 1))
+    return np.asarray(tilted / tilted.sum())
 
 
 def _exposed_share(schedule: Schedule) -> float:

@@ -2,7 +2,7 @@ import pytest
 from msgspec import structs
 
 from lanterncast.maps.generate import generate_city
-from lanterncast.model.mesh import link
+from lanterncast.model.mesh import Radio, link
 from lanterncast.model.plan import Conditions
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import heard_layers, received_layers, score
@@ -94,6 +94,18 @@ def test_shift_after_shift_no_failure_takes_the_floor_from_a_large_branch(city):
         plan, before = next_shift(mesh, plan, Conditions.of(mesh), claims, seed=seed, reserve=True), plan
         assert plan is not before
         assert at_stake(mesh, plan) <= MOST_AT_STAKE
+
+
+def test_in_a_tight_city_a_shift_reaches_most_outskirts_that_claim_it_alone():
+    mesh = generate_city(500, seed=3, radio=Radio(slots=112))
+    plan, hops = find_plan(mesh, steps=100), mesh.hops()
+    homes = sorted({point.relay for point in mesh.access_points}, key=hops.get)
+    reached = 0
+    for far in homes[-100::10]:
+        claims = [float(relay == far) + 1e-5 for relay in range(len(mesh.relays))]
+        shifted = next_shift(mesh, plan, Conditions.of(mesh), claims, seed=far, reserve=True)
+        reached += received_layers(mesh, shifted)[far] == 5
+    assert reached >= 6
 
 
 def test_an_overtaken_shift_is_given_up_if_the_failure_has_opened_its_ring(city):

@@ -9,7 +9,11 @@ from lanterncast.maps.generate import generate_city
 from lanterncast.model.mesh import Radio
 from lanterncast.model.score import received_layers, score
 from lanterncast.planner.search import find_plan
+from lanterncast.protocol.beliefs import Beliefs
+from lanterncast.protocol.cable import AllGoodFact, AskFact, LinkFact, Report
+from lanterncast.protocol.ledger import Ledger
 from lanterncast.protocol.policy import HOLD_DOWN_S
+from lanterncast.protocol.shifts import MAKESHIFT_S, SHIFT_S
 from tests.protocol.control_room import ControlRoom
 
 SECOND = 100
@@ -107,11 +111,40 @@ def test_a_city_too_tight_for_wide_shifts_keeps_its_plan_and_seldom_looks_again(
     assert len(gaps) >= 2 and all(later > 2 * earlier for earlier, later in pairwise(gaps))
 
 
-def test_narrow_shifts_begin_once_the_night_is_long_enough_for_them_to_go_round():
-    seen = watch(ControlRoom(greedy(generate_city(120, seed=2, radio=Radio(slots=100)))), 200)
+def test_shifts_that_serve_under_half_of_a_city_begin_at_once():
+    seen = watch(ControlRoom(greedy(generate_city(120, seed=2, radio=Radio(slots=100)))), 60)
     served = (seen == 5).mean(axis=1)
     assert seen.min() == 4
-    assert served[:60].max() < 0.1 and 0.25 <= served[60:].max() < 0.5
+    assert 0.25 <= served[3] <= served.max() < 0.5
+    assert (seen == 5).any(axis=0).mean() > 0.7
+
+
+@pytest.mark.parametrize("mended", [False, True])
+def test_a_shift_that_was_planned_round_a_failure_ends_early_once_that_is_over(mended):
+    room = ControlRoom(TOWN)
+    leaf = next(relay for relay, row in enumerate(room.newest.plan.rows) if not row.slots)
+    room.facts += [LinkFact(near, room.frame, leaf, leaf, (), ()) for near in TOWN.neighbours[leaf]]
+    room.wait(6 * SECOND)
+    [begun] = shift_jobs(room)
+    if mended:
+        room.facts.append(AllGoodFact(leaf, room.frame))
+    room.wait(16 * SECOND)
+    lasted_s = (shift_jobs(room)[1] - begun) / SECOND
+    assert lasted_s == pytest.approx(MAKESHIFT_S if mended else SHIFT_S, abs=1)
+
+
+def test_one_access_point_that_is_always_short_outweighs_several_that_take_turns_at_it():
+    newest, beliefs = ControlRoom(TOWN).newest, Beliefs(TOWN)
+    received, ledger = received_layers(TOWN, newest.plan), Ledger(TOWN, beliefs)
+    steady, busy, *_ = (r for r, at in enumerate(TOWN.access_points_at) if len(at) == 2 and received[r] == 4)
+    for frame in range(0, 40 * SECOND, 25):
+        # Half way, one of the busy relay's two goes from 5 layers to 1, and then the other from 2 to 5.
+        turn = [(0, 1, 0, 0, 1), (1, 1, 0, 0, 0), (1, 0, 0, 0, 1)][1 + np.sign(frame - 20 * SECOND)]
+        facts = [AskFact(steady, frame, (0, 1, 0, 0, 1), 2), AskFact(busy, frame, turn, 2)]
+        beliefs.hear(frame, Report(TOWN.gateways[0], frame, facts))
+        ledger.enter(frame, newest)
+    claims = ledger.claims()
+    assert claims[steady] > 100 * claims[busy] > 0
 
 
 def test_a_worn_plan_is_renewed_once_and_nobody_loses_a_layer_by_it():

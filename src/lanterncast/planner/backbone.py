@@ -76,16 +76,18 @@ def anneal(
     focus = np.flatnonzero(free)
     near_riser = np.full(size, -1)
     scratch = np.zeros((4, size + 2), np.int64)
+    # The exposure is no higher than `exposed` with these levels, or with any above them.
     checked, unchecked = level.copy(), 0
     exposed = exposure(rings.links, level >= rings.layer, rings.tolerated) if rings.layer else 0
     for move in range(moves + 1):
         if unchecked and (unchecked == UNCHECKED_HANDOVERS or move == moves):
             now = exposure(rings.links, level >= rings.layer, rings.tolerated)
             if now > exposed:
-                for relay in np.flatnonzero(level != checked):
-                    _load(crowds, relay, costs.weight[checked[relay]] - costs.weight[level[relay]])
-                    level[relay] = checked[relay]
-                    _announce(links, gateway, level, top, relay, best, second)
+                for relay in range(size):
+                    if level[relay] != checked[relay]:
+                        _load(crowds, relay, costs.weight[checked[relay]] - costs.weight[level[relay]])
+                        level[relay] = checked[relay]
+                        _announce(links, gateway, level, top, relay, best, second)
             checked[:], exposed, unchecked = level, min(now, exposed), 0
         if move == moves:
             break

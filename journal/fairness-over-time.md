@@ -157,7 +157,7 @@ standard error is about 0.07.
 In the two tighter cities hard constraints fitted any three relays at once about five times in six, but ten hardly ever. My reading is that the cost lies
 in the trunks out of the gateway and not in the twigs: a dozen scattered relays need as many trunks as the whole city does. With true
 debts the ordered search served 80% of the ten deepest, where the kept one serves 59% of its own ten, but the rest then set the minimum.
-These were sketches, and were never committed.
+These were sketches, and were never committed. With a better search aiming did pay: see [aiming shifts](aiming-shifts.md).
 
 ## The price, in cities on the rota
 

@@ -68,7 +68,8 @@ Fresh cities and seeds, 60 s, paired against 28c4576. Every run kept every promi
 | 8 storms, the same | 4.37 → 4.56 | +0.19 ± 0.09 | 3.39 → 3.35, 4.55 → 4.44 | 1.37 → 1.46 |
 
 lantern-bay, run last: its festival went from 3.60 to 3.87, and gave 3.60 and 3.78 with two other seeds. Its calm run of 30 s stays at 3.60.
+Its storm went from 3.28 to 3.41, and the longest outage in it from 1.20 to 1.88 s.
 
 The price is that of any rota, now paid by more cities. In large festivals the worst 5 s fell from 3.17 to 2.82 Mbps, and the most unasked
-changes a minute, failures included, rose from 2.9 to 6.3. One calm run reached the limit of 4: a change went uncounted by the ledger,
-probably because the ask before it had not been reported yet.
+changes a minute, failures included, rose from 2.9 to 6.3. One calm run of the eight, and two of four more that lasted 150 s, reached the limit of 4.
+In the one that I traced a change went uncounted by the ledger, probably because the ask before it had not been reported yet.

@@ -20,7 +20,7 @@ NARROWEST_SHARE = 0.25
 BROKEN_SHARE = 0.7
 """A shift ends early if repairs leave its layer to less than this share of those that had it."""
 MAKESHIFT_S = 7.0
-"""A shift that was planned round a failure is narrow, so it lasts only this long once a commit has a link back."""
+"""A shift that was planned round a failure is narrow, so it ends this early once a link is in use again."""
 RETRY_S = (2.0, 240.0)
 """The wait after a search that found no shift worth making. It grows fourfold while they find none."""
 RENEWAL_S = 90.0

@@ -22,7 +22,7 @@ colouring margin, while the real slots sufficed. The layer then grew back, a rel
 | Without the memory of jams | 3.86 | |
 | Without waiving margins | 3.88 | |
 | With 200 steps, not 80 | 4.13 | 1.7 |
-| Branches by the local planner's `best_path` (c421a3c), against 4.06 for aiming far | 3.90 | |
+| Branches by the local planner's `best_path` (e1f415c), against 4.06 for aiming far | 3.90 | |
 
 | Also tried | Result |
 |---|---|

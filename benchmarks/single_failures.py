@@ -1,6 +1,6 @@
 """Random single failures of a sender or a tree link, each from the same running city, each audited.
 
-    python benchmarks/single_failures.py [MESH] [--failures 200] [--no-reserve]
+    python benchmarks/single_failures.py [MESH] [--failures 200] [--no-reserve] [--settle 3]
 
 The simulation is warmed up once and forked for each failure.
 """
@@ -27,7 +27,6 @@ from lanterncast.planner.search import find_plan
 from lanterncast.protocol.jobs import PlannerOptions
 from lanterncast.simulation.simulation import Options, Simulation
 
-SETTLE_S = 3
 WATCH_S = 3.2
 warmed: Simulation
 
@@ -117,6 +116,7 @@ def main():
     parser.add_argument("mesh", nargs="?", default=Path(__file__).parent / "cities" / "lantern-bay.json")
     parser.add_argument("--failures", type=int, default=200)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--settle", type=float, default=3, help="seconds from the warm-up to the failures")
     parser.add_argument("--workers", type=int, default=os.cpu_count())
     parser.add_argument("--no-reserve", action="store_true", help="no standby senders: the controller alone")
     parser.add_argument("--each", action="store_true", help="also print a line for each failure")
@@ -125,7 +125,7 @@ def main():
     options = Options(planner=PlannerOptions(reserve=not args.no_reserve))
     warmed = Simulation(load_mesh(args.mesh), Scenario(seconds=60, seed=args.seed), Tape(), options)
     warmed.warm_up()
-    warmed.wait(SETTLE_S)
+    warmed.wait(args.settle)
     start = score(warmed.mesh, warmed.plan)
     failures = list(draw_failures(warmed, args.failures, args.seed))
     results = []

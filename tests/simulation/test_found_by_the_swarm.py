@@ -85,3 +85,7 @@ def test_a_long_branch_that_returns_while_there_is_no_majority_is_within_the_lea
         city.do("mend", links=["all"])
         city.wait(3)
         assert city.dark() == []
+
+
+def test_a_shift_that_has_reached_every_claim_lays_no_branch_to_a_dead_relay():
+    assert run_seed(231568).problems == ()

@@ -63,7 +63,8 @@ class Branching(Spread):
             return_predecessors=True,
         )
         unlit = problem.adjacency @ (self.gain * (problem.hops(level, self.layer) < 0))
-        relay = int((unlit / np.sqrt(1 + spent)).argmax())
+        merit = unlit / np.sqrt(1 + spent)
+        relay = int(merit.argmax()) if merit.any() else -1
         while relay >= 0:
             level[relay], relay = self.layer, before[relay]
 

@@ -5,7 +5,7 @@ from lanterncast.maps.generate import generate_city
 from lanterncast.model.plan import Plan, Row
 from lanterncast.protocol.cable import Commit, Committed
 from lanterncast.protocol.head_end import HeadEnd
-from lanterncast.protocol.leases import Leases
+from lanterncast.protocol.leases import Leases, Lessor
 from lanterncast.protocol.tables import Tables
 
 MESH = generate_city(2)
@@ -39,6 +39,18 @@ def test_in_a_burst_of_commits_a_sleeping_relay_still_switches_with_everyone(pha
         sleeper.frames_left(frame)
         assert sleeper.epoch == head_end.running_epoch
     assert head_end.running_epoch > 500
+
+
+def test_the_first_stamp_of_an_epoch_says_when_it_starts_even_as_the_lease_shrinks():
+    lessor, relay = Lessor(1, 0, 40, 0), Leases(0)
+    lessor.switch(2, 10, 20)
+    lessor.renew(48)
+    lessor.renew(49)
+    lessor.switch(3, 50, 20)
+    lessor.renew(50)
+    relay.hear_stamp(lessor.stamp)
+    assert relay.frames_left(lessor.stamp.start) > 0
+    assert relay.epoch == 3
 
 
 def test_a_new_head_end_asks_for_keyframes_between_the_regular_ones_while_the_mesh_lights_up():

@@ -36,7 +36,8 @@ class Lessor:
         """Starts a newer epoch as soon as news of it can have crossed the plan that is running."""
         start = max(self.stamp.horizon, frame + self._crossing_frames - 1)
         self._lease_frames, self._crossing_frames = lease_frames, max(lease_frames, self._crossing_frames)
-        self.stamp = Stamp(epoch, start, start, self.stamp.epoch)
+        # Never empty, or a relay that heard only this stamp of the epoch would learn nothing from it.
+        self.stamp = Stamp(epoch, start, start + 1, self.stamp.epoch)
 
 
 class Leases:

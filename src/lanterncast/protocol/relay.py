@@ -175,6 +175,10 @@ class Relay:
 
         streaming = lease_left > 0 and transmitter.slot_count > 0
         to_turn = (seat.phase - due) % seat.cycle_frames if seat.phase >= 0 else LONGEST_SLEEP_FRAMES
+        if lit and not lease_left and leases.stamp.epoch > self.epoch:
+            to_turn = (
+                to_turn or seat.cycle_frames
+            )  # The next epoch has probably begun, and it will soon hear.
         self._tend_streams(frame, streaming=streaming, speaking=streaming or not to_turn)
         self._watch_links(frame, seat, leases.stamp.horizon)
         transmitter.next_hop = beacons.next_hop(frame) if self._uplink.waiting else None

@@ -59,7 +59,7 @@ class Darkness:
         return bool(victims)
 
     def _overdue(self, frame: int, newest: Commit) -> set[int]:
-        """Those that need a repair too late for two tries."""
+        """Those that need a repair too late for two tries. Any may have been dark since the first was found."""
         broken = self._beliefs.broken_links
         if broken is self._broken and not self._anyone_stranded:
             return set()
@@ -68,7 +68,8 @@ class Darkness:
         for relay in dark:
             self.lately[relay] = (self.lately[relay][0] if relay in self.lately else frame, frame)
         patience = self._frames(TWO_TRIES_S) - 2 * newest.lease_frames
-        return {relay for relay in dark if frame - self.lately[relay][0] >= patience}
+        began = min((first for first, _ in self.lately.values()), default=frame)
+        return set(dark) if frame - began >= patience else set()
 
     def _unexplained(self, frame: int, newest: Commit) -> set[int]:
         """Those that say they are dark, when no reported failure or want of video says why."""

@@ -59,7 +59,7 @@ class Darkness:
         return bool(victims)
 
     def _overdue(self, frame: int, newest: Commit) -> set[int]:
-        """Those that need a repair too late for two tries. Any may have been dark since the first was found."""
+        """Those that need a repair too late for two tries. Any may have been dark as long as the first."""
         broken = self._beliefs.broken_links
         if broken is self._broken and not self._anyone_stranded:
             return set()

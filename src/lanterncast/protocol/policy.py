@@ -15,6 +15,7 @@ from lanterncast.protocol.beliefs import Beliefs
 from lanterncast.protocol.cable import Commit
 from lanterncast.protocol.distress import Distress
 from lanterncast.protocol.effects import JobKind, PlanDone, PlanJob
+from lanterncast.protocol.lease_length import SLACK_FRAMES
 from lanterncast.protocol.shifts import Shifts
 
 GATHER_FRAMES = 3
@@ -28,6 +29,8 @@ CLEAR_WAY_S = 0.3
 """For this long after asking for the lifeboat no repair starts or is committed: it would be in the way."""
 DETOUR_FRAMES = 15
 """Added to the lifeboat's lease for unknown failures, unless a new head-end would have to wait it out."""
+LIGHTING_FRAMES_PER_HOP = 3
+"""Nothing is improved while the first table crosses the mesh: a relay that is booting could switch late."""
 CALM_S = 0.3
 HOLD_DOWN_S = 3.0
 """After a failure that spares the floor, so as not to rebuild the reserve round a relay that reboots."""
@@ -130,7 +133,8 @@ class Policy:
             return None
         if repaired:
             self._repair_by = None
-            return self._start(frame, "improve", newest) if self._should_improve(frame) else None
+            lit = frame >= LIGHTING_FRAMES_PER_HOP * (newest.lease_frames - SLACK_FRAMES)
+            return self._start(frame, "improve", newest) if lit and self._should_improve(frame) else None
         still_at = self._links_moved_at + max(GATHER_FRAMES, self._frames(RETURN_S[0]))
         if self._repair_by is not None and frame < min(self._repair_by, still_at):
             return None

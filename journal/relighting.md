@@ -44,6 +44,9 @@ I also exempted this trigger from the rule that one relay may cause a launch onl
 lifeboat as promptly as the first. An independent check found the price: in a ring with a long lease, one roof at 80% loss launched five a minute, and
 the worst-served rate fell from 5.1 to 2.0 Mbps. The rule is back, and such a roof now launches none.
 
+The wait was at first counted for each relay. In mass 20029 each repair uncovered a few more stranded relays, none of whom waited long *by the leader's
+count*, and one was dark for 3.85 s. It is now counted from the first of them: 1.65 s.
+
 ## The clock, again
 
 What was left in the standard radio was one kind of run: everything reboots, in a city over 50 hops deep. Beyond 15 hops the front moved at

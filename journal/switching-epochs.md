@@ -70,3 +70,7 @@ Safety held, but "all switch in one frame" did not in a burst of repairs. Epochs
 matched to a relay's longest sleep. Standing orders then made a beacon up to 3 frames older, so a sleeper could miss every
 stamp of one epoch, and send the epoch before in its turn. Epochs now start at least 20 frames apart, and a relay also
 believes the epoch in a neighbour's header.
+
+Disasters with slower radios found two more ways to send the old epoch in a turn. While the lease shrank, an epoch's first stamps had a horizon equal to
+their start, and told a relay nothing; they now cover one frame. And a relay that boots during a burst of epochs may hear none of one's stamps. So nothing is improved
+while the first table crosses the city, and a relay that has video but whose lease has just given way to a newer epoch skips its turn.

@@ -68,10 +68,12 @@ class Ledger:
         self._had = np.minimum(np.maximum(self._had, self._received), self._asked)
         if self._commit is None or newest.plan.epoch != self._commit.plan.epoch:
             received = np.array(received_layers(self._mesh, newest.plan, newest.down_links))
-            before = self._commit.down_links if self._commit else None
-            if before is not None and newest.down_links != before:
-                self._aftermath_until = frame + self._frames(AFTERMATH_S) if newest.down_links - before else 0
-            elif before is not None and frame >= self._aftermath_until:
+            before = self._commit.down_links if self._commit else newest.down_links
+            if newest.down_links - before - self._beliefs.poor_links():
+                self._aftermath_until = frame + self._frames(AFTERMATH_S)
+            elif newest.down_links != before:  # Poor links are still being sorted out long after a loss.
+                self._aftermath_until = 0
+            if self._commit and frame >= self._aftermath_until:
                 changed = self._unasked_changes(received)
                 self._steady_at[changed] = np.roll(self._steady_at[changed], -1, axis=1)
                 self._steady_at[changed, -1] = frame + self._frames(CHANGES_WINDOW_S)

@@ -1,0 +1,30 @@
+"""Which changes of layers count against a relay's budget."""
+
+import pytest
+
+from lanterncast.model.plan import Plan, Row
+from lanterncast.protocol.beliefs import Beliefs
+from lanterncast.protocol.cable import Commit, LinkFact, Report
+from lanterncast.protocol.ledger import Ledger
+from tests.simulation.stories import sketch
+
+MESH = sketch("gabc", "gcd", "ac", asks=3)
+SPARE = frozenset({(1, 3)})
+
+
+def commit(epoch, down_links):
+    """Relay d has three layers in odd epochs, and two in even ones."""
+    row = ((0,), (1, 2), (3, 4))
+    rows = (Row(None, row), Row(0), Row(3), Row(0, row[: 2 + epoch % 2]), Row(3))
+    return Commit(Plan(epoch, 1, rows), MESH.fingerprint, 40, 40, down_links=down_links)
+
+
+@pytest.mark.parametrize(("poor", "held_back"), [((3,), True), ((), False)])
+def test_changes_beside_a_poor_links_coming_and_going_count_and_those_of_a_break_do_not(poor, held_back):
+    beliefs = Beliefs(MESH)
+    beliefs.hear(1, Report(0, 1, [LinkFact(1, 1, 3, 3, (), poor)]))
+    ledger = Ledger(MESH, beliefs)
+    for epoch in range(1, 6):
+        ledger.enter(100 * epoch, commit(epoch, frozenset() if epoch % 2 else SPARE))
+    ledger.enter(2000, commit(5, frozenset()))
+    assert (ledger.steady_at((4, 3, 2, 3, 2)) > 2000) == held_back

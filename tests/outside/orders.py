@@ -30,10 +30,22 @@ def check_orders(
         if not (on_time and done) or _too_few_busiest(record, world, order, events):
             yield Breach("run plays-the-scenario", f"{order}, due in frame {due}, shows as {events}"[:400])
         ordered[order["at"], order["do"]].append(order)
+    sent = [(s["frame"], VERBS[s["signal"]], _node(record, world, s["node"])) for s in signals]
     for key, orders in ordered.items():
-        if key[1] != "viewers" and _overdone(record, orders, shown[key]):
+        events = [event for event in shown[key] if not _only_trace_of_a_signal(record, world, event, sent)]
+        if key[1] != "viewers" and _overdone(record, orders, events):
             yield Breach("run nothing-fails-by-itself", f"{key} went beyond its order: {shown[key]}"[:400])
-    yield from _check_signals(record, world, set(ordered), signals)
+    yield from _check_signals(record, world, set(ordered), sent)
+
+
+def _only_trace_of_a_signal(record, world, event, signals):
+    """A signal that lands in an order's frame shows under that order's `at`, as an event of its own."""
+    return any(
+        verb == event["do"]
+        and world.nodes_of(event) == [node]
+        and [f for f in world.frames_of(verb, node) if abs(f - frame) <= record.second] == [event["frame"]]
+        for frame, verb, node in signals
+    )
 
 
 def _overdone(record, orders, events):
@@ -132,10 +144,7 @@ def _undone_at_once(world, order, events):
     return undone
 
 
-def _check_signals(record, world, ordered, sent):
-    signals = [
-        (signal["frame"], VERBS[signal["signal"]], _node(record, world, signal["node"])) for signal in sent
-    ]
+def _check_signals(record, world, ordered, signals):
     for event in world.faults:
         signalled = {
             n for f, verb, n in signals if verb == event["do"] and abs(f - event["frame"]) <= record.second

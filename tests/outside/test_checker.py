@@ -334,11 +334,12 @@ def test_a_later_run_on_the_same_store_may_neither_go_back_nor_change_the_last_p
     assert [breach.clause for breach in check_resumed(sound, later)] == ["2 state-goes-on"]
 
 
-def clauses_of_orders(sound, orders, events):
+def clauses_of_orders(sound, orders, events, signals=()):
     record = copy.copy(sound)
     record.events = [{"at": 1, "frame": record.first + 100, **event} for event in events]
     script = [{"at": 1, **order} for order in orders]
-    return {breach.clause for breach in check_orders(record, World(record), {"seconds": 14}, script, [])}
+    breaches = check_orders(record, World(record), {"seconds": 14}, script, list(signals))
+    return {breach.clause for breach in breaches}
 
 
 @pytest.mark.parametrize(
@@ -355,6 +356,25 @@ def clauses_of_orders(sound, orders, events):
 )
 def test_a_failure_that_the_launcher_adds_to_an_order_is_no_excuse(sound, order, shown):
     assert clauses_of_orders(sound, [order], [order | shown]) == {"run nothing-fails-by-itself"}
+
+
+@pytest.mark.parametrize(
+    ("change", "paused", "blamed"),
+    [
+        ({}, [["b"], ["c"]], False),
+        ({}, [["b", "c"]], True),
+        ({}, [["b"], ["c"], ["c"]], True),
+        ({}, [["b"], ["c"], ["d"]], True),
+        ({"node": "relay d"}, [["b"], ["c"]], True),
+        ({"signal": "SIGCONT"}, [["b"], ["c"]], True),
+        ({"frame": 900}, [["b"], ["c"]], True),
+    ],
+)
+def test_a_signal_in_the_frame_of_an_order_excuses_only_itself(sound, change, paused, blamed):
+    order = {"do": "pause", "relays": ["b"]}
+    signal = {"frame": sound.first + 100, "signal": "SIGSTOP", "node": "relay c"} | change
+    clauses = clauses_of_orders(sound, [order], [order | {"relays": names} for names in paused], [signal])
+    assert ("run nothing-fails-by-itself" in clauses) == blamed
 
 
 def test_many_trunks_that_are_ordered_dead_are_not_made_one(sound):

@@ -34,6 +34,8 @@ KINDS = {
     "mass": "one to three blows, up to 1.5 s apart, at 0 to 2% loss",
     "storm": "30 s of `generate storm`",
     "festival": "30 s of `generate festival`",
+    "tight-festival": "60 s of it in a town of 900 relays and 110 to 120 slots, where the rota runs",
+    "tight-calm": "the same with no failure",
 }
 AFTERMATH_S = 4.5
 
@@ -44,6 +46,9 @@ def later(by_s, events):
 
 def draw(kind, seed, radios=False):
     """A blow takes 5 to 30% of the relays, a district, all but one of its links, or up to 40 trunk relays."""
+    if kind.startswith("tight-"):
+        mesh = generate_city(900, seed, radio=Radio(slots=110 + seed % 11))
+        return mesh, generate_scenario(mesh, kind.removeprefix("tight-"), 60, seed)
     chance = random.Random(f"{kind}{seed}")
     relays, shape = chance.choice((300, 500, 900)), SHAPES[seed % len(SHAPES)]
     hardware = random.Random(f"r-{kind}{seed}")
@@ -92,6 +97,8 @@ def play(job):
         "city": mesh.name,
         "outage_s": report.longest_outage_s,
         "mbps": report.worst_served_mbps,
+        "delay_ms": report.delay_ms_max,
+        "unasked_switches": report.unasked_switches_per_min_max,
         "breaches": [str(breach) for breach in report.breaches[:2]],
     }
 

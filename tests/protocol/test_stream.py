@@ -1,7 +1,10 @@
 import pytest
 
-from lanterncast.model.mesh import Radio
+from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
 from lanterncast.protocol.stream import REQUEST, LayerStream
+from lanterncast.video.packets import Packetizer
+from lanterncast.video.picture import EncodedPicture
+from lanterncast.video.reassembly import Reassembler
 
 
 class Taken:
@@ -110,6 +113,20 @@ def test_a_backlog_is_kept_while_its_pictures_can_arrive_in_time_and_shed_when_t
         sender, _ = relay(frame=frame)
         give(sender, range(20), frame, forwarded=False)
         assert len(sender.queue) == kept
+
+
+def test_a_backlog_is_not_shed_for_the_age_of_a_picture_from_before_a_gap():
+    radio = Radio()
+    pictures, packetizer = Reassembler(radio, 1), Packetizer(radio, DEFAULT_LAYERS[:1], 500)
+    sender = LayerStream(radio, 1, 1, pictures)
+    sender.keeps = True
+    packetizer.add(EncodedPicture(number=0, frame=500, keyframe=True, layers=[bytes(10_000)]))
+    packets = [packet for frame in range(530, 545) for packet in packetizer.take(frame)]
+    sender.hand_on(545)
+    for _, seq, payload in packets[1:]:
+        sender.receive(seq, payload, 5, False, 545)
+    sender.hand_on(546)
+    assert len(sender.queue) == len(packets) - 1 > 10
 
 
 def test_a_packet_heard_by_cable_and_by_air_is_passed_on_once():

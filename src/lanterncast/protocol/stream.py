@@ -153,9 +153,10 @@ class LayerStream:
 
         What is shed is never resent, or the neighbours' requests would put it straight back.
         """
+        if (encoded_frame := self._pictures.encoded_frame(self._layer)) is None:
+            return
         waiting = len(self.queue) - max(0, self._top - self._expected)
-        age_frames = self._since_frame - self._pictures.encoded_frame(self._layer)
-        if age_frames + waiting / self.slots > self._late_frames:
+        if self._since_frame - encoded_frame + waiting / self.slots > self._late_frames:
             self._shed_below = max(self.queue)[0] + 1
             self.queue.clear()
 

@@ -60,11 +60,13 @@ class WholePicture(NamedTuple):
 class _Stream:
     """One layer: its whole records with the frames in which they arrived, and the one still arriving."""
 
-    __slots__ = ("arrived", "heard_frame", "missing_bytes", "offered", "open", "whole")
+    __slots__ = ("arrived", "heard_frame", "missing_bytes", "offered", "open", "skipped", "whole")
 
     def __init__(self) -> None:
         self.whole: deque[tuple[_Record, int]] = deque(maxlen=MAX_WAITING_RECORDS)
         self.open: _Record = (-1, 0, 0, [], 0, 0)
+        self.skipped = self.open
+        """What was open at the last gap. While it still is, no picture has begun since."""
         self.missing_bytes = 0
         self.heard_frame = _NEVER
         self.arrived = 0
@@ -140,14 +142,15 @@ class Reassembler:
                         stream.whole.append((record, frame))
         stream.missing_bytes, stream.open = missing, record
 
-    def encoded_frame(self, layer: int) -> int:
-        """When the picture that is now arriving in this layer left the encoder."""
-        return self._streams[layer - 1].open[1]
+    def encoded_frame(self, layer: int) -> int | None:
+        """When the picture now arriving in this layer left the encoder, unless its start was missed."""
+        stream = self._streams[layer - 1]
+        return None if stream.open is stream.skipped else stream.open[1]
 
     def skip(self, layer: int) -> None:
         """Some packets of this layer are lost for good, or the layer has stopped: do not wait for them."""
         stream = self._streams[layer - 1]
-        stream.missing_bytes, stream.heard_frame = 0, _NEVER
+        stream.missing_bytes, stream.heard_frame, stream.skipped = 0, _NEVER, stream.open
 
     def poll(self, frame: int) -> None:
         """Hands over the pictures that are whole, or can wait no longer."""

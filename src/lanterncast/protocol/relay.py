@@ -146,6 +146,9 @@ class Relay:
         for kind, body in split_notes(notes):
             if kind == CHUNK:
                 self._gossip.hear_chunk(body)
+            elif kind in (WANT, RESEND) and len(body) == REQUEST.size and 1 <= body[0] <= len(self._streams):
+                layer, low_bits, wanted = REQUEST.unpack(body)
+                self._streams[layer - 1].hear_request(low_bits, wanted, self.frame)
             elif kind == WANT:
                 self._gossip.hear_want(body)
             elif kind == WELCOME and body.startswith(b"\0"):
@@ -154,9 +157,6 @@ class Relay:
                 self._sit(self._seat or read_seat(body, self.config.index))
             elif kind in BY_PRIORITY:
                 self._uplink.add(kind, body, self.frame)
-            elif kind == RESEND and len(body) == REQUEST.size and 1 <= body[0] <= len(self._streams):
-                layer, low_bits, wanted = REQUEST.unpack(body)
-                self._streams[layer - 1].hear_request(low_bits, wanted, self.frame)
 
     def _order(self, frame: int, due: int, *, lit: bool) -> bytes:
         """All before `frame` has been heard, and the order is for `due`. `lit`: the inbox had video."""
@@ -265,12 +265,12 @@ class Relay:
         sent = self._layers_sent if streaming and not self._catching_up else 0
         for layer, stream in enumerate(self._streams, 1):
             if stream.holes and stream.review_holes(frame) and speaking:
-                neighbour = stream.source
+                neighbour, kind = stream.source, WANT if stream.bridging else RESEND
                 if stream.asks >= ASKS_OF_ONE_NEIGHBOUR:
                     able = [other for other, layers in self._senders().items() if layers >= layer]
                     neighbour = able[stream.asks % len(able)] if able else neighbour
                 for request in stream.requests(frame):
-                    self._transmitter.request(note(RESEND, neighbour, request))
+                    self._transmitter.request(note(kind, neighbour, request))
             if layer > sent and stream.queue:
                 stream.queue.clear()
         if frame - self._pictures_frame >= PICTURES_EVERY_FRAMES:

@@ -48,6 +48,8 @@ class LayerStream:
         self.source = 0
         self.asks = 0
         """Requests made since a hole was last filled."""
+        self.bridging = False
+        """A neighbour waits for packets from before this relay had the layer, and nobody has been asked yet."""
         self._layer, self.slots, self._stride = layer, slots, radio.payload_bytes
         self._late_frames = radio.frames(NEARLY_LATE_S)
         self._pictures = pictures
@@ -98,7 +100,7 @@ class LayerStream:
         return bool(holes) and frame >= self._ask_frame
 
     def requests(self, frame: int) -> list[bytes]:
-        self._ask_frame = frame + ASK_EVERY_FRAMES
+        self._ask_frame, self.bridging = frame + ASK_EVERY_FRAMES, False
         self.asks += 1
         spans: list[list[int]] = []
         for seq in sorted(self.holes):
@@ -118,7 +120,8 @@ class LayerStream:
                     heappush(self.queue, (seq, payload))
                     self._note_passed(seq, frame)
             elif max(0, self._expected - self._max_gap) <= seq < self._expected:
-                self.holes[seq] = frame  # from before this relay had the layer, so it asks in turn
+                self.holes[seq] = self._ask_frame = frame
+                self.bridging, self.asks = True, 0
 
     def next_to_send(self) -> tuple[int, bytes]:
         """The oldest packet that waits, passing over any in a queue so long that they would be late."""

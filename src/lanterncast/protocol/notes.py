@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from lanterncast.protocol.radio import NOTE, NOTE_LENGTH_BITS, WAKING_KINDS
 
 WANT, CHUNK, ALERTS, ROSTER = range(WAKING_KINDS)
+"""A want is for a slot table or, with the body of a `RESEND`, for packets that cannot wait."""
 RESEND, ALL_GOOD, ASKS, WELCOME = range(WAKING_KINDS, WAKING_KINDS + 4)
 """A welcome is for a neighbour that has just booted: a page of `seats`, or the sender's `tempo`."""
 MAX_BODY_BYTES = (1 << NOTE_LENGTH_BITS) - 1

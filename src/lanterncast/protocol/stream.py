@@ -4,7 +4,8 @@ Invariant: a relay sends only payloads that it has heard, each once unless a nei
 
 A packet is passed on as soon as it arrives, so a hole delays only itself. A relay with a hole asks the
 neighbour that feeds it, which resends from the layer's headroom. The same exchange bridges the gap when a
-new epoch moves a relay to a shorter path, which is why a switch costs no picture.
+new epoch moves a relay to a quicker path, which is why a switch costs no picture. Senders that are new to
+the layer lack the gap too, so the request climbs through them, a hop a frame, to one that has it.
 
 Breaks are dated by when packets came, which the radio does not say: they may have lain in its inbox through
 a sleep or a pause. So a packet is never dated by when it is read, only by the last `hand_on` before that.
@@ -31,10 +32,19 @@ CROSSING_FRAMES = 2
 
 PATIENCE_S = 0.45
 """A hole that is older cannot be filled in time for its picture."""
+BRIDGE_S = 0.15
+"""A wide gap in an upper layer has this much longer: its packets may be at the far end of a new branch."""
+BRIDGE_ENDS_FRAMES = 25
+"""For noticing the gap, and for its packets' way back."""
 LONGEST_GAP_S = 0.35
 NEARLY_LATE_S = 0.75
 HISTORY_S = 0.8
 RESTART_AFTER_S = 2
+
+
+def longest_bridge_hops(radio: Radio) -> int:
+    """Behind more new senders of an upper layer than this, a switch may cost pictures of it."""
+    return radio.frames(PATIENCE_S + BRIDGE_S) - BRIDGE_ENDS_FRAMES
 
 
 class LayerStream:
@@ -49,7 +59,7 @@ class LayerStream:
         self.asks = 0
         """Requests made since a hole was last filled."""
         self.bridging = False
-        """A neighbour waits for packets from before this relay had the layer, and nobody has been asked yet."""
+        """A neighbour wants packets from before this relay had the layer, and it has yet to ask in turn."""
         self._layer, self.slots, self._stride = layer, slots, radio.payload_bytes
         self._late_frames = radio.frames(NEARLY_LATE_S)
         self._pictures = pictures
@@ -65,6 +75,9 @@ class LayerStream:
         self._passed: dict[int, int] = {}
         self._top = self._shed_below = self._ask_frame = self._heard_frame = 0
         self._max_gap = radio.frames(LONGEST_GAP_S) * slots
+        self._reach = self._history_span if layer > 1 else self._max_gap
+        """How far back it fetches for a neighbour."""
+        self._bridge_frames = radio.frames(BRIDGE_S) if layer > 1 else 0
         self._patience_frames = radio.frames(PATIENCE_S)
         self._restart_frames = radio.frames(RESTART_AFTER_S)
 
@@ -119,9 +132,9 @@ class LayerStream:
                 if (seq, payload) not in self.queue:
                     heappush(self.queue, (seq, payload))
                     self._note_passed(seq, frame)
-            elif max(0, self._expected - self._max_gap) <= seq < self._expected:
-                self.holes[seq] = self._ask_frame = frame
-                self.bridging, self.asks = True, 0
+            elif max(0, self._expected - self._reach) <= seq < self._expected:
+                self.holes[seq] = frame + self._bridge_frames
+                self.bridging, self.asks, self._ask_frame = True, 0, frame
 
     def next_to_send(self) -> tuple[int, bytes]:
         """The oldest packet that waits, passing over any in a queue so long that they would be late."""
@@ -180,9 +193,10 @@ class LayerStream:
             self._skip_to(top := seq, frame)
         if seq >= top:
             if seq > top:
+                wide = seq - top > 2
                 if not self.holes:
-                    self._ask_frame, self.asks = frame + (SLOWER_PATH_FRAMES if seq - top > 2 else 0), 0
-                self.holes.update(dict.fromkeys(range(top, seq), frame))
+                    self._ask_frame, self.asks = frame + SLOWER_PATH_FRAMES * wide, 0
+                self.holes.update(dict.fromkeys(range(top, seq), frame + self._bridge_frames * wide))
             self._top, self.source = seq + 1, sender
         elif self.holes.pop(seq, None) is not None:
             self.asks = 0

@@ -1,12 +1,16 @@
 """Which changes of layers count against a relay's budget."""
 
 import pytest
+from msgspec.structs import replace
 
+from lanterncast.model.mesh import Radio
 from lanterncast.model.plan import Plan, Row
+from lanterncast.model.score import received_layers
 from lanterncast.protocol.beliefs import Beliefs
 from lanterncast.protocol.cable import Commit, LinkFact, Report
 from lanterncast.protocol.ledger import Ledger
-from tests.simulation.stories import sketch
+from lanterncast.protocol.stream import longest_bridge_hops
+from tests.simulation.stories import sketch, two_ways_round
 
 MESH = sketch("gabc", "gcd", "ac", asks=3)
 SPARE = frozenset({(1, 3)})
@@ -27,4 +31,13 @@ def test_changes_beside_a_poor_links_coming_and_going_count_and_those_of_a_break
     for epoch in range(1, 6):
         ledger.enter(100 * epoch, commit(epoch, frozenset() if epoch % 2 else SPARE))
     ledger.enter(2000, commit(5, frozenset()))
-    assert (ledger.steady_at((4, 3, 2, 3, 2)) > 2000) == held_back
+    assert (ledger.steady_at(commit(6, frozenset()).plan, (4, 3, 2, 3, 2)) > 2000) == held_back
+
+
+@pytest.mark.parametrize("too_long", [False, True])
+def test_moving_a_layer_to_a_branch_that_is_too_long_to_bridge_counts_as_a_change(too_long):
+    mesh, slow, quick = two_ways_round(5, longest_bridge_hops(Radio()) + 1 + too_long)
+    ledger = Ledger(mesh, Beliefs(mesh))
+    for epoch, plan in enumerate([slow, quick] * 3 + [slow], 1):
+        ledger.enter(100 * epoch, Commit(replace(plan, epoch=epoch), mesh.fingerprint, 40, 40))
+    assert (ledger.steady_at(quick, received_layers(mesh, quick)) > 700) == too_long

@@ -1,10 +1,12 @@
 """A running city for a test to do things to. Every story ends with an audit."""
 
 from contextlib import contextmanager
+from dataclasses import replace
 from itertools import pairwise
 
 from lanterncast.audit import run_audit
 from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Mesh, Radio, Site, link
+from lanterncast.model.plan import Plan, Row
 from lanterncast.model.record import RecordWriter
 from lanterncast.model.scenario import Scenario
 from lanterncast.protocol.jobs import PlannerOptions
@@ -18,6 +20,26 @@ def sketch(*paths, gateways="g", asks=3, radio=None):
     pairs = (link(names.index(a), names.index(b)) for path in paths for a, b in pairwise(path))
     points = tuple(AccessPoint(f"at-{name}", relay, asks) for relay, name in enumerate(names))
     return Mesh("sketch", radio or Radio(), DEFAULT_LAYERS[:4], sites, tuple(dict.fromkeys(pairs)), points)
+
+
+def two_ways_round(slow_hops, quick_hops):
+    """A ring with viewers only at relay `slow_hops`, and two plans in which all send the base layer.
+
+    In the first, the second layer comes the slow way, at a hop a frame. In the other it comes the quick way.
+    """
+    size = slow_hops + quick_hops
+    names = "".join(chr(0x100 + place) for place in range(size))
+    ring = sketch(names + names[0], gateways=names[0], asks=2)
+    ring = replace(ring, layers=ring.layers[:2], access_points=(ring.access_points[slow_hops],))
+
+    def row(place, slowly):
+        first = 3 * (38 - place if 0 < place <= slow_hops else place and (size - place - 1) % 12 + 1)
+        parent = place - 1 if 0 < place < slow_hops + slowly else (place + 1) % size if place else None
+        carries = place < slow_hops if slowly else not 0 < place <= slow_hops
+        turn = place % 4, 119 - (place >= size - size % 4)
+        return Row(parent, ((first,), (first + 1, first + 2))[: 1 + carries], (turn,))
+
+    return ring, *(Plan(1, 4, tuple(row(place, slowly) for place in range(size))) for slowly in (True, False))
 
 
 @contextmanager

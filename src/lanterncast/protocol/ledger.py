@@ -11,9 +11,11 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from lanterncast.model.mesh import Mesh
-from lanterncast.model.score import received_layers
+from lanterncast.model.plan import Plan
+from lanterncast.model.score import received_layers, tree_links
 from lanterncast.protocol.beliefs import Beliefs
 from lanterncast.protocol.cable import Commit
+from lanterncast.protocol.stream import longest_bridge_hops
 
 LONGEST_ENTRY_S = 0.5
 """A controller that has been away for longer does not know who was short meanwhile."""
@@ -74,7 +76,7 @@ class Ledger:
             elif newest.down_links != before:  # Poor links are still being sorted out long after a loss.
                 self._aftermath_until = 0
             if self._commit and frame >= self._aftermath_until:
-                changed = self._unasked_changes(received)
+                changed = self._unasked_changes(newest.plan, received)
                 self._steady_at[changed] = np.roll(self._steady_at[changed], -1, axis=1)
                 self._steady_at[changed, -1] = frame + self._frames(CHANGES_WINDOW_S)
             self._commit, self._received = newest, received
@@ -104,15 +106,15 @@ class Ledger:
         most = np.maximum(self._received, self._floor)[self._homes]
         return tuple(np.minimum(self._beliefs.asks, most).tolist())
 
-    def steady_at(self, received: ArrayLike) -> int:
-        """The frame from which these layers would change nobody's too often. A better floor never waits."""
+    def steady_at(self, plan: Plan, received: ArrayLike) -> int:
+        """The frame from which this plan changes nobody's layers too often. A better floor never waits."""
         if self._entered_at < self._aftermath_until:
             return 0
         received = np.asarray(received)
         mended = (self._received < np.minimum(self._floor, self._asked)) & (received > self._received)
         if mended.any() or self._floor_of(received) > self._floor_of(self._received):
             return 0
-        return int(self._steady_at[self._unasked_changes(received), 0].max(initial=0))
+        return int(self._steady_at[self._unasked_changes(plan, received), 0].max(initial=0))
 
     def _count_asks(self) -> Ints:
         """By relay and ask, the access points."""
@@ -136,10 +138,22 @@ class Ledger:
         """What is missed in `URGENCY_S` on the floor. With the top layer as the floor, on the one below."""
         return URGENCY_S * max(float(self._missed_mbps[min(self._floor, len(self._mesh.layers) - 1)]), 1e-9)
 
-    def _unasked_changes(self, received: Ints) -> NDArray[np.bool_]:
-        """Falls, and rises that only undo a fall."""
+    def _unasked_changes(self, plan: Plan, received: Ints) -> NDArray[np.bool_]:
+        """Falls, rises that only undo a fall, and layers that may break for a moment at the switch."""
         before, after = np.minimum(self._received, self._asked), np.minimum(received, self._asked)
-        return np.asarray((after < before) | ((before < after) & (before < self._had)))
+        breaks = self._new_senders(plan, np.minimum(before, after)) > longest_bridge_hops(self._mesh.radio)
+        return np.asarray((after < before) | ((before < after) & (before < self._had)) | breaks)
+
+    def _new_senders(self, plan: Plan, layers: Ints) -> Ints:
+        """For each relay, how many on its path would begin to send the layer given for it."""
+        assert self._commit is not None
+        counts = [(0,) * (len(self._mesh.layers) + 1)] * len(plan.rows)
+        for parent, child in tree_links(self._mesh, plan):
+            was, now = len(self._commit.plan.rows[parent].slots), len(plan.rows[parent].slots)
+            counts[child] = counts[parent]
+            if now > was:
+                counts[child] = tuple(n + (was < layer <= now) for layer, n in enumerate(counts[parent]))
+        return np.array([own[layer] for own, layer in zip(counts, layers.tolist(), strict=True)], np.int64)
 
     def _floor_of(self, received: Ints) -> int:
         """The layers that every access point within reach could have."""

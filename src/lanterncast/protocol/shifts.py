@@ -86,7 +86,7 @@ class Shifts:
     def admit(self, frame: int, newest: Commit, done: PlanDone) -> bool:
         """Whether a finished improvement may be committed now."""
         self._ledger.enter(frame, newest)
-        steady_at, same = self._ledger.steady_at(done.received), done.plan.rows == newest.plan.rows
+        steady_at, same = self._ledger.steady_at(done.plan, done.received), done.plan.rows == newest.plan.rows
         if not done.job.claims:
             self._settled = same
             return frame >= steady_at

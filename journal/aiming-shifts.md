@@ -72,7 +72,7 @@ Its storm went from 3.28 to 3.41, and the longest outage in it from 1.20 to 1.88
 
 The price is that of any rota, now paid by more cities. In large festivals the worst 5 s fell from 3.17 to 2.82 Mbps, and the most unasked
 changes a minute, failures included, rose from 2.9 to 6.3. One calm run of the eight, and two of four more that lasted 150 s, reached the limit of 4.
-In the one that I traced a change went uncounted by the ledger, probably because the ask before it had not been reported yet.
+In the one that I traced a change went uncounted by the ledger. I guessed that the ask before it had not been reported yet; the last row below is the likelier cause.
 
 ## What the checks found afterwards
 
@@ -80,6 +80,7 @@ In the one that I traced a change went uncounted by the ledger, probably because
 |---|---|---|
 | A shift's job crashed in about one run in a thousand | With no claim left unlit, the branch went to relay 0, even if it was dead | No branch is laid |
 | Five unasked changes in the minute after a mend, in 3 of 44 runs | The ledger skipped every commit whose links differed, and poor links come and go for half a minute after a loss | Only a break excuses changes. All 44 pass. |
+| Five in a calm minute | Relays that kept the layer lost it for a moment at the switch | See [bridging a switch](bridging-a-switch.md) |
 
 lantern-bay now runs the rota too, so it misses two targets that it had met: a raise is granted late where it used to be refused, and a repair
 can be followed by a shift that changes most rows. Raising the bar until that one city fell below it would have been tuning to it.

@@ -1,0 +1,47 @@
+# Bridging a switch
+
+## The problem
+
+In one calm simulated minute in 48, an access point saw five unasked layer changes. The limit is four.
+
+I took it for the ledger's fault, since reports of asks come late and do not say whose, and wrote a second budget that needed no asks.
+Then I traced the relay. The plans changed its layers twice, and one of those was asked for. The other four changes were two *dips*: at a
+shift it was meant to keep layer 5, lost it for 0.7 s, and got it back at the next keyframe. The new budget would have counted neither, and was never committed.
+
+The docs said that a switch costs no picture. Counting dips showed that it did in 80 of 184 calm runs, at 4,566 relays. No check had looked, because
+one dip stays within the limit.
+
+## Why
+
+At a switch the far end of the top layer is 12 to 25 frames behind the gateway: 3 to 11 from the order of its slots, and the rest because the
+new table borrows that layer's slots on its way. What is in flight dies with the old branch, and must be fetched through the new one. Two things stopped that.
+
+| Cause | Change |
+|---|---|
+| A relay that had just been given the layer judged its queue by the last picture that it had seen, minutes old or none, and shed it | With no picture begun since a gap, it sheds nothing |
+| Senders that are new to the layer lack the gap too, and each passed the request on at its next wake. Pulses travel down, so going up took three frames a hop | A request on a neighbour's behalf wakes the next relay |
+
+## Options
+
+The *ring* is `two_ways_round` in the tests: the longest new branch, in steps of 5 hops, across which a lag of 12 or 20 frames is bridged. The
+runs are `benchmarks/disasters.py tight-calm --seed 31000 --runs 192` (184 for the first row). A few of the dips are plans that take a layer from a relay with no viewers, and give it back.
+
+| Variant | Ring, hops | Runs with a dip | Relays | Runs with 4 or more changes | Worst-served, Mbps |
+|---|---|---|---|---|---|
+| Before (cf7e0b2) | 5, 5 | 80 | 4,566 | 21 | 3.93 |
+| Both changes above (6fa4b20) | 20, 10 | 26 | 695 | 3 | 3.92 |
+| And an upper layer's wide gap gets 0.6 s, not 0.45, and senders fetch as far back as they remember (84389f7) | 45, 45 | 13 | 26 | 0 | 3.91 |
+
+The last row costs 0.017 ± 0.007 Mbps on these seeds. In the twelve runs that I compared, the shifts had gone to other districts; on 96 fresh seeds the cost was
+0.006 ± 0.007, and in festivals nothing. The base layer keeps its old limits, and 1,344 disasters broke promise 4 in the same ten runs as before.
+
+| Not built | Why |
+|---|---|
+| The head-end holds the top layer back until the old branch has drained | It would need 0.25 s, for everyone on that layer. With a keyframe on top, that nearly fills its queue of 0.4 s. |
+| Every sender repeats its last 25 frames at a switch | It doubles the lag at the far end, whether or not anyone has a gap. |
+| Every resend request wakes its neighbour | Under loss most senders would wake in every frame. |
+
+## What is left
+
+Four runs still dipped at an access point, each behind 40 to 52 new senders. More patience would not help, because the reassembler gives a layer up after 0.6 s.
+So the ledger counts a move behind more than 35 as a change. A dip is two, and the budget of three has one to spare; two dips at one relay in a minute could still make five.

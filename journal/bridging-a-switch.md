@@ -8,7 +8,7 @@ I took it for the ledger's fault, since reports of asks come late and do not say
 Then I traced the relay. The plans changed its layers twice, and one of those was asked for. The other four changes were two *dips*: at a
 shift it was meant to keep layer 5, lost it for 0.7 s, and got it back at the next keyframe. The new budget would have counted neither, and was never committed.
 
-The docs said that a switch costs no picture. Counting dips showed that it did in 80 of 184 calm runs, at 4,566 relays. No check had looked, because
+The docs said that a switch costs no picture. Counting dips showed that it did in 80 of 184 calm runs, 4,566 times in all. No check had looked, because
 one dip stays within the limit.
 
 ## Why
@@ -26,7 +26,7 @@ new table borrows that layer's slots on its way. What is in flight dies with the
 The *ring* is `two_ways_round` in the tests: the longest new branch, in steps of 5 hops, across which a lag of 12 or 20 frames is bridged. The
 runs are `benchmarks/disasters.py tight-calm --seed 31000 --runs 192` (184 for the first row). A few of the dips are plans that take a layer from a relay with no viewers, and give it back.
 
-| Variant | Ring, hops | Runs with a dip | Relays | Runs with 4 or more changes | Worst-served, Mbps |
+| Variant | Ring, hops | Runs with a dip | Dips | Runs with 4 or more changes | Worst-served, Mbps |
 |---|---|---|---|---|---|
 | Before (cf7e0b2) | 5, 5 | 80 | 4,566 | 21 | 3.93 |
 | Both changes above (6fa4b20) | 20, 10 | 26 | 695 | 3 | 3.92 |

@@ -1,5 +1,6 @@
 """Holds events.jsonl against what was ordered: the scenario, and the signals sent from outside."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterator
 
@@ -22,7 +23,7 @@ def check_orders(
     for event in record.events:
         shown[event.get("at"), event["do"]].append(event)
     for place, order in enumerate(script):
-        due = record.first + round(order["at"] * record.second)
+        due = record.first + _nearest_frame(order["at"] * record.second)
         soon = slice(due, due + round(LATE_EVENT_S * record.second) + 1)
         events = shown[order["at"], order["do"]]
         on_time = all(soon.start <= event["frame"] < soon.stop for event in events)
@@ -36,6 +37,11 @@ def check_orders(
         if key[1] != "viewers" and _overdone(record, orders, events):
             yield Breach("run nothing-fails-by-itself", f"{key} went beyond its order: {shown[key]}"[:400])
     yield from _check_signals(record, world, set(ordered), sent)
+
+
+def _nearest_frame(frames):
+    """Halfway between two frames, the earlier: floating point may round such a time either way."""
+    return math.ceil(frames - 0.5 - 1e-6)
 
 
 def _only_trace_of_a_signal(record, world, event, signals):

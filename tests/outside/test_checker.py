@@ -343,6 +343,16 @@ def clauses_of_orders(sound, orders, events, signals=()):
 
 
 @pytest.mark.parametrize(
+    ("at", "frame", "on_time"),
+    [(1.225, 121, False), (1.225, 122, True), (1.225, 123, True), (1.225, 148, False), (1.226, 122, False)],
+)
+def test_an_order_halfway_between_two_frames_may_come_in_either(sound, at, frame, on_time):
+    order = {"at": at, "do": "viewers", "ap": "at-b", "counts": [1, 0]}
+    clauses = clauses_of_orders(sound, [order], [{**order, "frame": sound.first + frame}])
+    assert clauses == (set() if on_time else {"run plays-the-scenario"})
+
+
+@pytest.mark.parametrize(
     ("order", "shown"),
     [
         ({"do": "kill", "relays": ["b"]}, {"relays": ["b", "c"]}),

@@ -1,5 +1,7 @@
 """Which changes of layers count against a relay's budget."""
 
+import dataclasses
+
 import pytest
 from msgspec.structs import replace
 
@@ -35,9 +37,18 @@ def test_changes_beside_a_poor_links_coming_and_going_count_and_those_of_a_break
 
 
 @pytest.mark.parametrize("too_long", [False, True])
-def test_moving_a_layer_to_a_branch_that_is_too_long_to_bridge_counts_as_a_change(too_long):
+def test_moving_a_layer_to_a_branch_that_is_too_long_to_bridge_counts_as_two_changes(too_long):
     mesh, slow, quick = two_ways_round(5, longest_bridge_hops(Radio()) + 1 + too_long)
     ledger = Ledger(mesh, Beliefs(mesh))
-    for epoch, plan in enumerate([slow, quick] * 3 + [slow], 1):
+    for epoch, plan in enumerate([slow, quick] * 2 + [slow], 1):
         ledger.enter(100 * epoch, Commit(replace(plan, epoch=epoch), mesh.fingerprint, 40, 40))
     assert (ledger.steady_at(quick, received_layers(mesh, quick)) > 700) == too_long
+
+
+def test_a_plan_that_moves_nothing_is_never_held_back_however_long_the_frames():
+    mesh, plan, _ = two_ways_round(5, 7)
+    mesh = dataclasses.replace(mesh, radio=Radio(frame_ms=40))
+    ledger = Ledger(mesh, Beliefs(mesh))
+    for epoch in range(1, 6):
+        ledger.enter(10 * epoch, Commit(replace(plan, epoch=epoch), mesh.fingerprint, 40, 40))
+    assert ledger.steady_at(plan, received_layers(mesh, plan)) == 0

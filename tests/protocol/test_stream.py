@@ -129,6 +129,13 @@ def test_a_backlog_is_not_shed_for_the_age_of_a_picture_from_before_a_gap():
     assert len(sender.queue) == len(packets) - 1 > 10
 
 
+def test_packets_that_came_before_a_layer_stops_are_handed_on_before_the_gap():
+    stream, taken = relay(0)
+    stream.receive(1, b"\1", 5, True, 1)
+    stream.stop(2)
+    assert taken.payloads == [0, 1, "gap"]
+
+
 def test_a_packet_heard_by_cable_and_by_air_is_passed_on_once():
     gateway, taken = relay()
     give(gateway, [0, 1, 1, 0, 2], frame=0, forwarded=False)

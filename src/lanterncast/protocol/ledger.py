@@ -25,7 +25,7 @@ URGENCY_S = 3.0
 IDLE_CLAIM = 0.25
 """What is left of a claim while its access point asks for no more than the floor."""
 MOST_CHANGES = 3
-"""Unasked, at one relay, in `CHANGES_WINDOW_S`. The limit is 4 in 60 s."""
+"""A relay with this many unasked ones in `CHANGES_WINDOW_S` gets no more. The limit is 4 in 60 s."""
 CHANGES_WINDOW_S = 62.0
 AFTERMATH_S = 8.0
 """Changes this soon after a failure, while it lasts, are the failure's and are not counted."""
@@ -76,9 +76,10 @@ class Ledger:
             elif newest.down_links != before:  # Poor links are still being sorted out long after a loss.
                 self._aftermath_until = 0
             if self._commit and frame >= self._aftermath_until:
-                changed = self._unasked_changes(newest.plan, received)
-                self._steady_at[changed] = np.roll(self._steady_at[changed], -1, axis=1)
-                self._steady_at[changed, -1] = frame + self._frames(CHANGES_WINDOW_S)
+                changes = self._unasked_changes(newest.plan, received)
+                for changed in (changes > 0, changes > 1):
+                    self._steady_at[changed] = np.roll(self._steady_at[changed], -1, axis=1)
+                    self._steady_at[changed, -1] = frame + self._frames(CHANGES_WINDOW_S)
             self._commit, self._received = newest, received
         floor = self._floor_of(self._received)
         if floor >= self._floor or frame - self._floor_held_at > self._frames(FLOOR_MEMORY_S):
@@ -114,7 +115,7 @@ class Ledger:
         mended = (self._received < np.minimum(self._floor, self._asked)) & (received > self._received)
         if mended.any() or self._floor_of(received) > self._floor_of(self._received):
             return 0
-        return int(self._steady_at[self._unasked_changes(plan, received), 0].max(initial=0))
+        return int(self._steady_at[self._unasked_changes(plan, received) > 0, 0].max(initial=0))
 
     def _count_asks(self) -> Ints:
         """By relay and ask, the access points."""
@@ -138,11 +139,11 @@ class Ledger:
         """What is missed in `URGENCY_S` on the floor. With the top layer as the floor, on the one below."""
         return URGENCY_S * max(float(self._missed_mbps[min(self._floor, len(self._mesh.layers) - 1)]), 1e-9)
 
-    def _unasked_changes(self, plan: Plan, received: Ints) -> NDArray[np.bool_]:
-        """Falls, rises that only undo a fall, and layers that may break for a moment at the switch."""
+    def _unasked_changes(self, plan: Plan, received: Ints) -> Ints:
+        """One for a fall, or a rise that only undoes one. Two where a layer may break for a moment."""
         before, after = np.minimum(self._received, self._asked), np.minimum(received, self._asked)
         breaks = self._new_senders(plan, np.minimum(before, after)) > longest_bridge_hops(self._mesh.radio)
-        return np.asarray((after < before) | ((before < after) & (before < self._had)) | breaks)
+        return np.where(breaks, 2, (after < before) | ((before < after) & (before < self._had)))
 
     def _new_senders(self, plan: Plan, layers: Ints) -> Ints:
         """For each relay, how many on its path would begin to send the layer given for it."""

@@ -239,7 +239,7 @@ class Relay:
         for layer, stream in enumerate(self._streams, 1):
             stream.keeps = layer <= kept
             if switched and offered and layer > max(offered.values()) and not self.config.gateway:
-                self.pictures.skip(layer)
+                stream.stop(self.frame)
 
     def _sit(self, seat: Seat | None) -> None:
         self._seat = seat

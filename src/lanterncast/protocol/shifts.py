@@ -1,7 +1,7 @@
 """When the rota changes shift, and which improvements would change somebody's layers too often.
 
-Invariant: no improvement is committed that the ledger counts as some relay's fourth unasked change in a
-minute, unless it wins a floor. Repairs never come here.
+Invariant: no improvement is committed that changes the layers of a relay which, by the ledger, has had three
+unasked changes in the last minute, unless it wins a floor. Repairs never come here.
 """
 
 from msgspec.structs import replace

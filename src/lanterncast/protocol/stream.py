@@ -44,7 +44,7 @@ RESTART_AFTER_S = 2
 
 def longest_bridge_hops(radio: Radio) -> int:
     """Behind more new senders of an upper layer than this, a switch may cost pictures of it."""
-    return radio.frames(PATIENCE_S + BRIDGE_S) - BRIDGE_ENDS_FRAMES
+    return max(0, radio.frames(PATIENCE_S + BRIDGE_S) - BRIDGE_ENDS_FRAMES)
 
 
 class LayerStream:
@@ -102,6 +102,11 @@ class LayerStream:
         if self._ready:
             self._push_ready(frame)
         self._since_frame = frame
+
+    def stop(self, frame: int) -> None:
+        """No neighbour sends the layer any more. What has come is handed on first, or it would seem a gap."""
+        self.hand_on(frame)
+        self._pictures.skip(self._layer)
 
     def review_holes(self, frame: int) -> bool:
         """Gives up on those that are too old, and says whether it is time to ask for the others."""

@@ -156,3 +156,10 @@ def test_a_worn_plan_is_renewed_once_and_nobody_loses_a_layer_by_it():
     assert watch(room, 200).min() == 5
     assert 2 * score(mesh, room.newest.plan).base_wraps <= before > 0
     assert (sum(job.renew for _, job in room.jobs), len(room.commits)) == (2, 1)
+
+
+@pytest.mark.parametrize(("frame_ms", "shifts"), [(20, True), (25, False)])
+def test_there_is_no_rota_where_frames_are_too_long_to_bridge_a_switch(frame_ms, shifts):
+    room = ControlRoom(replace(TOWN, radio=Radio(frame_ms=frame_ms)))
+    room.wait(10 * SECOND)
+    assert bool(shift_jobs(room)) == shifts

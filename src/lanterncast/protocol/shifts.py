@@ -12,6 +12,7 @@ from lanterncast.protocol.beliefs import Beliefs
 from lanterncast.protocol.cable import Commit
 from lanterncast.protocol.effects import PlanDone, PlanJob
 from lanterncast.protocol.ledger import Ledger
+from lanterncast.protocol.stream import longest_bridge_hops
 
 SHIFT_S = 15.5
 """Shifts this long could not make over four changes in a minute, even with no ledger."""
@@ -34,7 +35,8 @@ class Shifts:
     def __init__(self, mesh: Mesh, beliefs: Beliefs) -> None:
         self._ledger = Ledger(mesh, beliefs)
         self._frames = mesh.radio.frames
-        self._small = len(mesh.relays) <= MOST_RELAYS
+        self._suited = len(mesh.relays) <= MOST_RELAYS and longest_bridge_hops(mesh.radio) > 0
+        """With frames too long to bridge a switch, every shift would interrupt the stream."""
         self._entered_at: int | None = None
         self._due_at = self._begun_at = self._ends_at = 0
         self._renew_at = self._frames(RENEWAL_S)
@@ -59,7 +61,7 @@ class Shifts:
 
     def due(self, frame: int) -> bool:
         ledger = self._ledger
-        ready = self._small and (self._settled or ledger.widest_share >= NARROWEST_SHARE)
+        ready = self._suited and (self._settled or ledger.widest_share >= NARROWEST_SHARE)
         over = frame >= self._due_at or ledger.share_above_floor() < BROKEN_SHARE * self._running_share
         return ready and over and ledger.anyone_waits
 

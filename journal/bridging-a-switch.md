@@ -41,7 +41,19 @@ The last row costs 0.017 ± 0.007 Mbps on these seeds. In the twelve runs that I
 | Every sender repeats its last 25 frames at a switch | It doubles the lag at the far end, whether or not anyone has a gap. |
 | Every resend request wakes its neighbour | Under loss most senders would wake in every frame. |
 
-## What is left
+## What was left
 
 Four runs still dipped at an access point, each behind 40 to 52 new senders. More patience would not help, because the reassembler gives a layer up after 0.6 s.
-So the ledger counts a move behind more than 35 as a change. A dip is two, and the budget of three has one to spare; two dips at one relay in a minute could still make five.
+So the ledger charges a move behind more than 35. I booked it as one change, reckoning that the budget had one to spare and that two dips at one relay were too rare to matter.
+An independent check with longer frames, which I had not tried, broke the limit three times.
+
+| Found | Cause | Change |
+|---|---|---|
+| 20 ms: one planned fall showed as three changes | The relay gave the layer up while packets that it had heard still waited, and a keyframe among them raised it again | They are handed on first |
+| 25 ms: two dips and a fall | The rare case is the usual one when no branch can be bridged | A dip is booked as two |
+| My own sweep after that: 1 of 49 runs at 25 ms, and 21 of 24 at 40 ms | The lag is in frames and the patience in seconds. Every shift cost somebody the base layer, and the layers came back in steps | No rota where no new sender can be bridged |
+
+Without the rota, 25 ms towns fall from 1.70 to 1.57 Mbps, and their longest calm outage from 1.7 to 0.2 s. One run of 24 at 40 ms still breaks the limit, at a renewal.
+I left renewals on, untested against the alternative, because wear is counted in frames and so hurts most where they are long.
+
+With 10 ms frames, the whole change costs a calm minute 0.027 ± 0.010 Mbps on the 96 fresh seeds, and a festival nothing. Of 192 calm runs, none reaches four changes.

@@ -1,0 +1,19 @@
+import pytest
+
+from lanterncast.model.mesh import Radio
+from tests.simulation.stories import running, sketch
+
+
+@pytest.mark.parametrize(
+    ("slots", "at_once", "later"), [(120, "granted", "granted"), (22, "waiting", "refused")]
+)
+def test_a_raise_is_granted_if_there_is_airtime_and_otherwise_waits_and_is_refused(
+    tmp_path, slots, at_once, later
+):
+    with running(sketch("gabc", asks=1, radio=Radio(slots=slots)), tmp_path) as city:
+        relay = city.relay(3)
+        assert relay.ask_state(0) == "granted"
+        city.do("viewers", ap="at-c", counts=[0, 0, 0, 1])
+        assert relay.ask_state(0) == at_once
+        city.wait(3.5)
+        assert relay.ask_state(0) == later

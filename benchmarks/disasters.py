@@ -35,7 +35,7 @@ KINDS = {
     "storm": "30 s of `generate storm`",
     "festival": "30 s of `generate festival`",
     "tight-festival": "60 s of it in a town of 900 relays and 110 to 120 slots, where the rota runs",
-    "tight-calm": "the same with no failure",
+    "tight-calm": "the same with no failure; neither takes --radios",
 }
 AFTERMATH_S = 4.5
 

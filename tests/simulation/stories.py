@@ -32,8 +32,14 @@ def two_ways_round(slow_hops, quick_hops):
     ring = sketch(names + names[0], gateways=names[0], asks=2)
     ring = replace(ring, layers=ring.layers[:2], access_points=(ring.access_points[slow_hops],))
 
+    def first_slot(place):
+        """Each relay has three slots. They fall along the slow way, and rise along the quick one."""
+        if place == 0:
+            return 0
+        return 3 * (38 - place if place <= slow_hops else (size - place - 1) % 12 + 1)
+
     def row(place, slowly):
-        first = 3 * (38 - place if 0 < place <= slow_hops else place and (size - place - 1) % 12 + 1)
+        first = first_slot(place)
         parent = place - 1 if 0 < place < slow_hops + slowly else (place + 1) % size if place else None
         carries = place < slow_hops if slowly else not 0 < place <= slow_hops
         turn = place % 4, 119 - (place >= size - size % 4)

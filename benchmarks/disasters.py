@@ -34,7 +34,7 @@ KINDS = {
     "mass": "one to three blows, up to 1.5 s apart, at 0 to 2% loss",
     "storm": "30 s of `generate storm`",
     "festival": "30 s of `generate festival`",
-    "tight-festival": "60 s of it in a town of 900 relays and 110 to 120 slots, where the rota runs",
+    "tight-festival": "60 s of it in a town of 900 relays and 110 to 120 slots",
     "tight-calm": "the same with no failure; neither takes --radios",
 }
 AFTERMATH_S = 4.5

@@ -87,5 +87,5 @@ def test_a_long_branch_that_returns_while_there_is_no_majority_is_within_the_lea
         assert city.dark() == []
 
 
-def test_a_shift_that_has_reached_every_claim_lays_no_branch_to_a_dead_relay():
+def test_no_improvement_lays_a_branch_to_a_dead_relay():
     assert run_seed(231568).problems == ()

@@ -59,8 +59,6 @@ class Controller:
         match event:
             case None:
                 effects += self._leadership.tick(frame, self.beliefs.cabled(frame))
-                if commit := self.commit:
-                    self._policy.shifts.tick(frame, commit)
             case Report():
                 self.beliefs.hear(frame, event)
                 return []  # The rest of this frame's reports may be just behind it.

@@ -58,10 +58,8 @@ class PlanJob(Struct, frozen=True):
     plan: Plan | None
     conditions: Conditions
     seed: int
-    claims: tuple[float, ...] = ()
-    """If there are any, the improvement is the rota's next shift: each relay's claim to be served by it."""
     draft: Plan | None = None
-    """A shift or a lifeboat that was planned for other links. It is mended, with no new search."""
+    """A lifeboat that was planned for other links. It is mended, with no new search."""
     renew: bool = False
     """The improvement is a fresh plan if the running one is worn, and otherwise nothing."""
     planned_round: frozenset[Link] | None = frozenset()

@@ -18,7 +18,6 @@ from lanterncast.planner.lifeboat import lifeboat, mended_lifeboat
 from lanterncast.planner.loans import with_loans, without_loans
 from lanterncast.planner.methods import Method
 from lanterncast.planner.renewal import renewed
-from lanterncast.planner.rota import mended_shift, next_shift
 from lanterncast.protocol.effects import PlanDone, PlanJob
 from lanterncast.protocol.lease_length import lease_frames
 
@@ -67,12 +66,8 @@ def _next_plan(mesh: Mesh, running: Plan, job: PlanJob, options: PlannerOptions)
     conditions, reserve = job.conditions, options.reserve
     if job.kind == "repair":
         return repair.repair(mesh, running, conditions)
-    if job.draft:
-        return mended_shift(mesh, running, conditions, job.claims, without_loans(mesh, job.draft))
     if options.method != "search":
         return running
-    if job.claims:
-        return next_shift(mesh, running, conditions, job.claims, seed=job.seed, reserve=reserve)
     better = renewed if job.renew else partial(improve, renew=False)
     return better(mesh, running, conditions, steps=IMPROVE_STEPS, seed=job.seed, reserve=reserve)
 

@@ -16,7 +16,6 @@ from lanterncast.protocol.cable import Commit
 from lanterncast.protocol.distress import Distress
 from lanterncast.protocol.effects import JobKind, PlanDone, PlanJob
 from lanterncast.protocol.lease_length import SLACK_FRAMES
-from lanterncast.protocol.shifts import Shifts
 
 GATHER_FRAMES = 3
 """One failure's alerts come by paths of different lengths."""
@@ -38,6 +37,8 @@ RAISE_GAP_S = 0.2
 """The least time between two improvements, when a raised ask is waiting."""
 IMPROVE_GAP_S = (0.5, 8.0)
 """The time between two improvements otherwise: it doubles while they find nothing."""
+RENEWAL_S = 90.0
+"""How often the plan is checked for wear."""
 LOST_JOB_S = {"first": 600.0, "lifeboat": 2.0, "repair": 2.0, "improve": 20.0}
 """A job is given up after this long, in case its worker has died."""
 
@@ -45,7 +46,6 @@ LOST_JOB_S = {"first": 600.0, "lifeboat": 2.0, "repair": 2.0, "improve": 20.0}
 class Policy:
     def __init__(self, mesh: Mesh, beliefs: Beliefs) -> None:
         self._mesh, self._beliefs = mesh, beliefs
-        self.shifts = Shifts(mesh, beliefs)
         self.distress = Distress(mesh, beliefs)
         self._frames = mesh.radio.frames
         self._lost_at: dict[str, int] = {}
@@ -65,6 +65,7 @@ class Policy:
         self._raise_waiting = False
         self._launched_at: int | None = None
         self._jobs = 0
+        self._renew_at = self._frames(RENEWAL_S)
 
     def finish(self, frame: int, done: PlanDone) -> None:
         self._lost_at.pop(done.job.kind, None)
@@ -89,9 +90,6 @@ class Policy:
             moved = kind == "improve" and done.job.conditions.down_links != self._beliefs.down_links(frame)
             launches = kind == "lifeboat" and self._launched_at is not None and not newest.ashore
             if moved or (done.job.plan.epoch != newest.plan.epoch and not launches):
-                self.shifts.overtaken(frame, done)
-                continue
-            if kind == "improve" and not self.shifts.admit(frame, newest, done):
                 continue
             if newest.ashore and not done.ashore and self.distress.missed(frame, done.job.conditions):
                 continue
@@ -167,7 +165,7 @@ class Policy:
         )
         if frame < self._held_until and self._floor >= self._settled_floor and not self._raise_waiting:
             return False
-        gap_s = RAISE_GAP_S if self._raise_waiting or self.shifts.due(frame) else self._improve_gap_s
+        gap_s = RAISE_GAP_S if self._raise_waiting else self._improve_gap_s
         if frame - self._improved_at < self._frames(gap_s):
             return False
         self._raise_waiting = False
@@ -190,8 +188,10 @@ class Policy:
         if newest.ashore:
             ashore = structs.replace(newest.ashore, epoch=newest.plan.epoch)
             return job(ashore, draft=newest.plan if kind == "lifeboat" else None, planned_round=None)
-        running = job(newest.plan, planned_round=newest.down_links)
-        return self.shifts.brief(frame, newest, running) if kind == "improve" else running
+        renew = kind == "improve" and frame >= self._renew_at
+        if renew:
+            self._renew_at = frame + self._frames(RENEWAL_S)
+        return job(newest.plan, planned_round=newest.down_links, renew=renew)
 
     def _commit(self, done: PlanDone, newest: Commit | None) -> Commit:
         detour_frames = DETOUR_FRAMES if done.ashore and not self.distress.blank else 0

@@ -34,17 +34,10 @@ PATIENCE_S = 0.45
 """A hole that is older cannot be filled in time for its picture."""
 BRIDGE_S = 0.15
 """A wide gap in an upper layer has this much longer: its packets may be at the far end of a new branch."""
-BRIDGE_ENDS_FRAMES = 25
-"""For noticing the gap, and for its packets' way back."""
 LONGEST_GAP_S = 0.35
 NEARLY_LATE_S = 0.75
 HISTORY_S = 0.8
 RESTART_AFTER_S = 2
-
-
-def longest_bridge_hops(radio: Radio) -> int:
-    """Behind more new senders of an upper layer than this, a switch may cost pictures of it."""
-    return max(0, radio.frames(PATIENCE_S + BRIDGE_S) - BRIDGE_ENDS_FRAMES)
 
 
 class LayerStream:

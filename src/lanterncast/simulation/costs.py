@@ -27,7 +27,6 @@ JOB_S = {
     "lifeboat": (0.02, 0.06),
     "improve": (0.12, 0.25),
     "replan": (0.0, 1.5),
-    "shift": (0.6, 3.6),
     "renewal": (1.5, 6.0),
 }
 """Once, and for each thousand relays."""
@@ -47,11 +46,10 @@ class PlanningCosts:
         if job.plan is None:
             return 0
         # An improvement that has not won a lost floor back will have tried a whole new plan.
-        replans = job.kind == "improve" and not job.claims and done.floor < self._best_floor
+        replans = job.kind == "improve" and done.floor < self._best_floor
         renews = job.renew and score(self._mesh, job.plan, job.conditions).base_wraps >= WORN_WRAPS
-        searches = bool(job.claims) and not job.draft
-        parts = [job.kind, *["replan"] * replans, *["shift"] * searches, *["renewal"] * renews]
+        parts = [job.kind, *["replan"] * replans, *["renewal"] * renews]
         before = (job.draft or lifeboat(self._mesh, job.plan, job.conditions)) if done.ashore else job.plan
         rows = sum(new != old for new, old in zip(done.plan.rows, before.rows, strict=True))
-        local_s = 0 if job.claims or job.renew else ROW_S * rows
+        local_s = 0 if job.renew else ROW_S * rows
         return sum(JOB_S[part][0] + JOB_S[part][1] * thousands for part in parts) + local_s

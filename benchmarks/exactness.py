@@ -11,12 +11,12 @@ import math
 import random
 from itertools import combinations, count
 
+from benchmarks.exact import exact_plan
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import AccessPoint, Layer, Mesh, Radio, Site
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import score
-from lanterncast.planner.exact import exact_plan
-from lanterncast.planner.search import find_plan
+from lanterncast.planner.search.first_plan import find_plan
 
 RANGE_M = 400
 

@@ -7,7 +7,7 @@ import sys
 from playwright.sync_api import sync_playwright
 
 from lanterncast.maps.generate import generate_city
-from lanterncast.planner.search import find_plan
+from lanterncast.planner.search.first_plan import find_plan
 from tests.web.staged_run import StagedRun, serving
 
 ZOOM_ON_EVERY_FRAME = """async () => {

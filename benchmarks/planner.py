@@ -19,7 +19,7 @@ from lanterncast.model.plan import Plan
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import control_share, heard_layers, score
 from lanterncast.planner.methods import METHODS
-from lanterncast.planner.search import find_plan, warm_up
+from lanterncast.planner.search.first_plan import find_plan, warm_up
 
 CITIES = Path(__file__).parent / "cities"
 MOST_RELAYS_FOR_EXPOSURE = 2000

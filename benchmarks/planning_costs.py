@@ -10,13 +10,13 @@ import sys
 import tempfile
 import time
 
+from lanterncast.controller import jobs
 from lanterncast.model.mesh import load_mesh
 from lanterncast.model.record import RecordWriter
 from lanterncast.model.scenario import load_scenario
-from lanterncast.protocol import jobs
-from lanterncast.simulation import costs, simulation
-from lanterncast.simulation.random_runs import draw_run
-from lanterncast.simulation.swarm import MOST_RELAYS
+from lanterncast.testbed.simulation import costs, simulation
+from lanterncast.testbed.simulation.random_runs import draw_run
+from lanterncast.testbed.simulation.swarm import MOST_RELAYS
 
 model_for = functools.cache(costs.PlanningCosts)
 timings = {"first": [], "lifeboat": [], "repair": [], "improve": []}

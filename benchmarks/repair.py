@@ -19,20 +19,20 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
+from lanterncast.controller.effects import PlanJob
+from lanterncast.controller.jobs import PlannerOptions, run_job, warm_up
 from lanterncast.maps.generate import SHAPES, generate_city
 from lanterncast.model.garbage import collect_rarely
 from lanterncast.model.mesh import Link, Mesh, link, load_mesh
 from lanterncast.model.plan import Conditions, Plan, load_plan
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import heard_layers, received_layers, score
-from lanterncast.planner import search
-from lanterncast.planner.headroom import with_headroom
-from lanterncast.planner.improve import improve
-from lanterncast.planner.renewal import renewed
-from lanterncast.planner.repair import repair
-from lanterncast.planner.replan import replan
-from lanterncast.protocol.effects import PlanJob
-from lanterncast.protocol.jobs import PlannerOptions, run_job, warm_up
+from lanterncast.planner.local.headroom import with_headroom
+from lanterncast.planner.local.improve import improve
+from lanterncast.planner.local.renewal import renewed
+from lanterncast.planner.local.repair import repair
+from lanterncast.planner.local.replan import replan
+from lanterncast.planner.search import first_plan as search
 
 CITIES = Path(__file__).parent / "cities"
 MANY = 45

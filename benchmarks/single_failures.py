@@ -18,14 +18,14 @@ from rich.console import Console
 from rich.progress import track
 
 from lanterncast.audit import run_audit
+from lanterncast.controller.jobs import PlannerOptions
 from lanterncast.model.mesh import link, load_mesh
 from lanterncast.model.plan import Conditions
 from lanterncast.model.record import RecordWriter
 from lanterncast.model.scenario import Scenario
 from lanterncast.model.score import score
-from lanterncast.planner.search import find_plan
-from lanterncast.protocol.jobs import PlannerOptions
-from lanterncast.simulation.simulation import Options, Simulation
+from lanterncast.planner.search.first_plan import find_plan
+from lanterncast.testbed.simulation.simulation import Options, Simulation
 
 WATCH_S = 3.2
 warmed: Simulation

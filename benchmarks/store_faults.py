@@ -27,8 +27,8 @@ from pathlib import Path
 import psutil
 
 from benchmarks.store_rig import PATIENCE_S, Rig, commit_of, running_rig
-from lanterncast.nodes.store.reader import committed
-from lanterncast.protocol.effects import StoreRead, StoreSwapped
+from lanterncast.controller.effects import StoreRead, StoreSwapped
+from lanterncast.controller.store.reader import committed
 
 GAPS_S = (0, 0.005, 0.02, 0.05, 0.1, 0.15, 0.3, 0.6, 1.2)
 WRITER_REST_S = 0.02

@@ -16,17 +16,17 @@ from pathlib import Path
 
 import msgspec
 
+from lanterncast.controller.effects import Head, ReadStore, StoreFailed, StoreRead, StoreSwapped, SwapStore
+from lanterncast.controller.store.binary import find_etcd
+from lanterncast.controller.store.disk import copy_disk
+from lanterncast.controller.store.store import Store
+from lanterncast.controller.store.watermark import Watermark
 from lanterncast.model.plan import Plan, Row
-from lanterncast.nodes.config import LOOPBACK, Address, Cluster, ControllerPlace, GroupPlace, new_secret
-from lanterncast.nodes.connections import bind
-from lanterncast.nodes.processes import fork
-from lanterncast.nodes.store.binary import find_etcd
-from lanterncast.nodes.store.disk import copy_disk
-from lanterncast.nodes.store.store import Store
-from lanterncast.nodes.store.watermark import Watermark
-from lanterncast.nodes.transport import packed, receive
-from lanterncast.protocol.cable import Commit
-from lanterncast.protocol.effects import Head, ReadStore, StoreFailed, StoreRead, StoreSwapped, SwapStore
+from lanterncast.net.config import LOOPBACK, Address, Cluster, ControllerPlace, GroupPlace, new_secret
+from lanterncast.net.connections import bind
+from lanterncast.net.processes import fork
+from lanterncast.net.transport import packed, receive
+from lanterncast.wire.cable import Commit
 
 Answer = StoreRead | StoreSwapped | StoreFailed
 NO_ANSWER = StoreFailed(refused=False)
@@ -156,7 +156,7 @@ class Rig:
         sys.stderr = self.log(seat).open("a", buffering=1)
         logging.root.handlers = []
         logging.basicConfig(level=logging.INFO, format="%(created).3f %(message)s")
-        logging.getLogger("lanterncast.nodes.store").setLevel(logging.DEBUG)
+        logging.getLogger("lanterncast.controller.store").setLevel(logging.DEBUG)
         try:
             store = Store(self.cluster, seat, self.disk(seat), self._watermarks[seat], self.binary)
             asyncio.run(_obey(store, connection))

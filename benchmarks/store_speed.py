@@ -14,8 +14,8 @@ from pathlib import Path
 import psutil
 
 from benchmarks.store_rig import Rig, commit_of, running_rig
+from lanterncast.controller.effects import StoreRead, StoreSwapped
 from lanterncast.model.garbage import collect_rarely
-from lanterncast.protocol.effects import StoreRead, StoreSwapped
 
 IDLE_S = 5
 KILLS = 30

@@ -12,10 +12,10 @@ import numpy as np
 
 from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
 from lanterncast.video import slices
-from lanterncast.video.ladder import layer_sizes
 from lanterncast.video.packets import Packetizer
 from lanterncast.video.picture import PICTURES_PER_S, EncodedPicture, budget_bytes_per_s, tick_at
 from lanterncast.video.reassembly import Reassembler
+from lanterncast.video.sizes import layer_sizes
 from lanterncast.video.sources import open_source
 from lanterncast.video.studio import open_studio
 

@@ -35,9 +35,9 @@ import psutil
 
 from lanterncast.model.mesh import load_mesh
 from lanterncast.video import vp9
-from lanterncast.video.ladder import layer_sizes
 from lanterncast.video.pattern import Pattern, read_tick
 from lanterncast.video.picture import PICTURES_PER_S
+from lanterncast.video.sizes import layer_sizes
 
 CLUSTER = bytes.fromhex("1f43b675")
 VIDEO_TRACK = 0x81

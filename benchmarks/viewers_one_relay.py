@@ -17,7 +17,7 @@ import psutil
 from viewers import compare_with_source, watch_all
 
 from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
-from lanterncast.nodes.viewers.server import ViewerServer
+from lanterncast.relay.viewers.server import ViewerServer
 from lanterncast.video.packets import Packetizer
 from lanterncast.video.picture import EncodedPicture, tick_at
 from lanterncast.video.reassembly import Reassembler

@@ -16,10 +16,10 @@ from lanterncast.model.mesh import load_mesh as load
 from lanterncast.model.plan import Conditions, Plan, Row, load_plan, plan_json
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import Score, score
-from lanterncast.planner.bound import Bound, floor_bound
-from lanterncast.planner.improve import improve
-from lanterncast.planner.repair import repair
-from lanterncast.planner.search import find_plan as plan
+from lanterncast.planner.bound.floor import Bound, floor_bound
+from lanterncast.planner.local.improve import improve
+from lanterncast.planner.local.repair import repair
+from lanterncast.planner.search.first_plan import find_plan as plan
 
 __all__ = [
     "Bound", "Conditions", "Mesh", "Plan", "Row", "Score", "UserError",

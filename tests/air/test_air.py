@@ -5,10 +5,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from lanterncast.air import Air
-from lanterncast.model.mesh import DEFAULT_LAYERS, Mesh, Radio, Site
-from lanterncast.protocol.notes import note, split_notes
-from lanterncast.protocol.radio import (
+from lanterncast.mac.radio import (
     DOZE,
     ENTRY,
     EVERYONE,
@@ -21,6 +18,9 @@ from lanterncast.protocol.radio import (
     SLEEP,
     STAND,
 )
+from lanterncast.model.mesh import DEFAULT_LAYERS, Mesh, Radio, Site
+from lanterncast.testbed.air import Air
+from lanterncast.wire.notes import note, split_notes
 
 FRAME_NS = 10_000_000
 

@@ -12,7 +12,7 @@ from lanterncast.maps.importing import import_mesh
 from lanterncast.maps.roles import roles
 from lanterncast.model.mesh import Origin, mesh_json
 from lanterncast.model.plan import Plan, Row, plan_json
-from lanterncast.planner.search import find_plan
+from lanterncast.planner.search.first_plan import find_plan
 
 MESH = generate_city(40, seed=3, gateways=2)
 

@@ -4,12 +4,12 @@ from scipy import sparse
 
 from lanterncast.maps.generate import generate_city
 from lanterncast.model.plan import Conditions
-from lanterncast.planner import baselines
-from lanterncast.planner.backbone import HEAT, Costs, Rings, anneal
 from lanterncast.planner.crowds import CrowdPool
 from lanterncast.planner.graphs import Graph, new_dice
 from lanterncast.planner.local.dependence import exposure
-from lanterncast.planner.problem import Problem
+from lanterncast.planner.search import baselines
+from lanterncast.planner.search.backbone import HEAT, Costs, Rings, anneal
+from lanterncast.planner.search.problem import Problem
 from lanterncast.planner.slots import fill_slots
 from lanterncast.planner.turns import assign_turns
 

@@ -3,14 +3,14 @@ import time
 import pytest
 from hypothesis import given, settings
 
+from benchmarks.exact import exact_plan
 from lanterncast.maps.generate import generate_city
 from lanterncast.model.mesh import Radio
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import score
-from lanterncast.planner.bound import floor_bound
-from lanterncast.planner.bound_relaxation import Relaxation
-from lanterncast.planner.exact import exact_plan
-from lanterncast.planner.search import find_plan
+from lanterncast.planner.bound.floor import floor_bound
+from lanterncast.planner.bound.relaxation import Relaxation
+from lanterncast.planner.search.first_plan import find_plan
 from tests.planner.test_repair import down
 from tests.planner.test_search import any_mesh, drawn
 

@@ -5,14 +5,14 @@ import random
 import pytest
 from msgspec.structs import replace
 
+from lanterncast.controller.effects import PlanJob
+from lanterncast.controller.jobs import PlannerOptions, run_job
 from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Layer, Mesh, Radio, Site, link
 from lanterncast.model.plan import Conditions, Plan, Row
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import score
-from lanterncast.planner.headroom import with_headroom
-from lanterncast.planner.search import find_plan
-from lanterncast.protocol.effects import PlanJob
-from lanterncast.protocol.jobs import PlannerOptions, run_job
+from lanterncast.planner.local.headroom import with_headroom
+from lanterncast.planner.search.first_plan import find_plan
 
 
 def star(leaves, slots=120):

@@ -15,11 +15,11 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Radio
 from lanterncast.model.plan import Conditions
 from lanterncast.model.score import heard_layers, received_layers, score
-from lanterncast.planner.improve import improve
 from lanterncast.planner.local.draft import Draft
+from lanterncast.planner.local.improve import improve
+from lanterncast.planner.local.renewal import renewed
 from lanterncast.planner.local.standbys import Standbys
-from lanterncast.planner.renewal import renewed
-from lanterncast.planner.search import find_plan
+from lanterncast.planner.search.first_plan import find_plan
 from tests.planner.test_repair import SQUARE, changed, checked, down, planned, repaired, square
 from tests.planner.test_search import any_mesh, drawn
 

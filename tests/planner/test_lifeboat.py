@@ -3,13 +3,13 @@ import random
 import pytest
 from msgspec.structs import replace
 
+from lanterncast.controller.effects import PlanJob
+from lanterncast.controller.jobs import PlannerOptions, run_job
 from lanterncast.maps.generate import SHAPES, generate_city
 from lanterncast.model.mesh import Radio
 from lanterncast.model.plan import Conditions
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import stranded
-from lanterncast.protocol.effects import PlanJob
-from lanterncast.protocol.jobs import PlannerOptions, run_job
 
 OPTIONS = PlannerOptions(first_steps=200)
 

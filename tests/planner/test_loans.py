@@ -3,13 +3,13 @@
 import pytest
 from msgspec.structs import replace
 
+from lanterncast.controller.effects import PlanJob
+from lanterncast.controller.jobs import PlannerOptions, run_job
 from lanterncast.maps.generate import generate_city
 from lanterncast.model.mesh import AccessPoint, Layer, Mesh, Radio, Site, link
 from lanterncast.model.plan import Conditions, Plan, Row
 from lanterncast.model.score import received_layers
-from lanterncast.planner.search import find_plan
-from lanterncast.protocol.effects import PlanJob
-from lanterncast.protocol.jobs import PlannerOptions, run_job
+from lanterncast.planner.search.first_plan import find_plan
 from tests.planner.test_headroom import star
 
 OPTIONS = PlannerOptions(first_steps=20)

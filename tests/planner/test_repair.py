@@ -11,8 +11,8 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.plan import Conditions, Plan, Row
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import heard_layers, received_layers, score
-from lanterncast.planner.repair import repair
-from lanterncast.planner.search import find_plan
+from lanterncast.planner.local.repair import repair
+from lanterncast.planner.search.first_plan import find_plan
 from tests.planner.test_search import any_mesh, drawn
 
 SQUARE = [(0, 1), (0, 2), (1, 3), (2, 3)]

@@ -7,6 +7,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from benchmarks.exact import exact_plan
 from benchmarks.exactness import small_mesh
 from lanterncast.maps.generate import generate_city
 from lanterncast.model.errors import UserError
@@ -14,9 +15,8 @@ from lanterncast.model.mesh import AccessPoint, Layer, Mesh, Radio, Site, link, 
 from lanterncast.model.plan import Conditions
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import control_share, heard_layers, received_layers, score
-from lanterncast.planner.exact import exact_plan
 from lanterncast.planner.methods import METHODS
-from lanterncast.planner.search import find_plan
+from lanterncast.planner.search.first_plan import find_plan
 
 CITIES = Path(__file__).parents[2] / "benchmarks" / "cities"
 

@@ -3,7 +3,7 @@ import pytest
 from lanterncast.maps.generate import generate_city
 from lanterncast.model.mesh import link, mesh_json, parse_mesh
 from lanterncast.model.score import heard_layers
-from lanterncast.planner.search import find_plan
+from lanterncast.planner.search.first_plan import find_plan
 from lanterncast.planner.what_if import likely_roof, prospect, worst_losses
 from tests.audit.stage import city
 

@@ -3,8 +3,8 @@
 import pytest
 
 from lanterncast.maps.generate import generate_city
-from lanterncast.protocol.gossip import Gossip
-from lanterncast.simulation.swarm import run_seed
+from lanterncast.relay.gossip import Gossip
+from lanterncast.testbed.simulation.swarm import run_seed
 from tests.simulation.stories import layers_at, parent_of, running, sketch
 
 

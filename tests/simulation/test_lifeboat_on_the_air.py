@@ -5,8 +5,8 @@ import random
 import pytest
 
 from lanterncast.maps.generate import generate_city
-from lanterncast.protocol.neighbours import Neighbours
-from lanterncast.simulation.swarm import run_seed
+from lanterncast.relay.neighbours import Neighbours
+from lanterncast.testbed.simulation.swarm import run_seed
 from tests.simulation.stories import running, sketch
 
 TOWN = generate_city(120, seed=3)

@@ -1,8 +1,8 @@
 import pytest
 
+from lanterncast.controller.store.binary import find_etcd
+from lanterncast.controller.store.disk import Disk
 from lanterncast.model.errors import UserError
-from lanterncast.nodes.store.binary import find_etcd
-from lanterncast.nodes.store.disk import Disk
 
 find_afresh = find_etcd.__wrapped__
 

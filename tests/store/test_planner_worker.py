@@ -4,10 +4,10 @@ import signal
 
 import pytest
 
+from lanterncast.controller.effects import PlanDone, PlanJob
+from lanterncast.controller.planner_worker import PlannerWorker
 from lanterncast.model.errors import UserError
 from lanterncast.model.plan import Conditions, Plan
-from lanterncast.nodes.planner_worker import PlannerWorker
-from lanterncast.protocol.effects import PlanDone, PlanJob
 
 ENDLESS, BUGGY, FATAL, IMPOSSIBLE = range(100, 104)
 

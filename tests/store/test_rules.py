@@ -1,5 +1,5 @@
-from lanterncast.nodes.store import rules
-from lanterncast.nodes.store.rules import Founding, Level, Running, Salvaged, Waiting
+from lanterncast.controller.store import rules
+from lanterncast.controller.store.rules import Founding, Level, Running, Salvaged, Waiting
 
 OURS = Founding("ours", ("a", "b", "c"))
 LEADERLESS = Running(OURS)

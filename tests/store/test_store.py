@@ -10,11 +10,11 @@ import psutil
 from msgspec import structs
 
 from benchmarks.store_rig import PATIENCE_S, commit_of, running_rig
-from lanterncast.nodes.store.keys import KEPT_EPOCHS
-from lanterncast.nodes.store.peers import AskStatus, Peers
-from lanterncast.nodes.store.reader import committed
-from lanterncast.nodes.store.rules import Running, Status, Waiting
-from lanterncast.protocol.effects import StoreFailed, StoreRead
+from lanterncast.controller.effects import StoreFailed, StoreRead
+from lanterncast.controller.store.keys import KEPT_EPOCHS
+from lanterncast.controller.store.peers import AskStatus, Peers
+from lanterncast.controller.store.reader import committed
+from lanterncast.controller.store.rules import Running, Status, Waiting
 
 
 def with_controllers(count):

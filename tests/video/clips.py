@@ -8,9 +8,9 @@ import numpy as np
 
 from lanterncast.model.mesh import Layer, Radio
 from lanterncast.video.encoder import Encoder
-from lanterncast.video.ladder import layer_sizes
 from lanterncast.video.media import Moment
 from lanterncast.video.pattern import Pattern
+from lanterncast.video.sizes import layer_sizes
 
 SLOW_RADIO = Radio(slot_bytes=165)
 """0.1 Mbps a slot."""

@@ -11,11 +11,11 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import DEFAULT_LAYERS, Layer, Radio
 from lanterncast.video import slices, webm
 from lanterncast.video.encoder import Encoder
-from lanterncast.video.ladder import Size, layer_sizes
 from lanterncast.video.media import Moment
 from lanterncast.video.packets import Packetizer
 from lanterncast.video.pattern import Pattern, read_tick, slate
 from lanterncast.video.picture import EncodedPicture, budget_bytes_per_s
+from lanterncast.video.sizes import Size, layer_sizes
 from lanterncast.video.studio import open_studio, prepare_studio
 from tests.video.clips import (
     SLOW_RADIO,

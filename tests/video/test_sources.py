@@ -15,8 +15,8 @@ import numpy as np
 import pytest
 
 from lanterncast.model.errors import UserError
-from lanterncast.video.ladder import Size
 from lanterncast.video.pattern import slate
+from lanterncast.video.sizes import Size
 from lanterncast.video.sources import check_source, open_source
 from tests.video.clips import TONE_HZ, loudest_hz, write_video
 

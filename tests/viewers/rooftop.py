@@ -6,7 +6,7 @@ import threading
 import time
 from contextlib import suppress
 
-from lanterncast.nodes.viewers.server import ViewerServer
+from lanterncast.relay.viewers.server import ViewerServer
 from lanterncast.video import slices
 from lanterncast.video.packets import Packetizer
 from lanterncast.video.picture import EncodedPicture, tick_at

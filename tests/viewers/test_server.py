@@ -15,11 +15,11 @@ import aiohttp
 import av
 import pytest
 
-from lanterncast.nodes.viewers.audience import FRESH_S, Audience, Viewer
-from lanterncast.video.ladder import Size
+from lanterncast.relay.viewers.audience import FRESH_S, Audience, Viewer
 from lanterncast.video.packets import OFFSET_BYTES
 from lanterncast.video.pattern import Pattern, read_tick
 from lanterncast.video.reassembly import WholePicture
+from lanterncast.video.sizes import Size
 from tests.video.clips import SMALL_LAYERS, luma, psnr, small_clip
 from tests.viewers.rooftop import ACCESS_POINTS, Rooftop, eventually
 
@@ -130,7 +130,7 @@ def test_mangled_requests_harm_nobody(roof, caplog):
 
 
 def test_a_peer_that_dawdles_or_floods_is_cut_off(roof, monkeypatch):
-    monkeypatch.setattr("lanterncast.nodes.viewers.door.REQUEST_S", 0.5)
+    monkeypatch.setattr("lanterncast.relay.viewers.door.REQUEST_S", 0.5)
     assert read_to_end(connect(roof, b"GET /watch/ap0 HT")) == b""
     with connect(roof) as flooder, pytest.raises(ConnectionError):
         for _ in range(10_000):
@@ -139,7 +139,7 @@ def test_a_peer_that_dawdles_or_floods_is_cut_off(roof, monkeypatch):
 
 
 def test_past_the_limit_newcomers_are_turned_away_until_someone_leaves(roof, monkeypatch):
-    monkeypatch.setattr("lanterncast.nodes.viewers.door.MAX_CONNECTIONS", 3)
+    monkeypatch.setattr("lanterncast.relay.viewers.door.MAX_CONNECTIONS", 3)
     with ExitStack() as crowd:
         for _ in range(3):
             crowd.enter_context(connect(roof))
@@ -149,7 +149,7 @@ def test_past_the_limit_newcomers_are_turned_away_until_someone_leaves(roof, mon
 
 
 def test_a_stalled_viewer_is_dropped_and_its_neighbour_misses_nothing(roof, monkeypatch):
-    monkeypatch.setattr("lanterncast.nodes.viewers.audience.DROP_AFTER_S", 1.5)
+    monkeypatch.setattr("lanterncast.relay.viewers.audience.DROP_AFTER_S", 1.5)
     with connect(roof), av.open(roof.url("/watch/ap0?layers=1"), timeout=30) as stream:
         eventually(lambda: roof.ask() == 3)
         frames = itertools.islice(stream.decode(video=0), 3000)

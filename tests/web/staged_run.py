@@ -11,7 +11,7 @@ from lanterncast.model.plan import Conditions
 from lanterncast.model.scenario import Event
 from lanterncast.model.score import heard_layers
 from lanterncast.model.world import World
-from lanterncast.planner.repair import repair
+from lanterncast.planner.local.repair import repair
 from lanterncast.web.operator.port import front_port
 
 

@@ -9,7 +9,7 @@ from playwright.sync_api import expect, sync_playwright
 
 from lanterncast.maps.generate import generate_city
 from lanterncast.model.world import State
-from lanterncast.planner.search import find_plan
+from lanterncast.planner.search.first_plan import find_plan
 from tests.web.staged_run import StagedRun, serving
 
 pytestmark = pytest.mark.skipif(not shutil.which("chromium"), reason="needs chromium on PATH")

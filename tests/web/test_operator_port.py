@@ -11,7 +11,7 @@ from aiohttp.test_utils import TestClient, TestServer
 from lanterncast.maps.generate import generate_city
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import AccessPoint
-from lanterncast.planner.search import find_plan
+from lanterncast.planner.search.first_plan import find_plan
 from lanterncast.web.operator.port import front_port, operator_app
 from tests.web.staged_run import StagedRun, serving
 

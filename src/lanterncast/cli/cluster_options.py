@@ -7,12 +7,12 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from lanterncast.cli.arguments import between
-from lanterncast.cluster.launcher import Ending
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.scenario import MAX_SECONDS, Scenario, load_scenario
-from lanterncast.nodes.config import LOOPBACK, Settings
+from lanterncast.net.config import LOOPBACK, Settings
 from lanterncast.planner.methods import METHODS
+from lanterncast.testbed.launcher import Ending
 
 
 def add_settings(parser: argparse.ArgumentParser, plan_seconds: float | None = None) -> None:

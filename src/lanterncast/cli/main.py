@@ -10,6 +10,7 @@ import io
 import json
 import logging
 import sys
+from importlib.metadata import version
 
 from lanterncast.model.errors import UserError
 
@@ -38,6 +39,7 @@ def main(argv: list[str] | None = None) -> int:
     parser = argparse.ArgumentParser(
         prog="lanterncast", description="Live layered video across a rooftop radio mesh.", epilog=EXIT_CODES
     )
+    parser.add_argument("--version", action="version", version=f"lanterncast {version('lanterncast')}")
     commands = parser.add_subparsers(dest="command", required=True, metavar="COMMAND")
     for name, summary in COMMANDS.items():
         command = commands.add_parser(name, help=summary, description=summary, epilog=EXIT_CODES)

@@ -5,12 +5,12 @@ import json
 from pathlib import Path
 
 from lanterncast.cli import cluster_options as options
-from lanterncast.cluster.job import Job
-from lanterncast.cluster.launcher import conduct, take_part
-from lanterncast.cluster.roles import roles_of
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import load_mesh
-from lanterncast.nodes.config import MESH_FILE, load_cluster
+from lanterncast.net.config import MESH_FILE, load_cluster
+from lanterncast.testbed.job import Job
+from lanterncast.testbed.launcher import conduct, take_part
+from lanterncast.testbed.roles import roles_of
 
 AIR = "air"
 

@@ -13,9 +13,9 @@ from lanterncast.model.mesh import Mesh, load_mesh
 from lanterncast.model.plan import Plan, plan_json
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import Score, control_share, score
-from lanterncast.planner.bound import Bound, floor_bound
+from lanterncast.planner.bound.floor import Bound, floor_bound
 from lanterncast.planner.methods import METHODS
-from lanterncast.planner.search import find_plan, warm_up
+from lanterncast.planner.search.first_plan import find_plan, warm_up
 
 DEFAULT_SECONDS = 10
 BOUND_SHARE, MOST_BOUND_SECONDS = 0.25, 5

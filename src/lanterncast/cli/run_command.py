@@ -6,14 +6,14 @@ from pathlib import Path
 
 from lanterncast.cli import cluster_options as options
 from lanterncast.cli.arguments import between
-from lanterncast.cluster.job import Job
-from lanterncast.cluster.launcher import Ending, conduct
-from lanterncast.cluster.layout import on_this_machine
-from lanterncast.cluster.roles import roles_of
 from lanterncast.model.hosts import is_loopback
 from lanterncast.model.mesh import Mesh, load_mesh
 from lanterncast.model.scenario import MAX_CONTROLLERS
-from lanterncast.nodes.config import MAX_GROUPS
+from lanterncast.net.config import MAX_GROUPS
+from lanterncast.testbed.job import Job
+from lanterncast.testbed.launcher import Ending, conduct
+from lanterncast.testbed.layout import on_this_machine
+from lanterncast.testbed.roles import roles_of
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -7,12 +7,12 @@ from pathlib import Path
 
 from lanterncast.cli import cluster_options as options
 from lanterncast.cli.arguments import between
-from lanterncast.cluster.layout import DEFAULT_PORT, on_machines
-from lanterncast.cluster.roles import roles_of
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import load_mesh, mesh_json
 from lanterncast.model.scenario import MAX_CONTROLLERS
-from lanterncast.nodes.config import MAX_GROUPS, MESH_FILE, save_cluster
+from lanterncast.net.config import MAX_GROUPS, MESH_FILE, save_cluster
+from lanterncast.testbed.layout import DEFAULT_PORT, on_machines
+from lanterncast.testbed.roles import roles_of
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -7,6 +7,7 @@ from msgspec import structs
 
 from lanterncast.cli.audit_command import audit_and_print
 from lanterncast.cli.progress import progress_bar
+from lanterncast.controller.jobs import PlannerOptions
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import load_mesh
 from lanterncast.model.plan import load_plan
@@ -14,8 +15,7 @@ from lanterncast.model.record import RecordWriter, check_unused
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.scenario import load_scenario
 from lanterncast.planner.methods import METHODS
-from lanterncast.protocol.jobs import PlannerOptions
-from lanterncast.simulation.simulation import Options, Simulation
+from lanterncast.testbed.simulation.simulation import Options, Simulation
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -13,8 +13,8 @@ from lanterncast.model.mesh import Mesh, link
 from lanterncast.model.plan import Conditions, Plan, Row
 from lanterncast.model.score import stranded
 from lanterncast.planner.graphs import Flags, Ints, new_dice
-from lanterncast.planner.problem import Problem
-from lanterncast.planner.repair import repair
+from lanterncast.planner.local.repair import repair
+from lanterncast.planner.search.problem import Problem
 from lanterncast.planner.slots import fill_slots
 from lanterncast.planner.turns import Turns
 

@@ -12,9 +12,9 @@ from lanterncast.model.plan import Conditions, Plan
 from lanterncast.model.score import Score, heard_layers, score
 from lanterncast.planner.graphs import Flags, Ints
 from lanterncast.planner.local.dependence import dependants
+from lanterncast.planner.local.repair import repair
 from lanterncast.planner.local.table import links_of
-from lanterncast.planner.repair import repair
-from lanterncast.planner.search import find_plan
+from lanterncast.planner.search.first_plan import find_plan
 
 
 class Loss(Struct, frozen=True):

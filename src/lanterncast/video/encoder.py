@@ -14,12 +14,12 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Layer, Radio
 from lanterncast.video import slices, vp9
 from lanterncast.video.bursts import QuantizerFloors, Values
-from lanterncast.video.ladder import Size, check_layers, layer_sizes
 from lanterncast.video.libvpx import Vp9Encoder
 from lanterncast.video.media import SAMPLES_PER_TICK, Moment, Sound, silence
 from lanterncast.video.packets import BUSY_SLOTS, OF_SLOTS
 from lanterncast.video.pattern import Picture
 from lanterncast.video.picture import PICTURES_PER_S, TARGET_SHARE, budget_bytes_per_s
+from lanterncast.video.sizes import Size, check_layers, layer_sizes
 
 MAX_THREADS = 4
 KEYFRAME_TRIES = 3

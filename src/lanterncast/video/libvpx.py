@@ -30,8 +30,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lanterncast.model.errors import UserError
-from lanterncast.video.ladder import Size
 from lanterncast.video.picture import PICTURES_PER_S
+from lanterncast.video.sizes import Size
 
 FINEST, COARSEST = 1, 63
 """Quantizers. 0 would switch a picture to the lossless transform."""

@@ -12,9 +12,9 @@ from av.stream import Disposition
 from av.video.stream import VideoStream
 from numpy.typing import NDArray
 
-from lanterncast.video.ladder import Size
 from lanterncast.video.pattern import Picture
 from lanterncast.video.picture import PICTURES_PER_S
+from lanterncast.video.sizes import Size
 from lanterncast.video.slices import SAMPLES_PER_S
 
 SAMPLES_PER_TICK = SAMPLES_PER_S // PICTURES_PER_S

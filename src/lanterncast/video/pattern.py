@@ -9,8 +9,8 @@ from functools import cache
 import numpy as np
 from numpy.typing import NDArray
 
-from lanterncast.video.ladder import Size
 from lanterncast.video.picture import PICTURES_PER_S
+from lanterncast.video.sizes import Size
 
 Picture = NDArray[np.uint8]
 """I420: the rows of luma, then both half-size planes of colour."""

@@ -18,10 +18,10 @@ import av
 from av.container import InputContainer
 
 from lanterncast.model.errors import UserError
-from lanterncast.video.ladder import Size
 from lanterncast.video.media import Moment, moments, video_stream
 from lanterncast.video.pattern import Pattern, slate
 from lanterncast.video.picture import PICTURES_PER_S
+from lanterncast.video.sizes import Size
 
 LISTEN = "listen:"
 LISTEN_SCHEMES = ("rtmp", "tcp", "udp")

@@ -15,8 +15,8 @@ from lanterncast.model.cache import cache_folder
 from lanterncast.model.mesh import Layer, Radio
 from lanterncast.video import slices
 from lanterncast.video.encoder import Encoder, check_encodable
-from lanterncast.video.ladder import layer_sizes
 from lanterncast.video.picture import GAP_S, PICTURES_PER_S, KeyframeSchedule
+from lanterncast.video.sizes import layer_sizes
 from lanterncast.video.sources import FileSource, check_source, is_live, open_source
 
 CLIP_SECONDS = 10

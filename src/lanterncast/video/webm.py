@@ -5,8 +5,8 @@ A picture's bytes depend only on the picture, so one copy serves every viewer, w
 
 import struct
 
-from lanterncast.video.ladder import Size
 from lanterncast.video.picture import PICTURES_PER_S
+from lanterncast.video.sizes import Size
 from lanterncast.video.slices import SAMPLES_PER_S, SOUND_PACKET_MS, Playable
 
 _IDS = {

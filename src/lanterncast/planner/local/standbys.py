@@ -15,7 +15,7 @@ from lanterncast.planner.local.draft import Draft
 from lanterncast.planner.local.grant import Effort, grant
 from lanterncast.planner.local.reach import flood
 from lanterncast.planner.local.table import without
-from lanterncast.planner.reserve import ring_tolerance
+from lanterncast.planner.search.reserve import ring_tolerance
 
 
 class Standbys:

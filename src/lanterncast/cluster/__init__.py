@@ -1,1 +1,0 @@
-"""Starts the processes, plays the faults and keeps the record."""

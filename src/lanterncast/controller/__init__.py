@@ -1,0 +1,1 @@
+"""A controller: its logic, its process and its member of the store."""

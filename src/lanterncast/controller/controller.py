@@ -1,0 +1,130 @@
+"""A controller: listens to the gateways, and while it leads, commits plans and hands them to the head-end.
+
+Invariant: the head-end is told only of committed epochs. A head-end that has just started is told only of
+one that a swap, begun after its nonce was seen, proved to be the newest, so it cannot go back behind an
+epoch that ran before it died.
+
+The shell calls `step` with each message and answer, and with None at least once a frame, also while the
+air is held at frame 0.
+"""
+
+import logging
+
+from lanterncast.controller.beliefs import Beliefs
+from lanterncast.controller.effects import (
+    Answer,
+    Effect,
+    PlanDone,
+    StoreFailed,
+    StoreRead,
+    StoreSwapped,
+    SwapStore,
+)
+from lanterncast.controller.leadership import Leadership
+from lanterncast.controller.policy import Policy
+from lanterncast.model.mesh import Mesh
+from lanterncast.wire.cable import Commit, Committed, HeadEndStatus, Heartbeat, Message, Report
+
+RESEND_S = 0.1
+
+log = logging.getLogger(__name__)
+
+
+class Controller:
+    def __init__(self, index: int, count: int, mesh: Mesh, run_id: str) -> None:
+        self.index = index
+        self.beliefs = Beliefs(mesh)
+        self._mesh = mesh
+        self._leadership = Leadership(index, count, run_id, mesh.radio)
+        self._policy = Policy(mesh, self.beliefs)
+        self._head_end: HeadEndStatus | None = None
+        self._swapping: Commit | None = None
+        self._nonce_before_swap = 0
+        self._proof: Committed | None = None
+        self._resend_at = 0
+        self._resend_frames = max(1, mesh.radio.frames(RESEND_S))
+
+    @property
+    def leading(self) -> bool:
+        return self._leadership.leading
+
+    @property
+    def commit(self) -> Commit | None:
+        """The newest commit for this mesh that this controller knows of."""
+        commit = self._leadership.commit
+        return commit if commit and commit.mesh_fingerprint == self._mesh.fingerprint else None
+
+    def step(self, frame: int, event: Message | Answer | None) -> list[Effect]:
+        effects: list[Effect] = []
+        match event:
+            case None:
+                effects += self._leadership.tick(frame, self.beliefs.cabled(frame))
+            case Report():
+                self.beliefs.hear(frame, event)
+                return []  # The rest of this frame's reports may be just behind it.
+            case Heartbeat():
+                self._leadership.hear(frame, event)
+            case HeadEndStatus():
+                self._head_end = event
+                effects += self._catch_up_head_end(frame, event)
+            case PlanDone():
+                self._policy.finish(frame, event)
+            case StoreRead() | StoreSwapped() | StoreFailed():
+                effects += self._hear_store(frame, event)
+        if self._leadership.can_swap and self.beliefs.cabled(frame):
+            effects += self._lead(frame)
+        for effect in effects:
+            if isinstance(effect, SwapStore):
+                self._swapping = effect.commit
+                self._nonce_before_swap = self._head_end.nonce if self._head_end else 0
+        return effects
+
+    def _hear_store(self, frame: int, answer: StoreRead | StoreSwapped | StoreFailed) -> list[Effect]:
+        led = self.leading
+        effects = self._leadership.answer(frame, answer, self.beliefs.cabled(frame))
+        if not isinstance(answer, StoreSwapped):
+            return effects
+        commit = self.commit
+        if self.leading and not led:
+            log.debug("frame %d: controller %d leads", frame, self.index)
+            if commit and frame > 0:  # At frame 0 its links are those of an earlier run.
+                self.beliefs.inherit(commit.down_links)
+        if self._swapping:
+            log.debug(
+                "frame %d: controller %d committed epoch %d", frame, self.index, self._swapping.plan.epoch
+            )
+            self._policy.committed(self._swapping)
+        if commit:
+            self._proof = Committed(commit, self._nonce_before_swap)
+            self._resend_at = frame
+            if self._head_end:
+                effects += self._catch_up_head_end(frame, self._head_end)
+        return effects
+
+    def _catch_up_head_end(self, frame: int, status: HeadEndStatus) -> list[Effect]:
+        """Followers help too, in case the leader's cable to the head-end is the one that has failed."""
+        commit = self.commit
+        if commit is None or status.epoch >= commit.plan.epoch or frame < self._resend_at:
+            return []
+        if self._policy.distress.relights(frame, commit, status):
+            return []  # The lifeboat is a moment away, and would wait a whole lease behind this epoch.
+        message = Committed(commit) if status.epoch else self._proof_for(status)
+        if message is None:
+            return []
+        self._resend_at = frame + self._resend_frames
+        return [message]
+
+    def _proof_for(self, status: HeadEndStatus) -> Committed | None:
+        return self._proof if self._proof and self._proof.nonce == status.nonce else None
+
+    def _lead(self, frame: int) -> list[Effect]:
+        newest, status = self._leadership.commit, self._head_end
+        if status and status.epoch > (newest.plan.epoch if newest else 0):
+            return []  # Deposed, or the store has lost a majority of its disks: a commit could only do harm.
+        if proposal := self._policy.proposal(frame, newest):
+            return [self._leadership.swap(proposal)]
+        relights = self.commit is not None and self._policy.distress.relights(frame, self.commit, status)
+        if status and status.epoch == 0 and self.commit and not (relights or self._proof_for(status)):
+            return [self._leadership.swap()]
+        job = self._policy.job(frame, newest, relights=relights)
+        return [job] if job else []

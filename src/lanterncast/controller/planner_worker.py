@@ -1,0 +1,101 @@
+"""A process that plans for a controller, so that planning never holds up the controller's own loop."""
+
+import asyncio
+import contextlib
+import logging
+import os
+import signal
+import socket
+from collections.abc import Callable
+
+import msgspec
+
+from lanterncast.controller.effects import PlanDone, PlanJob
+from lanterncast.model.errors import UserError
+from lanterncast.net.processes import die_with_parent
+from lanterncast.net.transport import LENGTH, packed, receive
+
+RESTART_S = 0.1
+
+Outcome = PlanDone | str | None
+"""A plan, the text of a `UserError`, or nothing from a job that failed in any other way."""
+
+log = logging.getLogger(__name__)
+
+
+class PlannerWorker:
+    """Runs one job at a time. Of those submitted meanwhile only the newest is kept."""
+
+    def __init__(
+        self, plan: Callable[[PlanJob], PlanDone], on_done: Callable[[PlanDone], None], niceness: int = 0
+    ) -> None:
+        self._plan = plan
+        self._on_done = on_done
+        self._niceness = niceness
+        self._next: asyncio.Queue[PlanJob] = asyncio.Queue(1)
+        self._retried: PlanJob | None = None
+
+    def submit(self, job: PlanJob) -> None:
+        if self._next.full():
+            self._next.get_nowait()
+        self._next.put_nowait(job)
+
+    async def run(self) -> None:
+        """Until cancelled, or a job raises `UserError`. A process that dies is replaced."""
+        while True:
+            near, far = socket.socketpair()
+            with far:
+                pid = self._fork(far)
+            try:
+                await self._feed(near)
+            except OSError:
+                log.warning("a planner process has died; starting another")
+            finally:
+                os.kill(pid, signal.SIGKILL)
+                os.waitpid(pid, 0)
+            await asyncio.sleep(RESTART_S)
+
+    async def _feed(self, connection: socket.socket) -> None:
+        reader, writer = await asyncio.open_connection(sock=connection)
+        with contextlib.closing(writer):
+            while True:
+                job = await self._next.get()
+                writer.write(packed(job))
+                try:
+                    outcome = await receive(reader, Outcome)
+                except OSError:
+                    # Only once, in case it is the job that kills the process.
+                    if self._next.empty() and job is not self._retried:
+                        self._retried = job
+                        self.submit(job)
+                    raise
+                if isinstance(outcome, str):
+                    raise UserError(outcome)
+                if outcome:
+                    self._on_done(outcome)
+
+    def _fork(self, connection: socket.socket) -> int:
+        """The child stays in the controller's process group, and holds none of its sockets open."""
+        if pid := os.fork():
+            return pid
+        try:
+            die_with_parent()
+            signal.set_wakeup_fd(-1)
+            os.closerange(3, connection.fileno())
+            os.closerange(connection.fileno() + 1, os.sysconf("SC_OPEN_MAX"))
+            os.nice(self._niceness)
+            with connection.makefile("rb") as jobs:
+                while header := jobs.read(LENGTH.size):
+                    job = msgspec.msgpack.decode(jobs.read(*LENGTH.unpack(header)), type=PlanJob)
+                    connection.sendall(packed(self._outcome(job)))
+        finally:
+            os._exit(0)
+
+    def _outcome(self, job: PlanJob) -> Outcome:
+        try:
+            return self._plan(job)
+        except Exception as error:
+            if isinstance(error, UserError) and job.kind == "first":
+                return str(error)
+            log.exception("a planner job (%s) failed", job.kind)
+            return None

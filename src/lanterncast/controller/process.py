@@ -1,0 +1,100 @@
+"""A controller's process: its state machine, on cables, a member of the store and planner processes."""
+
+import asyncio
+import functools
+from pathlib import Path
+
+from lanterncast.controller import jobs
+from lanterncast.controller.controller import Controller
+from lanterncast.controller.effects import Answer, Effect, PlanJob, ReadStore, SwapStore
+from lanterncast.controller.planner_worker import PlannerWorker
+from lanterncast.controller.store.binary import find_etcd
+from lanterncast.controller.store.store import Store
+from lanterncast.controller.store.watermark import Watermark
+from lanterncast.model.garbage import collect_rarely
+from lanterncast.model.mesh import Mesh
+from lanterncast.net.cables import Cables
+from lanterncast.net.config import Cluster
+from lanterncast.net.reporting import Leading, tell_conductor
+from lanterncast.net.ticks import ticks
+from lanterncast.wire.cable import Committed, Heartbeat, Message
+
+NICENESS = {"first": 0, "lifeboat": 0, "repair": 0, "improve": 10}
+"""Each kind of job has a process to itself, so a repair waits behind no other kind."""
+
+
+def preload() -> None:
+    find_etcd()
+    jobs.warm_up()
+
+
+async def run_controller(
+    cluster: Cluster, mesh: Mesh, index: int, state_dir: Path, watermark: Watermark
+) -> None:
+    """Until killed, or a `UserError` says that no plan fits the mesh or that the store cannot be used."""
+    collect_rarely()
+    await _Shell(cluster, mesh, index, Store(cluster, index, state_dir, watermark, find_etcd())).run()
+
+
+class _Shell:
+    def __init__(self, cluster: Cluster, mesh: Mesh, index: int, store: Store) -> None:
+        self._cluster = cluster
+        self._index = index
+        self._controller = Controller(index, len(cluster.controllers), mesh, cluster.run_id)
+        self._cables = Cables(cluster, "controller", index, self._hear)
+        self._store = store
+        self._isolate(True)  # Until the first tick says otherwise.
+        settings = cluster.settings
+        options = jobs.PlannerOptions(
+            method=settings.method, reserve=settings.reserve, first_seconds=settings.first_plan_seconds
+        )
+        plan = functools.partial(jobs.run_job, mesh, options=options)
+        self._workers = {kind: PlannerWorker(plan, self._step, nice) for kind, nice in NICENESS.items()}
+        self._tasks = asyncio.TaskGroup()
+        self._frame: int | None = None
+        self._announced_term = 0
+
+    async def run(self) -> None:
+        async with self._tasks as tasks:
+            for worker in self._workers.values():
+                tasks.create_task(worker.run())
+            tasks.create_task(self._store.run())
+            tasks.create_task(self._cables.run())
+            async for tick in ticks(self._cluster, f"controller {self._index}"):
+                self._frame = tick.frame
+                self._isolate(self._index in tick.isolated)
+                self._step(None)
+
+    def _isolate(self, isolated: bool) -> None:
+        self._cables.isolated = self._store.peers.isolated = isolated
+
+    def _hear(self, message: Message) -> None:
+        if self._frame is not None:
+            self._step(message)
+
+    def _step(self, event: Message | Answer | None) -> None:
+        assert self._frame is not None
+        for effect in self._controller.step(self._frame, event):
+            self._perform(effect)
+        if not self._controller.leading:
+            self._announce(0)
+
+    def _perform(self, effect: Effect) -> None:
+        match effect:
+            case Heartbeat():
+                self._cables.send("controller", effect)
+                self._announce(effect.term)
+            case Committed():
+                self._cables.send("head-end", effect)
+            case PlanJob():
+                self._workers[effect.kind].submit(effect)
+            case ReadStore() | SwapStore():
+                self._tasks.create_task(self._ask_store(effect))
+
+    async def _ask_store(self, request: ReadStore | SwapStore) -> None:
+        self._step(await self._store.perform(request))
+
+    def _announce(self, term: int) -> None:
+        if term != self._announced_term:
+            self._announced_term = term
+            tell_conductor(Leading(self._index, term))

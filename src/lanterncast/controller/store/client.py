@@ -1,0 +1,182 @@
+"""Reads and swaps, through one etcd member.
+
+Invariant: nothing leaves this module until it is *settled*, which is more than committed. etcd syncs a log
+entry before acknowledging it, but not the news that the entry is committed, and a salvage keeps only the
+entries that its disk knows to be committed. That news is synced along with the next entry. So once two
+entries in a row have been committed under one leader, all that came before the second is on a majority of
+disks for good. Its revision is then *announced*, so that a later founding can tell whether it has it.
+
+No method has a deadline; callers set their own.
+"""
+
+import asyncio
+import contextlib
+import os
+import time
+from base64 import b64decode
+from collections.abc import Awaitable, Callable
+
+import msgspec
+
+from lanterncast.controller.effects import StoreFailed, StoreRead, StoreSwapped, SwapStore
+from lanterncast.controller.store import keys
+from lanterncast.controller.store.etcd import MAX_REQUEST_BYTES, Etcd, EtcdError, Json
+from lanterncast.controller.store.keys import Contents, Entry, Version
+
+FIRST_REPEAT_S = (0.05, 0.3)
+"""A write is first repeated after twice the time that the last one took, within these bounds."""
+REPEAT_GROWTH = 1.2
+
+
+class Client:
+    def __init__(self, etcd: Etcd, announce: Callable[[int], Awaitable[None]]) -> None:
+        self._etcd = etcd
+        self._announce = announce
+        self._raft_term = 0
+        self._base_revision = 0
+        self._write_s = 0.0
+        self._settled: Version | None = None
+        self._last_read = StoreRead(0, None, None)
+
+    async def seed(self, contents: Contents, base_revision: int) -> None:
+        """Fills a newly founded cluster. Every founder tries, and only the first has any effect."""
+        if not await self._range(keys.REVISION):
+            await self._write(
+                "kv/txn",
+                compare=[{"key": keys.REVISION, "target": "VERSION", "version": 0}],
+                success=[_put(key, value) for key, value in keys.rebased(contents, base_revision).items()],
+            )
+
+    async def open(self) -> None:
+        """For a cluster that has been seeded."""
+        self._base_revision = int((await self._range(keys.BASE_REVISION))[keys.BASE_REVISION])
+
+    async def catch_up(self) -> None:
+        """Announces a revision no lower than any that was committed before this call."""
+        await self.settle(in_a_row=1)
+        await self._version()
+
+    async def read(self) -> StoreRead:
+        version = await self._version()
+        if version and version.revision != self._last_read.revision:
+            head, commit = version.head, self._last_read.commit
+            if commit is None or commit.plan.epoch != head.epoch:
+                entries = await self._entries(head.epoch, head.epoch)
+                if head.epoch and not entries:
+                    raise EtcdError(f"epoch {head.epoch} is no longer kept")
+                commit = entries[0].commit() if entries else None
+            self._last_read = StoreRead(version.revision, head, commit)
+        return self._last_read
+
+    async def entries_after(self, epoch: int) -> list[Entry]:
+        version = await self._version()
+        if version is None or version.head.epoch <= epoch:
+            return []
+        return await self._entries(epoch + 1, version.head.epoch)
+
+    async def swap(self, swap: SwapStore) -> StoreSwapped | StoreFailed:
+        version = Version(max(swap.revision + 1, self._base_revision), swap.head, os.urandom(8))
+        written = msgspec.msgpack.encode(version)
+        changes = [_put(keys.REVISION, b"%d" % version.revision), _put(keys.HEAD, written)]
+        if swap.commit:
+            entry = Entry.of(swap.commit, swap.head.run_id)
+            kept_from = keys.epoch_key(max(entry.epoch - keys.KEPT_EPOCHS + 1, 0))
+            changes += [
+                _put(keys.epoch_key(entry.epoch), msgspec.msgpack.encode(entry)),
+                {"request_delete_range": {"key": keys.epoch_key(0), "range_end": kept_from}},
+            ]
+        raft_term = self._raft_term
+        answer, attempts = await self._write(
+            "kv/txn",
+            compare=[{"key": keys.REVISION, "target": "VALUE", "value": b"%d" % swap.revision}],
+            success=changes,
+            failure=[{"request_range": {"key": keys.HEAD}}],
+        )
+        if not answer.get("succeeded"):
+            found = _contents(answer["responses"][0].get("response_range", {}))
+            if found.get(keys.HEAD) != written:
+                return StoreFailed(refused=attempts == 1)
+        await self.settle(in_a_row=int(self._raft_term == raft_term))
+        await self._note_settled(version)
+        return StoreSwapped(version.revision)
+
+    async def settle(self, in_a_row: int = 0) -> None:
+        """Settles all that the member has applied, with entries that change nothing."""
+        raft_term = self._raft_term
+        while in_a_row < 2:
+            await self._write("kv/deleterange", key=b"nothing")
+            in_a_row = in_a_row + 1 if self._raft_term == raft_term else 0
+            raft_term = self._raft_term
+
+    async def _version(self) -> Version | None:
+        """The member's own, which may lag: a linearizable read can stall for seconds after an election."""
+        if value := (await self._range(keys.HEAD)).get(keys.HEAD):
+            version = msgspec.msgpack.decode(value, type=Version)
+            if self._settled is None or self._settled.revision < version.revision:
+                await self.settle()
+                await self._note_settled(version)
+        return self._settled
+
+    async def _note_settled(self, version: Version) -> None:
+        await self._announce(version.revision)
+        if self._settled is None or self._settled.revision < version.revision:
+            self._settled = version
+
+    async def _entries(self, first_epoch: int, last_epoch: int) -> list[Entry]:
+        found = await self._range(keys.epoch_key(first_epoch), keys.epoch_key(last_epoch + 1))
+        return [msgspec.msgpack.decode(value, type=Entry) for value in found.values()]
+
+    async def _range(self, key: bytes, end: bytes = b"") -> Contents:
+        return _contents(await self._call("kv/range", {"key": key, "range_end": end, "serializable": True}))
+
+    async def _write(self, method: str, **request: object) -> tuple[Json, int]:
+        """The first answer, and how many attempts were made.
+
+        A write that reaches a dying leader hangs for over 5 s, so it is sent again, and again. The earlier
+        attempts stay open, since on a busy machine they are merely slow.
+        """
+        attempts: list[asyncio.Task[None]] = []
+        patience_s = min(max(2 * self._write_s, FIRST_REPEAT_S[0]), FIRST_REPEAT_S[1])
+        answered: asyncio.Future[Json] = asyncio.get_running_loop().create_future()
+
+        async def attempt() -> None:
+            began = time.monotonic()
+            with contextlib.suppress(EtcdError):
+                answer = await self._call(method, request)
+                if not answered.done():
+                    self._write_s = time.monotonic() - began
+                    answered.set_result(answer)
+
+        try:
+            while not answered.done():
+                if self._etcd.ended.done():
+                    raise EtcdError("the member has ended")
+                attempts.append(asyncio.create_task(attempt()))
+                await asyncio.wait([answered], timeout=patience_s)
+                patience_s *= REPEAT_GROWTH
+            return answered.result(), len(attempts)
+        finally:
+            for unanswered in attempts:
+                unanswered.cancel()
+
+    async def _call(self, method: str, request: Json) -> Json:
+        answer = await self._etcd.call(method, **request)
+        self._raft_term = max(self._raft_term, int(answer["header"].get("raft_term", 0)))
+        return answer
+
+
+async def everything_in(etcd: Etcd) -> Contents:
+    """All that a member holds, settled or not, less any old epochs that one seed could not carry."""
+    contents = _contents(await etcd.call("kv/range", key=b"\0", range_end=b"\0", serializable=True))
+    for key in sorted(key for key in contents if key.startswith(keys.EPOCHS))[:-1]:
+        if sum(map(len, contents.values())) > MAX_REQUEST_BYTES // 2:
+            del contents[key]
+    return contents
+
+
+def _put(key: bytes, value: bytes) -> Json:
+    return {"request_put": {"key": key, "value": value}}
+
+
+def _contents(answer: Json) -> Contents:
+    return {b64decode(pair["key"]): b64decode(pair["value"]) for pair in answer.get("kvs", ())}

@@ -1,0 +1,121 @@
+"""What a controller keeps on disk.
+
+`etcd/` is the data of one etcd member, which runs once and never again under that identity. `salvage` is
+the newest store contents that this disk has been given, or that have been read out of an `etcd/`.
+"""
+
+import fcntl
+import logging
+import os
+import shutil
+from pathlib import Path
+
+import msgspec
+
+from lanterncast.controller.store.keys import Contents, revision_of
+from lanterncast.model.errors import UserError
+
+_CHUNK_BYTES = 1 << 20
+log = logging.getLogger(__name__)
+
+
+class Disk:
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder.absolute()
+        self.data = self.folder / "etcd"
+        self.sockets = self.folder / "sockets"
+        self._salvage = self.folder / "salvage"
+        self._served = self.data / "served"
+        try:
+            self.sockets.mkdir(parents=True, exist_ok=True)
+            self.sockets.chmod(0o700)
+            self._sockets_fd = os.open(self.sockets, os.O_RDONLY)
+            fcntl.flock(self._sockets_fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError as error:
+            raise UserError(f"{folder}: in use by another controller") from error
+        except OSError as error:
+            raise UserError(f"{folder}: {error.strerror}") from error
+        for stale in self.sockets.iterdir():
+            stale.unlink()
+
+    def close(self) -> None:
+        os.close(self._sockets_fd)
+
+    def socket(self, name: str) -> str:
+        """A path short enough for a Unix socket, however deep the folder lies."""
+        return f"/proc/self/fd/{self._sockets_fd}/{name}"
+
+    @property
+    def has_log(self) -> bool:
+        """etcd makes its log once it knows which member it is."""
+        return (self.data / "member" / "wal").is_dir()
+
+    @property
+    def has_served(self) -> bool:
+        """Without this, data that etcd cannot read is only that of a member killed as it started."""
+        return self._served.exists()
+
+    def mark_served(self) -> None:
+        self._served.touch()
+
+    def wipe_member(self) -> None:
+        """Renames first, so that a crash cannot leave half of a member's data."""
+        doomed = self.folder / "etcd.tmp"
+        shutil.rmtree(doomed, ignore_errors=True)
+        if self.data.exists():
+            self.data.rename(doomed)
+            shutil.rmtree(doomed)
+
+    def salvage(self) -> Contents | None:
+        """None if the file is damaged."""
+        try:
+            return msgspec.msgpack.decode(self._salvage.read_bytes(), type=Contents)
+        except FileNotFoundError:
+            return {}
+        except msgspec.DecodeError as error:
+            log.warning("%s: %s", self._salvage, error)
+            return None
+
+    def keep(self, contents: Contents) -> None:
+        """Makes `contents` the salvage, durably, unless that is newer."""
+        held = self.salvage()
+        if held is not None and revision_of(held) >= revision_of(contents):
+            return
+        try:
+            _replace_durably(self._salvage, msgspec.msgpack.encode(contents))
+        except OSError as error:
+            raise UserError(f"{self._salvage}: {error.strerror}") from error
+
+
+def _replace_durably(path: Path, data: bytes) -> None:
+    draft = path.with_suffix(".tmp")
+    with draft.open("wb") as file:
+        file.write(data)
+        file.flush()
+        os.fsync(file.fileno())
+    draft.replace(path)
+    folder_fd = os.open(path.parent, os.O_RDONLY)
+    try:
+        os.fsync(folder_fd)
+    finally:
+        os.close(folder_fd)
+
+
+def copy_disk(source: Path, destination: Path) -> None:
+    """Makes `destination` a copy of the folder of a controller that is stopped or dead."""
+    shutil.rmtree(destination, ignore_errors=True)
+    if source.exists():
+        passed_over = shutil.ignore_patterns("sockets", "*.tmp")
+        shutil.copytree(source, destination, ignore=passed_over, copy_function=_copy_sparsely)
+
+
+def _copy_sparsely(source: str, destination: str) -> None:
+    """etcd sets aside 64 MB for each log file, nearly all of it zeros."""
+    zeros = bytes(_CHUNK_BYTES)
+    with open(source, "rb") as original, open(destination, "wb") as copy:
+        while chunk := original.read(_CHUNK_BYTES):
+            if chunk == zeros:
+                copy.seek(_CHUNK_BYTES, os.SEEK_CUR)
+            else:
+                copy.write(chunk)
+        copy.truncate()

@@ -1,0 +1,128 @@
+"""One etcd process, and calls to it through its JSON gateway.
+
+It listens only on Unix sockets in its controller's folder. To etcd, the socket of each other seat is the
+member there; it is really the mouth of a tunnel (see `peers`).
+"""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator, Sequence
+from pathlib import Path
+from typing import Any
+
+import aiohttp
+import msgspec
+
+from lanterncast.controller.store.binary import etcd_environment
+from lanterncast.controller.store.disk import Disk
+from lanterncast.net.processes import die_with_parent
+
+HEARTBEAT_MS = 40
+LONE_HEARTBEAT_MS = 2
+"""A member with no peers sits out an election timeout too, and has nobody to be patient with."""
+ELECTION_HEARTBEATS = 5
+MAX_REQUEST_BYTES = 8 << 20
+CLIENT_SOCKET = "127.0.0.1:0"
+"""etcd wants the name of a Unix socket to look like a host and a port."""
+
+_FLAGS = (
+    "--pre-vote=true",
+    # The strict check refuses any change of members for 5 s after a peer has connected.
+    "--strict-reconfig-check=false",
+    "--enable-grpc-gateway=true",
+    f"--max-request-bytes={MAX_REQUEST_BYTES}",
+    "--snapshot-count=1000",
+    "--max-wals=2",
+    "--logger=zap",
+    "--log-level=error",
+)
+
+Json = dict[str, Any]
+"""In etcd's answers 64-bit numbers are strings, bytes are base64, and zeros and empty lists are left out."""
+
+
+class EtcdError(Exception):
+    """No answer, or an error for one. A write may still have happened."""
+
+
+def peer_socket(seat: int) -> str:
+    return f"127.0.0.1:{seat + 1}"
+
+
+def peer_url(seat: int) -> str:
+    return f"unix://{peer_socket(seat)}"
+
+
+class Etcd:
+    def __init__(self, process: asyncio.subprocess.Process, session: aiohttp.ClientSession) -> None:
+        self._process = process
+        self._session = session
+        self._complaint = ""
+        self.ended = asyncio.create_task(self._follow())
+
+    @property
+    def last_words(self) -> str:
+        return f"exit status {self._process.returncode}; last complaint: {self._complaint[:300] or 'none'}"
+
+    async def call(self, method: str, **request: object) -> Json:
+        """Has no deadline of its own. etcd answers nothing until it has caught up with a leader."""
+        if self.ended.done():
+            raise EtcdError(f"{method}: etcd has ended")
+        body = msgspec.json.encode(request)
+        try:
+            async with self._session.post(f"http://etcd/v3/{method}", data=body) as response:
+                answer = await response.read()
+        except (aiohttp.ClientError, OSError) as error:
+            raise EtcdError(f"{method}: {error!r}") from error
+        if not response.ok:
+            raise EtcdError(f"{method}: {answer.decode(errors='replace')}")
+        return msgspec.json.decode(answer, type=Json)
+
+    async def _follow(self) -> None:
+        assert self._process.stderr
+        while line := await self._process.stderr.readline():
+            with contextlib.suppress(msgspec.DecodeError):
+                logged = msgspec.json.decode(line, type=Json)
+                self._complaint = f"{logged.get('msg')} {logged.get('error', '')}".strip()
+            if line.startswith((b"panic:", b"flag ", b"fatal error:")):
+                self._complaint = line.decode(errors="replace").strip()
+        await self._process.wait()
+
+
+@contextlib.asynccontextmanager
+async def running_etcd(
+    binary: Path, disk: Disk, seat: int, seats: Sequence[int], *flags: str, heartbeat_ms: int = HEARTBEAT_MS
+) -> AsyncIterator[Etcd]:
+    """Ends in SIGKILL, which etcd must be able to bear anyway."""
+    for left_behind in (CLIENT_SOCKET, peer_socket(seat)):
+        (disk.sockets / left_behind).unlink(missing_ok=True)
+    process = await asyncio.create_subprocess_exec(
+        binary,
+        f"--name=controller{seat}",
+        f"--data-dir={disk.data}",
+        f"--listen-client-urls=unix://{CLIENT_SOCKET}",
+        f"--advertise-client-urls=unix://{CLIENT_SOCKET}",
+        f"--listen-peer-urls={peer_url(seat)}",
+        f"--initial-advertise-peer-urls={peer_url(seat)}",
+        "--initial-cluster=" + ",".join(f"controller{other}={peer_url(other)}" for other in seats),
+        f"--heartbeat-interval={heartbeat_ms}",
+        f"--election-timeout={ELECTION_HEARTBEATS * heartbeat_ms}",
+        *_FLAGS,
+        *flags,
+        cwd=disk.sockets,
+        env=etcd_environment(),
+        stdin=asyncio.subprocess.DEVNULL,
+        stdout=asyncio.subprocess.DEVNULL,
+        stderr=asyncio.subprocess.PIPE,
+        limit=1 << 20,
+        preexec_fn=die_with_parent,
+    )
+    connector = aiohttp.UnixConnector(disk.socket(CLIENT_SOCKET))
+    async with aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout()) as session:
+        etcd = Etcd(process, session)
+        try:
+            yield etcd
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                process.kill()
+            await etcd.ended

@@ -1,0 +1,65 @@
+"""The store's keys and values.
+
+Revisions are the store's own, not etcd's, so that they keep rising when the etcd cluster is founded anew.
+"""
+
+import zlib
+
+import msgspec
+from msgspec import Struct
+
+from lanterncast.controller.effects import Head
+from lanterncast.wire.cable import Commit
+
+Contents = dict[bytes, bytes]
+
+REVISION = b"revision"
+"""What every swap compares and raises. Absent until the cluster has been seeded."""
+BASE_REVISION = b"base-revision"
+"""Where this cluster's revisions begin: far above anything that an earlier cluster reached."""
+HEAD = b"head"
+EPOCHS = b"epoch/"
+
+KEPT_EPOCHS = 32
+
+
+class Version(Struct, frozen=True):
+    """The value of `HEAD`."""
+
+    revision: int
+    head: Head
+    swap_id: bytes
+    """Lets a repeated swap recognise its own work."""
+
+
+class Entry(Struct, frozen=True):
+    """The value of an epoch's key."""
+
+    epoch: int
+    run_id: str
+    packed_commit: bytes
+
+    @staticmethod
+    def of(commit: Commit, run_id: str) -> "Entry":
+        return Entry(commit.plan.epoch, run_id, zlib.compress(msgspec.msgpack.encode(commit), level=1))
+
+    def commit(self) -> Commit:
+        return msgspec.msgpack.decode(zlib.decompress(self.packed_commit), type=Commit)
+
+
+def epoch_key(epoch: int) -> bytes:
+    return EPOCHS + b"%012d" % epoch
+
+
+def rebased(contents: Contents, base_revision: int) -> Contents:
+    """The seed of a new cluster. It outranks whatever an earlier one left unsettled on an absent disk."""
+    base = b"%d" % base_revision
+    if HEAD not in contents:
+        return {BASE_REVISION: base, REVISION: b"0"}
+    version = msgspec.msgpack.decode(contents[HEAD], type=Version)
+    head = msgspec.msgpack.encode(msgspec.structs.replace(version, revision=base_revision))
+    return contents | {BASE_REVISION: base, REVISION: base, HEAD: head}
+
+
+def revision_of(contents: Contents) -> int:
+    return int(contents.get(REVISION, 0))

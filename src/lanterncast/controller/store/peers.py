@@ -1,0 +1,155 @@
+"""All store traffic between controllers: questions and answers, and tunnels for etcd's own connections.
+
+Everything passes through here, on one port for each controller. So this is where the cluster's secret is
+checked, where members of different clusters are kept apart, and where `isolate` cuts.
+"""
+
+import asyncio
+import contextlib
+import socket
+from collections.abc import Iterator
+from typing import Any, cast
+
+from msgspec import Struct
+
+from lanterncast.controller.store.rules import Founding
+from lanterncast.net.config import Cluster
+from lanterncast.net.connections import dial_once
+from lanterncast.net.transport import packed, receive
+
+QUESTION, TUNNEL, READER = "question", "tunnel", "reader"
+"""What a connection is for: the first word of the name that its dialler gives."""
+
+DIAL_S = 1
+
+
+class AskStatus(Struct, frozen=True, tag=True):
+    pass
+
+
+class AskAdmission(Struct, frozen=True, tag=True):
+    seat: int
+
+
+class AskSalvage(Struct, frozen=True, tag=True):
+    wait: str
+    """Answered only during that wait, or, if it is the asker's, by a member of the cluster that ends it."""
+
+
+class AskToRise(Struct, frozen=True, tag=True):
+    """Answered, with True, only by a member of that cluster."""
+
+    cluster: str
+    revision: int
+
+
+class Admission(Struct, frozen=True):
+    founding: Founding
+    member_id: int = 0
+    """A founder has none."""
+
+
+Question = AskStatus | AskAdmission | AskSalvage | AskToRise
+
+
+class Peers:
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster = cluster
+        self._isolated = False
+        self._open: set[asyncio.WriteTransport] = set()
+
+    @property
+    def isolated(self) -> bool:
+        return self._isolated
+
+    @isolated.setter
+    def isolated(self, isolated: bool) -> None:
+        self._isolated = isolated
+        if isolated:
+            for transport in self._open:
+                transport.abort()
+
+    async def ask(self, seat: int, question: Question, shape: Any, within_s: float) -> Any:
+        """An answer of that shape, or None."""
+        with contextlib.suppress(OSError):
+            async with asyncio.timeout(within_s):
+                reader, writer = await asyncio.open_connection(sock=await self._dial(seat, QUESTION))
+                with self.cuttable(writer.transport):
+                    writer.write(packed(question))
+                    return await receive(reader, shape | None)
+        return None
+
+    async def tunnel_to(self, seat: int, label: str, local: socket.socket) -> None:
+        """Carries one of the local member's connections to that seat, until either end closes."""
+        with local, contextlib.suppress(OSError):
+            async with asyncio.timeout(DIAL_S):
+                remote = await self._dial(seat, f"{TUNNEL} {label}")
+            await self.splice(local, remote)
+
+    async def splice(self, local: socket.socket, remote: socket.socket) -> None:
+        loop = asyncio.get_running_loop()
+        near, far = _Mouth(), _Mouth()
+        with contextlib.ExitStack() as opened:
+            opened.enter_context(remote)
+            for mouth, connection in ((near, local), (far, remote)):
+                await loop.create_connection(lambda mouth=mouth: mouth, sock=connection)  # type: ignore[misc]
+                opened.enter_context(self.cuttable(mouth.transport))
+            near.join(far)
+            far.join(near)
+            await near.closed.wait()
+            await far.closed.wait()
+
+    @contextlib.contextmanager
+    def cuttable(self, transport: asyncio.WriteTransport) -> Iterator[None]:
+        """Closes the connection at the end, or at once if this controller is or becomes isolated."""
+        self._open.add(transport)
+        try:
+            if self._isolated:
+                raise ConnectionAbortedError
+            yield
+        finally:
+            self._open.remove(transport)
+            transport.abort()
+
+    async def _dial(self, seat: int, name: str) -> socket.socket:
+        if self._isolated:
+            raise ConnectionAbortedError
+        return await dial_once(self._cluster.controllers[seat].store, self._cluster.secret, name)
+
+
+class _Mouth(asyncio.Protocol):
+    """One end of a splice. It reads only as fast as the other end can write."""
+
+    transport: asyncio.Transport
+
+    def __init__(self) -> None:
+        self.closed = asyncio.Event()
+        self._other = self
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+        self._early = bytearray()
+
+    def join(self, other: "_Mouth") -> None:
+        self._other = other
+        other.transport.write(self._early)
+        if self.closed.is_set():
+            other.transport.close()
+        self.transport.resume_reading()
+
+    def data_received(self, data: bytes) -> None:
+        if self._other is self:
+            self._early += data
+            self.transport.pause_reading()
+        elif not self._other.transport.is_closing():
+            self._other.transport.write(data)
+
+    def pause_writing(self) -> None:
+        self._other.transport.pause_reading()
+
+    def resume_writing(self) -> None:
+        self._other.transport.resume_reading()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.closed.set()
+        self._other.transport.close()

@@ -1,0 +1,63 @@
+"""Who is there: the status of each other controller, asked for only while this one needs to know."""
+
+import asyncio
+import time
+from typing import Any
+
+from lanterncast.controller.store.peers import AskStatus, Peers, Question
+from lanterncast.controller.store.rules import Status
+
+POLL_S = 0.05
+ANSWER_S = 1
+
+
+class Roll:
+    def __init__(self, peers: Peers, others: list[int]) -> None:
+        self._peers = peers
+        self._others = others
+        self._answers: dict[int, tuple[float, Status]] = {}
+        self._asking: dict[int, asyncio.Task[None]] = {}
+
+    @property
+    def answering(self) -> dict[int, Status]:
+        stale = time.monotonic() - 2 * ANSWER_S
+        return {seat: status for seat, (asked, status) in self._answers.items() if asked > stale}
+
+    @property
+    def stragglers(self) -> int:
+        return sum(not self._asking[seat].done() for seat in self._asking.keys() - self.answering.keys())
+
+    async def ask_while_there(self, seat: int, question: Question, shape: Any, within_s: float) -> Any:
+        """As `Peers.ask`, for an answer that may take long: gives up if that controller falls silent."""
+        answer = asyncio.create_task(self._peers.ask(seat, question, shape, within_s))
+        try:
+            while True:
+                await asyncio.wait([answer], timeout=POLL_S)
+                if answer.done():
+                    return answer.result()
+                if seat not in await self.call():
+                    return None
+        finally:
+            answer.cancel()
+
+    async def call(self) -> dict[int, Status]:
+        """Does not wait long for a silent controller, whose question stays open for a later call."""
+        for seat in self._others:
+            if seat not in self._asking or self._asking[seat].done():
+                self._asking[seat] = asyncio.create_task(self._ask(seat))
+        if self._asking:
+            await asyncio.wait(self._asking.values(), timeout=POLL_S)
+        return self.answering
+
+    def forget(self) -> None:
+        for question in self._asking.values():
+            question.cancel()
+        self._asking.clear()
+        self._answers.clear()
+
+    async def _ask(self, seat: int) -> None:
+        asked = time.monotonic()
+        if status := await self._peers.ask(seat, AskStatus(), Status, ANSWER_S):
+            self._answers[seat] = asked, status
+        else:
+            self._answers.pop(seat, None)

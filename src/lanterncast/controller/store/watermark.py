@@ -1,0 +1,29 @@
+"""How far the store is known to have got, kept where no restored disk can take it back.
+
+A watermark lives in the memory of the keeper, which forks each of its controller's processes. So it outlives
+a crash. It can be lost, with the machine, but it cannot be old, and a new one knows that it is new.
+"""
+
+import mmap
+
+from lanterncast.controller.store.rules import Level
+
+_TRUSTED, _REVISION, _GENERATION = range(3)
+
+
+class Watermark:
+    def __init__(self) -> None:
+        self._words = memoryview(mmap.mmap(-1, mmap.PAGESIZE)).cast("Q")
+
+    @property
+    def level(self) -> Level | None:
+        """None while a lost one, which the others may have counted on, could have been higher."""
+        return Level(self._words[_REVISION], self._words[_GENERATION]) if self._words[_TRUSTED] else None
+
+    def rise(self, *, revision: int = 0, generation: int = 0) -> None:
+        self._words[_REVISION] = max(self._words[_REVISION], revision)
+        self._words[_GENERATION] = max(self._words[_GENERATION], generation)
+
+    def trust(self) -> None:
+        """Call once it has risen to what a working cluster held at some moment since it was made."""
+        self._words[_TRUSTED] = 1

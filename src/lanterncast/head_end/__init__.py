@@ -1,0 +1,1 @@
+"""The head-end: its logic and its process."""

@@ -1,0 +1,109 @@
+"""Child processes that cannot outlive their parent, and tasks that end together."""
+
+import asyncio
+import ctypes
+import gc
+import logging
+import os
+import signal
+import socket
+import sys
+from collections.abc import Callable, Collection, Coroutine
+from contextlib import suppress
+from typing import Any
+
+from lanterncast.model.errors import UserError
+from lanterncast.net.reporting import Failed, report_through, tell_conductor
+
+_PR_SET_PDEATHSIG = 1
+_PR_SET_NAME = 15
+_PR_SET_CHILD_SUBREAPER = 36
+_prctl = ctypes.CDLL(None, use_errno=True).prctl
+log = logging.getLogger(__name__)
+
+
+def die_with_parent() -> None:
+    """From now on, the end of the thread that started this process kills it, even if it is stopped."""
+    _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL, 0, 0, 0)
+
+
+def adopt_orphans() -> None:
+    """Makes this process the parent of its children's orphans, so that it can wait for them too."""
+    _prctl(_PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
+
+
+def signal_group(leader: int, number: signal.Signals) -> None:
+    with suppress(ProcessLookupError):
+        os.killpg(leader, number)
+
+
+def end_groups(leaders: Collection[int]) -> None:
+    """Kills these children and all that they started, and returns once none of them is left."""
+    for leader in leaders:
+        signal_group(leader, signal.SIGKILL)
+    for leader in leaders:
+        with suppress(ChildProcessError):
+            while True:
+                os.waitpid(-leader, 0)
+
+
+async def first_of(*jobs: Coroutine[Any, Any, object]) -> None:
+    """Runs them together until one ends, and raises what it raised."""
+    tasks = [asyncio.create_task(job) for job in jobs]
+    try:
+        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+    for task in done:
+        task.result()
+
+
+def user_error_in(error: BaseException) -> str | None:
+    """The line to show for an error that is the user's to mend, even from inside a task group."""
+    if isinstance(error, BaseExceptionGroup):
+        return next(filter(None, map(user_error_in, error.exceptions)), None)
+    return str(error) if isinstance(error, UserError | OSError) else None
+
+
+def fork(name: str, main: Callable[[], object], notes: socket.socket) -> int:
+    """Runs `main` in a child that leads its own process group, and returns its pid.
+
+    Of the open files the child gets the standard three and `notes`, to which `tell_conductor` then
+    writes. Call it from the main thread.
+    """
+    parent = os.getpid()
+    sys.stdout.flush()
+    sys.stderr.flush()
+    if child := os.fork():
+        os.setpgid(child, child)
+        return child
+    status = 1
+    try:
+        die_with_parent()
+        if os.getppid() == parent:
+            _leave_parent(name, notes.fileno())
+            report_through(notes)
+            main()
+            status = 0
+    except BaseException as error:
+        if reason := user_error_in(error):
+            tell_conductor(Failed(reason))
+        else:
+            log.exception("%s failed", name)
+    finally:
+        sys.stderr.flush()
+        os._exit(status)
+
+
+def _leave_parent(name: str, kept_fd: int) -> None:
+    gc.freeze()  # The parent's objects stay shared, and no finaliser of theirs closes a reused descriptor.
+    os.setpgid(0, 0)
+    _prctl(_PR_SET_NAME, name.encode(), 0, 0, 0)
+    signal.set_wakeup_fd(-1)
+    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGCHLD):
+        signal.signal(number, signal.SIG_DFL)
+    signal.signal(signal.SIGTTOU, signal.SIG_IGN)
+    os.closerange(3, kept_fd)
+    os.closerange(kept_fd + 1, os.sysconf("SC_OPEN_MAX"))

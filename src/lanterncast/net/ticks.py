@@ -1,0 +1,62 @@
+"""Air time, as the head-end and the controllers learn it from the hub."""
+
+import asyncio
+from collections import deque
+from collections.abc import AsyncIterator, Callable
+
+from msgspec import Struct
+
+from lanterncast.net.config import Cluster
+from lanterncast.net.connections import dial
+from lanterncast.net.transport import Channel
+
+MAX_BACKLOG_TICKS = 32
+
+
+class Tick(Struct, frozen=True, array_like=True):
+    frame: int
+    isolated: tuple[int, ...] = ()
+    """The controllers that the scenario has cut off."""
+
+
+class Pictures(Struct, frozen=True, tag=True, array_like=True):
+    """Head-end to conductor, through the hub, before any of their packets goes to a gateway."""
+
+    rows: list[tuple[int, int, int, int, int, int, bool]]
+    """As in the record's `pictures` table."""
+
+
+async def ticks(
+    cluster: Cluster, name: str, on_line: Callable[[Channel[Tick]], None] = lambda line: None
+) -> AsyncIterator[Tick]:
+    """Every frame in turn, except those missed while this process was stopped, cut off or far behind.
+
+    Frame 0 repeats, at the pace of frames, while the air is held. Asking for the next tick tells the hub
+    that the last one is done: the air waits for a running head-end, and for no controller. `on_line` is
+    given each new line to the hub, before the first tick that comes on it.
+    """
+    while True:
+        backlog: deque[Tick] = deque()
+        arrived = asyncio.Event()
+
+        def take(tick: Tick, backlog: deque[Tick] = backlog, arrived: asyncio.Event = arrived) -> None:
+            if len(backlog) >= MAX_BACKLOG_TICKS:
+                backlog.clear()
+            backlog.append(tick)
+            arrived.set()
+
+        channel = Channel(Tick, take)
+        await channel.open(await dial(cluster.hub, cluster.secret, name))
+        on_line(channel)
+        closed = asyncio.create_task(channel.until_closed())
+        closed.add_done_callback(lambda _, arrived=arrived: arrived.set())  # type: ignore[misc]
+        try:
+            while not closed.done():
+                await arrived.wait()
+                arrived.clear()
+                while backlog:
+                    tick = backlog.popleft()
+                    yield tick
+                    channel.send(tick.frame)
+        finally:
+            closed.cancel()

@@ -1,1 +1,0 @@
-"""One thin process shell for each role."""

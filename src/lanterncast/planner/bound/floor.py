@@ -1,0 +1,142 @@
+"""An upper bound on the floor of any valid plan, with the crowded place that proves it.
+
+Floors are ruled out from the top down: first by the senders that no plan can do without, then by linear
+programs over the most crowded districts, and last by an integer program. Running out of time only loosens it.
+"""
+
+import math
+from collections.abc import Iterator
+from time import monotonic
+
+import numpy as np
+from msgspec import Struct
+
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.plan import Conditions
+from lanterncast.planner.bound.crowds import Load, heavy_crowds, turn_slots
+from lanterncast.planner.demand import asking
+from lanterncast.planner.graphs import Ints
+from lanterncast.planner.local.dependence import dependants
+from lanterncast.planner.local.reach import flood
+from lanterncast.planner.local.table import links_of, without
+
+DISTRICT_RELAYS = 300
+"""A district is first tried at this size, and the most promising then at twice the size."""
+CENTRE_RELAYS = 50
+"""No two districts have their centres among the same so many relays."""
+GLANCE_S = 1.0
+FORCED_SEEDS = 8
+MOST_INTERFERERS = 400
+
+
+class Bound(Struct, frozen=True):
+    floor: int
+    """No valid plan has a higher one."""
+    reason: str
+    relays: tuple[int, ...] = ()
+    """The bottleneck of the next layer up. Empty if `floor` is the top layer."""
+    missing_slots: int = 0
+    """Somewhere in the bottleneck the next layer needs at least this many slots more than a frame has."""
+
+
+def floor_bound(
+    mesh: Mesh, conditions: Conditions | None = None, *, reached: int = 0, seconds: float = 5
+) -> Bound:
+    """Tries for about `seconds` to rule out the floors above `reached`, which some plan is known to have."""
+    deadline, top = monotonic() + seconds, len(mesh.layers)
+    bound = Bound(top, "there is no higher layer" if reached >= top else f"floor {top} was not ruled out")
+    city = _City(mesh, conditions or Conditions.of(mesh))
+    for floor in range(top, reached, -1):
+        load = next((load for load in city.loads(floor, deadline) if load.slots > mesh.radio.slots), None)
+        if load is None:
+            break
+        bound = _explained(mesh, floor, load)
+    return bound
+
+
+class _City:
+    def __init__(self, mesh: Mesh, conditions: Conditions) -> None:
+        self._mesh, self._links = mesh, without(links_of(mesh), conditions.down_links)
+        self._live = flood(self._links, np.ones(len(mesh.relays), np.int64), 1) > 0
+        self._asking = asking(mesh, conditions) * self._live
+        self._places = np.array([(site.x, site.y) for site in mesh.relays])
+
+    def loads(self, floor: int, deadline: float) -> Iterator[Load]:
+        """Ever dearer lower bounds on the slots that this floor needs."""
+        yield self._forced(floor)
+        if monotonic() >= deadline:
+            return
+        from lanterncast.planner.bound.relaxation import Relaxation  # ortools is slow to import.
+
+        start, to, _ = self._links
+        live = np.flatnonzero(self._live).tolist()
+        near = {relay: set(to[start[relay] : start[relay + 1]].tolist()) for relay in live}
+        asks = dict(enumerate((self._asking[1 : floor + 1] > 0).sum(axis=0).tolist()))
+
+        def around(centre: int, size: int) -> Relaxation:
+            return Relaxation(self._mesh, near, asks, sorted(self._nearest(centre, size).tolist()))
+
+        def share(part: float) -> float:
+            return monotonic() + part * (deadline - monotonic())
+
+        if len(live) <= DISTRICT_RELAYS:
+            whole = around(live[0], len(live))
+            yield whole.linear(share(0.5), 1e-3)
+            yield whole.integer(deadline)
+            return
+        glances, until = [], share(0.5)
+        for centre in self._centres():
+            if monotonic() >= until:
+                break
+            load = around(centre, DISTRICT_RELAYS).linear(min(until, monotonic() + GLANCE_S), 1e-2)
+            glances.append((-load.slots, centre))
+            yield load
+        for _, centre in sorted(glances):
+            if monotonic() + GLANCE_S < deadline:
+                yield around(centre, 2 * DISTRICT_RELAYS).linear(share(0.6), 1e-3)
+
+    def _forced(self, floor: int) -> Load:
+        """The heaviest crowd of relays that stand on every path to someone who asks."""
+        mesh, slots = self._mesh, np.zeros(len(self._live))
+        for layer, asked in zip(mesh.layers[:floor], self._asking[1:], strict=False):
+            slots += layer.slots * (dependants(self._links, self._live, self._live, asked) > 0)
+        best = Load()
+        for seed in np.argsort(-(mesh.interference @ slots + slots) * (slots > 0), kind="stable")[
+            :FORCED_SEEDS
+        ]:
+            around = np.append(mesh.interference[[seed]].indices, seed)
+            around = around[np.argsort(-slots[around], kind="stable")]
+            around = around[self._live[around]][:MOST_INTERFERERS]
+            if slots[seed]:
+                for members in heavy_crowds(mesh.interference[around][:, around].toarray(), slots[around]):
+                    crowd = around[members]
+                    senders = tuple(sorted(crowd[slots[crowd] > 0].tolist()))
+                    best = max(best, Load(slots[crowd].sum() + turn_slots(len(crowd)), (senders,)))
+        return best
+
+    def _centres(self) -> Iterator[int]:
+        """Likeliest first: a relay with few links takes a large share of a sender."""
+        senders = self._mesh.interference @ (self._live / np.maximum(np.diff(self._links.start), 1))
+        taken = ~self._live
+        for centre in np.argsort(-senders, kind="stable").tolist():
+            if not taken[centre]:
+                taken[self._nearest(centre, CENTRE_RELAYS)] = True
+                yield centre
+
+    def _nearest(self, centre: int, count: int) -> Ints:
+        live = np.flatnonzero(self._live)
+        return live[
+            np.argsort(np.hypot(*(self._places[live] - self._places[centre]).T), kind="stable")[:count]
+        ]
+
+
+def _explained(mesh: Mesh, floor: int, load: Load) -> Bound:
+    needed, relays = math.ceil(load.slots), tuple(sorted(set().union(*load.crowds)))
+    names = ", ".join(mesh.relays[relay].id for relay in load.crowds[0][:4])
+    names += ", ..." if len(load.crowds[0]) > 4 else ""
+    where = "among" if len(load.crowds) == 1 else "somewhere among"
+    reason = (
+        f"floor {floor} needs at least {needed} slots, and a frame has {mesh.radio.slots}, "
+        f"{where} {len(relays)} relays ({names})"
+    )
+    return Bound(floor - 1, reason, relays, needed - mesh.radio.slots)

@@ -1,0 +1,86 @@
+"""One step of the search: anneal the levels against crowds, then see whether real slots agree.
+
+A crowd's load is quick to update but optimistic: levels that overfill no crowd may still have no colouring.
+Where slots run out, the relays nearby are given a margin, which makes their crowds look fuller.
+"""
+
+import copy
+from typing import NamedTuple
+
+import numpy as np
+
+from lanterncast.planner.crowds import CrowdPool
+from lanterncast.planner.graphs import Dice, Flags, Ints
+from lanterncast.planner.search.backbone import HEAT, Costs, Rings, anneal
+from lanterncast.planner.search.schedule import Schedule
+from lanterncast.planner.slots import fill_slots
+
+COOLING = (HEAT // 8, 1)
+MOVES_PER_RELAY = 10
+"""In a sweep. After each, the price of every overfilled crowd rises."""
+FIRST_PRICE = 10
+"""In rises."""
+PRICE_MEMORY_STEPS = 25
+FIRST_MARGIN_PERCENT, MOST_MARGIN_PERCENT = 4, 10
+MARGIN_MEMORY_STEPS = 12
+
+
+class Pace(NamedTuple):
+    phases: tuple[tuple[int, int], ...] = ((HEAT, 8), COOLING, COOLING)
+    """Heat and sweeps. Each phase begins by looking for crowds that the one before has overfilled."""
+    stuck_price: int = 60
+    """In rises."""
+
+
+class Annealer:
+    def __init__(self, start: Schedule, barred: Flags, dice: Dice) -> None:
+        self.problem, self.barred, self.dice = start.problem, barred, dice
+        self.level, self.held = start.level.copy(), start.held.copy()
+        self.room = np.count_nonzero(~barred, axis=1)
+        self.margin = self.room * FIRST_MARGIN_PERCENT // 100
+        self.pool = CrowdPool(self.problem.clash)
+        self.overfilled: Flags = np.zeros(0, bool)
+        self.stuck: Flags = np.zeros(0, bool)
+        """The crowds that stay overfilled however dear they are."""
+        self.rings = Rings(self.problem.reach)
+        self.pace = Pace()
+        self.steps = 0
+
+    def twin(self, dice: Dice) -> "Annealer":
+        """A copy that goes its own way from here."""
+        shared = (self.problem, self.problem.clash, self.barred)
+        twin = copy.deepcopy(self, {id(part): part for part in shared})
+        twin.dice = dice
+        return twin
+
+    def step(self, costs: Costs, rise: int, free: Flags) -> None:
+        """`rise` is what a slot of excess gains in price with each sweep. Only `free` relays move."""
+        self.steps += 1
+        if self.steps % MARGIN_MEMORY_STEPS == 0:
+            self.margin -= self.margin > 0
+        links, gateway = self.problem.links, self.problem.gateway
+        moves = MOVES_PER_RELAY * int(np.count_nonzero(free))
+        for heat, sweeps in self.pace.phases:
+            load = self.problem.weight[self.level]
+            crowds = self.pool.refresh(load, self.room - self.margin, free, FIRST_PRICE * rise, self.dice)
+            for _ in range(sweeps):
+                anneal(links, gateway, costs, self.rings, crowds, self.level, free, self.dice, heat, moves)
+                crowds.price[:] += rise * (crowds.excess > 0)
+        self.overfilled = crowds.excess > 0
+        self.stuck = self.overfilled & (crowds.price >= self.pace.stuck_price * rise)
+        crowds.price[:] -= crowds.price // PRICE_MEMORY_STEPS + FIRST_PRICE * rise * self.stuck
+
+    def excess(self) -> Ints:
+        """For each crowd, the slots that it is too full by, margins aside."""
+        return self.pool.excess(self.problem.weight[self.level], self.room)
+
+    def colour(self, level: Ints, held: Flags) -> Flags:
+        """Moves `held` toward slots for `level`. Returns the senders that are left lacking."""
+        return fill_slots(self.problem.clash, self.barred, self.problem.weight[level], held, self.dice) > 0
+
+    def try_slots(self) -> Flags:
+        """Colours its own levels, and widens the margin wherever the crowds gave no warning of failure."""
+        lacking = self.colour(self.level, self.held)
+        surprised = self.problem.around(lacking & ~self.pool.inside(self.overfilled))
+        self.margin += surprised & (self.margin * 100 < self.room * MOST_MARGIN_PERCENT)
+        return lacking

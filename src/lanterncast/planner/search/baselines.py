@@ -1,0 +1,88 @@
+"""The textbook way, after Hwang and Lee: route, schedule, then cut rates for max-min fairness.
+
+The two methods differ only in the tree, given as each relay's parent (-1 for none).
+"""
+
+import heapq
+
+import numpy as np
+
+from lanterncast.planner.graphs import Dice, Ints
+from lanterncast.planner.search.problem import Problem
+from lanterncast.planner.search.schedule import SQUEEZES, Schedule
+
+
+def shortest_path_tree(problem: Problem) -> Ints:
+    """Breadth first from the gateways. At each depth the best-connected relays adopt children first."""
+    links, reached = problem.links, problem.gateway.copy()
+    parent = np.full(len(reached), -1)
+    ring = np.flatnonzero(reached).tolist()
+    while ring:
+        before = reached.copy()
+        for sender in sorted(ring, key=lambda relay: -(~before[links.around(relay)]).sum()):
+            fresh = links.around(sender)[~reached[links.around(sender)]]
+            reached[fresh], parent[fresh] = True, sender
+        ring = np.flatnonzero(reached & ~before).tolist()
+    return parent
+
+
+def greedy_backbone(problem: Problem) -> Ints:
+    """Grows from the gateways, always adding the sender that reaches the most new relays."""
+    links, reached = problem.links, problem.gateway.copy()
+    parent = np.full(len(reached), -1)
+    queue = [(-len(links.around(relay)), relay) for relay in np.flatnonzero(reached).tolist()]
+    heapq.heapify(queue)
+    while queue:
+        promised, sender = heapq.heappop(queue)
+        fresh = links.around(sender)[~reached[links.around(sender)]]
+        if 0 < len(fresh) < -promised:
+            heapq.heappush(queue, (-len(fresh), sender))
+            continue
+        reached[fresh], parent[fresh] = True, sender
+        for relay in fresh.tolist():
+            heapq.heappush(queue, (-len(links.around(relay)), relay))
+    return parent
+
+
+def levels_for(parent: Ints, needs: Ints) -> Ints:
+    """What each relay must send for everyone below it to get what they need."""
+    above, needed = parent.tolist(), [0] * len(needs)
+    for relay in np.argsort(-needs, kind="stable").tolist():
+        sender, need = above[relay], int(needs[relay])
+        while sender >= 0 and needed[sender] < need:
+            needed[sender], sender = need, above[sender]
+    return np.array(needed, np.int64)
+
+
+def schedule_floor(problem: Problem, parent: Ints, dice: Dice) -> tuple[Schedule, int]:
+    """The tree with the highest floor that fits, and that floor. At floor 0 its senders have no slots."""
+    wanted = levels_for(parent, problem.needs(problem.asking))
+    schedule = Schedule(problem, np.minimum(wanted, 1), np.zeros_like(problem.barred))
+    for floor in range(problem.top):
+        if not schedule.refit(np.minimum(wanted, floor + 1), problem.barred, dice):
+            return schedule, floor
+    return schedule, problem.top
+
+
+def hand_out_layers(schedule: Schedule, parent: Ints, dice: Dice) -> None:
+    """Passes further layers down the tree, lowest first, and first to the senders that serve the most."""
+    problem = schedule.problem
+    wanted = levels_for(parent, problem.needs(problem.asking))
+    children: list[list[int]] = [[] for _ in range(len(parent) + 1)]
+    for relay in np.flatnonzero(wanted).tolist():
+        children[parent[relay]].append(relay)
+    squeezes = iter(range(SQUEEZES))
+
+    def fits(sender: int, layer: int) -> bool:
+        if schedule.level[sender] >= layer or schedule.grant([sender], layer, problem.barred):
+            return True
+        return next(squeezes, None) is not None and schedule.squeeze_in([sender], layer, problem.barred, dice)
+
+    for layer in range(2, problem.top + 1):
+        serves = np.bincount(parent + 1, problem.asking[:, layer], len(parent) + 1)[1:]
+        queue = sorted((-serves[gateway], gateway) for gateway in children[-1])
+        while queue:
+            _, sender = heapq.heappop(queue)
+            if wanted[sender] >= layer and fits(sender, layer):
+                for child in children[sender]:
+                    heapq.heappush(queue, (-serves[child], child))

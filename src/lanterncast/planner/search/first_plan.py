@@ -1,0 +1,117 @@
+"""Finds a first plan for a mesh."""
+
+import functools
+from collections.abc import Callable
+
+import numpy as np
+
+from lanterncast.model.errors import UserError
+from lanterncast.model.mesh import Layer, Mesh, Radio, Site
+from lanterncast.model.plan import Conditions, Plan
+from lanterncast.planner.graphs import new_dice
+from lanterncast.planner.local.headroom import with_headroom
+from lanterncast.planner.methods import METHODS, Method
+from lanterncast.planner.search import baselines
+from lanterncast.planner.search.annealer import Annealer
+from lanterncast.planner.search.budget import Budget
+from lanterncast.planner.search.cover import cover
+from lanterncast.planner.search.ordering import to_plan
+from lanterncast.planner.search.problem import Problem
+from lanterncast.planner.search.reserve import add_standbys
+from lanterncast.planner.search.schedule import Schedule
+from lanterncast.planner.search.stages import Stages
+from lanterncast.planner.turns import Turns, assign_turns
+
+Progress = Callable[[float, tuple[int, ...]], None]
+"""Told, from any thread, the share of the budget that is spent and the best `short` so far."""
+
+
+def find_plan(
+    mesh: Mesh,
+    conditions: Conditions | None = None,
+    *,
+    seconds: float | None = None,
+    steps: int | None = None,
+    seed: int = 0,
+    reserve: bool = True,
+    method: Method = "search",
+    progress: Progress | None = None,
+    ordered: bool = True,
+    base_for_all: bool = True,
+    turns: Turns | None = None,
+) -> Plan:
+    """The fairest plan found, as epoch 1. Raises UserError if not even the base layer fits.
+
+    The search ends after `seconds` or `steps`, or once everybody has everything; with neither, it takes
+    steps to suit the mesh. Without `seconds`, the same arguments give the same plan on any machine.
+    `reserve` holds back airtime for failures and for asks that may come. `ordered=False` leaves slots
+    in no useful order, to measure what ordering gains. `base_for_all=False` lets a relay with no access
+    point go without the base layer, which a running mesh needs to keep it ready for repairs. `turns` are
+    those of a running plan, to be kept.
+    """
+    if method not in METHODS:
+        raise UserError(f"no planning method is called {method!r}; choose from {', '.join(METHODS)}")
+    if (seconds is not None and not seconds >= 0) or (steps is not None and steps < 0):
+        raise UserError("the search's seconds and steps must be 0 or more")
+    warm_up()
+    conditions = conditions or Conditions.of(mesh)
+
+    def report(spent: float) -> None:
+        if progress:
+            progress(spent, problem.rank(stages.best.level)[: problem.top])
+
+    budget = Budget(len(mesh.relays), seconds, steps, report, patient=not reserve)
+    dice = [new_dice(seed, thread) for thread in range(budget.threads)]
+    route = baselines.shortest_path_tree if method == "shortest-path" else baselines.greedy_backbone
+    for control in [turns] if turns else (assign_turns(mesh, fewest_slots=few) for few in (False, True)):
+        problem = Problem.of(mesh, conditions, control, base_for_all=base_for_all)
+        tree = route(problem)
+        textbook, floor = baselines.schedule_floor(problem, tree, dice[0])
+        stages = Stages(textbook.copy(), floor, budget, dice)
+        if method == "search":
+            stages.raise_floor()
+        if stages.floor:
+            break
+    else:
+        raise UserError(_why_nothing_fits(textbook))
+
+    if method != "search":
+        if reserve:
+            add_standbys(textbook, 1, dice[0])
+        baselines.hand_out_layers(textbook, tree, dice[0])
+        return to_plan(textbook, ordered=ordered)
+    if reserve:
+        stages.spend_on_reserve()
+        return with_headroom(mesh, to_plan(stages.best, ordered=ordered), conditions)
+    rivals = []
+    if floor == stages.floor:
+        baselines.hand_out_layers(textbook, tree, dice[0])
+        rivals.append(textbook)
+    stages.spend_on_layers()
+    return to_plan(min([stages.best, *rivals], key=lambda found: problem.rank(found.level)), ordered=ordered)
+
+
+@functools.cache
+def warm_up() -> None:
+    """Compiles the search, or loads it from the cache, so that a later search starts at once."""
+    sites = (Site("a", 0, 0, gateway=True), Site("b", 1, 0), Site("c", 2, 0))
+    layers, links = (Layer(1, 1), Layer(2, 1)), ((0, 1), (1, 2))
+    mesh = Mesh("layer 2 does not fit", Radio(slots=4), layers, sites, links, ())
+    problem, dice = Problem.of(mesh, Conditions.of(mesh), assign_turns(mesh)), new_dice(0)
+    schedule, _ = baselines.schedule_floor(problem, baselines.greedy_backbone(problem), dice)
+    cover(schedule, 2 * problem.needs(problem.asking), problem.barred, dice, [0.0])
+    add_standbys(schedule, 1, dice)
+    to_plan(schedule)
+
+
+def _why_nothing_fits(schedule: Schedule) -> str:
+    problem = schedule.problem
+    lacking = Annealer(schedule, problem.barred, new_dice(0)).colour(schedule.level, schedule.held)
+    senders_near = problem.mesh.interference @ (schedule.level > 0).astype(np.int64) + 1
+    relay = int(((senders_near + len(lacking) * lacking) * (schedule.level > 0)).argmax())
+    site = problem.mesh.relays[relay]
+    return (
+        f"found no room for the base layer around relay {site.id!r} (x {site.x:.0f}, y {site.y:.0f}): "
+        f"with its interferers it needs up to {senders_near[relay] * problem.weight[1]} slots a frame, "
+        f"and control turns leave {np.count_nonzero(~problem.barred[relay])}"
+    )

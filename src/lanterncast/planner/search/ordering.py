@@ -1,0 +1,123 @@
+"""Turns a schedule into a plan: parents, and slots ordered so that a packet makes several hops a frame.
+
+Delay depends only on the order of transmissions, and two freedoms in that order cost no airtime. Slots may
+be renumbered, the same way everywhere; and a sender may use any of its slots for any layer. So each
+sender's slots are spread over the frame, and it forwards each packet in the first one after its parent's.
+"""
+
+import heapq
+from bisect import bisect_right
+from itertools import pairwise
+from typing import NamedTuple
+
+import numpy as np
+from scipy import sparse
+
+from lanterncast.model.native import native
+from lanterncast.model.plan import Plan, Row, Slots
+from lanterncast.planner.graphs import Ints
+from lanterncast.planner.search.schedule import Schedule
+
+PASSES = 8
+MOST_SLOTS_SWAPPED = 300
+GOLDEN = (5**0.5 - 1) / 2
+
+
+class _Tree(NamedTuple):
+    parent: dict[int, int | None]
+    """For each sender, parents first."""
+    slots: dict[int, list[int]]
+
+
+def to_plan(schedule: Schedule, *, ordered: bool = True) -> Plan:
+    """With `ordered` false the slots stay as the colouring left them: the baseline for measuring delay."""
+    problem, level = schedule.problem, schedule.level
+    received = problem.received(level)
+    feeders = [
+        [] if problem.gateway[relay] else [p for p in near.tolist() if 0 < level[p] == received[relay]]
+        for relay, near in enumerate(np.split(problem.links.to, problem.links.start[1:-1]))
+    ]
+    held = {sender: np.flatnonzero(schedule.held[sender]) for sender in np.flatnonzero(level).tolist()}
+    numbering = _even_numbering(schedule) if ordered else np.arange(schedule.held.shape[1])
+    tree = _earliest_tree(schedule, feeders, held, numbering)
+    slots: dict[int, Slots] = {}
+    for sender, parent in tree.parent.items():
+        own, cuts = tree.slots[sender], problem.weight[: level[sender] + 1].tolist()
+        if ordered and parent is not None:
+            own = _following(own, slots[parent])
+        slots[sender] = tuple(tuple(sorted(own[low:high])) for low, high in pairwise(cuts))
+    position = {sender: index for index, sender in enumerate(tree.parent)}
+    rows = []
+    for relay, turns in enumerate(problem.turns.of_relay):
+        parent = tree.parent.get(relay, min(feeders[relay], key=position.__getitem__, default=None))
+        rows.append(Row(parent, slots.get(relay, ()), turns))
+    return Plan(1, problem.turns.cycle_frames, tuple(rows))
+
+
+def _even_numbering(schedule: Schedule) -> Ints:
+    """A new number for each slot, such that every sender's slots lie as evenly round the frame as they can.
+
+    Two slots repel each other once for each sender that holds both, and pairs swap places while that helps.
+    Slots with control turns stay where they are.
+    """
+    frame = schedule.held.shape[1]
+    movable = np.flatnonzero(~schedule.problem.barred.any(axis=0))
+    # The golden ratio scatters any run of slots: a good start, and all that a very long frame gets.
+    place = np.empty_like(movable)
+    place[np.argsort(np.arange(len(movable)) * GOLDEN % 1, kind="stable")] = movable
+    if len(movable) <= MOST_SLOTS_SWAPPED:
+        held = sparse.csr_array(schedule.held[:, movable], dtype=np.int64)
+        shared = (held.T @ held).toarray()
+        np.fill_diagonal(shared, 0)
+        _repel(shared, place, frame)
+    numbering = np.arange(frame)
+    numbering[movable] = place
+    return numbering
+
+
+@native
+def _repel(shared: Ints, place: Ints, frame: int) -> None:
+    """Two slots d apart cost -d (frame - d), which sums to each sender's wrap-around discrepancy."""
+    for _ in range(PASSES):
+        for a in range(len(place)):
+            for b in range(a):
+                gain = 0
+                for other in range(len(place)):
+                    from_a, from_b = abs(place[a] - place[other]), abs(place[b] - place[other])
+                    further = from_b * (frame - from_b) - from_a * (frame - from_a)
+                    gain += (shared[a, other] - shared[b, other]) * further * (other != a) * (other != b)
+                if gain > 0:
+                    place[a], place[b] = place[b], place[a]
+
+
+def _earliest_tree(
+    schedule: Schedule, feeders: list[list[int]], held: dict[int, Ints], numbering: Ints
+) -> _Tree:
+    """Dijkstra's search over the senders, by the slot in which each can pass on a base packet."""
+    frame, base = len(numbering), int(schedule.problem.weight[1])
+    slots = {sender: sorted(numbering[own].tolist()) for sender, own in held.items()}
+    fed: dict[int, list[int]] = {sender: [] for sender in held}
+    for sender in held:
+        for feeder in feeders[sender]:
+            fed[feeder].append(sender)
+    queue = sorted((slots[sender][0], sender, -1) for sender in held if schedule.problem.gateway[sender])
+    parent: dict[int, int | None] = {}
+    while len(parent) < len(held):
+        time, sender, feeder = heapq.heappop(queue)
+        if sender not in parent:
+            parent[sender] = feeder if feeder >= 0 else None
+            for child in fed[sender]:
+                after = bisect_right(slots[child], time % frame)
+                slot = slots[child][after] if after + base <= len(slots[child]) else frame + slots[child][0]
+                heapq.heappush(queue, (time - time % frame + slot, child, sender))
+    return _Tree(parent, slots)
+
+
+def _following(own: list[int], parents: Slots) -> list[int]:
+    """`own` slots by layer: the base's right after the parent's, the rest first in, first out."""
+    unused = list(own)
+    base = [unused.pop(bisect_right(unused, slot) % len(unused)) for slot in parents[0]]
+    upper = [slot for layer in parents[1:] for slot in layer][: len(unused)]
+    heard = sorted(upper)
+    lag = max((bisect_right(unused, slot) - turn for turn, slot in enumerate(heard)), default=0)
+    return base + [unused[(heard.index(slot) + lag) % len(unused)] for slot in upper]

@@ -1,1 +1,0 @@
-"""Every node's logic, as state machines with no socket, clock or randomness."""

@@ -1,0 +1,1 @@
+"""A relay: its logic, its process and its viewers' server."""

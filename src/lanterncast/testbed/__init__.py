@@ -1,0 +1,1 @@
+"""All that stands in for a city: the air, the launcher, faults and simulation."""

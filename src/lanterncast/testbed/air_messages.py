@@ -1,0 +1,126 @@
+"""What the air's hub says to its replicas and to the conductor, and what they answer."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from lanterncast.model.mesh import Link
+from lanterncast.net.ticks import Pictures
+
+CONDUCTOR = "conductor"
+RECORDER = "recorder"
+
+
+class _Message(Struct, frozen=True, tag=True, array_like=True):
+    pass
+
+
+class Switch(_Message, frozen=True):
+    relay: int
+    do: Literal["boot", "silence", "resume"]
+
+
+class Cut(_Message, frozen=True):
+    links: tuple[Link, ...]
+    cut: bool
+
+
+class Loss(_Message, frozen=True):
+    rate: float
+    links: tuple[Link, ...] | None
+
+
+Command = Switch | Cut | Loss
+
+
+class Physics(_Message, frozen=True):
+    """Hub to replica, first of all."""
+
+    mesh_fingerprint: str
+    seed: int
+    offset_ms: float
+    drift_ppm: float
+
+
+class Advance(_Message, frozen=True):
+    """Hub to replica: play the frame before `frame` with `batch`, apply `commands`, then gather `frame`."""
+
+    frame: int
+    batch: bytes
+    commands: list[Command]
+
+
+class Excuse(_Message, frozen=True):
+    """Hub to shard: these relays are known to be stopped or dead, so do not wait for their orders."""
+
+    relays: tuple[int, ...]
+
+
+class Halt(_Message, frozen=True):
+    """Conductor to hub, and hub to replica: the run is over."""
+
+
+class Batch(_Message, frozen=True):
+    """Shard to hub: its relays' orders for one frame."""
+
+    frame: int
+    orders: bytes
+
+
+class RadioNews(_Message, frozen=True):
+    """Shard to conductor, through the hub. `lost` is the hub's own: their shard has died or stalled."""
+
+    relays: tuple[int, ...]
+    news: Literal["attached", "detached", "stalled", "answering", "lost"]
+    life: int = 0
+    """Of the process that has attached."""
+
+
+class HeadEndNews(_Message, frozen=True):
+    """Hub to conductor."""
+
+    stalled: bool
+
+
+class Recorded(_Message, frozen=True):
+    """Recorder to hub."""
+
+    frame: int
+    epoch: int
+    """The newest that any relay has sent."""
+    collisions: int
+
+
+class Apply(_Message, frozen=True):
+    """Conductor to hub: what holds from the next frame on. `excused` relays are let off this one too."""
+
+    commands: list[Command]
+    excused: tuple[int, ...]
+    isolated: tuple[int, ...]
+    head_end_live: bool
+
+
+class Release(_Message, frozen=True):
+    """Conductor to hub: frame 0 may be played."""
+
+
+class Began(_Message, frozen=True):
+    """Hub to conductor, for each frame. It answers with `Allow`."""
+
+    frame: int
+    wall_s: float
+    applied: int
+    """How many more `Apply` messages are in force from this frame on."""
+    recorded: Recorded
+
+
+class Allow(_Message, frozen=True):
+    """Conductor to hub: no frame after this one may begin until I say so."""
+
+    frame: int
+
+
+ToReplica = Physics | Advance | Excuse | Halt
+FromShard = Batch | RadioNews
+FromConductor = Apply | Release | Allow | Halt
+ToConductor = Began | RadioNews | HeadEndNews | Pictures | Halt

@@ -1,0 +1,235 @@
+"""The course of a run: gather the roles, start the air, count, play the scenario, and stop in good order."""
+
+import asyncio
+import gc
+import logging
+import secrets
+import shutil
+import time
+from collections import deque
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, suppress
+
+from lanterncast.controller.store.reader import committed
+from lanterncast.model.errors import UserError
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.record import LINGER_S, RecordWriter
+from lanterncast.model.world import Action, State
+from lanterncast.net.config import Address, Cluster
+from lanterncast.net.connections import dial, listen, serve
+from lanterncast.net.processes import first_of
+from lanterncast.testbed.air_messages import CONDUCTOR, Halt, Release
+from lanterncast.testbed.job import Job
+from lanterncast.testbed.keeper_messages import SaveDisk, Stop, Welcome
+from lanterncast.testbed.live_run import PACE_WINDOW_S, LiveRun
+from lanterncast.web.operator.port import front_port
+
+START_S = 180
+"""Wall time for the nodes to start and the first plan to be committed, beyond the search itself."""
+COLD_START_S = 30
+"""Air time for the base layer to reach everyone. The promise is 10."""
+AIR_STUCK_S = 60
+STOP_S = 20
+REAL_TIME = 0.98
+
+_LOOK_S = 0.05
+_REMIND_S = 10
+
+log = logging.getLogger(__name__)
+
+
+class Conductor:
+    def __init__(self, cluster: Cluster, mesh: Mesh, job: Job) -> None:
+        self.live = LiveRun(cluster, mesh)
+        self.interrupted = False
+        self._cluster, self._mesh, self._job = cluster, mesh, job
+        self._url = ""
+        self._closing = ExitStack()
+        self._released = False
+
+    def interrupt(self) -> None:
+        self.interrupted = True
+        self.live.changed.set()
+
+    async def run(self) -> None:
+        cluster, live = self._cluster, self.live
+        with self._closing:
+            async with front_port(
+                live, cluster.front.host, cluster.front.port, secret=cluster.secret
+            ) as port:
+                self._url = f"http://{Address(cluster.front.host, port)}/"
+                keepers = serve(listen(cluster.conductor), cluster.secret, live.keepers.admit)
+                await first_of(keepers, self._conduct())
+
+    async def _conduct(self) -> None:
+        live = self.live
+        await self._gather_roles()
+        if self.interrupted:
+            return
+        scenario = self._job.scenario
+        self._closing.callback(self._discard_empty_record)
+        live.record = self._closing.enter_context(
+            RecordWriter(
+                self._job.out,
+                self._mesh,
+                mode="run",
+                controllers=len(self._cluster.controllers),
+                seed=scenario.seed,
+            )
+        )
+        live.keepers.welcome(Welcome(secrets.token_hex(8), self._mesh.fingerprint, scenario.drift_ppm))
+        try:
+            await first_of(self._read_commits(), self._watch_air(), self._play())
+        finally:
+            await self._stop()
+
+    def _discard_empty_record(self) -> None:
+        """If the air never ran, the same command may be tried again."""
+        if hasattr(self.live, "record") and not self._released:
+            for path in self._job.out.iterdir():
+                shutil.rmtree(path) if path.is_dir() else path.unlink()
+
+    async def _gather_roles(self) -> None:
+        cluster, live = self._cluster, self.live
+
+        async def reach_hub() -> None:
+            await live.hub.open(await dial(cluster.hub.local_name, cluster.secret, CONDUCTOR))
+            while not await self._wait_wall(lambda: not live.keepers.absent, _REMIND_S):
+                log.info("waiting for %s", ", ".join(map(str, live.keepers.absent)))
+
+        async def give_up() -> None:
+            await self._wait_wall(lambda: False, float("inf"))
+
+        await first_of(reach_hub(), give_up())
+
+    async def _read_commits(self) -> None:
+        async for commit in committed(self._cluster):
+            self.live.hear_commit(commit)
+
+    async def _play(self) -> None:
+        live = self.live
+        log.info(
+            "planning, and starting %d relays; the operator's page is at %s", len(live.served), self._url
+        )
+        # Walking numba's and pyarrow's objects would hold up this loop for 0.1 to 0.3 s at a time.
+        gc.freeze()
+        await self._start_air()
+        await self._warm_up()
+        if self.interrupted:
+            return
+        live.first_frame = live.frame + 1
+        live.record.start_counting(live.first_frame)
+        log.info("ready %.1f s after launch: every reachable access point has video", self._wall_s())
+        self._job.on_ready(self._url)
+        await self._count(live.first_frame)
+
+    async def _start_air(self) -> None:
+        live = self.live
+
+        def unattached() -> list[int]:
+            relays = enumerate(live.world.relays)
+            return [r for r, state in relays if state is State.LIVE and r not in live.faults.attached]
+
+        patience_s = START_S + self._cluster.settings.first_plan_seconds
+        if not await self._wait_wall(lambda: bool(live.commits) and not unattached(), patience_s):
+            if live.commits:
+                raise UserError(f"{len(unattached())} relays did not reach their shard in {patience_s:g} s")
+            raise UserError(f"the controllers committed no plan in {patience_s:g} s")
+        if not self.interrupted:
+            live.hub.send(Release())
+            self._released = True
+
+    async def _warm_up(self) -> None:
+        live, mesh = self.live, self._mesh
+        while not self.interrupted:
+            live.expect_event(live.frame + 1)  # The count may begin with any frame, and an event with it.
+            await self._next_frame()
+            reachable = live.world.reachable()
+            dark = [p.id for p in mesh.access_points if p.relay in reachable and not live.served[p.relay]]
+            if live.frame and not dark and live.world.head_end is State.LIVE:
+                return
+            if live.frame > mesh.radio.frames(COLD_START_S):
+                who = f"{len(dark)} access points, such as {dark[0]!r}, have" if dark else "the mesh has"
+                raise UserError(f"after {COLD_START_S} s of air time, {who} no video")
+
+    async def _count(self, first_frame: int) -> None:
+        live, scenario, frames = self.live, self._job.scenario, self._mesh.radio.frames
+        events = deque(scenario.events)
+        last_frame, linger = first_frame + max(frames(scenario.seconds), 1) - 1, frames(LINGER_S)
+        live.has_old_disks = any(event.disk == "old" for event in events)
+        if live.has_old_disks:
+            live.keepers.send_all(SaveDisk())
+
+        def next_due() -> int | None:
+            return first_frame + frames(events[0].at) if events else None
+
+        def is_due() -> bool:
+            return (frame := next_due()) is not None and frame <= live.frame + 1
+
+        def due() -> Iterator[Action]:
+            while is_due():
+                yield live.resolve(events.popleft())
+
+        while live.frame < last_frame + linger:
+            if self.interrupted:
+                events.clear()
+                last_frame = min(last_frame, max(live.frame - linger, first_frame))
+            elif is_due():
+                live.faults.carry_out(due())
+            live.expect_event(next_due())
+            await self._next_frame()
+        live.record.stop_counting(last_frame)
+
+    async def _watch_air(self) -> None:
+        live, frame, running_s, stuck_s, said_slow = self.live, 0, 0, 0, False
+        while True:
+            await asyncio.sleep(1)
+            if not live.hub.is_open:
+                raise UserError(
+                    live.failure or "the air's hub or its recorder has died, so the run cannot go on"
+                )
+            running_s += self._released
+            stuck_s = stuck_s + self._released if live.frame == frame else 0
+            frame, factor = live.frame, live.real_time_factor
+            if stuck_s >= AIR_STUCK_S:
+                raise UserError(f"the air has been stuck in frame {frame} for {AIR_STUCK_S} s")
+            if factor and factor < REAL_TIME and running_s > PACE_WINDOW_S and not said_slow:
+                said_slow = True
+                log.warning("this machine runs the air at %.2f of real time: slower, but as correct", factor)
+
+    async def _stop(self) -> None:
+        """The air stops first, so that the record does not show the nodes' ends as failures."""
+        live = self.live
+        live.ending = True
+        live.hub.send(Halt())
+        with suppress(TimeoutError):
+            async with asyncio.timeout(STOP_S):
+                while not live.halted and live.hub.is_open:
+                    await asyncio.sleep(_LOOK_S)
+        live.keepers.send_all(Stop())
+        with suppress(TimeoutError):
+            async with asyncio.timeout(STOP_S):
+                await live.keepers.until_all_left()
+        live.hub.close()
+
+    async def _next_frame(self) -> None:
+        await self.live.changed.wait()
+        self.live.changed.clear()
+        self._raise_failure()
+
+    async def _wait_wall(self, holds: Callable[[], bool], seconds: float) -> bool:
+        """False if the time runs out first. An interrupt ends the wait too."""
+        while not (holds() or self.interrupted):
+            self._raise_failure()
+            if seconds <= 0:
+                return False
+            await asyncio.sleep(_LOOK_S)
+            seconds -= _LOOK_S
+        return True
+
+    def _raise_failure(self) -> None:
+        if self.live.failure:
+            raise UserError(self.live.failure)
+
+    def _wall_s(self) -> float:
+        return time.monotonic() - self._job.launched_s

@@ -1,0 +1,229 @@
+"""A keeper: the parent of a group of relays, a controller or the head-end, on the machine where they run.
+
+It has done the slow imports once, so a node starts in the time of a fork. It carries out the conductor's
+orders with real signals, and waits until each has taken effect, so that any other change that the system
+reports must have come from outside. Its nodes carry on while the conductor is out of reach.
+"""
+
+import asyncio
+import os
+import signal
+import socket
+from collections import deque
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import partial
+
+import msgspec
+
+from lanterncast.model.errors import UserError
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.scenario import Disk
+from lanterncast.model.world import State
+from lanterncast.net.config import Cluster
+from lanterncast.net.connections import dial
+from lanterncast.net.processes import adopt_orphans, end_groups, first_of, fork, signal_group
+from lanterncast.net.reporting import Scripted, read_notes
+from lanterncast.net.transport import Channel, framed, packed
+from lanterncast.testbed import keeper_messages as messages
+
+MAX_HELD_NOTES = 200_000
+GOODBYE_S = 5
+
+
+@dataclass
+class _Child:
+    pid: int
+    line: socket.socket
+    state: State = State.LIVE
+
+
+class Keeper:
+    """A role gives `main`, and may give its nodes a disk or scripted viewers."""
+
+    def __init__(self, cluster: Cluster, mesh: Mesh, name: str, nodes: Sequence[int]) -> None:
+        self.cluster, self.mesh = cluster, mesh
+        self.viewer_ports: dict[int, int] = {}
+        self._name, self._nodes = name, nodes
+        self._welcome: messages.Welcome | None = None
+        self._children: dict[int, _Child] = {}
+        self._conductor: Channel[messages.ToKeeper] | None = None
+        self._welcomed = False
+        self._stopping = asyncio.Event()
+        self._failure: UserError | None = None
+        self._held: deque[bytes] = deque(maxlen=MAX_HELD_NOTES)
+        self._scripted: dict[int, dict[int, Scripted]] = {}
+
+    def main(self, node: int, life: int, welcome: messages.Welcome, line: socket.socket) -> None:
+        """One life of one node, in its own process."""
+        raise NotImplementedError
+
+    def title(self, node: int) -> str:
+        """What `ps` calls the node."""
+        raise NotImplementedError
+
+    def in_starting_order(self, nodes: Iterable[int]) -> Iterable[int]:
+        return nodes
+
+    def save_disk(self) -> None:
+        """Called while the nodes are stopped."""
+
+    def swap_disk(self, disk: Disk) -> None:
+        """Called while the nodes are dead."""
+
+    async def run(self) -> None:
+        """Returns when the conductor ends the run, or on SIGINT or SIGTERM."""
+        adopt_orphans()
+        loop = asyncio.get_running_loop()
+        loop.add_signal_handler(signal.SIGCHLD, self._notice_changes)
+        for number in (signal.SIGINT, signal.SIGTERM):
+            loop.add_signal_handler(number, self._stopping.set)
+        try:
+            await first_of(self._stay_in_touch(), self._wind_up())
+        finally:
+            self._kill(self._nodes)
+        if self._failure:
+            raise self._failure
+
+    async def _stay_in_touch(self) -> None:
+        while True:
+            channel = Channel[messages.ToKeeper](messages.ToKeeper, self._obey)
+            self._conductor, self._welcomed = channel, False
+            await channel.open(await dial(self.cluster.conductor, self.cluster.secret, self._name))
+            await channel.until_closed()
+
+    async def _wind_up(self) -> None:
+        await self._stopping.wait()
+        self._kill(self._nodes)
+        with suppress(TimeoutError):
+            async with asyncio.timeout(GOODBYE_S):
+                while self._conductor and self._conductor.unsent_bytes:
+                    await asyncio.sleep(0.01)
+
+    def _obey(self, message: messages.ToKeeper) -> None:
+        try:
+            match message:
+                case Scripted():
+                    self._scripted.setdefault(message.relay, {})[message.position] = message
+                    self._pass_on(message.relay, [message])
+                case messages.Welcome():
+                    self._join(message)
+                case messages.Order(do="kill"):
+                    self._kill(message.nodes)
+                case messages.Order(do="pause"):
+                    self._pause(message.nodes)
+                case messages.Order(do="resume"):
+                    self._resume(message.nodes)
+                case messages.Order(do="restart"):
+                    self._kill(message.nodes)
+                    self.swap_disk(message.disk)
+                    self._start(message.nodes, message.life)
+                case messages.SaveDisk():
+                    running = [node for node, child in self._children.items() if child.state is State.LIVE]
+                    self._pause(running)
+                    self.save_disk()
+                    self._resume(running)
+                case messages.Stop():
+                    self._stopping.set()
+        except (UserError, OSError) as error:
+            self._failure = UserError(f"{self._name}: {error}")
+            self._stopping.set()
+
+    def _join(self, welcome: messages.Welcome) -> None:
+        if welcome.mesh_fingerprint != self.mesh.fingerprint:
+            raise UserError("this machine's mesh is not the one that the conductor runs")
+        afresh = welcome.run_id != self.cluster.run_id
+        if afresh:
+            self._kill(self._nodes)
+            self._held.clear()
+            self._scripted.clear()
+            self._welcome = welcome
+            self.cluster = msgspec.structs.replace(self.cluster, run_id=welcome.run_id)
+        absent = State.LIVE if afresh else State.DEAD
+        states = {
+            node: self._children[node].state if node in self._children else absent for node in self._nodes
+        }
+        self._welcomed = True
+        for _ in range(len(self._held)):
+            self._tell(self._held.popleft())
+        self._tell(packed(messages.Roster(afresh, states, self.viewer_ports)))
+        if afresh:
+            self._start(self._nodes)
+
+    def _tell(self, data: bytes) -> None:
+        if self._conductor and self._welcomed:
+            self._conductor.send_packed(data)
+        else:
+            self._held.append(data)
+
+    def _start(self, nodes: Iterable[int], life: int = 0) -> None:
+        for node in self.in_starting_order(nodes):
+            if self._welcome and node in self._nodes:
+                ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+                with theirs:
+                    main = partial(self.main, node, life, self._welcome, theirs)
+                    pid = fork(self.title(node), main, theirs)
+                ours.setblocking(False)
+                self._children[node] = _Child(pid, ours)
+                asyncio.get_running_loop().add_reader(ours, self._forward_notes, ours)
+                self._pass_on(node, self._scripted.get(node, {}).values())
+
+    def _kill(self, nodes: Iterable[int]) -> None:
+        doomed = [self._children.pop(node) for node in nodes if node in self._children]
+        end_groups([child.pid for child in doomed])
+        for child in doomed:
+            self._forward_notes(child.line)
+            asyncio.get_running_loop().remove_reader(child.line)
+            child.line.close()
+
+    def _pause(self, nodes: Iterable[int]) -> None:
+        children = [self._children[node] for node in nodes if node in self._children]
+        for child in children:
+            signal_group(child.pid, signal.SIGSTOP)
+        for child in children:
+            if child.state is State.LIVE:
+                os.waitid(os.P_PID, child.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+            child.state = State.PAUSED
+
+    def _resume(self, nodes: Iterable[int]) -> None:
+        for node in nodes:
+            if child := self._children.get(node):
+                signal_group(child.pid, signal.SIGCONT)
+                child.state = State.LIVE
+                self._pass_on(node, self._scripted.get(node, {}).values())
+
+    def _notice_changes(self) -> None:
+        nodes = {child.pid: node for node, child in self._children.items()}
+        with suppress(ChildProcessError):
+            while (change := os.waitpid(-1, os.WNOHANG | os.WUNTRACED | os.WCONTINUED))[0]:
+                pid, status = change
+                if pid in nodes:
+                    self._notice(nodes[pid], status)
+
+    def _notice(self, node: int, status: int) -> None:
+        if os.WIFSTOPPED(status) or os.WIFCONTINUED(status):
+            child, state = self._children[node], State.PAUSED if os.WIFSTOPPED(status) else State.LIVE
+            if child.state is not state:
+                child.state = state
+                self._tell(packed(messages.Changed(node, state)))
+                self._pass_on(node, self._scripted.get(node, {}).values())
+        else:
+            self._kill([node])
+            crashed = os.WIFEXITED(status) and os.WEXITSTATUS(status) != 0
+            self._tell(packed(messages.Changed(node, State.DEAD, crashed)))
+
+    def _pass_on(self, node: int, scripted: Iterable[Scripted]) -> None:
+        """A node that is not running is told the latest counts when it runs again."""
+        child = self._children.get(node)
+        if child and child.state is State.LIVE:
+            with suppress(OSError):
+                for message in scripted:
+                    child.line.send(msgspec.msgpack.encode(message))
+
+    def _forward_notes(self, line: socket.socket) -> None:
+        notes, ended = read_notes(line)
+        for note in notes:
+            self._tell(framed(note))
+        if ended:
+            asyncio.get_running_loop().remove_reader(line)

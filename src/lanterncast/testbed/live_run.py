@@ -1,0 +1,233 @@
+"""What is known of a running cluster: gathered from the hub, the keepers and the store, and recorded."""
+
+import asyncio
+import logging
+from collections import deque
+from collections.abc import Callable
+from typing import ParamSpec
+
+import msgspec
+
+from lanterncast.model.errors import UserError
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.plan import Plan
+from lanterncast.model.record import RecordWriter
+from lanterncast.model.scenario import Event
+from lanterncast.model.world import Action, State
+from lanterncast.net.config import Cluster
+from lanterncast.net.reporting import Failed, Leading, Served, Watching
+from lanterncast.net.ticks import Pictures
+from lanterncast.net.transport import Channel
+from lanterncast.testbed import air_messages as air
+from lanterncast.testbed.faults import Faults
+from lanterncast.testbed.keeper_messages import Changed, FromKeeper, Roster
+from lanterncast.testbed.keepers import Keepers
+from lanterncast.testbed.roles import Role
+from lanterncast.wire.cable import Commit
+
+PACE_WINDOW_S = 5
+LAG_S = 0.5
+"""How far the air may run ahead of the conductor."""
+LATE_S = 0.05
+"""How far it may run past an event that is due, or one whose processes have yet to be signalled."""
+
+P = ParamSpec("P")
+log = logging.getLogger(__name__)
+
+
+class LiveRun:
+    """It is also the `RunView` that the operator's page reads."""
+
+    record: RecordWriter
+    """Set before any keeper is welcomed."""
+
+    def __init__(self, cluster: Cluster, mesh: Mesh) -> None:
+        self.hub = Channel[air.ToConductor](air.ToConductor, self._recording(self._hear_hub))
+        self.keepers = Keepers(cluster, self._recording(self._hear_keeper), self._lose_keeper)
+        self.faults = Faults(
+            cluster, mesh, to_hub=self.hub.send, to_keeper=self.keepers.send, on_event=self._record_event
+        )
+        self.world = self.faults.world
+        self.frame = 0
+        self.first_frame: int | None = None
+        self.commits: deque[Plan] = deque(maxlen=16)
+        self.lifeboats: deque[int] = deque(maxlen=16)
+        self.running_epoch = 0
+        self.collisions = 0
+        self.served = [0] * len(mesh.relays)
+        self.watching: dict[int, tuple[int, ...]] = {}
+        self.changed = asyncio.Event()
+        """Set by each frame."""
+        self.failure: str | None = None
+        """Why the run cannot go on."""
+        self.has_old_disks = False
+        self.ending = self.halted = False
+
+        self._cluster, self._mesh = cluster, mesh
+        self._lag_frames, self._late_frames = (max(mesh.radio.frames(s), 1) for s in (LAG_S, LATE_S))
+        self._due_frame: int | None = 0
+        self._paces: deque[tuple[int, float]] = deque()
+        self._terms: dict[int, int] = {}
+        self._last_leader: int | None = None
+        self._viewer_ports: dict[int, int] = {}
+        self._rostered: set[Role] = set()
+
+    @property
+    def real_time_factor(self) -> float | None:
+        if not self._paces or self._paces[-1][1] - self._paces[0][1] < 1:
+            return None
+        (first, began_s), (last, ended_s) = self._paces[0], self._paces[-1]
+        return (last - first) * self._mesh.radio.frame_ms / 1000 / (ended_s - began_s)
+
+    @property
+    def leader(self) -> int | None:
+        world = self.world
+        working = [c for c in self._terms if world.controllers[c] is State.LIVE and c not in world.isolated]
+        return max(working, key=self._terms.__getitem__, default=None)
+
+    def viewer_address(self, relay: int) -> tuple[str, int] | None:
+        if relay not in self.faults.attached or relay not in self._viewer_ports:
+            return None
+        return self._cluster.groups[self._cluster.group_of(relay)].viewer_host, self._viewer_ports[relay]
+
+    def expect_event(self, frame: int | None) -> None:
+        """Lets the air run on to the next event, which is due in `frame`, or for good if there is none."""
+        if frame != self._due_frame:
+            self._due_frame = frame
+            self._allow_frames()
+
+    def _allow_frames(self) -> None:
+        allowed = self.frame + (self._late_frames if self.faults.under_way else self._lag_frames)
+        if self._due_frame is not None:
+            allowed = min(allowed, self._due_frame + self._late_frames - 1)
+        self.hub.send(air.Allow(allowed))
+
+    def resolve(self, event: Event) -> Action:
+        running = [plan for plan in self.commits if plan.epoch <= self.running_epoch] or self.commits
+        leader = self._last_leader if self.leader is None else self.leader
+        return self.world.resolve(event, running[-1] if running else None, leader)
+
+    async def perform(self, event: Event) -> Action:
+        if self.first_frame is None or self.ending:
+            raise UserError("the run is not counting")
+        if event.disk == "old" and not self.has_old_disks:
+            raise UserError("old disks are kept only for a scenario that uses them")
+        action = self.resolve(msgspec.structs.replace(event, at=self.faults.at))
+        await self.faults.carry_out([action]).wait()
+        return action
+
+    def hear_commit(self, commit: Commit) -> None:
+        """A stored plan for another mesh is no part of this run."""
+        if commit.mesh_fingerprint == self._mesh.fingerprint:
+            self.commits.append(commit.plan)
+            if commit.ashore:
+                self.lifeboats.append(commit.plan.epoch)
+            self.record.commit(self.frame, commit.plan)
+            log.debug("frame %d: epoch %d is committed", self.frame, commit.plan.epoch)
+
+    def _recording(self, hear: Callable[P, None]) -> Callable[P, None]:
+        """A record that cannot be written ends the run."""
+
+        def guarded(*args: P.args, **kwargs: P.kwargs) -> None:
+            try:
+                hear(*args, **kwargs)
+            except OSError as error:
+                self.failure = f"cannot write the record: {error.strerror or error}"
+                self.changed.set()
+
+        return guarded
+
+    def _hear_hub(self, message: air.ToConductor) -> None:
+        match message:
+            case air.Began():
+                self._begin_frame(message)
+            case Pictures(rows):
+                self.record.pictures.add(rows)
+            case air.Halt():
+                self.halted = True
+            case air.RadioNews() if not self.ending:
+                self.faults.hear_radios(message)
+            case air.HeadEndNews(stalled) if not self.ending and self.world.head_end is not State.DEAD:
+                state, why = (State.PAUSED, "no answer to the air") if stalled else (State.LIVE, "back again")
+                self.faults.found(Role("head-end"), [0], state, why)
+        self.changed.set()
+
+    def _begin_frame(self, began: air.Began) -> None:
+        self.frame = began.frame
+        self.running_epoch, self.collisions = began.recorded.epoch, began.recorded.collisions
+        if self.first_frame is not None:
+            self.faults.at = round(
+                max(self.frame + 1 - self.first_frame, 0) * self._mesh.radio.frame_ms / 1000, 4
+            )
+        self.faults.in_force(began.frame, began.applied)
+        self.record.pace(began.frame, began.wall_s)
+        self._paces.append((began.frame, began.wall_s))
+        while len(self._paces) > 2 and self._paces[1][1] <= began.wall_s - PACE_WINDOW_S:
+            self._paces.popleft()
+        self._allow_frames()
+
+    def _record_event(self, frame: int, action: Action) -> None:
+        self.record.event(frame, action)
+        if action.do == "kill":
+            for controller in action.controllers:
+                self._terms.pop(controller, None)
+            for relay in action.relays:
+                self.served[relay] = 0
+                for point in self.watching.keys() & self._mesh.access_points_at[relay]:
+                    self._count_watchers(point, (0,) * len(self._mesh.layers))
+
+    def _count_watchers(self, access_point: int, counts: tuple[int, ...]) -> None:
+        self.record.real_viewers(self.frame, access_point, counts)
+        self.watching[access_point] = counts
+        if not any(counts):
+            del self.watching[access_point]
+
+    def _hear_keeper(self, role: Role, message: FromKeeper) -> None:
+        nodes = role.nodes(self._cluster, self._mesh)
+        match message:
+            case Served(relay, changes) if changes and role.kind == "relays" and relay in nodes:
+                self.record.served.add([(frame, relay, layers) for frame, layers in changes])
+                self.served[relay] = changes[-1][1]
+            case Watching(relay, position, counts) if role.kind == "relays" and relay in nodes:
+                for point in self._mesh.access_points_at[relay][position : position + 1]:
+                    self._count_watchers(point, counts)
+            case Leading(controller, term) if role.kind == "controller" and controller in nodes:
+                self._terms.pop(controller, None)
+                if term:
+                    self._terms[controller], self._last_leader = term, controller
+                    log.debug("frame %d: controller %d leads in term %d", self.frame, controller, term)
+            case Failed(reason):
+                self.fail(reason)
+            case Changed(node, state, crashed) if node in nodes and not self.ending:
+                if crashed:
+                    self.fail(f"a process of {role} has crashed")
+                self.faults.found(role, [node], state, "it crashed" if crashed else "signalled from outside")
+            case Roster():
+                self._take_roster(role, message)
+
+    def fail(self, reason: str) -> None:
+        """Ends a run that is still starting. One that counts carries on with what it has."""
+        if self.first_frame is None:
+            self.failure = self.failure or reason
+            self.changed.set()
+        elif not self.ending:
+            log.error("%s", reason)
+
+    def _take_roster(self, role: Role, roster: Roster) -> None:
+        nodes = role.nodes(self._cluster, self._mesh)
+        self._viewer_ports.update(roster.viewer_ports)
+        self.faults.out_of_reach.discard(role)
+        if roster.afresh and role in self._rostered:
+            self.faults.found(role, nodes, State.DEAD, f"{role} has been started again")
+        self._rostered.add(role)
+        for state in State:
+            found = [node for node in nodes if roster.states.get(node) is state]
+            self.faults.found(role, found, state, f"{role} is back")
+        for point in self.world.viewers:
+            keeper, scripted = self.faults.scripted(point)
+            if keeper == role:
+                self.keepers.send(role, scripted)
+
+    def _lose_keeper(self, role: Role) -> None:
+        if not self.ending:
+            self.faults.lose_keeper(role)

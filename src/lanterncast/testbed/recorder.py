@@ -1,0 +1,49 @@
+"""A replica of the air that owns no relays, and writes `sent` and `lost` off the frame's critical path."""
+
+from pathlib import Path
+
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.tables import TableWriter
+from lanterncast.net.config import Cluster
+from lanterncast.testbed.air_messages import RECORDER, Recorded
+from lanterncast.testbed.replica import Replica
+
+REPORT_EVERY_FRAMES = 5
+
+
+async def run_recorder(cluster: Cluster, mesh: Mesh, directory: Path, cap_bytes: int | None) -> None:
+    recorder = _Recorder(mesh, directory, cap_bytes)
+    try:
+        await recorder.follow(cluster, RECORDER, cluster.hub.host)
+    finally:
+        recorder.close_tables()
+
+
+class _Recorder(Replica):
+    def __init__(self, mesh: Mesh, directory: Path, cap_bytes: int | None) -> None:
+        super().__init__(mesh, owned=[])
+        self._directory, self._cap_bytes = directory, cap_bytes
+        self._tables: list[TableWriter] = []
+        """Opened at the first frame, by when the conductor has claimed the directory."""
+        self._epoch = 0
+
+    def played(self) -> None:
+        if not self._tables:
+            self._tables = [
+                TableWriter(self._directory, "sent", "air", self._cap_bytes),
+                TableWriter(self._directory, "lost", "air"),
+            ]
+        sent = self.air.sent()
+        self._tables[0].add(sent)
+        self._tables[1].add(self.air.lost())
+        if self.air.frame % REPORT_EVERY_FRAMES == 0:
+            self._epoch = int(sent["epoch"].max(initial=self._epoch))
+            self.hub.send(Recorded(self.air.frame, self._epoch, int(self.air.collisions)))
+
+    def halt(self) -> None:
+        self.close_tables()
+        super().halt()
+
+    def close_tables(self) -> None:
+        while self._tables:
+            self._tables.pop().close()

@@ -1,0 +1,89 @@
+"""One copy of the air, kept in step by the hub. Shards and the recorder are built on it."""
+
+import asyncio
+from collections.abc import Sequence
+
+from lanterncast.model.errors import UserError
+from lanterncast.model.mesh import Mesh
+from lanterncast.net.config import Cluster
+from lanterncast.net.connections import dial
+from lanterncast.net.transport import Channel
+from lanterncast.testbed import air_messages as messages
+from lanterncast.testbed.air.air import Air
+
+
+def warm_up(mesh: Mesh) -> None:
+    """Loads the compiled physics, so that frame 0 does not wait for it."""
+    air = Air(mesh, seed=0, offset_ms=0, drift_ppm=0, owned=[0])
+    air.boot(0)
+    for _ in range(2):
+        list(air.wakes())
+        air.step(air.compact([]))
+
+
+class Replica:
+    air: Air
+    """Exists from `started` on."""
+
+    def __init__(self, mesh: Mesh, owned: Sequence[int]) -> None:
+        self._mesh, self._owned = mesh, owned
+        self.hub = Channel[messages.ToReplica](messages.ToReplica, self._hear)
+        self.started = asyncio.Event()
+        self._mismatched = False
+
+    async def follow(self, cluster: Cluster, name: str, host: str) -> None:
+        """Returns when the hub ends the run or goes away."""
+        await self.hub.open(await dial(cluster.hub.seen_from(host), cluster.secret, name))
+        await self.hub.until_closed()
+        if self._mismatched:
+            raise UserError(f"{name}: this machine's mesh is not the one that the air runs")
+        if not self.started.is_set():
+            raise UserError(f"{name}: refused by the air; a shard can join only once, before frame 0")
+
+    def played(self) -> None:
+        """The air has just played a frame."""
+
+    def switched(self, switch: messages.Switch) -> None:
+        """A radio, here or elsewhere, has been switched."""
+
+    def gather(self) -> None:
+        """The air is ready for the orders of its next frame."""
+
+    def excuse(self, relays: Sequence[int]) -> None:
+        """These relays will not answer."""
+
+    def halt(self) -> None:
+        self.hub.close()
+
+    def _hear(self, message: messages.ToReplica) -> None:
+        match message:
+            case messages.Advance():
+                if message.frame:
+                    self.air.step(message.batch)
+                    self.played()
+                for command in message.commands:
+                    self._apply(command)
+                self.gather()
+            case messages.Excuse():
+                self.excuse(message.relays)
+            case messages.Halt():
+                self.halt()
+            case messages.Physics(fingerprint, seed, offset_ms, drift_ppm):
+                self._mismatched = fingerprint != self._mesh.fingerprint
+                if self._mismatched:
+                    self.hub.close()
+                    return
+                self.air = Air(
+                    self._mesh, seed=seed, offset_ms=offset_ms, drift_ppm=drift_ppm, owned=self._owned
+                )
+                self.started.set()
+
+    def _apply(self, command: messages.Command) -> None:
+        match command:
+            case messages.Switch(relay, do):
+                {"boot": self.air.boot, "silence": self.air.silence, "resume": self.air.resume}[do](relay)
+                self.switched(command)
+            case messages.Cut(links, cut):
+                self.air.set_cut(links, cut)
+            case messages.Loss(rate, links):
+                self.air.set_loss(rate, links)

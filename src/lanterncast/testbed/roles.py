@@ -1,0 +1,156 @@
+"""The roles that a machine can take, each a process of its own.
+
+Each role imports only what it needs, once it has been forked: what the relays' keeper imports is mapped
+into every relay.
+"""
+
+import asyncio
+import dataclasses
+import fcntl
+import math
+import shutil
+import socket
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Literal, NamedTuple, get_args
+
+import msgspec
+
+from lanterncast.model.errors import UserError
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.scenario import Disk
+from lanterncast.net.config import Address, Cluster
+from lanterncast.net.connections import bind
+from lanterncast.testbed.keeper import Keeper
+from lanterncast.testbed.keeper_messages import Welcome
+from lanterncast.testbed.machine import usable_cores
+
+LIVE_ENCODING_CORES = 4
+
+Kind = Literal["head-end", "controller", "shard", "relays"]
+
+
+class Role(NamedTuple):
+    kind: Kind
+    number: int = 0
+
+    def __str__(self) -> str:
+        return self.kind if self.kind == "head-end" else f"{self.kind}:{self.number}"
+
+    def host(self, cluster: Cluster) -> str:
+        if self.kind == "head-end":
+            return cluster.head_end.host
+        if self.kind == "controller":
+            return cluster.controllers[self.number].host
+        group = cluster.groups[self.number]
+        return group.shard.host if self.kind == "shard" else group.host
+
+    def nodes(self, cluster: Cluster, mesh: Mesh) -> range:
+        if self.kind in ("shard", "relays"):
+            return cluster.relays_of(self.number, len(mesh.relays))
+        return range(self.number, self.number + 1)
+
+
+def roles_of(cluster: Cluster) -> list[Role]:
+    counts = {"head-end": 1, "controller": len(cluster.controllers)}
+    return [Role(kind, n) for kind in get_args(Kind) for n in range(counts.get(kind, len(cluster.groups)))]
+
+
+async def run_keeper(cluster: Cluster, mesh: Mesh, role: Role, state_dir: Path) -> None:
+    if role.kind == "controller":
+        await _ControllerKeeper(cluster, mesh, role, state_dir).run()
+    else:
+        await (_HeadEndKeeper if role.kind == "head-end" else _RelayKeeper)(cluster, mesh, role).run()
+
+
+class _RelayKeeper(Keeper):
+    def __init__(self, cluster: Cluster, mesh: Mesh, role: Role) -> None:
+        from lanterncast.relay.process import run_relay
+        from lanterncast.relay.relay import RelayConfig
+
+        relays = role.nodes(cluster, mesh)
+        super().__init__(cluster, mesh, str(role), relays)
+        self._run_relay = run_relay
+        self._place = place = cluster.groups[role.number]
+        self._configs = {relay: RelayConfig.of(mesh, relay, drift_ppm=0) for relay in relays}
+        self._hops = mesh.hops()
+        self._held_ports = [
+            bind(Address(place.viewer_host, place.first_viewer_port and place.first_viewer_port + offset))
+            for offset in range(len(relays))
+        ]
+        self.viewer_ports = {
+            relay: held.getsockname()[1] for relay, held in zip(relays, self._held_ports, strict=True)
+        }
+
+    def title(self, node: int) -> str:
+        return f"relay {self.mesh.relays[node].id}"
+
+    def in_starting_order(self, nodes: Iterable[int]) -> Iterable[int]:
+        """Forks come one by one. No controller leads without a gateway, and the mesh lights up from there."""
+        return sorted(nodes, key=lambda relay: self._hops.get(relay, math.inf))
+
+    def main(self, node: int, life: int, welcome: Welcome, line: socket.socket) -> None:
+        config = dataclasses.replace(
+            self._configs[node],
+            drift_ppm=welcome.drift_ppm,
+            discipline=self.cluster.settings.discipline,
+        )
+        shard = self._place.shard.seen_from(self._place.host)
+        viewers_at = Address(self._place.viewer_host, self.viewer_ports[node])
+        access_points = [self.mesh.access_points[point].id for point in self.mesh.access_points_at[node]]
+        self._run_relay(self.cluster, config, life, shard, viewers_at, access_points, line)
+
+
+class _HeadEndKeeper(Keeper):
+    def __init__(self, cluster: Cluster, mesh: Mesh, role: Role) -> None:
+        from lanterncast.head_end import process as head_end
+
+        if cluster.settings.encoding == "auto":
+            encoding = "live" if usable_cores() >= LIVE_ENCODING_CORES else "replay"
+            settings = msgspec.structs.replace(cluster.settings, encoding=encoding)
+            cluster = msgspec.structs.replace(cluster, settings=settings)
+        super().__init__(cluster, mesh, str(role), role.nodes(cluster, mesh))
+        self._run_head_end = head_end.run_head_end
+        head_end.preload(cluster, mesh)
+
+    def title(self, node: int) -> str:
+        return "head-end"
+
+    def main(self, node: int, life: int, welcome: Welcome, line: socket.socket) -> None:
+        asyncio.run(self._run_head_end(self.cluster, self.mesh))
+
+
+class _ControllerKeeper(Keeper):
+    def __init__(self, cluster: Cluster, mesh: Mesh, role: Role, state_dir: Path) -> None:
+        from lanterncast.controller import process as controller
+        from lanterncast.controller.store.disk import copy_disk
+        from lanterncast.controller.store.watermark import Watermark
+
+        super().__init__(cluster, mesh, str(role), role.nodes(cluster, mesh))
+        self._run_controller, self._copy_disk = controller.run_controller, copy_disk
+        self._disk = state_dir / f"controller-{role.number}"
+        self._watermark = Watermark()
+        self._old_disk = self._disk.with_suffix(".old")
+        self._disk.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self._lock = self._disk.with_suffix(".lock").open("w")
+        try:
+            fcntl.lockf(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except OSError as error:
+            raise UserError(f"{state_dir} is in use by another run") from error
+
+    def title(self, node: int) -> str:
+        return f"controller {node}"
+
+    def main(self, node: int, life: int, welcome: Welcome, line: socket.socket) -> None:
+        asyncio.run(self._run_controller(self.cluster, self.mesh, node, self._disk, self._watermark))
+
+    def save_disk(self) -> None:
+        shutil.rmtree(self._old_disk, ignore_errors=True)
+        self._copy_disk(self._disk, self._old_disk)
+
+    def swap_disk(self, disk: Disk) -> None:
+        if disk != "kept":
+            shutil.rmtree(self._disk)
+            if disk == "old" and self._old_disk.exists():
+                self._copy_disk(self._old_disk, self._disk)
+            self._disk.mkdir(mode=0o700, exist_ok=True)

@@ -1,0 +1,87 @@
+"""A city and a fault schedule, drawn from one seed."""
+
+import dataclasses
+import math
+import random
+
+from msgspec import structs
+
+from lanterncast.controller.jobs import PlannerOptions
+from lanterncast.maps.generate import SHAPES, generate_city
+from lanterncast.model.mesh import (
+    DEFAULT_LAYERS,
+    HEADER_BYTES,
+    AccessPoint,
+    Layer,
+    Mesh,
+    Radio,
+    Site,
+)
+from lanterncast.model.scenario import Event, Scenario
+from lanterncast.planner.methods import METHODS
+from lanterncast.testbed.simulation.stories import Stories
+
+AFTERMATH_S = 3.5
+"""Played after the last fault, so that an outage which never ends has time to break the promise."""
+
+
+def draw_run(seed: int, most_relays: int) -> tuple[Mesh, Scenario, PlannerOptions]:
+    chance = random.Random(seed)
+    mesh = _draw_city(chance, seed, most_relays)
+    controllers = chance.choice((3, 3, 5))
+    stories = Stories(chance, mesh, controllers)
+    events: list[Event] = []
+    at = chance.uniform(0, 1)
+    for _ in range(chance.randint(1, 4)):
+        story = chance.choice(stories.drawn_by_the_swarm)
+        events += (structs.replace(event, at=round(at + event.at, 2)) for event in story())
+        at += chance.choice((chance.uniform(0, 1.5), chance.uniform(1.5, 5)))
+    seconds = round(max((event.at for event in events), default=0) + AFTERMATH_S, 2)
+    events += stories.churn(seconds)
+    scenario = Scenario(
+        seconds=seconds,
+        seed=seed,
+        controllers=controllers,
+        offset_ms=chance.choice((2, 2, 0.2)),
+        drift_ppm=chance.choice((20, 20, 5, 40)),
+        events=tuple(sorted(events, key=lambda event: event.at)),
+    )
+    method = "search" if chance.random() < 0.85 else chance.choice(METHODS)
+    return mesh, scenario, PlannerOptions(method=method, reserve=chance.random() < 0.7)
+
+
+def _draw_city(chance: random.Random, seed: int, most_relays: int) -> Mesh:
+    radio, layers = draw_radio(chance) if chance.random() < 0.4 else (Radio(), DEFAULT_LAYERS)
+    relays = chance.randint(min(3, most_relays), most_relays)
+    mesh = generate_city(
+        relays,
+        seed,
+        chance.choice(SHAPES),
+        gateways=min(relays, chance.choice((1, 1, 1, 2, 3))),
+        access_points=chance.choice((None, None, math.ceil(relays / 2))),
+        radio=radio,
+        layers=layers,
+        name=f"swarm-{seed}",
+    )
+    if chance.random() < 0.15:  # A roof that nothing reaches.
+        stray = AccessPoint("stray", len(mesh.relays), 1)
+        sites = (*mesh.relays, Site("stray", 0, 0))
+        mesh = dataclasses.replace(mesh, relays=sites, access_points=(*mesh.access_points, stray))
+    return mesh
+
+
+def draw_radio(chance: random.Random) -> tuple[Radio, tuple[Layer, ...]]:
+    frame_ms, slots = chance.choice(((10, 120), (10, 60), (10, 200), (5, 60), (20, 240)))
+    radio = Radio(
+        frame_ms=frame_ms,
+        slots=slots,
+        slot_bytes=chance.choice((290, 540, 540, 1040)),
+        guard_us=chance.choice((8, 8, 6, 12)),
+        interference_m=chance.choice((500, 800, 1200, 1400)),
+    )
+    layers, mbps = [], 0.0
+    for number in range(chance.randint(1, 6)):
+        count = chance.randint(1, 2 + number)
+        mbps += count * (radio.slot_bytes - HEADER_BYTES) * 8 / frame_ms / 1000
+        layers.append(Layer(round(mbps, 3), count))
+    return radio, tuple(layers)

@@ -1,0 +1,272 @@
+"""A whole cluster in one process: the production state machines and air, on a virtual clock.
+
+Nothing here reads the wall clock or an unseeded source of chance, so a seed fixes the whole record.
+"""
+
+import random
+from collections.abc import Callable, Iterable
+from functools import partial
+
+from msgspec import Struct
+
+from lanterncast.controller.effects import PlanDone, PlanJob
+from lanterncast.controller.jobs import PlannerOptions, run_job, vet
+from lanterncast.head_end.head_end import HeadEnd
+from lanterncast.model.garbage import collect_rarely
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.plan import Plan
+from lanterncast.model.record import LINGER_S, RecordWriter
+from lanterncast.model.scenario import Event, Scenario, Verb, parse_event
+from lanterncast.model.world import Action, World
+from lanterncast.relay.relay import Relay, RelayConfig
+from lanterncast.testbed.air.air import Air
+from lanterncast.testbed.simulation import costs
+from lanterncast.testbed.simulation.agenda import Agenda, Process
+from lanterncast.testbed.simulation.controllers import Controllers
+from lanterncast.testbed.simulation.store import Store
+from lanterncast.video.synthetic import SyntheticSource
+from lanterncast.wire.cable import Commit, Committed, Feed
+
+WARM_UP_LIMIT_S = 15
+"""Well past the promised 10 s. The run then counts anyway, so that `audit` can say who is dark."""
+
+
+class Options(Struct, frozen=True, kw_only=True):
+    planner: PlannerOptions = PlannerOptions()
+    first_plan: Plan | None = None
+    """Run this instead of searching for one."""
+    discipline: bool = True
+    """False leaves the relays' clocks uncorrected, to show the collisions that follow."""
+
+
+class _RelayNode(Process):
+    relay: Relay | None = None
+    """None while the process starts."""
+
+
+class _HeadEndNode(Process):
+    running: tuple[HeadEnd, SyntheticSource] | None = None
+
+
+class Simulation:
+    def __init__(
+        self, mesh: Mesh, scenario: Scenario, record: RecordWriter, options: Options | None = None
+    ) -> None:
+        collect_rarely()
+        self.mesh, self.scenario, self.record = mesh, scenario, record
+        self.world = World(mesh, scenario.controllers)
+        self.commits: dict[int, Commit] = {}
+        self.first_frame: int | None = None
+        self._options = options or Options()
+        self._chance = random.Random(scenario.seed)
+        self._agenda = Agenda(mesh.radio)
+        self._air = Air(
+            mesh,
+            seed=scenario.seed,
+            offset_ms=scenario.offset_ms,
+            drift_ppm=scenario.drift_ppm,
+            owned=range(len(mesh.relays)),
+        )
+        self._orders: dict[int, bytes] = {}
+        self._relays = [_RelayNode() for _ in mesh.relays]
+        for index, node in enumerate(self._relays):
+            self._boot_relay(index, node)
+        self._head_end = _HeadEndNode()
+        self._boot_head_end(self._head_end)
+        self._running_epoch = 0
+        self.controllers = Controllers(
+            mesh,
+            self.world,
+            self._agenda,
+            Store(scenario.controllers, self._agenda, self._chance, self._committed),
+            run_id=f"seed {scenario.seed}",
+            plan=self._plan,
+            to_head_end=self._to_head_end,
+        )
+
+    @property
+    def frame(self) -> int:
+        """The next to be played."""
+        return int(self._air.frame)
+
+    @property
+    def plan(self) -> Plan:
+        """The one that runs, or last ran."""
+        return self.commits[self._running_epoch or min(self.commits)].plan
+
+    def relay(self, index: int) -> Relay | None:
+        return self._relays[index].relay
+
+    def layers(self, index: int) -> int:
+        """What a relay hands its viewers now."""
+        node = self._relays[index]
+        return node.relay.pictures.layers if node.live and node.relay else 0
+
+    def dark(self) -> list[int]:
+        """The relays that have a reachable access point but no base layer."""
+        at = self.mesh.access_points_at
+        return sorted(relay for relay in self.world.reachable() if at[relay] and not self.layers(relay))
+
+    def play(self, progress: Callable[[float], None] = lambda seconds: None) -> None:
+        """The whole scenario. `progress` is told the seconds played."""
+        first_frame = self.warm_up()
+        frames = self.mesh.radio.frames
+        due = list(reversed(self.scenario.events))
+        for elapsed in range(frames(self.scenario.seconds)):
+            while due and first_frame + frames(due[-1].at) <= self.frame:
+                self.perform(due.pop())
+            self.step()
+            progress(elapsed * self.mesh.radio.frame_ms / 1000)
+        self.finish()
+
+    def warm_up(self) -> int:
+        """Plays until every reachable access point has the base layer, and starts counting there."""
+        while not self.commits:
+            self._tick_cables()
+        while self.dark() and self.frame < self.mesh.radio.frames(WARM_UP_LIMIT_S):
+            self.step()
+        self.first_frame = self.frame
+        self.record.start_counting(self.frame)
+        return self.frame
+
+    def wait(self, seconds: float) -> None:
+        for _ in range(self.mesh.radio.frames(seconds)):
+            self.step()
+
+    def finish(self) -> None:
+        self.record.stop_counting(self.frame - 1)
+        self.wait(LINGER_S)
+
+    def do(self, verb: Verb, **fields: object) -> Action:
+        """A scenario's event, now: `do("kill", relays=["busiest"], controllers=["leader"])`."""
+        at = (self.frame - (self.first_frame or 0)) * self.mesh.radio.frame_ms / 1000
+        line = {"at": at, "do": verb, **fields}
+        return self.perform(parse_event(line, self.mesh, self.scenario.controllers, verb))
+
+    def perform(self, event: Event) -> Action:
+        action = self.world.resolve(event, self.plan, self.controllers.leader)
+        self.world.apply(action)
+        self.record.event(self.frame, action)
+        if action.do == "viewers":
+            self._tell_viewers(action.access_point)
+        elif action.do == "loss":
+            self._air.set_loss(action.rate, action.links)
+        elif action.do in ("cut", "mend"):
+            self._air.set_cut(action.links or (), action.do == "cut")
+        self.controllers.carry_out(action)
+        for index in action.relays:
+            self._act_on_relay(action.do, index)
+        if action.head_end:
+            self._act_on_head_end(action.do)
+        return action
+
+    def step(self) -> None:
+        """Plays one frame."""
+        self._tick_cables()
+        self._feed_gateways()
+        self._wake(self._air.wakes())
+        batch = self._air.compact(list(self._orders.items()))
+        self._orders.clear()
+        self._wake(self._air.early_wakes())
+        self._air.step(batch)
+        self.record.sent.add(self._air.sent())
+        self.record.lost.add(self._air.lost())
+
+    def _wake(self, inboxes: Iterable[tuple[int, memoryview]]) -> None:
+        for index, inbox in inboxes:
+            relay = self._relays[index].relay
+            assert relay is not None
+            self._orders[index] = relay.step(bytes(inbox))
+            if served := relay.pictures.served:
+                self.record.served.add([(frame, index, layers) for frame, layers in served])
+                served.clear()
+            if self.mesh.relays[index].gateway and (report := relay.take_report()):
+                self.controllers.broadcast(report)
+
+    def _tick_cables(self) -> None:
+        self.controllers.frame = self.frame
+        self._agenda.advance()
+        self.controllers.tick()
+
+    def _feed_gateways(self) -> None:
+        if not (self._head_end.live and self._head_end.running):
+            return
+        head_end, source = self._head_end.running
+        if head_end.take_keyframe_request():
+            source.request_keyframe()
+        for picture in source.pictures(self.frame):
+            head_end.add_picture(picture)
+        feed = head_end.tick(self.frame)
+        if rows := head_end.packetizer.rows:
+            self.record.pictures.add(list(rows))
+            rows.clear()
+        if feed:
+            self._agenda.after(costs.CABLE_S, partial(self._deliver_feed, feed))
+        if status := head_end.take_status():
+            self.controllers.broadcast(status)
+        self._running_epoch = head_end.running_epoch or self._running_epoch
+
+    def _deliver_feed(self, feed: Feed) -> None:
+        for node in (self._relays[gateway] for gateway in self.mesh.gateways):
+            if node.relay:
+                node.run(partial(node.relay.feed, feed), droppable=True)
+
+    def _to_head_end(self, message: Committed) -> None:
+        if running := self._head_end.running:
+            self._head_end.run(partial(running[0].hear, message), droppable=True)
+
+    def _plan(self, job: PlanJob) -> PlanDone:
+        if job.plan is None and self._options.first_plan:
+            return vet(self.mesh, job, self._options.first_plan)
+        return run_job(self.mesh, job, self._options.planner)
+
+    def _committed(self, commit: Commit) -> None:
+        self.commits[commit.plan.epoch] = commit
+        self.record.commit(self.frame, commit.plan)
+
+    def _act_on_relay(self, verb: Verb, index: int) -> None:
+        node = self._relays[index]
+        if verb == "restart":
+            node = self._relays[index] = _RelayNode()
+            self._agenda.after(costs.RELAY_START_S, partial(node.run, partial(self._boot_relay, index, node)))
+        elif verb == "resume":
+            if node.relay:
+                self._air.resume(index)
+            node.resume()
+        else:
+            self._air.silence(index)
+            node.kill() if verb == "kill" else node.pause()
+
+    def _boot_relay(self, index: int, node: _RelayNode) -> None:
+        scenario = self.scenario
+        config = RelayConfig.of(
+            self.mesh,
+            index,
+            drift_ppm=scenario.drift_ppm,
+            discipline=self._options.discipline,
+        )
+        node.relay = Relay(config)
+        self._air.boot(index)
+        for point in self.mesh.access_points_at[index]:
+            if point in self.world.viewers:
+                self._tell_viewers(point)
+
+    def _tell_viewers(self, point: int) -> None:
+        index = self.mesh.access_points[point].relay
+        if relay := self._relays[index].relay:
+            relay.set_viewers(self.mesh.access_points_at[index].index(point), self.world.viewers[point])
+
+    def _act_on_head_end(self, verb: Verb) -> None:
+        node = self._head_end
+        if verb == "restart":
+            node = self._head_end = _HeadEndNode()
+            self._agenda.after(costs.HEAD_END_START_S, partial(node.run, partial(self._boot_head_end, node)))
+        else:
+            {"kill": node.kill, "pause": node.pause, "resume": node.resume}[verb]()
+
+    def _boot_head_end(self, node: _HeadEndNode) -> None:
+        radio, layers, nonce = self.mesh.radio, self.mesh.layers, self._chance.randrange(1, 1 << 62)
+        node.running = (
+            HeadEnd(self.mesh, nonce, self.frame),
+            SyntheticSource(radio, layers, self.frame, nonce),
+        )

@@ -1,0 +1,68 @@
+"""Many random runs, each simulated and audited. A seed replays its run exactly."""
+
+import multiprocessing
+import tempfile
+import traceback
+from collections.abc import Iterable, Iterator
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from pathlib import Path
+
+from msgspec import Struct
+
+from lanterncast.audit import examine
+from lanterncast.audit.run import save_report
+from lanterncast.model.errors import UserError
+from lanterncast.model.record import RecordWriter
+from lanterncast.model.scenario import scenario_jsonl
+from lanterncast.testbed.simulation.random_runs import draw_run
+from lanterncast.testbed.simulation.simulation import Options, Simulation
+
+MOST_RELAYS = 60
+
+
+class Outcome(Struct, frozen=True):
+    seed: int
+    relays: int
+    seconds: float
+    problems: tuple[str, ...] = ()
+    """Broken promises, or a crash."""
+    longest_outage_s: float = 0
+    unplannable: bool = False
+    """The planner refused the city, so nothing ran."""
+
+
+def run_seed(seed: int, most_relays: int = MOST_RELAYS, keep_in: Path | None = None) -> Outcome:
+    """With `keep_in`, leaves the record there, and in it the scenario that was drawn."""
+    mesh, scenario, planner = draw_run(seed, most_relays)
+    outcome = partial(Outcome, seed, len(mesh.relays), scenario.seconds)
+    with tempfile.TemporaryDirectory(prefix="lanterncast-swarm-") as scratch:
+        directory = keep_in or Path(scratch)
+        with RecordWriter(
+            directory, mesh, mode="simulate", controllers=scenario.controllers, seed=seed
+        ) as record:
+            (directory / "scenario.jsonl").write_bytes(scenario_jsonl(scenario))
+            simulation = Simulation(mesh, scenario, record, Options(planner=planner))
+            try:
+                simulation.play()
+            except Exception as error:
+                if isinstance(error, UserError) and not simulation.commits:
+                    return outcome(unplannable=True)
+                place = traceback.extract_tb(error.__traceback__)[-1]
+                where = f"{Path(place.filename).name}:{place.lineno}"
+                return outcome(problems=(f"crash in frame {simulation.frame} at {where}: {error!r}",))
+        audit = examine(directory)
+        save_report(directory, audit.report)
+    return outcome(
+        problems=tuple(map(str, audit.report.breaches)),
+        longest_outage_s=audit.report.longest_outage_s,
+    )
+
+
+def run_seeds(seeds: Iterable[int], most_relays: int, workers: int) -> Iterator[Outcome]:
+    """In the order of `seeds`."""
+    pool = ProcessPoolExecutor(workers, multiprocessing.get_context("spawn"))
+    try:
+        yield from pool.map(partial(run_seed, most_relays=most_relays), seeds)
+    finally:
+        pool.shutdown(cancel_futures=True)

@@ -1,0 +1,75 @@
+"""Which epoch runs when: the head-end's promises, and what a relay may conclude from them.
+
+Invariant: there is one rising function from frames to epochs, every stamp is a true statement about it, and
+a relay uses stream slots in a frame only if it knows the function's value there. So all stream transmissions
+of a frame belong to one epoch, whatever was lost, and any plan may follow any other.
+
+`Lessor` keeps the function single-valued: it starts an epoch only past every horizon that it, or any
+head-end before it, can have stamped. `Leases` only ever narrows what it was told, except that an epoch known
+in two frames is known in all between, since the function rises.
+
+Control turns are the same in every epoch, so they need no lease, only an epoch that does not fall. A relay
+that has just booted may have sent any epoch up to the one running at its boot, so it is silent until it
+knows the epoch of some frame since.
+"""
+
+from lanterncast.wire.cable import Stamp
+
+
+class Lessor:
+    """The head-end's side. No horizon is ever further ahead than the longest lease committed so far."""
+
+    def __init__(self, epoch: int, frame: int, lease_frames: int, longest_lease_frames: int) -> None:
+        """`epoch` must be the newest committed, and `frame` no earlier than this head-end's start."""
+        self._lease_frames = self._crossing_frames = lease_frames
+        start = frame + longest_lease_frames
+        self.stamp = Stamp(epoch, start, start, 0)
+
+    def renew(self, frame: int) -> None:
+        old = self.stamp
+        if frame >= old.start:
+            self._crossing_frames = self._lease_frames
+        horizon = max(old.horizon, frame + self._crossing_frames)
+        self.stamp = Stamp(old.epoch, old.start, horizon, old.previous)
+
+    def switch(self, epoch: int, frame: int, lease_frames: int) -> None:
+        """Starts a newer epoch as soon as news of it can have crossed the plan that is running."""
+        start = max(self.stamp.horizon, frame + self._crossing_frames - 1)
+        self._lease_frames, self._crossing_frames = lease_frames, max(lease_frames, self._crossing_frames)
+        # Never empty, or a relay that heard only this stamp of the epoch would learn nothing from it.
+        self.stamp = Stamp(epoch, start, start + 1, self.stamp.epoch)
+
+
+class Leases:
+    """A relay's side."""
+
+    def __init__(self, boot_frame: int) -> None:
+        self.stamp = Stamp(0, 0, 0, 0)
+        """The newest heard, to pass on."""
+        self.epoch = 0
+        """The newest known to have started, which the relay's packets carry. While 0, it is silent."""
+        self._boot_frame = boot_frame
+        self._spans: dict[int, tuple[int, int]] = {}
+
+    def hear_stamp(self, stamp: Stamp) -> None:
+        newest = self.stamp
+        if stamp.epoch > newest.epoch or (stamp.epoch == newest.epoch and stamp.horizon > newest.horizon):
+            self.stamp = stamp
+        self.hear_running(stamp.epoch, stamp.start, stamp.horizon)
+        if stamp.previous in self._spans:
+            self.hear_running(stamp.previous, self._spans[stamp.previous][0], stamp.start)
+
+    def hear_running(self, epoch: int, start: int, end: int) -> None:
+        """`epoch` runs in frames `start` to `end - 1`."""
+        if epoch >= self.epoch and end > start and end > self._boot_frame:
+            known_start, known_end = self._spans.get(epoch, (start, end))
+            self._spans[epoch] = (min(start, known_start), max(end, known_end))
+
+    def frames_left(self, frame: int) -> int:
+        """Moves `epoch` on to this frame, and says for how many frames from here it is known to run."""
+        spans = self._spans
+        if len(spans) > 1 or not self.epoch:
+            self.epoch = max((epoch for epoch, span in spans.items() if span[0] <= frame), default=self.epoch)
+            for epoch in [epoch for epoch in spans if epoch < self.epoch]:
+                del spans[epoch]
+        return max(0, spans[self.epoch][1] - frame) if self.epoch else 0

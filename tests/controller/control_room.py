@@ -1,0 +1,81 @@
+"""Controllers and the store's model with no radio: the test speaks for the gateway and the head-end."""
+
+import random
+
+from msgspec import structs
+
+from lanterncast.controller.jobs import PlannerOptions, run_job
+from lanterncast.maps.generate import generate_city
+from lanterncast.model.scenario import Event
+from lanterncast.model.world import World
+from lanterncast.testbed.simulation.agenda import Agenda
+from lanterncast.testbed.simulation.controllers import Controllers
+from lanterncast.testbed.simulation.store import EMPTY, Store
+from lanterncast.wire.cable import HeadEndStatus, LinkFact, Report
+
+GRID = generate_city(36, seed=1, shape="grid")
+
+
+class ControlRoom:
+    def __init__(self, mesh=GRID, count=3, seed=0, stored=EMPTY, run_id="this run", method="search"):
+        self.mesh, self.frame = mesh, 0
+        self.commits, self.told, self.jobs, self.facts = [], [], [], []
+        self.head_end = HeadEndStatus(nonce=1, epoch=0, start=0)
+        self.head_end_listens = True
+        self.layers_lost = 0  # What the planner pretends that its plans have lost of the floor.
+        self.world, self.agenda = World(mesh, count), Agenda(mesh.radio)
+        self.options = PlannerOptions(method=method, first_steps=200)
+        self.store = Store(count, self.agenda, random.Random(seed), self.commits.append, stored)
+        self.controllers = Controllers(
+            mesh, self.world, self.agenda, self.store, run_id, plan=self._plan, to_head_end=self._tell
+        )
+        for _ in range(50):  # The air is held at frame 0.
+            self._tick()
+
+    @property
+    def newest(self):
+        return self.store.contents.commit
+
+    @property
+    def head(self):
+        return self.store.contents.head
+
+    def leaders(self):
+        everyone = range(len(self.world.controllers))
+        return [index for index in everyone if self.controllers[index] and self.controllers[index].leading]
+
+    def wait(self, frames):
+        for _ in range(frames):
+            self.frame += 1
+            self._tick()
+
+    def do(self, verb, *who):
+        action = self.world.resolve(Event(0, verb, controllers=who), leader=self.controllers.leader)
+        self.world.apply(action)
+        self.controllers.carry_out(action)
+
+    def cut_a_tree_link(self):
+        """Returns the relay that has lost its parent, and that parent."""
+        child, row = next((r, row) for r, row in enumerate(self.newest.plan.rows) if row.parent is not None)
+        self.facts.append(LinkFact(child, self.frame, row.parent, row.parent, (), ()))
+        return child, row.parent
+
+    def _tick(self):
+        self.controllers.frame = self.frame
+        if self.frame % 5 == 0 or self.facts:
+            self.controllers.broadcast(Report(self.mesh.gateways[0], self.frame, self.facts))
+            self.controllers.broadcast(self.head_end)
+            self.facts = []
+        self.agenda.advance()
+        self.controllers.tick()
+
+    def _plan(self, job):
+        self.jobs.append((self.frame, job))
+        done = run_job(self.mesh, job, self.options)
+        return structs.replace(done, floor=done.floor - self.layers_lost)
+
+    def _tell(self, message):
+        self.told.append(message)
+        status = self.head_end
+        if self.head_end_listens and (status.epoch or message.nonce == status.nonce):
+            self.head_end = HeadEndStatus(status.nonce, max(status.epoch, message.commit.plan.epoch), 0)

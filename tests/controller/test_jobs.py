@@ -1,0 +1,50 @@
+import pytest
+from msgspec import structs
+
+from lanterncast.controller.effects import PlanJob
+from lanterncast.controller.jobs import BrokenPlan, PlannerOptions, run_job, vet
+from lanterncast.model.mesh import link
+from lanterncast.model.plan import Conditions
+from tests.controller.control_room import GRID
+
+CALM = Conditions.of(GRID)
+
+
+def first_plan(options):
+    return run_job(GRID, PlanJob("first", None, CALM, 0), options).plan
+
+
+def with_row(plan, relay, **fields):
+    rows = list(plan.rows)
+    rows[relay] = structs.replace(rows[relay], **fields)
+    return structs.replace(plan, rows=tuple(rows))
+
+
+def test_a_plan_with_a_collision_is_never_handed_on():
+    plan, gateway = first_plan(PlannerOptions(first_steps=100)), GRID.gateways[0]
+    clashing = with_row(plan, GRID.neighbours[gateway][0], slots=plan.rows[gateway].slots)
+    with pytest.raises(BrokenPlan, match="share a slot"):
+        vet(GRID, PlanJob("repair", plan, CALM, 0), clashing)
+
+
+def test_a_plan_that_moves_the_turns_is_never_handed_on():
+    plan = first_plan(PlannerOptions(first_steps=100))
+    slower = structs.replace(plan, cycle_frames=plan.cycle_frames + 1)
+    with pytest.raises(BrokenPlan, match="turns"):
+        vet(GRID, PlanJob("repair", plan, CALM, 0), slower)
+
+
+def test_only_a_plan_that_brings_someone_a_layer_asks_for_a_keyframe():
+    options = PlannerOptions(method="greedy-backbone", reserve=False)
+    plan = first_plan(options)
+    senders = {relay for relay, row in enumerate(plan.rows) if row.slots}
+    cut = frozenset(link(0, other) for other in GRID.neighbours[0] if other in senders)
+    assert not run_job(GRID, PlanJob("repair", plan, CALM, 0), options).gains
+    assert run_job(GRID, PlanJob("repair", plan, structs.replace(CALM, down_links=cut), 0), options).gains
+
+
+def test_a_textbook_plan_is_not_improved():
+    options = PlannerOptions(method="shortest-path")
+    plan = first_plan(options)
+    greedy = structs.replace(CALM, asks=(5,) * len(CALM.asks))
+    assert run_job(GRID, PlanJob("improve", plan, greedy, 0), options).plan == plan

@@ -1,0 +1,133 @@
+import pytest
+from msgspec.structs import replace
+
+from lanterncast.head_end.head_end import HeadEnd
+from lanterncast.maps.generate import generate_city
+from lanterncast.model.plan import Plan, Row
+from lanterncast.wire.cable import Commit, Committed
+from lanterncast.wire.leases import Leases, Lessor
+from lanterncast.wire.tables import Tables
+
+MESH = generate_city(2)
+NONCE = 7
+
+
+def committed(epoch, nonce=0):
+    plan = Plan(epoch, 2, (Row(None, ((epoch % 100,),), ((0, 119),)), Row(0, (), ((1, 119),))))
+    return Committed(Commit(plan, MESH.fingerprint, lease_frames=40, longest_lease_frames=40), nonce)
+
+
+def test_a_new_head_end_takes_its_first_epoch_only_with_its_own_nonce():
+    head_end = HeadEnd(MESH, NONCE, 0)
+    head_end.hear(committed(3))
+    head_end.hear(committed(3, NONCE + 1))
+    assert head_end.tick(0) is None
+    head_end.hear(committed(4, NONCE))
+    assert head_end.tick(1).stamp.epoch == 4
+
+
+@pytest.mark.parametrize("phase", range(4))
+def test_in_a_burst_of_commits_a_sleeping_relay_still_switches_with_everyone(phase):
+    """It hears only the last beacon before each wake, and that may be three frames old."""
+    head_end, sleeper = HeadEnd(MESH, NONCE, 0), Leases(0)
+    head_end.hear(committed(1, NONCE))
+    for frame in range(600):
+        head_end.hear(committed(1 + frame))
+        stamp = head_end.tick(frame).stamp
+        if frame % 15 == phase:
+            sleeper.hear_stamp(stamp)
+        sleeper.frames_left(frame)
+        assert sleeper.epoch == head_end.running_epoch
+    assert head_end.running_epoch > 500
+
+
+def test_the_first_stamp_of_an_epoch_says_when_it_starts_even_as_the_lease_shrinks():
+    lessor, relay = Lessor(1, 0, 40, 0), Leases(0)
+    lessor.switch(2, 10, 20)
+    lessor.renew(48)
+    lessor.renew(49)
+    lessor.switch(3, 50, 20)
+    lessor.renew(50)
+    relay.hear_stamp(lessor.stamp)
+    assert relay.frames_left(lessor.stamp.start) > 0
+    assert relay.epoch == 3
+
+
+def test_a_new_head_end_asks_for_keyframes_between_the_regular_ones_while_the_mesh_lights_up():
+    head_end = HeadEnd(MESH, NONCE, 20)
+    head_end.hear(committed(1, NONCE))
+    asked = [frame for frame in range(20, 900) if head_end.tick(frame) and head_end.take_keyframe_request()]
+    assert asked == [33, 66, 133, 166, 233]
+
+
+@pytest.mark.parametrize(("heard_at", "expected"), [(105, []), (205, [260])])
+def test_while_the_mesh_lights_up_a_repairs_keyframe_keeps_to_the_spacing_and_is_not_lost(heard_at, expected):
+    head_end, asked = HeadEnd(MESH, NONCE, 20), []
+    head_end.hear(committed(1, NONCE))
+    for frame in range(20, 400):
+        if frame == heard_at:
+            head_end.hear(Committed(replace(committed(2).commit, keyframe=True)))
+        head_end.tick(frame)
+        asked += [frame] * head_end.take_keyframe_request()
+    assert asked == [33, 66, 133, 166, 233, *expected]
+
+
+def test_an_epoch_that_brings_links_back_asks_for_a_second_keyframe_for_those_that_join_it_late():
+    def requests(before, after):
+        head_end, asked = HeadEnd(MESH, NONCE, 0), []
+        for frame in range(900):
+            if frame in (0, 500):
+                commit = committed(1 + frame).commit
+                down_links = frozenset(after if frame else before)
+                head_end.hear(Committed(replace(commit, keyframe=True, down_links=down_links), NONCE))
+            head_end.tick(frame)
+            asked += [frame] if head_end.take_keyframe_request() and frame >= 500 else []
+        return asked
+
+    assert requests(before=[], after=[(0, 1)]) == [539]
+    assert requests(before=[(0, 1)], after=[]) == [539, 584]
+
+
+def test_an_epoch_that_changes_no_slot_does_not_hold_up_one_that_does():
+    def start_of_last(*epochs):
+        head_end = HeadEnd(MESH, NONCE, 0)
+        head_end.hear(committed(1, NONCE))
+        heard_at = dict(zip(range(300, 0, -5), reversed(epochs), strict=False))
+        for frame in range(500):
+            if frame in heard_at:
+                head_end.hear(committed(heard_at[frame]))
+            head_end.tick(frame)
+            if head_end.running_epoch == epochs[-1]:
+                return frame
+
+    assert start_of_last(101, 102) == start_of_last(102) < start_of_last(2, 102)
+    assert start_of_last(101) is not None
+
+
+def test_the_lifeboat_comes_as_a_whole_table_and_brings_frequent_keyframes():
+    head_end, asked = HeadEnd(MESH, NONCE, 0), []
+    head_end.hear(committed(1, NONCE))
+    for frame in range(900):
+        if frame == 500:
+            head_end.hear(Committed(replace(committed(2).commit, ashore=committed(1).commit.plan)))
+        feed = head_end.tick(frame)
+        asked += [frame] if head_end.take_keyframe_request() and frame >= 500 else []
+        if frame == 501:
+            (bulletin,) = feed.bulletins
+    assert Tables().accept(bulletin) == 2
+    assert asked == [566, 633, 666, 733]
+
+
+def test_the_lifeboat_waits_less_behind_an_epoch_than_another_plan_does():
+    def start_of_third(ashore):
+        head_end = HeadEnd(MESH, NONCE, 0)
+        commits = {0: committed(1, NONCE), 300: committed(2)}
+        commits[301] = Committed(replace(committed(3).commit, ashore=ashore))
+        for frame in range(500):
+            if frame in commits:
+                head_end.hear(commits[frame])
+            head_end.tick(frame)
+            if head_end.running_epoch == 3:
+                return frame
+
+    assert (start_of_third(committed(1).commit.plan), start_of_third(None)) == (347, 359)

@@ -1,0 +1,55 @@
+"""Video that has crossed the mesh, decoded as a player would."""
+
+import itertools
+import json
+import urllib.request
+from pathlib import Path
+
+import av
+
+from lanterncast.model.mesh import load_mesh
+from lanterncast.model.score import received_layers
+from lanterncast.video.pattern import Pattern, read_tick
+from lanterncast.video.sizes import layer_sizes
+from tests.testbed.rig import LEAN, PATIENCE_S, eventually
+from tests.video.clips import luma, psnr
+
+OLD_TOWN = Path(__file__).parents[2] / "benchmarks" / "cities" / "old-town.json"
+
+
+def pictures(url):
+    with av.open(url, timeout=PATIENCE_S, options={"analyzeduration": "1", "probesize": "32"}) as stream:
+        yield from stream.decode(video=0)
+
+
+def test_the_farthest_access_point_shows_the_live_source_at_each_layer_count(start):
+    mesh = load_mesh(OLD_TOWN)
+    hops, sizes = mesh.hops(), layer_sizes(mesh.layers)
+    far, source = max(mesh.access_points, key=lambda point: hops[point.relay]), Pattern(sizes[-1])
+    run = start("run", OLD_TOWN, "--encoding", "live", "--plan-seconds", 0.5).until_ready()
+    granted = received_layers(mesh, run.plan())[far.relay]
+    assert granted >= 3
+
+    qualities = []
+    for layers, size in enumerate(sizes[:granted], 1):
+        stream = itertools.islice(pictures(f"{run.url}/watch/{far.id}?layers={layers}"), 300)
+        frames = list(itertools.islice((f for f in stream if (f.width, f.height) == size), 12))
+        ticks = [read_tick(luma(frame)) for frame in frames]
+        assert ticks == sorted(ticks) and ticks[-1] > ticks[0]  # an encoder short of CPU may repeat one
+        qualities.append(psnr(frames[-1].reformat(*sizes[-1]), source.draw(ticks[-1])))
+
+    assert qualities[0] > 22 and qualities[-1] > qualities[0] + 3
+    run.stop()
+
+
+def test_a_real_viewer_is_counted_on_record_while_it_watches(start, ladder):
+    run = start("run", ladder, *LEAN).until_ready()
+    log = run.record / "viewers.jsonl"
+
+    with urllib.request.urlopen(f"{run.url}/watch/at-b2?layers=2", timeout=PATIENCE_S) as stream:
+        assert stream.read(4) == b"\x1aE\xdf\xa3"
+    eventually(lambda: log.exists() and log.read_text().count("\n") == 2, "the viewer to come and go")
+
+    run.stop()
+    changes = [(change["ap"], change["counts"]) for change in map(json.loads, log.read_text().splitlines())]
+    assert changes == [("at-b2", [0, 1]), ("at-b2", [0, 0])]

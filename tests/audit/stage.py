@@ -118,7 +118,18 @@ class Stage:
             for layer in (1, 2, 3):
                 has = set(self.mesh.gateways if world.head_end is State.LIVE else ())
                 if has and frame % 4 == 0:
-                    self.pictures.append((frame, frame // 4, layer, frame, frame + 4, 2000, frame % 100 == 0))
+                    self.pictures.append(
+                        (
+                            frame,
+                            frame // 4,
+                            layer,
+                            frame,
+                            frame + 4,
+                            2000,
+                            frame % 100 == 0,
+                            self.mesh.layers[layer - 1].slots,
+                        )
+                    )
                 for relay in (
                     relay for relay in live if relay in has and len(plan.rows[relay].slots) >= layer
                 ):

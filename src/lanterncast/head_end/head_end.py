@@ -10,7 +10,7 @@ from collections import deque
 from msgspec.structs import replace
 
 from lanterncast.model.mesh import Link, Mesh
-from lanterncast.model.plan import Plan
+from lanterncast.model.plan import Ladder, Plan, ladder_of
 from lanterncast.relay.beacons import PULSE_FRAMES
 from lanterncast.relay.gossip import split_bulletin
 from lanterncast.relay.relay import LONGEST_SLEEP_FRAMES
@@ -57,6 +57,14 @@ class HeadEnd:
         self._down_links: frozenset[Link] = frozenset()
         self._encore_frames: deque[int] = deque()
         self._status_polls = 0
+        self._running_ladder: Ladder | None = None
+
+    @property
+    def ladder(self) -> Ladder:
+        """What to encode for. It shrinks before the slots do and grows after them, so no queue builds."""
+        coming = (self._waiting, self._announced, *(commit for _, commit in self._starts))
+        ladders = [ladder_of(self._mesh, commit.plan) for commit in coming if commit]
+        return tuple(map(min, zip(self._running_ladder or self._mesh.whole_ladder, *ladders, strict=True)))
 
     def hear(self, committed: Committed) -> None:
         commit = committed.commit
@@ -73,7 +81,7 @@ class HeadEnd:
 
     def tick(self, frame: int) -> Feed | None:
         self._frame = frame
-        packets = self.packetizer.take(frame)
+        packets = self.packetizer.take(frame, self._running_ladder)
         if self._waiting and not self._announced and frame >= self._announce_at(self._waiting):
             self._announce(self._waiting, frame)
         if self._announced and frame >= self._switch_frame:
@@ -85,7 +93,7 @@ class HeadEnd:
             _, commit = self._starts.pop(0)
             if commit.ashore:
                 self._lighting = range(frame, frame + self._mesh.radio.frames(LIGHTING_S))
-            self.running_epoch = commit.plan.epoch
+            self.running_epoch, self._running_ladder = commit.plan.epoch, commit.plan.ladder
             self._wants_keyframe |= commit.keyframe
             self._tables.retire(self.running_epoch)
         while self._encore_frames and self._encore_frames[0] <= frame:
@@ -121,6 +129,8 @@ class HeadEnd:
         """Whether it changes only parents, which relays do not use."""
         last = self._last_announced
         if last is None or commit.keyframe or commit.lease_frames > last.lease_frames:
+            return False
+        if commit.plan.ladder != last.plan.ladder:
             return False
         return [row.slots for row in commit.plan.rows] == self._tables.rows[self._tables.newest]
 

@@ -5,7 +5,7 @@ In memory a relay is its position in the mesh file; ids appear only in files and
 
 import hashlib
 from collections import Counter, deque
-from collections.abc import Container, Iterable
+from collections.abc import Container, Iterable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
@@ -29,6 +29,10 @@ MAX_INTERFERING_PAIRS = 20_000_000
 
 Link = tuple[int, int]
 """Two relays, the lower first."""
+
+
+Losses = tuple[tuple[Link, float], ...]
+"""The share of packets lost on each link that loses any, sorted by link."""
 
 
 def link(a: int, b: int) -> Link:
@@ -94,6 +98,20 @@ class Mesh:
     links: tuple[Link, ...]
     access_points: tuple[AccessPoint, ...]
     origin: Origin | None = None
+    link_loss: Losses = ()
+    """From launch."""
+
+    @cached_property
+    def whole_ladder(self) -> tuple[int, ...]:
+        return tuple(layer.slots for layer in self.layers)
+
+    def rates_mbps(self, ladder: Sequence[int]) -> list[float]:
+        """What 0, 1, 2, ... layers carry when each takes the slots in `ladder`."""
+        rates, below = [0.0], 0.0
+        for layer, slots in zip(self.layers, ladder, strict=True):
+            rates.append(rates[-1] + (layer.mbps - below) * slots / layer.slots)
+            below = layer.mbps
+        return [round(rate, 6) for rate in rates]
 
     @cached_property
     def relay_index(self) -> dict[str, int]:
@@ -186,6 +204,7 @@ class _MeshFile(Struct, kw_only=True, omit_defaults=True):
     layers: Annotated[list[Layer], Meta(min_length=1, max_length=MAX_LAYERS)]
     relays: Annotated[list[Site], Meta(min_length=1, max_length=MAX_RELAYS)]
     links: list[tuple[str, str]]
+    link_loss: list[tuple[str, str, Annotated[float, Meta(ge=0, le=1)]]] = []
     access_points: list[_AccessPointEntry]
 
 
@@ -198,6 +217,7 @@ def parse_mesh(text: str, where: Path | str = "mesh") -> Mesh:
     for problem in _problems(file):
         raise UserError(f"{where}: {problem}")
     index = {site.id: relay for relay, site in enumerate(file.relays)}
+    losses = {link(index[a], index[b]): rate for a, b, rate in file.link_loss}
     return Mesh(
         name=file.name or Path(where).stem,
         radio=file.radio,
@@ -206,6 +226,7 @@ def parse_mesh(text: str, where: Path | str = "mesh") -> Mesh:
         links=tuple(dict.fromkeys(link(index[a], index[b]) for a, b in file.links)),
         access_points=tuple(AccessPoint(p.id, index[p.relay], p.asks) for p in file.access_points),
         origin=file.origin,
+        link_loss=tuple(sorted(item for item in losses.items() if item[1])),
     )
 
 
@@ -218,6 +239,7 @@ def mesh_json(mesh: Mesh) -> bytes:
         layers=list(mesh.layers),
         relays=list(mesh.relays),
         links=[(ids[a], ids[b]) for a, b in mesh.links],
+        link_loss=[(ids[a], ids[b], rate) for (a, b), rate in mesh.link_loss],
         access_points=[_AccessPointEntry(p.id, ids[p.relay], p.asks) for p in mesh.access_points],
     )
     return msgspec.json.encode(file) + b"\n"
@@ -240,6 +262,10 @@ def _problems(file: _MeshFile) -> Iterable[str]:
         if a == b:
             yield f"a link joins relay {a!r} to itself"
         yield from (f"link {a!r} to {b!r} names unknown relay {end!r}" for end in (a, b) if end not in ids)
+    linked = set(file.links)
+    for a, b, _ in file.link_loss:
+        if (a, b) not in linked and (b, a) not in linked:
+            yield f"link_loss names {a!r} to {b!r}, which is not in links"
     for point in file.access_points:
         if point.relay not in ids:
             yield f"access point {point.id!r} names unknown relay {point.relay!r}"

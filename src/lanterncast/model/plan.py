@@ -1,18 +1,22 @@
 """A plan: each relay's parent, stream slots and control turn."""
 
 from pathlib import Path
+from typing import Annotated
 
 import msgspec
-from msgspec import Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 
 from lanterncast.model.errors import UserError
 from lanterncast.model.files import decode_json, read_text
-from lanterncast.model.mesh import Link, Mesh
+from lanterncast.model.mesh import Link, Losses, Mesh
 
 MAX_CYCLE_FRAMES = 32
 
 Slots = tuple[tuple[int, ...], ...]
 """For each layer that a relay sends, the slots in which it may send it."""
+
+Ladder = tuple[int, ...]
+"""The slots that each layer takes, city-wide."""
 
 Turn = tuple[int, int]
 """A phase of the control cycle, and a slot."""
@@ -29,6 +33,8 @@ class Plan(Struct, frozen=True):
     cycle_frames: int
     rows: tuple[Row, ...]
     """One for each relay, in the mesh file's order."""
+    ladder: Ladder | None = None
+    """None if every layer is whole."""
 
 
 class Conditions(Struct, frozen=True):
@@ -39,11 +45,17 @@ class Conditions(Struct, frozen=True):
     viewers: tuple[int, ...]
     """For each access point; only breaks ties."""
     down_links: frozenset[Link] = frozenset()
+    losses: Losses = ()
 
     @staticmethod
     def of(mesh: Mesh) -> "Conditions":
-        """Nothing has failed, and each access point asks for what the mesh file says."""
-        return Conditions(tuple(point.asks for point in mesh.access_points), (1,) * len(mesh.access_points))
+        """Nothing has failed, and asks and losses are as the mesh file says."""
+        asks = tuple(point.asks for point in mesh.access_points)
+        return Conditions(asks, (1,) * len(asks), losses=mesh.link_loss)
+
+
+def ladder_of(mesh: Mesh, plan: Plan) -> Ladder:
+    return plan.ladder or mesh.whole_ladder
 
 
 def children_of(plan: Plan) -> list[list[int]]:
@@ -75,6 +87,7 @@ class _RowEntry(Struct):
 class _PlanFile(Struct, kw_only=True):
     epoch: int = 1
     cycle_frames: int
+    ladder: Annotated[Ladder, Meta(min_length=1)] | UnsetType | None = UNSET
     relays: dict[str, _RowEntry]
 
 
@@ -89,7 +102,7 @@ def load_plan(path: Path | str, mesh: Mesh) -> Plan:
                 raise UserError(f"{path}: relay {named!r} is not in mesh {mesh.name!r}")
         parent = None if entry.parent is None else index[entry.parent]
         rows[index[name]] = Row(parent, entry.slots, entry.turns)
-    return Plan(file.epoch, file.cycle_frames, tuple(rows))
+    return Plan(file.epoch, file.cycle_frames, tuple(rows), file.ladder or None)
 
 
 def plan_json(plan: Plan, mesh: Mesh) -> bytes:
@@ -98,5 +111,7 @@ def plan_json(plan: Plan, mesh: Mesh) -> bytes:
         name: _RowEntry(None if row.parent is None else ids[row.parent], row.slots, row.turns)
         for name, row in zip(ids, plan.rows, strict=True)
     }
-    file = _PlanFile(epoch=plan.epoch, cycle_frames=plan.cycle_frames, relays=relays)
+    file = _PlanFile(
+        epoch=plan.epoch, cycle_frames=plan.cycle_frames, ladder=plan.ladder or UNSET, relays=relays
+    )
     return msgspec.json.encode(file) + b"\n"

@@ -11,7 +11,7 @@ from msgspec import Meta, Struct
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh, mesh_json
 from lanterncast.model.plan import Plan, plan_json
-from lanterncast.model.scenario import MAX_CONTROLLERS
+from lanterncast.model.scenario import MAX_CONTROLLERS, Cause
 from lanterncast.model.tables import TableWriter
 from lanterncast.model.world import Action
 
@@ -81,9 +81,10 @@ class RecordWriter:
         self.info.last_frame = last_frame
         self._save_info()
 
-    def event(self, frame: int, action: Action) -> None:
+    def event(self, frame: int, action: Action, cause: Cause | None = None) -> None:
         """`frame` is the first one played with the action in force."""
-        self._append("events", {"frame": frame, **msgspec.to_builtins(action.named(self._mesh))})
+        fields = {"frame": frame, **msgspec.to_builtins(action.named(self._mesh))}
+        self._append("events", fields | {"cause": cause} if cause else fields)
 
     def real_viewers(self, frame: int, access_point: int, counts: Sequence[int]) -> None:
         """The viewers really connected to an access point, who add to its scripted ones."""

@@ -6,7 +6,7 @@ import numpy as np
 from scipy import sparse
 
 from lanterncast.model.mesh import Mesh
-from lanterncast.model.plan import MAX_CYCLE_FRAMES, Plan, Row
+from lanterncast.model.plan import MAX_CYCLE_FRAMES, Ladder, Plan, Row, ladder_of
 from lanterncast.model.score import received_layers
 
 
@@ -16,10 +16,14 @@ def broken_rules(mesh: Mesh, plan: Plan) -> list[str]:
         return [f"the plan has {len(plan.rows)} rows for {len(mesh.relays)} relays"]
     if not 1 <= plan.cycle_frames <= MAX_CYCLE_FRAMES:
         return [f"cycle_frames is {plan.cycle_frames}, not 1 to {MAX_CYCLE_FRAMES}"]
+    ladder, whole = ladder_of(mesh, plan), mesh.whole_ladder
+    thinned = len(ladder) == len(whole) and all(1 <= a <= b for a, b in zip(ladder, whole, strict=True))
+    if not thinned or ladder[0] != whole[0]:
+        return [f"the ladder {list(ladder)} is not {list(whole)} with layers above the base thinned"]
     joined, received = mesh.hops(), received_layers(mesh, plan)
     broken = []
     for relay, (site, row) in enumerate(zip(mesh.relays, plan.rows, strict=True)):
-        faults = list(_slot_faults(mesh, row, plan.cycle_frames))
+        faults = list(_slot_faults(mesh, row, ladder, plan.cycle_frames))
         if relay in joined and not row.turns:
             faults.append("has no control turn")
         if row.parent is not None and site.gateway:
@@ -35,12 +39,12 @@ def broken_rules(mesh: Mesh, plan: Plan) -> list[str]:
     ]
 
 
-def _slot_faults(mesh: Mesh, row: Row, cycle_frames: int) -> Iterator[str]:
+def _slot_faults(mesh: Mesh, row: Row, ladder: Ladder, cycle_frames: int) -> Iterator[str]:
     if len(row.slots) > len(mesh.layers):
         yield f"has slots for {len(row.slots)} layers, of {len(mesh.layers)}"
-    for number, (slots, layer) in enumerate(zip(row.slots, mesh.layers, strict=False), 1):
-        if len(slots) < layer.slots:
-            yield f"has {len(slots)} slots for layer {number}, which needs {layer.slots}"
+    for number, (slots, needed) in enumerate(zip(row.slots, ladder, strict=False), 1):
+        if len(slots) < needed:
+            yield f"has {len(slots)} slots for layer {number}, which needs {needed}"
     used = [slot for slots in row.slots for slot in slots] + list({slot for _, slot in row.turns})
     if len(set(used)) < len(used):
         yield "uses a slot twice"

@@ -17,6 +17,8 @@ MAX_SECONDS = 30 * 24 * 3600
 MAX_VIEWERS = 1_000_000
 
 Verb = Literal["viewers", "kill", "pause", "resume", "restart", "cut", "mend", "isolate", "rejoin", "loss"]
+Cause = Literal["crash", "stall", "outside"]
+"""Of an event that nobody ordered. The first two are the node's own fault."""
 Disk = Literal["kept", "old", "empty"]
 
 _NODES = ("relays", "controllers", "head_end")
@@ -30,7 +32,7 @@ FIELDS: dict[Verb, tuple[str, ...]] = {
     "mend": ("links",),
     "isolate": ("controllers",),
     "rejoin": ("controllers",),
-    "loss": ("rate", "links"),
+    "loss": ("rate", "burst_ms", "links"),
 }
 """What each verb takes."""
 
@@ -50,6 +52,8 @@ class Event(Struct, frozen=True, omit_defaults=True):
     disk: Disk = "kept"
     links: tuple[tuple[str, str] | str, ...] | None = None
     rate: Annotated[float, Meta(ge=0, le=1)] | None = None
+    burst_ms: Annotated[float, Meta(ge=0, le=1000)] = 0
+    """Each link loses everything in stretches of this length, or each packet on its own if it is 0."""
 
 
 class Scenario(Struct, frozen=True):

@@ -34,6 +34,7 @@ COLUMNS: dict[Table, dict[str, str]] = {
         "last_seq": "int64",
         "bytes": "int32",
         "keyframe": "bool",
+        "slots": "int32",
     },
     "served": {"frame": "int64", "relay": "int32", "layers": "int32"},
 }

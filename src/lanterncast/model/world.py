@@ -50,6 +50,7 @@ class Action(Struct, frozen=True):
     links: tuple[Link, ...] | None = ()
     """None only for `loss` on every link."""
     rate: float = 0
+    burst_ms: float = 0
 
     def named(self, mesh: Mesh) -> Event:
         """The same thing as a file has it."""
@@ -66,6 +67,7 @@ class Action(Struct, frozen=True):
             disk=self.disk,
             links=links if "links" in takes else None,
             rate=self.rate if "rate" in takes else None,
+            burst_ms=self.burst_ms,
         )
 
     def in_words(self, mesh: Mesh) -> str:
@@ -100,7 +102,7 @@ class World:
         self.head_end = State.LIVE
         self.isolated: set[int] = set()
         self.cut: set[Link] = set()
-        self.loss: dict[Link, float] = {}
+        self.loss: dict[Link, float] = dict(mesh.link_loss)
         """The rate on each link that loses anything."""
         self.viewers: dict[int, tuple[int, ...]] = {}
         """The scripted counts at each access point that an event has named."""
@@ -115,9 +117,8 @@ class World:
         controllers = self._controllers(event.controllers or (), leader)
         links = self._links(event.links or (), plan)
         if event.do == "loss":
-            return Action(
-                event.do, event.at, links=None if event.links is None else links, rate=event.rate or 0
-            )
+            where = None if event.links is None else links
+            return Action(event.do, event.at, links=where, rate=event.rate or 0, burst_ms=event.burst_ms)
         if event.do in ("cut", "mend"):
             changed = tuple(ends for ends in links if (ends in self.cut) == (event.do == "mend"))
             return Action(event.do, event.at, links=changed)

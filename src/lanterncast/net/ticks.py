@@ -22,7 +22,7 @@ class Tick(Struct, frozen=True, array_like=True):
 class Pictures(Struct, frozen=True, tag=True, array_like=True):
     """Head-end to conductor, through the hub, before any of their packets goes to a gateway."""
 
-    rows: list[tuple[int, int, int, int, int, int, bool]]
+    rows: list[tuple[int, int, int, int, int, int, bool, int]]
     """As in the record's `pictures` table."""
 
 

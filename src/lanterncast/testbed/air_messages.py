@@ -28,6 +28,7 @@ class Cut(_Message, frozen=True):
 class Loss(_Message, frozen=True):
     rate: float
     links: tuple[Link, ...] | None
+    burst_ms: float = 0
 
 
 Command = Switch | Cut | Loss

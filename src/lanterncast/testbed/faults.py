@@ -187,7 +187,7 @@ class Faults:
         if action.do in ("cut", "mend"):
             return [Cut(action.links or (), action.do == "cut")]
         if action.do == "loss":
-            return [Loss(action.rate, action.links)]
+            return [Loss(action.rate, action.links, action.burst_ms)]
         return [command for relay in action.relays for command in self._switch(relay)]
 
     def _switch(self, relay: int) -> Iterator[Switch]:

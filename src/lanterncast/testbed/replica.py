@@ -85,5 +85,5 @@ class Replica:
                 self.switched(command)
             case messages.Cut(links, cut):
                 self.air.set_cut(links, cut)
-            case messages.Loss(rate, links):
-                self.air.set_loss(rate, links)
+            case messages.Loss(rate, links, burst_ms):
+                self.air.set_loss(rate, links, burst_ms)

@@ -19,6 +19,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from lanterncast.model.mesh import Layer, Radio
+from lanterncast.model.plan import Ladder
 from lanterncast.video.picture import PICTURES_PER_S, EncodedPicture
 
 OFFSET_BYTES = 2
@@ -47,6 +48,7 @@ class PictureRow(NamedTuple):
     last_seq: int
     bytes: int
     keyframe: bool
+    slots: int
 
 
 class Packetizer:
@@ -56,6 +58,7 @@ class Packetizer:
         self._queues = [
             _Queue(radio, number, layer.slots, first_frame) for number, layer in enumerate(layers, 1)
         ]
+        self._whole = tuple(layer.slots for layer in layers)
         self._decodable = 0
 
     def add(self, picture: EncodedPicture) -> None:
@@ -66,15 +69,17 @@ class Packetizer:
                 break
             count += 1
         self._decodable = count
-        for queue, data in zip(self._queues[:count], offered, strict=False):
-            queue.add(picture, data, count)
+        for queue, data, slots in zip(
+            self._queues[:count], offered, picture.ladder or self._whole, strict=False
+        ):
+            queue.add(picture, data, count, slots)
 
-    def take(self, frame: int) -> list[Packet]:
-        """This frame's packets. Call at most once a frame."""
+    def take(self, frame: int, ladder: Ladder | None = None) -> list[Packet]:
+        """This frame's packets, at the pace of the running `ladder`. Call at most once a frame."""
         packets: list[Packet] = []
         if not any(queue.is_ahead_of(frame) for queue in self._queues):
-            for queue in self._queues:
-                queue.take(frame, packets, self.rows)
+            for queue, slots in zip(self._queues, ladder or self._whole, strict=True):
+                queue.take(frame, slots, packets, self.rows)
         return packets
 
 
@@ -103,7 +108,7 @@ class _Queue:
         due = (row for row in self._rows if row.first_seq < self._seq + self._slots)
         return any(row.last_seq >= frame * self._slots for row in due)
 
-    def add(self, picture: EncodedPicture, data: bytes, layer_count: int) -> None:
+    def add(self, picture: EncodedPicture, data: bytes, layer_count: int, slots: int) -> None:
         if len(self._open) + RECORD.size > self._body_bytes:
             self._close()
         if self._open_offset == NO_RECORD:
@@ -121,14 +126,21 @@ class _Queue:
         last_seq = self._seq + len(self._full) - (not self._open)
         self._rows.append(
             PictureRow(
-                picture.frame, picture.number, self._layer, first_seq, last_seq, len(data), picture.keyframe
+                picture.frame,
+                picture.number,
+                self._layer,
+                first_seq,
+                last_seq,
+                len(data),
+                picture.keyframe,
+                slots,
             )
         )
 
-    def take(self, frame: int, packets: list[Packet], rows: list[PictureRow]) -> None:
+    def take(self, frame: int, slots: int, packets: list[Packet], rows: list[PictureRow]) -> None:
         if self._open and not self._full and frame - self._open_frame >= self._hold_frames:
             self._close()  # the next picture has not come to fill it
-        self._credit = min(self._credit + self._slots * BUSY_SLOTS, (self._slots + 1) * OF_SLOTS - 1)
+        self._credit = min(self._credit + slots * BUSY_SLOTS, (slots + 1) * OF_SLOTS - 1)
         for _ in range(min(len(self._full), self._credit // OF_SLOTS)):
             packets.append((self._layer, self._seq, self._full.popleft()))
             self._seq += 1

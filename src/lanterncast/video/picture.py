@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 from lanterncast.model.mesh import Layer, Radio
+from lanterncast.model.plan import Ladder
 
 PICTURES_PER_S = 30
 LATE_S = 1.0
@@ -24,6 +25,8 @@ class EncodedPicture(NamedTuple):
     keyframe: bool
     layers: list[bytes]
     """From the base up. The mesh does not look inside."""
+    ladder: Ladder | None = None
+    """The slots that each layer was encoded for; None if all are whole."""
 
 
 def budget_bytes_per_s(radio: Radio, layer: Layer) -> float:

@@ -9,7 +9,6 @@ import numpy as np
 
 from lanterncast.model.mesh import Link, Mesh
 from lanterncast.model.plan import Conditions, Plan
-from lanterncast.model.world import USABLE_LOSS
 from lanterncast.planner.graphs import Flags, Ints
 from lanterncast.planner.local.draft import Draft
 from lanterncast.planner.local.grant import Effort, always, make_room
@@ -83,5 +82,5 @@ def sole_listeners(links: Links, sends: Flags) -> Ints:
 
 def slots_to_resend(layer_slots: int, listeners: Ints, busiest: float = BUSIEST_SHARE) -> Ints:
     """Enough to send each packet until all of so many listeners have it."""
-    sends = 1 + sum(1 - (1 - USABLE_LOSS**tries) ** listeners for tries in range(1, MOST_SENDS))
+    sends = 1 + sum(1 - (1 - 0.02**tries) ** listeners for tries in range(1, MOST_SENDS))
     return np.asarray(np.ceil(layer_slots * sends * VIDEO_SHARE / busiest), np.int64)

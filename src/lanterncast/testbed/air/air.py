@@ -44,6 +44,8 @@ class Air:
         self._scratch: dict[np.dtype[Any], NDArray[Any]] = {}
         self._sent: NDArray[np.void] = np.empty(0, SENT)
         self._lost: NDArray[np.void] = np.empty(0, LOST)
+        for ends, rate in mesh.link_loss:
+            self.set_loss(rate, [ends])
 
     def wakes(self) -> Iterator[tuple[int, memoryview]]:
         """The owned relays that must answer before the next frame. An inbox lasts until the next call."""
@@ -136,7 +138,7 @@ class Air:
     def set_cut(self, links: Iterable[Link], cut: bool) -> None:
         self._channel.cut[self._edges(links)] = cut
 
-    def set_loss(self, rate: float, links: Iterable[Link] | None = None) -> None:
+    def set_loss(self, rate: float, links: Iterable[Link] | None = None, burst_ms: float = 0) -> None:
         self._channel.loss[slice(None) if links is None else self._edges(links)] = rate
 
     def _edges(self, links: Iterable[Link]) -> list[int]:

@@ -150,7 +150,7 @@ class Simulation:
         if action.do == "viewers":
             self._tell_viewers(action.access_point)
         elif action.do == "loss":
-            self._air.set_loss(action.rate, action.links)
+            self._air.set_loss(action.rate, action.links, action.burst_ms)
         elif action.do in ("cut", "mend"):
             self._air.set_cut(action.links or (), action.do == "cut")
         self.controllers.carry_out(action)
@@ -194,7 +194,7 @@ class Simulation:
         head_end, source = self._head_end.running
         if head_end.take_keyframe_request():
             source.request_keyframe()
-        for picture in source.pictures(self.frame):
+        for picture in source.pictures(self.frame, head_end.ladder):
             head_end.add_picture(picture)
         feed = head_end.tick(self.frame)
         if rows := head_end.packetizer.rows:

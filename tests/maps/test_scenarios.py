@@ -41,3 +41,9 @@ def test_the_command_draws_a_city_and_then_a_storm_for_it(tmp_path):
     scenario = load_scenario(storm, load_mesh(city))
     assert (scenario.seconds, scenario.controllers) == (20, 5)
     assert {"loss", "kill", "isolate"} < {event.do for event in scenario.events}
+
+
+def test_every_event_falls_in_a_frame_that_is_played():
+    mesh = generate_city(60, access_points=20_000)
+    last = generate_scenario(mesh, "calm", 1).events[-1]
+    assert mesh.radio.frames(last.at) == mesh.radio.frames(1) - 1

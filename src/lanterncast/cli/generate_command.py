@@ -11,7 +11,7 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import load_mesh, mesh_json
 from lanterncast.model.scenario import scenario_jsonl
 
-_CITY_OPTIONS = ("relays", "shape", "gateways", "access_points")
+_CITY_OPTIONS = ("relays", "shape", "gateways", "access_points", "hubs", "leaves", "lossy_share", "max_loss")
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -30,6 +30,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     city.add_argument("--shape", choices=SHAPES, help="default: town")
     city.add_argument("--gateways", type=int, metavar="N", help="default: 1")
     city.add_argument("--access-points", type=int, metavar="N", help="default: 8 for every 3 relays")
+    city.add_argument("--hubs", type=int, metavar="N", help="relays with many leaves (default: 0)")
+    city.add_argument("--leaves", type=int, metavar="N", help="at each hub, out of --relays (default: 20)")
+    city.add_argument("--lossy-share", type=float, metavar="SHARE", help="links with loss (default: 0)")
+    city.add_argument("--max-loss", type=float, metavar="SHARE", help="on such a link (default: 0.3)")
     parser.add_argument_group("for a scenario").add_argument("--seconds", type=float, help="default: 60")
 
 

@@ -11,7 +11,18 @@ from scipy.sparse import csgraph
 from scipy.spatial import KDTree
 
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import DEFAULT_LAYERS, MAX_RELAYS, AccessPoint, Layer, Mesh, Radio, Site, link
+from lanterncast.model.mesh import (
+    DEFAULT_LAYERS,
+    MAX_RELAYS,
+    AccessPoint,
+    Layer,
+    Link,
+    Losses,
+    Mesh,
+    Radio,
+    Site,
+    link,
+)
 
 Places = NDArray[np.float64]
 """One row of x and y for each relay."""
@@ -84,31 +95,47 @@ def generate_city(
     gateways: int = 1,
     access_points: int | None = None,
     *,
+    hubs: int = 0,
+    leaves: int = SPOKES_PER_HUB,
+    lossy_share: float = 0,
+    max_loss: float = 0.3,
     radio: Radio | None = None,
     layers: tuple[Layer, ...] = DEFAULT_LAYERS,
     name: str | None = None,
 ) -> Mesh:
-    """Draws about 23 roofs to the square kilometre, with 8 access points to every 3 relays by default."""
+    """Draws about 23 roofs to the square kilometre, with 8 access points to every 3 relays by default.
+
+    Of the relays, `hubs` times `leaves` have one link, to their hub. A `lossy_share` of the links lose up to
+    `max_loss` of their packets; those draws come last, so they change nothing else in the city.
+    """
     if access_points is None:
         access_points = round(relays * ACCESS_POINTS_PER_RELAY)
     if shape not in SHAPES:
         raise UserError(f"no shape {shape!r}; there are {', '.join(SHAPES)}")
-    for what, count, most in (
-        ("relays", relays, MAX_RELAYS),
-        ("gateways", gateways, relays),
-        ("access points", access_points, MAX_ACCESS_POINTS),
+    core = relays - hubs * leaves
+    for what, count, least, most in (
+        ("relays", relays, 1, MAX_RELAYS),
+        ("leaves at a hub", leaves, 1, MAX_RELAYS),
+        (f"hubs of {leaves} leaves", hubs, 0, relays // (max(leaves, 1) + 1)),
+        ("gateways", gateways, 1, core),
+        ("access points", access_points, 1, MAX_ACCESS_POINTS),
+        ("as its share of lossy links", lossy_share, 0, 1),
+        ("as its highest loss", max_loss, 0, 1),
     ):
-        if not 1 <= count <= most:
-            raise UserError(f"this city can have 1 to {most} {what}, not {count}")
+        if not least <= count <= most:
+            raise UserError(f"this city can have {least} to {most} {what}, not {count}")
     random = np.random.default_rng(seed % 2**64)
     if shape in _LAYOUTS:
-        places = _joined(random, _LAYOUTS[shape](random, relays).round(1))
-        pairs, candidates = _lines_of_sight(random, places), relays
+        places = _joined(random, _LAYOUTS[shape](random, core).round(1))
+        pairs, candidates = _lines_of_sight(random, places), core
     else:
-        places = _town(random, relays).round(1)
-        candidates = max(gateways, math.ceil(relays / (SPOKES_PER_HUB + 1)))
+        places = _town(random, core).round(1)
+        candidates = max(gateways, math.ceil(core / (SPOKES_PER_HUB + 1)))
         pairs = _hubs_and_spokes(random, places, hubs=candidates)
     cabled = _spread_out(places[:candidates], gateways)
+    if hubs:
+        places, pairs = _with_leaves(random, places, pairs, hubs, leaves)
+    links = tuple(sorted({link(a, b) for a, b in pairs.tolist()}))
     return Mesh(
         name=name or f"{shape}-{relays}",
         radio=radio or Radio(),
@@ -116,9 +143,28 @@ def generate_city(
         relays=tuple(
             Site(f"r{relay}", x, y, relay in cabled) for relay, (x, y) in enumerate(places.tolist())
         ),
-        links=tuple(sorted({link(a, b) for a, b in pairs.tolist()})),
+        links=links,
         access_points=_access_points(random, access_points, relays, len(layers)),
+        link_loss=_losses(random, links, lossy_share, max_loss),
     )
+
+
+def _with_leaves(
+    random: Generator, places: Places, pairs: Pairs, hubs: int, leaves: int
+) -> tuple[Places, Pairs]:
+    """Adds relays that stand within range of a hub, and aim at nothing else."""
+    hub = np.repeat(random.permutation(len(places))[:hubs], leaves)
+    away_m = RANGE_M * np.sqrt(random.uniform(0.01, 0.99, len(hub)))
+    angle = random.uniform(0, math.tau, len(hub))
+    added = places[hub] + np.column_stack([away_m * np.cos(angle), away_m * np.sin(angle)])
+    spokes = np.column_stack([hub, len(places) + np.arange(len(hub))])
+    return np.concatenate([places, added.round(1)]), np.concatenate([pairs, spokes])
+
+
+def _losses(random: Generator, links: tuple[Link, ...], share: float, most: float) -> Losses:
+    """Small losses are commoner than large ones: half are below a quarter of `most`."""
+    rates = (most * random.random(len(links)) ** 2).round(4) * (random.random(len(links)) < share)
+    return tuple((pair, rate) for pair, rate in zip(links, rates.tolist(), strict=True) if rate)
 
 
 def _graph(places: Places, pairs: Pairs) -> sparse.csr_array:

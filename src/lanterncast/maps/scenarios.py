@@ -84,6 +84,8 @@ def generate_scenario(mesh: Mesh, kind: str = "festival", seconds: float = 60, s
         for event in _SCRIPTS[kind](mesh, random):
             events.append(replace(event, at=_in_time((number + event.at) * round_s)))
     events.sort(key=lambda event: event.at)
+    last_s = _in_time(max(0, seconds - mesh.radio.frame_ms / 1000))  # Later would round to past the end.
+    events = [event if event.at <= last_s else replace(event, at=last_s) for event in events]
     return Scenario(seconds, seed, controllers=5 if kind == "storm" else 3, events=tuple(events))
 
 

@@ -4,7 +4,7 @@ import pytest
 from msgspec import structs
 
 from lanterncast.model.mesh import AccessPoint, Layer, Mesh, Radio, Site
-from lanterncast.model.plan import Conditions, Plan, Row
+from lanterncast.model.plan import Conditions, Plan, Row, ladder_within
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import control_share, heard_layers, received_layers, score
 
@@ -89,3 +89,25 @@ def test_a_cut_ends_a_branch_of_the_tree_but_a_standby_is_still_heard():
     cut = {(0, 1)}
     assert received_layers(MESH, PLAN, cut) == [2, 0, 0, 0, 2, 0]
     assert heard_layers(MESH, PLAN, cut) == [2, 1, 1, 1, 2, 0]
+
+
+def test_a_thinned_layer_is_worth_its_share_and_leaves_its_askers_short():
+    rows = (
+        Row(None, ((3,), (4,)), ((0, 9),)),
+        Row(0, ((1,), (5,)), ((1, 9),)),
+        Row(1, ((2,), (7,)), ((2, 9),)),
+    )
+    thin = Plan(1, 4, (*rows, *PLAN.rows[3:]), ladder=(1, 1))
+    got = score(MESH, thin)
+    assert broken_rules(MESH, thin) == []
+    assert (got.floor, got.floor_mbps, got.short, got.missing, got.mean_mbps) == (1, 2, (0, 2), (0, 0), 2)
+    assert got.rank < score(MESH, PLAN).rank
+    assert score(MESH, thin, Conditions((1, 1, 1), (1, 1, 1))).floor_mbps == 3
+
+
+def test_one_slot_more_never_shrinks_a_layer():
+    mesh = replace(MESH, layers=(Layer(1, 2), Layer(3, 2), Layer(4, 3)))
+    assert [ladder_within(mesh, slots) for slots in range(1, 9)] == [
+        ((2, 1, 1), 1), ((2, 1, 1), 1), ((2, 1, 1), 2), ((2, 2, 1), 2),
+        ((2, 2, 1), 3), ((2, 2, 2), 3), ((2, 2, 3), 3), ((2, 2, 3), 3),
+    ]  # fmt: skip

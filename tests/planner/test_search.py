@@ -157,7 +157,7 @@ def test_a_timed_search_on_several_threads_is_valid_and_reports_progress():
     assert (
         score(mesh, plan).rank <= score(mesh, find_plan(mesh, reserve=False, method="greedy-backbone")).rank
     )
-    assert all(0 <= spent <= 1 and len(short) == 5 for spent, short in told)
+    assert all(0 <= spent <= 1 and 0.4 <= mbps <= 6 for spent, mbps in told)
 
 
 @pytest.mark.parametrize("busy", [0, 1])

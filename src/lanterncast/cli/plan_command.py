@@ -32,6 +32,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     )
     parser.add_argument("--seed", type=int, default=0, help="for the search's random choices (default: 0)")
     parser.add_argument("--no-reserve", action="store_true", help="hold back no airtime for failures")
+    parser.add_argument("--whole-layers", action="store_true", help="thin no layer")
     parser.add_argument("--method", choices=METHODS, default="search", help="how to plan (default: search)")
     parser.add_argument("--unordered", action="store_true", help="do not order slots, to see the delay")
     parser.add_argument(
@@ -69,9 +70,10 @@ def run(args: argparse.Namespace) -> int:
             reserve=not args.no_reserve,
             method=args.method,
             base_for_all=not args.no_reserve,
+            whole_layers=args.whole_layers,
             ordered=not args.unordered,
-            progress=lambda spent, short: bar.update(
-                task, description=f"searching: short {list(short)}", completed=spent, total=1
+            progress=lambda spent, mbps: bar.update(
+                task, description=f"searching: {mbps:g} Mbps", completed=spent, total=1
             ),
         )
         for breach in broken_rules(mesh, plan):

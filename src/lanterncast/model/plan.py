@@ -1,5 +1,6 @@
 """A plan: each relay's parent, stream slots and control turn."""
 
+from itertools import accumulate
 from pathlib import Path
 from typing import Annotated
 
@@ -56,6 +57,23 @@ class Conditions(Struct, frozen=True):
 
 def ladder_of(mesh: Mesh, plan: Plan) -> Ladder:
     return plan.ladder or mesh.whole_ladder
+
+
+def whole_layers(mesh: Mesh, ladder: Ladder) -> int:
+    """How many layers lie below the first thinned one."""
+    return next((k for k, slots in enumerate(mesh.whole_ladder) if ladder[k] < slots), len(ladder))
+
+
+def ladder_within(mesh: Mesh, slots: int) -> tuple[Ladder, int]:
+    """The ladder that gives the most to a sender with so many slots, and the layers that it then sends.
+
+    Layers are whole from the base up, the next takes what is left, and any above it take one slot. So one
+    slot more never shrinks a layer.
+    """
+    below = [0, *accumulate(mesh.whole_ladder)]
+    slots = max(slots, below[1])
+    ladder = tuple(max(1, min(whole, slots - below[k])) for k, whole in enumerate(mesh.whole_ladder))
+    return ladder, sum(taken < slots for taken in below[:-1])
 
 
 def children_of(plan: Plan) -> list[list[int]]:

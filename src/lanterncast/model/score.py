@@ -1,18 +1,23 @@
 """What a plan gives the access points, and which of two plans is fairer."""
 
-from collections.abc import Container, Iterator
+from collections import Counter
+from collections.abc import Container, Iterable, Iterator
 
 from msgspec import Struct
 
 from lanterncast.model.mesh import Link, Mesh, link
-from lanterncast.model.plan import Conditions, Plan, Row
+from lanterncast.model.plan import Conditions, Ladder, Plan, Row, ladder_of, whole_layers
+
+Shortfall = tuple[tuple[float, int], ...]
+"""Each rate below the top, negated, with how many have it, lowest rate first. Smaller is fairer."""
 
 
 class Score(Struct, frozen=True):
     short: tuple[int, ...]
-    """For each layer, the reachable access points that ask for it and do not get it."""
+    """For each layer, the reachable access points that ask for it and lack it, or a lower one, whole."""
     floor: int
     floor_mbps: float
+    """The lowest rate. An access point that gets all that it asks, whole, counts as having the top rate."""
     viewers_short: tuple[int, ...]
     """`short`, with each access point weighed by its viewers."""
     access_points: int
@@ -23,41 +28,72 @@ class Score(Struct, frozen=True):
     """Frames that a base packet waits on the worst path: hops whose slot comes before their parent's."""
     depth: int
     """Links from a gateway to the deepest relay of the tree."""
+    ladder: Ladder
+    missing: tuple[int, ...]
+    """For each layer, the reachable access points that ask for it and do not get it even thinned."""
+    rank: tuple[Shortfall, Shortfall]
+    """Smaller is better: lexicographic max-min of the access points' rates, and then of the viewers'."""
 
-    @property
-    def rank(self) -> tuple[tuple[int, ...], tuple[int, ...]]:
-        """Smaller is better: lexicographic max-min, and between equally fair plans more viewers served."""
-        return self.short, self.viewers_short
+
+def rate_table(mesh: Mesh, ladder: Ladder) -> list[list[float]]:
+    """By layers asked for and layers received: the rate of an access point."""
+    mbps, whole = mesh.rates_mbps(ladder), whole_layers(mesh, ladder)
+    counts = range(len(mbps))
+    return [
+        [mesh.layers[-1].mbps if asks <= min(got, whole) else mbps[min(asks, got)] for got in counts]
+        for asks in counts
+    ]
+
+
+def shortfall(mesh: Mesh, counted: Iterable[tuple[float, int]]) -> Shortfall:
+    """From rates, each with a number who have it."""
+    counts: Counter[float] = Counter()
+    for rate, count in counted:
+        counts[rate] += count
+    return tuple((-rate, n) for rate, n in sorted(counts.items()) if n and rate < mesh.layers[-1].mbps)
 
 
 def score(mesh: Mesh, plan: Plan, conditions: Conditions | None = None) -> Score:
     conditions = conditions or Conditions.of(mesh)
-    top = len(mesh.layers)
+    top, ladder = len(mesh.layers), ladder_of(mesh, plan)
     received = received_layers(mesh, plan, conditions.down_links)
     reachable = mesh.hops(conditions.down_links)
-    mbps = [0.0, *(layer.mbps for layer in mesh.layers)]
-    short, viewers_short, rates = [0] * top, [0] * top, []
-    for point, asks, viewers in zip(mesh.access_points, conditions.asks, conditions.viewers, strict=True):
+    points: Counter[tuple[int, int]] = Counter()
+    viewers: Counter[tuple[int, int]] = Counter()
+    for point, asks, watching in zip(mesh.access_points, conditions.asks, conditions.viewers, strict=True):
         if point.relay in reachable:
-            rates.append(mbps[min(asks, received[point.relay])])
-            for layer in range(received[point.relay], min(asks, top)):
-                short[layer] += 1
-                viewers_short[layer] += viewers
-    floor = next((layer for layer, count in enumerate(short) if count), top)
+            served = min(asks, top), min(asks, received[point.relay])
+            points[served] += 1
+            viewers[served] += watching
+    mbps, rates, whole = mesh.rates_mbps(ladder), rate_table(mesh, ladder), whole_layers(mesh, ladder)
+
+    def lacking(counts: Counter[tuple[int, int]], most: int) -> tuple[int, ...]:
+        return tuple(
+            sum(n for (asks, got), n in counts.items() if min(got, most) <= layer < asks)
+            for layer in range(top)
+        )
+
+    def rated(counts: Counter[tuple[int, int]]) -> Shortfall:
+        return shortfall(mesh, ((rates[asks][got], n) for (asks, got), n in counts.items()))
+
+    short = lacking(points, whole)
     wraps, depth = [0] * len(plan.rows), [0] * len(plan.rows)
     for parent, child in tree_links(mesh, plan, conditions.down_links):
         wraps[child] = wraps[parent] + _wraps(plan.rows[parent], plan.rows[child])
         depth[child] = depth[parent] + 1
     return Score(
-        short=tuple(short),
-        floor=floor,
-        floor_mbps=mbps[floor],
-        viewers_short=tuple(viewers_short),
-        access_points=len(rates),
-        mean_mbps=round(sum(rates) / max(1, len(rates)), 3),
+        short=short,
+        floor=next((layer for layer, count in enumerate(short) if count), top),
+        floor_mbps=min((rates[asks][got] for asks, got in points), default=mesh.layers[-1].mbps),
+        viewers_short=lacking(viewers, whole),
+        access_points=points.total(),
+        mean_mbps=round(sum(mbps[got] * n for (_, got), n in points.items()) / max(1, points.total()), 3),
         senders=sum(bool(row.slots) for row in plan.rows),
         base_wraps=max(wraps),
         depth=max(depth),
+        ladder=ladder,
+        missing=lacking(points, top),
+        rank=(rated(points), rated(viewers)),
     )
 
 

@@ -22,8 +22,8 @@ from lanterncast.planner.search.schedule import Schedule
 from lanterncast.planner.search.stages import Stages
 from lanterncast.planner.turns import Turns, assign_turns
 
-Progress = Callable[[float, tuple[int, ...]], None]
-"""Told, from any thread, the share of the budget that is spent and the best `short` so far."""
+Progress = Callable[[float, float], None]
+"""Told, from any thread, the share of the budget that is spent and the best `floor_mbps` so far."""
 
 
 def find_plan(
@@ -39,6 +39,7 @@ def find_plan(
     ordered: bool = True,
     base_for_all: bool = True,
     turns: Turns | None = None,
+    whole_layers: bool = True,
 ) -> Plan:
     """The fairest plan found, as epoch 1. Raises UserError if not even the base layer fits.
 
@@ -47,7 +48,7 @@ def find_plan(
     `reserve` holds back airtime for failures and for asks that may come. `ordered=False` leaves slots
     in no useful order, to measure what ordering gains. `base_for_all=False` lets a relay with no access
     point go without the base layer, which a running mesh needs to keep it ready for repairs. `turns` are
-    those of a running plan, to be kept.
+    those of a running plan, to be kept. `whole_layers` thins no layer; nor do the textbook methods.
     """
     if method not in METHODS:
         raise UserError(f"no planning method is called {method!r}; choose from {', '.join(METHODS)}")
@@ -58,7 +59,7 @@ def find_plan(
 
     def report(spent: float) -> None:
         if progress:
-            progress(spent, problem.rank(stages.best.level)[: problem.top])
+            progress(spent, stages.problem.floor_mbps(stages.best.level))
 
     budget = Budget(len(mesh.relays), seconds, steps, report, patient=not reserve)
     dice = [new_dice(seed, thread) for thread in range(budget.threads)]
@@ -68,8 +69,10 @@ def find_plan(
         tree = route(problem)
         textbook, floor = baselines.schedule_floor(problem, tree, dice[0])
         stages = Stages(textbook.copy(), floor, budget, dice)
-        if method == "search":
+        if method == "search" and whole_layers:
             stages.raise_floor()
+        elif method == "search":
+            stages.climb()
         if stages.floor:
             break
     else:
@@ -88,7 +91,8 @@ def find_plan(
         baselines.hand_out_layers(textbook, tree, dice[0])
         rivals.append(textbook)
     stages.spend_on_layers()
-    return to_plan(min([stages.best, *rivals], key=lambda found: problem.rank(found.level)), ordered=ordered)
+    best = min([stages.best, *rivals], key=lambda found: found.problem.rank(found.level))
+    return to_plan(best, ordered=ordered)
 
 
 @functools.cache

@@ -51,7 +51,8 @@ def to_plan(schedule: Schedule, *, ordered: bool = True) -> Plan:
     for relay, turns in enumerate(problem.turns.of_relay):
         parent = tree.parent.get(relay, min(feeders[relay], key=position.__getitem__, default=None))
         rows.append(Row(parent, slots.get(relay, ()), turns))
-    return Plan(1, problem.turns.cycle_frames, tuple(rows))
+    thinned = problem.ladder != problem.mesh.whole_ladder
+    return Plan(1, problem.turns.cycle_frames, tuple(rows), problem.ladder if thinned else None)
 
 
 def _even_numbering(schedule: Schedule) -> Ints:

@@ -4,7 +4,7 @@ A relay's *level* is the number of layers that it sends. The searches choose lev
 the order of slots follow from those (`ordering`).
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 
 import numpy as np
@@ -12,7 +12,8 @@ from numpy.typing import NDArray
 from scipy import sparse
 
 from lanterncast.model.mesh import Mesh
-from lanterncast.model.plan import Conditions
+from lanterncast.model.plan import Conditions, Ladder
+from lanterncast.model.score import Shortfall, rate_table, shortfall
 from lanterncast.planner import demand
 from lanterncast.planner.graphs import NO_FAILURE, Flags, Graph, Ints, count_hops
 from lanterncast.planner.local.reach import Links
@@ -34,15 +35,21 @@ class Problem:
     """Relays that must get the base layer even if nobody asks, because control rides on it."""
     barred: Flags
     """Relay by slot: it or an interferer has a control turn there."""
-    weight: Ints
-    """By level: the slots that a sender needs."""
+    ladder: Ladder
     asking: Ints
     """Relay by layer, from 1: its reachable access points that ask for the layer."""
     viewers: Ints
     """The same, counting their viewers."""
 
     @staticmethod
-    def of(mesh: Mesh, conditions: Conditions, turns: Turns, *, base_for_all: bool = True) -> "Problem":
+    def of(
+        mesh: Mesh,
+        conditions: Conditions,
+        turns: Turns,
+        *,
+        base_for_all: bool = True,
+        ladder: Ladder | None = None,
+    ) -> "Problem":
         size = len(mesh.relays)
         up = np.array([pair for pair in mesh.links if pair not in conditions.down_links], int).reshape(-1, 2)
         ends = np.concatenate([up, up[:, ::-1]]).T
@@ -59,7 +66,6 @@ class Problem:
             np.ascontiguousarray((demand.asking(mesh, conditions, weights) * joined).T)
             for weights in (None, conditions.viewers)
         )
-        weight = np.cumsum([0, *(layer.slots for layer in mesh.layers)])
         clash = Graph.of(mesh.interference)
         return Problem(
             mesh,
@@ -71,10 +77,18 @@ class Problem:
             joined,
             joined & base_for_all,
             barred,
-            weight,
+            ladder or mesh.whole_ladder,
             asking,
             viewers,
         )
+
+    def at(self, ladder: Ladder) -> "Problem":
+        return self if ladder == self.ladder else replace(self, ladder=ladder)
+
+    @cached_property
+    def weight(self) -> Ints:
+        """By level: the slots that a sender needs."""
+        return np.cumsum([0, *self.ladder])
 
     @cached_property
     def reach(self) -> Links:
@@ -109,9 +123,12 @@ class Problem:
             received[(self.hops(level, layer) >= 0) & ~self.gateway] = layer
         return received
 
-    def rank(self, level: Ints) -> tuple[int, ...]:
-        """`Score.rank` laid end to end: smaller is better."""
-        missed = np.arange(self.top + 1) > self.received(level)[:, None]
-        return tuple(
-            int(n) for table in (self.asking, self.viewers) for n in (table * missed).sum(axis=0)[1:]
-        )
+    def rank(self, level: Ints) -> tuple[Shortfall, ...]:
+        """As `Score.rank`: smaller is better."""
+        hears = self.received(level) == np.arange(self.top + 1)[:, None]
+        rates = np.array(rate_table(self.mesh, self.ladder)).T.ravel().tolist()
+        exactly = (-np.diff(hears @ table, append=0) for table in (self.asking, self.viewers))
+        return tuple(shortfall(self.mesh, zip(rates, n.ravel().tolist(), strict=True)) for n in exactly)
+
+    def floor_mbps(self, level: Ints) -> float:
+        return min((-rate for rate, _ in self.rank(level)[0]), default=self.mesh.layers[-1].mbps)

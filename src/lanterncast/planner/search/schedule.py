@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from lanterncast.model.plan import Plan
+from lanterncast.model.plan import Ladder, Plan
 from lanterncast.planner.graphs import Dice, Flags, Ints
 from lanterncast.planner.search.problem import Problem
 from lanterncast.planner.slots import fill_slots
@@ -26,14 +26,18 @@ class Schedule:
         """Senders keep only the layers that reach them, and no extra slots."""
         level = np.array([len(row.slots) for row in plan.rows])
         level = np.minimum(level, problem.received(level))
-        held, layers = np.zeros_like(problem.barred), problem.mesh.layers
+        held = np.zeros_like(problem.barred)
         for relay, row in enumerate(plan.rows):
-            for layer, slots in zip(layers, row.slots[: level[relay]], strict=False):
-                held[relay, list(slots[: layer.slots])] = True
+            for size, slots in zip(problem.ladder, row.slots[: level[relay]], strict=False):
+                held[relay, list(slots[:size])] = True
         return Schedule(problem, level, held)
 
     def copy(self) -> "Schedule":
         return Schedule(self.problem, self.level.copy(), self.held.copy())
+
+    def at(self, ladder: Ladder) -> "Schedule":
+        """The same senders under another ladder. Their slots are yet to be refitted."""
+        return Schedule(self.problem.at(ladder), self.level.copy(), self.held.copy())
 
     @property
     def slots_used(self) -> int:

@@ -7,9 +7,11 @@ from typing import TypeVar
 
 import numpy as np
 
+from lanterncast.model.plan import ladder_within
 from lanterncast.planner.graphs import Dice, Flags, Ints
 from lanterncast.planner.search.budget import Budget
 from lanterncast.planner.search.cover import cover
+from lanterncast.planner.search.problem import Problem
 from lanterncast.planner.search.reserve import add_standbys, ring_tolerance
 from lanterncast.planner.search.schedule import Schedule
 from lanterncast.planner.search.spread import Spread, Worth
@@ -26,8 +28,25 @@ class Stages:
     """Improves `best`, whose senders reach every relay in need. It fits unless `floor` is 0."""
 
     def __init__(self, start: Schedule, floor: int, budget: Budget, dice: Sequence[Dice]) -> None:
-        self.problem, self.best, self.floor = start.problem, start, floor
-        self.budget, self.dice = budget, dice
+        self.best, self.floor, self.budget, self.dice = start, floor, budget, dice
+
+    @property
+    def problem(self) -> Problem:
+        return self.best.problem
+
+    def climb(self) -> None:
+        """Raises the floor a slot at a time, thinning the layer that does not fit whole."""
+        mesh, needs = self.problem.mesh, self.problem.needs(self.problem.asking)
+        slots = int(self.problem.weight[self.floor])
+        if self.floor:
+            self.best = self.best.at(ladder_within(mesh, slots)[0])
+        for more in range(max(slots + 1, mesh.layers[0].slots), sum(mesh.whole_ladder) + 1):
+            ladder, layers = ladder_within(mesh, more)
+            before, self.best = self.best, self.best.at(ladder)
+            if not self._cover(np.minimum(needs, layers), self.problem.barred, self.budget.after(0.7)):
+                self.best = before
+                return
+            self.floor = layers
 
     def raise_floor(self) -> None:
         needs = self.problem.needs(self.problem.asking)

@@ -57,7 +57,8 @@ def guard(*, on_loopback: bool, secret: str) -> Middleware:
 
 
 async def add_headers(request: web.Request, response: web.StreamResponse) -> None:
-    response.headers.update(HEADERS)
+    for name, value in HEADERS.items():
+        response.headers.setdefault(name, value)
 
 
 def _holds(request: web.Request, secret: str) -> bool:

@@ -20,9 +20,9 @@ from lanterncast.model.hosts import is_loopback
 from lanterncast.model.plan import Plan, relays_below
 from lanterncast.model.scenario import parse_event
 from lanterncast.model.score import received_layers
-from lanterncast.model.world import State
 from lanterncast.web.operator import metrics
-from lanterncast.web.operator.guard import add_headers, guard, host_name
+from lanterncast.web.operator.entrance import Entrance
+from lanterncast.web.operator.guard import add_headers, guard
 from lanterncast.web.operator.log import Log
 from lanterncast.web.operator.monitor import Monitor
 from lanterncast.web.operator.reasons import free_slots, interferers, verdict
@@ -65,7 +65,7 @@ def operator_app(run: RunView, *, on_loopback: bool, secret: str = "") -> web.Ap
             web.get("/static/{name}", front.asset),
             web.get("/status", front.status),
             web.get("/metrics", front.metrics),
-            web.get(r"/{door:watch|view}/{id:[\s\S]+}", front.to_relay),
+            *Entrance(run).routes(),
             web.post("/actions", front.act),
             web.get("/page/mesh", front.mesh_for_page),
             web.get("/page/plan", front.plan_for_page),
@@ -111,24 +111,6 @@ class _Front:
     async def metrics(self, request: web.Request) -> web.Response:
         text = metrics.metrics_text(self._monitor)
         return web.Response(body=text.encode(), headers={"Content-Type": metrics.CONTENT_TYPE})
-
-    async def to_relay(self, request: web.Request) -> web.Response:
-        name = request.match_info["id"]
-        if name not in self._mesh.access_point_index:
-            raise web.HTTPNotFound(text=f"There is no access point {name!r}.\n")
-        relay = self._mesh.access_points[self._mesh.access_point_index[name]].relay
-        address = self._run.viewer_address(relay)
-        if address is None or self._run.world.relays[relay] is State.DEAD:
-            raise web.HTTPServiceUnavailable(
-                text='<meta name="color-scheme" content="dark">This relay is not running. Trying again.\n',
-                content_type="text/html",
-                headers={"Retry-After": "1", "Refresh": "1"},
-            )
-        host, port = address
-        if host in ("", "0.0.0.0", "::"):
-            host = host_name(request)
-        authority = f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
-        return web.Response(status=307, headers={"Location": f"http://{authority}{request.rel_url}"})
 
     async def act(self, request: web.Request) -> web.Response:
         try:

@@ -1,0 +1,78 @@
+"""Links as people type them, and the small pages that a viewer gets in place of the picture."""
+
+import base64
+import difflib
+import hashlib
+import unicodedata
+from collections.abc import Iterable
+from html import escape
+from urllib.parse import quote
+
+from aiohttp import web
+
+LONGEST_GUESS = 64
+"""No more of a wrong name than this is compared or shown."""
+
+_STYLE = (
+    "body{margin:0 auto;padding:4vmin 20px;max-width:30em;background:#0d1220;color:#eef1f8;"
+    "font:clamp(11px,5vw,18px)/1.4 system-ui,sans-serif;overflow-wrap:break-word}"
+    "h1{color:#ffc757;font-size:1.3em}"
+    "a{display:block;margin:8px 0;padding:12px;border:1px solid #39445f;border-radius:8px;"
+    "background:#1b2336;color:inherit;text-decoration:none}"
+)
+_RETRY = (
+    "setInterval(() => fetch(location.href, {method: 'HEAD', redirect: 'manual'})"
+    ".then((answer) => answer.status === 503 || location.reload(), () => {}), 1000 + 1000 * Math.random())"
+)
+"""It asks before it reloads, since a reload that fails leaves the browser's error page there for good."""
+_RETRY_HASH = base64.b64encode(hashlib.sha256(_RETRY.encode()).digest()).decode()
+_POLICY = f"default-src 'self'; img-src data:; style-src 'unsafe-inline'; script-src 'sha256-{_RETRY_HASH}'"
+
+
+class Names:
+    """The access points' names. Capitals and trailing punctuation count only where they tell two apart."""
+
+    def __init__(self, names: Iterable[str]) -> None:
+        self._alike: dict[str, list[str]] = {}
+        for name in names:
+            self._alike.setdefault(_loosely(name), []).append(name)
+
+    def find(self, typed: str) -> str | None:
+        alike = self._alike.get(_loosely(typed), [])
+        return typed if typed in alike else alike[0] if len(alike) == 1 else None
+
+    def nearest(self, typed: str) -> list[str]:
+        close = difflib.get_close_matches(_loosely(typed)[:LONGEST_GUESS], self._alike, cutoff=0.5)
+        return [name for loose in close for name in self._alike[loose]]
+
+
+def _loosely(name: str) -> str:
+    return unicodedata.normalize("NFKC", name).casefold().rstrip("/.,;:!) ").strip()
+
+
+def path_to(door: str, name: str) -> str:
+    return f"/{door}/{quote(name, safe='')}"
+
+
+def wrong_link(typed: str, nearest: Iterable[str]) -> web.Response:
+    missing = f"There is no access point called “{escape(typed[:LONGEST_GUESS])}”. " if typed else ""
+    offers = "".join(f'<a href="{path_to("view", name)}">Watch at {escape(name)}</a>' for name in nearest)
+    advice = "Did you mean one of these?" if offers else "Check the link, or scan the code again."
+    return _page(404, "This link is not quite right", f"<p>{missing}{advice}</p>{offers}")
+
+
+def relay_down() -> web.Response:
+    words = "<p>This access point's relay is not running. The picture will start when it is back.</p>"
+    response = _page(503, "No picture yet", f"{words}<script>{_RETRY}</script>")
+    response.headers["Retry-After"] = "1"
+    return response
+
+
+def _page(status: int, title: str, body: str) -> web.Response:
+    """Any site may frame it, as it may the viewer's page."""
+    text = (
+        '<!doctype html><html lang="en"><meta name="viewport" content="width=device-width, initial-scale=1">'
+        f'<link rel="icon" href="data:,"><title>{title}</title><style>{_STYLE}</style><h1>{title}</h1>{body}'
+    )
+    headers = {"Content-Security-Policy": _POLICY, "Cache-Control": "no-store"}
+    return web.Response(status=status, text=text, content_type="text/html", headers=headers)

@@ -1,0 +1,57 @@
+"""A printable sheet with a QR code for each access point's page."""
+
+from collections.abc import Sequence
+from html import escape
+from urllib.parse import urlsplit
+
+import segno
+
+from lanterncast.model.errors import UserError
+from lanterncast.model.hosts import is_loopback
+from lanterncast.relay.viewers.links import path_to
+
+POLICY = "default-src 'none'; img-src data:; style-src 'unsafe-inline'; form-action 'self'"
+LONGEST_ADDRESS = 200
+
+_STYLE = """
+body{margin:16px;font:16px/1.4 system-ui,sans-serif;color:#000;background:#fff}
+label{display:block;margin:8px 0}input,button{font:inherit;padding:6px;box-sizing:border-box}
+input{display:block;width:100%;max-width:30em}form{margin-bottom:16px}strong{color:#b00020}
+figure{display:inline-block;box-sizing:border-box;width:62mm;min-height:84mm;margin:0;padding:3mm;
+border:1px dashed #999;vertical-align:top;text-align:center;break-inside:avoid;overflow-wrap:break-word}
+h2{margin:0;font-size:14pt}p{margin:0}figure p{font-size:9pt}
+@page{margin:10mm}@media print{form{display:none}body{margin:0}}
+"""
+
+
+def sheet(address: str, names: Sequence[str], only: str = "") -> str:
+    """`address` is the front port as viewers reach it."""
+    address = address.strip().rstrip("/")
+    address = address if "://" in address else f"http://{address}"
+    try:
+        parts = urlsplit(address)
+    except ValueError as error:
+        raise UserError(f"the address is not a URL: {error}") from error
+    if parts.scheme not in ("http", "https") or not parts.hostname or len(address) > LONGEST_ADDRESS:
+        raise UserError(f"the address must be an http or https URL of at most {LONGEST_ADDRESS} characters")
+    chosen = [name for name in names if only.casefold() in name.casefold()]
+    warning = "<p><strong>Phones cannot reach this address. Give one that they can.</strong></p>"
+    head = (
+        '<!doctype html><html lang="en"><meta charset="utf-8"><link rel="icon" href="data:,">'
+        '<meta name="viewport" content="width=device-width, initial-scale=1">'
+        f"<title>Links to hand out</title><style>{_STYLE}</style><form><h1>Links to hand out</h1>"
+        f"<p>Codes for {len(chosen):,} of {len(names):,} access points. Print, and cut along the lines.</p>"
+        f'<label>The address that viewers use <input name="address" value="{escape(address)}"></label>'
+        f"{warning if is_loopback(parts.hostname) else ''}"
+        f'<label>Only names that contain <input name="only" value="{escape(only)}"></label>'
+        "<button>Make the codes</button></form>"
+    )
+    return head + "".join(_card(name, address + path_to("view", name)) for name in chosen)
+
+
+def _card(name: str, link: str) -> str:
+    try:
+        code = segno.make_qr(link, error="m").svg_inline(omitsize=True)
+    except segno.DataOverflowError:
+        code = "<p>This name is too long for a code.</p>"
+    return f"<figure><h2>{escape(name)}</h2><p>Scan to watch live</p>{code}<p>{escape(link)}</p></figure>"

@@ -102,7 +102,7 @@ def test_a_repair_is_measured_until_the_floor_is_back(ring):
     (repair,) = ring.play().audit().repairs
     assert (repair.frame, repair.failure) == (700, "kill r1")
     assert (repair.outage_s, repair.floor_back_s) == (0.48, 1.04)
-    assert (repair.relays_changed, repair.bystanders) == (2, 1)
+    assert (repair.relays_changed, repair.bystanders) == (3, 1)  # r4 moves later, as for a reserve
 
 
 def test_a_relay_that_a_failure_cuts_off_adds_nothing_to_its_repair(stage):

@@ -108,7 +108,7 @@ class TestNeverBackward:
         assert first_breach(stage.audit()) == (2, "relay-epoch-falls", 801, "r5")
 
     def test_a_restarted_head_end_numbers_its_packets_from_the_start(self, stage):
-        stage.play().pictures.append((END, 0, 1, 0, 4, 2000, True))
+        stage.play().pictures.append((END, 0, 1, 0, 4, 2000, True, 1))
         assert first_breach(stage.audit()) == (2, "seq-repeats", END, None)
 
 
@@ -154,7 +154,7 @@ class TestLayersNeverRise:
 
     def test_a_crash_of_the_head_end_excuses_no_packet_without_a_row(self, stage):
         stage.event(700, "kill", head_end=True)
-        stage.play().pictures.remove((696, 174, 2, 696, 700, 2000, False))
+        stage.play().pictures.remove((696, 174, 2, 696, 700, 2000, False, 1))
         assert first_breach(stage.audit()) == (3, "sent-unheard-video", 697, "r0")
 
     def test_a_coded_packet_gives_a_neighbour_the_one_that_it_lacks(self, stage):
@@ -237,7 +237,7 @@ class TestServedIsNotTakenOnTrust:
         stage.lost.append((801, 2, 3, 2))
         stage.serve([3], (resumes, 2), (868, 0), (905, 2))
         stage.play().packet(870, 2).seq = 801
-        stage.pictures = [(*row[:-1], row[-1] or row[0] == 828) for row in stage.pictures]
+        stage.pictures = [(*row[:6], row[6] or row[0] == 828, row[7]) for row in stage.pictures]
         assert stage.audit().ok == ok
 
     def test_hiding_a_long_outage_breaks_promise_4_as_well(self, stage):
@@ -268,8 +268,8 @@ class TestBaseLayerInThreeSeconds:
         report = stage.play().audit()
         assert report.ok and report.longest_outage_s == 0.54
 
-    @pytest.mark.parametrize(("rate", "ok"), [(0.02, False), (0.021, True)])
-    def test_a_link_that_loses_two_percent_still_counts(self, stage, rate, ok):
+    @pytest.mark.parametrize(("rate", "ok"), [(0.2, False), (0.21, True)])
+    def test_a_link_that_loses_a_fifth_still_counts(self, stage, rate, ok):
         stage.event(1100, "loss", rate=rate, links=[["r2", "r3"]])
         stage.serve([3], (1100, 0))
         assert stage.play().audit().ok == ok

@@ -1,5 +1,5 @@
 from lanterncast.model.scenario import Event
-from lanterncast.model.world import World
+from lanterncast.model.world import Why, World
 from tests.audit.stage import FIRST_PLAN, city
 
 
@@ -37,15 +37,31 @@ def test_followers_are_live_and_the_majority_must_be_in_touch():
 
 def test_reachability_needs_live_relays_usable_links_and_the_head_end():
     world = World(city())
-    do(world, "loss", rate=0.02)
+    do(world, "loss", rate=0.2)
     assert world.reachable() == {0, 1, 2, 3, 4, 5}
-    do(world, "loss", rate=0.03, links=(("r3", "r2"),))
+    do(world, "loss", rate=0.21, links=(("r3", "r2"),))
     do(world, "pause", relays=("r4",))
     assert world.reachable() == {0, 1, 2}
     do(world, "loss", rate=0.0)
     assert world.reachable() == {0, 1, 2, 3}
     do(world, "kill", head_end=True)
     assert world.reachable() == set()
+
+
+def test_each_unreachable_relay_has_its_reason():
+    world = World(city())
+    assert world.why_unreachable() == {}
+    do(world, "loss", rate=0.5, links=(("r0", "r1"),))
+    do(world, "kill", relays=("r2", "r4"))
+    assert world.why_unreachable() == {
+        1: Why.LOSSY,
+        2: Why.RELAY_DOWN,
+        3: Why.CUT_OFF,
+        4: Why.GATEWAY_DOWN,
+        5: Why.GATEWAY_DOWN,
+    }
+    do(world, "pause", head_end=True)
+    assert world.why_unreachable() == dict.fromkeys(range(6), Why.HEAD_END_DOWN)
 
 
 def test_an_access_point_asks_for_the_most_that_a_viewer_can_use():

@@ -1,5 +1,6 @@
 """The committed plans: they only rise, never change, and each keeps the rules."""
 
+from collections.abc import Iterable
 from functools import lru_cache
 from pathlib import Path
 
@@ -10,7 +11,7 @@ from lanterncast.audit.report import Clause, Findings
 from lanterncast.model.errors import UserError
 from lanterncast.model.files import read_text
 from lanterncast.model.mesh import Mesh
-from lanterncast.model.plan import Plan, load_plan
+from lanterncast.model.plan import Plan, Row, ladder_of, load_plan
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.scenario import json_lines
 from lanterncast.model.score import control_share
@@ -22,7 +23,21 @@ class Commit(Struct, frozen=True):
     epoch: int
     frame: int
     changed: frozenset[int]
-    """The relays whose rows differ from the commit before."""
+    """The relays whose rows differ from the commit before, other than by slots given up to its ladder."""
+
+
+def changed_rows(mesh: Mesh, before: Plan, after: Plan, among: Iterable[int]) -> frozenset[int]:
+    """A slot that a row gives up to a thinner ladder is no change."""
+    thinner = [old - new for old, new in zip(ladder_of(mesh, before), ladder_of(mesh, after), strict=False)]
+
+    def only_thinned(old: Row, new: Row) -> bool:
+        return (old.parent, old.turns, len(old.slots)) == (new.parent, new.turns, len(new.slots)) and all(
+            had == has or (set(has) < set(had) and by > 0)
+            for had, has, by in zip(old.slots, new.slots, thinner, strict=False)
+        )
+
+    pairs = ((relay, before.rows[relay], after.rows[relay]) for relay in among)
+    return frozenset(relay for relay, old, new in pairs if old != new and not only_thinned(old, new))
 
 
 class Commits:
@@ -62,8 +77,7 @@ class Commits:
                 add(Clause.COMMIT_CHANGES, frame, None, f"epoch {epoch} has a second plan, {path.name}")
         else:
             if previous is not None:
-                pairs = enumerate(zip(plan.rows, previous.rows, strict=True))
-                changed = frozenset(relay for relay, (new, old) in pairs if new != old)
+                changed = changed_rows(self._mesh, previous, plan, range(len(plan.rows)))
             self._check(plan, epoch, frame)
             if previous is None or any(plan.rows[r].turns != previous.rows[r].turns for r in changed):
                 self._measure_turns(plan)

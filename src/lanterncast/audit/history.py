@@ -12,6 +12,7 @@ from lanterncast.audit.spans import FOREVER, Span, lasting, union
 from lanterncast.model.errors import UserError
 from lanterncast.model.files import read_text
 from lanterncast.model.mesh import Link, Mesh
+from lanterncast.model.record import RunInfo
 from lanterncast.model.scenario import FIELDS, MAX_CONTROLLERS, Event, json_lines, parse_event
 from lanterncast.model.world import Action, State, World
 
@@ -34,12 +35,13 @@ class Situation(NamedTuple):
 
 
 class History:
-    def __init__(self, directory: Path, mesh: Mesh, controllers: int | None) -> None:
-        self.mesh = mesh
+    def __init__(self, directory: Path, mesh: Mesh, info: RunInfo) -> None:
+        self.mesh, self.usable_loss = mesh, info.usable_loss
         events = sorted(_events(directory / "events.jsonl", mesh), key=lambda entry: entry[0])
         self.start_frame = next((frame - mesh.radio.frames(e.at) for frame, e in events if e.at >= 0), None)
         """The frame of `at` 0, if there is an event to tell by."""
-        world = World(mesh, max(controllers or 0, _controllers_needed(events, controllers is None)))
+        controllers = max(info.controllers or 0, _controllers_needed(events, info.controllers is None))
+        world = World(mesh, controllers, info.usable_loss)
         self.faults: list[tuple[int, Action]] = []
         """Every action but `viewers`, repairs included."""
         self.situations = [(0, _situation(world, set()))]

@@ -47,6 +47,9 @@ class Pictures:
         """0 where the picture lacks the layer."""
         self.keyframe = np.zeros(shape, np.bool_)
         self.first_key[cell], self.last_key[cell], self.keyframe[cell] = first, last, rows["keyframe"] > 0
+        self.slots = np.zeros(shape, np.int64)
+        """The size for which each was encoded, or less than 1 if the record does not say."""
+        self.slots[cell] = rows["slots"]
         order = np.argsort(last, kind="stable")
         self._by_key = [np.append(column[order], 2**63 - 1) for column in (first, last, rows["frame"])]
 

@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from lanterncast.audit.history import Counts, History
+from lanterncast.audit.ladders import Worth
 from lanterncast.audit.report import Clause, Findings
 from lanterncast.audit.spans import Span, Steps, covers
 from lanterncast.model.mesh import Mesh
@@ -27,41 +28,48 @@ class Stretch(NamedTuple):
     """The layers that its relay serves."""
     reachable: bool
     viewers: Counts
+    worth: Worth
 
     @property
     def gets(self) -> int:
         return min(self.asks, self.receives)
 
 
-def stretches_of(point: int, history: History, service: list[Steps], counted: Span) -> list[Stretch]:
+def stretches_of(
+    point: int, history: History, service: list[Steps], worths: list[tuple[int, Worth]], counted: Span
+) -> list[Stretch]:
     """They cover the counted span. The first has no length, and holds what was so before it."""
     relay, default = history.mesh.access_points[point].relay, history.mesh.access_points[point].asks
     changes: list[tuple[int, str, int | Counts]] = [(f, "receives", layers) for f, layers in service[relay]]
+    changes += [(frame, "worth", at) for at, (frame, _) in enumerate(worths)]
     changes += [(frame, "viewers", counts) for frame, counts in history.viewers.get(point, ())]
     for start, end in history.unreachable[relay]:
         changes += [(start, "reachable", False), (end, "reachable", True)]
     changes.sort(key=lambda change: change[0])
     start, end = counted
-    asks, receives, reachable, viewers = default, 0, True, Counts()
+    asks, receives, reachable, viewers, worth = default, 0, True, Counts(), worths[0][1]
     stretches: list[Stretch] = []
     for frame, kind, value in [*changes, (end, "", 0)]:
         if frame >= start and not stretches:
-            stretches.append(Stretch(start, start, asks, receives, reachable, viewers))
+            stretches.append(Stretch(start, start, asks, receives, reachable, viewers, worth))
         if (until := min(frame, end)) > start:
-            stretches.append(Stretch(start, until, asks, receives, reachable, viewers))
+            stretches.append(Stretch(start, until, asks, receives, reachable, viewers, worth))
             start = until
         if isinstance(value, tuple):
             asks, viewers = asks_of(value, default), value
         elif kind == "receives":
             receives = value
+        elif kind == "worth":
+            worth = worths[value][1]
         elif kind == "reachable":
             reachable = bool(value)
     return stretches
 
 
 def rate_mbps(mesh: Mesh, stretch: Stretch) -> float:
-    """An access point that gets all that it asks counts as if it had the top layer."""
-    return mesh.layers[-1].mbps if stretch.receives >= stretch.asks else _mbps(mesh, stretch.receives)
+    """An access point that gets all that it asks, whole, counts as if it had the top layer."""
+    content = stretch.asks <= min(stretch.receives, stretch.worth.whole_layers)
+    return mesh.layers[-1].mbps if content else stretch.worth.rates_mbps[stretch.gets]
 
 
 def mean_rate_mbps(mesh: Mesh, stretches: list[Stretch]) -> float | None:
@@ -89,14 +97,14 @@ def worst_window_mbps(mesh: Mesh, stretches: list[Stretch]) -> float | None:
     )
 
 
-def viewer_totals(mesh: Mesh, stretches: list[Stretch]) -> tuple[float, int]:
+def viewer_totals(stretches: list[Stretch]) -> tuple[float, int]:
     """The sum of each viewer's real rate in each frame, and the number of terms in it."""
     total_mbps, viewer_frames = 0.0, 0
     for stretch in stretches:
         for usable, count in enumerate(stretch.viewers, start=1):
             if count:
                 frames = count * (stretch.end - stretch.start)
-                total_mbps += frames * _mbps(mesh, min(usable, stretch.receives))
+                total_mbps += frames * stretch.worth.rates_mbps[min(usable, stretch.receives)]
                 viewer_frames += frames
     return total_mbps, viewer_frames
 
@@ -148,7 +156,3 @@ def check_steadiness(mesh: Mesh, switches: list[list[int]], calm: list[Span], fi
                 f"access point {point.id} saw {count} unasked layer changes in a minute, with nothing failing"
             )
             findings.add(Clause.UNSTEADY, last, point.relay, what)
-
-
-def _mbps(mesh: Mesh, layers: int) -> float:
-    return mesh.layers[layers - 1].mbps if layers else 0.0

@@ -4,16 +4,18 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from lanterncast.audit.commits import Commits
+from lanterncast.audit.commits import Commits, changed_rows
 from lanterncast.audit.history import History
 from lanterncast.audit.quality import Stretch
 from lanterncast.audit.report import Repair
 from lanterncast.audit.spans import Span, Steps, covers, subtract, union, value_at, values_in
 from lanterncast.model.mesh import link
 from lanterncast.model.plan import Plan, children_of
-from lanterncast.model.world import USABLE_LOSS, Action
+from lanterncast.model.world import Action
 
 WINDOW_S = 3.0
+REBUILD_S = 10.0
+"""How long after a failure commits are still charged to it, so that the rebuilt reserve is among them."""
 LEAD_S = 0.5
 """A break is dated from the last good picture, which may have come a little before the failure."""
 
@@ -49,7 +51,7 @@ class Repairs:
             failed = (
                 (action.do in ("kill", "pause") and action.relays)
                 or (action.do == "cut" and action.links)
-                or (action.do == "loss" and action.links != () and action.rate > USABLE_LOSS)
+                or (action.do == "loss" and action.links != () and action.rate > self._history.usable_loss)
             )
             if failed and frame < self._counted[1]:
                 yield self._measure(frame, action)
@@ -59,8 +61,6 @@ class Repairs:
         end = min(frame + self._radio.frames(WINDOW_S), self._counted[1])
         reachable = self._history.situation_at(frame).reachable
         back = self._floor_back(before, frame, end)
-        rows_until = end if back == frame else min(back, end)
-        changed = {r for c in self._commits.log if frame <= c.frame <= rows_until for r in c.changed}
         outages = [
             stop - start
             for relay in reachable
@@ -70,11 +70,25 @@ class Repairs:
         return Repair(
             frame=frame,
             outage_s=self._seconds(max(outages, default=0)),
-            relays_changed=len(changed),
+            relays_changed=len(self._changed(frame, end)),
             bystanders=self._bystanders(frame, action, before, end),
             floor_back_s=self._seconds(back - frame) if back < self._counted[1] else None,
             failure=action.in_words(self._history.mesh),
         )
+
+    def _changed(self, frame: int, end: int) -> set[int]:
+        """The rows that came to differ from those before it. After `end`, a later event takes over."""
+        later = (
+            f for f, action in self._history.faults if f > frame and (action.relays or action.links != ())
+        )
+        until = max(end, min([frame + self._radio.frames(REBUILD_S), *later]))
+        log, mesh = self._commits.log, self._history.mesh
+        before = next((self._commits.plan(c.epoch) for c in reversed(log) if c.frame < frame), None)
+        changed: set[int] = set()
+        for commit in (commit for commit in log if frame <= commit.frame <= until):
+            if before and (plan := self._commits.plan(commit.epoch)):
+                changed |= changed_rows(mesh, before, plan, commit.changed)
+        return changed
 
     def _floor_back(self, before: int, frame: int, end: int) -> int:
         """The end of the last dip, begun by `end`, below the floor of `before`; `frame` if there was none."""

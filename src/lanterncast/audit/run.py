@@ -13,6 +13,7 @@ from lanterncast.audit.commits import Commits
 from lanterncast.audit.decoding import Decoding
 from lanterncast.audit.hearing import Hearing
 from lanterncast.audit.history import History
+from lanterncast.audit.ladders import worth_over_time
 from lanterncast.audit.outages import check_outages, find_outages
 from lanterncast.audit.pictures import Pictures
 from lanterncast.audit.repairs import Repairs
@@ -61,12 +62,12 @@ class Audit:
         self._directory = directory
         self.mesh = mesh = load_mesh(directory / "mesh.json")
         self._findings = findings = Findings(mesh)
-        self._info = info = timing.read_run_info(directory)
+        self._pictures = Pictures(TableReader(directory, "pictures").read(), mesh, findings)
+        self._info = info = timing.read_run_info(directory, self._pictures)
         self._from_frame = trimmed_before(directory)
-        self.history = History(directory, mesh, info.controllers)
+        self.history = History(directory, mesh, info)
         self.commits = Commits(directory, mesh, findings)
         self._sent, self._lost = TableReader(directory, "sent"), TableReader(directory, "lost")
-        self._pictures = Pictures(TableReader(directory, "pictures").read(), mesh, findings)
         self._claims = Claims(TableReader(directory, "served").read(), self.history, findings)
 
         last_sent = int(self._sent.frames.max(initial=0))
@@ -83,8 +84,9 @@ class Audit:
         """For each relay, the layers that it served from each frame on."""
         self._outages = find_outages(self.history, self.service, end)
         check_outages(self._outages, self.counted[0], self.history, self.running, self.commits.plan, findings)
+        self.worth = worth_over_time(mesh, self._pictures, self.commits, self.running)
         self.stretches = [
-            quality.stretches_of(point, self.history, self.service, self.counted)
+            quality.stretches_of(point, self.history, self.service, self.worth, self.counted)
             for point in range(len(mesh.access_points))
         ]
         switches = [quality.unasked_switches(stretches) for stretches in self.stretches]
@@ -135,9 +137,7 @@ class Audit:
         mesh, counts, frame_s = self.mesh, self._findings.counts, self.mesh.radio.frame_ms / 1000
         rates = [quality.mean_rate_mbps(mesh, stretches) for stretches in self.stretches]
         worst = _lowest(rates)
-        total_mbps, viewer_frames = np.sum(
-            [(0, 0), *(quality.viewer_totals(mesh, s) for s in self.stretches)], 0
-        )
+        total_mbps, viewer_frames = np.sum([(0, 0), *(quality.viewer_totals(s) for s in self.stretches)], 0)
         waits = [wait for stretches in self.stretches for wait in quality.raise_waits(stretches)]
         granted = [wait for wait in waits if wait is not None]
         outages = [b - a for spans in self._outages.values() for a, b in intersect(spans, [self.counted])]

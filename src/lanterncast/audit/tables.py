@@ -17,6 +17,7 @@ from lanterncast.model.tables import COLUMNS, Table
 WINDOW_ROWS = 500_000
 WINDOW_FRAMES = 1000
 MAX_CACHED_ROWS = 3_000_000
+OPTIONAL_COLUMNS = ("seq_from", "slots")
 
 Ints = NDArray[np.int64]
 Rows = dict[str, Ints]
@@ -99,7 +100,7 @@ def _opened(path: Path) -> Iterator[pq.ParquetFile]:
 def _read(file: pq.ParquetFile, group: int, names: Sequence[str]) -> Rows:
     present = [name for name in names if name in file.schema_arrow.names]
     for name in names:
-        if name not in present and name != "seq_from":
+        if name not in present and name not in OPTIONAL_COLUMNS:
             raise ValueError(f"it has no column {name!r}")
     table = file.read_row_group(group, columns=present, use_threads=False)
     return {name: _ints(table[name]) if name in present else np.full(len(table), -1) for name in names}

@@ -9,12 +9,14 @@ from msgspec import Struct
 from lanterncast.audit.claims import Claims
 from lanterncast.audit.history import History
 from lanterncast.audit.outages import find_outages
+from lanterncast.audit.pictures import Pictures
 from lanterncast.audit.quality import WORST_WINDOW_S
 from lanterncast.audit.spans import FOREVER, Span, subtract, union
 from lanterncast.model.errors import UserError
 from lanterncast.model.files import decode_json, read_text
 from lanterncast.model.mesh import Radio
 from lanterncast.model.record import RunInfo
+from lanterncast.model.world import USABLE_LOSS
 
 
 class _Pace(Struct):
@@ -28,14 +30,16 @@ class _EarlierReport(Struct):
     real_time_factor: float | None = None
 
 
-def read_run_info(directory: Path) -> RunInfo:
-    """From run.json, or else whatever an earlier report.json has to say."""
+def read_run_info(directory: Path, pictures: Pictures) -> RunInfo:
+    """From run.json, or else from an earlier report.json and the columns that the record has."""
     path = directory / "run.json"
     if path.exists():
         info = decode_json(read_text(path), RunInfo, path)
     else:
         earlier = _earlier_report(directory)
         info = RunInfo(first_frame=earlier.first_frame, last_frame=earlier.last_frame)
+        if (pictures.slots > 0).any():
+            info.usable_loss = USABLE_LOSS
     if not all(0 <= (frame or 0) < FOREVER for frame in (info.first_frame, info.last_frame)):
         raise UserError(f"{directory}: the counted span is not within frames 0 to {FOREVER - 1}")
     return info

@@ -13,7 +13,7 @@ from lanterncast.model.mesh import Mesh, mesh_json
 from lanterncast.model.plan import Plan, plan_json
 from lanterncast.model.scenario import MAX_CONTROLLERS, Cause
 from lanterncast.model.tables import TableWriter
-from lanterncast.model.world import Action
+from lanterncast.model.world import USABLE_LOSS, Action
 
 PACE_GAP_S = 0.1
 LINGER_S = 1.2
@@ -30,6 +30,8 @@ class RunInfo(Struct, omit_defaults=True):
     """The frame of `at` 0; None until the run counts."""
     last_frame: int | None = None
     """The last counted frame; None if the run did not end in good order."""
+    usable_loss: Annotated[float, Meta(ge=0, le=1)] = 0.02
+    """The most that a usable link could lose. Release 0.1.0 did not say, and the default is its limit."""
 
 
 def check_unused(directory: Path) -> None:
@@ -62,7 +64,7 @@ class RecordWriter:
         except OSError as error:
             raise UserError(f"{self.directory}: cannot start a record there: {error.strerror}") from error
         (self.directory / "mesh.json").write_bytes(mesh_json(mesh))
-        self.info = RunInfo(mode, controllers, seed)
+        self.info = RunInfo(mode, controllers, seed, usable_loss=USABLE_LOSS)
         self._save_info()
         self._logs: dict[str, BinaryIO] = {}
         self._log("events")

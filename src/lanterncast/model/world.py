@@ -13,7 +13,7 @@ from lanterncast.model.mesh import Link, Mesh, link
 from lanterncast.model.plan import Plan, relays_below
 from lanterncast.model.scenario import FIELDS, Disk, Event, Verb
 
-USABLE_LOSS = 0.02
+USABLE_LOSS = 0.2
 """The most that a link may lose and still count toward reachability."""
 
 T = TypeVar("T")
@@ -23,6 +23,17 @@ class State(Enum):
     LIVE = "live"
     PAUSED = "paused"
     DEAD = "dead"
+
+
+class Why(Enum):
+    """Why an access point is dark. All but the last make it unreachable."""
+
+    HEAD_END_DOWN = "head-end down"
+    GATEWAY_DOWN = "gateway down"
+    RELAY_DOWN = "relay down"
+    CUT_OFF = "cut off"
+    LOSSY = "lossy"
+    OUTAGE = "outage"
 
 
 _TRANSITIONS: dict[Verb, tuple[tuple[State, ...], State]] = {
@@ -95,8 +106,9 @@ def asks_of(counts: Sequence[int], default: int) -> int:
 
 
 class World:
-    def __init__(self, mesh: Mesh, controllers: int = 3) -> None:
+    def __init__(self, mesh: Mesh, controllers: int = 3, usable_loss: float = USABLE_LOSS) -> None:
         self.mesh = mesh
+        self.usable_loss = usable_loss
         self.relays = [State.LIVE] * len(mesh.relays)
         self.controllers = [State.LIVE] * controllers
         self.head_end = State.LIVE
@@ -170,7 +182,7 @@ class World:
         return {relay for relay, state in enumerate(self.relays) if state is not State.LIVE}
 
     def unusable_links(self) -> set[Link]:
-        return self.cut | {ends for ends, rate in self.loss.items() if rate > USABLE_LOSS}
+        return self.cut | {ends for ends, rate in self.loss.items() if rate > self.usable_loss}
 
     def reachable(self) -> frozenset[int]:
         """The relays whose access points are reachable."""
@@ -178,6 +190,20 @@ class World:
             joined = self.mesh.hops(self.unusable_links(), self.down_relays())
             self._reachable = frozenset(joined if self.head_end is State.LIVE else ())
         return self._reachable
+
+    def why_unreachable(self) -> dict[int, Why]:
+        """The reason for each relay that is not reachable. Any other that is dark has a `Why.OUTAGE`."""
+        everyone, reachable = range(len(self.relays)), self.reachable()
+        if self.head_end is not State.LIVE:
+            return dict.fromkeys(everyone, Why.HEAD_END_DOWN)
+        if len(reachable) == len(everyone):
+            return {}
+        mesh, down = self.mesh, self.down_relays()
+        reasons = dict.fromkeys(everyone, Why.CUT_OFF)
+        reasons |= dict.fromkeys(mesh.hops(self.cut, down.difference(mesh.gateways)), Why.GATEWAY_DOWN)
+        reasons |= dict.fromkeys(mesh.hops(self.cut, down), Why.LOSSY)
+        reasons |= dict.fromkeys(down.difference(mesh.gateways), Why.RELAY_DOWN)
+        return {relay: why for relay, why in reasons.items() if relay not in reachable}
 
     def working_controllers(self) -> set[int]:
         """Those that are live and can reach each other."""

@@ -203,7 +203,7 @@ class Policy:
             longest_lease_frames=longest,
             keyframe=done.gains or bool(done.ashore or (newest and newest.ashore)),
             down_links=done.job.conditions.down_links,
-            ashore=done.ashore,
+            normal_plan=done.ashore,
         )
 
 

@@ -5,7 +5,7 @@ Any of them may be lost, repeated or late: each carries state, and is sent again
 
 from enum import IntEnum
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from lanterncast.model.mesh import Link
 from lanterncast.model.plan import Plan
@@ -23,13 +23,19 @@ class Commit(Struct, frozen=True):
     lease_frames: int
     """How far ahead the head-end stamps this epoch: longer than a stamp takes to cross the mesh."""
     longest_lease_frames: int
-    """The most that any epoch so far has had, which a restarted head-end waits out."""
+    """The most of any epoch that a head-end may still be stamping, which a restarted head-end waits out."""
     keyframe: bool = False
     """Some relay gains a layer, so the head-end sends a keyframe as the epoch starts."""
     down_links: frozenset[Link] = frozenset()
     """What the plan assumed, for the next leader to start from."""
-    ashore: Plan | None = None
-    """If `plan` is the lifeboat: the plan to go back to."""
+    normal_plan: Plan | None = field(default=None, name="ashore")
+    """If `plan` is a fallback: the plan to go back to. Stores hold it under the name that 0.1.0 gave it."""
+    district: frozenset[int] = frozenset()
+    """The relays that the fallback is for."""
+
+    @property
+    def ashore(self) -> Plan | None:
+        return self.normal_plan
 
 
 class Stamp(Struct, frozen=True, array_like=True):
@@ -84,6 +90,25 @@ class DarkFact(Struct, frozen=True, tag=True, array_like=True):
     frame: int
 
 
+class LinkState(Struct, frozen=True, array_like=True):
+    loss: float
+    """The share of the neighbour's packets that are lost, or 1 if the link is down."""
+    packets: int
+    """Roughly how many that was measured on."""
+
+
+class LinksFact(Struct, frozen=True, tag=True, array_like=True):
+    """How `origin` hears its neighbours, from position `first` of `Mesh.neighbours` on."""
+
+    origin: int
+    frame: int
+    first: int
+    links: tuple[LinkState | None, ...]
+    """None for one that it has not judged yet."""
+    dark: bool
+    """It has handed on no base video for `DARK_S`, or none since its boot."""
+
+
 class AskFact(Struct, frozen=True, tag=True, array_like=True):
     origin: int
     frame: int
@@ -93,7 +118,7 @@ class AskFact(Struct, frozen=True, tag=True, array_like=True):
     """At all of them together, roughly."""
 
 
-Fact = LinkFact | AllGoodFact | BootFact | DarkFact | AskFact
+Fact = LinksFact | LinkFact | AllGoodFact | BootFact | DarkFact | AskFact
 
 
 class Feed(Struct, frozen=True, tag=True):
@@ -136,6 +161,8 @@ class HeadEndStatus(Struct, frozen=True, tag=True):
     """The newest that it holds, or 0 while it waits for its first."""
     start: int
     """The frame in which that epoch starts, or started, to run."""
+    running_epoch: int = 0
+    """The one that has started. The head-end stamps no older one again."""
 
 
 class Committed(Struct, frozen=True, tag=True):

@@ -8,9 +8,10 @@ import numpy as np
 
 from lanterncast.model.mesh import Layer, Radio
 from lanterncast.video.encoder import Encoder
-from lanterncast.video.media import Moment
 from lanterncast.video.pattern import Pattern
 from lanterncast.video.sizes import layer_sizes
+from lanterncast.video.slices import pack_base
+from lanterncast.video.sound import SoundEncoder
 
 SLOW_RADIO = Radio(slot_bytes=165)
 """0.1 Mbps a slot."""
@@ -31,9 +32,12 @@ def loudest_hz(samples, rate=48_000):
 @cache
 def small_clip():
     """One second of the built-in picture, with a tone: a keyframe and 29 more."""
-    pattern, encoder = Pattern(layer_sizes(SMALL_LAYERS)[-1]), Encoder(SLOW_RADIO, SMALL_LAYERS, True)
-    moments = (Moment(pattern.draw(tick), tone(tick * 1600, 1600)) for tick in range(30))
-    return [encoder.encode(moment, tick, keyframe=tick == 0) for tick, moment in enumerate(moments)]
+    pattern, sound = Pattern(layer_sizes(SMALL_LAYERS)[-1]), SoundEncoder(SLOW_RADIO, SMALL_LAYERS[0])
+    encoder, clip = Encoder(SLOW_RADIO, SMALL_LAYERS, sound.bytes_per_s), []
+    for tick in range(30):
+        base, *upper = encoder.encode(pattern.draw(tick), keyframe=tick == 0)
+        clip.append([pack_base(tick, sound.encode(tone(tick * 1600, 1600), tick), base), *upper])
+    return clip
 
 
 def luma(frame):

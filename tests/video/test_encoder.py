@@ -11,7 +11,6 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import DEFAULT_LAYERS, Layer, Radio
 from lanterncast.video import slices, webm
 from lanterncast.video.encoder import Encoder
-from lanterncast.video.media import Moment
 from lanterncast.video.packets import Packetizer
 from lanterncast.video.pattern import Pattern, read_tick, slate
 from lanterncast.video.picture import EncodedPicture, budget_bytes_per_s
@@ -98,9 +97,9 @@ def test_a_hurried_encoder_repeats_every_other_picture_at_every_layer_count(code
 def test_slides_keep_every_layer_though_each_is_refined_until_the_next_keyframe(layers):
     size, packetizer = layer_sizes(layers)[-1], Packetizer(SLOW_RADIO, layers, 0)
     slides, waits = [Pattern(size).draw(0), slate(size, 0), Pattern(size).draw(999)], []
-    with closing(Encoder(SLOW_RADIO, layers, has_sound=False)) as encoder:
+    with closing(Encoder(SLOW_RADIO, layers)) as encoder:
         for tick in range(210):
-            coded = encoder.encode(Moment(slides[tick // 70], None), tick, tick % 30 == 0)
+            coded = encoder.encode(slides[tick // 70], tick % 30 == 0)
             packetizer.add(EncodedPicture(tick, tick * 10 // 3, tick % 30 == 0, coded))
             for frame in range(tick * 10 // 3, (tick + 1) * 10 // 3):
                 packetizer.take(frame)
@@ -114,12 +113,12 @@ def test_sudden_noise_does_not_break_the_base_layer(grain):
     layers, random = SMALL_LAYERS[:2], np.random.default_rng(0)
     pattern, packetizer = Pattern(Size(320, 180)), Packetizer(SLOW_RADIO, layers, 0)
     delays, number = [], 0
-    with closing(Encoder(SLOW_RADIO, layers, has_sound=False)) as encoder:
+    with closing(Encoder(SLOW_RADIO, layers)) as encoder:
         for frame in range(500):
             if frame * 3 // 10 == number:
                 noise = random.choice(np.uint8([16, 235]), (270 // grain, 320 // grain))
                 picture = noise.repeat(grain, 0).repeat(grain, 1) if number > 25 else pattern.draw(number)
-                coded = encoder.encode(Moment(picture, None), number, number % 30 == 0)
+                coded = encoder.encode(picture, number % 30 == 0)
                 packetizer.add(EncodedPicture(number, frame, number % 30 == 0, coded))
                 number += 1
             packetizer.take(frame)
@@ -147,24 +146,24 @@ def test_webm_joined_in_mid_stream_has_the_pictures_and_the_sound_in_step():
     assert loudest_hz(np.concatenate([frame.to_ndarray()[0] for frame in sound])) == TONE_HZ
 
 
-def test_a_replay_decodes_wherever_it_starts_or_skips_and_is_encoded_once(tmp_path, monkeypatch, caplog):
+def test_a_replay_decodes_wherever_it_starts_or_skips_and_is_read_once(tmp_path, monkeypatch, caplog):
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
     caplog.set_level("INFO", "lanterncast")
     video = write_video(tmp_path / "clip.mp4", seconds=2, sound_from_s=0)
     prepare_studio(SLOW_RADIO, SMALL_LAYERS[:2], video, replay=True)
     ticks = [*range(7, 20), *range(23, 70), *range(200, 215)]
     shots = shoot(SLOW_RADIO, SMALL_LAYERS[:2], ticks, video, replay=True)
-    assert caplog.text.count("encoding") == 1
+    assert caplog.text.count("reading") == 1
     assert [tick for tick, shot in zip(ticks, shots, strict=True) if shot.keyframe] == [
         7, 15, 30, 45, 60, 200, 210
     ]  # fmt: skip
     assert [slices.playable(shot.layers).tick for shot in shots] == ticks
     assert len(decode([shot.layers for shot in shots])) == len(ticks)
 
-    (clip,) = tmp_path.rglob("*.clip")
+    (clip,) = tmp_path.rglob("master")
     clip.write_bytes(clip.read_bytes()[:1000])
     assert shoot(SLOW_RADIO, SMALL_LAYERS[:2], [0], video, replay=True)[0].keyframe
-    assert caplog.text.count("encoding") == 2
+    assert caplog.text.count("reading") == 2
 
 
 def test_a_mesh_that_vp9_cannot_fill_is_refused():

@@ -7,6 +7,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 
 from lanterncast.head_end.head_end import HeadEnd
 from lanterncast.model.mesh import Mesh
+from lanterncast.model.plan import Ladder
 from lanterncast.net.cables import Cables
 from lanterncast.net.config import Cluster, Settings
 from lanterncast.net.ticks import Pictures, Tick, ticks
@@ -43,7 +44,7 @@ async def run_head_end(cluster: Cluster, mesh: Mesh) -> None:
         async for tick in ticks(cluster, "head-end", use_line):
             if head_end is None:
                 head_end = HeadEnd(mesh, secrets.randbits(62) + 1, tick.frame)
-            for picture in await studio.pictures(tick.frame):
+            for picture in await studio.pictures(tick.frame, head_end.ladder):
                 head_end.add_picture(picture)
             feed = head_end.tick(tick.frame)
             if hub.is_open:  # no packet is sent unrecorded
@@ -71,12 +72,14 @@ class PacedStudio:
         self._tick = -1
         self._number = 0
         self._started = False
+        self._ladder: Ladder | None = None
 
     def request_keyframe(self) -> None:
         self._thread.submit(lambda: self._studio.result().request_keyframe())
 
-    async def pictures(self, frame: int) -> list[EncodedPicture]:
+    async def pictures(self, frame: int, ladder: Ladder | None = None) -> list[EncodedPicture]:
         """Those that leave the encoder in this frame. None is made for frames that were missed."""
+        self._ladder = ladder
         if not self._studio.done():
             return []
         first = max(self._tick, tick_at(self._radio, frame - 1)) + 1
@@ -90,10 +93,12 @@ class PacedStudio:
         pictures = []
         while self._shots and (self._shots[0].done() or len(self._shots) > MAX_PICTURES_BEHIND):
             shot = await asyncio.wrap_future(self._shots.popleft())
-            pictures.append(EncodedPicture(self._number, frame, shot.keyframe, shot.layers))
+            pictures.append(EncodedPicture(self._number, frame, *shot))
             self._number += 1
             self._started = True
         return pictures
 
     def _shoot(self, tick: int) -> Shot:
-        return self._studio.result().shoot(tick, hurried=self._tick - tick >= HURRY_PICTURES_BEHIND)
+        return self._studio.result().shoot(
+            tick, self._ladder, hurried=self._tick - tick >= HURRY_PICTURES_BEHIND
+        )

@@ -35,6 +35,11 @@ class QuantizerFloors:
         """The next picture shows something else, of which only the mean change in grey is known."""
         self._other = np.maximum(self._other, max(CUT_FLOOR, levels / LEVELS_A_STEP))
 
+    def shrink(self, factors: Values) -> None:
+        """Each layer's slots have been divided by this much."""
+        steps = STEPS_TO_HALVE * np.log2(factors)
+        self._keyframe, self._other = self._keyframe + steps, self._other + steps
+
     def repeat(self) -> None:
         """A picture was repeated, so the next may refine by two steps."""
         self._other = self._other * REFINE_SHARE - REFINE_STEPS

@@ -12,10 +12,10 @@ import numpy as np
 
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Layer, Radio
+from lanterncast.model.plan import Ladder
 from lanterncast.video import slices, vp9
 from lanterncast.video.bursts import QuantizerFloors, Values
 from lanterncast.video.libvpx import Vp9Encoder
-from lanterncast.video.media import SAMPLES_PER_TICK, Moment, Sound, silence
 from lanterncast.video.packets import BUSY_SLOTS, OF_SLOTS
 from lanterncast.video.pattern import Picture
 from lanterncast.video.picture import PICTURES_PER_S, TARGET_SHARE, budget_bytes_per_s
@@ -24,9 +24,6 @@ from lanterncast.video.sizes import Size, check_layers, layer_sizes
 MAX_THREADS = 4
 KEYFRAME_TRIES = 3
 MIN_LAYER_KBPS = 40
-SOUND_SHARE = 0.1
-SOUND_KBPS = (6, 64)
-"""The least and the most."""
 CROWDED_S, CLEAR_S = 0.27, 0.15
 """Backlogs above which detail fades, and below which it returns."""
 MAX_OWED_S, MAX_BOOST = 0.4, 0.06
@@ -35,8 +32,6 @@ CUT_LEVELS = 3
 """How far the mean change between two pictures must leap, in grey levels, to count as a cut."""
 MAX_NOVELTY = 25
 """In grey levels. Camera pictures stay well below it; noise is faded down to it before it can do harm."""
-
-_PACKET_SAMPLES = slices.SAMPLES_PER_S * slices.SOUND_PACKET_MS // 1000
 
 
 def check_encodable(radio: Radio, layers: Sequence[Layer]) -> None:
@@ -49,7 +44,7 @@ def check_encodable(radio: Radio, layers: Sequence[Layer]) -> None:
 
 
 class Encoder:
-    def __init__(self, radio: Radio, layers: Sequence[Layer], has_sound: bool) -> None:
+    def __init__(self, radio: Radio, layers: Sequence[Layer], sound_bytes_per_s: float = 0) -> None:
         check_encodable(radio, layers)
         self._sizes = layer_sizes(layers)
         self._budgets = np.array([budget_bytes_per_s(radio, layer) for layer in layers])
@@ -59,19 +54,14 @@ class Encoder:
         self._ticks = 1
         self._change = 0.0
         self._sample = np.zeros((1, 1), np.int16)
-        kbps = [round(budget * TARGET_SHARE / 125) for budget in self._budgets]
-        self._sound = None
-        if has_sound:
-            sound_kbps = int(np.clip(kbps[0] * SOUND_SHARE, *SOUND_KBPS))
-            self._sound = _SoundEncoder(sound_kbps)
-            kbps[0] -= sound_kbps + 1
-        kbps[0] -= 2  # what `slices` adds
-        self._kbps = np.array(kbps)
+        self._slot_bytes_per_s = budget_bytes_per_s(radio, Layer(1, 1))
+        self._other_bytes = np.zeros(len(layers))
+        self._other_bytes[0] = sound_bytes_per_s / PICTURES_PER_S + 5
+        self._tick = 0
         self._owed_s = np.zeros(len(layers))
-        self._vp9 = Vp9Encoder(self._sizes, kbps, min(MAX_THREADS, len(os.sched_getaffinity(0))))
+        self._vp9 = Vp9Encoder(self._sizes, self._kbps(), min(MAX_THREADS, len(os.sched_getaffinity(0))))
 
-    def encode(self, moment: Moment, tick: int, keyframe: bool) -> list[bytes]:
-        picture = moment.picture
+    def encode(self, picture: Picture, keyframe: bool) -> list[bytes]:
         self._look_ahead(picture)
         if self._detail < 1:
             picture = _faded(picture, self._sizes[-1], self._detail)
@@ -88,26 +78,42 @@ class Encoder:
         layers = [
             slices.pack_layer(frame, size.width) for frame, size in zip(frames, self._sizes, strict=True)
         ]
-        return self._finish(layers, moment.sound, tick, keyframe)
+        return self._finish(layers, keyframe)
 
-    def repeat(self, moment: Moment, tick: int) -> list[bytes]:
-        """The last picture again, with this moment's sound. It takes no time; the next one gets its bytes."""
+    def repeat(self) -> list[bytes]:
+        """The last picture again. It takes no time; the next one gets its bytes."""
         self._ticks += 1
         self._floors.repeat()
         layers = [slices.pack_repeat(layer) for layer in range(1, len(self._sizes) + 1)]
-        return self._finish(layers, moment.sound, tick, keyframe=False)
+        return self._finish(layers, keyframe=False)
 
     def close(self) -> None:
         self._vp9.close()
 
-    def _finish(self, layers: list[bytes], sound: Sound | None, tick: int, keyframe: bool) -> list[bytes]:
-        layers[0] = slices.pack_base(tick, self._sound.encode(sound, tick) if self._sound else [], layers[0])
+    def set_ladder(self, ladder: Ladder) -> None:
+        budgets = np.array(ladder) * self._slot_bytes_per_s
+        if (budgets != self._budgets).any():
+            self._floors.shrink(self._budgets / budgets)
+            self._budgets = budgets
+            self._vp9.set_rates(self._kbps())
+
+    def count_replayed(self, layers: list[bytes]) -> None:
+        """These were sent in place of a picture of its own."""
+        self._follow_backlogs(layers, keyframe=True)
+
+    def _kbps(self) -> list[int]:
+        share = TARGET_SHARE * (1 + self._owed_s / MAX_OWED_S * MAX_BOOST)
+        rates = self._budgets * share - (self._other_bytes + 2) * PICTURES_PER_S
+        return [round(rate / 125) for rate in rates]
+
+    def _finish(self, layers: list[bytes], keyframe: bool) -> list[bytes]:
         self._follow_backlogs(layers, keyframe)
-        self._follow_shares(layers, tick)
+        self._follow_shares(layers)
         return layers
 
     def _airtimes_s(self, layers: list[bytes]) -> Values:
-        return np.asarray([len(layer) for layer in layers] / self._budgets * OF_SLOTS / BUSY_SLOTS)
+        sizes = [len(layer) for layer in layers] + self._other_bytes
+        return np.asarray(sizes / self._budgets * OF_SLOTS / BUSY_SLOTS)
 
     def _look_ahead(self, picture: Picture) -> None:
         """Spots cuts, and noise: what neither a pixel's neighbour nor the last picture predicts."""
@@ -120,14 +126,13 @@ class Encoder:
         novelty = min(change, float(np.abs(np.diff(sample)).mean()))
         self._detail = min(self._detail, MAX_NOVELTY / max(novelty, 1))
 
-    def _follow_shares(self, layers: list[bytes], tick: int) -> None:
+    def _follow_shares(self, layers: list[bytes]) -> None:
         """libvpx soon forgets what it left unspent, so a layer that is owed bytes is given a higher rate."""
-        spent_s = [len(layer) for layer in layers] / self._budgets / TARGET_SHARE
+        spent_s = self._airtimes_s(layers) * BUSY_SLOTS / OF_SLOTS / TARGET_SHARE
         self._owed_s = np.clip(self._owed_s + 1 / PICTURES_PER_S - spent_s, 0, MAX_OWED_S)
-        if tick % PICTURES_PER_S == PICTURES_PER_S - 1:
-            self._vp9.set_rates(
-                np.rint(self._kbps * (1 + self._owed_s / MAX_OWED_S * MAX_BOOST)).astype(int).tolist()
-            )
+        self._tick += 1
+        if self._tick % PICTURES_PER_S == 0:
+            self._vp9.set_rates(self._kbps())
 
     def _follow_backlogs(self, layers: list[bytes], keyframe: bool) -> None:
         airtimes_s = self._airtimes_s(layers)
@@ -145,29 +150,3 @@ def _faded(picture: Picture, size: Size, detail: float) -> Picture:
     frame = av.VideoFrame.from_ndarray(picture, "yuv420p")
     blur = frame.reformat(8, 4, interpolation="AREA").reformat(*size).to_ndarray().astype(np.int16)
     return (blur + ((picture - blur) * np.int16(detail * 128) >> 7)).astype(np.uint8)
-
-
-class _SoundEncoder:
-    """Opus at a constant rate, cut along air time so that a packet's time follows from its tick."""
-
-    def __init__(self, kbps: int) -> None:
-        self._codec = av.CodecContext.create("libopus", "w")
-        self._codec.format, self._codec.layout = av.AudioFormat("s16"), av.AudioLayout("stereo")
-        self._codec.sample_rate, self._codec.bit_rate = slices.SAMPLES_PER_S, kbps * 1000
-        self._codec.options = {"vbr": "off", "frame_duration": str(slices.SOUND_PACKET_MS)}
-        self._codec.open()
-        self._next_tick = -1
-        self._samples = silence(0)
-
-    def encode(self, sound: Sound | None, tick: int) -> list[bytes]:
-        if tick != self._next_tick:
-            self._samples = silence(tick * SAMPLES_PER_TICK % _PACKET_SAMPLES)
-        self._next_tick = tick + 1
-        self._samples = np.concatenate([self._samples, silence() if sound is None else sound])
-        packets: list[bytes] = []
-        while len(self._samples) >= _PACKET_SAMPLES:
-            part, self._samples = np.split(self._samples, [_PACKET_SAMPLES])
-            frame = av.AudioFrame.from_ndarray(part.reshape(1, -1), "s16", "stereo")
-            frame.sample_rate = slices.SAMPLES_PER_S
-            packets += map(bytes, self._codec.encode(frame))
-        return packets

@@ -24,13 +24,14 @@ from lanterncast.video.picture import PICTURES_PER_S, EncodedPicture
 
 OFFSET_BYTES = 2
 NO_RECORD = b"\xff\xff"
-RECORD = struct.Struct("<IIIB")
-"""Size, picture number, frame, and `KEYFRAME` plus the number of layers that the picture has."""
+RECORD = struct.Struct("<IIIBH")
+"""Size, picture number, frame, `KEYFRAME` plus the picture's number of layers, and this layer's slots."""
 KEYFRAME = 0x80
 
 BUSY_SLOTS, OF_SLOTS = 11, 12
 """Even in a backlog some slots stay idle, for relays to resend what a neighbour lost."""
-MAX_BACKLOG_S = 0.4
+MAX_BACKLOG_S = 0.7
+"""At the running ladder's pace. The encoder keeps to half of it; the rest is for a ladder that shrinks."""
 MAX_BASE_BACKLOG_S = 0.9
 """The encoder keeps the base far below this. Past it, a picture would be too late for any relay."""
 
@@ -89,8 +90,9 @@ class _Queue:
     def __init__(self, radio: Radio, layer: int, slots: int, first_frame: int) -> None:
         self._layer, self._slots = layer, slots
         self._body_bytes = radio.payload_bytes - OFFSET_BYTES
+        self._running_slots = slots
         backlog_frames = radio.frames(MAX_BASE_BACKLOG_S if layer == 1 else MAX_BACKLOG_S)
-        self._max_packets = backlog_frames * slots * BUSY_SLOTS / OF_SLOTS
+        self._max_packets_a_slot = backlog_frames * BUSY_SLOTS / OF_SLOTS
         self._hold_frames = radio.frames(1 / PICTURES_PER_S) + 2
         self._seq = first_frame * slots
         self._credit = 0
@@ -101,7 +103,7 @@ class _Queue:
         self._open_frame = 0
 
     def has_room(self, size: int) -> bool:
-        return len(self._full) + size / self._body_bytes <= self._max_packets
+        return len(self._full) + size / self._body_bytes <= self._max_packets_a_slot * self._running_slots
 
     def is_ahead_of(self, frame: int) -> bool:
         """Whether a row that may begin now names a packet that a head-end starting now would use."""
@@ -117,7 +119,7 @@ class _Queue:
         if not self._open:
             self._open_frame = picture.frame
         self._open += RECORD.pack(
-            len(data), picture.number, picture.frame, KEYFRAME * picture.keyframe | layer_count
+            len(data), picture.number, picture.frame, KEYFRAME * picture.keyframe | layer_count, slots
         )
         self._open += data
         while len(self._open) >= self._body_bytes:
@@ -138,6 +140,7 @@ class _Queue:
         )
 
     def take(self, frame: int, slots: int, packets: list[Packet], rows: list[PictureRow]) -> None:
+        self._running_slots = slots
         if self._open and not self._full and frame - self._open_frame >= self._hold_frames:
             self._close()  # the next picture has not come to fill it
         self._credit = min(self._credit + slots * BUSY_SLOTS, (slots + 1) * OF_SLOTS - 1)

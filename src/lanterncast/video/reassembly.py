@@ -13,6 +13,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from lanterncast.model.mesh import Radio
+from lanterncast.model.plan import Ladder
 from lanterncast.video.account import Account
 from lanterncast.video.packets import KEYFRAME, OFFSET_BYTES, RECORD
 from lanterncast.video.picture import GAP_S, LATE_S, PICTURES_PER_S
@@ -37,8 +38,8 @@ _NEVER = -(1 << 40)
 _HEADER_BYTES = RECORD.size
 _unpack_header = RECORD.unpack_from
 
-_Record = tuple[int, int, int, list[bytes], int, int]
-"""Picture number, encoder's frame, flags, the runs that hold it, its start in the first, its size."""
+_Record = tuple[int, int, int, list[bytes], int, int, int]
+"""Picture number, encoder's frame, flags, the runs that hold it, its start in the first, size and slots."""
 
 
 class WholePicture(NamedTuple):
@@ -53,6 +54,11 @@ class WholePicture(NamedTuple):
     early: bool = False
     """It is still waiting for layers, or behind a picture that is, and will come again unless it breaks."""
 
+    @property
+    def ladder(self) -> Ladder:
+        """The slots that each of its layers was encoded for."""
+        return tuple(record[6] for record in self.records)
+
     def layers(self, count: int | None = None, skip: int = 0) -> list[bytes]:
         return [_join(record, self.payload_bytes) for record in self.records[skip:count]]
 
@@ -64,7 +70,7 @@ class _Stream:
 
     def __init__(self) -> None:
         self.whole: deque[tuple[_Record, int]] = deque(maxlen=MAX_WAITING_RECORDS)
-        self.open: _Record = (-1, 0, 0, [], 0, 0)
+        self.open: _Record = (-1, 0, 0, [], 0, 0, 0)
         self.skipped = self.open
         """What was open at the last gap. While it still is, no picture has begun since."""
         self.missing_bytes = 0
@@ -130,11 +136,11 @@ class Reassembler:
                 else:
                     at = body + int.from_bytes(run[body - OFFSET_BYTES : body], "little")
                 while at + _HEADER_BYTES <= end:
-                    size, number, encoded_frame, flags = _unpack_header(run, at)
+                    size, number, encoded_frame, flags, slots = _unpack_header(run, at)
                     if size > MAX_RECORD_BYTES:
                         break
                     at += _HEADER_BYTES
-                    record = (number, encoded_frame, flags, [run], at, size)
+                    record = (number, encoded_frame, flags, [run], at, size, slots)
                     at += size
                     if at > end:
                         missing = at - end
@@ -158,7 +164,7 @@ class Reassembler:
             self._boot_frame = frame
         base = self._base
         while base:
-            number, encoded_frame, flags, _, _, _ = base[0][0]
+            number, encoded_frame, flags = base[0][0][:3]
             in_time = 0 <= frame - encoded_frame <= self._late_frames
             if self.layers and not (
                 in_time
@@ -182,7 +188,7 @@ class Reassembler:
 
     def _hand_over(self, frame: int) -> bool:
         """Hands over the oldest picture, unless it is worth waiting for more of its layers."""
-        (number, encoded_frame, flags, _, _, _), _ = self._base[0]
+        number, encoded_frame, flags = self._base[0][0][:3]
         count = 0
         for stream in self._streams[: flags ^ KEYFRAME if flags & KEYFRAME else min(flags, self.layers)]:
             whole = stream.whole
@@ -216,7 +222,7 @@ class Reassembler:
         return True
 
     def _worth_waiting(self, stream: _Stream, layer: int, frame: int) -> bool:
-        (number, encoded_frame, _, _, _, _), _ = self._base[0]
+        number, encoded_frame = self._base[0][0][:2]
         next_poll_frame = frame + max(frame - self._polled_frame, self._slack_frames)
         return (
             (stream.open[0] < number or (stream.open[0] == number and stream.missing_bytes > 0))
@@ -241,7 +247,7 @@ class Reassembler:
     def _offer_early(self, on_picture: Callable[[WholePicture], None]) -> None:
         """Each waiting picture with the layers that it has, whenever it has gained one."""
         layers = [{record[0]: record for record, _ in stream.whole} for stream in self._streams]
-        for number, encoded_frame, flags, _, _, _ in layers[0].values():
+        for number, encoded_frame, flags, *_ in layers[0].values():
             count = [*(number in layer for layer in layers), False].index(False)
             records = [layer[number] for layer in layers[:count]]
             top = self._streams[count - 1]
@@ -262,7 +268,7 @@ class Reassembler:
 
 
 def _join(record: _Record, stride: int) -> bytes:
-    _, _, _, runs, start, size = record
+    runs, start, size = record[3:6]
     first = (start - 1) // stride * stride
     start -= first + OFFSET_BYTES
     bodies, wanted = [], start + size

@@ -25,6 +25,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--seed", type=int, help="instead of the scenario's seed")
     parser.add_argument("--method", choices=METHODS, default="search", help="how to plan (default: search)")
     parser.add_argument("--no-reserve", action="store_true", help="hold back no standbys or spare slots")
+    parser.add_argument("--whole-layers", action="store_true", help="thin no layer")
     parser.add_argument("--steps", type=int, help="the search's budget for the first plan")
     parser.add_argument("--plan", type=Path, metavar="FILE", help="start from this plan instead of searching")
     parser.add_argument(
@@ -48,7 +49,12 @@ def run(args: argparse.Namespace) -> int:
     for breach in broken_rules(mesh, plan) if plan else ():
         raise UserError(f"{args.plan}: {breach}")
     options = Options(
-        planner=PlannerOptions(method=args.method, reserve=not args.no_reserve, first_steps=args.steps),
+        planner=PlannerOptions(
+            method=args.method,
+            reserve=not args.no_reserve,
+            whole_layers=args.whole_layers,
+            first_steps=args.steps,
+        ),
         first_plan=plan,
         discipline=not args.no_clock_discipline,
     )

@@ -29,6 +29,7 @@ class PlannerOptions(Struct, frozen=True, kw_only=True):
     method: Method = "search"
     """A textbook method is repaired after failures, but never improved."""
     reserve: bool = True
+    whole_layers: bool = False
     first_seconds: float | None = None
     first_steps: int | None = None
     """A budget in steps gives the same plan every time. With neither, the search picks its own."""

@@ -1,18 +1,23 @@
 """Who may connect, and what a connection lets through."""
 
 import asyncio
+import random
 import socket
+import ssl
+from contextlib import suppress
 
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from lanterncast.net.config import Address
+from lanterncast.net.config import LOOPBACK, Address
 from lanterncast.net.connections import dial, dial_once, listen, serve
 from lanterncast.net.transport import LENGTH, Channel, Deframer, framed, packed
 from lanterncast.testbed import air_messages, keeper_messages
 from lanterncast.wire.cable import Heartbeat, Message
 
+FAR = "127.0.0.2"
+"""Only 127.0.0.1 is taken to be this machine."""
 SHAPES = [
     Message,
     air_messages.ToReplica,
@@ -72,7 +77,8 @@ def test_a_dead_peers_last_words_are_heard_even_if_a_write_finds_it_dead_first()
     assert heard == [42]
 
 
-def test_only_a_holder_of_the_secret_is_admitted():
+@pytest.mark.parametrize("host", [LOOPBACK, FAR])
+def test_only_a_holder_of_the_secret_is_admitted(host):
     admitted = []
 
     async def on_peer(name: str, connection: socket.socket) -> None:
@@ -80,7 +86,7 @@ def test_only_a_holder_of_the_secret_is_admitted():
         connection.close()
 
     async def story():
-        listener = listen(Address("127.0.0.1", 0))
+        listener = listen(Address(host, 0))
         address = Address(*listener.getsockname())
         server = asyncio.create_task(serve(listener, "right", on_peer))
         with pytest.raises(PermissionError):
@@ -100,7 +106,7 @@ def test_a_dialler_does_not_wait_out_a_connection_that_never_speaks(monkeypatch)
         connection.close()
 
     async def story():
-        listener = listen(Address("127.0.0.1", 0))
+        listener = listen(Address(FAR, 0))
         dialling = asyncio.create_task(dial(Address(*listener.getsockname()), "secret", "gateway 0"))
         mute, _ = await asyncio.get_running_loop().sock_accept(listener)
         serving = asyncio.create_task(serve(listener, "secret", welcome))
@@ -109,3 +115,64 @@ def test_a_dialler_does_not_wait_out_a_connection_that_never_speaks(monkeypatch)
         serving.cancel()
 
     asyncio.run(story())
+
+
+def test_a_dialler_without_the_clusters_certificate_is_not_admitted():
+    admitted = []
+
+    async def on_peer(name, connection):
+        admitted.append(name)
+
+    async def story():
+        listener = listen(Address(FAR, 0))
+        serving = asyncio.create_task(serve(listener, "secret", on_peer))
+        trusting = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        trusting.check_hostname, trusting.verify_mode = False, ssl.CERT_NONE
+        reader, writer = await asyncio.open_connection(*listener.getsockname(), ssl=trusting)
+        writer.write(b"conductor".ljust(64))
+        with suppress(OSError):
+            assert await reader.read() == b""
+        serving.cancel()
+
+    asyncio.run(story())
+    assert admitted == []
+
+
+def test_messages_of_any_size_cross_the_network_whole_and_unreadable():
+    draw = random.Random(1)
+    messages = [
+        b"lantern " * size for size in (1, 2047, 2048, 4096, 1 << 20, *draw.choices(range(9000), k=200))
+    ]
+    heard, on_the_wire = [], bytearray()
+
+    async def echo(name, connection):
+        channel = Channel(bytes, lambda message: channel.send(message))
+        await channel.open(connection)
+        await channel.until_closed()
+
+    async def copy(reader, writer):
+        while data := await reader.read(draw.randrange(1, 50_000)):
+            on_the_wire.extend(data)
+            writer.write(data)
+            await writer.drain()
+
+    async def story():
+        listener = listen(Address(FAR, 0))
+        serving = asyncio.create_task(serve(listener, "secret", echo))
+
+        async def tap(reader, writer):
+            far_reader, far_writer = await asyncio.open_connection(*listener.getsockname())
+            await asyncio.gather(copy(reader, far_writer), copy(far_reader, writer), return_exceptions=True)
+
+        tapped = await asyncio.start_server(tap, FAR, 0)
+        channel = Channel(bytes, heard.append)
+        await channel.open(await dial(Address(*tapped.sockets[0].getsockname()), "secret", "lantern"))
+        for message in messages:
+            channel.send(message)
+        while len(heard) < len(messages) and channel.is_open:
+            await asyncio.sleep(0.01)
+        serving.cancel()
+
+    asyncio.run(asyncio.wait_for(story(), 300))
+    assert heard == messages
+    assert len(on_the_wire) > 2 * sum(map(len, messages)) and b"lantern" not in on_the_wire

@@ -30,14 +30,6 @@ class Address(Struct, frozen=True):
     def __str__(self) -> str:
         return f"[{self.host}]:{self.port}" if ":" in self.host else f"{self.host}:{self.port}"
 
-    @property
-    def local_name(self) -> str:
-        """Of the Unix socket that stands in for this address on its own machine."""
-        return f"lanterncast-{self}"[-100:]
-
-    def seen_from(self, host: str) -> "Address | str":
-        return self.local_name if host == self.host else self
-
 
 class ControllerPlace(Struct, frozen=True, forbid_unknown_fields=True):
     host: str

@@ -1,7 +1,8 @@
 """Connections between processes, and who may make one.
 
-No caller is handed a connection until both ends have proved that they hold the cluster's secret. What
-crosses it afterwards is not encrypted.
+No caller is handed a connection until it is known to stay within the cluster. Over the network that is TLS
+with the cluster's certificate at both ends. On one machine it is a Unix socket whose name depends on the
+secret, and whose two ends the kernel shows to belong to the same user.
 """
 
 import asyncio
@@ -9,6 +10,8 @@ import hmac
 import logging
 import os
 import socket
+import ssl
+import struct
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import ExitStack, suppress
@@ -16,19 +19,20 @@ from typing import Any
 
 from lanterncast.model.errors import UserError
 from lanterncast.model.hosts import is_loopback
-from lanterncast.net.config import Address
+from lanterncast.net import tls
+from lanterncast.net.config import LOOPBACK, Address
 
 MAX_HANDSHAKES = 1024
 CONNECT_S = 0.5
 HANDSHAKE_S = 10
-FIRST_CHALLENGE_S = 0.5
+FIRST_HANDSHAKE_S = 0.5
 """A connection made as its listener dies may never hear of that. The wait doubles, for one that is slow."""
 REDIAL_S = 0.05
 DEAD_PEER_S = 2
 
-_NONCE_BYTES = 16
-_NAME_BYTES = 32
-_PROOF_BYTES = 32
+_NAME_BYTES = 64
+_ADMITTED = b"\n"
+_PEER_CREDENTIALS = struct.Struct("iII")
 
 log = logging.getLogger(__name__)
 
@@ -49,17 +53,8 @@ def bind(address: Address) -> socket.socket:
     return bound
 
 
-def listen(address: Address | str) -> socket.socket:
-    """A string names a socket that only this machine can reach."""
-    if isinstance(address, str):
-        listener = socket.socket(socket.AF_UNIX)
-        try:
-            listener.bind("\0" + address)
-        except OSError as error:
-            listener.close()
-            raise UserError(f"cannot listen on {address}: {error.strerror}") from error
-    else:
-        listener = bind(address)
+def listen(address: Address) -> socket.socket:
+    listener = bind(address)
     listener.listen(MAX_HANDSHAKES)
     listener.setblocking(False)
     return listener
@@ -68,49 +63,51 @@ def listen(address: Address | str) -> socket.socket:
 async def serve(
     listener: socket.socket, secret: str, on_peer: Callable[[str, socket.socket], Awaitable[None]]
 ) -> None:
-    """Runs `on_peer(name, connection)` for each peer that proves itself, until cancelled."""
+    """Runs `on_peer(name, connection)` for each peer that is admitted, near or far, until cancelled."""
     loop = asyncio.get_running_loop()
-    room = asyncio.Semaphore(MAX_HANDSHAKES)
+    peers = asyncio.TaskGroup()
 
-    async def greet(connection: socket.socket) -> None:
+    async def greet(connection: socket.socket, room: asyncio.Semaphore) -> None:
         try:
             async with asyncio.timeout(HANDSHAKE_S):
-                name = await _admit(connection, secret)
+                name, connection = await _admit(connection, secret)
         except OSError as error:
             log.debug("refused a connection: %r", error)
-            connection.close()
             return
         finally:
             room.release()
         await on_peer(name, connection)
 
-    with listener:
-        async with asyncio.TaskGroup() as peers:
-            while True:
-                await room.acquire()
-                try:
-                    connection, _ = await loop.sock_accept(listener)
-                except OSError:
-                    room.release()
-                    await asyncio.sleep(REDIAL_S)
-                else:
-                    peers.create_task(greet(connection))
+    async def accept(door: socket.socket) -> None:
+        room = asyncio.Semaphore(MAX_HANDSHAKES)
+        while True:
+            await room.acquire()
+            try:
+                connection, _ = await loop.sock_accept(door)
+            except OSError:
+                room.release()
+                await asyncio.sleep(REDIAL_S)
+            else:
+                peers.create_task(greet(connection, room))
+
+    with listener, socket.socket(socket.AF_UNIX) as near:
+        near.setblocking(False)
+        doors = [listener]
+        with suppress(OSError):  # If the name is taken, diallers fall back on the network.
+            near.bind(_near_name(listener.getsockname(), secret))
+            near.listen(MAX_HANDSHAKES)
+            doors.append(near)
+        async with peers:
+            for door in doors:
+                peers.create_task(accept(door))
 
 
-async def serve_near_and_far(
-    address: Address, secret: str, on_peer: Callable[[str, socket.socket], Awaitable[None]]
-) -> None:
-    """As `serve`, for peers that dial `address.seen_from(their_host)`."""
-    listeners = listen(address), listen(address.local_name)
-    await asyncio.gather(*(serve(listener, secret, on_peer) for listener in listeners))
-
-
-async def dial(address: Address | str, secret: str, name: str) -> socket.socket:
-    """Tries until a listener at `address` and this process have proved themselves to each other."""
-    warned, challenge_s = False, FIRST_CHALLENGE_S
+async def dial(address: Address, secret: str, name: str, *, near: bool = False) -> socket.socket:
+    """Tries until the listener at `address` has admitted this process. `near`: it is on this machine."""
+    warned, handshake_s = False, FIRST_HANDSHAKE_S
     while True:
         try:
-            return await dial_once(address, secret, name, challenge_s)
+            return await dial_once(address, secret, name, handshake_s, near=near)
         except PermissionError:
             if not warned:
                 log.warning("%s: %s does not hold this cluster's secret", name, address)
@@ -118,95 +115,131 @@ async def dial(address: Address | str, secret: str, name: str) -> socket.socket:
             await asyncio.sleep(1)
         except OSError as error:
             silent = isinstance(error, TimeoutError)
-            challenge_s = min(2 * challenge_s, HANDSHAKE_S) if silent else FIRST_CHALLENGE_S
+            handshake_s = min(2 * handshake_s, HANDSHAKE_S) if silent else FIRST_HANDSHAKE_S
             await asyncio.sleep(REDIAL_S)
 
 
 async def dial_once(
-    address: Address | str, secret: str, name: str, challenge_s: float = HANDSHAKE_S
+    address: Address, secret: str, name: str, handshake_s: float = HANDSHAKE_S, *, near: bool = False
 ) -> socket.socket:
     loop = asyncio.get_running_loop()
-    place: Any
-    if isinstance(address, str):
-        family, place = socket.AF_UNIX, "\0" + address
-    else:
-        try:
-            found = socket.getaddrinfo(
-                address.host, address.port, 0, socket.SOCK_STREAM, 0, socket.AI_NUMERICHOST
-            )
-        except socket.gaierror:
-            found = await loop.getaddrinfo(address.host, address.port, type=socket.SOCK_STREAM)
-        family, place = found[0][0], found[0][4]
-    connection = socket.socket(family)
     try:
-        connection.setblocking(False)
-        try:
-            await asyncio.wait_for(loop.sock_connect(connection, place), CONNECT_S)
-        except TimeoutError as error:
-            raise ConnectionError("unreachable") from error  # which is not the same as slow
-        _tune(connection)
-        async with asyncio.timeout(challenge_s):
-            challenge = await _receive(connection, _NONCE_BYTES)
-        async with asyncio.timeout(HANDSHAKE_S):
-            hello, expected = _hello(secret, name, challenge)
-            await loop.sock_sendall(connection, hello)
-            answer = await _receive(connection, _PROOF_BYTES)
-        if not hmac.compare_digest(answer, expected):
-            raise PermissionError
-    except BaseException:
-        connection.close()
-        raise
+        found = socket.getaddrinfo(
+            address.host, address.port, 0, socket.SOCK_STREAM, 0, socket.AI_NUMERICHOST
+        )
+    except socket.gaierror:
+        found = await loop.getaddrinfo(address.host, address.port, type=socket.SOCK_STREAM)
+    family, place = found[0][0], found[0][4]
+    with ExitStack() as on_failure:
+        if (near or address.host == LOOPBACK) and (connection := _connect_near(place, secret)):
+            on_failure.enter_context(connection)
+        else:
+            connection = on_failure.enter_context(socket.socket(family))
+            connection.setblocking(False)
+            try:
+                async with asyncio.timeout(CONNECT_S):
+                    await loop.sock_connect(connection, place)
+            except TimeoutError as error:
+                raise ConnectionError("unreachable") from error  # which is not the same as slow
+        async with asyncio.timeout(handshake_s):
+            connection = await _secure(connection, secret, on_failure, server=False)
+            await loop.sock_sendall(connection, name.encode().ljust(_NAME_BYTES))
+            await _receive(connection, len(_ADMITTED))
+        on_failure.pop_all()
     return connection
 
 
-def dial_blocking(address: Address | str, secret: str, name: str) -> socket.socket:
+def dial_blocking(address: Address, secret: str, name: str, *, near: bool) -> socket.socket:
     """As `dial`, for a relay: starting an event loop would add a fifth to its memory."""
     while True:
         with suppress(OSError), ExitStack() as on_failure:
-            if isinstance(address, str):
-                connection = on_failure.enter_context(socket.socket(socket.AF_UNIX))
-                connection.connect("\0" + address)
+            place = socket.getaddrinfo(address.host, address.port, type=socket.SOCK_STREAM)[0][4]
+            if near and (connection := _connect_near(place, secret)):
+                _tune(on_failure.enter_context(connection))
             else:
-                place = address.host, address.port
-                connection = on_failure.enter_context(socket.create_connection(place, CONNECT_S))
-            _tune(connection)
+                far = socket.create_connection((address.host, address.port), CONNECT_S)
+                _tune(on_failure.enter_context(far))
+                far.settimeout(HANDSHAKE_S)
+                secured = on_failure.enter_context(tls.context(secret, server=False).wrap_socket(far))
+                connection = tls.as_plain_socket(secured)
             connection.setblocking(True)
-            hello, expected = _hello(secret, name, connection.recv(_NONCE_BYTES, socket.MSG_WAITALL))
-            connection.sendall(hello)
-            if hmac.compare_digest(connection.recv(_PROOF_BYTES, socket.MSG_WAITALL), expected):
+            connection.sendall(name.encode().ljust(_NAME_BYTES))
+            if connection.recv(len(_ADMITTED)):
                 on_failure.pop_all()
                 return connection
         time.sleep(REDIAL_S)
 
 
-def _hello(secret: str, name: str, challenge: bytes) -> tuple[bytes, bytes]:
-    """The dialler's answer to a challenge, and the proof that a true listener then gives."""
-    hello = os.urandom(_NONCE_BYTES) + name.encode().ljust(_NAME_BYTES)
-    return hello + _proof(secret, b"dial", challenge + hello), _proof(secret, b"admit", challenge + hello)
+async def _admit(connection: socket.socket, secret: str) -> tuple[str, socket.socket]:
+    with ExitStack() as on_failure:
+        on_failure.enter_context(connection)
+        if connection.family == socket.AF_UNIX:
+            _check_user(connection)
+        connection = await _secure(connection, secret, on_failure, server=True)
+        name = await _receive(connection, _NAME_BYTES)
+        await asyncio.get_running_loop().sock_sendall(connection, _ADMITTED)
+        on_failure.pop_all()
+    return name.decode(errors="replace").rstrip(), connection
 
 
-async def _admit(connection: socket.socket, secret: str) -> str:
-    loop = asyncio.get_running_loop()
+def _near_name(place: Any, secret: str) -> str:
+    return "\0lanterncast-" + hmac.digest(secret.encode(), f"near {place[:2]}".encode(), "sha256")[:16].hex()
+
+
+def _connect_near(place: Any, secret: str) -> socket.socket | None:
+    connection = socket.socket(socket.AF_UNIX)
+    try:
+        connection.setblocking(False)
+        connection.connect(_near_name(place, secret))
+        _check_user(connection)
+    except OSError:
+        connection.close()
+        return None
+    return connection
+
+
+def _check_user(connection: socket.socket) -> None:
+    peer = connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _PEER_CREDENTIALS.size)
+    if _PEER_CREDENTIALS.unpack(peer)[1] != os.geteuid():
+        raise PermissionError("the other end belongs to another user")
+
+
+async def _secure(
+    connection: socket.socket, secret: str, opened: ExitStack, *, server: bool
+) -> socket.socket:
     _tune(connection)
-    challenge = os.urandom(_NONCE_BYTES)
-    await loop.sock_sendall(connection, challenge)
-    hello = await _receive(connection, _NONCE_BYTES + _NAME_BYTES)
-    proof = await _receive(connection, _PROOF_BYTES)
-    if not hmac.compare_digest(proof, _proof(secret, b"dial", challenge + hello)):
-        await loop.sock_sendall(connection, bytes(_PROOF_BYTES))
-        raise PermissionError("wrong secret")
-    await loop.sock_sendall(connection, _proof(secret, b"admit", challenge + hello))
-    return hello[_NONCE_BYTES:].decode(errors="replace").rstrip()
+    if connection.family == socket.AF_UNIX:
+        return connection
+    context = tls.context(secret, server=server)
+    secured = opened.enter_context(context.wrap_socket(connection, server, do_handshake_on_connect=False))
+    while True:
+        try:
+            secured.do_handshake()
+        except ssl.SSLWantReadError:
+            await _until_readable(secured)
+        except ssl.SSLCertVerificationError as error:
+            raise PermissionError("wrong secret") from error
+        else:
+            return tls.as_plain_socket(secured)
 
 
-def _proof(secret: str, side: bytes, transcript: bytes) -> bytes:
-    return hmac.digest(secret.encode(), side + transcript, "sha256")
+async def _until_readable(connection: socket.socket) -> None:
+    loop, readable = asyncio.get_running_loop(), asyncio.Event()
+    loop.add_reader(connection.fileno(), readable.set)
+    try:
+        await readable.wait()
+    finally:
+        loop.remove_reader(connection.fileno())
 
 
 async def _receive(connection: socket.socket, count: int) -> bytes:
     data = b""
     while len(data) < count:
-        part = await asyncio.get_running_loop().sock_recv(connection, count - len(data))
+        try:
+            part = connection.recv(count - len(data))
+        except BlockingIOError:
+            await _until_readable(connection)
+            continue
         if not part:
             raise ConnectionResetError
         data += part

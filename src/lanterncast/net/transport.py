@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import mmap
-import os
 import socket
 import struct
 from collections.abc import Callable
@@ -94,6 +93,7 @@ class Channel(asyncio.BufferedProtocol, Generic[T]):
         self._closed = asyncio.Event()
 
     async def open(self, connection: socket.socket) -> None:
+        self._connection = connection
         await asyncio.get_running_loop().create_connection(lambda: self, sock=connection)
 
     async def until_closed(self) -> None:
@@ -131,9 +131,8 @@ class Channel(asyncio.BufferedProtocol, Generic[T]):
     def connection_lost(self, exc: Exception | None) -> None:
         if isinstance(exc, ConnectionError) and self._transport:
             # A write to a dead peer has failed, but its last words may still be waiting to be read.
-            fd = self._transport.get_extra_info("socket").fileno()
             with suppress(OSError):
-                while count := os.readv(fd, [_scratch]):
+                while count := self._connection.recv_into(_scratch):
                     self.buffer_updated(count)
         self._transport = None
         self._closed.set()

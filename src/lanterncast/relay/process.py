@@ -9,7 +9,7 @@ from itertools import zip_longest
 import msgspec
 
 from lanterncast.net.cables import Cables
-from lanterncast.net.config import Address, Cluster
+from lanterncast.net.config import Address, Cluster, GroupPlace
 from lanterncast.net.connections import dial_blocking, listen
 from lanterncast.net.processes import first_of
 from lanterncast.net.reporting import Scripted, Served, Watching, read_notes, tell_conductor
@@ -25,14 +25,16 @@ def run_relay(
     cluster: Cluster,
     config: RelayConfig,
     life: int,
-    shard: Address | str,
+    place: GroupPlace,
     viewers_at: Address,
     access_points: Sequence[str],
     line: socket.socket,
 ) -> None:
     """Returns when the radio goes away. `line` brings the scripted viewers of its access points."""
     listener = listen(viewers_at)
-    radio = dial_blocking(shard, cluster.secret, f"relay {config.index} {life}")
+    radio = dial_blocking(
+        place.shard, cluster.secret, f"relay {config.index} {life}", near=place.host == place.shard.host
+    )
     shell = _Shell(cluster, config, radio, access_points, line)
     try:
         if config.gateway:

@@ -93,7 +93,7 @@ class Conductor:
         cluster, live = self._cluster, self.live
 
         async def reach_hub() -> None:
-            await live.hub.open(await dial(cluster.hub.local_name, cluster.secret, CONDUCTOR))
+            await live.hub.open(await dial(cluster.hub, cluster.secret, CONDUCTOR, near=True))
             while not await self._wait_wall(lambda: not live.keepers.absent, _REMIND_S):
                 log.info("waiting for %s", ", ".join(map(str, live.keepers.absent)))
 

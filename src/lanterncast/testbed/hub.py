@@ -15,7 +15,7 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.net.cables import HEAD_END
 from lanterncast.net.config import Cluster
-from lanterncast.net.connections import serve_near_and_far
+from lanterncast.net.connections import listen, serve
 from lanterncast.net.processes import first_of
 from lanterncast.net.ticks import Pictures, Tick
 from lanterncast.net.transport import Channel, packed
@@ -35,7 +35,7 @@ _PATIENCE_STEP_S = 0.25
 
 async def run_hub(cluster: Cluster, mesh: Mesh, physics: air.Physics) -> None:
     hub = Hub(cluster, mesh, physics)
-    await first_of(serve_near_and_far(cluster.hub, cluster.secret, hub.welcome), hub.run())
+    await first_of(serve(listen(cluster.hub), cluster.secret, hub.welcome), hub.run())
 
 
 class Hub:

@@ -33,7 +33,7 @@ class Replica:
 
     async def follow(self, cluster: Cluster, name: str, host: str) -> None:
         """Returns when the hub ends the run or goes away."""
-        await self.hub.open(await dial(cluster.hub.seen_from(host), cluster.secret, name))
+        await self.hub.open(await dial(cluster.hub, cluster.secret, name, near=host == cluster.hub.host))
         await self.hub.until_closed()
         if self._mismatched:
             raise UserError(f"{name}: this machine's mesh is not the one that the air runs")

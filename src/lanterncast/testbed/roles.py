@@ -95,10 +95,9 @@ class _RelayKeeper(Keeper):
             drift_ppm=welcome.drift_ppm,
             discipline=self.cluster.settings.discipline,
         )
-        shard = self._place.shard.seen_from(self._place.host)
         viewers_at = Address(self._place.viewer_host, self.viewer_ports[node])
         access_points = [self.mesh.access_points[point].id for point in self.mesh.access_points_at[node]]
-        self._run_relay(self.cluster, config, life, shard, viewers_at, access_points, line)
+        self._run_relay(self.cluster, config, life, self._place, viewers_at, access_points, line)
 
 
 class _HeadEndKeeper(Keeper):

@@ -14,7 +14,7 @@ from collections.abc import Iterable, Sequence
 
 from lanterncast.model.mesh import Mesh
 from lanterncast.net.config import Cluster
-from lanterncast.net.connections import serve_near_and_far
+from lanterncast.net.connections import listen, serve
 from lanterncast.net.processes import first_of
 from lanterncast.net.transport import Deframer, framed
 from lanterncast.testbed.air_messages import Batch, RadioNews, Switch
@@ -34,7 +34,7 @@ async def run_shard(cluster: Cluster, mesh: Mesh, group: int) -> None:
 
     async def serve_relays() -> None:
         await shard.started.wait()
-        await serve_near_and_far(address, cluster.secret, shard.attach)
+        await serve(listen(address), cluster.secret, shard.attach)
 
     await first_of(shard.follow(cluster, f"shard {group}", address.host), serve_relays(), shard.watch())
 

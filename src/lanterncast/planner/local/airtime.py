@@ -2,6 +2,8 @@
 
 Invariant: `put` is the only writer, and no caller gives a relay a slot that is `blocked` for it, so no two
 interferers ever share a slot, even in the middle of a search.
+
+A relay's slots beyond its `need` are *spare*. It keeps them until another sender takes one.
 """
 
 from typing import NamedTuple
@@ -34,8 +36,12 @@ class Airtime(NamedTuple):
     """For each relay, the slots that are not blocked."""
     held: Ints
     """For each relay, the slots in which it sends."""
+    count: Ints
+    """The same by relay and layer."""
+    need: Ints
+    """By relay and layer: the slots that it must hold if it sends the layer."""
     touched: Flags
-    """Rows that differ from the running plan already, so that changing them again costs nothing."""
+    """Rows that differ from the running plan by more than spare slots, so that another change is free."""
 
 
 def slots_of(air: Airtime, relay: int, layers: int) -> Slots:
@@ -46,6 +52,8 @@ def slots_of(air: Airtime, relay: int, layers: int) -> Slots:
 def put(air: Airtime, relay: int, slot: int, layer: int) -> None:
     """Makes `relay` send `layer` in `slot`, or nothing if that is 0."""
     change = int(layer > 0) - int(air.layer[relay, slot] > 0)
+    air.count[relay, air.layer[relay, slot]] -= air.layer[relay, slot] > 0
+    air.count[relay, layer] += layer > 0
     air.layer[relay, slot] = layer
     if change:
         air.held[relay] += change
@@ -67,20 +75,32 @@ def write(air: Airtime, relays: Ints, rows: NDArray[np.uint8]) -> None:
 
 
 @native
-def fill(air: Airtime, relay: int, needs: Ints, chains: int, dice: Ints) -> bool:
-    """Gives `relay` `needs[k]` slots for each layer k + 1, trying up to `chains` ways to make room for each.
+def give_back(air: Airtime, old: Airtime, relays: Ints, level: Ints) -> None:
+    """Returns to each relay, for its first `level` layers, the old slots that it lost and nobody uses."""
+    for relay in relays:
+        for slot, layer in enumerate(old.layer[relay]):
+            lost = 0 < layer <= level[relay] and air.count[relay, layer] < old.count[relay, layer]
+            if lost and not air.blocked[relay, slot]:
+                put(air, relay, slot, int(layer))
+
+
+@native
+def fill(air: Airtime, relay: int, layers: int, chains: int, dice: Ints) -> bool:
+    """Gives `relay` the slots that it needs for so many layers, trying `chains` ways to make room for each.
 
     If it fails, the slots that it did find stay with the relay, so a later call goes on from there.
     """
-    for index, need in enumerate(needs):
-        for slot in range(air.layer.shape[1]):
-            need -= air.layer[relay, slot] == index + 1
-        for _ in range(need):
-            tries = 1
-            while not _displace(air, relay, index + 1, CHAIN_MOVES if chains else 1, dice):
-                tries += 1
-                if tries > chains:
-                    return False
+    for layer in range(1, layers + 1):
+        tries = 0
+        while air.count[relay, layer] < air.need[relay, layer]:
+            spare = _spare_slot(air, relay, 0)
+            if spare >= 0 and not air.free[relay]:
+                put(air, relay, spare, layer)
+                air.touched[relay] = True
+            elif _displace(air, relay, layer, CHAIN_MOVES if chains else 1, dice):
+                tries = 0
+            elif (tries := tries + 1) >= chains:
+                return False
     return True
 
 
@@ -89,25 +109,45 @@ def _displace(air: Airtime, relay: int, layer: int, moves: int, dice: Ints) -> b
     """Takes a slot, then finds others for those who held it, and so on. Undoes it all unless all fit."""
     homeless = [(relay, layer)]
     log = [(relay, 0, 0)][:0]
+    changed = [relay]
     for move in range(moves):
         relay, layer = homeless.pop()
         slot = _tightest_free_slot(air, relay) if air.free[relay] else _easiest_slot(air, relay, log, dice)
-        if slot < 0 or len(homeless) + air.blocked[relay, slot] >= moves - move:
+        if slot < 0:
             break
         for other in air.to[air.start[relay] : air.start[relay + 1]]:
-            if air.layer[other, slot]:
-                homeless.append((other, int(air.layer[other, slot])))
-                log.append((other, slot, int(air.layer[other, slot])))
+            if lost := int(air.layer[other, slot]):
+                log.append((other, slot, lost))
                 put(air, other, slot, 0)
+                if air.count[other, lost] < air.need[other, lost]:
+                    changed.append(other)
+                    if (spare := _spare_slot(air, other, slot)) < 0:
+                        homeless.append((other, lost))
+                    else:
+                        log.append((other, spare, int(air.layer[other, spare])))
+                        put(air, other, spare, lost)
         log.append((relay, slot, 0))
         put(air, relay, slot, layer)
         if not homeless:
-            for relay, _, _ in log:
+            for relay in changed:
                 air.touched[relay] = True
             return True
+        if len(homeless) >= moves - move:
+            break
     for relay, slot, layer in log[::-1]:
         put(air, relay, slot, layer)
     return False
+
+
+@native
+def _spare_slot(air: Airtime, relay: int, start: int) -> int:
+    """The first slot from `start` round the frame in whose layer the relay holds more than it needs."""
+    frame = air.layer.shape[1]
+    for step in range(frame):
+        layer = air.layer[relay, (start + step) % frame]
+        if layer and air.count[relay, layer] > air.need[relay, layer]:
+            return (start + step) % frame
+    return -1
 
 
 @native
@@ -127,14 +167,19 @@ def _tightest_free_slot(air: Airtime, relay: int) -> int:
 
 @native
 def _easiest_slot(air: Airtime, relay: int, log: list[tuple[int, int, int]], dice: Ints) -> int:
-    """A slot whose holders are few, can move and are changed already; never one just fought over."""
+    """A slot whose holders are few, can spare it or move, and are changed already; none just fought over."""
     layer, blocked = air.layer, air.blocked
-    price = np.zeros(layer.shape[1], np.int32)
+    price, each = np.zeros(layer.shape[1], np.int32), np.zeros(air.count.shape[1], np.int32)
     for other in air.to[air.start[relay] : air.start[relay + 1]]:
         if air.held[other]:
-            each = (4 if air.free[other] else 16) + (0 if air.touched[other] else 4)
+            spares = False
+            for sent in range(1, len(each)):
+                spares |= air.count[other, sent] > air.need[other, sent]
+            moving = (1 if spares else 4 if air.free[other] else 16) + (0 if air.touched[other] else 4)
+            for sent in range(1, len(each)):
+                each[sent] = 1 if air.count[other, sent] > air.need[other, sent] else moving
             for slot in range(len(price)):
-                price[slot] += each * (layer[other, slot] > 0)
+                price[slot] += each[layer[other, slot]]
     for _, slot, _ in log[-4:]:
         price[slot] = _NEVER
     best, lowest = -1, _NEVER

@@ -1,70 +1,100 @@
-"""A plan being changed: who sends what is edited freely, and the tree is worked out at the end.
+"""A plan being changed: who sends what, and the ladder, are edited freely, and the tree follows from them.
+
+Thinning the ladder changes no row: it only makes slots spare, and a spare slot stays until someone takes it.
 
 A relay that no link joins to a gateway is *dormant*. Its slots are free for others at once, but it keeps
 those that nobody took, so that a rebooted district relights without waiting for a new plan.
 """
 
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from lanterncast.model.mesh import Mesh
-from lanterncast.model.plan import Conditions, Plan, Row
+from lanterncast.model.plan import Conditions, Plan, Row, ladder_of
+from lanterncast.model.score import Shortfall, rate_table
+from lanterncast.model.score import shortfall as by_rate
 from lanterncast.planner.demand import asking
-from lanterncast.planner.graphs import Flags, Ints
-from lanterncast.planner.local.airtime import fill, slots_of, write
+from lanterncast.planner.graphs import Flags, Floats, Ints
+from lanterncast.planner.local.airtime import fill, give_back, put, slots_of, write
 from lanterncast.planner.local.dependence import dependants
+from lanterncast.planner.local.losses import DOUBT, burdens, network_of, slots_needed
 from lanterncast.planner.local.reach import flood, shortfall
-from lanterncast.planner.local.table import copy_of, links_of, table_of, without
-from lanterncast.planner.local.tree import attach, straighten, walk_down
-
-ASKED_WORTH = 4
-"""An access point that asks for a layer, against 1 for a relay that is only owed it as part of the floor."""
+from lanterncast.planner.local.table import copy_of, links_of, table_of
+from lanterncast.planner.local.tree import attach, prefer_good_links, straighten, walk_down
 
 FLOOR_SHARE = 0.9
 """The floor that a plan aims at is what it gives this share of the relays with access points."""
 
+FORWARD_SLOTS = 2
+"""A radio can forward what it heard in slot s from slot s + 2 on."""
+
 
 class Checkpoint(NamedTuple):
     level: Ints
+    parent: Ints
+    ladder: Ints
+    burden: tuple[Floats, Floats] | None
+    need: Ints
     touched: Flags
     layer: NDArray[np.uint8]
-    """The touched rows of the slot table."""
 
 
 class Draft:
-    def __init__(self, mesh: Mesh, plan: Plan, conditions: Conditions, seed: int = 0) -> None:
-        self.plan, self.conditions, self.top = plan, conditions, len(mesh.layers)
-        self.needs = np.array([layer.slots for layer in mesh.layers], np.int64)
-        self.slots_for = np.concatenate([[0], np.cumsum(self.needs)])
+    def __init__(
+        self, mesh: Mesh, plan: Plan, conditions: Conditions, seed: int = 0, whole_layers: bool = False
+    ) -> None:
+        self.mesh, self.plan, self.conditions, self.top = mesh, plan, conditions, len(mesh.layers)
         self.old = table_of(mesh, plan.rows)
-        self.level, self.air = self.old.level.copy(), copy_of(self.old.air)
+        self.level, self.parent = self.old.level.copy(), self.old.parent.copy()
+        self.air = copy_of(self.old.air)
+        self.old_ladder, self.whole = np.array([0, *ladder_of(mesh, plan)]), np.array([0, *mesh.whole_ladder])
+        self.ladder = self.old_ladder.copy()
+        """By layer, from 1."""
+        self.thinnest = np.where((np.arange(self.top + 1) < 2) | whole_layers, self.whole, 1)
         self.seed = seed % (1 << 31)
         """With the relay, it fixes every draw in a search for slots."""
         self.most_rows: int | None = None
         self._heard: tuple[Ints, Ints] | None = None
 
         self.all_links = links_of(mesh)
-        self.links = without(self.all_links, conditions.down_links)
-        self.live = (flood(self.links, np.ones_like(self.level), 1) > 0) & (np.diff(self.links.start) > 0)
+        self.links, self.loss, self.live, self.faint = network_of(mesh, conditions, self.parent)
+        self.counted = self.live & ~self.faint
         self.promised, self.depth = walk_down(self.all_links, self.old.parent, self.level, self.top)
         """What the plan gives each relay if every link is up."""
+        self.pinned = np.zeros_like(self.live)
+        """Relays that must go on sending the base layer, needed or not."""
 
-        self.asking = asking(mesh, conditions) * self.live
+        self.asking = asking(mesh, conditions) * self.counted
         self.has_access_point = self.asking[0] > 0
         self.floor = self._usual_layers()
-        self.worth = ASKED_WORTH * self.asking
+        self.worth = self.asking.copy()
         """By layer and relay: what it is worth to bring the one to the other."""
-        self.worth[1 : self.floor + 1] += self.has_access_point
-        self.worth[1] += self.live
-        self.keep = self.worth + self.has_access_point
-        """The same, for not taking it away: a layer that nobody asks for yet counts too."""
+        self.worth[1] += self.counted
+        self.keep = self.worth + self.counted
+        """The same, for not taking it away. At first a layer counts wherever it is heard."""
+        self.keep[1] += self.faint
         self._wanted = np.where(self.has_access_point, self.top, 1)
-        self.cut(np.flatnonzero(~self.live & (self.level > 1)), 1)
+        self._burden: tuple[Floats, Floats] | None = None
+        self.weigh_losses()
+        self.cut(np.flatnonzero(~self.counted & (self.level > 1)), 1)
+
+    @cached_property
+    def viewers(self) -> Ints:
+        """`asking`, with each access point weighed by its viewers."""
+        return asking(self.mesh, self.conditions, self.conditions.viewers) * self.counted
+
+    def rank(self, received: Ints | None = None) -> tuple[Shortfall, ...]:
+        """As `Score.rank`, over the relays that usable links join: smaller is better."""
+        hears = (self.heard() if received is None else received) == np.arange(self.top + 1)[:, None]
+        rates = np.ravel(rate_table(self.mesh, tuple(self.ladder[1:].tolist()))).tolist()
+        exactly = (-np.diff(table @ hears.T, axis=0, append=0) for table in (self.asking, self.viewers))
+        return tuple(by_rate(self.mesh, zip(rates, n.ravel().tolist(), strict=True)) for n in exactly)
 
     def asked_floor(self, received: Ints) -> int:
-        """The floor as `score` has it: the highest layer with nobody who asks short at or below it."""
+        """The highest layer such that all who ask get it and those below it, whole or thinned."""
         return int(np.append(shortfall(self.asking, received), 1).nonzero()[0][0])
 
     def heard(self) -> Ints:
@@ -87,12 +117,38 @@ class Draft:
     def interferers(self, relay: int) -> Ints:
         return self.air.to[self.air.start[relay] : self.air.start[relay + 1]]
 
-    def find_slots(self, relay: int, chains: int, extra_base_slots: int = 0) -> bool:
-        """Finds the slots that a raised `level` calls for. After a failure, try again or `restore`."""
+    def resize(self, layer: int, slots: int) -> None:
+        """Gives a layer so many slots in the ladder. If that is more, senders may be `lacking` them."""
+        self.ladder[layer] = slots
+        self._size_layers(slice(layer, layer + 1))
+
+    def thin(self, lowest: int, highest: int) -> bool:
+        """Takes a slot from the highest of these layers that can give one."""
+        for layer in range(highest, lowest - 1, -1):
+            if self.ladder[layer] > self.thinnest[layer]:
+                self.resize(layer, self.ladder[layer] - 1)
+                return True
+        return False
+
+    def weigh_losses(self) -> None:
+        """Works out each sender's needs from its children's losses, and guesses those of any new one."""
+        if self.loss.any():
+            wanted, usable = self._wanted * self.counted, self.counted[self.links.to]
+            worst, listeners = burdens(self.links, self.loss, self.parent, self.level, wanted, self.top)
+            idle = np.arange(self.top + 1) > self.level[:, None]
+            worst[idle & self.counted[:, None]] = np.median(self.loss[usable]) if usable.any() else 0
+            self._burden = worst, listeners
+        self._size_layers(slice(1, None))
+
+    def lacking(self) -> Ints:
+        """The live senders that hold fewer slots than they need."""
+        sent = np.arange(self.top + 1) <= (self.level * self.live)[:, None]
+        return np.flatnonzero(((self.air.count < self.air.need) & sent).any(axis=1))
+
+    def find_slots(self, relay: int, chains: int) -> bool:
+        """Finds the slots that a relay's level calls for. After a failure, try again or `restore`."""
         dice = np.array([(self.seed * 7919 + relay) % (1 << 31)], np.int64)
-        needs = self.needs[: self.level[relay]].copy()
-        needs[:1] += extra_base_slots
-        return fill(self.air, relay, needs, chains, dice)
+        return fill(self.air, relay, self.level[relay], chains, dice)
 
     def is_full(self) -> bool:
         """Whether about `most_rows` rows have changed, counting relays that will need a new parent."""
@@ -111,62 +167,104 @@ class Draft:
         write(self.air, relays, rows)
 
     def put_back(self, relay: int) -> None:
-        """Gives a relay its old row again, if nobody has taken those slots."""
-        old, now = self.old.air.layer[relay], self.air.layer[relay]
-        if not self.air.blocked[relay, (old > 0) & (now == 0)].any():
+        """Gives a relay its old row again, if that is enough and nobody has taken those slots."""
+        old, now, sent = self.old.air.layer[relay], self.air.layer[relay], self.old.level[relay] + 1
+        enough = (self.old.air.count[relay, :sent] >= self.air.need[relay, :sent]).all()
+        if enough and not self.air.blocked[relay, (old > 0) & (now == 0)].any():
             write(self.air, np.array([relay]), old[None].copy())
             self.level[relay], self.air.touched[relay] = self.old.level[relay], False
 
     def checkpoint(self) -> Checkpoint:
-        return Checkpoint(self.level.copy(), self.air.touched.copy(), self.air.layer[self.air.touched])
+        level, parent, ladder, air = self.level.copy(), self.parent.copy(), self.ladder.copy(), self.air
+        return Checkpoint(
+            level, parent, ladder, self._burden, air.need.copy(), air.touched.copy(), air.layer.copy()
+        )
 
-    def restore(self, checkpoint: Checkpoint) -> None:
-        relays = np.flatnonzero(self.air.touched | checkpoint.touched)
-        rows = self.old.air.layer[relays]
-        rows[checkpoint.touched[relays]] = checkpoint.layer
-        write(self.air, relays, rows)
-        self.level[:], self.air.touched[:] = checkpoint.level, checkpoint.touched
+    def restore(self, saved: Checkpoint) -> None:
+        write(self.air, np.arange(len(self.level)), saved.layer)
+        self.level[:], self.parent[:], self.ladder[:] = saved.level, saved.parent, saved.ladder
+        self.air.need[:], self.air.touched[:], self._burden = saved.need, saved.touched, saved.burden
 
-    def finish(self, shortcuts: int = 0) -> Plan:
-        """The draft as a valid plan, or the old plan itself if no row differs.
+    def grow_tree(self, shortcuts: int = 0) -> None:
+        """Drops the layers that do not reach their senders, and finds parents for the live relays.
 
-        Its tree brings each access point all that its relay hears. Up to `shortcuts` more parents may change
+        The tree brings each access point all that its relay hears. Up to `shortcuts` more parents may change
         to make it shallower.
         """
         heard = self.heard()
         self.cut(dark := np.flatnonzero(self.live & (self.level > heard)), heard[dark])
-        for relay in np.flatnonzero(~self.live & self.air.touched).tolist():
-            self.put_back(relay)
-        if self.level[~self.live].any():
-            mended = flood(self.all_links, self.level, self.top)
-            self.cut(dark := np.flatnonzero(self.level > mended), mended[dark])
-
-        parent, attached = self.old.parent.copy(), np.zeros_like(self.live)
-        attached[self.links.gateways] = True
         needs = np.maximum(self.level, np.minimum(heard, self._wanted)) * self.live
-        turn = self._turns_to_move(needs)
-        attach(self.links, parent, self.level, needs, turn, attached)
-        straighten(self.links, parent, self.level, self.top, shortcuts)
-        if self.level[~attached].any():
-            attach(self.all_links, parent, self.level, self.level, turn, attached)
+        attached = np.zeros_like(self.live)
+        attached[self.links.gateways] = True
+        attach(self.links, self.loss, self.parent, self.level, needs, self._turns_to_move(needs), attached)
+        straighten(self.links, self.loss, self.parent, self.level, self.top, shortcuts)
+        if self._burden:
+            prefer_good_links(self.links, self.loss, self.parent, self.level, self.top)
 
-        rows, changed = list(self.plan.rows), False
-        for relay in np.flatnonzero(self.air.touched | (parent != self.old.parent)).tolist():
-            row = self._row(relay, int(parent[relay]))
-            if row != rows[relay]:
-                rows[relay], changed = row, True
-        return Plan(self.plan.epoch, self.plan.cycle_frames, tuple(rows)) if changed else self.plan
+    def finish(self) -> Plan:
+        """The draft, after `grow_tree`, as a valid plan; or the old plan itself if nothing differs."""
+        changed = np.flatnonzero((self.air.layer != self.old.air.layer).any(axis=1) & self.live)
+        give_back(self.air, self.old.air, changed, self.level)
+        for layer in np.flatnonzero(self.ladder < self.old_ladder).tolist():
+            thinned, senders = self.ladder[layer], self.live & (self.level >= layer)
+            for slots in range(self.old_ladder[layer], thinned - 1, -1):
+                self.resize(layer, slots)
+                if (self.air.count[senders, layer] >= self.air.need[senders, layer]).all():
+                    break
+        self._settle_dormant()
+        self._follow_parents()
 
-    def _row(self, relay: int, parent: int) -> Row:
-        old, layer = self.plan.rows[relay], self.air.layer[relay]
-        slots = old.slots
-        if (layer != self.old.air.layer[relay]).any():
-            slots = slots_of(self.air, relay, self.level[relay])
-        return Row(None if parent < 0 else parent, slots, old.turns)
+        rows = list(self.plan.rows)
+        moved = (self.air.layer != self.old.air.layer).any(axis=1)
+        changed = np.flatnonzero(moved | (self.parent != self.old.parent))
+        for relay, parent in zip(changed.tolist(), self.parent[changed].tolist(), strict=True):
+            slots = slots_of(self.air, relay, self.level[relay]) if moved[relay] else rows[relay].slots
+            rows[relay] = Row(None if parent < 0 else parent, slots, rows[relay].turns)
+        if not len(changed) and (self.ladder == self.old_ladder).all():
+            return self.plan
+        ladder = None if (self.ladder == self.whole).all() else tuple(self.ladder[1:].tolist())
+        return Plan(self.plan.epoch, self.plan.cycle_frames, tuple(rows), ladder)
+
+    def _size_layers(self, layers: slice) -> None:
+        """A sender that has enough for the loss as it is keeps what it has; any other allows for `DOUBT`."""
+        slots = self.ladder[layers]
+        if self._burden is None:
+            self.air.need[:, layers] = slots
+            return
+        (loss, listeners), held = (part[:, layers] for part in self._burden), self.old.air.count[:, layers]
+        safe = slots_needed(slots, loss * DOUBT, listeners)
+        content = (held >= slots_needed(slots, loss, listeners)) & (slots <= self.old_ladder[layers])
+        self.air.need[:, layers] = np.where(content, np.minimum(held, safe), safe)
+
+    def _settle_dormant(self) -> None:
+        """Gives dormant relays the old layers for which they still have slots, and a way to get them."""
+        dormant = np.flatnonzero(~self.live & (self.old.level + self.level > 0))
+        if not len(dormant):
+            return
+        give_back(self.air, self.old.air, dormant, self.old.level)
+        self.level[dormant] = self.top
+        self.cut(dormant, (self.air.count[dormant] >= self.ladder)[:, 1:].cumprod(axis=1).sum(axis=1))
+        mended = flood(self.all_links, self.level, self.top)
+        self.cut(dark := np.flatnonzero(self.level > mended), mended[dark])
+        attached = walk_down(self.links, self.parent, self.level, self.top)[0] > 0
+        needs, no_loss = np.maximum(self.level, self.pinned), np.zeros(len(self.all_links.to))
+        attach(self.all_links, no_loss, self.parent, self.level, needs, self._turns_to_move(needs), attached)
+
+    def _follow_parents(self) -> None:
+        """In rows that change anyway, moves the base layer to the relay's first slot after its parent's."""
+        layer, frame = self.air.layer, self.air.layer.shape[1]
+        relays = np.flatnonzero(self.live & (self.level > 1) & (self.parent >= 0) & self.air.touched)
+        relays = relays[((layer[relays] != self.old.air.layer[relays]) & (layer[relays] > 0)).any(axis=1)]
+        depth = walk_down(self.links, self.parent, self.level, self.top)[1]
+        for relay in relays[np.argsort(depth[relays], kind="stable")].tolist():
+            own, heard_in = layer[relay].nonzero()[0], (layer[self.parent[relay]] == 1).argmax()
+            own = own[((own - heard_in - FORWARD_SLOTS) % frame).argsort()]
+            put(self.air, relay, own[(layer[relay, own] == 1).argmax()], int(layer[relay, own[0]]))
+            put(self.air, relay, own[0], 1)
 
     def _turns_to_move(self, needs: Ints) -> Ints:
         """Who takes a new parent first: senders that change anyway, then by most layers and least depth."""
-        parent, size = self.old.parent, len(needs)
+        parent, size = self.parent, len(needs)
         must = self.air.touched | (self.level[parent] < needs) | ~self.live[parent] | (self.promised == 0)
         return np.where(must & (self.level > 0), 0, (self.top + 1 - self.level) * size) + self.depth
 

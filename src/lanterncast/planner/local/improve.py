@@ -1,32 +1,36 @@
-"""Background improvement: small steps that win back the floor, then its standbys and rings, then top layers.
+"""Background improvement: steps that make the rates fairer and, when none does, rebuild the reserve.
 
-A relay loses a layer that it uses only for a gain at a lower one. Above the floor nothing is left to chance:
-every place with room is tried, and the same plan and asks get the same answer, so a raise is granted at the
-first attempt or stays refused.
+Invariant: no step makes `Score.rank` worse, unless it buys standbys for the base layer with a layer that does
+not reach all who ask. Every step is made on a draft, fitted to the losses, and only then judged.
 """
+
+from collections.abc import Callable
+from functools import partial
 
 import numpy as np
 
-from lanterncast.model.mesh import Mesh
+from lanterncast.model.mesh import Link, Mesh
 from lanterncast.model.plan import Conditions, Plan
-from lanterncast.planner.demand import asking
 from lanterncast.planner.graphs import Ints
 from lanterncast.planner.local.draft import Draft
-from lanterncast.planner.local.grant import Effort, always, grant, never, trim
-from lanterncast.planner.local.reach import shortfall
-from lanterncast.planner.local.renewal import renewed, with_dormant_rows
+from lanterncast.planner.local.grant import grant, trim
+from lanterncast.planner.local.headroom import fit
+from lanterncast.planner.local.reach import flood, shortfall
+from lanterncast.planner.local.renewal import renewed
 from lanterncast.planner.local.repair import repair
-from lanterncast.planner.local.replan import replan, within_reach
+from lanterncast.planner.local.room import Effort, make_room
 from lanterncast.planner.local.standbys import Standbys
+from lanterncast.planner.local.table import without
 from lanterncast.planner.local.tidy import tidy
 
-STEP_ROWS = 40
-"""No new path of senders is begun once about this many rows have changed."""
-SHORTCUTS = 4
-FAILURES, CHAINS, QUICK_CHAINS = 4, 6, 2
+RESERVE_ROWS = 20
+"""No new path of standbys is begun once about this many rows have changed in one step."""
+SHORTCUTS = 2
+FAILURES, MOST_FAILURES = 4, 24
+CHAINS, WIDENING_CHAINS = 6, 24
 STANDBY_MISSES, RING_MISSES = 16, 4
-STEPS_PER_ROUND = 5
-"""Of `steps`, for each round of annealing."""
+CLUTTER = 0.1
+"""Needless senders are worth an epoch once they are this share of all."""
 
 
 def improve(
@@ -38,98 +42,164 @@ def improve(
     seed: int,
     reserve: bool = True,
     renew: bool = True,
+    whole_layers: bool = False,
+    spared: frozenset[int] = frozenset(),
 ) -> Plan:
     """A better plan with the same turns and epoch, or `plan` itself. Call it again until it returns that.
 
-    `steps` limits the idle senders looked at, and the annealing for what small steps cannot reach. Most rows
-    change at once only for a floor or, with `renew`, in a worn plan. `reserve` keeps and mends standbys.
+    `reserve` keeps and mends standbys. With `renew`, once nothing else is left to gain, it searches for
+    `steps` for a fresh plan, which changes most rows. `spared` relays lose no layer that they ask for.
     """
-    repaired = repair(mesh, plan, conditions)
+    repaired = repair(mesh, plan, conditions, whole_layers=whole_layers)
     if repaired is not plan:
         return repaired
-    draft = Draft(mesh, plan, conditions, seed)
-    # A higher floor goes first: the controller may refuse a lesser step for changing someone too often.
-    has_floor = draft.asked_floor(draft.heard()) >= draft.floor
-    if steps and has_floor and (raised := _higher_floor(mesh, plan, conditions, 0, seed, reserve)):
-        return raised
-    stepped = _small_step(mesh, draft, steps, Standbys(draft) if reserve else None)
-    if stepped is not plan and draft.asked_floor(draft.heard()) >= draft.floor:
-        return stepped
-    if steps:
-        stepped = _higher_floor(mesh, stepped, conditions, steps, seed, reserve) or stepped
-    if stepped is plan and renew and steps:
-        return renewed(mesh, plan, conditions, steps=steps, seed=seed, reserve=reserve)
-    return stepped
+    draft = Draft(mesh, plan, conditions, seed, whole_layers)
+    step = _Step(draft, reserve, spared)
+    tidied = step.tidy(steps)
+    if step.raise_rates() or tidied or step.rebuild_reserve():
+        return draft.finish()
+    if not (renew and steps):
+        return plan
+    fresh = renewed(mesh, plan, conditions, steps=steps, seed=seed, reserve=reserve, whole_layers=whole_layers)
+    return fresh if step.spares(Draft(mesh, fresh, conditions).heard()) else plan
 
 
-def _small_step(mesh: Mesh, draft: Draft, steps: int, standbys: Standbys | None) -> Plan:
-    floor, draft.most_rows = draft.floor, STEP_ROWS
-    # A layer counts as idle only if nobody in a whole neighbourhood asks, because asks come and go.
-    draft.keep = draft.worth + (mesh.adjacency @ draft.asking.T > 0).T * draft.has_access_point
+class _Step:
+    def __init__(self, draft: Draft, reserve: bool, spared: frozenset[int]) -> None:
+        self.draft, self.standbys = draft, Standbys(draft) if reserve else None
+        self.rank = draft.rank(had := draft.in_tree())
+        self._owed = np.zeros_like(had)
+        self._owed[list(spared)] = np.minimum(had, (draft.asking[1:] > 0).sum(axis=0))[list(spared)]
+        self._heard_anywhere = draft.keep
+        self._asked = draft.keep - draft.counted
+        # Asks come and go, so a layer is still of some use while anybody in the neighbourhood asks for it.
+        self._asked_nearby = self._asked + (draft.mesh.adjacency @ draft.asking.T > 0).T * draft.has_access_point
 
-    def rank(received: Ints) -> list[int]:
-        short = shortfall(draft.worth, received).tolist()
-        gaps = [standbys.gaps(1), standbys.gaps(floor)] if standbys else []
-        return [*short[:floor], *gaps, *short[floor:]]
+    def spares(self, heard: Ints) -> bool:
+        return bool((heard >= self._owed).all())
 
-    before, spare = rank(draft.in_tree()), standbys.can_spare if standbys else always
-    if not grant(draft, floor, draft.worth[floor], Effort(FAILURES, CHAINS, floor, spare)):
-        for layer in range(1, floor + 1):
-            grant(draft, layer, draft.asking[layer], Effort(FAILURES, CHAINS, layer, always, take_rings=True))
-    trim(draft)
-    seed, draft.seed = draft.seed, 0
-    if standbys:
-        protected = max(floor, draft.asked_floor(draft.heard()))
-        standbys.mend(
-            1,
-            Effort(FAILURES, CHAINS, protected, lambda v: draft.level[v] > 1 or spare(v), take_rings=True),
-            STANDBY_MISSES,
+    def tidy(self, misses: int) -> bool:
+        draft = self.draft
+        clutter = max(FAILURES, CLUTTER * np.count_nonzero(draft.level))
+        return self._try(lambda: tidy(draft, self.standbys, misses // 8, draft.seed) >= clutter, gain=False)
+
+    def raise_rates(self) -> bool:
+        """From the base up, brings each layer to those who ask for it, and then widens it."""
+        draft, before = self.draft, self.rank
+        if draft.rank() < self.rank:
+            self._try(lambda: True)
+        # The senders of a high layer bring the lower ones with them, and are fewer than if each came alone.
+        lowest = draft.asked_floor(draft.heard()) + 1
+        any(self._try(partial(self._serve_all, layer)) for layer in range(draft.top, lowest - 1, -1))
+        for layer in range(1, draft.top + 1):
+            if shortfall(draft.asking, draft.heard())[layer - 1]:
+                self._try(partial(self._serve_some, layer))
+            while draft.ladder[layer] < draft.whole[layer] and self._widen(layer):
+                pass
+        return self.rank < before
+
+    def rebuild_reserve(self) -> bool:
+        """Standbys for the base layer; then the floor for those who may yet ask for it, and its rings."""
+        draft, standbys, floor = self.draft, self.standbys, self.draft.floor
+        if not standbys:
+            return False
+        unasked = draft.has_access_point * (np.arange(draft.top + 1) <= floor)[:, None]
+        draft.keep, draft.most_rows, draft.seed = self._asked_nearby + unasked, RESERVE_ROWS, 0
+        protected = draft.asked_floor(draft.heard())
+        buying = Effort(FAILURES, CHAINS, take_idle=True, take_rings=True, take_above=max(protected, floor))
+        gently = Effort(FAILURES, CHAINS)
+
+        def lacks() -> list[int]:
+            return [standbys.gaps(), int(unasked[floor] @ (draft.heard() < floor)), standbys.gaps(floor)]
+
+        def mended(change: Callable[[], object]) -> bool:
+            saved, before, ladder = draft.checkpoint(), lacks(), draft.ladder.copy()
+            change()
+            fit(draft)
+            after = lacks()
+            paid = after[0] < before[0] and draft.asked_floor(draft.heard()) >= protected
+            fair = draft.rank() <= self.rank or (paid and (draft.ladder >= ladder).all())
+            if after < before and fair and self.spares(draft.heard()):
+                self.rank = draft.rank()
+                return True
+            draft.restore(saved)
+            return False
+
+        gaps, short, rings = lacks()
+        return any(
+            [
+                gaps and mended(lambda: self._guard(1, buying, STANDBY_MISSES)),
+                short and mended(lambda: grant(draft, floor, unasked[floor].astype(np.int64), gently)),
+                rings and mended(lambda: self._guard(floor, gently, RING_MISSES)),
+            ]
         )
-        standbys.mend(floor, Effort(FAILURES, CHAINS, protected, never), RING_MISSES)
-    if rank(draft.heard()) >= before:
-        for layer in range(floor + 1, draft.top + 1):
-            _grant_above_floor(mesh, draft, layer, standbys is not None)
-        trim(draft, floor)
-    if rank(draft.heard()) >= before:
-        return draft.plan
-    tidy(draft, standbys, steps, seed)
-    return draft.finish(SHORTCUTS)
 
+    def _try(self, change: Callable[[], bool], gain: bool = True) -> bool:
+        """Keeps a change that succeeds and leaves the rates fairer or, if no `gain` is asked, as fair."""
+        draft, saved = self.draft, self.draft.checkpoint()
+        if change():
+            fit(draft, SHORTCUTS)
+            rank = draft.rank()
+            if (rank < self.rank or (rank == self.rank and not gain)) and self.spares(draft.heard()):
+                self.rank = rank
+                return True
+        draft.restore(saved)
+        return False
 
-def _grant_above_floor(mesh: Mesh, draft: Draft, layer: int, reserve: bool) -> None:
-    """Tries every relay that could find at least half of the slots that it lacks."""
-    leave_free = reserve * draft.slots_for[draft.floor] // 2
-    idle = (draft.level == layer) & (draft.dependants(layer) == 0)
-    held = draft.slots_for[draft.level]
-    loose = held - draft.slots_for[np.minimum(draft.level, layer - idle)]
-    room = draft.air.free + mesh.interference @ loose - leave_free
-    hopeless = np.where(2 * room < draft.slots_for[layer] - held, np.inf, 0.0)
-    viewers = asking(mesh, draft.conditions, draft.conditions.viewers)[layer] * draft.live
-    worth = draft.asking[layer] * (1 + viewers.sum()) + viewers
-    effort = Effort(len(held), QUICK_CHAINS, layer, never if reserve else always, leave_free=leave_free)
-    grant(draft, layer, worth, effort, hopeless)
-
-
-def _higher_floor(
-    mesh: Mesh, plan: Plan, conditions: Conditions, steps: int, seed: int, reserve: bool
-) -> Plan | None:
-    """Brings the lowest layer that anyone lacks to all, whatever that costs above it, or to none.
-
-    With no `steps` it tries only local changes.
-    """
-    draft = Draft(mesh, plan, conditions, seed)
-    layer = draft.asked_floor(draft.heard()) + 1
-    if layer > draft.top:
-        return None
-    if layer > draft.floor and not within_reach(mesh, conditions.down_links, layer):
-        return None
-    # A new floor must reach those who do not ask as well, or the next change of asks would undo it.
-    worth = draft.asking[layer if layer <= draft.floor else 0]
-    draft.floor, draft.worth[layer] = layer, np.maximum(draft.worth[layer], worth)
-    if grant(draft, layer, worth, Effort(2 * FAILURES, CHAINS, layer, always, take_rings=True)):
+    def _serve_all(self, layer: int) -> bool:
+        draft = self.draft
+        draft.keep, worth = self._asked_nearby, draft.asking[layer]
+        effort = Effort(FAILURES, CHAINS, True, True, layer + 1, not self.standbys, layer)
+        if not grant(draft, layer, worth, effort):
+            draft.keep = self._asked
+            if not grant(draft, layer, worth, effort._replace(thin_from=layer, take_standbys=True)):
+                return False
         trim(draft)
-        return draft.finish(SHORTCUTS)
-    if not steps:
-        return None
-    new = replan(mesh, plan, conditions, layer, rounds=steps // STEPS_PER_ROUND, seed=seed, reserve=reserve)
-    return new and with_dormant_rows(mesh, new, conditions)
+        return True
+
+    def _serve_some(self, layer: int) -> bool:
+        """Nothing is left to chance, so that a raise is granted at the first attempt or stays refused."""
+        draft, viewers = self.draft, self.draft.viewers[layer]
+        seed, draft.seed, draft.keep = draft.seed, 0, self._asked
+        worth = draft.asking[layer] * (1 + viewers.sum()) + viewers
+        grant(draft, layer, worth, Effort(MOST_FAILURES, 2, True, True, layer, not self.standbys, layer))
+        trim(draft)
+        draft.seed = seed
+        return True
+
+    def _widen(self, layer: int) -> bool:
+        """Gives the layer one more slot. Standbys give way only to a slot that most senders have had."""
+        draft = self.draft
+        senders = draft.live & (draft.level >= layer)
+        if not senders.any():
+            return False
+        had = np.median(draft.old.air.count[senders, layer]) > draft.ladder[layer]
+        effort = Effort(0, WIDENING_CHAINS, True, True, layer + 1, had or not self.standbys, layer)
+
+        def widen() -> bool:
+            draft.resize(layer, draft.ladder[layer] + 1)
+            lacking = np.flatnonzero(senders & (draft.air.count[:, layer] < draft.air.need[:, layer]))
+            crowded_first = lacking[np.argsort(draft.air.free[lacking], kind="stable")]
+            return all(make_room(draft, relay, np.array([relay]), layer, effort) for relay in crowded_first.tolist())
+
+        for draft.keep in (self._heard_anywhere, self._asked_nearby):
+            if self._try(widen):
+                return True
+        return False
+
+    def _guard(self, layer: int, effort: Effort, misses: int) -> None:
+        """Adds senders, for the worst failures first, until `misses` of them have found no room."""
+        draft, standbys = self.draft, Standbys(self.draft)
+        effort, everyone = effort._replace(tolerated=standbys.tolerated(layer)), draft.counted.astype(np.int64)
+        tried: set[frozenset[Link]] = set()
+        while misses and not draft.is_full():
+            failure = next((links for links in standbys.failures(layer) if links not in tried), None)
+            if failure is None:
+                return
+            tried.add(failure)
+            left, checkpoint = without(draft.links, failure), draft.checkpoint()
+            at_risk = flood(left, everyone, 1) * everyone * (draft.heard() >= layer)
+            if not grant(draft, layer, at_risk, effort, links=left):
+                misses -= 1
+                if layer > 1:  # Half a ring guards nobody.
+                    draft.restore(checkpoint)

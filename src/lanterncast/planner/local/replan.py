@@ -1,58 +1,51 @@
-"""The last resort when local changes cannot win a floor back: a new plan with the old one's control turns."""
+"""The last resort when local changes do not suffice: a new plan with the old one's control turns."""
 
-from functools import lru_cache
-
-import numpy as np
 from msgspec.structs import replace
 
-from lanterncast.model.mesh import Link, Mesh
+from lanterncast.model.errors import UserError
+from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions, Plan
-from lanterncast.planner.crowds import CrowdPool
-from lanterncast.planner.graphs import new_dice
-from lanterncast.planner.search import baselines
-from lanterncast.planner.search.budget import Budget
-from lanterncast.planner.search.cover import cover
-from lanterncast.planner.search.ordering import to_plan
-from lanterncast.planner.search.problem import Problem
-from lanterncast.planner.search.stages import Stages
+from lanterncast.model.world import USABLE_LOSS
+from lanterncast.planner.local.draft import Draft
+from lanterncast.planner.local.grant import grant
+from lanterncast.planner.local.headroom import fit
+from lanterncast.planner.local.room import Effort
+from lanterncast.planner.search.first_plan import find_plan
 from lanterncast.planner.turns import Turns
 
-WITHIN_REACH = 1.2
-"""A search seldom finds room for a floor if the greedy backbone needs more than this many frames."""
-CROWDS_TRIED = 8
-
-
-@lru_cache(maxsize=4)
-def within_reach(mesh: Mesh, down_links: frozenset[Link], floor: int) -> bool:
-    """A guess at whether everyone could have `floor`. It ignores the running plan, which may be worn."""
-    size, conditions = len(mesh.relays), replace(Conditions.of(mesh), down_links=down_links)
-    problem = Problem.of(mesh, conditions, Turns(1, ((),) * size))
-    load = np.isin(np.arange(size), baselines.greedy_backbone(problem)) * problem.weight[floor]
-    busiest = np.zeros(size, bool)
-    busiest[np.argsort(-(mesh.interference @ load) * (load > 0), kind="stable")[:CROWDS_TRIED]] = True
-    room = np.full(size, int(WITHIN_REACH * mesh.radio.slots))
-    return not len(CrowdPool(problem.clash).refresh(load, room, busiest, 0, new_dice(0)).excess)
+DORMANT_EFFORT = Effort(failures=16, chains=6)
 
 
 def replan(
-    mesh: Mesh, plan: Plan, conditions: Conditions, floor: int, *, rounds: int, seed: int, reserve: bool
+    mesh: Mesh,
+    plan: Plan,
+    conditions: Conditions,
+    *,
+    steps: int,
+    reserve: bool,
+    whole_layers: bool,
+    seed: int = 0,
 ) -> Plan | None:
-    """A plan that gives `floor` layers to every access point, if so many rounds of annealing find one.
-
-    Asked for or not, so that a change of asks cannot call for another. Most rows change.
-    """
-    problem, dice = Problem.of(mesh, conditions, Turns.of(plan)), new_dice(seed)
-    start, _ = baselines.schedule_floor(problem, baselines.greedy_backbone(problem), dice)
-    needs = np.where(problem.asking[:, 0] > 0, floor, problem.joined)
-    found = cover(start, needs, problem.barred, dice, np.arange(rounds) / max(rounds, 1))
-    if found is None:
+    """None if the search finds no room for the base layer. Most rows change."""
+    unusable = {pair for pair, loss in conditions.losses if loss > USABLE_LOSS}
+    usable = replace(conditions, down_links=conditions.down_links | unusable)
+    try:
+        fresh = find_plan(
+            mesh, usable, steps=steps, seed=seed, reserve=reserve, turns=Turns.of(plan), whole_layers=whole_layers
+        )
+    except UserError:
         return None
-    stages = Stages(
-        found, floor, Budget(len(plan.rows), None, rounds, lambda spent: None, patient=False), [dice]
-    )
-    stages.raise_floor()
-    if reserve:
-        stages.spend_on_reserve()
-    else:
-        stages.spend_on_layers()
-    return Plan(plan.epoch, plan.cycle_frames, to_plan(stages.best, ordered=True).rows)
+    return with_dormant_rows(mesh, replace(fresh, epoch=plan.epoch), conditions, whole_layers)
+
+
+def with_dormant_rows(mesh: Mesh, plan: Plan, conditions: Conditions, whole_layers: bool) -> Plan:
+    """Lays the base layer through the relays that are cut off now, so that they relight by themselves."""
+    draft = Draft(mesh, plan, conditions, whole_layers=whole_layers)
+    cut_off = ~draft.counted & (draft.heard() == 0)
+    if not cut_off.any():
+        return plan
+    draft.pinned = draft.level > 0
+    grant(draft, 1, cut_off.astype(int), DORMANT_EFFORT, links=draft.all_links)
+    draft.pinned = cut_off
+    fit(draft)
+    return draft.finish()

@@ -12,15 +12,12 @@ from lanterncast.model.mesh import Link, link
 from lanterncast.planner.graphs import Flags, Ints
 from lanterncast.planner.local.dependence import dependants, sole_senders
 from lanterncast.planner.local.draft import Draft
-from lanterncast.planner.local.grant import Effort, grant
-from lanterncast.planner.local.reach import flood
-from lanterncast.planner.local.table import without
 from lanterncast.planner.search.reserve import ring_tolerance
 
 
 class Standbys:
     def __init__(self, draft: Draft) -> None:
-        self._draft, self._each = draft, draft.live.astype(np.int64)
+        self._draft, self._each = draft, draft.counted.astype(np.int64)
 
     @cached_property
     def _cut_off_anyway(self) -> Ints:
@@ -28,38 +25,24 @@ class Standbys:
 
     @cached_property
     def _has_other_link(self) -> Flags:
-        return sole_senders(self._draft.links, self._draft.live, self._draft.live) < 0
+        return (sole_senders(self._draft.links, self._draft.live, self._draft.live) < 0) & self._draft.counted
 
     def gaps(self, layer: int = 1) -> int:
         """Summed over all single failures: the relays that would lose the layer but still have a path."""
         return int(self._cut_off(layer).sum() + (layer == 1 and (self._weak_links() >= 0).sum()))
 
-    def can_spare(self, relay: int) -> bool:
-        """Whether the reserve is as good without the highest layer of this sender."""
-        level, layer = self._draft.level, int(self._draft.level[relay])
-        before = self.gaps(layer)
-        level[relay] -= 1
-        after = self.gaps(layer)
-        level[relay] += 1
-        return after <= before
+    def needless(self, senders: list[int]) -> Iterator[int]:
+        """Those of these senders of the base layer alone without which it is as well guarded."""
+        level, before = self._draft.level, self.gaps()
+        for relay in senders:
+            level[relay] = 0
+            after = self.gaps()
+            level[relay] = 1
+            if after <= before:
+                yield relay
 
-    def mend(self, layer: int, effort: Effort, misses: int) -> None:
-        """Adds senders, for the worst failures first, until `misses` of them have found no room."""
-        draft, effort = self._draft, effort._replace(tolerated=self._tolerated(layer))
-        tried: set[frozenset[Link]] = set()
-        while misses and not draft.is_full():
-            failure = next((links for links in self._failures(layer) if links not in tried), None)
-            if failure is None:
-                return
-            tried.add(failure)
-            left, checkpoint = without(draft.links, failure), draft.checkpoint()
-            at_risk = flood(left, self._each, 1) * self._each * (draft.heard() >= layer)
-            if not grant(draft, layer, at_risk, effort, links=left):
-                misses -= 1
-                if layer > 1:  # Half a ring guards nobody.
-                    draft.restore(checkpoint)
-
-    def _failures(self, layer: int) -> Iterator[frozenset[Link]]:
+    def failures(self, layer: int) -> Iterator[frozenset[Link]]:
+        """The links that go down in each single failure that is not guarded against, the worst first."""
         cut_off, (start, to, _) = self._cut_off(layer), self._draft.links
         for relay in np.argsort(-cut_off, kind="stable")[: np.count_nonzero(cut_off)].tolist():
             yield frozenset(link(relay, other) for other in to[start[relay] : start[relay + 1]].tolist())
@@ -67,14 +50,14 @@ class Standbys:
             weak = self._weak_links()
             yield from (frozenset({link(v, int(weak[v]))}) for v in np.flatnonzero(weak >= 0).tolist())
 
-    def _tolerated(self, layer: int) -> int:
+    def tolerated(self, layer: int) -> int:
         return 0 if layer == 1 else ring_tolerance(int(self._each.sum()))
 
     def _cut_off(self, layer: int) -> Ints:
         """For each sender, the relays that its failure would needlessly cut off, if that is too many."""
         draft = self._draft
         cut_off = dependants(draft.links, draft.level >= layer, draft.live, self._each) - self._cut_off_anyway
-        return np.where(cut_off > self._tolerated(layer), cut_off, 0)
+        return np.where(cut_off > self.tolerated(layer), cut_off, 0)
 
     def _weak_links(self) -> Ints:
         """For each relay whose base layer needlessly hangs by one link, the far end; else -1."""

@@ -49,15 +49,7 @@ def table_of(mesh: Mesh, rows: tuple[Row, ...]) -> Table:
 
 
 def copy_of(air: Airtime) -> Airtime:
-    return Airtime(
-        air.start,
-        air.to,
-        air.layer.copy(),
-        air.blocked.copy(),
-        air.free.copy(),
-        air.held.copy(),
-        air.touched.copy(),
-    )
+    return Airtime._make([air.start, air.to, *(array.copy() for array in air[2:])])
 
 
 def links_of(mesh: Mesh) -> Links:
@@ -96,7 +88,6 @@ def _turns_only(mesh: Mesh, rows: tuple[Row, ...]) -> Table:
         own = np.isin(np.arange(size), turns[turns[:, 1] == slot, 0])
         blocked[own | mesh.interference @ own, slot] = TURN
     free, nothing = (blocked == 0).sum(axis=1), np.zeros(size, np.int64)
-    air = Airtime(
-        start, to, np.zeros((size, slots), np.uint8), blocked, free, nothing, np.zeros(size, np.bool_)
-    )
+    layer, by_layer = np.zeros((size, slots), np.uint8), np.zeros((size, len(mesh.layers) + 1), np.int64)
+    air = Airtime(start, to, layer, blocked, free, nothing, by_layer, by_layer, np.zeros(size, np.bool_))
     return Table(tuple(Row(turns=row.turns) for row in rows), nothing - 1, nothing, air)

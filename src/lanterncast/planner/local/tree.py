@@ -5,11 +5,14 @@ import heapq
 import numpy as np
 
 from lanterncast.model.native import native
-from lanterncast.planner.graphs import Flags, Ints
+from lanterncast.planner.graphs import Flags, Floats, Ints
 from lanterncast.planner.local.reach import Links
 
 LEAST_SHORTCUT = 4
 """Hops that a new parent must save to be worth a changed row."""
+
+LEAST_LOSS_SAVED = 0.02
+"""A better link is worth a changed row if it halves the loss and saves this much more."""
 
 
 @native
@@ -32,7 +35,9 @@ def walk_down(links: Links, parent: Ints, level: Ints, top: int) -> tuple[Ints, 
 
 
 @native
-def attach(links: Links, parent: Ints, level: Ints, needs: Ints, turn: Ints, attached: Flags) -> None:
+def attach(
+    links: Links, loss: Floats, parent: Ints, level: Ints, needs: Ints, turn: Ints, attached: Flags
+) -> None:
     """Gives each relay with `needs` above 0 an attached parent that sends so many layers.
 
     A branch follows its root without a change. When no branch can, the neighbour of the attached part with
@@ -46,10 +51,10 @@ def attach(links: Links, parent: Ints, level: Ints, needs: Ints, turn: Ints, att
             relay = heapq.heappop(waiting)[1]
             if attached[relay]:
                 continue
-            best = -1
-            for other in links.to[links.start[relay] : links.start[relay + 1]]:
-                if attached[other] and (best < 0 or level[other] > level[best]):
-                    best = other
+            best, merit = -1, -1.0
+            for edge in range(links.start[relay], links.start[relay + 1]):
+                if attached[links.to[edge]] and level[links.to[edge]] - loss[edge] > merit:
+                    best, merit = links.to[edge], level[links.to[edge]] - loss[edge]
             parent[relay], attached[relay] = best, True
             fresh.append(relay)
         sender = fresh.pop()
@@ -65,16 +70,50 @@ def attach(links: Links, parent: Ints, level: Ints, needs: Ints, turn: Ints, att
 
 
 @native
-def straighten(links: Links, parent: Ints, level: Ints, top: int, moves: int) -> None:
+def straighten(links: Links, loss: Floats, parent: Ints, level: Ints, top: int, moves: int) -> None:
     """Moves up to `moves` senders to a parent much nearer a gateway, undoing the detours of past repairs."""
     for _ in range(moves):
         gets, depth = walk_down(links, parent, level, top)
         mover, to, most = -1, -1, LEAST_SHORTCUT - 1
         for relay in np.flatnonzero(level * depth):
-            for other in links.to[links.start[relay] : links.start[relay + 1]]:
+            bearable = _loss_above(links, loss, parent, relay) + LEAST_LOSS_SAVED
+            for edge in range(links.start[relay], links.start[relay + 1]):
+                other = links.to[edge]
                 saved = depth[relay] - depth[other] - 1
-                if saved > most and min(gets[other], level[other]) >= gets[relay]:
+                if saved > most and min(gets[other], level[other]) >= gets[relay] and loss[edge] <= bearable:
                     mover, to, most = int(relay), other, saved
         if mover < 0:
             return
         parent[mover] = to
+
+
+@native
+def prefer_good_links(links: Links, loss: Floats, parent: Ints, level: Ints, top: int) -> None:
+    """Moves each relay that can have as many layers over a much better link."""
+    gets, depth = walk_down(links, parent, level, top)
+    moved = True
+    while moved:
+        moved = False
+        for relay in np.flatnonzero(depth):
+            best = (_loss_above(links, loss, parent, relay) - LEAST_LOSS_SAVED) / 2
+            for edge in range(links.start[relay], links.start[relay + 1]):
+                other = links.to[edge]
+                offers = loss[edge] < best and min(gets[other], level[other]) >= gets[relay]
+                if offers and not is_below(parent, other, relay):
+                    parent[relay], best, moved = other, loss[edge], True
+
+
+@native
+def is_below(parent: Ints, relay: int, above: int) -> bool:
+    """`relay` must lead back to a gateway."""
+    while relay >= 0 and relay != above:
+        relay = parent[relay]
+    return relay >= 0
+
+
+@native
+def _loss_above(links: Links, loss: Floats, parent: Ints, relay: int) -> float:
+    for edge in range(links.start[relay], links.start[relay + 1]):
+        if links.to[edge] == parent[relay]:
+            return float(loss[edge])
+    return 1.0

@@ -1,0 +1,123 @@
+"""What lossy links mean for a plan: which links it may use, and the slots that each sender needs.
+
+Lost packets are made good by coded ones, each of which mends a different loss at every listener. So a sender
+pays for its worst listener, and hardly for their number.
+"""
+
+from functools import lru_cache
+from typing import NamedTuple
+
+import numpy as np
+from scipy import sparse
+from scipy.sparse.csgraph import minimum_spanning_tree
+
+from lanterncast.model.mesh import Link, Losses, Mesh
+from lanterncast.model.native import native
+from lanterncast.model.plan import Conditions
+from lanterncast.model.world import USABLE_LOSS
+from lanterncast.planner.graphs import Flags, Floats, Ints
+from lanterncast.planner.local.reach import Links, flood
+from lanterncast.planner.local.table import links_of
+from lanterncast.planner.local.tree import is_below, walk_down
+
+VIDEO_SHARE = 0.88
+"""Of a layer's slots, what video fills for long enough to matter."""
+BLOCK_PACKETS = 24
+"""About as many packets as are repaired together."""
+DOUBT = 1.25
+"""Slots are given, and a ladder is widened, for this many times the loss, so that noise undoes neither."""
+
+
+def slots_needed(slots: Ints, loss: Floats, listeners: Floats) -> Ints:
+    """For a layer of `slots`, sent to so many listeners who each miss a share `loss` of the packets.
+
+    The unluckiest of m listeners misses about sqrt(2 ln m) standard deviations more than the mean.
+    """
+    worst = loss + np.sqrt(2 * np.log(np.maximum(listeners, 1)) * loss * (1 - loss) / BLOCK_PACKETS)
+    return np.maximum(slots, np.ceil(slots * VIDEO_SHARE / (1 - worst)).astype(np.int64))
+
+
+class Network(NamedTuple):
+    links: Links
+    """Those that are usable, and the fewest others that join every relay which can be joined."""
+    loss: Floats
+    """For each entry of `links.to`."""
+    live: Flags
+    """Relays that `links` join to a gateway."""
+    faint: Flags
+    """Those of them that lie beyond a link which is not usable."""
+
+
+def network_of(mesh: Mesh, conditions: Conditions, parent: Ints) -> Network:
+    """Among links that are not usable it prefers those to a `parent`, so that noise moves nobody."""
+    every = links_of(mesh)
+    near = np.repeat(np.arange(len(parent)), np.diff(every.start))
+    loss = _loss_by_edge(mesh, conditions.losses).copy()
+    loss[_edges(mesh, list(conditions.down_links))] = 1
+
+    def over(used: Flags) -> tuple[Links, Flags]:
+        links = Links(np.concatenate([[0], np.cumsum(used)])[every.start], every.to[used], every.gateways)
+        return links, flood(links, np.ones_like(parent), 1) > 0
+
+    used = loss <= USABLE_LOSS
+    links, clear = over(used)
+    joined = clear
+    if ((loss < 1) & clear[near] & ~clear[every.to]).any():
+        in_use = (parent[near] == every.to) | (parent[every.to] == near)
+        used |= _spanning(every, near, np.where(loss < 1, 1 + ~used * (1 + loss / DOUBT**in_use), 0))
+        links, joined = over(used)
+    return Network(links, loss[used], joined & (np.diff(links.start) > 0), joined & ~clear)
+
+
+@native
+def burdens(
+    links: Links, loss: Floats, parent: Ints, level: Ints, wanted: Ints, top: int
+) -> tuple[Floats, Floats]:
+    """By sender and layer: the loss of its worst child, and how many such children all of them amount to.
+
+    A child takes packets from any neighbour that does not get them through it, so it misses only those that
+    all of these lose. It counts for the `wanted` layers, and for those that it sends.
+    """
+    gets, depth = walk_down(links, parent, level, top)
+    worst, total = np.zeros((len(level), top + 1)), np.zeros((len(level), top + 1))
+    misses = np.ones(top + 1)
+    for child in np.flatnonzero(depth * wanted):
+        misses[:] = 1
+        for edge in range(links.start[child], links.start[child + 1]):
+            other = links.to[edge]
+            if level[other] and not (level[child] and is_below(parent, other, child)):
+                misses[: min(gets[other], level[other]) + 1] *= loss[edge]
+        for layer in range(1, min(gets[child], max(wanted[child], level[child])) + 1):
+            worst[parent[child], layer] = max(worst[parent[child], layer], misses[layer])
+            total[parent[child], layer] += misses[layer]
+    return worst, total / np.maximum(worst, 1e-9)
+
+
+@lru_cache(maxsize=2)
+def _loss_by_edge(mesh: Mesh, losses: Losses) -> Floats:
+    loss = np.zeros(mesh.adjacency.nnz)
+    loss[_edges(mesh, [pair for pair, _ in losses])] = [rate for _, rate in losses]
+    return loss
+
+
+def _edges(mesh: Mesh, pairs: list[Link]) -> Ints:
+    """Where these links stand in the mesh's adjacency: a row for each direction."""
+    a, b = np.array(pairs, np.int64).reshape(-1, 2).T
+    size = len(mesh.relays)
+    return np.searchsorted(_edge_keys(mesh), [a * size + b, b * size + a])
+
+
+@lru_cache(maxsize=2)
+def _edge_keys(mesh: Mesh) -> Ints:
+    size, links = len(mesh.relays), links_of(mesh)
+    return np.asarray(np.repeat(np.arange(size), np.diff(links.start)) * size + links.to)
+
+
+def _spanning(links: Links, near: Ints, weight: Floats) -> Flags:
+    """The edges of the lightest forest in which all gateways count as one relay. Weight 0 is no edge."""
+    root = len(links.start) - 1
+    ends = np.append(near, links.gateways), np.append(links.to, np.full_like(links.gateways, root))
+    graph = sparse.csr_array((np.append(weight, np.full(len(links.gateways), 0.5)), ends), (root + 1,) * 2)
+    graph.eliminate_zeros()
+    forest = sparse.csr_array(minimum_spanning_tree(graph))
+    return np.asarray((forest + forest.T)[near, links.to] > 0)

@@ -1,0 +1,82 @@
+"""Room for one sender's slots: what gives way, and in which order, when too few are free."""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import numpy as np
+
+from lanterncast.planner.graphs import Flags, Ints
+from lanterncast.planner.local.dependence import needless
+from lanterncast.planner.local.draft import Draft
+from lanterncast.planner.local.standbys import Standbys
+
+NO_LAYER = 1 << 10
+
+
+class Effort(NamedTuple):
+    """Free and spare slots, and those of dead relays and of idle layers above the floor, are always taken."""
+
+    failures: int
+    """Paths that may prove too crowded before the search gives up."""
+    chains: int
+    """Tries at moving other relays' slots, for each slot that is not free."""
+    take_idle: bool = False
+    """Whether to take from senders that nobody depends on, unless they are standbys."""
+    take_rings: bool = False
+    """Whether to look for those beyond the ones that their neighbourhood shows to be needless."""
+    thin_from: int = NO_LAYER
+    """This layer and those above it may be thinned."""
+    take_standbys: bool = False
+    take_above: int = NO_LAYER
+    """Layers above this may be taken from relays that use them."""
+    tolerated: int = 0
+    """Worth that may be left unserved."""
+
+
+def make_room(draft: Draft, relay: int, path: Ints, layer: int, effort: Effort) -> bool:
+    """Finds `relay` its slots for the sake of `layer`, taking a layer from any but `path`."""
+    while not draft.find_slots(relay, effort.chains):
+        if not _give_way(draft, relay, path, max(layer, effort.take_above), effort):
+            return False
+    return True
+
+
+def _give_way(draft: Draft, relay: int, path: Ints, protected: int, effort: Effort) -> bool:
+    """Makes the concession that will be missed least, in the order of `Effort`'s fields."""
+    around = draft.interferers(relay)
+    highest = int(max(draft.level[around].max(initial=0), draft.level[relay]))
+    around = around[draft.level[around] > draft.pinned[around]]
+    around = around[(around[:, None] != path).all(axis=1)]
+    level = draft.level[around]
+    freed = 0.5 + ((draft.air.layer[around] == level[:, None]) & (draft.air.blocked[relay] == 1)).sum(axis=1)
+    dead, idle = ~draft.live[around], needless(draft.links, draft.level, draft.keep, around)
+
+    def best(group: Flags) -> list[int]:
+        return list(around[group][np.argsort(-freed[group], kind="stable")].tolist())
+
+    def unused(layer: int) -> Flags:
+        return np.asarray((level == layer) & (draft.dependants(layer)[around] == 0))
+
+    def painless() -> Iterator[int]:
+        yield from best(dead | (idle & (level > (1 if effort.take_idle else draft.floor))))
+        if effort.take_rings:
+            for layer in sorted(set(level[level > 1].tolist()), reverse=True):
+                yield from best(unused(layer))
+        if effort.take_idle and (standbys := best(idle & (level == 1))):
+            yield from Standbys(draft).needless(standbys)
+
+    def painful() -> Iterator[int]:
+        if effort.take_standbys:
+            yield from best(idle & (level == 1))
+            yield from best(unused(1))
+        if (most := int(level.max(initial=0))) > protected:
+            harm = np.where(level == most, 1 + draft.dependants(most)[around], np.inf)
+            yield int(around[(harm / freed).argmin()])
+
+    victim = next(painless(), None)
+    if victim is None and draft.thin(effort.thin_from, highest):
+        return True
+    if victim is None and (victim := next(painful(), None)) is None:
+        return False
+    draft.cut(np.array([victim]), int(draft.level[victim]) - 1)
+    return True

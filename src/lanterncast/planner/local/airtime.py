@@ -109,19 +109,21 @@ def _displace(air: Airtime, relay: int, layer: int, moves: int, dice: Ints) -> b
     """Takes a slot, then finds others for those who held it, and so on. Undoes it all unless all fit."""
     homeless = [(relay, layer)]
     log = [(relay, 0, 0)][:0]
-    changed = [relay]
+    changed = [homeless[0][0]]
     for move in range(moves):
         relay, layer = homeless.pop()
         slot = _tightest_free_slot(air, relay) if air.free[relay] else _easiest_slot(air, relay, log, dice)
         if slot < 0:
             break
         for other in air.to[air.start[relay] : air.start[relay + 1]]:
-            if lost := int(air.layer[other, slot]):
+            if air.layer[other, slot]:
+                lost = int(air.layer[other, slot])
                 log.append((other, slot, lost))
                 put(air, other, slot, 0)
                 if air.count[other, lost] < air.need[other, lost]:
                     changed.append(other)
-                    if (spare := _spare_slot(air, other, slot)) < 0:
+                    spare = _spare_slot(air, other, slot)
+                    if spare < 0:
                         homeless.append((other, lost))
                     else:
                         log.append((other, spare, int(air.layer[other, spare])))
@@ -129,8 +131,8 @@ def _displace(air: Airtime, relay: int, layer: int, moves: int, dice: Ints) -> b
         log.append((relay, slot, 0))
         put(air, relay, slot, layer)
         if not homeless:
-            for relay in changed:
-                air.touched[relay] = True
+            for other in changed:
+                air.touched[other] = True
             return True
         if len(homeless) >= moves - move:
             break

@@ -80,7 +80,9 @@ class Figures(defaultdict):
     def settle(self, mesh: Mesh, plans: list[Plan], conditions: Conditions) -> Plan:
         """Appends each improvement to `plans`."""
         for seed in range(MOST_IMPROVEMENTS):
-            after = self.timed("improve", improve, mesh, plans[-1], conditions, steps=STEPS, seed=seed, renew=False)
+            after = self.timed(
+                "improve", improve, mesh, plans[-1], conditions, steps=STEPS, seed=seed, renew=False
+            )
             if after is plans[-1]:
                 break
             plans.append(after)
@@ -133,7 +135,9 @@ def fallbacks(mesh: Mesh, plan: Plan, count: int) -> None:
             during = figures.timed("fallback", fallback, mesh, plan, calm, inside)
             figures["rows"].append(changed(mesh, plan, during))
             figures["Mbps"].append(score(mesh, during).floor_mbps)
-            figures["left silent"].append(sum(len(mesh.neighbours[v]) > 1 and not during.rows[v].slots for v in inside))
+            figures["left silent"].append(
+                sum(len(mesh.neighbours[v]) > 1 and not during.rows[v].slots for v in inside)
+            )
             lifted = figures.timed("lifting", repair, mesh, during, calm)
             figures["Mbps, lifted"].append(score(mesh, lifted).floor_mbps)
             after = figures.settle(mesh, [during, lifted], calm)
@@ -163,7 +167,9 @@ def night(mesh: Mesh, plan: Plan, count: int) -> None:
 
 def describe(name: str, mesh: Mesh, plan: Plan) -> None:
     now = score(mesh, plan)
-    print(f"{name}: {now.floor_mbps} Mbps, ladder {now.ladder}, {now.senders} senders, {now.base_wraps} wraps")
+    print(
+        f"{name}: {now.floor_mbps} Mbps, ladder {now.ladder}, {now.senders} senders, {now.base_wraps} wraps"
+    )
 
 
 def main() -> None:
@@ -177,7 +183,11 @@ def main() -> None:
     parser.add_argument("--failures", type=int, default=200)
     parser.add_argument("--only", default=",".join(PARTS), help=f"any of {', '.join(PARTS)}")
     args = parser.parse_args()
-    mesh = generate_city(args.relays, args.seed, args.shape, args.gateways) if args.shape else load_mesh(args.mesh)
+    mesh = (
+        generate_city(args.relays, args.seed, args.shape, args.gateways)
+        if args.shape
+        else load_mesh(args.mesh)
+    )
     plan = load_plan(args.plan, mesh) if args.plan else find_plan(mesh, steps=STEPS, whole_layers=False)
     warm_up()
     collect_rarely()  # As a controller does.

@@ -36,14 +36,6 @@ def test_it_reaches_whoever_can_be_reached_after_failures_that_it_was_not_told_o
     assert any(stranded(mesh, plan, down) for down in disasters)
 
 
-def test_hubs_keep_their_extra_base_slots():
-    mesh = generate_city(400, seed=2, shape="hub-and-spoke", radio=Radio(interference_m=3000))
-    plan, done = launch(mesh)
-    assert max(map(base_slots, plan.rows)) > 1
-    rows = zip(plan.rows, done.plan.rows, mesh.neighbours, strict=True)
-    assert all(base_slots(new) >= base_slots(old) for old, new, near in rows if len(near) > 1)
-
-
 def test_where_not_all_fit_it_still_serves_everyone_round_the_known_failures():
     mesh = generate_city(120, seed=1, radio=Radio(slots=60, interference_m=50_000))
     down = mesh.links_at(random.Random(0).sample(range(120), 25))

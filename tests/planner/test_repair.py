@@ -5,7 +5,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from benchmarks.repair import links_at, senders
+from benchmarks.repair import senders
 from lanterncast.maps.generate import SHAPES, generate_city
 from lanterncast.model.errors import UserError
 from lanterncast.model.plan import Conditions, Plan, Row
@@ -27,7 +27,7 @@ def planned(mesh, rows):
 
 
 def down(mesh, relays=(), links=()):
-    return replace(Conditions.of(mesh), down_links=links_at(mesh, relays) | frozenset(links))
+    return replace(Conditions.of(mesh), down_links=mesh.links_at(relays) | frozenset(links))
 
 
 def changed(before, after):

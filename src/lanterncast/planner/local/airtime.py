@@ -36,7 +36,7 @@ class Airtime(NamedTuple):
     """For each relay, the slots that are not blocked."""
     held: Ints
     """For each relay, the slots in which it sends."""
-    count: Ints
+    holds: Ints
     """The same by relay and layer."""
     need: Ints
     """By relay and layer: the slots that it must hold if it sends the layer."""
@@ -52,8 +52,8 @@ def slots_of(air: Airtime, relay: int, layers: int) -> Slots:
 def put(air: Airtime, relay: int, slot: int, layer: int) -> None:
     """Makes `relay` send `layer` in `slot`, or nothing if that is 0."""
     change = int(layer > 0) - int(air.layer[relay, slot] > 0)
-    air.count[relay, air.layer[relay, slot]] -= air.layer[relay, slot] > 0
-    air.count[relay, layer] += layer > 0
+    air.holds[relay, air.layer[relay, slot]] -= air.layer[relay, slot] > 0
+    air.holds[relay, layer] += layer > 0
     air.layer[relay, slot] = layer
     if change:
         air.held[relay] += change
@@ -79,7 +79,7 @@ def give_back(air: Airtime, old: Airtime, relays: Ints, level: Ints) -> None:
     """Returns to each relay, for its first `level` layers, the old slots that it lost and nobody uses."""
     for relay in relays:
         for slot, layer in enumerate(old.layer[relay]):
-            lost = 0 < layer <= level[relay] and air.count[relay, layer] < old.count[relay, layer]
+            lost = 0 < layer <= level[relay] and air.holds[relay, layer] < old.holds[relay, layer]
             if lost and not air.blocked[relay, slot]:
                 put(air, relay, slot, int(layer))
 
@@ -92,7 +92,7 @@ def fill(air: Airtime, relay: int, layers: int, chains: int, dice: Ints) -> bool
     """
     for layer in range(1, layers + 1):
         tries = 0
-        while air.count[relay, layer] < air.need[relay, layer]:
+        while air.holds[relay, layer] < air.need[relay, layer]:
             spare = _spare_slot(air, relay, 0)
             if spare >= 0 and not air.free[relay]:
                 put(air, relay, spare, layer)
@@ -120,7 +120,7 @@ def _displace(air: Airtime, relay: int, layer: int, moves: int, dice: Ints) -> b
                 lost = int(air.layer[other, slot])
                 log.append((other, slot, lost))
                 put(air, other, slot, 0)
-                if air.count[other, lost] < air.need[other, lost]:
+                if air.holds[other, lost] < air.need[other, lost]:
                     changed.append(other)
                     spare = _spare_slot(air, other, slot)
                     if spare < 0:
@@ -147,8 +147,8 @@ def _spare_slot(air: Airtime, relay: int, start: int) -> int:
     frame = air.layer.shape[1]
     for step in range(frame):
         layer = air.layer[relay, (start + step) % frame]
-        if layer and air.count[relay, layer] > air.need[relay, layer]:
-            return (start + step) % frame
+        if layer and air.holds[relay, layer] > air.need[relay, layer]:
+            return int((start + step) % frame)
     return -1
 
 
@@ -171,15 +171,15 @@ def _tightest_free_slot(air: Airtime, relay: int) -> int:
 def _easiest_slot(air: Airtime, relay: int, log: list[tuple[int, int, int]], dice: Ints) -> int:
     """A slot whose holders are few, can spare it or move, and are changed already; none just fought over."""
     layer, blocked = air.layer, air.blocked
-    price, each = np.zeros(layer.shape[1], np.int32), np.zeros(air.count.shape[1], np.int32)
+    price, each = np.zeros(layer.shape[1], np.int32), np.zeros(air.holds.shape[1], np.int32)
     for other in air.to[air.start[relay] : air.start[relay + 1]]:
         if air.held[other]:
             spares = False
             for sent in range(1, len(each)):
-                spares |= air.count[other, sent] > air.need[other, sent]
+                spares |= air.holds[other, sent] > air.need[other, sent]
             moving = (1 if spares else 4 if air.free[other] else 16) + (0 if air.touched[other] else 4)
             for sent in range(1, len(each)):
-                each[sent] = 1 if air.count[other, sent] > air.need[other, sent] else moving
+                each[sent] = 1 if air.holds[other, sent] > air.need[other, sent] else moving
             for slot in range(len(price)):
                 price[slot] += each[layer[other, slot]]
     for _, slot, _ in log[-4:]:

@@ -143,7 +143,7 @@ class Draft:
     def lacking(self) -> Ints:
         """The live senders that hold fewer slots than they need."""
         sent = np.arange(self.top + 1) <= (self.level * self.live)[:, None]
-        return np.flatnonzero(((self.air.count < self.air.need) & sent).any(axis=1))
+        return np.flatnonzero(((self.air.holds < self.air.need) & sent).any(axis=1))
 
     def find_slots(self, relay: int, chains: int) -> bool:
         """Finds the slots that a relay's level calls for. After a failure, try again or `restore`."""
@@ -169,7 +169,7 @@ class Draft:
     def put_back(self, relay: int) -> None:
         """Gives a relay its old row again, if that is enough and nobody has taken those slots."""
         old, now, sent = self.old.air.layer[relay], self.air.layer[relay], self.old.level[relay] + 1
-        enough = (self.old.air.count[relay, :sent] >= self.air.need[relay, :sent]).all()
+        enough = (self.old.air.holds[relay, :sent] >= self.air.need[relay, :sent]).all()
         if enough and not self.air.blocked[relay, (old > 0) & (now == 0)].any():
             write(self.air, np.array([relay]), old[None].copy())
             self.level[relay], self.air.touched[relay] = self.old.level[relay], False
@@ -207,9 +207,9 @@ class Draft:
         give_back(self.air, self.old.air, changed, self.level)
         for layer in np.flatnonzero(self.ladder < self.old_ladder).tolist():
             thinned, senders = self.ladder[layer], self.live & (self.level >= layer)
-            for slots in range(self.old_ladder[layer], thinned - 1, -1):
-                self.resize(layer, slots)
-                if (self.air.count[senders, layer] >= self.air.need[senders, layer]).all():
+            for size in range(self.old_ladder[layer], thinned - 1, -1):
+                self.resize(layer, size)
+                if (self.air.holds[senders, layer] >= self.air.need[senders, layer]).all():
                     break
         self._settle_dormant()
         self._follow_parents()
@@ -231,7 +231,7 @@ class Draft:
         if self._burden is None:
             self.air.need[:, layers] = slots
             return
-        (loss, listeners), held = (part[:, layers] for part in self._burden), self.old.air.count[:, layers]
+        (loss, listeners), held = (part[:, layers] for part in self._burden), self.old.air.holds[:, layers]
         safe = slots_needed(slots, loss * DOUBT, listeners)
         content = (held >= slots_needed(slots, loss, listeners)) & (slots <= self.old_ladder[layers])
         self.air.need[:, layers] = np.where(content, np.minimum(held, safe), safe)
@@ -243,7 +243,7 @@ class Draft:
             return
         give_back(self.air, self.old.air, dormant, self.old.level)
         self.level[dormant] = self.top
-        self.cut(dormant, (self.air.count[dormant] >= self.ladder)[:, 1:].cumprod(axis=1).sum(axis=1))
+        self.cut(dormant, (self.air.holds[dormant] >= self.ladder)[:, 1:].cumprod(axis=1).sum(axis=1))
         mended = flood(self.all_links, self.level, self.top)
         self.cut(dark := np.flatnonzero(self.level > mended), mended[dark])
         attached = walk_down(self.links, self.parent, self.level, self.top)[0] > 0

@@ -21,7 +21,7 @@ CHAINS = 2
 def fallback(
     mesh: Mesh, plan: Plan, conditions: Conditions, district: frozenset[int], *, whole_layers: bool = False
 ) -> Plan:
-    """A valid plan with the same turns and epoch, or `plan` itself. It also repairs what is known to be down."""
+    """A valid plan with the same turns and epoch, or `plan` itself. It also repairs known failures."""
     draft = Draft(mesh, plan, conditions, whole_layers=whole_layers)
     inside = np.isin(np.arange(len(plan.rows)), list(district))
     forwards = np.diff(draft.all_links.start) > 1

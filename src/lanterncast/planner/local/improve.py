@@ -60,7 +60,9 @@ def improve(
         return draft.finish()
     if not (renew and steps):
         return plan
-    fresh = renewed(mesh, plan, conditions, steps=steps, seed=seed, reserve=reserve, whole_layers=whole_layers)
+    fresh = renewed(
+        mesh, plan, conditions, steps=steps, seed=seed, reserve=reserve, whole_layers=whole_layers
+    )
     return fresh if step.spares(Draft(mesh, fresh, conditions).heard()) else plan
 
 
@@ -73,7 +75,9 @@ class _Step:
         self._heard_anywhere = draft.keep
         self._asked = draft.keep - draft.counted
         # Asks come and go, so a layer is still of some use while anybody in the neighbourhood asks for it.
-        self._asked_nearby = self._asked + (draft.mesh.adjacency @ draft.asking.T > 0).T * draft.has_access_point
+        self._asked_nearby = (
+            self._asked + (draft.mesh.adjacency @ draft.asking.T > 0).T * draft.has_access_point
+        )
 
     def spares(self, heard: Ints) -> bool:
         return bool((heard >= self._owed).all())
@@ -173,24 +177,30 @@ class _Step:
         senders = draft.live & (draft.level >= layer)
         if not senders.any():
             return False
-        had = np.median(draft.old.air.count[senders, layer]) > draft.ladder[layer]
+        had = np.median(draft.old.air.holds[senders, layer]) > draft.ladder[layer]
         effort = Effort(0, WIDENING_CHAINS, True, True, layer + 1, had or not self.standbys, layer)
 
         def widen() -> bool:
             draft.resize(layer, draft.ladder[layer] + 1)
-            lacking = np.flatnonzero(senders & (draft.air.count[:, layer] < draft.air.need[:, layer]))
+            lacking = np.flatnonzero(senders & (draft.air.holds[:, layer] < draft.air.need[:, layer]))
             crowded_first = lacking[np.argsort(draft.air.free[lacking], kind="stable")]
-            return all(make_room(draft, relay, np.array([relay]), layer, effort) for relay in crowded_first.tolist())
+            return all(
+                make_room(draft, relay, np.array([relay]), layer, effort) for relay in crowded_first.tolist()
+            )
 
-        for draft.keep in (self._heard_anywhere, self._asked_nearby):
-            if self._try(widen):
-                return True
-        return False
+        draft.keep = self._heard_anywhere
+        if self._try(widen):
+            return True
+        draft.keep = self._asked_nearby
+        return self._try(widen)
 
     def _guard(self, layer: int, effort: Effort, misses: int) -> None:
         """Adds senders, for the worst failures first, until `misses` of them have found no room."""
         draft, standbys = self.draft, Standbys(self.draft)
-        effort, everyone = effort._replace(tolerated=standbys.tolerated(layer)), draft.counted.astype(np.int64)
+        effort, everyone = (
+            effort._replace(tolerated=standbys.tolerated(layer)),
+            draft.counted.astype(np.int64),
+        )
         tried: set[frozenset[Link]] = set()
         while misses and not draft.is_full():
             failure = next((links for links in standbys.failures(layer) if links not in tried), None)

@@ -34,7 +34,7 @@ def slots_needed(slots: Ints, loss: Floats, listeners: Floats) -> Ints:
     The unluckiest of m listeners misses about sqrt(2 ln m) standard deviations more than the mean.
     """
     worst = loss + np.sqrt(2 * np.log(np.maximum(listeners, 1)) * loss * (1 - loss) / BLOCK_PACKETS)
-    return np.maximum(slots, np.ceil(slots * VIDEO_SHARE / (1 - worst)).astype(np.int64))
+    return np.asarray(np.maximum(slots, np.ceil(slots * VIDEO_SHARE / (1 - worst))), np.int64)
 
 
 class Network(NamedTuple):
@@ -85,7 +85,7 @@ def burdens(
         misses[:] = 1
         for edge in range(links.start[child], links.start[child + 1]):
             other = links.to[edge]
-            if level[other] and not (level[child] and is_below(parent, other, child)):
+            if level[other] and not (level[child] and is_below(parent, other, int(child))):
                 misses[: min(gets[other], level[other]) + 1] *= loss[edge]
         for layer in range(1, min(gets[child], max(wanted[child], level[child])) + 1):
             worst[parent[child], layer] = max(worst[parent[child], layer], misses[layer])

@@ -18,7 +18,14 @@ MOST_RELAY_STEPS = 100_000
 
 
 def renewed(
-    mesh: Mesh, plan: Plan, conditions: Conditions, *, steps: int, seed: int, reserve: bool, whole_layers: bool = False
+    mesh: Mesh,
+    plan: Plan,
+    conditions: Conditions,
+    *,
+    steps: int,
+    seed: int,
+    reserve: bool,
+    whole_layers: bool = False,
 ) -> Plan:
     """A fresh plan if that raises the lowest rate, or is as good and much quicker; else `plan` itself.
 
@@ -34,7 +41,9 @@ def renewed(
     old, new = (Draft(mesh, each, conditions) for each in (plan, fresh))
     if _lowest_rate(new) > _lowest_rate(old):
         return fresh
-    quicker = score(mesh, fresh, conditions).base_wraps <= min(now.base_wraps - WORN_WRAPS, now.base_wraps // 2)
+    quicker = score(mesh, fresh, conditions).base_wraps <= min(
+        now.base_wraps - WORN_WRAPS, now.base_wraps // 2
+    )
     guarded = not reserve or Standbys(new).gaps() <= Standbys(old).gaps()
     return fresh if quicker and guarded and new.rank() <= old.rank() else plan
 

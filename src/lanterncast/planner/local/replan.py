@@ -31,7 +31,13 @@ def replan(
     usable = replace(conditions, down_links=conditions.down_links | unusable)
     try:
         fresh = find_plan(
-            mesh, usable, steps=steps, seed=seed, reserve=reserve, turns=Turns.of(plan), whole_layers=whole_layers
+            mesh,
+            usable,
+            steps=steps,
+            seed=seed,
+            reserve=reserve,
+            turns=Turns.of(plan),
+            whole_layers=whole_layers,
         )
     except UserError:
         return None

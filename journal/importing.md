@@ -30,3 +30,32 @@ whose positions it *could not read*. Now it stops if most positions are unreadab
 **EMANE.** Its loader knows only the nodes that a schedule names, and its schema leaves undefined frames idle, so
 relays that do not send in a frame are listed as receivers. Schedules for 60, 900 and 9,000 relays passed libxml2
 against the structure and patterns of EMANE's `tdmaschedule.xsd`. EMANE itself was not run.
+
+## Second round: a wrong mesh is worse than a question
+
+**The problem.** About twenty community maps showed that deciding aloud fails when the decision is absurd. A map whose
+links are all of type `other` became a city of gateways at 6 Mbps, and a Terragraph file became relays with no link.
+Each printed its notes and exited 0. The shared cause was that a reader could understand nothing and still succeed.
+So three checks now stand behind all readers: a file's links must have ends, some radio link must survive, and a file of
+sites without positions needs links. Each refusal lists the headings found or where the links went.
+
+| question | options | chosen, and why |
+|---|---|---|
+| An unknown status | In service, as before; out of service; stop | Stop, if other statuses in the file are known. NYC Mesh's list has "Interested", "No Reply" and "Installation Scheduled" beside "Installed", so no vocabulary will be complete, and either default makes a plausible wrong city. If none is known the column is likely something else, such as a US state. |
+| A blank status | In service; out of service | In service if it has a link. NYC Mesh leaves it blank for applicants, but a spreadsheet that marks only what is broken leaves it blank for the rest. |
+| ETX to loss | 1 - 1/ETX; 1 - 1/sqrt(ETX) | The root. ETX is 1/(LQ x NLQ), and our links lose packets one way at a time. The first would turn a link of 11% each way (ETX 1.26) into 21%, past the limit of a usable link. |
+| LQ and NLQ differ | Their mean; the worse | The worse. Links are symmetric here, and either end may become the parent. |
+| A measure's scale | From each value; from the whole file | The file. A cost of 4096 is a dead link in Ninux's graph, and an ETX of 4 in one that counts from 1024. |
+| A next hop that is no listed node | Always a tunnel; never | A tunnel, unless it is a link's interface address or no next hop in the file names a roof. Some firmware reports an interface name there, and every node would be a gateway. An excerpt of a map still gets too many: 12 of the Munich sample's 15 relays. |
+| A KMZ of empty tags | Parse as a stream; count marks first | Count `<`, `=` and `,` before parsing. A stream would bound the memory, but still spend the time on 64 million tags. |
+
+These were reasoned from the files, and only the chosen options were built.
+
+**Resaving again** (11 samples, 530 variants) found full-width letters in a role, a full stop after an id, ids written as
+`1.20E+02`, a cost of `1 024` read as degrees and minutes, and a links file with only a header, for which 7,402 links
+were invented from the range. All are mended. A cost written `1,024` is still read as an ETX of 1.024, which adds
+1.2% of loss: it cannot be told from a decimal comma.
+
+**EMANE's defaults.** The first export kept 83 microsecond slots and gave no path loss, so EMANE delivered next to nothing. The
+defaults are now those reported to work in EMANE 1.5.3: 10 ms slots and a path loss for each link. A link's loss needs a known
+curve, so the export brings a straight one. Neither Debian, conda-forge nor PyPI offered EMANE, so these files have not been run in it.

@@ -1,12 +1,16 @@
+import dataclasses
 import json
 import math
 import re
 from xml.etree import ElementTree
 
+import msgspec
+import numpy as np
 import pytest
 
 from lanterncast.cli.main import main
-from lanterncast.maps.exports import emane_schedule, geojson
+from lanterncast.maps.emane import emane_curve, emane_events, emane_schedule
+from lanterncast.maps.exports import geojson
 from lanterncast.maps.generate import generate_city
 from lanterncast.maps.importing import import_mesh
 from lanterncast.maps.roles import roles
@@ -15,6 +19,7 @@ from lanterncast.model.plan import Plan, Row, plan_json
 from lanterncast.planner.search.first_plan import find_plan
 
 MESH = generate_city(40, seed=3, gateways=2)
+LOSSY = dataclasses.replace(MESH, link_loss=((MESH.links[0], 0.25), (MESH.links[5], 0.01)))
 
 
 @pytest.fixture(scope="module")
@@ -64,7 +69,7 @@ def test_emane_names_every_node_in_every_frame_and_lets_it_send_only_in_its_own_
             assert {slot for n, slot, tag in entries if (n, tag) == (node, "tx")} == planned
 
 
-@pytest.mark.parametrize(("stretch", "slot_us"), [(1, 83), (12, 1000)])
+@pytest.mark.parametrize(("stretch", "slot_us"), [(1, 83), (12, 1000), (None, 10_000)])
 def test_an_emane_slot_carries_exactly_one_packet(plan, stretch, slot_us):
     structure, multiframe = ElementTree.fromstring(emane_schedule(MESH, plan, stretch=stretch))
     assert int(structure.get("slotduration")) == slot_us
@@ -97,6 +102,34 @@ def test_the_command_exports_a_valid_plan_and_refuses_a_broken_one(plan, tmp_pat
     command = ["export", str(mesh_file), str(plan_file), "--out", str(out)]
     assert main(command) == 0
     assert out.read_bytes() == emane_schedule(MESH, plan)
+    assert (tmp_path / "schedule.events.eel").read_bytes() == emane_events(MESH, Origin(0, 0))
+    assert (tmp_path / "schedule.pcr.xml").read_bytes() == emane_curve()
     plan_file.write_bytes(plan_json(Plan(1, 1, (Row(),) * 40), MESH))
     assert main(command) == 2
     assert "no control turn" in capsys.readouterr().err
+
+
+def test_geojson_carries_the_ladder_and_the_links_loss(plan, tmp_path):
+    thin = msgspec.structs.replace(plan, ladder=(1, 1, 2, 4, 6))
+    (tmp_path / "city.geojson").write_bytes(content := geojson(LOSSY, thin, Origin(48, 11)))
+    document = json.loads(content)
+    gateway = document["features"][MESH.gateways[0]]["properties"]
+    assert document["ladder"] == [1, 1, 2, 4, 6]
+    assert gateway["mbps"] == pytest.approx(MESH.layers[gateway["receives"] - 1].mbps - 0.4)
+    assert import_mesh([tmp_path / "city.geojson"])[0].link_loss == LOSSY.link_loss
+
+
+def test_emane_places_every_node_and_its_curve_gives_each_link_its_loss():
+    curve = [(float(e.get("sinr")), float(e.get("por"))) for e in ElementTree.fromstring(emane_curve())[0]]
+    places, losses = {}, {}
+    for line in emane_events(LOSSY, Origin(48, 11)).decode().splitlines():
+        _, node, kind, *rest = line.split()
+        if kind == "location":
+            places[node] = [float(number) for number in rest[1].split(",")[:2]]
+        for other, there, back in (path.split(",") for path in rest if kind == "pathloss"):
+            sinr_db = 0 - float(there) - (-174 + 4 + 73.01)
+            assert there == back
+            losses[int(node[4:]) - 1, int(other[4:]) - 1] = 1 - np.interp(sinr_db, *np.transpose(curve)) / 100
+    assert len(places) == 40 and all(place == pytest.approx([48, 11], abs=0.02) for place in places.values())
+    expected = dict.fromkeys(MESH.links, 0) | dict(LOSSY.link_loss)
+    assert losses == pytest.approx(expected | {(b, a): loss for (a, b), loss in expected.items()}, abs=0.001)

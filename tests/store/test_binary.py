@@ -43,9 +43,10 @@ def test_a_doubtful_etcd_is_used_with_a_warning(tmp_path, caplog, version, doubt
     assert [doubt in line for line in caplog.messages] == [True] * bool(doubt)
 
 
-def test_a_cache_that_cannot_be_made_gives_one_line(tmp_path):
+def test_a_cache_that_cannot_be_made_gives_one_line(tmp_path, monkeypatch):
     (tmp_path / "cache").write_text("a file")
-    with pytest.raises(UserError, match=r"cannot install etcd into .*put one on PATH"):
+    monkeypatch.setattr("tempfile.tempdir", str(tmp_path / "cache"))
+    with pytest.raises(UserError, match="no folder for a cache; set XDG_CACHE_HOME"):
         find_afresh()
 
 

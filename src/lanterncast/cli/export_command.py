@@ -6,7 +6,8 @@ from pathlib import Path
 
 from lanterncast.cli.arguments import between
 from lanterncast.cli.map_options import write_output
-from lanterncast.maps.exports import emane_schedule, geojson
+from lanterncast.maps.emane import SLOT_MS, emane_curve, emane_events, emane_schedule
+from lanterncast.maps.exports import geojson
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Origin, load_mesh
 from lanterncast.model.plan import load_plan
@@ -26,14 +27,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         nargs=2,
         type=between(float, -180, 180),
         metavar=("LAT", "LON"),
-        help="geojson: where x = 0, y = 0 is (default: as the mesh was imported)",
+        help="where x = 0, y = 0 is (default: as the mesh was imported)",
     )
     add(
         "--stretch",
         type=between(int, 1, 100_000),
-        default=1,
         metavar="N",
-        help="emane: make each slot N times longer, for hosts that cannot keep short ones",
+        help=f"emane: make each slot N times longer (default: to {SLOT_MS} ms, which most hosts can keep)",
     )
     add(
         "--mhz", type=between(int, 1, 300_000), default=5800, help="emane: the channel (default: %(default)s)"
@@ -50,14 +50,20 @@ def run(args: argparse.Namespace) -> int:
     plan = load_plan(args.plan, mesh)
     if broken := broken_rules(mesh, plan):
         raise UserError(f"{args.plan}: not a valid plan for {args.mesh}: {broken[0]}")
+    origin = Origin(*args.origin) if args.origin else mesh.origin
+    notes = [] if origin else ["The mesh has no place on Earth, so it lies at 0, 0; --origin moves it."]
     if kind == "emane":
-        content = emane_schedule(mesh, plan, stretch=args.stretch, frequency_hz=args.mhz * 1_000_000)
-        note = f"NEM ids 1 to {len(mesh.relays)} are the relays in the mesh file's order."
+        files = {
+            args.out: emane_schedule(mesh, plan, stretch=args.stretch, frequency_hz=args.mhz * 1_000_000),
+            args.out.parent / f"{args.out.stem}.events.eel": emane_events(mesh, origin or Origin(0, 0)),
+            args.out.parent / f"{args.out.stem}.pcr.xml": emane_curve(),
+        }
+        notes.insert(0, f"NEM ids 1 to {len(mesh.relays)} are the relays in the mesh file's order.")
     else:
-        origin = Origin(*args.origin) if args.origin else mesh.origin
-        content = geojson(mesh, plan, origin or Origin(0, 0))
-        note = "" if origin else "The mesh has no place on Earth, so it lies at 0, 0; --origin moves it."
-    write_output(args.out, content, [args.mesh, args.plan])
-    result = {"out": str(args.out), "format": kind, "epoch": plan.epoch, "note": note}
-    print(json.dumps(result) if args.json else f"Wrote {args.out}. {note}".rstrip())
+        files = {args.out: geojson(mesh, plan, origin or Origin(0, 0))}
+    for path, content in files.items():
+        write_output(path, content, [args.mesh, args.plan])
+    names, note = list(map(str, files)), " ".join(notes)
+    result = {"out": str(args.out), "files": names, "format": kind, "epoch": plan.epoch, "note": note}
+    print(json.dumps(result) if args.json else f"Wrote {', '.join(names)}. {note}".rstrip())
     return 0

@@ -3,6 +3,7 @@
 import argparse
 import json
 import shlex
+import statistics
 from pathlib import Path
 
 import msgspec
@@ -10,9 +11,11 @@ import msgspec
 from lanterncast.cli.arguments import between
 from lanterncast.cli.map_options import in_words, mesh_counts, write_output
 from lanterncast.maps.importing import ImportOptions, Note, import_mesh
+from lanterncast.maps.importing.headings import IGNORED, SPELLINGS
 from lanterncast.model.mesh import DEFAULT_LAYERS, mesh_json
 
 EXAMPLES = 3
+_FIELDS = (*SPELLINGS, IGNORED)
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -39,6 +42,28 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="TYPE",
         help="a link type that is not the mesh's radio",
     )
+    add("--radio", action="append", default=[], metavar="TYPE", help="a link type that is the mesh's radio")
+    add(
+        "--column",
+        action="append",
+        default=[],
+        type=_column,
+        metavar="FIELD=HEADING",
+        help=f"the heading or key that holds a field: {', '.join(_FIELDS)}",
+    )
+    add(
+        "--status",
+        action="append",
+        default=[],
+        type=_status,
+        metavar="WORD=up|down",
+        help="whether a status means in service; an empty WORD stands for a blank one",
+    )
+    add(
+        "--no-inferred-gateways",
+        action="store_true",
+        help="make no gateway of a site for its role, its type or its tunnel",
+    )
     add(
         "--min-quality",
         type=between(float, 0, 1),
@@ -58,6 +83,20 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--asks", type=between(int, 1, top), metavar="K", help=f"layers that each asks for (default: {top})")
 
 
+def _column(text: str) -> tuple[str, str]:
+    name, _, heading = text.partition("=")
+    if name not in _FIELDS or not heading:
+        raise argparse.ArgumentTypeError(f"write FIELD=HEADING, where FIELD is one of {', '.join(_FIELDS)}")
+    return name, heading
+
+
+def _status(text: str) -> tuple[str, bool]:
+    word, equals, means = text.rpartition("=")
+    if not equals or means not in ("up", "down"):
+        raise argparse.ArgumentTypeError("write WORD=up or WORD=down")
+    return word, means == "up"
+
+
 def run(args: argparse.Namespace) -> int:
     files = [*args.files, *args.links]
     options = ImportOptions(
@@ -72,6 +111,10 @@ def run(args: argparse.Namespace) -> int:
         min_quality=args.min_quality,
         keep_offline=args.keep_offline,
         swap=args.swap,
+        radio_types=tuple(args.radio),
+        columns=tuple(args.column),
+        statuses=tuple(args.status),
+        infer_gateways=not args.no_inferred_gateways,
     )
     mesh, notes = import_mesh(files, options)
     write_output(args.out, mesh_json(mesh), files)
@@ -82,6 +125,7 @@ def run(args: argparse.Namespace) -> int:
         result = {
             "out": str(args.out),
             **counts,
+            "lossy_links": len(mesh.link_loss),
             "relays_joined": len(hops),
             "origin": mesh.origin,
             "farthest_access_point": farthest and farthest.id,
@@ -94,6 +138,9 @@ def run(args: argparse.Namespace) -> int:
             print(kind.capitalize(), *lines, sep="\n", end="\n\n")
     around = f", around latitude {mesh.origin.lat}, longitude {mesh.origin.lon}" if mesh.origin else ""
     print(f"Wrote {args.out}: {in_words(counts)}{around}.")
+    if losses := [loss for _, loss in mesh.link_loss]:
+        typical = f"{statistics.median(losses):.1%} at the median, and {max(losses):.1%} at worst"
+        print(f"The files give a loss for {len(losses):,} of the links: {typical}.")
     print(f"A path leads from a gateway to {len(hops):,} of the relays.", end="")
     print(f" The farthest access point is {farthest.id}, at hop {hops[farthest.relay]}." if farthest else "")
     print(f"Next: lanterncast plan {shlex.quote(str(args.out))} --out plan.json")

@@ -1,18 +1,32 @@
 """The one way in which a measured hot loop is compiled."""
 
+import contextlib
 from collections.abc import Callable
 from typing import Any, TypeVar, cast
 
 import numba
+
+from lanterncast.model.cache import cache_folder
+from lanterncast.model.errors import UserError
 
 F = TypeVar("F", bound=Callable[..., Any])
 
 
 def native(function: F) -> F:
     """Compiles on first use, keeps the result on disk, and runs without the interpreter lock."""
-    return cast(F, numba.njit(cache=True, nogil=True)(function))
+    return _compiled(function)
 
 
 def native_borrowing(function: F) -> F:
     """The same for a loop that allocates nothing. It skips reference counting, which would dwarf its work."""
-    return cast(F, numba.njit(cache=True, nogil=True, _nrt=False)(function))  # type: ignore[call-overload]
+    return _compiled(function, _nrt=False)
+
+
+def _compiled(function: F, **options: Any) -> F:
+    """Numba raises if it can write neither beside the source nor in the home folder."""
+    with contextlib.suppress(RuntimeError):
+        return cast(F, numba.njit(cache=True, nogil=True, **options)(function))
+    with contextlib.suppress(RuntimeError, UserError):
+        numba.config.CACHE_DIR = str(cache_folder() / "numba")  # type: ignore[attr-defined]
+        return cast(F, numba.njit(cache=True, nogil=True, **options)(function))
+    return cast(F, numba.njit(nogil=True, **options)(function))

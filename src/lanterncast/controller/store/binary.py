@@ -83,9 +83,15 @@ def _install(prefix: Path) -> None:
     """In a process of its own, since rattler leaves threads behind and the caller goes on to fork."""
     shutil.rmtree(prefix, ignore_errors=True)
     command = [sys.executable, "-m", __name__, str(prefix)]
+    environment = {"RATTLER_CACHE_DIR": str(prefix.parent / "rattler"), **os.environ}  # There may be no home.
     try:
         run = subprocess.run(
-            command, capture_output=True, text=True, timeout=INSTALL_S, preexec_fn=die_with_parent
+            command,
+            env=environment,
+            capture_output=True,
+            text=True,
+            timeout=INSTALL_S,
+            preexec_fn=die_with_parent,
         )
         cause = run.stderr.strip().rpartition("\n")[2].strip() or "it does not run here"
     except subprocess.TimeoutExpired:

@@ -9,14 +9,12 @@ from msgspec import Struct
 from scipy.spatial import KDTree
 
 from lanterncast.maps.generate import MAX_ACCESS_POINTS, RANGE_M
-from lanterncast.maps.importing.documents import read_json
+from lanterncast.maps.importing.headings import plain
 from lanterncast.maps.importing.joining import join, settle_ids
-from lanterncast.maps.importing.kml import read_kml
 from lanterncast.maps.importing.placing import place, place_among_neighbours, sketch
+from lanterncast.maps.importing.reading import read_files
 from lanterncast.maps.importing.survey import MAX_LINKS, Note, Position, Roof, Survey
-from lanterncast.maps.importing.tables import read_csv
 from lanterncast.model.errors import UserError
-from lanterncast.model.files import read_text
 from lanterncast.model.mesh import DEFAULT_LAYERS, MAX_RELAYS, AccessPoint, Link, Mesh, Radio, Site
 
 INTERFERENCE_RANGES = 3
@@ -36,16 +34,27 @@ class ImportOptions(Struct, frozen=True, kw_only=True):
     min_quality: float = 0.05
     keep_offline: bool = False
     swap: bool = False
+    radio_types: tuple[str, ...] = ()
+    columns: tuple[tuple[str, str], ...] = ()
+    """A field, and the heading that holds it."""
+    statuses: tuple[tuple[str, bool], ...] = ()
+    """A status, and whether it means in service."""
+    infer_gateways: bool = True
 
 
 def import_mesh(paths: Sequence[Path], options: ImportOptions | None = None) -> tuple[Mesh, list[Note]]:
     options = options or ImportOptions()
-    survey = _read(paths, options)
+    survey = Survey(
+        wired_types=frozenset(kind.lower() for kind in options.wired_types),
+        radio_types=frozenset(kind.lower() for kind in options.radio_types),
+        columns={plain(heading): name for name, heading in options.columns},
+        statuses={plain(status): in_service for status, in_service in options.statuses},
+        keep_offline=options.keep_offline,
+    )
+    read_files(survey, paths)
     names, roofs = settle_ids(survey), survey.roofs
-    radio, wired = join(survey, names, keep_offline=options.keep_offline, min_quality=options.min_quality)
-    working = {site: roof for site, roof in enumerate(roofs) if roof.online or options.keep_offline}
-    for roof in (roof for site, roof in enumerate(roofs) if site not in working):
-        survey.note("dropped", "Sites that are offline or planned (--keep-offline keeps them)", roof.id)
+    losses, wired = join(survey, names, min_quality=options.min_quality)
+    working = _working(survey, {end for pair in (*losses, *wired) for end in pair}, options)
     if not working:
         raise UserError(f"{paths[0]}: every site is offline or planned; --keep-offline keeps them")
 
@@ -53,6 +62,8 @@ def import_mesh(paths: Sequence[Path], options: ImportOptions | None = None) -> 
     _note_shared(survey, places)
     if options.range_m or not survey.spans:
         radio = _within_range(survey, places, options.range_m, paths[0])
+    elif not (radio := set(losses)):
+        raise _no_radio_link(survey, paths[0])
     neighbours = _neighbours(len(roofs), radio)
     parts = _parts(working, neighbours)
     interference_m = _interference_m(survey, options, has_positions=bool(places))
@@ -72,38 +83,58 @@ def import_mesh(paths: Sequence[Path], options: ImportOptions | None = None) -> 
     if len(kept) > MAX_RELAYS:
         raise UserError(f"{paths[0]}: {len(kept):,} relays are over the limit of {MAX_RELAYS:,}")
     index = {site: relay for relay, site in enumerate(kept)}
+    links = {(index[a], index[b]): losses.get((a, b), 0) for a, b in sorted(radio) if a in index}
     mesh = Mesh(
         name=options.name or paths[0].name.lstrip(".").partition(".")[0],
         radio=Radio(interference_m=interference_m),
         layers=DEFAULT_LAYERS,
         relays=tuple(Site(roofs[site].id, *places[site], roofs[site].gateway) for site in kept),
-        links=tuple((index[a], index[b]) for a, b in sorted(radio) if a in index),
+        links=tuple(links),
         access_points=_access_points(survey, kept, options),
         origin=origin,
+        link_loss=tuple((pair, loss) for pair, loss in links.items() if loss),
     )
     return mesh, list(survey.notes.values())
 
 
-def _read(paths: Sequence[Path], options: ImportOptions) -> Survey:
-    survey = Survey(frozenset(kind.lower() for kind in options.wired_types))
-    for path in paths:
-        suffix = path.suffix.lower()
-        if suffix in (".xlsx", ".xls", ".ods"):
-            raise UserError(f"{path}: save each sheet as CSV (UTF-8) first")
-        if suffix in (".kml", ".kmz", ".xml") or (text := read_text(path).lstrip(" ")).startswith("<"):
-            read_kml(survey, path)
-        elif suffix.endswith("json") or text.lstrip().startswith("{"):
-            read_json(survey, text, path)
+def _working(survey: Survey, linked: set[int], options: ImportOptions) -> dict[int, Roof]:
+    """Lists of applicants leave the status blank, and so do lists that only mark what is broken."""
+    marks_service = any(roof.status and roof.online for roof in survey.roofs)
+    blank_needs_link = marks_service and survey.spans and not options.range_m and "" not in survey.statuses
+    working = {}
+    for site, roof in enumerate(survey.roofs):
+        vouched = roof.status or roof.gateway or site in linked or roof.id in options.gateways
+        if not roof.online and not options.keep_offline:
+            survey.note("dropped", "Sites that are offline or planned (--keep-offline keeps them)", roof.id)
+        elif blank_needs_link and not vouched and not options.keep_offline:
+            survey.note(
+                "dropped", "Sites with neither a status nor a link (--status =up keeps them)", roof.id
+            )
         else:
-            read_csv(survey, text, path)
-    if not survey.roofs:
-        for name, where in {end: span.where for span in survey.spans for end in span.ends or ()}.items():
-            survey.add(Roof(name, where))
-            survey.note("assumed", "The sites are those that the links name, as no file lists any")
-    if not survey.roofs:
-        dropped = "".join(f". {note.text}" for note in survey.notes.values() if note.kind == "dropped")
-        raise UserError(f"{paths[0]}: there is no site in it{dropped}")
-    return survey
+            working[site] = roof
+            if roof.gateway_because and options.infer_gateways and not roof.gateway:
+                roof.gateway = True
+                survey.note("assumed", f"{roof.gateway_because} (--no-inferred-gateways)", roof.id)
+    return working
+
+
+def _no_radio_link(survey: Survey, path: Path) -> UserError:
+    """Without one, a plan would promise everything to a few gateways and nothing to the rest."""
+    if all(span.wired for span in survey.spans):
+        kinds = Counter(span.kind for span in survey.spans).most_common(5)
+        listed = ", ".join(f"{count:,} of type {kind!r}" for kind, count in kinds)
+        return UserError(
+            f"{path}: no link is marked as radio ({listed}); --radio TYPE makes those of a type so,"
+            " and --range-m links sites by distance"
+        )
+    reasons = "; ".join(
+        f"{note.text}: {len(note.items):,}, such as {note.items[0]!r}"
+        for note in survey.notes.values()
+        if note.kind == "dropped" and note.text.startswith(("Links", "Lines", "Cable"))
+    )
+    return UserError(
+        f"{path}: no radio link is left, though --range-m would link sites by distance. {reasons}"
+    )
 
 
 def _note_shared(survey: Survey, places: dict[int, Position]) -> None:
@@ -130,7 +161,7 @@ def _within_range(
 
 def _interference_m(survey: Survey, options: ImportOptions, *, has_positions: bool) -> float:
     if not has_positions:
-        survey.note("assumed", "The map is a sketch of the links, as no site has a position")
+        survey.note("assumed", "The map is a sketch of the links, as no site has a position (--column)")
     if options.interference_m:
         return options.interference_m
     if not has_positions:

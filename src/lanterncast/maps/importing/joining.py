@@ -4,6 +4,7 @@ import re
 import unicodedata
 from collections import defaultdict
 from collections.abc import Iterator
+from decimal import Decimal
 from itertools import count, pairwise
 
 import numpy as np
@@ -11,7 +12,7 @@ from msgspec.structs import replace
 from scipy.spatial import KDTree
 
 from lanterncast.maps.earth import in_space
-from lanterncast.maps.importing.survey import Roof, Span, Survey
+from lanterncast.maps.importing.survey import Position, Roof, Span, Survey
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Link, link
 
@@ -20,7 +21,8 @@ END_REACH_M = 25
 """How near a site a drawn line must end."""
 BEND_REACH_M = 2
 """How near a site a line must bend to stop there on its way."""
-WEAK_QUALITY = 0.5
+SAME_ROOF_M = 2
+"""How near each other sites stand for a drawn line to mean any of them."""
 
 _CONTROL = re.compile(r"[\x00-\x1f\x7f-\x9f]")
 _CONTACT = re.compile(
@@ -32,6 +34,7 @@ class Names:
     """The sites that a name may mean: by id, else by another name, else ignoring case and leading zeros."""
 
     def __init__(self, roofs: list[Roof]) -> None:
+        self._roofs = roofs
         self._tiers: list[defaultdict[str, set[int]]] = [defaultdict(set) for _ in range(3)]
         for position, roof in enumerate(roofs):
             self._tiers[0][roof.id].add(position)
@@ -42,7 +45,9 @@ class Names:
     def find(self, survey: Survey, name: str, where: str) -> int | None:
         found = self._tiers[0].get(name) or self._tiers[1].get(name)
         if not found and (found := self._tiers[2].get(_loosely(name))):
-            survey.note("assumed", "Names mean the site whose id differs only in case, width or zeros", name)
+            survey.note("assumed", "Names mean the site whose id differs only in how it is written", name)
+        if found and len(found) > 1:
+            found = {site for site in found if self._roofs[site].online} or {min(found)}
         if found and len(found) > 1:
             raise UserError(
                 f"{where}: {len(found)} different sites are called {name!r}; give each its own id"
@@ -74,66 +79,85 @@ def settle_ids(survey: Survey) -> Names:
     return names
 
 
-def join(
-    survey: Survey, names: Names, *, keep_offline: bool, min_quality: float
-) -> tuple[set[Link], set[Link]]:
-    """The radio links and the wired ones that are in service, as positions in `survey.roofs`."""
+def join(survey: Survey, names: Names, *, min_quality: float) -> tuple[dict[Link, float], set[Link]]:
+    """The radio links in service, with their loss, and the wired ones, as positions in `survey.roofs`.
+
+    Of several radios between two sites the best counts, and of the two directions the worse.
+    """
     roofs, drawing = survey.roofs, _Drawing(survey.roofs)
-    radio, wired = set[Link](), set[Link]()
+    labels, wired, best = dict[Link, str](), dict[Link, str](), dict[tuple[int, int], float]()
     for span in survey.spans:
         for a, b in _pairs(survey, names, drawing, span):
-            label, kept = f"{roofs[a].id} to {roofs[b].id}", wired if span.wired else radio
-            quality = 1 if span.quality is None or span.wired else span.quality
+            label, kept = f"{roofs[a].id} to {roofs[b].id}", wired if span.wired else labels
             if a == b:
                 survey.note("dropped", "Links from a site to itself", roofs[a].id)
-            elif not keep_offline and not (span.online and roofs[a].online and roofs[b].online):
+            elif not survey.keep_offline and not (span.online and roofs[a].online and roofs[b].online):
                 survey.note("dropped", "Links that are offline or planned, or end at a site that is", label)
-            elif quality < min_quality:
-                survey.note("dropped", f"Links with a quality below {min_quality:g} (--min-quality)", label)
-            elif link(a, b) in kept:
-                survey.note("dropped", "Repeats of a link, in either direction", label)
             else:
-                kept.add(link(a, b))
-                if span.wired:
-                    survey.note("dropped", "Cable, VPN and other links off the mesh's channel", label)
-                elif quality < WEAK_QUALITY:
-                    survey.note("assumed", f"Links with a quality below {WEAK_QUALITY} lose nothing", label)
-    return radio, wired
+                if link(a, b) in kept:
+                    survey.note("dropped", "Repeats of a link, in either direction", label)
+                kept.setdefault(link(a, b), label)
+                if span.quality is not None:
+                    for way in [(a, b), (b, a)] if span.both_ways else [(a, b)]:
+                        best[way] = max(best.get(way, 0), span.quality)
+    for label in wired.values():
+        survey.note("dropped", "Cable, VPN and other links off the mesh's channel (--radio TYPE)", label)
+    radio = {}
+    for (a, b), label in labels.items():
+        quality = min(best.get((a, b), 1), best.get((b, a), 1))
+        if quality < min_quality:
+            survey.note("dropped", f"Links with a quality below {min_quality:g} (--min-quality)", label)
+        else:
+            radio[a, b] = round(1 - quality, 4)
+    return radio, set(wired)
 
 
 def _pairs(survey: Survey, names: Names, drawing: "_Drawing", span: Span) -> Iterator[tuple[int, int]]:
-    if span.ends:
-        a, b = (names.find(survey, name, span.where) for name in span.ends)
-        if a is None or b is None:
-            survey.note("dropped", "Links to an unknown id", " to ".join(span.ends))
-        else:
-            yield a, b
+    """By the names of its ends. Where those are no sites', a drawn line that agrees with them decides."""
+    a, b = (names.find(survey, name, span.where) for name in span.ends) if span.ends else (None, None)
+    if a is not None and b is not None:
+        yield a, b
+    elif (stops := drawing.stops(span)) and {a, b} <= {None, *stops}:
+        survey.note("assumed", f"Lines join the nearest sites within {END_REACH_M} m of their ends")
+        for site in drawing.crowded.intersection(stops):
+            text = "Lines that end where several sites in service stand go to the first"
+            survey.note("assumed", text, f"{survey.roofs[site].id} ({span.where})")
+        yield from pairwise(stops)
+    elif span.ends:
+        survey.note("dropped", "Links to an unknown id", " to ".join(span.ends))
     elif len(span.line) < 2:
         survey.note("dropped", "Links that lack an end", span.where)
-    elif stops := drawing.stops(span):
-        survey.note("assumed", f"Lines join the nearest sites within {END_REACH_M} m of their ends")
-        yield from pairwise(stops)
     else:
         survey.note("dropped", f"Lines that end more than {END_REACH_M} m from any site", span.where)
 
 
 class _Drawing:
     def __init__(self, roofs: list[Roof]) -> None:
-        placed = {at: roof.position for at, roof in enumerate(roofs) if roof.position}
-        self._sites = list(placed)
-        self._tree = KDTree(in_space(np.array(list(placed.values())).reshape(-1, 2)))
+        live, others = defaultdict[Position, list[int]](list), defaultdict[Position, list[int]](list)
+        for site, roof in enumerate(roofs):
+            if roof.position:
+                (live if roof.online else others)[roof.position].append(site)
+        self.crowded = {sites[0] for sites in live.values() if sites[1:]}
+        self._sites = [[sites[0] for sites in group.values()] for group in (live, others)]
+        self._trees = [KDTree(in_space(np.array(list(group)).reshape(-1, 2))) for group in (live, others)]
 
     def stops(self, span: Span) -> list[int]:
-        """The sites along a line, or none if either end is at none."""
-        away_m, nearest = self._tree.query(in_space(np.array(span.line)))
-        if max(away_m[0], away_m[-1]) > END_REACH_M:
+        """The sites along a line, or none if either end is at none. On one roof, a site in service wins."""
+        if len(span.line) < 2:
             return []
-        first, last = nearest[0], nearest[-1]
-        bends = [site for site in dict.fromkeys(nearest[away_m <= BEND_REACH_M]) if site not in (first, last)]
-        return [self._sites[site] for site in (first, *bends, last)]
+        (live_m, live), (other_m, other) = (tree.query(in_space(np.array(span.line))) for tree in self._trees)
+        away_m, is_live = np.minimum(live_m, other_m), live_m <= other_m + SAME_ROOF_M
+        if not np.maximum(away_m[0], away_m[-1]) <= END_REACH_M:
+            return []
+        first, *bends, last = (
+            self._sites[0][live[at]] if is_live[at] else self._sites[1][other[at]]
+            for at in (0, *np.flatnonzero(away_m <= BEND_REACH_M), -1)
+        )
+        return [first, *(site for site in dict.fromkeys(bends) if site not in (first, last)), last]
 
 
 def _loosely(name: str) -> str:
     name = unicodedata.normalize("NFKC", name)
-    number = re.fullmatch(r"'?(\d+)(?:[.,]00?)?", name)
-    return number[1].lstrip("0") if number else name.casefold()
+    if re.fullmatch(r"'?\d{1,20}([.,]00?|([.,]\d{1,20})?E\+\d\d)?", name):  # As spreadsheets write numbers.
+        return str(Decimal(name.lstrip("'").replace(",", ".")).normalize())
+    return name.casefold().rstrip(".")

@@ -9,9 +9,17 @@ from xml.etree import ElementTree
 
 from lanterncast.maps.importing.documents import add_shapes
 from lanterncast.maps.importing.fields import fields_of, lon_lat, roof_of
+from lanterncast.maps.importing.status import ABSENT, RADIO, UP, WIRED, words_of
 from lanterncast.maps.importing.survey import Position, Survey
 from lanterncast.model.errors import UserError
 from lanterncast.model.files import MAX_FILE_BYTES
+
+MAX_INFLATED_BYTES = 64 << 20
+MAX_MARKS = 4_000_000
+"""Tags, attributes and coordinates together. Each costs far more memory parsed than written."""
+MAX_SHAPE_CHARACTERS = 4_000_000
+_OTHER_XML = {"FeatureCollection": "GML", "graphml": "GraphML", "gpx": "GPX", "osm": "OpenStreetMap XML"}
+_OTHER_XML |= {"cnml": "guifi.net's CNML", "gexf": "GEXF", "html": "a web page"}
 
 
 class _Builder(ElementTree.TreeBuilder):
@@ -24,22 +32,28 @@ class _Builder(ElementTree.TreeBuilder):
         return super().end(tag.rpartition("}")[2])
 
     def doctype(self, name: str, public_id: str, system: str) -> None:
-        raise ValueError("it has a DOCTYPE; remove that")
+        raise ValueError("it is a web page" if name.lower() == "html" else "it has a DOCTYPE; remove that")
 
 
 def read_kml(survey: Survey, path: Path) -> None:
+    xml = _xml(path)
+    if sum(map(xml.count, (b"<", b"=", b","))) > MAX_MARKS:
+        raise UserError(f"{path}: past the limit of {MAX_MARKS:,} tags, attributes and coordinates")
     try:
-        root = ElementTree.fromstring(_xml(path).lstrip(), ElementTree.XMLParser(target=_Builder()))
+        root = ElementTree.fromstring(xml.lstrip(), ElementTree.XMLParser(target=_Builder()))
     except (ElementTree.ParseError, ValueError, LookupError) as error:
         raise UserError(f"{path}: not KML: {error}") from error
+    if root.tag not in ("kml", "Document", "Folder", "Placemark") and root.find(".//Placemark") is None:
+        kind = _OTHER_XML.get(root.tag, f"XML that starts with <{root.tag[:40]}>")
+        raise UserError(f"{path}: this is {kind}, which is not read; save it as GeoJSON, KML or CSV")
     for _ in root.iter("NetworkLink"):
         survey.note("dropped", "Network links, which are not fetched; save the map with its data", str(path))
-    for number, placemark in enumerate(root.iter("Placemark"), start=1):
+    for number, (placemark, filed) in enumerate(_placemarks(root), start=1):
         where = f"{path}, placemark {number}"
         data = [(item.get("name", ""), item.findtext("value")) for item in placemark.iter("Data")]
         data += [(item.get("name", ""), item.text) for item in placemark.iter("SimpleData")]
-        fields = fields_of(data) | fields_of([("name", placemark.findtext("name"))])
-        shapes = list(_shapes(placemark))
+        fields = filed | fields_of(survey, data) | fields_of(survey, [("name", placemark.findtext("name"))])
+        shapes = list(_shapes(placemark, where))
         if shapes or any(
             item.tag in ("Polygon", "LinearRing", "Model", "Track") for item in placemark.iter()
         ):
@@ -48,10 +62,28 @@ def read_kml(survey: Survey, path: Path) -> None:
             survey.add(roof_of(survey, fields, where))
 
 
-def _shapes(placemark: ElementTree.Element) -> Iterator[list[Position | None]]:
+def _placemarks(root: ElementTree.Element) -> Iterator[tuple[ElementTree.Element, dict[str, str]]]:
+    """Each with the fields that its folders imply: maps file sites under "Planned", and links under "VPN"."""
+    todo = [(root, dict[str, str]())]
+    while todo:
+        element, filed = todo.pop()
+        if element.tag == "Placemark":
+            yield element, filed
+            continue
+        if element.tag == "Folder":
+            words = words_of(element.findtext("name", "")[:200])
+            if not words & (UP | RADIO):  # "Active and planned" says nothing of any one.
+                filed = filed | ({"online": "no"} if words & ABSENT else {})
+                filed = filed | ({"type": min(words & WIRED)} if words & WIRED else {})
+        todo += [(child, filed) for child in reversed(element) if len(child) or child.tag == "Placemark"]
+
+
+def _shapes(placemark: ElementTree.Element, where: str) -> Iterator[list[Position | None]]:
     for shape in placemark.iter():
         if shape.tag in ("Point", "LineString"):
-            text = re.sub(r" ?, ?", ",", " ".join(shape.findtext("coordinates", "").split()))
+            if len(text := shape.findtext("coordinates", "")) > MAX_SHAPE_CHARACTERS:
+                raise UserError(f"{where}: past the limit of {MAX_SHAPE_CHARACTERS:,} characters a shape")
+            text = re.sub(r" ?, ?", ",", " ".join(text.split()))
             tuples = [vertex.split(",") for vertex in text.split()]
             vertices = [lon_lat(*parts[:2]) if len(parts) in (2, 3) else None for parts in tuples]
             yield vertices[:1] if shape.tag == "Point" else vertices if vertices[1:] else [None, None]
@@ -66,9 +98,10 @@ def _xml(path: Path) -> bytes:
                 if not maps:
                     raise UserError(f"{path}: there is no KML file in it")
                 size = archive.getinfo(first := min(maps, key=lambda name: "/" in name)).file_size
-                if size <= MAX_FILE_BYTES:
-                    with archive.open(first) as file:
-                        return file.read(size)
+                if size > MAX_INFLATED_BYTES:
+                    raise UserError(f"{path}: it inflates past the limit of {MAX_INFLATED_BYTES >> 20} MiB")
+                with archive.open(first) as file:
+                    return file.read(size)
         elif path.stat().st_size <= MAX_FILE_BYTES:
             return path.read_bytes()
     except OSError as error:

@@ -7,7 +7,7 @@ from collections import Counter
 from itertools import islice
 from pathlib import Path
 
-from lanterncast.maps.importing.fields import fields_of, lon_lat, meaning, roof_of, span_of, text_of
+from lanterncast.maps.importing.fields import fields_of, lon_lat, roof_of, span_of, text_of
 from lanterncast.maps.importing.survey import Position, Survey
 from lanterncast.model.errors import UserError
 
@@ -17,15 +17,17 @@ _PLACES = ({"lat", "lon"}, {"x", "y"}, {"wkt"}, {"coordinates"})
 
 
 def read_csv(survey: Survey, text: str, path: Path) -> None:
-    above, delimiter = _find_header(text, path)
+    above, delimiter = _find_header(survey, text, path)
     lines = islice(io.StringIO(text), above, None)
     rows = csv.reader(lines, delimiter=delimiter, skipinitialspace=True)
     headings = next(rows)
-    named = Counter(filter(None, map(meaning, headings)))
+    survey.headings.update(dict.fromkeys(headings))
+    named = Counter(filter(None, map(survey.meaning, headings)))
     for heading in headings:
-        if (found := meaning(heading)) and named[found] > 1:
+        if (found := survey.meaning(heading)) and named[found] > 1:
             raise UserError(f"{path}, line {above + 1}: two columns are called {heading!r}")
     of_links = {name for name, _ in named} >= {"source", "target"}
+    before = len(survey.spans) + len(survey.roofs)
     try:
         for row in rows:
             where = f"{path}, line {above + rows.line_num}"
@@ -39,10 +41,12 @@ def read_csv(survey: Survey, text: str, path: Path) -> None:
                 _read_row(survey, list(zip(headings, row, strict=False)), where, of_links=of_links)
     except csv.Error as error:
         raise UserError(f"{path}, line {above + rows.line_num}: {error}") from error
+    if of_links and len(survey.spans) + len(survey.roofs) == before:
+        raise UserError(f"{path}: there is no link in it; leave it out to link sites by distance")
 
 
 def _read_row(survey: Survey, cells: list[tuple[str, str]], where: str, *, of_links: bool) -> None:
-    fields = fields_of(cells)
+    fields = fields_of(survey, cells)
     filled = [text for _, cell in cells if (text := text_of(cell))]
     if not filled or (len(filled) == 1 and filled[0].startswith("#")):
         return
@@ -52,7 +56,7 @@ def _read_row(survey: Survey, cells: list[tuple[str, str]], where: str, *, of_li
     shape, parts = _geometry(fields.get("wkt", ""))
     if shape == "LINESTRING" or (of_links and shape != "POINT"):
         named = fields.keys() >= {"source", "target"}
-        for line in parts if shape == "LINESTRING" and not named else [()]:
+        for line in parts if shape == "LINESTRING" and not (named and parts[1:]) else [()]:
             survey.add(span_of(survey, fields, where, line))
     elif shape in ("POINT", ""):
         for point in parts:
@@ -75,11 +79,11 @@ def _vertices(text: str) -> tuple[Position, ...]:
     return tuple(filter(None, (lon_lat(*pair) for pair in pairs if len(pair) == 2)))
 
 
-def _find_header(text: str, path: Path) -> tuple[int, str]:
+def _find_header(survey: Survey, text: str, path: Path) -> tuple[int, str]:
     """The number of lines above the header, and the delimiter that makes it one."""
     lines = [line[: csv.field_size_limit()] for line in islice(io.StringIO(text), MAX_TITLE_LINES)]
     readings = [
-        (above, delimiter, {found[0] for found in map(meaning, cells) if found})
+        (above, delimiter, {found[0] for found in map(survey.meaning, cells) if found})
         for above, line in enumerate(lines)
         for delimiter in _DELIMITERS
         for cells in csv.reader([line], delimiter=delimiter, skipinitialspace=True)
@@ -89,10 +93,18 @@ def _find_header(text: str, path: Path) -> tuple[int, str]:
         if any(names >= needed for needed in ({"source", "target"}, *_PLACES)):
             return above, delimiter
         if names & {"lat", "lon"}:
-            raise UserError(f"{path}, line {above + 1}: positions need both a lat and a lon column")
+            problem = f"{path}, line {above + 1}: positions need both a lat and a lon column"
+            raise _refusal(survey, problem, lines[above : above + 1])
     for above, delimiter, names in readings:
         if "id" in names:
             return above, delimiter
-    raise UserError(
-        f"{path}: no header row; sites need the columns id, lat and lon, and links source and target"
-    )
+    problem = f"{path}: no header row with id, lat and lon for sites, or source and target for links"
+    raise _refusal(survey, problem, lines)
+
+
+def _refusal(survey: Survey, problem: str, lines: list[str]) -> UserError:
+    """Names the cells of the first of the widest lines, which is likeliest to be the header."""
+    rows = (row for line in lines for mark in _DELIMITERS for row in csv.reader([line], delimiter=mark))
+    widest: list[str] = max(rows, key=len, default=[])
+    survey.headings = dict.fromkeys(map(text_of, widest))
+    return UserError(f"{problem}; {survey.headings_found()}")

@@ -1,0 +1,79 @@
+"""The share of packets that cross a link one way, from the measures that routing protocols publish.
+
+One value seldom shows its scale, so each measure is read with all the others in its file.
+"""
+
+import math
+import re
+from collections.abc import Callable, Sequence
+from statistics import median_low
+
+from lanterncast.maps.importing.fields import degrees, named
+from lanterncast.maps.importing.survey import Span, Survey
+
+OLSR_UNIT, BABEL_UNIT = 1024, 256
+"""What each writes for an ETX of 1, when it writes whole numbers."""
+LEAST_SCALED_ETX = 96
+"""Babel's cost for a cable. OLSR's is 102."""
+TOP_RATING = 10
+"""Qualities that go no higher are marks, and no share of anything."""
+
+
+def settle_qualities(survey: Survey, spans: Sequence[Span], *, etx_unit: int = OLSR_UNIT) -> None:
+    """Takes one file's links. A link is as good as its worse direction."""
+    spans = [span for span in spans if span.measures and not span.wired]
+
+    def bare(*names: str) -> list[float]:
+        texts = (span.measures.get(name, "") for span in spans for name in names)
+        return [value for text in texts if (value := _number(text)) is not None and value > 0]
+
+    of_quality = _quality_scale(survey, bare("quality", "quality_back"))
+    loss_top = 100 if max(bare("loss"), default=0) > 1 else 1
+    if loss_top > 1:
+        survey.note("assumed", "Losses are percentages, as some are above 1")
+    if min(bare("etx"), default=0) < LEAST_SCALED_ETX:
+        etx_unit = 1
+    else:
+        survey.note("assumed", f"A cost of {etx_unit} is an ETX of 1")
+    for span in spans:
+        read = span.measures.get
+        both = [_share(read(name, ""), of_quality) for name in ("quality", "quality_back")]
+        known = [share for share in both if share is not None]
+        if (loss := _share(read("loss", ""), lambda value: value / loss_top)) is not None:
+            span.quality = 1 - loss
+        elif known:
+            span.quality, span.both_ways = min(known), span.both_ways or len(known) == 2
+        elif (tries := _tries(read("etx", ""))) is not None:
+            # An ETX counts the tries for a packet and its acknowledgement, so it holds the loss twice.
+            span.quality, span.both_ways = 1 / math.sqrt(max(1, tries / etx_unit)), True
+        else:
+            text = "Links whose quality is neither 0 to 1 nor on a known scale are good"
+            survey.note("assumed", text, named(span.ends, span.where))
+        span.measures = {}
+
+
+def _quality_scale(survey: Survey, values: list[float]) -> Callable[[float], float]:
+    if values and min(values) >= 1 and median_low(values) < 2 and any(value % 1 for value in values):
+        survey.note("assumed", "Qualities from 1 upward are 255 / TQ, as batman-adv's maps write them")
+        return lambda value: 1 / value if value else 0
+    top = 1
+    if values and median_low(values) > 1 and max(values) > TOP_RATING:
+        top = 100 if max(values) <= 100 else 255
+        survey.note("assumed", f"Qualities run from 0 to {top}")
+    return lambda value: value / top
+
+
+def _share(text: str, scale: Callable[[float], float]) -> float | None:
+    if (number := _number(text.rstrip("% "))) is None:
+        return None
+    share = number / 100 if text.endswith("%") else scale(number)
+    return share if 0 <= share <= 1 else None
+
+
+def _tries(cost: str) -> float | None:
+    """OLSR gives a broken link the cost INFINITE, or a huge number."""
+    return math.inf if re.fullmatch(r"inf\w*|\d{10,}", cost.lower()) else _number(cost)
+
+
+def _number(text: str) -> float | None:
+    return degrees(text.replace(" ", ""))  # A space groups thousands here, and sets off no minutes.

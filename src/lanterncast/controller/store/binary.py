@@ -83,15 +83,9 @@ def _install(prefix: Path) -> None:
     """In a process of its own, since rattler leaves threads behind and the caller goes on to fork."""
     shutil.rmtree(prefix, ignore_errors=True)
     command = [sys.executable, "-m", __name__, str(prefix)]
-    environment = {"RATTLER_CACHE_DIR": str(prefix.parent / "rattler"), **os.environ}  # There may be no home.
     try:
         run = subprocess.run(
-            command,
-            env=environment,
-            capture_output=True,
-            text=True,
-            timeout=INSTALL_S,
-            preexec_fn=die_with_parent,
+            command, capture_output=True, text=True, timeout=INSTALL_S, preexec_fn=die_with_parent
         )
         cause = run.stderr.strip().rpartition("\n")[2].strip() or "it does not run here"
     except subprocess.TimeoutExpired:
@@ -103,10 +97,14 @@ def _install(prefix: Path) -> None:
 async def _fetch(prefix: str) -> None:
     import rattler
 
+    cache = Path(prefix).parent / "rattler"  # Its default is in the home folder, and there may be none.
     records = await rattler.solve(
-        ["conda-forge"], [TESTED_VERSIONS], virtual_packages=rattler.VirtualPackage.detect()
+        ["conda-forge"],
+        [TESTED_VERSIONS],
+        gateway=rattler.Gateway(cache / "repodata"),
+        virtual_packages=rattler.VirtualPackage.detect(),
     )
-    await rattler.install(records, target_prefix=prefix, show_progress=False)
+    await rattler.install(records, target_prefix=prefix, cache_dir=cache / "pkgs", show_progress=False)
 
 
 if __name__ == "__main__":

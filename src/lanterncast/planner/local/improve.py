@@ -8,6 +8,7 @@ from collections.abc import Callable
 from functools import partial
 
 import numpy as np
+from msgspec.structs import replace
 
 from lanterncast.model.mesh import Link, Mesh
 from lanterncast.model.plan import Conditions, Plan
@@ -16,7 +17,7 @@ from lanterncast.planner.local.draft import Draft
 from lanterncast.planner.local.grant import grant, trim
 from lanterncast.planner.local.headroom import fit
 from lanterncast.planner.local.reach import flood, shortfall
-from lanterncast.planner.local.renewal import renewed
+from lanterncast.planner.local.renewal import is_better, renewed
 from lanterncast.planner.local.repair import repair
 from lanterncast.planner.local.room import Effort, make_room
 from lanterncast.planner.local.standbys import Standbys
@@ -44,17 +45,27 @@ def improve(
     renew: bool = True,
     whole_layers: bool = False,
     spared: frozenset[int] = frozenset(),
+    earlier: Plan | None = None,
 ) -> Plan:
     """A better plan with the same turns and epoch, or `plan` itself. Call it again until it returns that.
 
     `reserve` keeps and mends standbys. With `renew`, once nothing else is left to gain, it searches for
     `steps` for a fresh plan, which changes most rows. `spared` relays lose no layer that they ask for.
+    `earlier` is a plan to go back to, repaired, if that raises the lowest rate.
     """
     repaired = repair(mesh, plan, conditions, whole_layers=whole_layers)
     if repaired is not plan:
         return repaired
     draft = Draft(mesh, plan, conditions, seed, whole_layers)
     step = _Step(draft, reserve, spared)
+
+    def acceptable(other: Plan) -> bool:
+        return step.spares(Draft(mesh, other, conditions).heard())
+
+    if earlier and earlier.rows != plan.rows:
+        back = repair(mesh, replace(earlier, epoch=plan.epoch), conditions, whole_layers=whole_layers)
+        if is_better(Draft(mesh, back, conditions), draft) and acceptable(back):
+            return back
     tidied = step.tidy(steps)
     if step.raise_rates() or tidied or step.rebuild_reserve():
         return draft.finish()
@@ -63,7 +74,7 @@ def improve(
     fresh = renewed(
         mesh, plan, conditions, steps=steps, seed=seed, reserve=reserve, whole_layers=whole_layers
     )
-    return fresh if step.spares(Draft(mesh, fresh, conditions).heard()) else plan
+    return fresh if acceptable(fresh) else plan
 
 
 class _Step:

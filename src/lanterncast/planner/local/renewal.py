@@ -39,13 +39,18 @@ def renewed(
     if fresh is None:
         return plan
     old, new = (Draft(mesh, each, conditions) for each in (plan, fresh))
-    if _lowest_rate(new) > _lowest_rate(old):
+    if is_better(new, old):
         return fresh
     quicker = score(mesh, fresh, conditions).base_wraps <= min(
         now.base_wraps - WORN_WRAPS, now.base_wraps // 2
     )
     guarded = not reserve or Standbys(new).gaps() <= Standbys(old).gaps()
     return fresh if quicker and guarded and new.rank() <= old.rank() else plan
+
+
+def is_better(new: Draft, old: Draft) -> bool:
+    """Whether one plan is worth changing most rows for: it raises the lowest rate."""
+    return _lowest_rate(new) > _lowest_rate(old)
 
 
 def _lowest_rate(draft: Draft) -> float:

@@ -1,9 +1,9 @@
 import random
 
 import pytest
+from lanterncast.relay.gossip import Gossip, split_bulletin
 
 from lanterncast.model.mesh import Radio
-from lanterncast.relay.gossip import Gossip, split_bulletin
 from lanterncast.wire.notes import split_notes
 from lanterncast.wire.tables import Delta, Layout, Snapshot, Tables, encode
 

@@ -2,10 +2,10 @@
 
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from lanterncast.relay.gossip import split_bulletin
 
 from lanterncast.mac.radio import BEACON, HEARD, INBOX, ORDER, RUN
 from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
-from lanterncast.relay.gossip import split_bulletin
 from lanterncast.relay.relay import Relay, RelayConfig
 from lanterncast.wire.notes import CHUNK, note
 from lanterncast.wire.tables import Delta, Layout, Snapshot, encode

@@ -1,9 +1,9 @@
 """Faults that once broke a promise, or would with the guard against them taken away."""
 
 import pytest
+from lanterncast.relay.gossip import Gossip
 
 from lanterncast.maps.generate import generate_city
-from lanterncast.relay.gossip import Gossip
 from lanterncast.testbed.simulation.swarm import run_seed
 from tests.simulation.stories import layers_at, parent_of, running, sketch
 

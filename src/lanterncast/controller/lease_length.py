@@ -1,7 +1,7 @@
 """How far ahead the head-end must stamp a plan.
 
-A stamp moves one hop a frame through the base senders, and a sender whose stamp arrives expired is silent.
-So the lease must outlast the longest path, even when one failure has pushed the stamp round a detour. Every
+Each sender's radio passes a stamp on in its next slot, and a sender whose stamp arrives expired is silent.
+So the lease must outlast the slowest path, even when one failure has pushed the stamp round a detour. Every
 frame of it also delays every later change of plan, so it is no longer than that.
 """
 
@@ -13,59 +13,90 @@ from numpy.typing import NDArray
 from lanterncast.model.mesh import Link, Mesh, link
 from lanterncast.model.native import native
 from lanterncast.model.plan import Plan
+from lanterncast.wire.leases import SENDER_ORDER_FRAMES
 
-SLACK_FRAMES = 25
-"""For the cable, for lost packets, and for a relay that takes a frame to act."""
-FAR = 1 << 30
+CABLE_FRAMES, THINKING_FRAMES, PROMISED_FRAMES = 5, 2, 4
+SLACK_FRAMES = CABLE_FRAMES + 2 * THINKING_FRAMES + SENDER_ORDER_FRAMES + PROMISED_FRAMES
+"""The gateway thinks, and so does the last sender. Its order must then stand, and promise some more."""
+REPEATS_PER_HOP = 0.25
+"""On the worst link that counts, so many packets are lost before one brings the stamp."""
+FAR = 1 << 40
+
+Ints = NDArray[np.int64]
 
 
 def lease_frames(mesh: Mesh, plan: Plan, down_links: Container[Link] = ()) -> int:
     senders = [relay for relay, row in enumerate(plan.rows) if row.slots]
     node = {relay: number for number, relay in enumerate(senders, 1)}
-    # Node 0 is the head-end, one hop from each gateway.
+    # Node 0 is the head-end, which is cabled to each gateway.
     links = [[node[gateway] for gateway in mesh.gateways if gateway in node]]
+    waits = np.zeros((len(senders) + 1, mesh.radio.slots), np.int64)
     for relay in senders:
         near = [node[n] for n in mesh.neighbours[relay] if n in node and link(relay, n) not in down_links]
         links.append([0, *near] if mesh.relays[relay].gateway else near)
+        waits[node[relay], [slot for slots in plan.rows[relay].slots for slot in slots]] = 1
     starts = np.cumsum([0, *map(len, links)], dtype=np.int64)
     ends = np.array([other for near in links for other in near], dtype=np.int64)
-    return int(_worst_hops(starts, ends)) + SLACK_FRAMES
+    return -(-_slowest_slots(starts, ends, waits) // mesh.radio.slots) + SLACK_FRAMES
 
 
 @native
-def _worst_hops(starts: NDArray[np.int64], ends: NDArray[np.int64]) -> int:
-    """The most hops from node 0 to a node that is still joined to it, with any one node or link gone."""
-    count = len(starts) - 1
-    hops, parent = np.full(count, FAR), np.full(count, -1)
-    hops[0] = 0
-    order = [0]
-    for node in order:
-        for other in ends[starts[node] : starts[node + 1]]:
-            if hops[other] == FAR:
-                hops[other], parent[other] = hops[node] + 1, node
-                order.append(other)
-    worst = hops[order[-1]]
-    for top in order[1:]:
-        branch = [top]  # Only those whose shortest path crosses the failure can be pushed further away.
+def _slowest_slots(starts: Ints, ends: Ints, waits: Ints) -> int:
+    """When the last node that is still joined to node 0 sends a stamp, with any one node or link gone.
+
+    `waits` marks each node's slots, and is turned into how long it takes to pass on what it hears in each.
+    """
+    count, frame = waits.shape
+    for node in range(1, count):
+        own = np.flatnonzero(waits[node])
+        ahead = np.concatenate((own, own + frame, own + 2 * frame, own + 3 * frame))
+        waits[node] = ahead[np.searchsorted(ahead, np.arange(frame) + 2)] - np.arange(frame)
+    repeats = np.array([REPEATS_PER_HOP * frame / max(1, (row <= 2).sum()) for row in waits])
+    sent, parent, path = np.full(count, FAR), np.full(count, -1), np.zeros(count)
+    sent[0] = 0
+    _settle(starts, ends, waits, repeats, sent, parent, path, np.arange(1, count), -1, -1)
+    worst = max([sent[node] + path[node] for node in range(count) if sent[node] < FAR])
+    for top in [node for node in range(count) if parent[node] >= 0]:
+        branch = [top]  # Only those whose quickest path crosses the failure can be pushed further away.
         for node in branch:
-            for other in ends[starts[node] : starts[node + 1]]:
-                if parent[other] == node:
-                    branch.append(other)
-        before = [hops[node] for node in branch]
+            branch.extend([other for other in ends[starts[node] : starts[node + 1]] if parent[other] == node])
+        nodes = np.array(branch)
+        before = sent[nodes], parent[nodes], path[nodes]
         # First its link to its parent fails (a gateway has none), then the node itself.
-        for survivors in (branch[1:] if parent[top] == 0 else branch, branch[1:]):
-            for node in branch:
-                hops[node] = FAR
-            changed = True
-            while changed:
-                changed = False
-                for node in survivors:
-                    for other in ends[starts[node] : starts[node + 1]]:
-                        if hops[other] + 1 < hops[node] and not (node == top and other == parent[top]):
-                            hops[node], changed = hops[other] + 1, True
+        for survivors in (nodes[1:] if parent[top] == 0 else nodes, nodes[1:]):
+            sent[nodes] = FAR
+            _settle(starts, ends, waits, repeats, sent, parent, path, survivors, top, before[1][0])
             for node in survivors:
-                if hops[node] < FAR:
-                    worst = max(worst, hops[node])
-        for position, node in enumerate(branch):
-            hops[node] = before[position]
+                if sent[node] < FAR:
+                    worst = max(worst, sent[node] + path[node])
+        sent[nodes], parent[nodes], path[nodes] = before
     return int(worst)
+
+
+@native
+def _settle(
+    starts: Ints,
+    ends: Ints,
+    waits: Ints,
+    repeats: NDArray[np.float64],
+    sent: Ints,
+    parent: Ints,
+    path: NDArray[np.float64],
+    nodes: Ints,
+    deaf: int,
+    to: int,
+) -> None:
+    """Finds when each of `nodes` first sends the stamp, and what loss would add along that `path`."""
+    changed = True
+    while changed:
+        changed = False
+        for node in nodes:
+            for other in ends[starts[node] : starts[node + 1]]:
+                then = sent[other] + waits[node, sent[other] % waits.shape[1]]
+                if then < sent[node] and not (node == deaf and other == to):
+                    sent[node], parent[node], path[node], changed = (
+                        then,
+                        other,
+                        path[other] + repeats[node],
+                        True,
+                    )

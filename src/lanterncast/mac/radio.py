@@ -1,65 +1,86 @@
-"""The seam between a relay and its radio, where real hardware would replace the air.
+"""The seam between a relay and its radio, where real hardware would take over.
 
-The radio hands the relay an *inbox*, and the relay answers with an *order* for the next frame. All times
-are readings of the relay's own clock. An order names one frame, or a few, and then lapses, so a relay that
-stops is silent. The radio does only what a TDMA MAC does: it keeps slot times, drops duplicates and notes
-addressed to others, and can forward a payload that it has heard since the order began.
+The radio hands the relay an *inbox* of what it heard up to frame f. The relay has frame f + 1 to think, and
+answers with an *order* that starts in frame f + 2. An order stands for a few frames and then lapses, so a
+relay that stops is soon silent. All times are readings of the relay's own clock.
 
-On the air every packet has a link header; the first of an order also has the beacon. Notes and the video
-payload share the rest of `slot_bytes`.
+Meanwhile the radio does what TDMA firmware does. It keeps slot times, drops duplicates, and forwards what it
+finished hearing a whole slot earlier: video in its layer's slots, the greatest stamp in every packet with
+room, and notes by their *route*. It understands none of them.
 """
 
 from struct import Struct
 
-LINK_HEADER_BYTES = 13
-"""Sender 2, epoch 4, slot 2, layer and repeat 1, seq 4."""
+HEADER_BYTES = 24
+"""Of every packet: sender 2, epoch 4, frame 2, slot and layer 2, seq 4, packet count 1, lease 1, clock bound
+1, the bare oscillator's reading 3, its rate 2 and that rate's bound 1, and 1 that changes at each boot."""
+STAMP_BYTES = 15
+NOTE_HEADER_BYTES = 4
+"""The addressee, then the route, the kind and the length."""
+MAX_NOTE_BYTES = 1023
+CODED_EXTRA_BYTES = 8
+"""How much longer than a video payload a coded packet may be."""
 
-_BEACON_FIELDS = "HBHBIhhB"
-BEACON = Struct("<" + _BEACON_FIELDS)
-"""Frame (low bits), clock bound, pulse age and depth, lease left, and the newest stamp: epoch, start and
-horizon (both from this frame), and how far below its epoch its previous one is."""
+ALERT, CALL, REQUEST, FLOOD, TABLE, FACT, OFFER, VIDEO, REPAIR = range(9)
+"""The routes, with notes in the order in which they are sent.
 
-ORDER = Struct(f"<qiIBBH{BEACON.size}s")
-"""Start and length of the frame (ns), epoch, frames to sleep, one of the modes below, the number of entries
-that follow, and the beacon."""
+ALERT and FACT go hop by hop to a gateway. FLOOD goes to everyone: each radio repeats it once, and knows it
+by its opening `FLOOD_HEAD`. The other notes go one hop. A CALL or a FLOOD wakes the relay that hears it.
+TABLE and OFFER reach only a relay that is waiting for them. FACT and OFFER use only the room that video
+leaves, and the others may take a slot from it.
 
-SLEEP = 0
-"""Wake early on an urgent note."""
-LISTEN = 1
-"""Wake early on hearing any beacon."""
-STAND = 2
-"""As `SLEEP`, and meanwhile `FORWARD` in the same stream slots with the same beacon."""
-MAX_STANDING_FRAMES = 4
-DOZE = 3
-"""Take the inbox a frame before the next order is due, and have that frame in which to answer."""
+A VIDEO packet joins its layer's queue unless the radio has had it already. A REPAIR is sent regardless.
+"""
+FLOOD_HEAD = Struct("<IH")
+"""A serial number that only rises, and a position within it."""
+EVERYONE, NOBODY = 0xFFFF, 0xFFFE
 
-ENTRY = Struct("<HBBIHH")
-"""Slot, layer (0 in a turn), action, seq, and the lengths of the notes and the payload that follow."""
+ITEM = Struct("<BBBIH")
+"""Route; a note's kind or a packet's layer; for a coded packet, how many it covers; a note's addressee, or
+the (last) seq; and the length of the bytes that follow."""
 
-SEND = 0
-"""Send the notes, and the payload if there is one."""
-FORWARD = 1
-"""Send the notes with the oldest new payload of this layer heard since the order began. With
-neither a payload, notes nor the beacon to send, stay silent."""
+ORDER = Struct("<qiHIBBBBBBhBHBBHBBHBHqq")
+"""The order's first frame: its start and length (ns) and the low bits of its number. The epoch. How many
+frames the order stands, and what wakes the relay sooner. The lease left, the `FILL` and `PROMISE` flags, and
+how many layers to queue. The clock's bound, rate and rate bound. The next hop toward a gateway (the relay
+itself at one), and how many copies to send there and of a flood. The turn's slot, the frames until it, and
+the cycle. A bit for each layer whose queues are to be emptied, and how many frames of video may wait behind
+repairs. The number of `SLOT`s that follow. A stamp, as two numbers. `ITEM`s fill the rest."""
+SLOT = Struct("<HB")
+"""A stream slot and its layer."""
+NO_TURN = 0xFF
+MAX_ORDER_FRAMES = 16
 
-NOTE = Struct("<HH")
-"""Addressee, then the kind above `NOTE_LENGTH_BITS` bits of length."""
-NOTE_LENGTH_BITS = 13
-WAKING_KINDS = 4
-"""A note of a lower kind is urgent. The others wait for the next wake."""
-ECHO_BYTES = 8
-"""So does a note to everyone that opens with as many of the same bytes as a recent one."""
-EVERYONE = 0xFFFF
+FILL = 1
+"""Send in every stream slot, if only a header, to give neighbours more readings of the clock."""
+PROMISE = 2
+"""Tell neighbours to expect a packet in every frame of the lease."""
+ON_NEWS, ON_PACKET, ON_STAMP, ON_TABLE = 1, 2, 4, 8
+"""News is a CALL, a FLOOD, or a stamp whose first number has new high bits."""
 
-INBOX = Struct("<qHHB")
-"""A coarse reading of the clock, how many `HEARD` records and `RUN`s follow, and the *lead*: how many frames
-will pass before the one that the order is for. Notes fill the rest."""
+INBOX = Struct("<qHqqIHB")
+"""A coarse reading of the clock, and the number of `HEARD` records. The greatest stamp. The epoch, frame (low
+bits) and lease of the packet whose lease reaches furthest. Then come a `READING`, a `BACKLOG` for tables and
+one for each layer, the `HEARD` records, and `RUN`s to the end."""
+READING = Struct("<HBHBhBHddddd")
+"""The neighbour with the best time: its place among the neighbours, its boot, how many packets, and its clock
+bound, rate and rate bound. The low bits of a frame and, from its start, the packets' mean nominal time. Their
+mean arrival time. The mean of this oscillator less the sender's. The sums of squares, about their means, of
+nominal time, and of nominal time by that difference."""
+BACKLOG = Struct("<HH")
+"""Waiting on TABLE and OFFER, or on a layer's VIDEO and REPAIR."""
+HEARD = Struct("<HHHHBB")
+"""A neighbour's place, its packets heard and missed, the low bits of the last one's frame, for how many
+frames from there it promised packets, and how often it was the first to bring a greater stamp."""
+RUN = Struct("<BBBHII")
+"""As an `ITEM`, with the sender before the seq. New VIDEO packets with consecutive seqs, all but the last of
+full size, follow end to end in one run. A coded packet comes as a REPAIR, if the radio lacks some of it."""
 
-HEARD = Struct("<HBBqiIB" + _BEACON_FIELDS)
-"""A neighbour, how many of its beacons were heard, and of the last frame with one: how many packets, their
-mean arrival time, their mean nominal offset into the frame (ns), their epoch, how many frames their order
-had already stood, and the beacon."""
 
-RUN = Struct("<BBHII")
-"""New payloads with consecutive seqs, all but the last of full size, which follow end to end: layer, whether
-the radio has already forwarded them, the first one's sender and seq, and their bytes in all."""
+def item(route: int, kind: int, target: int, body: bytes, covers: int = 0) -> bytes:
+    return ITEM.pack(route, kind, covers, target, len(body)) + body
+
+
+def nearest(low_bits: int, near: int) -> int:
+    """The number closest to `near` that ends in these 16 bits."""
+    return near + ((low_bits - near + 0x8000) & 0xFFFF) - 0x8000

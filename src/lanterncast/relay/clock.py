@@ -1,13 +1,17 @@
 """A relay's estimate of true time, with a bound on its own error.
 
 Invariant: the bound is honest, and a relay sends only while it is within half the guard. Two relays in
-neighbouring slots then cannot overlap.
+neighbouring slots then cannot overlap. Nothing is assumed of how fast the oscillator runs: until that has
+been measured there is no bound, and the relay is silent.
 
 A relay copies the time of whichever neighbour leaves it with the smallest bound. Reading noise adds in
 quadrature (at 4 sigma); time since the copy adds linearly, at the bound on the rate. The bound therefore
 grows along every chain of copies, so relays cut off from the gateways cannot keep each other in step: they
-fall silent. The rate is measured apart, over seconds, and used only to bridge the frames between copies;
-feeding it back as a control loop would amplify noise from hop to hop.
+fall silent. The rate is measured apart, and used only to bridge the frames between copies; feeding it back
+as a control loop would amplify noise from hop to hop.
+
+The rate is measured in two ways, and the better is kept. Against the copied time it is as good at any depth,
+but takes seconds. Against a neighbour's bare oscillator (`clock_rate`) it takes a frame or two.
 """
 
 import math
@@ -19,30 +23,27 @@ WANDER_BOUND = 0.1e-6
 """The rate wanders by at most this much times (1 + seconds), which is above 4 sigma of a random walk."""
 RATE_BASELINE_NS = 4_000_000_000
 BOUND_STEPS = 255
-"""A beacon carries the bound as one byte, in steps of the limit."""
+"""A packet carries the bound as one byte, in steps of the limit."""
 
 
-def wander_bound(span_ns: int) -> float:
+def wander_bound(span_ns: float) -> float:
     """How far the rate can be from its mean over the span just past."""
     return WANDER_BOUND * (1 + span_ns / 3e9)
 
 
 class Clock:
-    """Local time is true time plus `_offset_ns` at true time `_anchor_ns`, and gains `_rate` from there."""
+    """Local time is true time plus `_offset_ns` at true time `_anchor_ns`, and gains `rate` from there."""
 
-    def __init__(self, radio: Radio, drift_ppm: float, *, exact: bool) -> None:
-        self.steps_per_frame = 0.0
-        """How fast the bound grows."""
+    def __init__(self, radio: Radio, *, exact: bool) -> None:
+        self.exact = exact
+        self.rate = 0.0
+        self.rate_bound = self.steps_per_frame = 0.0 if exact else math.inf
+        """At the last copy, and how fast that makes the bound grow."""
         self._frame_ns = radio.frame_ns
         self._step_ns = radio.guard_us * 500 / BOUND_STEPS
-        self._exact = exact
-        self._drift = drift_ppm * 1e-6
-        self._anchor_ns = self._rate_ns = 0
-        self._offset_ns = self._rate = 0.0
+        self._anchor_ns = 0
+        self._offset_ns = 0.0
         self._bound_ns = 0.0 if exact else math.inf
-        self._rate_bound = 0.0 if exact else self._drift
-        self._growth = self._curve = 0.0
-        """After `t` ns without a copy the bound has grown by `t * (_growth + t * _curve)`."""
         self._marks: list[tuple[int, float, float]] = []
         """One or two earlier copies to measure the rate against: when, offset and bound."""
 
@@ -52,53 +53,37 @@ class Clock:
     def timing(self, frame: int) -> tuple[int, int]:
         """When a frame starts, and how long it is, by the local clock."""
         true_ns = frame * self._frame_ns
-        offset_ns = self._offset_ns + self._rate * (true_ns - self._anchor_ns)
-        return true_ns + round(offset_ns), round(self._frame_ns * (1 + self._rate))
+        offset_ns = self._offset_ns + self.rate * (true_ns - self._anchor_ns)
+        return true_ns + round(offset_ns), round(self._frame_ns * (1 + self.rate))
 
-    def bound_steps(self, frame: int) -> int:
-        """The bound in the middle of a frame, or more than `BOUND_STEPS` if it passes that by the end."""
-        steps = self._bound_at(frame * self._frame_ns + self._frame_ns // 2) / self._step_ns
-        return math.ceil(steps) if steps + self.steps_per_frame / 2 <= BOUND_STEPS else BOUND_STEPS + 1
+    def steps_before(self, frame: int) -> float:
+        """The bound as `frame` starts."""
+        return 0 if self.exact else self._bound_at(frame * self._frame_ns) / self._step_ns
 
-    def hear(self, frame: int, into_frame_ns: int, local_ns: int, packets: int, bound_steps: int) -> None:
-        """A neighbour's packets of one frame: their mean nominal and mean local arrival times."""
-        true_ns = frame * self._frame_ns + into_frame_ns
+    def hear(self, true_ns: int, local_ns: float, packets: int, bound_steps: int) -> None:
+        """A neighbour's packets: their mean nominal and mean local arrival times."""
         bound_ns = math.hypot(bound_steps * self._step_ns, NOISE_BOUND_NS / math.sqrt(packets))
-        if self._exact or bound_ns >= self._bound_at(true_ns):
+        if bound_ns >= self._bound_at(true_ns):
             return
+        wandered = self.rate_bound + WANDER_BOUND * abs(true_ns - self._anchor_ns) / 1e9
         self._anchor_ns, self._offset_ns, self._bound_ns = true_ns, local_ns - true_ns, bound_ns
-        self._measure_rate()
-        self._set_growth()
+        self._set_rate(self.rate, wandered)
+        marks = self._marks
+        if not marks or true_ns - marks[-1][0] >= RATE_BASELINE_NS:
+            marks[:] = [*marks[-1:], (true_ns, self._offset_ns, bound_ns)]
+        then_ns, then_offset_ns, then_bound_ns = marks[0]
+        if (span_ns := true_ns - then_ns) > 0:
+            bound = math.hypot(then_bound_ns, bound_ns) / span_ns + wander_bound(span_ns)
+            self.learn_rate((self._offset_ns - then_offset_ns) / span_ns, bound)
 
-    def rate(self) -> tuple[float, float]:
-        """The estimate, and the bound on its error."""
-        return self._rate, self._rate_bound_now()
-
-    def learn_rate(self, true_ns: int, rate: float, bound: float) -> None:
+    def learn_rate(self, rate: float, bound: float) -> None:
         """Takes a measurement, if it is better than the estimate."""
-        if bound < self._rate_bound_now():
-            self._rate = max(-self._drift, min(self._drift, rate))
-            self._rate_bound, self._rate_ns = bound, true_ns
-            self._set_growth()
+        if bound < self.rate_bound:
+            self._set_rate(rate, bound)
 
-    def _set_growth(self) -> None:
-        self._growth, self._curve = self._rate_bound_now(), WANDER_BOUND / 2e9
-        self.steps_per_frame = self._growth * self._frame_ns / self._step_ns
+    def _set_rate(self, rate: float, bound: float) -> None:
+        self.rate, self.rate_bound, self.steps_per_frame = rate, bound, bound * self._frame_ns / self._step_ns
 
     def _bound_at(self, true_ns: int) -> float:
-        since_ns = abs(true_ns - self._anchor_ns)
-        return self._bound_ns + since_ns * (self._growth + since_ns * self._curve)
-
-    def _rate_bound_now(self) -> float:
-        wandered = self._rate_bound + WANDER_BOUND * abs(self._anchor_ns - self._rate_ns) / 1e9
-        return min(wandered, self._drift + abs(self._rate))
-
-    def _measure_rate(self) -> None:
-        now_ns, marks = self._anchor_ns, self._marks
-        if not marks or now_ns - marks[-1][0] >= RATE_BASELINE_NS:
-            marks[:] = [*marks[-1:], (now_ns, self._offset_ns, self._bound_ns)]
-        then_ns, offset_ns, bound_ns = marks[0]
-        span_ns = now_ns - then_ns
-        if span_ns > 0:
-            bound = math.hypot(bound_ns, self._bound_ns) / span_ns + wander_bound(span_ns)
-            self.learn_rate(now_ns, (self._offset_ns - offset_ns) / span_ns, bound)
+        since_ns = abs(true_ns - self._anchor_ns) or 1
+        return self._bound_ns + since_ns * (self.rate_bound + since_ns * WANDER_BOUND / 2e9)

@@ -1,145 +1,143 @@
-"""How well a relay hears each neighbour.
+"""How well a relay hears each neighbour, and which of them is the way to a gateway.
 
 Invariant: silence counts against a neighbour only if it had promised to speak, and only while this relay is
-itself in touch with a gateway. A beacon promises either the next few frames or just the sender's turns, so
+itself in touch with a gateway. A packet promises either the next few frames or just the sender's turns, so
 leases that run out, and islands that lose the time, raise no false alarms.
 
-Loss is judged by a cumulative sum: each missed beacon adds 1 and each expected one takes `TOLERATED_LOSS`
-away. That ignores the 2% that a usable link may lose, and finds 20% within half a second.
+Senders count their packets, so loss is known exactly, and kept as a rate over about a second. A link is down
+once it has been silent for longer than that rate, or its recent silences, would explain.
+
+Facts go to the neighbour that is first with new stamps. Stamps come only from gateways, so the route needs
+no tree, has no loops that last, and mends itself as fast as stamps travel.
 """
 
 import math
+from collections.abc import Callable, Sequence
 
-from lanterncast.model.plan import MAX_CYCLE_FRAMES
-from lanterncast.wire.cable import Quality
+from lanterncast.mac.radio import HEARD, NOBODY
+from lanterncast.model.mesh import Radio
+from lanterncast.wire.cable import LinkState
 
-PROMISED_FRAMES = 5
-"""A sender that misses this many beacons in a row is down."""
-MISSED_TURNS = 4
-GRACE_FRAMES = 40
-"""After a boot or an absence, neighbours have this long and their turns to be heard."""
+SILENT_BEATS, BEATS_PER_LOSS = 4, 40
+"""A lossless link is down after so many frames or turns. With loss it has more, so chance does it under once
+in 100,000."""
+JOIN_FRAMES = 24
+"""A sender that has just booted beside one that streams has joined it by then."""
+REVIEW_FRAMES = 16
+LOSS_MEMORY_S, LEAST_MEMORY_PACKETS = 1.0, 50
+SILENCE_MEMORY_S = 20
+LEAST_CHANGE, LEAST_CHANGE_SHARE, SIGMAS = 0.004, 0.25, 3
+"""A rate is news if it has moved by all of these."""
+COPIES_MISS, MOST_COPIES = 0.003, 5
+"""A note is sent often enough to miss a hop only so often."""
+WORST_SERVED_LOSS = 0.3
 
-TOLERATED_LOSS = 0.06
-LOSS_MEMORY_FRAMES = 100
-POOR_SCORE, MAX_SCORE, FLAP_SCORE = 6.0, 12.0, 3.5
-
-DOWN, POOR, GOOD = Quality.DOWN, Quality.POOR, Quality.GOOD
+_NEVER = -(1 << 40)
 
 
-class _Neighbour:
-    __slots__ = ("every_frames", "heard", "heard_frame", "missed", "quality", "score")
+class _Link:
+    __slots__ = ("heard_frame", "loss", "missed", "packets", "promised", "silence_frames", "state", "up")
 
-    def __init__(self, frame: int) -> None:
-        self.heard_frame = frame
-        self.every_frames = 1
-        self.quality = GOOD
-        self.score = self.heard = self.missed = 0.0
+    def __init__(self) -> None:
+        self.up = False
+        self.state: LinkState | None = None
+        """As last reported."""
+        self.heard_frame, self.promised = _NEVER, 0
+        self.packets = self.missed = self.loss = self.silence_frames = 0.0
 
 
 class Neighbours:
-    def __init__(self) -> None:
-        self.cycle_frames = MAX_CYCLE_FRAMES
-        self.up = 0
-        """How many are not down."""
-        self.changes: dict[int, Quality] = {}
-        """The caller drains it. Those first heard during the grace are left to the roster."""
-        self.settled_frame: int | None = None
-        """When the grace ends, or None while this relay is out of touch."""
-        self._known: dict[int, _Neighbour] = {}
-        self._excused_frame = self._judgement_frame = 0
-        self._grace_frames = GRACE_FRAMES
+    def __init__(self, radio: Radio, relays: Sequence[int]) -> None:
+        self.relays = relays
+        self.silent = list(relays)
+        self.changes: dict[int, bool] = {}
+        """The places whose state is news, and whether it is urgent. The caller drains it."""
+        self.next_hop = NOBODY
+        self.up_copies = self.flood_copies = 1
+        self._links = [_Link() for _ in relays]
+        self._upstream = _Link()
+        self._loss_frames, self._silence_frames = radio.frames(LOSS_MEMORY_S), radio.frames(SILENCE_MEMORY_S)
+        self._excused_frame = self._streaming_frame = self._judgement_frame = self._review_frame = 0
 
-    def hear(self, sender: int, beacons: int, frame: int, streaming: bool) -> bool:
-        """Takes a count of beacons, the last of them from `frame`, and says whether the link is good."""
-        neighbour = self._known.get(sender)
-        if neighbour is None:
-            neighbour = self._known[sender] = _Neighbour(frame)
-            self.up += 1
-            if self.settled_frame is not None and frame >= self.settled_frame - self.cycle_frames:
-                self.changes[sender] = GOOD
-        elif (
-            frame - neighbour.heard_frame > beacons * neighbour.every_frames
-            or neighbour.score
-            or neighbour.quality is not GOOD
-        ):
-            self._score(sender, neighbour, beacons, frame, streaming)
-        neighbour.heard += beacons
-        neighbour.heard_frame = frame
-        neighbour.every_frames = 1 if streaming else self.cycle_frames
-        return neighbour.quality is GOOD
+    def states(self, first: int, end: int) -> list[LinkState | None]:
+        return [link.state for link in self._links[first:end]]
 
-    def shorten_first_grace(self, frame: int, waited_frames: int, seating_frames: int) -> None:
-        """Call when the first table comes. Neighbours have had that wait to boot, and need only a seat."""
-        grace_frames = min(GRACE_FRAMES, max(GRACE_FRAMES - waited_frames, seating_frames))
-        if self.settled_frame is None:
-            self._grace_frames = grace_frames
-        else:
-            turns_frames = MISSED_TURNS * self.cycle_frames
-            self.settled_frame = min(self.settled_frame, frame + grace_frames + turns_frames)
+    def heard(self) -> list[int]:
+        return [relay for relay, link in zip(self.relays, self._links, strict=True) if link.up]
 
-    def lose_touch(self) -> None:
-        self.settled_frame = None
+    def hear(self, records: bytes, now: int) -> None:
+        links, best = self._links, 0.0
+        for place, packets, missed, low_bits, promised, firsts in HEARD.iter_unpack(records):
+            link, frame = links[place], now - (now - low_bits & 0xFFFF)
+            link.packets += packets
+            link.missed += missed
+            if not link.up:
+                self._revive(place, link, frame - link.heard_frame if missed else 0)
+            link.heard_frame, link.promised = frame, promised
+            if firsts and (merit := firsts * (1 - link.loss) ** 8 * (8 if promised else 1)) > best:
+                best, self.next_hop, self._upstream = merit, self.relays[place], link
 
-    def judge(self, frame: int) -> None:
-        """Call while in touch with a gateway."""
-        turns_frames = MISSED_TURNS * self.cycle_frames
-        if self.settled_frame is None:
-            self._excused_frame = frame
-            self.settled_frame = frame + self._grace_frames + turns_frames
-            self._grace_frames = GRACE_FRAMES
-        elif frame < self._judgement_frame:
+    def excuse(self, frame: int) -> None:
+        """Call while this relay is out of touch, or silent."""
+        self._excused_frame = self._streaming_frame = self._judgement_frame = frame
+
+    def judge(self, frame: int, cycle_frames: int, streaming: bool, layers_of: Callable[[int], int]) -> None:
+        """Call while it is neither. All before `frame` has been heard."""
+        if not streaming:
+            self._streaming_frame = frame
+        if frame - self._review_frame >= REVIEW_FRAMES:
+            self._review(frame)
+        if frame < self._judgement_frame:
             return
-        self._judgement_frame = frame + PROMISED_FRAMES
-        for sender, neighbour in self._known.items():
-            due = (
-                neighbour.heard_frame + 1 + (PROMISED_FRAMES if neighbour.every_frames == 1 else turns_frames)
-            )
-            if neighbour.heard_frame < self._excused_frame:
-                due = self.settled_frame
-            if due > frame:
-                if due < self._judgement_frame:
-                    self._judgement_frame = due
-            elif neighbour.quality is not DOWN:
-                neighbour.quality = DOWN
-                self.up -= 1
-                self.changes[sender] = DOWN
+        self._judgement_frame = frame + SILENT_BEATS
+        for place, link in enumerate(self._links):
+            if frame - link.heard_frame <= SILENT_BEATS or (link.state and not link.up):
+                continue
+            beats = SILENT_BEATS + int(BEATS_PER_LOSS * link.loss)
+            steady = link.promised >= min(beats, 2 * SILENT_BEATS)
+            due = link.heard_frame + 1 + (beats if steady else beats * cycle_frames + link.promised)
+            due = max(due, link.heard_frame + int(2 * link.silence_frames))
+            if link.heard_frame < self._excused_frame:
+                due = self._excused_frame + JOIN_FRAMES + (beats + 2) * cycle_frames
+                if frame >= self._streaming_frame + JOIN_FRAMES and layers_of(self.relays[place]):
+                    due = frame
+            if due <= frame:
+                self._bury(place, link)
+            elif due < self._judgement_frame:
+                self._judgement_frame = due
 
-    def least_loss(self, frames: int) -> float:
-        """Lately, on the best link from a neighbour that streams. The last call was `frames` ago."""
-        kept, losses = math.exp(-frames / LOSS_MEMORY_FRAMES), []
-        for known in self._known.values():
-            known.heard, known.missed = known.heard * kept, known.missed * kept
-            if known.heard + known.missed >= LOSS_MEMORY_FRAMES / 2:
-                losses.append(known.missed / (known.heard + known.missed))
-        return min(losses, default=0)
+    def _revive(self, place: int, link: _Link, lossy_silence_frames: int) -> None:
+        link.up, link.silence_frames = True, max(link.silence_frames, lossy_silence_frames)
+        self.changes[place] = link.state is not None
+        link.state = LinkState(link.loss, round(link.packets + link.missed))
+        self.silent.remove(self.relays[place])
 
-    def quality(self, sender: int) -> Quality:
-        return self._known[sender].quality if sender in self._known else DOWN
+    def _bury(self, place: int, link: _Link) -> None:
+        if link.up:
+            self.silent.append(self.relays[place])
+        if link is self._upstream:
+            self.next_hop = NOBODY
+        link.up, link.state, self.changes[place] = False, LinkState(1, 0), True
 
-    def every_frames(self, sender: int | None) -> int:
-        """How often it has promised to speak."""
-        return self._known[sender].every_frames if sender is not None else 0
+    def _review(self, frame: int) -> None:
+        frames, self._review_frame, worst = frame - self._review_frame, frame, 0.0
+        kept = math.exp(-frames / self._loss_frames)
+        for place, link in enumerate(self._links):
+            sample = link.packets + link.missed
+            if link.up and link.state and (link.missed or link.state.loss):
+                link.loss = loss = link.missed / sample
+                link.silence_frames *= math.exp(-frames / self._silence_frames)
+                larger = max(loss, link.state.loss)
+                doubt = SIGMAS * math.sqrt(larger * (1 - larger) / (2 * sample))
+                if abs(loss - link.state.loss) > max(LEAST_CHANGE, LEAST_CHANGE_SHARE * larger, doubt):
+                    link.state = LinkState(loss, round(sample))
+                    self.changes.setdefault(place, False)
+                worst = max(worst, loss * (loss <= WORST_SERVED_LOSS))
+            if sample > LEAST_MEMORY_PACKETS:
+                share = max(kept, LEAST_MEMORY_PACKETS / sample)
+                link.packets, link.missed = link.packets * share, link.missed * share
+        self.up_copies, self.flood_copies = _copies(self._upstream.loss), _copies(worst)
 
-    def silent(self) -> list[int]:
-        """Those that were heard once, and are down."""
-        return [sender for sender, known in self._known.items() if known.quality is DOWN]
 
-    def heard(self) -> dict[int, Quality]:
-        """Those that are not down."""
-        return {sender: known.quality for sender, known in self._known.items() if known.quality is not DOWN}
-
-    def _score(self, sender: int, neighbour: _Neighbour, beacons: int, frame: int, streaming: bool) -> None:
-        if neighbour.quality is DOWN:
-            neighbour.score += FLAP_SCORE
-            self.up += 1
-        elif self.settled_frame is not None and neighbour.heard_frame >= self._excused_frame:
-            every_frames = neighbour.every_frames if streaming else self.cycle_frames
-            expected = max(beacons, (frame - neighbour.heard_frame) // every_frames)
-            neighbour.missed += expected - beacons
-            neighbour.score += expected - beacons - expected * TOLERATED_LOSS
-        neighbour.score = max(0.0, min(MAX_SCORE, neighbour.score))
-        poor = neighbour.score >= POOR_SCORE or (neighbour.quality is POOR and neighbour.score > 0)
-        quality = POOR if poor else GOOD
-        if quality is not neighbour.quality:
-            neighbour.quality = quality
-            self.changes[sender] = quality
+def _copies(loss: float) -> int:
+    return min(MOST_COPIES, math.ceil(math.log(COPIES_MISS, loss))) if COPIES_MISS < loss < 1 else 1

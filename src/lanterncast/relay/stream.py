@@ -2,10 +2,10 @@
 
 Invariant: a relay sends only payloads that it has heard, each once unless a neighbour asks again.
 
-A packet is passed on as soon as it arrives, so a hole delays only itself. A relay with a hole asks the
+The radio passes a packet on as soon as it arrives, so a hole delays only itself. A relay with a hole asks the
 neighbour that feeds it, which resends from the layer's headroom. The same exchange bridges the gap when a
 new epoch moves a relay to a quicker path, which is why a switch costs no picture. Senders that are new to
-the layer lack the gap too, so the request climbs through them, a hop a frame, to one that has it.
+the layer lack the gap too, so the request climbs through them, a hop in two frames, to one that has it.
 
 Breaks are dated by when packets came, which the radio does not say: they may have lain in its inbox through
 a sleep or a pause. So a packet is never dated by when it is read, only by the last `hand_on` before that.
@@ -13,21 +13,20 @@ a sleep or a pause. So a packet is never dated by when it is read, only by the l
 
 from collections import deque
 from collections.abc import Iterator
-from heapq import heappop, heappush
 from struct import Struct
 
+from lanterncast.mac.radio import NOBODY, REPAIR, VIDEO, item, nearest
 from lanterncast.model.mesh import Radio
 from lanterncast.video.reassembly import Reassembler
-from lanterncast.wire.notes import nearest
 
-REQUEST = Struct("<BHI")
+WANTED = Struct("<BHI")
 """Layer, the low bits of a seq, and a bit for each of the 32 packets from there that is wanted."""
 REQUEST_SPAN = 32
 MAX_REQUESTS = 3
-ASK_EVERY_FRAMES = 4
+ASK_EVERY_FRAMES = 8
 SLOWER_PATH_FRAMES = 4
 """When a faster path appears the old one still fills the gap. Asking for it too would double the backlog."""
-CROSSING_FRAMES = 2
+CROSSING_FRAMES = 4
 """A request for a packet sent this recently has crossed it on the air."""
 
 PATIENCE_S = 0.45
@@ -41,11 +40,11 @@ RESTART_AFTER_S = 2
 
 
 class LayerStream:
-    def __init__(self, radio: Radio, layer: int, slots: int, pictures: Reassembler) -> None:
+    def __init__(
+        self, radio: Radio, layer: int, slots: int, pictures: Reassembler, outbox: list[bytes]
+    ) -> None:
         self.keeps = False
         """Whether this relay sends the layer, or soon will."""
-        self.queue: list[tuple[int, bytes]] = []
-        """A heap of the packets to send."""
         self.holes: dict[int, int] = {}
         """Seqs wanted here or by a neighbour, and the frames in which they were missed."""
         self.source = 0
@@ -55,7 +54,7 @@ class LayerStream:
         """A neighbour wants packets from before this relay had the layer, and it has yet to ask in turn."""
         self._layer, self.slots, self._stride = layer, slots, radio.payload_bytes
         self._late_frames = radio.frames(NEARLY_LATE_S)
-        self._pictures = pictures
+        self._pictures, self._outbox = pictures, outbox
         self._expected = -1
         self._ready: list[bytes] = []
         self._early: dict[int, tuple[bytes, int]] = {}
@@ -74,18 +73,22 @@ class LayerStream:
         self._patience_frames = radio.frames(PATIENCE_S)
         self._restart_frames = radio.frames(RESTART_AFTER_S)
 
-    def receive(self, seq: int, run: bytes, sender: int, forwarded: int, frame: int) -> None:
+    def receive(self, seq: int, run: bytes, sender: int, frame: int) -> None:
         """Consecutive packets from `seq` on, end to end. They are cut apart only if something is amiss."""
         if seq == self._expected and not self._early:
             self._expected, self.source = seq + 1 + (len(run) - 1) // self._stride, sender
             self._ready.append(run)
             if self.keeps:
-                self._keep(seq, run, forwarded)
+                self._history.append((seq, run))
             return
         for number, payload in self._packets(seq, run):
-            unwanted = number < self._expected and number not in self.holes
             if self._receive_out_of_order(number, payload, sender, frame) and self.keeps:
-                self._keep(number, payload, forwarded or unwanted)
+                self._history.append((number, payload))
+
+    def inject(self, seq: int, payload: bytes, frame: int) -> None:
+        """A packet that did not come through the radio."""
+        self.receive(seq, payload, self.source if self._expected >= 0 else NOBODY, frame)
+        self._outbox.append(item(VIDEO, self._layer, seq, payload))
 
     def newest_seq(self) -> int:
         return max(self._top, self._expected) - 1
@@ -118,7 +121,7 @@ class LayerStream:
             if not spans or seq - spans[-1][0] >= REQUEST_SPAN:
                 spans.append([seq, 0])
             spans[-1][1] |= 1 << seq - spans[-1][0]
-        return [REQUEST.pack(self._layer, first & 0xFFFF, wanted) for first, wanted in spans[:MAX_REQUESTS]]
+        return [WANTED.pack(self._layer, first & 0xFFFF, wanted) for first, wanted in spans[:MAX_REQUESTS]]
 
     def hear_request(self, low_bits: int, wanted: int, frame: int) -> None:
         first = nearest(low_bits, self._expected)
@@ -127,27 +130,28 @@ class LayerStream:
             if crossed or seq < self._shed_below or seq in self.holes:
                 continue
             if payload := self._recall(seq):
-                if (seq, payload) not in self.queue:
-                    heappush(self.queue, (seq, payload))
-                    self._note_passed(seq, frame)
+                self._outbox.append(item(REPAIR, self._layer, seq, payload))
+                self._note_passed(seq, frame)
             elif max(0, self._expected - self._reach) <= seq < self._expected:
                 self.holes[seq] = frame + self._bridge_frames
                 self.bridging, self.asks, self._ask_frame = True, 0, frame
 
-    def next_to_send(self) -> tuple[int, bytes]:
-        """The oldest packet that waits, passing over any in a queue so long that they would be late."""
-        while len(self.queue) > self._max_gap:
-            heappop(self.queue)
-        return heappop(self.queue)
+    def sheds(self, waiting: int) -> bool:
+        """Queues along a path add up and drain slowly, so one that makes pictures late goes at once.
+
+        What is shed is never resent, or the neighbours' requests would put it straight back.
+        """
+        if waiting <= SLOWER_PATH_FRAMES * self.slots:
+            return False
+        if (encoded_frame := self._pictures.encoded_frame(self._layer)) is None:
+            return False
+        waiting -= max(0, self._top - self._expected)
+        if late := self._since_frame - encoded_frame + waiting / self.slots > self._late_frames:
+            self._shed_below = self.newest_seq() + 1
+        return late
 
     def _packets(self, seq: int, run: bytes) -> Iterator[tuple[int, bytes]]:
         return enumerate([run[at : at + self._stride] for at in range(0, len(run), self._stride)], seq)
-
-    def _keep(self, seq: int, run: bytes, forwarded: int) -> None:
-        self._history.append((seq, run))
-        if not forwarded:
-            for packet in self._packets(seq, run):
-                heappush(self.queue, packet)
 
     def _push_ready(self, frame: int) -> None:
         if self._arrivals:
@@ -159,20 +163,6 @@ class LayerStream:
         history, oldest = self._history, self._expected - self._history_span
         while history and history[0][0] < oldest:
             history.popleft()
-        if len(self.queue) > SLOWER_PATH_FRAMES * self.slots:
-            self._shed_if_late()
-
-    def _shed_if_late(self) -> None:
-        """Queues along a path add up and drain slowly, so one that makes pictures late goes at once.
-
-        What is shed is never resent, or the neighbours' requests would put it straight back.
-        """
-        if (encoded_frame := self._pictures.encoded_frame(self._layer)) is None:
-            return
-        waiting = len(self.queue) - max(0, self._top - self._expected)
-        if self._since_frame - encoded_frame + waiting / self.slots > self._late_frames:
-            self._shed_below = max(self.queue)[0] + 1
-            self.queue.clear()
 
     def _recall(self, seq: int) -> bytes:
         for first, run in reversed(self._history):

@@ -72,7 +72,7 @@ class _RelayKeeper(Keeper):
         super().__init__(cluster, mesh, str(role), relays)
         self._run_relay = run_relay
         self._place = place = cluster.groups[role.number]
-        self._configs = {relay: RelayConfig.of(mesh, relay, drift_ppm=0) for relay in relays}
+        self._configs = {relay: RelayConfig.of(mesh, relay) for relay in relays}
         self._hops = mesh.hops()
         self._held_ports = [
             bind(Address(place.viewer_host, place.first_viewer_port and place.first_viewer_port + offset))
@@ -92,7 +92,6 @@ class _RelayKeeper(Keeper):
     def main(self, node: int, life: int, welcome: Welcome, line: socket.socket) -> None:
         config = dataclasses.replace(
             self._configs[node],
-            drift_ppm=welcome.drift_ppm,
             discipline=self.cluster.settings.discipline,
         )
         viewers_at = Address(self._place.viewer_host, self.viewer_ports[node])

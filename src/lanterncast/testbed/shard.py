@@ -107,7 +107,6 @@ class Shard(Replica):
 
     def gather(self) -> None:
         self._gathering = True
-        self._hand_out(self.air.wakes())
         self._poll(0)
         while self._awaited and self._poll(_BLOCK_S):
             pass
@@ -184,4 +183,4 @@ class Shard(Replica):
             asyncio.get_running_loop().remove_reader(self._poller.fileno())
             self.hub.send(Batch(self.air.frame, self.air.compact(list(self._orders.items()))))
             self._orders.clear()
-            self._hand_out(self.air.early_wakes())
+            self._hand_out(self.air.wakes())

@@ -125,7 +125,8 @@ class Feed(Struct, frozen=True, tag=True):
     """Head-end to every gateway, each frame."""
 
     stamp: Stamp
-    bulletins: tuple[bytes, ...]
+    chunks: tuple[bytes, ...]
+    """Of the newest epoch's table: what has changed, and then all of it."""
     packets: list[tuple[int, int, bytes]]
     """Layer (from 1), seq and payload."""
 

@@ -1,46 +1,39 @@
-"""Link reports and asks as they travel on the air.
+"""Link reports and asks as they travel on the air. Each fits beside a full video payload.
 
-A fact is state, not an event: it opens with its origin and frame, and a later fact on the same subject
-replaces it wherever the two meet. All but rosters fit beside the beacon and a full video payload.
+A fact is state, not an event: a later one on the same subject replaces it.
 """
 
 import math
 from collections.abc import Sequence
-from struct import Struct, iter_unpack, pack
+from struct import Struct
 
-from lanterncast.wire.cable import AllGoodFact, AskFact, BootFact, DarkFact, Fact, LinkFact, Quality
-from lanterncast.wire.notes import ALERTS, ALL_GOOD, ASKS, ROSTER, nearest
+from lanterncast.mac.radio import nearest
+from lanterncast.wire.cable import AskFact, Fact, LinksFact, LinkState
+from lanterncast.wire.notes import ASKS, LINKS
 
-HEAD = Struct("<HH")
-"""Origin, and the low bits of the frame."""
-ALERT = Struct("<HB")
-"""A neighbour and the link's quality. A relay names itself as good on booting, and as poor while dark."""
-RANGE = Struct("<HH")
-ROSTER_PIECE = 7
-POOR_BIT = 0x8000
-LAST_RELAY = 0x7FFF
+HEAD = Struct("<HHH")
+"""The origin; the low bits of the frame; and the page, above the `DARK` bit and a count of repeats.
+
+The count keeps radios from taking a repeat for a copy."""
+PAGE_SHIFT, DARK, REPEATS = 4, 8, 8
+PAGE_LINKS = 6
+
+UNJUDGED, DOWN = 31, 30
+"""A link's byte is a level, times 8, plus the doublings of its sample. The other levels are rates of loss."""
+LEAST_LOSS, LOSS_STEP, LEAST_SAMPLE = 0.003, 1.228, 8
 MAX_ASKING = 15
 VIEWER_STEPS_PER_DOUBLING = 8
 
 
-def head(origin: int, frame: int) -> bytes:
-    return HEAD.pack(origin, frame & 0xFFFF)
+def head(origin: int, frame: int, page: int, dark: bool, repeat: int) -> bytes:
+    return HEAD.pack(origin, frame & 0xFFFF, (page << PAGE_SHIFT | DARK * dark | repeat % REPEATS) & 0xFFFF)
 
 
-def frame_of(fact: bytes, near: int) -> int:
-    return nearest(fact[2] | fact[3] << 8, near)
-
-
-def roster_pieces(heard: dict[int, Quality]) -> list[bytes]:
-    """Each covers a range of relays and lists those heard in it, so that any piece is of use alone."""
-    relays, pieces, low = sorted(heard), [], 0
-    for start in range(0, max(1, len(relays)), ROSTER_PIECE):
-        piece = relays[start : start + ROSTER_PIECE]
-        high = piece[-1] if start + ROSTER_PIECE < len(relays) else LAST_RELAY
-        marked = [relay | POOR_BIT * (heard[relay] is Quality.POOR) for relay in piece]
-        pieces.append(RANGE.pack(low, high) + pack(f"<{len(piece)}H", *marked))
-        low = high + 1
-    return pieces
+def link_byte(state: LinkState | None) -> int:
+    if state is None or state.loss >= 1:
+        return (UNJUDGED if state is None else DOWN) << 3
+    level = round(math.log(state.loss / LEAST_LOSS, LOSS_STEP)) + 1 if state.loss else 0
+    return max(0, min(level, DOWN - 1)) << 3 | min(7, (state.packets // (2 * LEAST_SAMPLE)).bit_length())
 
 
 def ask_summary(asks: Sequence[int], viewers: int, layer_count: int) -> bytes:
@@ -50,39 +43,23 @@ def ask_summary(asks: Sequence[int], viewers: int, layer_count: int) -> bytes:
     return bytes([scaled]) + counts.to_bytes((layer_count + 1) // 2, "little")
 
 
-def split_facts(kind: int, body: bytes, layer_count: int) -> list[bytes]:
-    if kind == ROSTER:
-        return [body] if len(body) >= HEAD.size + RANGE.size and len(body) % 2 == 0 else []
-    size = HEAD.size + {ALERTS: ALERT.size, ALL_GOOD: 0, ASKS: 1 + (layer_count + 1) // 2}[kind]
-    return [body[at : at + size] for at in range(0, len(body) - size + 1, size)]
-
-
-def subject(kind: int, fact: bytes) -> bytes:
-    """The origin, and the neighbour or the start of the range that the fact is about."""
-    return fact[:2] + fact[4:6] if kind in (ALERTS, ROSTER) else fact[:2]
-
-
-def is_grave(alert: bytes) -> bool:
-    """Whether it tells of a dead link or a dark relay."""
-    other, quality = ALERT.unpack_from(alert, HEAD.size)
-    return bool(quality == (Quality.POOR if other == HEAD.unpack_from(alert)[0] else Quality.DOWN))
-
-
-def read_fact(kind: int, fact: bytes, now: int, layer_count: int) -> Fact:
-    origin, frame, rest = HEAD.unpack_from(fact)[0], frame_of(fact, now), fact[HEAD.size :]
-    if kind == ALL_GOOD:
-        return AllGoodFact(origin, frame)
+def read_fact(kind: int, body: bytes, now: int, layer_count: int) -> Fact | None:
+    if len(body) <= HEAD.size:
+        return None
+    origin, low_bits, tag = HEAD.unpack_from(body)
+    frame, rest = nearest(low_bits, now), body[HEAD.size :]
+    if kind == LINKS:
+        links = tuple(map(_link_state, rest))
+        return LinksFact(origin, frame, (tag >> PAGE_SHIFT) * PAGE_LINKS, links, bool(tag & DARK))
     if kind == ASKS:
         counts = int.from_bytes(rest[1:], "little")
         asks = tuple(counts >> 4 * layer & MAX_ASKING for layer in range(layer_count))
         return AskFact(origin, frame, asks, round(2 ** (rest[0] / VIEWER_STEPS_PER_DOUBLING)) - 1)
-    if kind == ALERTS:
-        other, quality = ALERT.unpack(rest)
-        if other == origin:
-            return (BootFact if quality == Quality.GOOD else DarkFact)(origin, frame)
-        good, poor = ((other,) * (quality == level) for level in (Quality.GOOD, Quality.POOR))
-        return LinkFact(origin, frame, other, other, good, poor)
-    low, high = RANGE.unpack_from(rest)
-    marked = [relay for (relay,) in iter_unpack("<H", rest[RANGE.size :])]
-    good = tuple(relay for relay in marked if not relay & POOR_BIT)
-    return LinkFact(origin, frame, low, high, good, tuple(r ^ POOR_BIT for r in marked if r & POOR_BIT))
+    return None
+
+
+def _link_state(byte: int) -> LinkState | None:
+    level, packets = byte >> 3, LEAST_SAMPLE << (byte & 7)
+    if level >= DOWN:
+        return LinkState(1, packets) if level == DOWN else None
+    return LinkState(round(LEAST_LOSS * LOSS_STEP ** (level - 1), 4) if level else 0, packets)

@@ -15,6 +15,9 @@ knows the epoch of some frame since.
 
 from lanterncast.wire.cable import Stamp
 
+SENDER_ORDER_FRAMES = 4
+"""A sender thinks this often, so a lease must reach it with this much to spare."""
+
 
 class Lessor:
     """The head-end's side. No horizon is ever further ahead than the longest lease committed so far."""

@@ -1,198 +1,177 @@
-"""The slot table: what relays need of a plan, and the bulletins that carry it.
+"""The slot table: what relays need of a plan, and the chunks that carry it.
 
 Every relay holds the whole table, so that any relay can start any neighbour with no help from upstream.
 Parents are left out: a relay takes packets from whoever sends them first.
 
-A *bulletin* is a snapshot of one epoch, or a delta from one epoch to a later one. A snapshot for a relay that
-already holds some table leaves out the layout, and the lifeboat's then fits one packet. Relays answer a
-newcomer with the snapshot of the last *checkpoint* that has started to run, then the deltas since. The
-head-end marks the checkpoints, so neighbours offer the same bytes and a newcomer can take some from each.
+A *chunk* says: "among these relays, here are the rows of epoch e that have changed since epoch b". With b = 0
+it has all their rows. That one form serves for a new epoch, for a relay that has missed some, and for one
+that has just booted. Each chunk is of use alone, so they may come in any order and from any neighbour.
+
+Invariant: a row that is held for an epoch is that epoch's row. A chunk is taken only for the relays whose
+rows are held for an epoch from b up to e.
 """
 
-import zlib
-from collections import Counter
-from typing import Annotated
+from collections import deque
+from collections.abc import Iterator
+from itertools import groupby
+from struct import Struct
+from typing import NamedTuple
 
 import msgspec
-from msgspec import Meta, Struct
+from msgspec import Raw
 
-from lanterncast.model.mesh import MAX_LAYERS
-from lanterncast.model.plan import MAX_CYCLE_FRAMES, Slots, Turn
+from lanterncast.mac.radio import HEADER_BYTES, MAX_NOTE_BYTES, NOTE_HEADER_BYTES, STAMP_BYTES
+from lanterncast.model.mesh import Radio
+from lanterncast.model.plan import MAX_CYCLE_FRAMES, Plan, Slots, Turn
 
-MAX_DELTAS = 32
-MAX_BULLETIN_BYTES = 4 << 20
+HEAD = Struct("<IHIHHBBB")
+"""The epoch and the chunk's position in a flood; the base epoch; the first relay and the one after the last;
+the control cycle. Then which piece of how many, since one row can be longer than a slow radio's packet."""
+LIST_BYTES = KEY_BYTES = 3
+"""The most that msgpack adds for a list or map, and for a relay's number."""
+OWN_ROWS_KEPT, MOST_PARTIAL_ROWS = 32, 256
 
-_Epoch = Annotated[int, Meta(ge=1, lt=1 << 32)]
-_Slot = Annotated[int, Meta(ge=0, lt=1 << 16)]
-_Slots = Annotated[
-    tuple[Annotated[tuple[_Slot, ...], Meta(min_length=1, max_length=4096)], ...], Meta(max_length=MAX_LAYERS)
-]
-
-
-class Layout(Struct, frozen=True, array_like=True):
-    """What no epoch changes. Each list has an entry for each relay."""
-
-    cycle_frames: Annotated[int, Meta(ge=1, le=MAX_CYCLE_FRAMES)]
-    turn_phases: list[Annotated[int, Meta(ge=-1, lt=MAX_CYCLE_FRAMES)]]
-    """-1 for a relay with no turn."""
-    turn_slots: list[_Slot]
-    degrees: list[int]
+_decode_rows = msgspec.msgpack.Decoder(list[Raw] | dict[int, Raw]).decode
+_decode_row = msgspec.msgpack.Decoder(int | tuple[int | tuple[int, ...], ...]).decode
 
 
-class Snapshot(Struct, frozen=True):
-    epoch: _Epoch
-    layout: Layout
-    rows: list[_Slots]
+class OwnRow(NamedTuple):
+    slots: Slots
+    turn: Turn | None
+    cycle_frames: int
 
 
-class _PackedSnapshot(Struct, frozen=True, array_like=True, tag=0):
-    """Relays with the same turn mostly have the same slots: none, or in the lifeboat those of the turn."""
+class Table:
+    def __init__(self, radio: Radio, relays: int, layer_count: int, owner: int = 0) -> None:
+        self.whole_epoch = 0
+        """Every row is held for this epoch or a later one."""
+        self._radio, self._layer_count, self._owner = radio, layer_count, owner
+        room = min(MAX_NOTE_BYTES, radio.slot_bytes - HEADER_BYTES - STAMP_BYTES - NOTE_HEADER_BYTES)
+        self._room = room * 24 // 25 - HEAD.size  # The rest is for an alert.
+        self._cycle_frames = 1
+        self._rows = [Raw(b"\0")] * relays
+        self._epochs = [0] * relays
+        self._changed = [0] * relays
+        """No row has changed since."""
+        self._own: deque[tuple[int, int, OwnRow]] = deque(maxlen=OWN_ROWS_KEPT)
+        """The first and the last epoch for which the owner is known to have each row."""
+        self._pieces: dict[tuple[int, int], dict[int, bytes]] = {}
 
-    epoch: _Epoch
-    layout: Layout | None
-    """None for relays that have it already."""
-    usual: list[_Slots]
-    """For each turn that is held, in order."""
-    rows: list[_Slots | None]
-    """None for a relay whose slots are usual."""
+    def set_plan(self, plan: Plan) -> None:
+        self._cycle_frames, self.whole_epoch = plan.cycle_frames, plan.epoch
+        self._epochs = [plan.epoch] * len(self._rows)
+        for relay, row in enumerate(plan.rows):
+            turn = 0
+            for phase, slot in row.turns[:1]:
+                turn = 1 + phase + (self._radio.slots - 1 - slot) * plan.cycle_frames
+            data = Raw(msgspec.msgpack.encode((turn, *row.slots) if row.slots else turn))
+            if data != self._rows[relay]:
+                self._rows[relay], self._changed[relay] = data, plan.epoch
 
+    def own_row(self, epoch: int) -> OwnRow | None:
+        """Turns never change, so for an epoch whose row is unknown there is still the turn."""
+        for first, last, row in self._own:
+            if first <= epoch <= last:
+                return row
+        return self._own[-1][2]._replace(slots=()) if self._own else None
 
-class Delta(Struct, frozen=True, array_like=True, tag=1):
-    epoch: _Epoch
-    base: int
-    checkpoint: bool
-    rows: dict[int, _Slots]
+    def most_own_layers(self, since_epoch: int) -> int:
+        return max((len(row.slots) for _, last, row in self._own if last >= since_epoch), default=0)
 
+    def layers_of(self, relay: int) -> int:
+        """In the newest epoch for which its row is held."""
+        row = self._parse(self._rows[relay])
+        return len(row.slots) if row else 0
 
-Bulletin = tuple[int, bytes]
-"""An epoch, and its encoded snapshot or delta."""
+    def gaps(self, epoch: int) -> Iterator[tuple[int, int, int]]:
+        """Each run of relays whose rows are held for an earlier epoch: that epoch, the first and the end."""
+        return (run for run in self._runs(0, len(self._rows)) if run[0] < epoch)
 
-_decoder = msgspec.msgpack.Decoder(_PackedSnapshot | Delta)
+    def chunks(self, base: int, low: int = 0, high: int | None = None, position: int = 0) -> list[bytes]:
+        """What brings the rows of relays `low` to `high - 1` from epoch `base` up to those held here."""
+        chunks: list[bytes] = []
+        for epoch, start, end in self._runs(low, len(self._rows) if high is None else high):
+            for first, last, body in self._pages(base, start, end) if epoch > base else ():
+                starts = range(0, len(body), self._room)
+                for piece, at in enumerate(starts):
+                    place = (position + len(chunks)) & 0xFFFF
+                    head = HEAD.pack(epoch, place, base, first, last, self._cycle_frames, piece, len(starts))
+                    chunks.append(head + body[at : at + self._room])
+        return chunks
 
-
-def encode(content: Snapshot | Delta, *, with_layout: bool = True) -> bytes:
-    # Short blocks give each list its own Huffman code, and these lists have few repeats worth seeking.
-    deflater = zlib.compressobj(9, zlib.DEFLATED, -zlib.MAX_WBITS, memLevel=3, strategy=zlib.Z_FILTERED)
-    data = msgspec.msgpack.encode(_pack(content, with_layout) if isinstance(content, Snapshot) else content)
-    return deflater.compress(data) + deflater.flush()
-
-
-def _decode(data: bytes) -> _PackedSnapshot | Delta | None:
-    try:
-        inflated = zlib.decompressobj(-zlib.MAX_WBITS).decompress(data, MAX_BULLETIN_BYTES)
-        content: _PackedSnapshot | Delta = _decoder.decode(inflated)
-    except (zlib.error, msgspec.DecodeError):
-        return None
-    return content
-
-
-def _pack(snapshot: Snapshot, with_layout: bool) -> _PackedSnapshot:
-    turns = _turns(snapshot.layout)
-    counts: dict[Turn, Counter[Slots]] = {turn: Counter() for turn in sorted(set(turns))}
-    for turn, row in zip(turns, snapshot.rows, strict=True):
-        counts[turn][row] += 1
-    usual = {turn: max(rows, key=lambda row: (rows[row], not row)) for turn, rows in counts.items()}
-    unusual = [None if row == usual[turn] else row for turn, row in zip(turns, snapshot.rows, strict=True)]
-    return _PackedSnapshot(
-        snapshot.epoch, snapshot.layout if with_layout else None, list(usual.values()), unusual
-    )
-
-
-def _unpack(packed: _PackedSnapshot, layout: Layout) -> list[Slots] | None:
-    """The rows, unless the lists do not match."""
-    try:
-        turns = _turns(layout)
-        usual = dict(zip(sorted(set(turns)), packed.usual, strict=True))
-        entries = zip(turns, packed.rows, layout.degrees, strict=True)
-        return [usual[turn] if row is None else row for turn, row, _ in entries]
-    except ValueError:
-        return None
-
-
-def _turns(layout: Layout) -> list[Turn]:
-    return list(zip(layout.turn_phases, layout.turn_slots, strict=True))
-
-
-class Tables:
-    """The tables of the running epoch and of those to come."""
-
-    def __init__(self) -> None:
-        self.layout: Layout | None = None
-        self.rows: dict[int, list[Slots]] = {}
-        self.newest = 0
-        self.fresh_start = 0
-        """The epoch of the last snapshot that was taken. Once it runs, nobody needs an earlier bulletin."""
-        self._checkpoints: list[int] = []
-        self._snapshots: dict[bool, Bulletin] = {}
-        """The last that was encoded, with the layout and without."""
-        self._unreadable: _PackedSnapshot | None = None
-        """The newest that came before the layout."""
-        self._deltas: dict[int, Bulletin] = {}
-        """By base, oldest first."""
-        self._early: dict[int, tuple[Delta, bytes]] = {}
-
-    def accept(self, data: bytes) -> int:
-        """Takes a bulletin in any order. Returns its epoch if that is news, or else 0."""
-        content = _decode(data)
-        if content is None or content.epoch <= self.newest:
-            return 0
-        if isinstance(content, _PackedSnapshot):
-            if content.layout is None and self.layout is None:
-                self._unreadable = max(content, self._unreadable or content, key=lambda held: held.epoch)
-            elif not self._start_afresh(content, data):
-                return 0
-        elif content.base < content.epoch:
-            self._early[content.base] = (content, data)
-        while self.newest in self._early and self.layout is not None:
-            self._apply(*self._early.pop(self.newest))
-        bases = sorted(base for base in self._early if base > self.newest)
-        self._early = {base: self._early[base] for base in bases[-MAX_DELTAS:]}
-        return content.epoch
-
-    def retire(self, running: int) -> None:
-        """Forgets what is no use once `running` has started."""
-        while len(self._checkpoints) > 1 and self._checkpoints[1] <= running:
-            del self._checkpoints[0]
-        kept = {self.newest, *self._checkpoints}
-        self.rows = {epoch: rows for epoch, rows in self.rows.items() if epoch >= running or epoch in kept}
-        for base in list(self._deltas)[:-MAX_DELTAS]:
-            if base < self._checkpoints[0]:
-                del self._deltas[base]
-
-    def catch_up(self, held: int) -> list[Bulletin]:
-        """What brings a relay from epoch `held` (0: nothing) to the newest."""
-        bulletins: list[Bulletin] = []
-        if self.layout is not None and held < self.newest and held not in self._deltas:
-            blank, held = not held, self._checkpoints[0]
-            if blank not in self._snapshots or self._snapshots[blank][0] != held:
-                snapshot = Snapshot(held, self.layout, self.rows[held])
-                self._snapshots[blank] = (held, encode(snapshot, with_layout=blank))
-            bulletins.append(self._snapshots[blank])
-        while held in self._deltas:
-            bulletins.append(self._deltas[held])
-            held = bulletins[-1][0]
-        return bulletins
-
-    def _start_afresh(self, packed: _PackedSnapshot, data: bytes | None) -> bool:
-        layout = packed.layout or self.layout
-        if layout is None or (rows := _unpack(packed, layout)) is None:
+    def accept(self, chunk: bytes) -> bool:
+        """Says whether the chunk is news."""
+        if len(chunk) <= HEAD.size:
             return False
-        self.layout, self.rows[packed.epoch] = layout, rows
-        self.newest = self.fresh_start = packed.epoch
-        self._checkpoints, self._deltas = [packed.epoch], {}
-        if data is not None:
-            self._snapshots[packed.layout is not None] = (packed.epoch, data)
-        later, self._unreadable = self._unreadable, None
-        if later is not None and later.epoch > self.newest:
-            self._start_afresh(later, None)
+        epoch, _, base, low, high, cycle_frames, piece, pieces = HEAD.unpack_from(chunk)
+        if epoch <= self.whole_epoch or not (1 <= cycle_frames <= MAX_CYCLE_FRAMES and piece < pieces):
+            return False
+        held, body = self._epochs[low:high], chunk[HEAD.size :]
+        after = [epoch if base <= before < epoch else before for before in held]
+        if after == held:
+            return False
+        if pieces > 1:
+            if len(self._pieces) > MOST_PARTIAL_ROWS:
+                self._pieces.clear()
+            parts = self._pieces.setdefault((epoch, low), {})
+            new, parts[piece] = piece not in parts, body
+            if any(place not in parts for place in range(pieces)):
+                return new
+            body = b"".join(parts[place] for place in range(pieces))
+        try:
+            rows = _decode_rows(body)
+        except (msgspec.DecodeError, RecursionError):
+            return False
+        self._cycle_frames, own = cycle_frames, self._owner - low
+        for relay, data in enumerate(rows, low) if isinstance(rows, list) else rows.items():
+            if low <= relay < low + len(held) and after[relay - low] != held[relay - low]:
+                self._rows[relay], self._changed[relay] = data, epoch
+        self._epochs[low:high] = after
+        self.whole_epoch = min(self._epochs)
+        if 0 <= own < len(held) and after[own] != held[own] and (row := self._parse(self._rows[self._owner])):
+            unchanged = self._own and self._changed[self._owner] <= self._own[-1][1]
+            self._own.append((self._own.pop()[0] if unchanged else epoch, epoch, row))
         return True
 
-    def _apply(self, delta: Delta, data: bytes) -> None:
-        rows = self.rows[self.newest].copy()
-        for relay, slots in delta.rows.items():
-            if 0 <= relay < len(rows):
-                rows[relay] = slots
-        self._deltas[self.newest] = (delta.epoch, data)
-        self.rows[delta.epoch], self.newest = rows, delta.epoch
-        if delta.checkpoint:
-            self._checkpoints.append(delta.epoch)
+    def _runs(self, low: int, high: int) -> Iterator[tuple[int, int, int]]:
+        for epoch, run in groupby(self._epochs[low:high]):
+            start, low = low, low + len(list(run))
+            yield epoch, start, low
+
+    def _pages(self, base: int, low: int, high: int) -> Iterator[tuple[int, int, bytes]]:
+        """Each range of relays that fills a chunk, with its rows. One that is too long is alone."""
+        rows: dict[int, Raw] = {}
+        size = LIST_BYTES
+        for relay in range(low, high):
+            changed = not base or self._changed[relay] > base
+            needed = len(self._rows[relay]) + KEY_BYTES * bool(base) if changed else 0
+            if relay > low and size + needed > self._room:
+                yield low, relay, _encode_rows(rows, relay - low)
+                low, rows, size = relay, {}, LIST_BYTES
+            if changed:
+                rows[relay] = self._rows[relay]
+                size += needed
+        yield low, high, _encode_rows(rows, high - low)
+
+    def _parse(self, data: Raw) -> OwnRow | None:
+        try:
+            fields = _decode_row(data)
+            turn, *layers = fields if isinstance(fields, tuple) else (fields,)
+        except (msgspec.DecodeError, ValueError):
+            return None
+        slots, frame_slots = tuple(layer for layer in layers if isinstance(layer, tuple)), self._radio.slots
+        used = [slot for layer in slots for slot in layer]
+        if not (isinstance(turn, int) and 0 <= turn <= frame_slots * self._cycle_frames):
+            return None
+        if (
+            len(slots) > self._layer_count
+            or len(used) > frame_slots
+            or not all(0 <= s < frame_slots for s in used)
+        ):
+            return None
+        below, phase = divmod(turn - 1, self._cycle_frames)
+        return OwnRow(slots, (phase, frame_slots - 1 - below) if turn else None, self._cycle_frames)
+
+
+def _encode_rows(rows: dict[int, Raw], relays: int) -> bytes:
+    return msgspec.msgpack.encode(list(rows.values()) if len(rows) == relays else rows)

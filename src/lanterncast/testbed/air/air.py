@@ -1,26 +1,26 @@
-"""The air, as one replica sees it.
+"""The air and all its radios, as one replica sees them.
 
 Physics is cheap and sockets are not. So every replica plays the whole city from the same batches, and
 keeps inboxes only for the relays that it owns. Replicas that are given the same calls stay identical.
+
+Relays think for a frame: after `step` has played frame f, `wakes` gives the inboxes, and `compact` makes
+the answers into this replica's batch for frame f + 2.
 """
 
+import io
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
+from lanterncast.mac import state
+from lanterncast.mac.fields import ENVELOPE_BYTES
+from lanterncast.mac.inboxes import list_wakes, new_inboxes, note_naps, start_listening, write_inboxes
+from lanterncast.mac.orders import make_batch, take_batch
 from lanterncast.model.mesh import Link, Mesh
 from lanterncast.testbed.air.clocks import Clocks
-from lanterncast.testbed.air.inboxes import empty_inboxes, most_bytes, new_inboxes
-from lanterncast.testbed.air.layout import ENTRY_BYTES, RELAY_BYTES
-from lanterncast.testbed.air.naps import end_naps, new_naps
-from lanterncast.testbed.air.orders import ATTEMPT, compact_orders, list_attempts
-from lanterncast.testbed.air.payloads import new_payloads
-from lanterncast.testbed.air.physics import LOST, SENT, new_channel, play
-from lanterncast.testbed.air.standing import new_standing, repeat_orders
-
-_INDEX_BITS = 24
+from lanterncast.testbed.air.physics import LOST, SENT, count_slots, list_slots, new_channel, play
 
 
 class Air:
@@ -32,15 +32,15 @@ class Air:
         self.collisions = 0
         """Transmissions lost to one so far."""
         self._mesh = mesh
-        self._seed = seed % (1 << 62)
         self._owned = np.array(owned, dtype=np.int64)
-        self._clocks = Clocks(mesh, self._seed, offset_ms, drift_ppm)
-        self._channel = new_channel(mesh, self._clocks, self._owned)
-        self._payloads = new_payloads(mesh)
+        self._clocks = Clocks(mesh, seed % (1 << 62), offset_ms, drift_ppm)
+        self._channel = new_channel(mesh, seed % (1 << 62), self._clocks)
+        self._radios = state.new_radios(mesh)
         self._inboxes = new_inboxes(mesh, self._owned)
-        self._naps = new_naps(self._owned)
-        self._standing = new_standing(len(owned), mesh.radio.slots)
-        self._degree = np.diff(self._channel.first_edge)
+        self._addresses = np.zeros(mesh.radio.frames(state.KEPT_S), np.int64)
+        """The first of each recent frame."""
+        self._packets, self._held = np.zeros(0, state.PACKET), 0
+        self._order_frame = 0
         self._scratch: dict[np.dtype[Any], NDArray[Any]] = {}
         self._sent: NDArray[np.void] = np.empty(0, SENT)
         self._lost: NDArray[np.void] = np.empty(0, LOST)
@@ -48,63 +48,55 @@ class Air:
             self.set_loss(rate, [ends])
 
     def wakes(self) -> Iterator[tuple[int, memoryview]]:
-        """The owned relays that must answer before the next frame. An inbox lasts until the next call."""
-        return self._wake(lead=0)
-
-    def early_wakes(self) -> Iterator[tuple[int, memoryview]]:
-        """Between `compact` and `step`: the dozing relays whose answers go into the `compact` after that."""
-        return self._wake(lead=1)
-
-    def _wake(self, lead: int) -> Iterator[tuple[int, memoryview]]:
-        inboxes, radio, rows = self._inboxes, self._mesh.radio, np.empty_like(self._owned)
-        rows = rows[: end_naps(self._naps, inboxes, self._channel.live, self.frame, lead, rows)]
-        relays, ends = self._owned[rows], np.empty_like(rows)
-        self._standing.frames_left[rows] = 0
-        clock_ns = self.frame * radio.frame_ns + self._clocks.offset_ns[relays].astype(np.int64)
-        out = self._room(np.dtype(np.uint8), most_bytes(inboxes, rows, radio.payload_bytes))
-        empty_inboxes(inboxes, self._payloads, rows, clock_ns, lead, out, ends)
+        """The owned relays that must think now. An inbox lasts until the next call."""
+        self._order_frame, relays = self.frame + 1, np.empty_like(self._owned)
+        count, size = list_wakes(self._radios, self._inboxes, self._order_frame, relays)
+        relays, ends = relays[:count], np.empty(count, np.int64)
+        clock_ns = self.frame * self._channel.frame_ns + self._clocks.offset_ns[relays].astype(np.int64)
+        out = self._room(np.dtype(np.uint8), size)
+        write_inboxes(self._radios, self._inboxes, relays, clock_ns, out, ends)
         view, cuts = out.data, [0, *ends.tolist()]
         return ((relay, view[cuts[k] : cuts[k + 1]]) for k, relay in enumerate(relays.tolist()))
 
     def compact(self, orders: Sequence[tuple[int, bytes]]) -> bytes:
-        """This replica's batch, from its relays' answers, less any malformed. Call once a frame."""
+        """The answers to the last `wakes`, less any malformed. Who has not answered is woken again."""
         data = np.frombuffer(b"".join([order for _, order in orders]), np.uint8)
         relays = np.array([relay for relay, _ in orders], np.int64)
         ends = np.cumsum([len(order) for _, order in orders], dtype=np.int64)
-        rows, naps = self._inboxes.row[relays], np.zeros((len(orders), 2), np.int64)
-        batch = np.empty(len(data) + RELAY_BYTES * len(orders) + self._standing.repeat.size, np.uint8)
-        limits = (self._mesh.radio.slots, len(self._mesh.layers), self._mesh.radio.slot_bytes)
-        size = compact_orders(data, relays, ends, limits, self._payloads, batch, naps)
-        self._standing.frames_left[rows] = 0
-        size = repeat_orders(self._standing, self._inboxes.row, batch, size)
-        self._naps.due_frame[rows], self._naps.mode[rows] = self.frame + naps[:, 0], naps[:, 1]
-        return batch[:size].tobytes()
+        batch = np.empty(len(data) + ENVELOPE_BYTES * len(orders), np.uint8)
+        batch = batch[: make_batch(self._radios, data, relays, ends, batch)]
+        note_naps(self._inboxes, batch, self._order_frame)
+        return batch.tobytes()
 
     def step(self, batch: bytes) -> None:
         """Plays one frame from every replica's batch, joined in a fixed order."""
-        channel, payloads, frame = self._channel, self._payloads, self.frame
-        data = np.frombuffer(batch, np.uint8)
-        attempts = self._room(ATTEMPT, len(batch) // ENTRY_BYTES)
-        timing = (frame, channel.frame_ns, self._mesh.radio.slots)
-        count = list_attempts(
-            data,
-            *timing,
-            channel.live,
-            channel.offset_ns,
-            channel.rate,
-            payloads,
-            attempts,
-            channel.order_age,
-        )
-        attempts = attempts[:count]
-        by_start = np.sort(attempts["start_ns"] << _INDEX_BITS | np.arange(count)) & (1 << _INDEX_BITS) - 1
-        sent, lost = self._room(SENT, count), self._room(LOST, int(self._degree[attempts["relay"]].sum()))
-        sends, losses = play(
-            channel, payloads, self._inboxes, data, attempts, by_start, frame, self._seed, sent, lost
+        channel, radios, frame = self._channel, self._radios, self.frame
+        span, place = radios.span, frame % len(self._addresses)
+        span[state.OLDEST] = max(span[state.OLDEST], self._addresses[place])
+        self._addresses[place] = span[state.TOP]
+        take_batch(radios, np.frombuffer(batch, np.uint8))
+        most_sends, most_losses = count_slots(channel, radios)
+        keys = self._room(np.dtype(np.int64), most_sends)
+        count, earliest_ns = list_slots(channel, radios, frame, keys)
+        keys[:count].sort()
+        if len(self._packets) < self._held + count:
+            self._packets = np.resize(self._packets, 2 * (self._held + count))
+        sent = self._room(SENT, count)
+        lost = self._room(LOST, most_losses + self._held * len(channel.receptions))
+        sends, losses, collisions, self._held = play(
+            channel,
+            radios,
+            self._inboxes,
+            frame,
+            keys[:count],
+            earliest_ns,
+            self._packets,
+            self._held,
+            sent,
+            lost,
         )
         self._sent, self._lost = sent[:sends], lost[:losses]
-        self._lost["frame"] = frame
-        self.collisions += int(np.count_nonzero(attempts["collided"]))
+        self.collisions += collisions
         self._clocks.advance()
         self.frame += 1
 
@@ -113,33 +105,52 @@ class Air:
         return _copy(self._sent)
 
     def lost(self) -> NDArray[np.void]:
+        """The losses of the frame just played, but for its last slots, and those of the last slots before."""
         return _copy(self._lost)
 
     def boot(self, relay: int) -> None:
         """Switches a radio on, with a new clock error and no memory."""
         self._clocks.restart(relay)
-        self._payloads.seen[:, relay] = False
-        self.silence(relay)
-        if (row := self._inboxes.row[relay]) >= 0:
-            self._inboxes.used[row] = self._inboxes.echoes[row] = 0
-        self.resume(relay)
+        state.power_on(self._radios, relay)
+        self._listen(relay, booted=True)
 
     def silence(self, relay: int) -> None:
         """Makes a radio deaf and mute; its clock runs on."""
-        self._channel.live[relay] = False
-        if (row := self._inboxes.row[relay]) >= 0:
-            self._standing.frames_left[row] = 0
+        self._radios.each["live"][relay] = False
+        self._radios.each["order"]["frames"][relay] = 0
 
     def resume(self, relay: int) -> None:
-        self._channel.live[relay] = True
-        if (row := self._inboxes.row[relay]) >= 0:
-            self._naps.due_frame[row] = self.frame
+        self._listen(relay, booted=False)
 
     def set_cut(self, links: Iterable[Link], cut: bool) -> None:
-        self._channel.cut[self._edges(links)] = cut
+        edges = self._channel.edges
+        changed = [edge for edge in self._edges(links) if edges["cut"][edge] != cut]
+        edges["cut"][changed], edges["cut_frame"][changed] = cut, self.frame
 
     def set_loss(self, rate: float, links: Iterable[Link] | None = None, burst_ms: float = 0) -> None:
-        self._channel.loss[slice(None) if links is None else self._edges(links)] = rate
+        edges, chosen = self._channel.edges, slice(None) if links is None else self._edges(links)
+        edges["loss"][chosen], edges["burst_ns"][chosen] = rate, round(burst_ms * 1e6)
+
+    def snapshot(self) -> bytes:
+        """Between two steps: all that another replica needs to play on from here."""
+        arrays: dict[str, Any] = state.state_of(self._radios) | self._clocks.state()
+        arrays |= {"edges": self._channel.edges, "addresses": self._addresses}
+        arrays |= {"packets": self._packets[: self._held], "counts": np.array([self.frame, self.collisions])}
+        np.savez(file := io.BytesIO(), **arrays)
+        return file.getvalue()
+
+    def restore(self, snapshot: bytes) -> None:
+        arrays = np.load(io.BytesIO(snapshot))
+        state.restore(self._radios, arrays)
+        self._clocks.restore(arrays)
+        self._channel.edges[:], self._addresses[:] = arrays["edges"], arrays["addresses"]
+        self._packets = arrays["packets"].astype(state.PACKET)
+        self._held, (self.frame, self.collisions) = len(self._packets), arrays["counts"].tolist()
+        self._inboxes = new_inboxes(self._mesh, self._owned)
+
+    def _listen(self, relay: int, *, booted: bool) -> None:
+        self._radios.each["live"][relay], self._radios.each["live_frame"][relay] = True, self.frame
+        start_listening(self._inboxes, relay, booted=booted)
 
     def _edges(self, links: Iterable[Link]) -> list[int]:
         first, near = self._channel.first_edge, self._mesh.neighbours

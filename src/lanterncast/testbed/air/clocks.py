@@ -1,6 +1,9 @@
 """The radios' oscillators. Only the air knows how wrong they are."""
 
+import json
 import math
+from collections.abc import Mapping
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -33,6 +36,14 @@ class Clocks:
         offset, rate = self._random.uniform(-1, 1, 2) * self._inexact[relay]
         self.offset_ns[relay] = offset * self._half_spread_ns
         self.rate[relay] = rate * self._drift
+
+    def state(self) -> dict[str, NDArray[Any]]:
+        random = np.array(json.dumps(self._random.bit_generator.state))
+        return {"offset_ns": self.offset_ns, "rate": self.rate, "random": random}
+
+    def restore(self, state: Mapping[str, NDArray[Any]]) -> None:
+        self.offset_ns[:], self.rate[:] = state["offset_ns"], state["rate"]
+        self._random.bit_generator.state = json.loads(state["random"].item())
 
     def advance(self) -> None:
         self.offset_ns += self.rate * self._frame_ns

@@ -2,8 +2,11 @@
 
 The air never consults a plan and never prevents a collision. Two interfering relays whose transmissions
 overlap are both lost to all their neighbours; whatever else is sent reaches each live neighbour over an
-uncut link, unless the link's loss takes it. Chance is a hash of the seed, the frame and the reception, so
-that every replica agrees.
+uncut link, unless the link's loss takes it. Chance is a hash of the seed and the reception, so that every
+replica agrees.
+
+A radio is handed a packet a whole slot after its end, so it can forward it no sooner. The last packets of a
+frame therefore stay on the air into the next, where they can still collide with its first.
 """
 
 from typing import NamedTuple
@@ -11,32 +14,14 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from lanterncast.mac.radio import EVERYONE, LINK_HEADER_BYTES
+from lanterncast.mac.fields import Octets, wide
+from lanterncast.mac.hearing import RECEPTION, hear
+from lanterncast.mac.inboxes import Inboxes
+from lanterncast.mac.sending import fill_packet
+from lanterncast.mac.state import Radios, item_at
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.native import native_borrowing
 from lanterncast.testbed.air.clocks import Clocks
-from lanterncast.testbed.air.inboxes import HEARD, VIDEO, Inboxes, put_note
-from lanterncast.testbed.air.layout import (
-    BEACON_BYTES,
-    HEARD_ARRIVAL,
-    HEARD_BEACONS,
-    HEARD_BYTES,
-    HEARD_EPOCH,
-    HEARD_NOMINAL,
-    HEARD_PACKETS,
-    HEARD_REPEAT,
-    HEARD_SENDER,
-    NOTE_ADDRESSEE,
-    NOTE_BYTES,
-    NOTE_LENGTH_MASK,
-    NOTE_TAG,
-    ORDER_BYTES,
-    ORDER_EPOCH,
-    ORDER_REPEAT,
-)
-from lanterncast.testbed.air.octets import Octets, copy, read, write
-from lanterncast.testbed.air.orders import NO_ORDER
-from lanterncast.testbed.air.payloads import Payloads, cell_of
 
 SENT = np.dtype(
     [
@@ -52,227 +37,229 @@ SENT = np.dtype(
     ]
 )
 LOST = np.dtype([("frame", np.int64), ("slot", np.int16), ("relay", np.int32), ("sender", np.int32)])
-_NOT_IN_INBOX = 0xFFFFFFFF
+EDGE = np.dtype(
+    [
+        ("receiver", np.int32),
+        ("back", np.int32),
+        ("cut", np.bool_),
+        ("loss", np.float32),
+        ("burst_ns", np.int64),
+        ("cut_frame", np.int64),
+    ],
+    align=True,
+)
+"""A link in one direction. `back` is the place of the other direction, and `cut_frame` when `cut` changed."""
+_RELAY_BITS, _PLACE_BITS = 16, 13
+_TURN = (1 << _PLACE_BITS) - 1
 
 
 class Channel(NamedTuple):
-    """An *edge* is a link in one direction: a position in `receiver`."""
-
+    seed: int
     frame_ns: int
+    slot_ns: int
     duration_ns: int
-    live: NDArray[np.bool_]
-    first_edge: NDArray[np.uint32]
-    receiver: NDArray[np.uint32]
-    cut: NDArray[np.bool_]
-    loss: NDArray[np.float64]
+    first_edge: NDArray[np.int64]
+    edges: NDArray[np.void]
     interferes: Octets
     """A bit for each pair of relays, a relay with itself included."""
     offset_ns: NDArray[np.float64]
     rate: NDArray[np.float64]
     noise_ns: NDArray[np.int16]
-    busy_until_ns: NDArray[np.int64]
-    """By relay: how far a transmission of the frame before reaches into this one."""
-    order_age: NDArray[np.int8]
-    """By relay: for how many frames its order has stood, or `NO_ORDER`."""
-    fresh: NDArray[np.uint32]
-    """By relay and layer: a ring of the seq and inbox position of new payloads heard under its order."""
-    fresh_span: NDArray[np.int32]
-    """By relay and layer: how many of those have been forwarded, and how many there are."""
-    tally: NDArray[np.int64]
-    """By edge, in this frame: packets heard, sums of arrival and nominal times, and its order's place."""
-    tallied: NDArray[np.int32]
-    """Each edge that leads to an owned relay, and its sender."""
+    receptions: NDArray[np.void]
+    """Scratch."""
 
 
-def new_channel(mesh: Mesh, clocks: Clocks, owned: NDArray[np.int64]) -> Channel:
-    relays, edges = len(mesh.relays), mesh.adjacency.nnz
-    senders = np.repeat(np.arange(relays), np.diff(mesh.adjacency.indptr))
-    tallied = np.flatnonzero(np.isin(mesh.adjacency.indices, owned))
+def new_channel(mesh: Mesh, seed: int, clocks: Clocks) -> Channel:
+    relays, links, radio = len(mesh.relays), mesh.adjacency, mesh.radio
+    edges = np.zeros(links.nnz, EDGE)
+    edges["receiver"], edges["back"] = links.indices, np.argsort(links.indices, kind="stable")
     pairs = mesh.interference.tocoo()
     first, second = (np.concatenate([side, np.arange(relays)]) for side in (pairs.row, pairs.col))
     interferes = np.zeros((relays, relays // 8 + 1), np.uint8)
     np.bitwise_or.at(interferes, (first, second >> 3), (1 << (second & 7)).astype(np.uint8))
-    most_waiting = 1 << (2 * max(layer.slots for layer in mesh.layers) + 1).bit_length()
     return Channel(
-        mesh.radio.frame_ns,
-        round(mesh.radio.frame_ns / mesh.radio.slots - mesh.radio.guard_us * 1000),
-        np.zeros(relays, np.bool_),
-        mesh.adjacency.indptr.astype(np.uint32),
-        mesh.adjacency.indices.astype(np.uint32),
-        np.zeros(edges, np.bool_),
-        np.zeros(edges),
+        seed,
+        radio.frame_ns,
+        radio.frame_ns // radio.slots,
+        round(radio.frame_ns / radio.slots - radio.guard_us * 1000),
+        links.indptr.astype(np.int64),
+        edges,
         interferes,
         clocks.offset_ns,
         clocks.rate,
         clocks.noise_ns,
-        np.zeros(relays, np.int64),
-        np.full(relays, NO_ORDER, np.int8),
-        np.zeros((relays, len(mesh.layers) + 1, most_waiting, 2), np.uint32),
-        np.zeros((relays, len(mesh.layers) + 1, 2), np.int32),
-        np.zeros((edges, 4), np.int64),
-        np.column_stack([tallied, senders[tallied]]).astype(np.int32),
+        np.zeros(max(map(len, mesh.neighbours)), RECEPTION),
     )
+
+
+@native_borrowing
+def _own_slots(order: np.void) -> int:
+    return wide(order["slot_count"]) + wide(order["turn_wait"] == 0)
+
+
+@native_borrowing
+def count_slots(channel: Channel, radios: Radios) -> tuple[int, int]:
+    """The most transmissions that this frame can have, and the most receptions."""
+    sends = receptions = 0
+    for relay in range(len(radios.each)):
+        order = radios.each[relay]["order"]
+        own = _own_slots(order) if order["frames"] else 0
+        sends += own
+        receptions += own * (channel.first_edge[relay + 1] - channel.first_edge[relay])
+    return sends, receptions
+
+
+@native_borrowing
+def list_slots(channel: Channel, radios: Radios, frame: int, keys: NDArray[np.int64]) -> tuple[int, int]:
+    """Fills `keys`, which sort by the true time that each relay's clock leads to.
+
+    Returns how many, and how early any relay's frame starts.
+    """
+    frame_ns, count, earliest_ns = channel.frame_ns, 0, 0
+    for relay in range(len(radios.each)):
+        order = radios.each[relay]["order"]
+        start_ns = float(order["start_ns"] - frame * frame_ns) - channel.offset_ns[relay]
+        in_time = abs(start_ns) < frame_ns / 2 and abs(order["length_ns"] - frame_ns) < frame_ns / 8
+        if not (order["frames"] and in_time):
+            continue
+        earliest_ns = min(earliest_ns, round(start_ns))
+        slot_ns, pace = order["length_ns"] / radios.slots.shape[1], 1 / (1 + channel.rate[relay])
+        for k in range(_own_slots(order)):
+            place = k if k < order["slot_count"] else _TURN
+            slot = order["turn_slot"] if place == _TURN else radios.slots[relay, place]["slot"]
+            true_ns = round((start_ns + slot * slot_ns) * pace)
+            keys[count] = (true_ns << _RELAY_BITS | relay) << _PLACE_BITS | place
+            count += 1
+    return count, earliest_ns
 
 
 @native_borrowing
 def play(
     channel: Channel,
-    payloads: Payloads,
+    radios: Radios,
     inboxes: Inboxes,
-    batch: Octets,
-    attempts: NDArray[np.void],
-    by_start: NDArray[np.int64],
     frame: int,
-    seed: int,
+    keys: NDArray[np.int64],
+    earliest_ns: int,
+    packets: NDArray[np.void],
+    held: int,
     sent: NDArray[np.void],
     lost: NDArray[np.void],
-) -> tuple[int, int]:
-    """Fills `sent`, `lost` and the inboxes, using up `by_start`. Returns how many were sent and lost."""
-    fresh_span, on_air = channel.fresh_span, by_start  # those that do transmit overwrite the front of it
-    for relay in range(len(channel.live)):
-        if channel.order_age[relay] == 0:
-            fresh_span[relay].fill(0)
-    spill_ns = 0
-    for until_ns in channel.busy_until_ns:
-        spill_ns = max(spill_ns, until_ns)
-    salt = _mix(seed + frame * 0x9E3779B1)
-    ended = begun = losses = 0
-    for position in range(len(by_start) + 1):
-        now_ns = attempts[by_start[position]]["start_ns"] if position < len(by_start) else 1 << 62
-        while ended < begun and attempts[on_air[ended]]["start_ns"] + channel.duration_ns <= now_ns:
-            chance = salt + (on_air[ended] << 16)
-            done = attempts[on_air[ended]]
-            losses = _deliver(channel, payloads, inboxes, batch, done, chance, lost, losses)
+) -> tuple[int, int, int, int]:
+    """`packets` opens with those `held` over from the frame before.
+
+    Returns how many were sent, lost and collided, and how many are held over now, at the front again.
+    """
+    ended, begun, sends, losses, collisions = 0, held, 0, 0, 0
+    for position in range(len(keys) + 1):
+        last = position == len(keys)
+        now_ns = channel.frame_ns + earliest_ns if last else keys[position] >> _RELAY_BITS + _PLACE_BITS
+        while ended < begun and packets[ended]["start_ns"] + channel.duration_ns + channel.slot_ns <= now_ns:
+            collisions += packets[ended]["collided"]
+            losses = _deliver(channel, radios, inboxes, packets[ended], frame, lost, losses)
             ended += 1
-        if position == len(by_start):
+        if last:
             break
-        attempt = attempts[by_start[position]]
-        relay, layer = attempt["relay"], attempt["layer"]
-        if attempt["forwards"] and fresh_span[relay, layer, 0] < fresh_span[relay, layer, 1]:
-            oldest = fresh_span[relay, layer, 0] & channel.fresh.shape[2] - 1
-            fresh_span[relay, layer, 0] += 1
-            attempt["seq"] = channel.fresh[relay, layer, oldest, 0]
-            if channel.fresh[relay, layer, oldest, 1] != _NOT_IN_INBOX:
-                inboxes.video[inboxes.row[relay], channel.fresh[relay, layer, oldest, 1], 1] = 1
-        size = attempt["notes_bytes"] + (BEACON_BYTES if attempt["order_at"] else 0)
-        if attempt["seq"] >= 0:
-            cell = cell_of(payloads.ring, layer, attempt["seq"])
-            size += payloads.length[cell]
-            payloads.seen[cell, relay] = True
-        if size == 0:
+        packet = packets[begun]
+        relay, place = keys[position] >> _PLACE_BITS & (1 << _RELAY_BITS) - 1, keys[position] & _TURN
+        if place == _TURN:
+            packet["slot"], packet["layer"] = radios.each[relay]["order"]["turn_slot"], 0
+        else:
+            packet["slot"], packet["layer"] = (
+                radios.slots[relay, place]["slot"],
+                radios.slots[relay, place]["layer"],
+            )
+        packet["relay"], packet["frame"], packet["start_ns"], packet["collided"] = relay, frame, now_ns, False
+        size = fill_packet(radios, packet)
+        if not size:
             continue
+        packet["nominal_ns"] = packet["slot"] * channel.frame_ns // radios.slots.shape[1]
+        packet["clock_ns"] = _reading(channel, relay, frame, now_ns)
+        interferes = channel.interferes[relay]
         for earlier in range(ended, begun):
-            other = attempts[on_air[earlier]]
-            if channel.interferes[relay, other["relay"] >> 3] >> (other["relay"] & 7) & 1:
-                attempt["collided"] = other["collided"] = True
-        for other_relay in range(len(channel.live) if spill_ns > max(now_ns, 0) else 0):
-            overlaps = channel.busy_until_ns[other_relay] > max(now_ns, 0)
-            if overlaps and channel.interferes[relay, other_relay >> 3] >> (other_relay & 7) & 1:
-                attempt["collided"] = True
-        row = sent[begun]
-        row["frame"], row["slot"], row["relay"] = frame, attempt["slot"], relay
-        row["epoch"], row["layer"], row["seq"], row["seq_from"] = attempt["epoch"], layer, attempt["seq"], -1
-        row["bytes"], row["error_ns"] = LINK_HEADER_BYTES + size, now_ns - attempt["nominal_ns"]
-        on_air[begun] = by_start[position]
-        begun += 1
-    channel.busy_until_ns.fill(0)
-    for position in range(begun):
-        attempt = attempts[on_air[position]]
-        channel.busy_until_ns[attempt["relay"]] = attempt["start_ns"] + channel.duration_ns - channel.frame_ns
-    _list_beacons(channel, inboxes, batch, frame)
-    return begun, losses
+            other = packets[earlier]
+            overlaps = abs(now_ns - other["start_ns"]) < channel.duration_ns
+            if overlaps and interferes[other["relay"] >> 3] >> (other["relay"] & 7) & 1:
+                packet["collided"] = other["collided"] = True
+        _log(radios, packet, size, sent[sends])
+        begun, sends = begun + 1, sends + 1
+    for k in range(begun - ended):
+        packets[k] = packets[ended + k]
+        packets[k]["start_ns"] -= channel.frame_ns
+    return sends, losses, collisions, begun - ended
+
+
+@native_borrowing
+def _log(radios: Radios, packet: np.void, size: int, row: np.void) -> None:
+    row["frame"], row["slot"], row["relay"] = packet["frame"], packet["slot"], packet["relay"]
+    row["epoch"], row["layer"], row["seq"], row["seq_from"] = (
+        packet["order"]["epoch"],
+        packet["layer"],
+        -1,
+        -1,
+    )
+    row["bytes"], row["error_ns"] = size, packet["start_ns"] - packet["nominal_ns"]
+    if packet["payload"] >= 0:
+        item = item_at(radios.store, packet["payload"])
+        row["seq"] = item["target"]
+        if item["covers"]:
+            row["seq_from"] = item["target"] + 1 - item["covers"]
 
 
 @native_borrowing
 def _deliver(
     channel: Channel,
-    payloads: Payloads,
+    radios: Radios,
     inboxes: Inboxes,
-    batch: Octets,
     packet: np.void,
-    chance: int,
+    frame: int,
     lost: NDArray[np.void],
     losses: int,
 ) -> int:
-    sender, layer, seq, fresh_span = packet["relay"], packet["layer"], packet["seq"], channel.fresh_span
-    cell = cell_of(payloads.ring, layer, seq) if seq >= 0 else -1
-    seen = payloads.seen[cell]
-    for edge in range(np.uint64(channel.first_edge[sender]), np.uint64(channel.first_edge[sender + 1])):
-        relay = channel.receiver[edge]
-        if not channel.live[relay] or channel.cut[edge]:
+    sender, count = packet["relay"], 0
+    nominal_ns = packet["frame"] * channel.frame_ns + packet["nominal_ns"]
+    salt = _mix(channel.seed + nominal_ns) >> 1
+    for place in range(channel.first_edge[sender], channel.first_edge[sender + 1]):
+        edge = channel.edges[place]
+        relay = edge["receiver"]
+        radio, was_cut = radios.each[relay], edge["cut"] != (edge["cut_frame"] > packet["frame"])
+        if was_cut or not radio["live"] or radio["live_frame"] > packet["frame"]:
             continue
-        if packet["collided"] or (
-            channel.loss[edge] > 0 and (_mix(chance + relay) & 0xFFFFFF) < channel.loss[edge] * 0x1000000
-        ):
+        if packet["collided"] or (edge["loss"] and _is_lost(channel, edge, place, salt, nominal_ns)):
             loss = lost[losses]
-            loss["slot"], loss["relay"], loss["sender"] = packet["slot"], relay, sender
+            loss["frame"], loss["slot"], loss["relay"], loss["sender"] = (
+                packet["frame"],
+                packet["slot"],
+                relay,
+                sender,
+            )
             losses += 1
             continue
-        row = inboxes.row[relay]
-        if cell >= 0 and not seen[relay]:
-            seen[relay] = True
-            place = _NOT_IN_INBOX
-            if row >= 0 and inboxes.used[row, VIDEO] < inboxes.video.shape[1]:
-                place = inboxes.used[row, VIDEO]
-                inboxes.used[row, VIDEO] += 1
-                inboxes.video[row, place, 0], inboxes.video[row, place, 1] = layer, 0
-                inboxes.video[row, place, 2], inboxes.video[row, place, 3] = sender, seq
-            room = channel.fresh.shape[2]
-            if (
-                channel.order_age[relay] != NO_ORDER
-                and fresh_span[relay, layer, 1] - fresh_span[relay, layer, 0] < room
-            ):
-                newest = fresh_span[relay, layer, 1] & room - 1
-                channel.fresh[relay, layer, newest, 0], channel.fresh[relay, layer, newest, 1] = seq, place
-                fresh_span[relay, layer, 1] += 1
-        if row < 0:
-            continue
-        noise_ns = channel.noise_ns[(_mix(chance + relay) >> 24 & 0xFFFFFF) * len(channel.noise_ns) >> 24]
-        clock_ns = packet["start_ns"] * (1 + channel.rate[relay]) + channel.offset_ns[relay] + noise_ns
-        channel.tally[edge, 0] += 1
-        channel.tally[edge, 1] += round(clock_ns)
-        channel.tally[edge, 2] += packet["nominal_ns"]
-        channel.tally[edge, 3] += packet["order_at"]
-        at = packet["notes_at"]
-        while at < packet["notes_at"] + packet["notes_bytes"]:
-            size = NOTE_BYTES + (read(batch, at, NOTE_TAG) & NOTE_LENGTH_MASK)
-            if read(batch, at, NOTE_ADDRESSEE) in (np.int64(relay), EVERYONE):
-                put_note(inboxes, row, batch[at : at + size])
-            at += size
+        reception = channel.receptions[count]
+        reception["relay"], reception["link"] = relay, edge["back"]
+        count += 1
+        if inboxes.row[relay] >= 0:
+            noise_ns = channel.noise_ns[(_mix(salt + place) >> 24 & 0xFFFFFF) * len(channel.noise_ns) >> 24]
+            reception["arrival_ns"] = _reading(channel, relay, frame, packet["start_ns"]) + noise_ns
+    hear(radios, inboxes, packet, channel.receptions[:count])
     return losses
 
 
 @native_borrowing
-def _list_beacons(channel: Channel, inboxes: Inboxes, batch: Octets, frame: int) -> None:
-    for position in range(len(channel.tallied)):
-        edge, sender = channel.tallied[position, 0], channel.tallied[position, 1]
-        packets, order_at = channel.tally[edge, 0], channel.tally[edge, 3]
-        if packets == 0:
-            continue
-        row = inboxes.row[channel.receiver[edge]]
-        at, heard = 0, inboxes.heard[row]
-        if order_at > 0:
-            while at < inboxes.used[row, HEARD] and read(heard, at, HEARD_SENDER) != sender:
-                at += HEARD_BYTES
-            if at == inboxes.used[row, HEARD]:
-                inboxes.used[row, HEARD] += HEARD_BYTES
-                write(heard, at, HEARD_SENDER, sender)
-                write(heard, at, HEARD_BEACONS, 0)
-            write(heard, at, HEARD_BEACONS, min(read(heard, at, HEARD_BEACONS) + 1, 255))
-            write(heard, at, HEARD_PACKETS, min(packets, 255))
-            write(heard, at, HEARD_ARRIVAL, frame * channel.frame_ns + channel.tally[edge, 1] // packets)
-            write(heard, at, HEARD_NOMINAL, channel.tally[edge, 2] // packets)
-            write(heard, at, HEARD_EPOCH, read(batch, order_at, ORDER_EPOCH))
-            write(heard, at, HEARD_REPEAT, read(batch, order_at, ORDER_REPEAT))
-            copy(
-                heard,
-                at + HEARD_BYTES - BEACON_BYTES,
-                batch,
-                order_at + ORDER_BYTES - BEACON_BYTES,
-                BEACON_BYTES,
-            )
-        for k in range(4):
-            channel.tally[edge, k] = 0
+def _is_lost(channel: Channel, edge: np.void, place: int, salt: int, nominal_ns: int) -> bool:
+    if edge["burst_ns"]:  # Time is cut into stretches, the same for both directions, and each has one draw.
+        link = _mix(channel.seed + min(place, edge["back"])) >> 1
+        return bool(
+            _mix(link + (nominal_ns + link) // edge["burst_ns"]) & 0xFFFFFF < edge["loss"] * 0x1000000
+        )
+    return bool(_mix(salt + place) & 0xFFFFFF < edge["loss"] * 0x1000000)
+
+
+@native_borrowing
+def _reading(channel: Channel, relay: int, frame: int, true_ns: int) -> int:
+    return int(
+        frame * channel.frame_ns + round(true_ns * (1 + channel.rate[relay]) + channel.offset_ns[relay])
+    )
 
 
 @native_borrowing

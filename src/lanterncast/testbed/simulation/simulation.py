@@ -164,10 +164,9 @@ class Simulation:
         """Plays one frame."""
         self._tick_cables()
         self._feed_gateways()
-        self._wake(self._air.wakes())
         batch = self._air.compact(list(self._orders.items()))
         self._orders.clear()
-        self._wake(self._air.early_wakes())
+        self._wake(self._air.wakes())
         self._air.step(batch)
         self.record.sent.add(self._air.sent())
         self.record.lost.add(self._air.lost())
@@ -238,11 +237,9 @@ class Simulation:
             node.kill() if verb == "kill" else node.pause()
 
     def _boot_relay(self, index: int, node: _RelayNode) -> None:
-        scenario = self.scenario
         config = RelayConfig.of(
             self.mesh,
             index,
-            drift_ppm=scenario.drift_ppm,
             discipline=self._options.discipline,
         )
         node.relay = Relay(config)

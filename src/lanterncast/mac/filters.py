@@ -1,0 +1,42 @@
+"""What keeps a radio from passing the same stamp or note on for ever."""
+
+import numpy as np
+
+from lanterncast.mac.fields import FLOOD_HEAD, Octets, record_at
+from lanterncast.mac.state import FLOOD_POSITIONS, RECENT_FACTS
+from lanterncast.model.native import native_borrowing
+
+
+@native_borrowing
+def take_stamp(radio: np.void, stamp: int, rest: int) -> bool:
+    """Keeps the greater of the two, and says whether that is the new one."""
+    if stamp < radio["stamp"] or (stamp == radio["stamp"] and rest <= radio["stamp_rest"]):
+        return False
+    radio["stamp"], radio["stamp_rest"], radio["stamp_unsent"] = stamp, rest, True
+    return True
+
+
+@native_borrowing
+def is_new_flood(radio: np.void, data: Octets, at: int) -> bool:
+    """Only the newest serial number floods, and each of its positions once, so every flood ends."""
+    head, flooded = record_at(data, at, FLOOD_HEAD), radio["flooded"]
+    if head["serial"] > radio["flood_serial"]:
+        radio["flood_serial"] = head["serial"]
+        flooded.fill(0)
+    if head["serial"] < radio["flood_serial"] or head["position"] >= FLOOD_POSITIONS:
+        return False
+    place, bit = head["position"] >> 3, 1 << (head["position"] & 7)
+    new = not flooded[place] & bit
+    flooded[place] |= bit
+    return new
+
+
+@native_borrowing
+def is_new_fact(radio: np.void, body: Octets) -> bool:
+    """A copy, or a fact that has come round a loop, is the same as a recent one."""
+    digest = 0x811C9DC5
+    for byte in body:
+        digest = (digest ^ byte) * 0x01000193 & 0xFFFFFFFF  # FNV-1a
+    new = radio["recent_facts"][digest % RECENT_FACTS] != digest
+    radio["recent_facts"][digest % RECENT_FACTS] = digest
+    return bool(new)

@@ -1,0 +1,103 @@
+"""What radios do with a packet that they have heard: filter it, queue it, and keep it for their relays."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from lanterncast.mac.fields import ITEM_BYTES, wide
+from lanterncast.mac.filters import is_new_fact, is_new_flood, take_stamp
+from lanterncast.mac.inboxes import Inboxes, keep, tally
+from lanterncast.mac.radio import (
+    ALERT,
+    CALL,
+    EVERYONE,
+    FACT,
+    FLOOD,
+    OFFER,
+    ON_NEWS,
+    ON_STAMP,
+    ON_TABLE,
+    TABLE,
+)
+from lanterncast.mac.state import OLDEST, Radios, item_at, push, seen_place, video_queue
+from lanterncast.model.native import native_borrowing
+
+RECEPTION = np.dtype([("relay", np.int64), ("link", np.int64), ("arrival_ns", np.int64)])
+"""Who heard a packet, the sender's place in `Inboxes.links`, and the reading of the hearer's clock."""
+
+
+@native_borrowing
+def hear(radios: Radios, inboxes: Inboxes, packet: np.void, receptions: NDArray[np.void]) -> None:
+    for reception in receptions:
+        radio, row = radios.each[reception["relay"]], inboxes.row[reception["relay"]]
+        before = radio["stamp"]
+        first = take_stamp(radio, packet["stamp"], packet["stamp_rest"])
+        if row >= 0:
+            inbox = inboxes.each[row]
+            inbox["events"] |= ON_STAMP * first | ON_NEWS * (radio["stamp"] >> 32 != before >> 32)
+            link = inboxes.links[reception["link"]]
+            tally(inbox, link, packet, reception["arrival_ns"], first, inboxes.frame_ns)
+    if packet["payload"] >= radios.span[OLDEST]:
+        _hear_payload(radios, inboxes, packet, receptions)
+    for place in range(packet["note_count"]):
+        if packet["notes"][place] >= radios.span[OLDEST]:
+            _hear_note(radios, inboxes, packet, packet["notes"][place], receptions)
+
+
+@native_borrowing
+def _hear_payload(radios: Radios, inboxes: Inboxes, packet: np.void, receptions: NDArray[np.void]) -> None:
+    address, item = packet["payload"], item_at(radios.store, packet["payload"])
+    layer, last = wide(item["kind"]), wide(item["target"])
+    if item["covers"]:
+        for reception in receptions:
+            relay = reception["relay"]
+            if inboxes.row[relay] >= 0 and _lacks_some(radios, relay, layer, last + 1 - item["covers"], last):
+                keep(inboxes, relay, address, packet["relay"], 0)
+        return
+    seen = radios.seen[layer - 1, seen_place(radios, layer, last)]
+    for reception in receptions:
+        relay = reception["relay"]
+        if not seen[relay]:
+            seen[relay] = True
+            if layer <= radios.each[relay]["layers"]:
+                push(radios.queues, radios.each[relay], relay, video_queue(layer), address, 1)
+            keep(inboxes, relay, address, packet["relay"], 0)
+
+
+@native_borrowing
+def _lacks_some(radios: Radios, relay: int, layer: int, first: int, last: int) -> bool:
+    for seq in range(first, last + 1):
+        place = seq % radios.seen_seq.shape[1]
+        if radios.seen_seq[layer - 1, place] != seq or not radios.seen[layer - 1, place, relay]:
+            return True
+    return False
+
+
+@native_borrowing
+def _hear_note(
+    radios: Radios, inboxes: Inboxes, packet: np.void, address: int, receptions: NDArray[np.void]
+) -> None:
+    item, at = item_at(radios.store, address), address % len(radios.store) + ITEM_BYTES
+    route = wide(item["route"])
+    upward = route in (ALERT, FACT)
+    addressee = wide(packet["order"]["next_hop"] if upward else item["target"])
+    for reception in receptions:
+        relay = reception["relay"]
+        radio, row = radios.each[relay], inboxes.row[relay]
+        if addressee != relay and (upward or addressee != EVERYONE):
+            continue
+        if upward:
+            if not is_new_fact(radio, radios.store[at : at + item["size"]]):
+                continue
+            if radio["order"]["next_hop"] == relay:
+                keep(inboxes, relay, address, packet["relay"], 0)
+            else:
+                push(radios.queues, radio, relay, route, address, wide(radio["order"]["up_copies"]))
+        elif route == FLOOD:
+            if is_new_flood(radio, radios.store, at):
+                push(radios.queues, radio, relay, route, address, wide(radio["order"]["flood_copies"]))
+                keep(inboxes, relay, address, packet["relay"], ON_NEWS)
+        elif route in (TABLE, OFFER):
+            if row >= 0 and inboxes.each[row]["wake_on"] & ON_TABLE:
+                keep(inboxes, relay, address, packet["relay"], ON_TABLE)
+        else:
+            keep(inboxes, relay, address, packet["relay"], ON_NEWS * (route == CALL))

@@ -1,0 +1,237 @@
+"""What each radio has kept for its relay since that last woke, and when it next wakes it.
+
+Nothing that a radio sends depends on this, so it is kept only for the relays that are served from here.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from lanterncast.mac import fields
+from lanterncast.mac.fields import ITEM_BYTES, RUN_BYTES, Octets, copy, record_at, wide
+from lanterncast.mac.radio import OFFER, ON_PACKET, PROMISE, REPAIR, TABLE, VIDEO
+from lanterncast.mac.state import OLDEST, Radios, item_at, video_queue
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.native import native_borrowing
+
+CLOCK_GRAIN_NS = 100_000
+"""The reading that comes with a wake is too coarse to take true time from."""
+COUNTED_GAP_FRAMES = 64
+"""Packets missed in a longer silence are not counted: the link was down, not lossy."""
+ONE_READING_STEPS = 25
+"""About what the noise of a single reading adds to a clock's bound."""
+SENDER_BITS = 16
+
+
+def _named(kind: type, names: str) -> list[tuple[str, type]]:
+    return [(name, kind) for name in names.split()]
+
+
+INBOX = np.dtype(_named(np.int64, "relay due_frame wake_on events items epoch frame lease"))
+LINK = np.dtype(
+    _named(np.int64, "packets missed firsts frame first_frame first_arrival_ns first_apart_ns")
+    + _named(np.float64, "nominal arrival apart spread lean")
+    + _named(np.int16, "count boot promised bound rate rate_bound"),
+    align=True,
+)
+
+
+class Inboxes(NamedTuple):
+    frame_ns: int
+    row: NDArray[np.int64]
+    """For every relay: its place in `each`, or -1."""
+    each: NDArray[np.void]
+    items: NDArray[np.int64]
+    """By row: addresses, each above its sender. A full inbox drops what else arrives."""
+    first_link: NDArray[np.int64]
+    links: NDArray[np.void]
+    """From `first_link[relay]` on: sums over the packets of each of its neighbours."""
+
+
+def new_inboxes(mesh: Mesh, owned: NDArray[np.int64]) -> Inboxes:
+    row, each = np.full(len(mesh.relays), -1, np.int64), np.zeros(len(owned), INBOX)
+    row[owned], each["relay"], each["wake_on"] = np.arange(len(owned)), owned, -1
+    links = np.zeros(mesh.adjacency.nnz, LINK)
+    links["boot"] = -1
+    items = np.zeros((len(owned), max(1024, 64 * sum(mesh.whole_ladder))), np.int64)
+    return Inboxes(mesh.radio.frame_ns, row, each, items, mesh.adjacency.indptr.astype(np.int64), links)
+
+
+def start_listening(inboxes: Inboxes, relay: int, *, booted: bool) -> None:
+    """After a time in which the radio was deaf. Its relay is woken at once."""
+    if (row := inboxes.row[relay]) < 0:
+        return
+    links = inboxes.links[inboxes.first_link[relay] : inboxes.first_link[relay + 1]]
+    links["boot"], links["packets"], inboxes.each["due_frame"][row] = -1, 0, 0
+    if booted:
+        inboxes.each[row] = (relay, 0, -1, 0, 0, 0, 0, 0)
+
+
+@native_borrowing
+def keep(inboxes: Inboxes, relay: int, address: int, sender: int, event: int) -> None:
+    row = inboxes.row[relay]
+    if row >= 0 and inboxes.each[row]["items"] < inboxes.items.shape[1]:
+        inbox = inboxes.each[row]
+        inboxes.items[row, inbox["items"]] = address << SENDER_BITS | sender
+        inbox["items"] += 1
+        inbox["events"] |= event
+
+
+@native_borrowing
+def tally(
+    inbox: np.void, link: np.void, packet: np.void, arrival_ns: int, first: bool, frame_ns: int
+) -> None:
+    order, frame = packet["order"], packet["frame"]
+    inbox["events"] |= ON_PACKET
+    if order["lease"] and (order["epoch"], frame + order["lease"]) > (
+        inbox["epoch"],
+        inbox["frame"] + inbox["lease"],
+    ):
+        inbox["epoch"], inbox["frame"], inbox["lease"] = order["epoch"], frame, order["lease"]
+    apart_ns, same_boot = arrival_ns - packet["clock_ns"], link["boot"] == packet["boot"]
+    if not (link["packets"] and same_boot):
+        link["packets"] = link["missed"] = link["firsts"] = link["bound"] = 0
+        link["nominal"] = link["arrival"] = link["apart"] = link["spread"] = link["lean"] = 0
+        link["first_frame"], link["first_arrival_ns"], link["first_apart_ns"] = frame, arrival_ns, apart_ns
+    if same_boot and frame - link["frame"] <= COUNTED_GAP_FRAMES:
+        link["missed"] += (packet["count"] - link["count"] - 1) & 0xFF
+    nominal = float((frame - link["first_frame"]) * frame_ns + packet["nominal_ns"])
+    apart = float(apart_ns - link["first_apart_ns"])
+    link["packets"] += 1
+    link["firsts"] += first
+    link["nominal"] += nominal
+    link["arrival"] += arrival_ns - link["first_arrival_ns"]
+    link["apart"] += apart
+    link["spread"] += nominal * nominal
+    link["lean"] += nominal * apart
+    link["frame"], link["count"], link["boot"] = frame, packet["count"], packet["boot"]
+    link["promised"] = order["lease"] if order["flags"] & PROMISE else 0
+    link["bound"] = max(link["bound"], order["bound"])
+    link["rate"], link["rate_bound"] = order["rate"], order["rate_bound"]
+
+
+@native_borrowing
+def note_naps(inboxes: Inboxes, batch: Octets, frame: int) -> None:
+    """Takes from a batch for `frame` when each relay wants its next inbox."""
+    at = 0
+    while at < len(batch):
+        envelope = record_at(batch, at, fields.ENVELOPE)
+        order = record_at(batch, at + fields.ENVELOPE_BYTES, fields.ORDER)
+        inbox = inboxes.each[inboxes.row[envelope["relay"]]]
+        inbox["due_frame"], inbox["wake_on"] = frame + order["frames"], order["wake_on"]
+        at += fields.ENVELOPE_BYTES + envelope["size"]
+
+
+@native_borrowing
+def list_wakes(radios: Radios, inboxes: Inboxes, frame: int, relays: NDArray[np.int64]) -> tuple[int, int]:
+    """Fills `relays` with those to wake for an order in `frame`. Returns how many, and their most bytes."""
+    count = size = 0
+    for inbox in inboxes.each:
+        relay, half_full = inbox["relay"], 2 * inbox["items"] > inboxes.items.shape[1]
+        roused = inbox["due_frame"] <= frame or inbox["events"] & inbox["wake_on"] or half_full
+        if roused and radios.each[relay]["live"]:
+            relays[count] = relay
+            count += 1
+            size += (
+                fields.INBOX_BYTES + fields.READING_BYTES + fields.BACKLOG_BYTES * (radios.layer_count + 1)
+            )
+            size += (inboxes.first_link[relay + 1] - inboxes.first_link[relay]) * fields.HEARD_BYTES
+            size += inbox["items"] * (RUN_BYTES + radios.slot_bytes)
+    return count, size
+
+
+@native_borrowing
+def write_inboxes(
+    radios: Radios,
+    inboxes: Inboxes,
+    relays: NDArray[np.int64],
+    clock_ns: NDArray[np.int64],
+    out: Octets,
+    ends: NDArray[np.int64],
+) -> None:
+    """Empties these relays' inboxes into `out`, one after another, and notes where each ends."""
+    at = 0
+    for k, relay in enumerate(relays):
+        radio, row = radios.each[relay], inboxes.row[relay]
+        inbox, head = inboxes.each[row], record_at(out, at, fields.INBOX)
+        links = inboxes.links[inboxes.first_link[relay] : inboxes.first_link[relay + 1]]
+        head["clock_ns"], head["heard"] = clock_ns[k] // CLOCK_GRAIN_NS * CLOCK_GRAIN_NS, 0
+        head["stamp"], head["stamp_rest"] = radio["stamp"], radio["stamp_rest"]
+        head["epoch"], head["frame"], head["lease"] = inbox["epoch"], inbox["frame"], inbox["lease"]
+        _write_reading(links, inboxes.frame_ns, record_at(out, at + fields.INBOX_BYTES, fields.READING))
+        at += fields.INBOX_BYTES + fields.READING_BYTES
+        for layer in range(radios.layer_count + 1):
+            backlog, waiting = record_at(out, at, fields.BACKLOG), radio["queues"]
+            backlog["first"] = waiting[video_queue(layer) if layer else TABLE, 1]
+            backlog["second"] = waiting[video_queue(layer) + 1 if layer else OFFER, 1]
+            at += fields.BACKLOG_BYTES
+        for place, link in enumerate(links):
+            if link["packets"]:
+                heard = record_at(out, at, fields.HEARD)
+                heard["place"], heard["packets"], heard["missed"] = place, link["packets"], link["missed"]
+                heard["frame"], heard["promised"], heard["firsts"] = (
+                    link["frame"],
+                    link["promised"],
+                    link["firsts"],
+                )
+                link["packets"] = 0
+                head["heard"] += 1
+                at += fields.HEARD_BYTES
+        for layer in range(1, radios.layer_count + 2):
+            at = _write_runs(radios, inboxes.items[row, : inbox["items"]], layer, out, at)
+        inbox["items"] = inbox["events"] = inbox["epoch"] = inbox["lease"] = inbox["due_frame"] = 0
+        ends[k] = at
+
+
+@native_borrowing
+def _write_reading(links: NDArray[np.void], frame_ns: int, reading: np.void) -> None:
+    reading["packets"], least = 0, np.inf
+    newest = 0
+    for link in links:
+        newest = max(newest, link["frame"] * (link["packets"] > 0))
+    for place, link in enumerate(links):
+        count = link["packets"]
+        if not count:
+            continue
+        nominal, apart = link["nominal"] / count, link["apart"] / count
+        age_frames = newest - link["first_frame"] - nominal / frame_ns
+        doubt = np.sqrt(link["bound"] ** 2.0 + ONE_READING_STEPS**2 / count) + age_frames / 2
+        if doubt < least:
+            least = doubt
+            reading["place"], reading["boot"], reading["packets"] = place, link["boot"], count
+            reading["bound"], reading["rate"], reading["rate_bound"] = (
+                link["bound"],
+                link["rate"],
+                link["rate_bound"],
+            )
+            reading["frame"], reading["nominal_ns"] = link["first_frame"], nominal
+            reading["arrival_ns"] = link["first_arrival_ns"] + link["arrival"] / count
+            reading["apart_ns"] = link["first_apart_ns"] + apart
+            reading["spread"] = link["spread"] - nominal * link["nominal"]
+            reading["lean"] = link["lean"] - nominal * link["apart"]
+
+
+@native_borrowing
+def _write_runs(radios: Radios, entries: NDArray[np.int64], layer: int, out: Octets, at: int) -> int:
+    """One layer's plain packets or, past the last layer, all else."""
+    run_at, next_seq, store = 0, -1, radios.store
+    for entry in entries:
+        address = entry >> SENDER_BITS
+        if address < radios.span[OLDEST]:
+            continue
+        item = item_at(store, address)
+        plain = item["route"] >= VIDEO and not item["covers"]
+        if (item["kind"] if plain else radios.layer_count + 1) != layer:
+            continue
+        if not plain or item["target"] != next_seq:
+            run_at, at = at, at + RUN_BYTES
+            run = record_at(out, run_at, fields.RUN)
+            run["route"] = VIDEO if plain else min(item["route"], REPAIR)
+            run["kind"], run["covers"], run["target"] = item["kind"], item["covers"], item["target"]
+            run["sender"] = entry & (1 << SENDER_BITS) - 1
+        copy(out, at, store, address % len(store) + ITEM_BYTES, wide(item["size"]))
+        at += item["size"]
+        record_at(out, run_at, fields.RUN)["size"] = at - run_at - RUN_BYTES
+        next_seq = item["target"] + 1 if item["size"] == radios.payload_bytes else -1
+    return at

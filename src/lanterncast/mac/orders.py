@@ -1,0 +1,138 @@
+"""Checking relays' orders, and putting them in force. A *batch* is a run of orders, each in an envelope."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from lanterncast.mac.fields import (
+    ENVELOPE,
+    ENVELOPE_BYTES,
+    FLOOD_HEAD_BYTES,
+    ITEM,
+    ITEM_BYTES,
+    ORDER,
+    ORDER_BYTES,
+    SLOT,
+    SLOT_BYTES,
+    Octets,
+    copy,
+    record_at,
+    wide,
+)
+from lanterncast.mac.filters import is_new_flood, take_stamp
+from lanterncast.mac.radio import (
+    ALERT,
+    CODED_EXTRA_BYTES,
+    FACT,
+    FLOOD,
+    HEADER_BYTES,
+    MAX_NOTE_BYTES,
+    MAX_ORDER_FRAMES,
+    NO_TURN,
+    NOTE_HEADER_BYTES,
+    REPAIR,
+    STAMP_BYTES,
+    VIDEO,
+)
+from lanterncast.mac.state import Radios, push, seen_place, store_item, video_queue
+from lanterncast.model.native import native_borrowing
+
+
+@native_borrowing
+def make_batch(
+    radios: Radios, data: Octets, relays: NDArray[np.int64], ends: NDArray[np.int64], batch: Octets
+) -> int:
+    """Fills `batch` with the sound ones of the orders that end at `ends`, and returns its length."""
+    size = begin = 0
+    for k in range(len(relays)):
+        if _is_sound(radios, data[begin : ends[k]]):
+            envelope = record_at(batch, size, ENVELOPE)
+            envelope["relay"], envelope["size"] = relays[k], ends[k] - begin
+            copy(batch, size + ENVELOPE_BYTES, data, begin, ends[k] - begin)
+            size += ENVELOPE_BYTES + ends[k] - begin
+        begin = ends[k]
+    return size
+
+
+@native_borrowing
+def take_batch(radios: Radios, batch: Octets) -> None:
+    """Call at the start of every frame: standing orders move on, and the batch's replace them."""
+    for relay in range(len(radios.each)):
+        order = radios.each[relay]["order"]
+        if order["frames"]:
+            order["frames"] -= 1
+            order["start_ns"] += order["length_ns"]
+            order["frame"] += 1
+            order["lease"] -= order["lease"] > 0
+            if order["turn_wait"] != NO_TURN:
+                order["turn_wait"] = (order["turn_wait"] or order["cycle"]) - 1
+    at = 0
+    while at < len(batch):
+        envelope = record_at(batch, at, ENVELOPE)
+        at += ENVELOPE_BYTES + envelope["size"]
+        if radios.each[envelope["relay"]]["live"]:
+            _take_order(radios, wide(envelope["relay"]), batch[at - envelope["size"] : at])
+
+
+@native_borrowing
+def _take_order(radios: Radios, relay: int, data: Octets) -> None:
+    radio, order = radios.each[relay], record_at(data, 0, ORDER)
+    radio["order"], radio["layers"] = order, order["layers"]
+    take_stamp(radio, order["stamp"], order["stamp_rest"])
+    for layer in range(1, radios.layer_count + 1):
+        radio["layer_slots"][layer] = 0
+        if layer > order["layers"] or order["emptied"] >> layer & 1:
+            radio["queues"][video_queue(layer) : video_queue(layer) + 2].fill(0)
+    at = ORDER_BYTES
+    for place in range(order["slot_count"]):
+        radios.slots[relay, place] = record_at(data, at, SLOT)
+        radio["layer_slots"][radios.slots[relay, place]["layer"]] += 1
+        at += SLOT_BYTES
+    while at < len(data):
+        item = record_at(data, at, ITEM)
+        queue, copies, wanted = wide(item["route"]), 1, True
+        if queue >= VIDEO:
+            wanted = item["kind"] <= order["layers"]
+            if not item["covers"]:
+                seen = radios.seen[
+                    item["kind"] - 1, seen_place(radios, wide(item["kind"]), wide(item["target"]))
+                ]
+                wanted &= queue == REPAIR or not seen[relay]
+                seen[relay] = True
+            queue += video_queue(wide(item["kind"])) - VIDEO
+        elif queue == FLOOD:
+            copies, wanted = order["flood_copies"], is_new_flood(radio, data, at + ITEM_BYTES)
+        elif queue in (ALERT, FACT):
+            copies = order["up_copies"]
+        if wanted:
+            address = store_item(radios, data, at, ITEM_BYTES + item["size"])
+            push(radios.queues, radio, relay, queue, address, copies)
+        at += ITEM_BYTES + item["size"]
+
+
+@native_borrowing
+def _is_sound(radios: Radios, data: Octets) -> bool:
+    if len(data) < ORDER_BYTES:
+        return False
+    order, frame_slots = record_at(data, 0, ORDER), radios.slots.shape[1]
+    at = ORDER_BYTES + order["slot_count"] * SLOT_BYTES
+    if at > len(data) or order["slot_count"] > frame_slots or order["turn_slot"] >= frame_slots:
+        return False
+    if order["frames"] > MAX_ORDER_FRAMES or order["layers"] > radios.layer_count:
+        return False
+    for place in range(order["slot_count"]):
+        slot = record_at(data, ORDER_BYTES + place * SLOT_BYTES, SLOT)
+        if slot["slot"] >= frame_slots or not 1 <= slot["layer"] <= radios.layer_count:
+            return False
+    most_note = min(MAX_NOTE_BYTES, radios.slot_bytes - HEADER_BYTES - STAMP_BYTES - NOTE_HEADER_BYTES)
+    while at + ITEM_BYTES <= len(data):
+        item = record_at(data, at, ITEM)
+        if item["route"] < VIDEO:
+            sound = FLOOD_HEAD_BYTES * (item["route"] == FLOOD) <= item["size"] <= most_note
+        else:
+            sound = item["route"] <= REPAIR and 1 <= item["kind"] <= radios.layer_count
+            sound &= 0 < item["size"] <= radios.payload_bytes + CODED_EXTRA_BYTES * (item["covers"] > 0)
+            sound &= not item["covers"] or (item["route"] == REPAIR and item["covers"] <= item["target"] + 1)
+        if not sound:
+            return False
+        at += ITEM_BYTES + item["size"]
+    return bool(at == len(data))

@@ -1,0 +1,219 @@
+"""What the radios remember. One set of arrays stands for all of a mesh's radios, so that loops stay short.
+
+Invariant: the bytes of a packet or a note are stored once, where a relay ordered them sent, and radios pass
+on only their *address*. So a relay hears the very bytes that its neighbour sent. An address is good for
+`KEPT_S`, after which nothing is worth sending.
+"""
+
+from collections.abc import Mapping
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from lanterncast.mac.fields import ITEM, ORDER, SLOT, Octets, copy, record_at
+from lanterncast.mac.radio import VIDEO
+from lanterncast.model.mesh import MAX_LAYERS, Mesh
+from lanterncast.model.native import native_borrowing
+
+KEPT_S = 1.0
+LONGEST_QUEUE_S = 0.35
+"""Video that waited longer at one relay could not be in time at the next."""
+STORE_BYTES_PER_RELAY, LEAST_STORE_BYTES = 16 << 10, 4 << 20
+RECENT_FACTS, FLOOD_POSITIONS, MOST_NOTES = 61, 1024, 32
+COPY_BITS = 3
+"""A queue's entry is an address above this many bits, which count the copies to send after the next."""
+MOST_COPIES = 1 << COPY_BITS
+TOP, OLDEST = range(2)
+
+RADIO = np.dtype(
+    [
+        ("stamp", np.int64),
+        ("stamp_rest", np.int64),
+        ("live", np.bool_),
+        ("stamp_unsent", np.bool_),
+        ("stamp_just_sent", np.bool_),
+        ("layers", np.uint8),  # that it queues
+        ("packets", np.uint8),  # sent, modulo 256
+        ("boot", np.uint8),
+        ("notes", np.int32),  # waiting, in all queues
+        ("live_frame", np.int64),  # since when it has been listening
+        ("sent_frame", np.int64),
+        ("order", ORDER),  # moved on at each frame
+        ("layer_slots", np.int32, MAX_LAYERS + 1),
+        ("queues", np.int16, (VIDEO + 2 * MAX_LAYERS, 2)),  # the head's place, and the length
+        ("flood_serial", np.int64),
+        ("flooded", np.uint8, FLOOD_POSITIONS // 8),
+        ("recent_facts", np.uint32, RECENT_FACTS),  # hashes
+    ],
+    align=True,
+)
+
+PACKET = np.dtype(
+    [
+        ("start_ns", np.int64),  # true, from the start of the frame being played
+        ("frame", np.int64),  # true
+        ("collided", np.bool_),
+        ("relay", np.int32),
+        ("slot", np.int32),
+        ("layer", np.int32),
+        ("nominal_ns", np.int64),
+        ("clock_ns", np.int64),  # the sender's bare oscillator
+        ("order", ORDER),  # as it stood; the header's fields come from here
+        ("count", np.uint8),
+        ("boot", np.uint8),
+        ("stamp", np.int64),  # 0 for none
+        ("stamp_rest", np.int64),
+        ("payload", np.int64),  # an address, or -1
+        ("note_count", np.int32),
+        ("notes", np.int64, MOST_NOTES),
+    ],
+    align=True,
+)
+
+
+class Radios(NamedTuple):
+    slot_bytes: int
+    payload_bytes: int
+    layer_count: int
+    longest_queue_frames: int
+    each: NDArray[np.void]
+    slots: NDArray[np.void]
+    """By relay: its order's stream slots."""
+    queues: NDArray[np.int64]
+    """By place, queue and relay. There is a queue for each note's route, then two for each layer."""
+    store: Octets
+    span: NDArray[np.int64]
+    """The next address, and the oldest that is good."""
+    seen_seq: NDArray[np.int64]
+    """By layer and seq modulo its length: which seq that place stands for."""
+    seen: NDArray[np.bool_]
+    """By the same and relay: each radio's duplicate filter."""
+
+
+def new_radios(mesh: Mesh) -> Radios:
+    radio, relays, layers = mesh.radio, len(mesh.relays), len(mesh.layers)
+    widest, queue_frames = max(mesh.whole_ladder), max(1, radio.frames(LONGEST_QUEUE_S))
+    places = min(1 << max(255, queue_frames * widest).bit_length(), 1 << 14)
+    remembered = 2 * radio.frames(KEPT_S) * widest
+    video_bytes = remembered * layers * radio.slot_bytes * len(mesh.gateways)
+    return Radios(
+        radio.slot_bytes,
+        radio.payload_bytes,
+        layers,
+        queue_frames,
+        np.zeros(relays, RADIO),
+        np.zeros((relays, radio.slots), SLOT),
+        np.zeros((places, VIDEO + 2 * layers, relays), np.int64),
+        np.zeros(LEAST_STORE_BYTES + relays * STORE_BYTES_PER_RELAY + min(video_bytes, 1 << 26), np.uint8),
+        np.zeros(2, np.int64),
+        np.full((layers, remembered), -1, np.int64),
+        np.zeros((layers, remembered, relays), np.bool_),
+    )
+
+
+def power_on(radios: Radios, relay: int) -> None:
+    boot = (int(radios.each["boot"][relay]) + 1) % 256
+    radios.each[relay] = np.zeros((), RADIO)
+    radios.each["boot"][relay] = boot
+    radios.seen[:, :, relay] = False
+
+
+def state_of(radios: Radios) -> dict[str, NDArray[Any]]:
+    """All that matters of the radios, without the parts that are empty or stale."""
+    places, room = _queued(radios), len(radios.store)
+    return {
+        "radios": radios.each,
+        "slots": radios.slots[:, : radios.each["order"]["slot_count"].max()],
+        "queued": radios.queues[places],
+        "span": radios.span,
+        "store": np.roll(radios.store, -(radios.span[OLDEST] % room))[
+            : radios.span[TOP] - radios.span[OLDEST]
+        ],
+        "seen_seq": radios.seen_seq,
+        "seen": np.packbits(radios.seen),
+    }
+
+
+def restore(radios: Radios, state: Mapping[str, NDArray[Any]]) -> None:
+    slots, store = state["slots"], state["store"]
+    radios.each[:], radios.span[:], radios.seen_seq[:] = state["radios"], state["span"], state["seen_seq"]
+    radios.slots[:, : slots.shape[1]], radios.queues[_queued(radios)] = slots, state["queued"]
+    radios.store[: len(store)] = store
+    radios.store[:] = np.roll(radios.store, radios.span[OLDEST] % len(radios.store))
+    radios.seen[:] = np.unpackbits(state["seen"], count=radios.seen.size).reshape(radios.seen.shape)
+
+
+def _queued(radios: Radios) -> tuple[NDArray[np.int64], ...]:
+    """An index into `queues` of every entry that waits."""
+    heads, lengths = np.moveaxis(radios.each["queues"].astype(np.int64), 2, 0)
+    owners = np.repeat(np.arange(lengths.size), lengths.ravel())
+    behind = np.arange(len(owners)) - np.searchsorted(owners, owners)
+    relays, queues = np.divmod(owners, lengths.shape[1])
+    return (heads[relays, queues] + behind) % len(radios.queues), queues, relays
+
+
+@native_borrowing
+def store_item(radios: Radios, data: Octets, at: int, size: int) -> int:
+    """Returns its address."""
+    span, room = radios.span, len(radios.store)
+    if span[TOP] % room + size > room:
+        span[TOP] += room - span[TOP] % room
+    address = span[TOP]
+    copy(radios.store, address % room, data, at, size)
+    span[TOP] += size
+    span[OLDEST] = max(span[OLDEST], span[TOP] - room)
+    return int(address)
+
+
+@native_borrowing
+def item_at(store: Octets, address: int) -> np.void:
+    return record_at(store, address % len(store), ITEM)
+
+
+@native_borrowing
+def seen_place(radios: Radios, layer: int, seq: int) -> int:
+    """Where `seen` says which radios have had this packet."""
+    place: int = seq % radios.seen_seq.shape[1]
+    if radios.seen_seq[layer - 1, place] != seq:
+        radios.seen_seq[layer - 1, place] = seq
+        radios.seen[layer - 1, place].fill(False)
+    return place
+
+
+@native_borrowing
+def video_queue(layer: int) -> int:
+    """The layer's repairs are in the next."""
+    return VIDEO + 2 * (layer - 1)
+
+
+@native_borrowing
+def push(
+    queues: NDArray[np.int64], radio: np.void, relay: int, queue: int, address: int, copies: int
+) -> None:
+    """A queue that is full loses its oldest."""
+    if radio["queues"][queue, 1] == len(queues):
+        pop(queues, radio, queue)
+    place = (radio["queues"][queue, 0] + radio["queues"][queue, 1]) & (len(queues) - 1)
+    queues[place, queue, relay] = address << COPY_BITS | min(max(copies, 1), MOST_COPIES) - 1
+    radio["queues"][queue, 1] += 1
+    radio["notes"] += queue < VIDEO
+
+
+@native_borrowing
+def pop(queues: NDArray[np.int64], radio: np.void, queue: int) -> None:
+    state = radio["queues"]
+    state[queue, 1] -= 1
+    state[queue, 0] = (state[queue, 0] + 1) & (len(queues) - 1) if state[queue, 1] else 0
+    radio["notes"] -= queue < VIDEO
+
+
+@native_borrowing
+def peek(queues: NDArray[np.int64], radio: np.void, relay: int, queue: int, oldest: int) -> int:
+    """The first entry whose address is still good, or -1. Those before it are dropped."""
+    while radio["queues"][queue, 1]:
+        entry = queues[radio["queues"][queue, 0], queue, relay]
+        if entry >> COPY_BITS >= oldest:
+            return int(entry)
+        pop(queues, radio, queue)
+    return -1

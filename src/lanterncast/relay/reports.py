@@ -1,0 +1,132 @@
+"""What a relay says about itself, and when: its links, its want of video, and its access points' asks.
+
+Nothing that goes to a gateway is acknowledged. So each subject is said when it changes, again after longer
+and longer gaps, and then afresh every `REFRESH_S`.
+"""
+
+from collections import deque
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from lanterncast.mac.radio import ALERT, FACT
+from lanterncast.model.mesh import Radio
+from lanterncast.model.world import asks_of
+from lanterncast.relay.neighbours import Neighbours
+from lanterncast.wire.cable import Fact, LinksFact, Report
+from lanterncast.wire.facts import PAGE_LINKS, ask_summary, head, link_byte, read_fact
+from lanterncast.wire.notes import ASKS, LINKS
+
+FIRST_REPEAT_FRAMES, REPEAT_GROWTH = 12, 4
+"""Only urgent news is repeated so soon."""
+REFRESH_S = 10
+REPORT_EVERY_FRAMES = 4
+REPLAY_FRAMES = 100
+
+
+@dataclass(slots=True)
+class _Subject:
+    due_frame: int = 0
+    urgent: bool = False
+    gap_frames: int = 0
+    """Since it was last said, or 0 if it is news."""
+    frame: int = 0
+    repeats: int = 0
+
+
+class Reports:
+    def __init__(
+        self, radio: Radio, relay: int, neighbours: Neighbours, asks: Sequence[int], layer_count: int
+    ) -> None:
+        self.asks = list(asks)
+        self._relay, self._neighbours, self._layer_count = relay, neighbours, layer_count
+        self._default_asks = tuple(asks)
+        self._viewers = [0] * len(asks)
+        self._refresh_frames = radio.frames(REFRESH_S)
+        self._pages = max(1, -(-len(neighbours.relays) // PAGE_LINKS))
+        self._subjects = [_Subject() for _ in range(self._pages + bool(asks))]
+        """Each page of links, then the asks."""
+        self._dark = False
+        self._due_frame = 0
+
+    def set_viewers(self, access_point: int, counts: Sequence[int]) -> bool:
+        """Says whether the access point's ask has changed."""
+        ask = min(asks_of(counts, self._default_asks[access_point]), self._layer_count)
+        changed = ask != self.asks[access_point]
+        self.asks[access_point], self._viewers[access_point] = ask, sum(counts)
+        if changed:
+            self._mark(self._pages, 0, urgent=False)
+        return changed
+
+    def start_afresh(self) -> None:
+        """Call while out of touch."""
+        for subject in range(len(self._subjects)):
+            self._mark(subject, 0, urgent=subject == 0)
+
+    def take(self, frame: int, dark: bool) -> list[tuple[int, int, bytes]]:
+        """The route, kind and body of each fact that is due."""
+        if dark != self._dark:
+            self._dark = dark
+            self._mark(0, frame, urgent=True)
+        while self._neighbours.changes:
+            place, urgent = self._neighbours.changes.popitem()
+            self._mark(place // PAGE_LINKS, frame + 2 * FIRST_REPEAT_FRAMES * (not urgent), urgent=urgent)
+        if frame < self._due_frame:
+            return []
+        due = [
+            self._say(page, subject, frame)
+            for page, subject in enumerate(self._subjects)
+            if subject.due_frame <= frame
+        ]
+        self._due_frame = min(subject.due_frame for subject in self._subjects)
+        return due
+
+    def _mark(self, page: int, frame: int, *, urgent: bool) -> None:
+        subject = self._subjects[page]
+        subject.due_frame, subject.gap_frames = min(subject.due_frame, frame), 0
+        subject.urgent |= urgent
+        self._due_frame = min(self._due_frame, frame)
+
+    def _say(self, page: int, subject: _Subject, frame: int) -> tuple[int, int, bytes]:
+        route, gap_frames = ALERT if subject.urgent else FACT, subject.gap_frames
+        if not 0 < gap_frames < self._refresh_frames:
+            subject.frame = frame
+        first_frames = FIRST_REPEAT_FRAMES * (1 if subject.urgent else REPEAT_GROWTH)
+        subject.gap_frames = min(gap_frames * REPEAT_GROWTH or first_frames, self._refresh_frames)
+        subject.urgent &= not gap_frames
+        subject.repeats += 1
+        # The spread keeps relays that booted together from repeating together.
+        subject.due_frame = frame + subject.gap_frames - self._relay * 37 % (subject.gap_frames // 2 + 1)
+        opening = head(self._relay, subject.frame, page, self._dark, subject.repeats)
+        if page == self._pages:
+            return route, ASKS, opening + ask_summary(self.asks, sum(self._viewers), self._layer_count)
+        states = self._neighbours.states(page * PAGE_LINKS, (page + 1) * PAGE_LINKS)
+        return route, LINKS, opening + bytes(map(link_byte, states or [None]))
+
+
+class Collector:
+    """A gateway's end. It keeps replaying what it knows, for controllers that were away."""
+
+    def __init__(self, gateway: int, layer_count: int) -> None:
+        self._gateway, self._layer_count = gateway, layer_count
+        self._known: dict[tuple[int, int], Fact] = {}
+        self._news: list[Fact] = []
+        self._replay: deque[tuple[int, int]] = deque()
+        self._report_frame = -REPORT_EVERY_FRAMES
+
+    def hear(self, kind: int, body: bytes, frame: int) -> None:
+        if fact := read_fact(kind, body, frame, self._layer_count):
+            key = (fact.origin, fact.first if isinstance(fact, LinksFact) else -1)
+            if key not in self._known or fact.frame > self._known[key].frame:
+                self._known[key] = fact
+                self._news.append(fact)
+
+    def report(self, frame: int, fed_frame: int) -> Report | None:
+        facts, self._news = self._news, []
+        if frame - self._report_frame >= REPORT_EVERY_FRAMES:
+            self._report_frame = frame
+            self._replay = self._replay or deque(self._known)
+            share = min(len(self._replay), len(self._known) * REPORT_EVERY_FRAMES // REPLAY_FRAMES + 1)
+            facts += [self._known[self._replay.popleft()] for _ in range(share)]
+        elif not facts:
+            return None
+        return Report(self._gateway, frame, facts, fed_frame=fed_frame)

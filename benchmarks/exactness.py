@@ -71,7 +71,14 @@ def main() -> None:
         found = {}
         for method in ("search", "greedy-backbone"):
             try:
-                plan = find_plan(mesh, seconds=args.seconds, reserve=False, base_for_all=False, method=method)
+                plan = find_plan(
+                    mesh,
+                    seconds=args.seconds,
+                    reserve=False,
+                    base_for_all=False,
+                    method=method,
+                    whole_layers=True,
+                )
             except UserError:
                 continue
             assert not broken_rules(mesh, plan)

@@ -75,7 +75,8 @@ def test_distance_alone_makes_relays_interfere():
 def test_the_score_counts_only_reachable_access_points():
     got = score(MESH, PLAN)
     assert (got.short, got.floor, got.access_points, got.mean_mbps) == ((0, 1), 1, 2, 2.0)
-    assert (got.senders, got.depth, got.base_wraps) == (4, 3, 1)
+    assert (got.senders, got.depth, got.base_wraps) == (4, 3, 2)  # Slot 2 is too soon after slot 1.
+    assert score(MESH, changed(2, slots=((7,),))).base_wraps == 1
     assert control_share(MESH, PLAN) == 0.1
 
 

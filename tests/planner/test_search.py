@@ -101,7 +101,7 @@ def test_with_room_everyone_gets_everything_and_no_single_failure_darkens_a_rela
 @pytest.fixture(scope="module")
 def harbor():
     mesh = load_mesh(CITIES / "harbor-district.json")
-    return mesh, find_plan(mesh, steps=60)
+    return mesh, find_plan(mesh, steps=60, whole_layers=True)
 
 
 def test_the_reserve_gives_every_relay_the_floor_and_the_base_through_any_failure(harbor):
@@ -125,7 +125,8 @@ def test_rings_keep_the_floor_flowing_past_a_dead_trunk_sender(harbor):
 def test_the_search_beats_the_greedy_backbone_which_beats_the_shortest_path_tree():
     mesh = generate_city(200, seed=5)
     search, shortest, greedy = (
-        score(mesh, find_plan(mesh, steps=80, reserve=False, method=method)).short for method in METHODS
+        score(mesh, find_plan(mesh, steps=80, reserve=False, method=method, whole_layers=True)).short
+        for method in METHODS
     )
     assert search < greedy < shortest
 
@@ -140,7 +141,7 @@ def test_the_search_wins_a_floor_that_the_greedy_backbone_misses():
 
 def test_the_search_equals_the_exact_solver_on_small_crowded_meshes():
     for mesh in map(small_mesh, (2010, 2028, 3042, 3071, 4014)):
-        plan = find_plan(mesh, steps=150, reserve=False, base_for_all=False)
+        plan = find_plan(mesh, steps=150, reserve=False, base_for_all=False, whole_layers=True)
         assert score(mesh, plan).short == score(mesh, exact_plan(mesh)).short
 
 

@@ -12,6 +12,8 @@ from lanterncast.model.files import decode_json, read_text
 from lanterncast.model.mesh import Link, Losses, Mesh
 
 MAX_CYCLE_FRAMES = 32
+FORWARD_SLOTS = 2
+"""A radio can forward what it heard in slot s from slot s + 2 on."""
 
 Slots = tuple[tuple[int, ...], ...]
 """For each layer that a relay sends, the slots in which it may send it."""

@@ -6,7 +6,8 @@ from collections.abc import Container, Iterable, Iterator
 from msgspec import Struct
 
 from lanterncast.model.mesh import Link, Mesh, link
-from lanterncast.model.plan import Conditions, Ladder, Plan, Row, ladder_of, whole_layers
+from lanterncast.model.plan import FORWARD_SLOTS, Conditions, Ladder, Plan, Row, ladder_of, whole_layers
+from lanterncast.model.world import USABLE_LOSS
 
 Shortfall = tuple[tuple[float, int], ...]
 """Each rate below the top, negated, with how many have it, lowest rate first. Smaller is fairer."""
@@ -25,7 +26,7 @@ class Score(Struct, frozen=True):
     mean_mbps: float
     senders: int
     base_wraps: int
-    """Frames that a base packet waits on the worst path: hops whose slot comes before their parent's."""
+    """Frames that a base packet waits on the worst path: hops whose slot is too early to forward it."""
     depth: int
     """Links from a gateway to the deepest relay of the tree."""
     ladder: Ladder
@@ -54,10 +55,15 @@ def shortfall(mesh: Mesh, counted: Iterable[tuple[float, int]]) -> Shortfall:
 
 
 def score(mesh: Mesh, plan: Plan, conditions: Conditions | None = None) -> Score:
+    """A link that is not usable makes nobody reachable, and carries the base layer at most."""
     conditions = conditions or Conditions.of(mesh)
     top, ladder = len(mesh.layers), ladder_of(mesh, plan)
     received = received_layers(mesh, plan, conditions.down_links)
-    reachable = mesh.hops(conditions.down_links)
+    unusable = conditions.down_links | {pair for pair, loss in conditions.losses if loss > USABLE_LOSS}
+    if unusable != conditions.down_links:
+        clear = received_layers(mesh, plan, unusable)
+        received = [layers or min(1, faint) for layers, faint in zip(clear, received, strict=True)]
+    reachable = mesh.hops(unusable)
     points: Counter[tuple[int, int]] = Counter()
     viewers: Counter[tuple[int, int]] = Counter()
     for point, asks, watching in zip(mesh.access_points, conditions.asks, conditions.viewers, strict=True):
@@ -155,4 +161,4 @@ def control_share(mesh: Mesh, plan: Plan) -> float:
 
 def _wraps(parent: Row, child: Row) -> bool:
     above, below = (row.slots[0] if row.slots else () for row in (parent, child))
-    return bool(above and below) and min(below) < min(above)
+    return bool(above and below) and min(below) < min(above) + FORWARD_SLOTS

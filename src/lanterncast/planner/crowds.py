@@ -22,11 +22,13 @@ class Crowds(NamedTuple):
     excess: Ints
     """Slots that the members send, less those that they have room for."""
     price: Ints
+    toll: int
+    """Slots added to any excess at all: even one slot too many takes a whole sender to cure."""
 
 
 class CrowdPool:
-    def __init__(self, clash: Graph) -> None:
-        self.clash = clash
+    def __init__(self, clash: Graph, toll: int = 0) -> None:
+        self.clash, self.toll = clash, toll
         self.members = sparse.csr_array((0, len(clash.start) - 1), dtype=np.int64)
         self.price = np.zeros(0, np.int64)
         self.slack_steps = np.zeros(0, np.int64)
@@ -43,7 +45,7 @@ class CrowdPool:
         self.members = sparse.vstack([self.members[keep], found], format="csr")
         self.price = np.append(self.price[keep], np.full(found.shape[0], first_price))
         self.slack_steps = np.append(self.slack_steps[keep], np.zeros(found.shape[0], np.int64))
-        return Crowds(Graph.of(self.members.tocsc()), self.excess(load, room), self.price)
+        return Crowds(Graph.of(self.members.tocsc()), self.excess(load, room), self.price, self.toll)
 
     def excess(self, load: Ints, room: Ints) -> Ints:
         """For each crowd, its members' load less their mean room."""

@@ -15,6 +15,7 @@ from lanterncast.planner.graphs import Graph, Ints, new_dice
 from lanterncast.planner.slots import fill_slots
 
 CONTROL_PERCENT = 7
+LONG_CYCLE_FRAMES = 16
 BATCH = 8
 EVICTIONS_PER_RELAY, MOST_EVICTIONS = 400, 60_000
 
@@ -28,17 +29,17 @@ class Turns(NamedTuple):
         return Turns(plan.cycle_frames, tuple(row.turns for row in plan.rows))
 
 
-def assign_turns(mesh: Mesh, *, fewest_slots: bool = False) -> Turns:
-    """The shortest cycle that keeps control within its share of the frame or, if asked, within fewest slots.
+def assign_turns(mesh: Mesh, *, cycle_frames: int = 1) -> Turns:
+    """Turns in as few slots as a cycle of `cycle_frames` allows.
 
-    The answer depends on the mesh alone.
+    The cycle is longer if control would take more than its share of the frame.
     """
     frame, clash = mesh.radio.slots, Graph.of(mesh.interference)
     need = np.zeros(len(mesh.relays), np.int64)
     need[list(mesh.hops())] = 1
     colour = _colour(clash, need, frame * MAX_CYCLE_FRAMES)
     colours = int(colour.max()) + 1
-    allowed = 1 if fewest_slots else max(1, frame * CONTROL_PERCENT // 100)
+    allowed = max(1, min(frame * CONTROL_PERCENT // 100, -(-colours // cycle_frames)))
     slots = max(allowed, -(-colours // MAX_CYCLE_FRAMES))
     if slots > frame:
         crowded = mesh.relays[int(colour.argmax())].id

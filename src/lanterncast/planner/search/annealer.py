@@ -11,7 +11,7 @@ import numpy as np
 
 from lanterncast.planner.crowds import CrowdPool
 from lanterncast.planner.graphs import Dice, Flags, Ints
-from lanterncast.planner.search.backbone import HEAT, Costs, Rings, anneal
+from lanterncast.planner.search.backbone import HEAT, Costs, anneal
 from lanterncast.planner.search.schedule import Schedule
 from lanterncast.planner.slots import fill_slots
 
@@ -32,18 +32,21 @@ class Pace(NamedTuple):
     """In rises."""
 
 
+USUAL_PACE = Pace()
+
+
 class Annealer:
-    def __init__(self, start: Schedule, barred: Flags, dice: Dice) -> None:
-        self.problem, self.barred, self.dice = start.problem, barred, dice
+    def __init__(
+        self, start: Schedule, barred: Flags, dice: Dice, pace: Pace = USUAL_PACE, toll: int = 0
+    ) -> None:
+        self.problem, self.barred, self.dice, self.pace = start.problem, barred, dice, pace
         self.level, self.held = start.level.copy(), start.held.copy()
         self.room = np.count_nonzero(~barred, axis=1)
         self.margin = self.room * FIRST_MARGIN_PERCENT // 100
-        self.pool = CrowdPool(self.problem.clash)
+        self.pool = CrowdPool(self.problem.clash, toll)
         self.overfilled: Flags = np.zeros(0, bool)
         self.stuck: Flags = np.zeros(0, bool)
         """The crowds that stay overfilled however dear they are."""
-        self.rings = Rings(self.problem.reach)
-        self.pace = Pace()
         self.steps = 0
 
     def twin(self, dice: Dice) -> "Annealer":
@@ -58,13 +61,13 @@ class Annealer:
         self.steps += 1
         if self.steps % MARGIN_MEMORY_STEPS == 0:
             self.margin -= self.margin > 0
-        links, gateway = self.problem.links, self.problem.gateway
+        links, clash, gateway = self.problem.links, self.problem.clash, self.problem.gateway
         moves = MOVES_PER_RELAY * int(np.count_nonzero(free))
         for heat, sweeps in self.pace.phases:
-            load = self.problem.weight[self.level]
+            load = self.problem.load(self.level)
             crowds = self.pool.refresh(load, self.room - self.margin, free, FIRST_PRICE * rise, self.dice)
             for _ in range(sweeps):
-                anneal(links, gateway, costs, self.rings, crowds, self.level, free, self.dice, heat, moves)
+                anneal(links, clash, gateway, costs, crowds, self.level, free, self.dice, heat, moves)
                 crowds.price[:] += rise * (crowds.excess > 0)
         self.overfilled = crowds.excess > 0
         self.stuck = self.overfilled & (crowds.price >= self.pace.stuck_price * rise)
@@ -72,11 +75,11 @@ class Annealer:
 
     def excess(self) -> Ints:
         """For each crowd, the slots that it is too full by, margins aside."""
-        return self.pool.excess(self.problem.weight[self.level], self.room)
+        return self.pool.excess(self.problem.load(self.level), self.room)
 
     def colour(self, level: Ints, held: Flags) -> Flags:
         """Moves `held` toward slots for `level`. Returns the senders that are left lacking."""
-        return fill_slots(self.problem.clash, self.barred, self.problem.weight[level], held, self.dice) > 0
+        return fill_slots(self.problem.clash, self.barred, self.problem.load(level), held, self.dice) > 0
 
     def try_slots(self) -> Flags:
         """Colours its own levels, and widens the margin wherever the crowds gave no warning of failure."""

@@ -1,8 +1,7 @@
 """Anneals who sends how many layers, against the prices of overfilled crowds.
 
 Invariant: every sender is joined to a gateway through senders of at least its own level. So a relay
-receives as much as its highest neighbour sends, and a move is judged from the neighbourhood alone. Only
-keeping rings takes a look at the whole backbone.
+receives as much as its highest neighbour sends, and a move is judged from the neighbourhood alone.
 """
 
 from typing import NamedTuple
@@ -12,8 +11,6 @@ import numpy as np
 from lanterncast.model.native import native, native_borrowing
 from lanterncast.planner.crowds import Crowds
 from lanterncast.planner.graphs import Dice, Flags, Graph, Ints, roll
-from lanterncast.planner.local.dependence import exposure
-from lanterncast.planner.local.reach import Links
 
 HEAT = 1000
 """The unit of cost: at this heat, a move that costs this much is taken about one time in e."""
@@ -24,8 +21,6 @@ SEARCH_LIMIT = 256
 """A relay keeps its level if this many senders show no way round it."""
 HANDOVER_LIMIT = 12
 """The same when it hands its level on: then the way round is close by, or almost surely missing."""
-UNCHECKED_HANDOVERS = 16
-"""About one handover in 200 opens a ring, so they are checked this many at a time, and undone together."""
 LUCK = np.round(-np.log((np.arange(1024) + 0.5) / 1024) * 256).astype(np.int64)
 """Quantiles of the exponential distribution, in 256ths: how far uphill a move may go."""
 
@@ -35,32 +30,25 @@ class Costs(NamedTuple):
     """Relay by level: the cost of its receiving that many layers."""
     sending: Ints
     """Relay by level: the cost of its sending that many."""
-    weight: Ints
-    """By level: slots."""
+    loads: Ints
+    """Relay by level: its slots."""
     choices: Ints
     """The levels that a move may propose."""
+    repulsion: float = 0.0
+    """The cost of two senders that interfere is this times the product of their loads."""
 
 
-class Rings(NamedTuple):
-    """What no move may add to: the `exposure` of a layer to single failures."""
-
-    links: Links
-    layer: int = 0
-    """0 if no rings are kept."""
-    tolerated: int = 0
-
-
-def sender_costs(weight: Ints, most: int) -> Ints:
-    """By level, where `most` is the usual one: half the cost is for sending at all, half for the slots."""
-    return np.asarray(SENDER_COST * (weight + weight[most] * (weight > 0)) // (2 * weight[most]))
+def sender_costs(loads: Ints, usual: int) -> Ints:
+    """For a sender of the `usual` number of slots, half the cost is for sending at all, half for those."""
+    return np.asarray(SENDER_COST * (loads + usual * (loads > 0)) // (2 * usual))
 
 
 @native
 def anneal(
     links: Graph,
+    clash: Graph,
     gateway: Flags,
     costs: Costs,
-    rings: Rings,
     crowds: Crowds,
     level: Ints,
     free: Flags,
@@ -69,28 +57,16 @@ def anneal(
     moves: int,
 ) -> None:
     """Tries `moves` moves among the `free` relays: one changes its level, or two close by swap theirs."""
-    size, top = len(level), len(costs.weight) - 1
+    size, top = len(level), costs.loads.shape[1] - 1
     best, second = np.zeros(size, np.int64), np.zeros(size, np.int64)
+    near = np.zeros(size, np.int64)  # The load of each relay's interferers.
     for relay in range(size):
         _listen(links, gateway, level, top, relay, best, second)
+        _add_near(clash, near, relay, costs.loads[relay, level[relay]])
     focus = np.flatnonzero(free)
     near_riser = np.full(size, -1)
     scratch = np.zeros((4, size + 2), np.int64)
-    # The exposure is no higher than `exposed` with these levels, or with any above them.
-    checked, unchecked = level.copy(), 0
-    exposed = exposure(rings.links, level >= rings.layer, rings.tolerated) if rings.layer else 0
-    for move in range(moves + 1):
-        if unchecked and (unchecked == UNCHECKED_HANDOVERS or move == moves):
-            now = exposure(rings.links, level >= rings.layer, rings.tolerated)
-            if now > exposed:
-                for relay in range(size):
-                    if level[relay] != checked[relay]:
-                        _load(crowds, relay, costs.weight[checked[relay]] - costs.weight[level[relay]])
-                        level[relay] = checked[relay]
-                        _announce(links, gateway, level, top, relay, best, second)
-            checked[:], exposed, unchecked = level, min(now, exposed), 0
-        if move == moves:
-            break
+    for move in range(moves):
         faller = riser = focus[roll(dice, len(focus))]
         kind = roll(dice, 8)
         if kind < 3:
@@ -119,7 +95,7 @@ def anneal(
         change = -(heat * LUCK[roll(dice, len(LUCK))] >> 8)
         rise = fall = 0
         if riser >= 0:
-            rise = costs.weight[high] - costs.weight[level[riser]]
+            rise = costs.loads[riser, high] - costs.loads[riser, level[riser]]
             change += costs.sending[riser, high] - costs.sending[riser, level[riser]]
             for edge in range(links.start[riser], links.start[riser + 1]):
                 other = links.to[edge]
@@ -127,7 +103,7 @@ def anneal(
                 if best[other] < high:
                     change += costs.hearing[other, high] - costs.hearing[other, best[other]]
         if faller >= 0:
-            fall = costs.weight[level[faller]] - costs.weight[low]
+            fall = costs.loads[faller, level[faller]] - costs.loads[faller, low]
             change += costs.sending[faller, low] - costs.sending[faller, level[faller]]
             for edge in range(links.start[faller], links.start[faller + 1]):
                 other = links.to[edge]
@@ -139,6 +115,7 @@ def anneal(
         if change > FORBIDDEN // 2:
             continue
 
+        change += int((rise * (near[riser] - fall) - fall * near[faller]) * costs.repulsion)
         change += _load(crowds, faller, -fall) + _load(crowds, riser, rise)
         if change <= 0:
             was = level[faller]
@@ -147,16 +124,9 @@ def anneal(
             if faller >= 0:
                 level[faller] = low
             limit = SEARCH_LIMIT if riser < 0 else HANDOVER_LIMIT
-            sound = faller < 0 or _still_joined(links, gateway, level, faller, was, scratch, limit)
-            if sound and faller >= 0 and low < rings.layer <= checked[faller]:
-                if riser >= 0:
-                    unchecked += 1
-                else:
-                    now = exposure(rings.links, level >= rings.layer, rings.tolerated)
-                    sound = now <= exposed
-                    if sound:
-                        checked[:], exposed, unchecked = level, now, 0
-            if sound:
+            if faller < 0 or _still_joined(links, gateway, level, faller, was, scratch, limit):
+                _add_near(clash, near, faller, -fall)
+                _add_near(clash, near, riser, rise)
                 for moved in (faller, riser):
                     if moved >= 0:
                         _announce(links, gateway, level, top, moved, best, second)
@@ -166,6 +136,13 @@ def anneal(
                 level[riser] = low
         _load(crowds, faller, fall)
         _load(crowds, riser, -rise)
+
+
+@native_borrowing
+def _add_near(clash: Graph, near: Ints, relay: int, slots: int) -> None:
+    if slots:
+        for edge in range(clash.start[relay], clash.start[relay + 1]):
+            near[clash.to[edge]] += slots
 
 
 @native_borrowing
@@ -198,7 +175,8 @@ def _load(crowds: Crowds, relay: int, slots: int) -> int:
             crowd = crowds.of_relay.to[edge]
             excess = crowds.excess[crowd]
             crowds.excess[crowd] = excess + slots
-            cost += crowds.price[crowd] * (max(excess + slots, 0) - max(excess, 0))
+            after = (excess + slots + crowds.toll) * (excess + slots > 0)
+            cost += crowds.price[crowd] * (after - (excess + crowds.toll) * (excess > 0))
     return cost
 
 

@@ -1,14 +1,16 @@
 """Finds a first plan for a mesh."""
 
 import functools
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from dataclasses import replace
 
 import numpy as np
 
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Layer, Mesh, Radio, Site
-from lanterncast.model.plan import Conditions, Plan
-from lanterncast.planner.graphs import new_dice
+from lanterncast.model.plan import MAX_CYCLE_FRAMES, Conditions, Plan
+from lanterncast.model.world import USABLE_LOSS
+from lanterncast.planner.graphs import Dice, Ints, new_dice
 from lanterncast.planner.local.headroom import with_headroom
 from lanterncast.planner.methods import METHODS, Method
 from lanterncast.planner.search import baselines
@@ -20,7 +22,12 @@ from lanterncast.planner.search.problem import Problem
 from lanterncast.planner.search.reserve import add_standbys
 from lanterncast.planner.search.schedule import Schedule
 from lanterncast.planner.search.stages import Stages
-from lanterncast.planner.turns import Turns, assign_turns
+from lanterncast.planner.search.team import Team
+from lanterncast.planner.turns import LONG_CYCLE_FRAMES, Turns, assign_turns
+
+ROOMY = 0.75
+"""A mesh is roomy if all layers take no more than this share of the frame around any sender."""
+LOSSES_TOLERATED = (0, 0.02, 0.05, 0.1, USABLE_LOSS)
 
 Progress = Callable[[float, float], None]
 """Told, from any thread, the share of the budget that is spent and the best `floor_mbps` so far."""
@@ -39,7 +46,7 @@ def find_plan(
     ordered: bool = True,
     base_for_all: bool = True,
     turns: Turns | None = None,
-    whole_layers: bool = True,
+    whole_layers: bool = False,
 ) -> Plan:
     """The fairest plan found, as epoch 1. Raises UserError if not even the base layer fits.
 
@@ -61,38 +68,86 @@ def find_plan(
         if progress:
             progress(spent, stages.problem.floor_mbps(stages.best.level))
 
-    budget = Budget(len(mesh.relays), seconds, steps, report, patient=not reserve)
-    dice = [new_dice(seed, thread) for thread in range(budget.threads)]
+    team = Team(Budget(len(mesh.relays), seconds, steps, report, patient=not reserve), seed)
+    searching, dice = method == "search", team.dice[0]
     route = baselines.shortest_path_tree if method == "shortest-path" else baselines.greedy_backbone
-    for control in [turns] if turns else (assign_turns(mesh, fewest_slots=few) for few in (False, True)):
-        problem = Problem.of(mesh, conditions, control, base_for_all=base_for_all)
+    for problem in _ever_leaner(mesh, conditions, turns, base_for_all):
         tree = route(problem)
-        textbook, floor = baselines.schedule_floor(problem, tree, dice[0])
-        stages = Stages(textbook.copy(), floor, budget, dice)
-        if method == "search" and whole_layers:
-            stages.raise_floor()
-        elif method == "search":
-            stages.climb()
+        textbook, floor = baselines.schedule_floor(problem, tree, dice)
+        stages = Stages(textbook.copy(), floor, team, thin=searching and not whole_layers)
+        if searching:
+            stages.raise_floor(for_all=reserve)
         if stages.floor:
             break
     else:
         raise UserError(_why_nothing_fits(textbook))
 
-    if method != "search":
-        if reserve:
-            add_standbys(textbook, 1, dice[0])
-        baselines.hand_out_layers(textbook, tree, dice[0])
-        return to_plan(textbook, ordered=ordered)
-    if reserve:
+    if searching and reserve:
         stages.spend_on_reserve()
-        return with_headroom(mesh, to_plan(stages.best, ordered=ordered), conditions)
-    rivals = []
-    if floor == stages.floor:
-        baselines.hand_out_layers(textbook, tree, dice[0])
+    elif searching:
+        stages.spend_on_layers()
+    elif reserve:
+        add_standbys(textbook, 1, dice)
+    stages.widen()
+    rivals = [stages.best] if searching else []
+    if not searching or (not reserve and floor == stages.floor):
+        baselines.hand_out_layers(textbook, tree, dice)
         rivals.append(textbook)
-    stages.spend_on_layers()
-    best = min([stages.best, *rivals], key=lambda found: found.problem.rank(found.level))
-    return to_plan(best, ordered=ordered)
+    best = min(rivals, key=lambda found: found.problem.rank(found.level))
+    plan = to_plan(_with_last_resorts(best, dice), ordered=ordered)
+    return with_headroom(mesh, plan, conditions, whole_layers=not stages.thin)
+
+
+def _ever_leaner(
+    mesh: Mesh, conditions: Conditions, turns: Turns | None, base_for_all: bool
+) -> Iterator[Problem]:
+    """Each leaves more room for the base layer than the one before.
+
+    A short control cycle brings reports sooner, so it is kept where a longer one would buy no video.
+    """
+
+    def posed(control: Turns) -> Problem:
+        return _with_best_routes(Problem.of(mesh, conditions, control, base_for_all=base_for_all))
+
+    problem = posed(turns or assign_turns(mesh))
+    if not turns and _crowding(problem).max() > ROOMY * problem.stream_slots:
+        problem = posed(assign_turns(mesh, cycle_frames=LONG_CYCLE_FRAMES))
+    yield problem
+    if not turns:
+        yield (problem := posed(assign_turns(mesh, cycle_frames=MAX_CYCLE_FRAMES)))
+    if problem.routes.loss.any():
+        plain = Problem.of(mesh, conditions, problem.turns, base_for_all=base_for_all)
+        yield replace(plain, burden=(np.zeros(len(mesh.relays)),) * 2)
+
+
+def _with_best_routes(problem: Problem) -> Problem:
+    """Going round a lossy link takes more senders, and using it more slots. A quick plan weighs the two."""
+    if not problem.routes.loss.any():
+        return problem
+    candidates = (problem.over(problem.routes.avoiding(loss)) for loss in LOSSES_TOLERATED)
+    return min(candidates, key=lambda candidate: int(np.sum(_crowding(candidate).astype(float) ** 2)))
+
+
+def _crowding(problem: Problem) -> Ints:
+    """The slots sent around each sender of a greedy backbone that brings every relay every layer."""
+    needs = problem.joined * problem.top
+    load = problem.load(baselines.levels_for(baselines.greedy_backbone(problem), needs))
+    return np.asarray((problem.mesh.interference @ load + load) * (load > 0))
+
+
+def _with_last_resorts(schedule: Schedule, dice: Dice) -> Schedule:
+    """Passes the base layer over links that are not usable, wherever the slots for that are left over."""
+    faint = schedule.problem.routes.network.faint
+    problem = replace(schedule.problem, routes=schedule.problem.routes.with_last_resorts())
+    schedule, untried = replace(schedule, problem=problem), schedule.level == 0
+    while faint.any():
+        lit = problem.hops(schedule.level, 1) >= 0
+        senders = np.flatnonzero(lit & untried & (problem.adjacency @ (faint & ~lit)))
+        if not len(senders):
+            break
+        untried[senders[0]] = False
+        schedule.squeeze_in([int(senders[0])], 1, problem.barred, dice)
+    return schedule
 
 
 @functools.cache

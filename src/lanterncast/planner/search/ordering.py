@@ -2,11 +2,11 @@
 
 Delay depends only on the order of transmissions, and two freedoms in that order cost no airtime. Slots may
 be renumbered, the same way everywhere; and a sender may use any of its slots for any layer. So each
-sender's slots are spread over the frame, and it forwards each packet in the first one after its parent's.
+sender's slots are spread over the frame, and it forwards each packet in the first one that it can.
 """
 
 import heapq
-from bisect import bisect_right
+from bisect import bisect_left
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -14,11 +14,13 @@ import numpy as np
 from scipy import sparse
 
 from lanterncast.model.native import native
-from lanterncast.model.plan import Plan, Row, Slots
+from lanterncast.model.plan import FORWARD_SLOTS, Plan, Row, Slots
 from lanterncast.planner.graphs import Ints
 from lanterncast.planner.search.schedule import Schedule
 
 PASSES = 8
+FRAMES_PER_LOSS = 50
+"""A parent that loses 2% less is worth a wait of a frame."""
 MOST_SLOTS_SWAPPED = 300
 GOLDEN = (5**0.5 - 1) / 2
 
@@ -33,23 +35,25 @@ def to_plan(schedule: Schedule, *, ordered: bool = True) -> Plan:
     """With `ordered` false the slots stay as the colouring left them: the baseline for measuring delay."""
     problem, level = schedule.problem, schedule.level
     received = problem.received(level)
-    feeders = [
-        [] if problem.gateway[relay] else [p for p in near.tolist() if 0 < level[p] == received[relay]]
-        for relay, near in enumerate(np.split(problem.links.to, problem.links.start[1:-1]))
-    ]
+    feeders: list[dict[int, float]] = [{} for _ in level]
+    listeners = np.repeat(np.arange(len(level)), np.diff(problem.links.start))
+    feeds = (level[problem.links.to] == received[listeners]) & (received * ~problem.gateway > 0)[listeners]
+    for edge in np.flatnonzero(feeds).tolist():
+        feeders[listeners[edge]][int(problem.links.to[edge])] = float(problem.routes.loss[edge])
     held = {sender: np.flatnonzero(schedule.held[sender]) for sender in np.flatnonzero(level).tolist()}
     numbering = _even_numbering(schedule) if ordered else np.arange(schedule.held.shape[1])
     tree = _earliest_tree(schedule, feeders, held, numbering)
     slots: dict[int, Slots] = {}
     for sender, parent in tree.parent.items():
-        own, cuts = tree.slots[sender], problem.weight[: level[sender] + 1].tolist()
+        own, cuts = tree.slots[sender], problem.loads[sender, : level[sender] + 1].tolist()
         if ordered and parent is not None:
-            own = _following(own, slots[parent])
+            own = _following(own, cuts, slots[parent], len(numbering))
         slots[sender] = tuple(tuple(sorted(own[low:high])) for low, high in pairwise(cuts))
     position = {sender: index for index, sender in enumerate(tree.parent)}
     rows = []
     for relay, turns in enumerate(problem.turns.of_relay):
-        parent = tree.parent.get(relay, min(feeders[relay], key=position.__getitem__, default=None))
+        choices = sorted((loss, position[feeder], feeder) for feeder, loss in feeders[relay].items())
+        parent = tree.parent.get(relay, choices[0][-1] if choices else None)
         rows.append(Row(parent, slots.get(relay, ()), turns))
     thinned = problem.ladder != problem.mesh.whole_ladder
     return Plan(1, problem.turns.cycle_frames, tuple(rows), problem.ladder if thinned else None)
@@ -92,33 +96,48 @@ def _repel(shared: Ints, place: Ints, frame: int) -> None:
 
 
 def _earliest_tree(
-    schedule: Schedule, feeders: list[list[int]], held: dict[int, Ints], numbering: Ints
+    schedule: Schedule, feeders: list[dict[int, float]], held: dict[int, Ints], numbering: Ints
 ) -> _Tree:
-    """Dijkstra's search over the senders, by the slot in which each can pass on a base packet."""
-    frame, base = len(numbering), int(schedule.problem.weight[1])
+    """Dijkstra's search over the senders, by the slot in which each can pass on a base packet, and loss."""
+    frame = len(numbering)
     slots = {sender: sorted(numbering[own].tolist()) for sender, own in held.items()}
     fed: dict[int, list[int]] = {sender: [] for sender in held}
     for sender in held:
         for feeder in feeders[sender]:
             fed[feeder].append(sender)
-    queue = sorted((slots[sender][0], sender, -1) for sender in held if schedule.problem.gateway[sender])
+    queue = sorted((float(slots[s][0]), s, -1, slots[s][0]) for s in held if schedule.problem.gateway[s])
     parent: dict[int, int | None] = {}
     while len(parent) < len(held):
-        time, sender, feeder = heapq.heappop(queue)
+        cost, sender, feeder, slot = heapq.heappop(queue)
         if sender not in parent:
             parent[sender] = feeder if feeder >= 0 else None
             for child in fed[sender]:
-                after = bisect_right(slots[child], time % frame)
-                slot = slots[child][after] if after + base <= len(slots[child]) else frame + slots[child][0]
-                heapq.heappush(queue, (time - time % frame + slot, child, sender))
+                onward = slots[child][_next(slots[child], slot, frame) % len(slots[child])]
+                wait = (onward - slot - FORWARD_SLOTS) % frame + FORWARD_SLOTS
+                wait_for_losses = frame * FRAMES_PER_LOSS * feeders[child][sender]
+                heapq.heappush(queue, (cost + wait + wait_for_losses, child, sender, onward))
     return _Tree(parent, slots)
 
 
-def _following(own: list[int], parents: Slots) -> list[int]:
-    """`own` slots by layer: the base's right after the parent's, the rest first in, first out."""
+def _next(own: list[int], heard: int, frame: int) -> int:
+    """Where in `own` a packet heard in that slot can first go on, counting on into the next frame."""
+    frames, slot = divmod(heard + FORWARD_SLOTS, frame)
+    return frames * len(own) + bisect_left(own, slot)
+
+
+def _following(own: list[int], cuts: list[int], parents: Slots, frame: int) -> list[int]:
+    """`own` slots by layer: the base's right after the parent's, the rest first in, first out.
+
+    A layer ends at each of `cuts`. It may have more slots than the parent's, or fewer.
+    """
     unused = list(own)
-    base = [unused.pop(bisect_right(unused, slot) % len(unused)) for slot in parents[0]]
-    upper = [slot for layer in parents[1:] for slot in layer][: len(unused)]
-    heard = sorted(upper)
-    lag = max((bisect_right(unused, slot) - turn for turn, slot in enumerate(heard)), default=0)
-    return base + [unused[(heard.index(slot) + lag) % len(unused)] for slot in upper]
+    inputs = [
+        layer[place % len(layer)]
+        for layer, (low, high) in zip(parents, pairwise(cuts), strict=False)
+        for place in range(high - low)
+    ]
+    base = [unused.pop(_next(unused, slot, frame) % len(unused)) for slot in inputs[: cuts[1]]]
+    upper = inputs[cuts[1] :]
+    turns = np.argsort(np.argsort(upper, kind="stable"), kind="stable").tolist()
+    lag = max((_next(unused, slot, frame) - turn for turn, slot in zip(turns, upper, strict=True)), default=0)
+    return base + [unused[(turn + lag) % len(unused)] for turn in turns]

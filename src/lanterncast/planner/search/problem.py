@@ -15,8 +15,10 @@ from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions, Ladder
 from lanterncast.model.score import Shortfall, rate_table, shortfall
 from lanterncast.planner import demand
-from lanterncast.planner.graphs import NO_FAILURE, Flags, Graph, Ints, count_hops
+from lanterncast.planner.graphs import NO_FAILURE, Flags, Floats, Graph, Ints, count_hops
+from lanterncast.planner.local.losses import DOUBT, slots_needed
 from lanterncast.planner.local.reach import Links
+from lanterncast.planner.search.routes import Routes
 from lanterncast.planner.turns import Turns
 
 
@@ -24,13 +26,11 @@ from lanterncast.planner.turns import Turns
 class Problem:
     mesh: Mesh
     turns: Turns
-    adjacency: sparse.csr_array
-    """The links that are up."""
-    links: Graph
-    """The same, for compiled code."""
+    routes: Routes
     clash: Graph
     gateway: Flags
     joined: Flags
+    """To a gateway, by usable links."""
     in_touch: Flags
     """Relays that must get the base layer even if nobody asks, because control rides on it."""
     barred: Flags
@@ -40,6 +40,8 @@ class Problem:
     """Relay by layer, from 1: its reachable access points that ask for the layer."""
     viewers: Ints
     """The same, counting their viewers."""
+    burden: tuple[Floats, Floats]
+    """The loss that each relay must allow for if it sends, and for how many listeners."""
 
     @staticmethod
     def of(
@@ -50,13 +52,9 @@ class Problem:
         base_for_all: bool = True,
         ladder: Ladder | None = None,
     ) -> "Problem":
-        size = len(mesh.relays)
-        up = np.array([pair for pair in mesh.links if pair not in conditions.down_links], int).reshape(-1, 2)
-        ends = np.concatenate([up, up[:, ::-1]]).T
-        adjacency = sparse.csr_array((np.ones(2 * len(up), bool), tuple(ends)), shape=(size, size))
-        links = Graph.of(adjacency)
+        size, routes = len(mesh.relays), Routes.of(mesh, conditions)
         gateway = np.array([site.gateway for site in mesh.relays])
-        joined = count_hops(links, gateway, np.ones(size, np.int64), 1, NO_FAILURE) >= 0
+        joined = count_hops(routes.links, gateway, np.ones(size, np.int64), 1, NO_FAILURE) >= 0
         own = np.zeros((size, mesh.radio.slots), bool)
         for relay, held in enumerate(turns.of_relay):
             own[relay, [slot for _, slot in held]] = True
@@ -66,29 +64,48 @@ class Problem:
             np.ascontiguousarray((demand.asking(mesh, conditions, weights) * joined).T)
             for weights in (None, conditions.viewers)
         )
-        clash = Graph.of(mesh.interference)
         return Problem(
-            mesh,
-            turns,
-            adjacency,
-            links,
-            clash,
-            gateway,
-            joined,
-            joined & base_for_all,
-            barred,
-            ladder or mesh.whole_ladder,
-            asking,
-            viewers,
+            mesh=mesh,
+            turns=turns,
+            routes=routes,
+            clash=Graph.of(mesh.interference),
+            gateway=gateway,
+            joined=joined,
+            in_touch=joined & base_for_all,
+            barred=barred,
+            ladder=ladder or mesh.whole_ladder,
+            asking=asking,
+            viewers=viewers,
+            burden=routes.burden(),
         )
 
     def at(self, ladder: Ladder) -> "Problem":
         return self if ladder == self.ladder else replace(self, ladder=ladder)
 
+    def over(self, routes: Routes) -> "Problem":
+        return replace(self, routes=routes, burden=routes.burden())
+
+    @property
+    def links(self) -> Graph:
+        return self.routes.links
+
+    @property
+    def adjacency(self) -> sparse.csr_array:
+        return self.routes.adjacency
+
     @cached_property
     def weight(self) -> Ints:
-        """By level: the slots that a sender needs."""
+        """By level: the slots that a sender needs if nothing is lost."""
         return np.cumsum([0, *self.ladder])
+
+    @cached_property
+    def loads(self) -> Ints:
+        """Relay by level: the slots that it needs, with those for making good its links' losses."""
+        loss, listeners = (part[:, None] for part in self.burden)
+        return np.cumsum(slots_needed(np.array([0, *self.ladder]), loss * DOUBT, listeners), axis=1)
+
+    def load(self, level: Ints) -> Ints:
+        return self.loads[np.arange(len(level)), level]
 
     @cached_property
     def reach(self) -> Links:

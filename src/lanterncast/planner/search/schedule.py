@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from lanterncast.model.plan import Ladder, Plan
+from lanterncast.model.plan import Ladder
 from lanterncast.planner.graphs import Dice, Flags, Ints
 from lanterncast.planner.search.problem import Problem
 from lanterncast.planner.slots import fill_slots
@@ -20,17 +20,6 @@ class Schedule:
     level: Ints
     held: Flags
     """Relay by slot."""
-
-    @staticmethod
-    def of(problem: Problem, plan: Plan) -> "Schedule":
-        """Senders keep only the layers that reach them, and no extra slots."""
-        level = np.array([len(row.slots) for row in plan.rows])
-        level = np.minimum(level, problem.received(level))
-        held = np.zeros_like(problem.barred)
-        for relay, row in enumerate(plan.rows):
-            for size, slots in zip(problem.ladder, row.slots[: level[relay]], strict=False):
-                held[relay, list(slots[:size])] = True
-        return Schedule(problem, level, held)
 
     def copy(self) -> "Schedule":
         return Schedule(self.problem, self.level.copy(), self.held.copy())
@@ -49,10 +38,10 @@ class Schedule:
 
     def grant(self, relays: list[int], level: int, barred: Flags) -> bool:
         """Raises these relays to `level` with the lowest free slots: all of them, or none."""
-        weight, before = self.problem.weight, self.held[relays]
+        loads, before = self.problem.loads, self.held[relays]
         for relay in relays:
             taken = barred[relay] | self.held[relay] | self.held[self.problem.clash.around(relay)].any(axis=0)
-            wanted = weight[level] - weight[self.level[relay]]
+            wanted = loads[relay, level] - loads[relay, self.level[relay]]
             free = np.flatnonzero(~taken)[:wanted]
             if len(free) < wanted:
                 self.held[relays] = before
@@ -70,7 +59,7 @@ class Schedule:
     def refit(self, level: Ints, barred: Flags, dice: Dice, evictions: int | None = None) -> bool:
         """Takes on new levels, if slots can be found for them."""
         held = self.held.copy()
-        if fill_slots(self.problem.clash, barred, self.problem.weight[level], held, dice, evictions).any():
+        if fill_slots(self.problem.clash, barred, self.problem.load(level), held, dice, evictions).any():
             return False
         self.level, self.held = level, held
         return True

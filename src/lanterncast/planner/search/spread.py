@@ -46,8 +46,8 @@ class Spread:
         """Each step says how far through the whole search it is, from 0 to 1."""
         problem, annealer, layer = self.problem, self.annealer, self.layer
         levels, added = np.arange(problem.top + 1), problem.weight[layer] - problem.weight[layer - 1]
-        sending = sender_costs(problem.weight, layer - 1)
-        sending[layer:] = sending[layer - 1] + UPGRADE_COST
+        sending = sender_costs(problem.loads, int(problem.weight[max(1, layer - 1)]))
+        sending[:, layer:] = sending[:, [layer - 1]] + UPGRADE_COST
         sending = np.where(levels < self.least[:, None], FORBIDDEN, sending)
         choices = np.array([0, 0, layer - 1, layer, layer, layer, *range(1, layer)])
         for into in steps:
@@ -57,9 +57,7 @@ class Spread:
             value = FIRST_VALUE + (LAST_VALUE - FIRST_VALUE) * into
             missing = np.outer(self.gain * value, levels < layer).astype(np.int64)
             hearing = np.where(levels < self.needs[:, None], FORBIDDEN, missing)
-            annealer.step(
-                Costs(hearing, sending, problem.weight, choices), 1 + int(value / (7 * added)), free
-            )
+            annealer.step(Costs(hearing, sending, problem.loads, choices), 1 + int(value / (7 * added)), free)
             if annealer.stuck.any():
                 self._unstick()
             self._harvest()
@@ -95,8 +93,8 @@ class Spread:
 
     def _harvest(self) -> None:
         """Keeps the annealer's levels, or a cut-back copy, if they beat the record on real slots."""
-        annealer, weight = self.annealer, self.problem.weight
-        movable = annealer.pool.members @ (weight[annealer.level] - weight[self.least]) > 0
+        annealer, load = self.annealer, self.problem.load
+        movable = annealer.pool.members @ (load(annealer.level) - load(self.least)) > 0
         missed = self._missed(annealer.level)
         if missed > self.record * 1.1 or (annealer.excess()[movable] > 0).any():
             return

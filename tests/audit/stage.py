@@ -94,6 +94,8 @@ class Stage:
         self.events, self.commits, self.starts = [], [(0, FIRST_PLAN)], {0: FIRST_PLAN}
         self.sent, self.lost, self.pictures, self.actions = [], [], [], []
         self.served = [(5, relay, 2) for relay in range(6)]
+        self.version = 1
+        """Its relays forward in the very next slot, which records of version 2 may not show."""
 
     def event(self, frame, do, **fields):
         fields = {"at": (frame - FIRST_FRAME) / 100, "do": do, **fields}
@@ -153,6 +155,7 @@ class Stage:
 
     def write(self):
         with RecordWriter(self.directory, self.mesh, mode="simulate") as record:
+            record.info.version = self.version
             record.start_counting(FIRST_FRAME)
             record.stop_counting(LAST_FRAME)
             for frame, plan in self.commits:

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -124,3 +125,13 @@ def test_the_command_exits_0_then_1_then_2(record, capsys):
     assert "promise 4 (outage), frame 912, relay r3" in capsys.readouterr().out
 
     assert main(["audit", str(record / "sent")]) == 2
+
+
+def test_a_record_of_the_first_release_opens_whole_and_is_judged_at_its_own_loss_limit(tmp_path):
+    """It ends with a loss of 10%, which then made the link unusable and so counted as a failure."""
+    record = shutil.copytree(Path(__file__).with_name("record-of-0.1.0"), tmp_path / "record")
+    then = json.loads((record / "report.json").read_text())
+    run_audit(record)
+    now = json.loads((record / "report.json").read_text())
+    (repair_then,), (repair_now,) = then.pop("repairs"), now["repairs"]
+    assert now["whole"] and then.items() <= now.items() and repair_then.items() <= repair_now.items()

@@ -43,7 +43,7 @@ def test_parts_make_one_table_with_nulls_even_if_the_caller_reuses_its_array(tmp
 def test_a_cap_keeps_the_newest_frames_whole_and_marks_where_they_start(tmp_path, monkeypatch):
     monkeypatch.setattr(tables, "FILE_ROWS", 5000)
     rows = np.zeros(100, list(COLUMNS["sent"].items()))
-    with RecordWriter(tmp_path, city(), mode="run", cap_bytes=100_000) as record:
+    with RecordWriter(tmp_path, city(), mode="simulate", cap_bytes=100_000) as record:
         for frame in range(1000):
             rows["frame"], rows["error_ns"] = frame, np.random.default_rng(frame).integers(-999, 999, 100)
             record.sent.add(rows)

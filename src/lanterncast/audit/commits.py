@@ -2,18 +2,16 @@
 
 from collections.abc import Iterable
 from functools import lru_cache
-from pathlib import Path
 
 from msgspec import Struct
 
+from lanterncast.audit.extent import Extent
 from lanterncast.audit.history import frame_of
 from lanterncast.audit.report import Clause, Findings
 from lanterncast.model.errors import UserError
-from lanterncast.model.files import read_text
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Plan, Row, ladder_of, load_plan
 from lanterncast.model.rules import broken_rules
-from lanterncast.model.scenario import json_lines
 from lanterncast.model.score import control_share
 
 PLANS_KEPT = 64
@@ -41,8 +39,8 @@ def changed_rows(mesh: Mesh, before: Plan, after: Plan, among: Iterable[int]) ->
 
 
 class Commits:
-    def __init__(self, directory: Path, mesh: Mesh, findings: Findings) -> None:
-        self._folder, self._mesh, self._findings = directory / "epochs", mesh, findings
+    def __init__(self, extent: Extent, mesh: Mesh, findings: Findings) -> None:
+        self._folder, self._mesh, self._findings = extent.directory / "epochs", mesh, findings
         self.plan = lru_cache(PLANS_KEPT)(self._load)
         """The plan of a committed epoch, or None if its file is missing or damaged."""
         self.log: list[Commit] = []
@@ -53,9 +51,10 @@ class Commits:
         """The longest of any plan."""
         self._unreadable: dict[int, str] = {}
         previous = None
-        path = directory / "commits.jsonl"
-        for place, fields in json_lines(read_text(path), path):
+        for place, fields in extent.lines("commits.jsonl"):
             epoch, frame = fields.get("epoch"), frame_of(fields, place)
+            if frame >= extent.whole_end:
+                break
             if not isinstance(epoch, int | float) or epoch != int(epoch):
                 raise UserError(f"{place}: 'epoch' is missing, or not a whole number")
             previous = self._take(int(epoch), frame, previous) or previous

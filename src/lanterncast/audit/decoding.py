@@ -11,7 +11,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lanterncast.audit.claims import Claims
-from lanterncast.audit.hearing import Frames, Hearing
+from lanterncast.audit.delivery import Frames
+from lanterncast.audit.hearing import Hearing
 from lanterncast.audit.pictures import Pictures
 from lanterncast.audit.spans import FOREVER, Span
 from lanterncast.audit.tables import Ints
@@ -25,6 +26,12 @@ class Chain(NamedTuple):
 
     first_arrived: int
     last_arrived: int
+    at_latest: int
+    """When the last may really have come. The record shows only the soonest that a relay could decode."""
+
+
+Chains = dict[tuple[int, int], list[Chain]]
+"""By relay and number of layers, oldest first."""
 
 
 class Decoding:
@@ -40,8 +47,7 @@ class Decoding:
         self._latest: Frames = np.zeros(shape, np.int32)
         """The same for whichever picture so far was whole last."""
         self._apart = ~pictures.unbroken
-        self.chains: dict[tuple[int, int], list[Chain]] = defaultdict(list)
-        """By relay and number of layers, oldest first."""
+        self.chains: Chains = defaultdict(list)
         kills = [(relay, frame) for relay, frames in enumerate(claims.kills) for frame in frames]
         self._kills = np.array([kill for kill in kills if not hearing.gateway[kill[0]]], int).reshape(-1, 2)
         self._before_kill: Frames = np.zeros((shape[0], len(self._kills)), np.int32)
@@ -60,8 +66,8 @@ class Decoding:
             self._note_kills(batch, arrivals)
             self._next = batch.stop
 
-    def finish(self) -> None:
-        self.advance(2 * FOREVER)
+    def finish(self, end_frame: int) -> None:
+        self.advance(end_frame + self._pictures.late_frames)
         self._end_chains(self._next - 1, self._latest, self._arrived < FOREVER)
         self._cut_at_kills()
 
@@ -73,7 +79,7 @@ class Decoding:
         return _decode(
             (pictures.frame[batch], pictures.follows[batch], pictures.keyframe[batch], first_key > 0),
             (all_sent, first, end),
-            self._hearing.heard,
+            self._hearing.holdings.heard,
             self._hearing.gateway,
             pictures.late_frames,
             self._arrived,
@@ -92,11 +98,19 @@ class Decoding:
         self._arrived, self._latest = arrivals[-1].copy(), latest[-1].copy()
 
     def _end_chains(self, picture: int, latest: Frames, ended: NDArray[np.bool_]) -> None:
-        for layer, relay in np.argwhere(ended).tolist():
-            deadline = int(self._pictures.frame[picture]) + self._pictures.late_frames
+        if not ended.any():
+            return
+        pictures, (layers, relays) = self._pictures, np.nonzero(ended)
+        deadline = int(pictures.frame[picture]) + pictures.late_frames
+        recent = slice(np.searchsorted(pictures.frame, deadline - 2 * pictures.late_frames), picture + 1)
+        decoded = self._hearing.decoded_any(
+            pictures.first_key[recent], pictures.last_key[recent], layers, relays
+        )
+        for layer, relay, doubtful in zip(layers.tolist(), relays.tolist(), decoded.tolist(), strict=True):
             # The record does not say when the cable brought a packet to a gateway.
             last = deadline if self._hearing.gateway[relay] else int(latest[layer, relay])
-            self.chains[relay, layer + 1].append(Chain(int(self._since[layer, relay]), last))
+            chain = Chain(int(self._since[layer, relay]), last, deadline if doubtful else last)
+            self.chains[relay, layer + 1].append(chain)
 
     def _note_kills(self, batch: slice, arrivals: Frames) -> None:
         left, (relay, killed) = self._pictures.frame[batch], self._kills.T
@@ -110,13 +124,12 @@ class Decoding:
         for (relay, killed), before in zip(self._kills.tolist(), self._before_kill.T.tolist(), strict=True):
             for layers, last_before in enumerate(before, start=1):
                 cut: list[Chain] = []
-                for first, last in self.chains[relay, layers]:
-                    spans_kill = first < killed <= last
-                    cut += (
-                        [Chain(first, last_before), Chain(killed, last)]
-                        if spans_kill
-                        else [Chain(first, last)]
-                    )
+                for chain in self.chains[relay, layers]:
+                    if chain.first_arrived < killed <= chain.last_arrived:
+                        cut.append(Chain(chain.first_arrived, last_before, last_before))
+                        cut.append(chain._replace(first_arrived=killed))
+                    else:
+                        cut.append(chain)
                 self.chains[relay, layers] = cut
 
     def _measure_delay(self, batch: slice, arrivals: Frames) -> None:

@@ -8,88 +8,128 @@ relay is only known to have heard nothing newer than its `_newest_forgotten`.
 import numpy as np
 from numpy.typing import NDArray
 
+from lanterncast.audit.delivery import HAD, MAX_BLOCK, TOO_SOON, UNHEARD, Holdings, deliver
 from lanterncast.audit.history import History, Situation
 from lanterncast.audit.pictures import SEQ_BITS, Pictures, packet_keys
 from lanterncast.audit.report import Clause, Findings
 from lanterncast.audit.spans import FOREVER, lasting
 from lanterncast.audit.tables import Ints, Rows
 from lanterncast.audit.window import Sent, within
-from lanterncast.model.mesh import Mesh
-from lanterncast.model.native import native
 
 KEEP_S = 5.0
-
-Frames = NDArray[np.int32]
 
 
 class Hearing:
     def __init__(
-        self, mesh: Mesh, history: History, pictures: Pictures, from_frame: int, findings: Findings
+        self, history: History, pictures: Pictures, from_frame: int, takes_time: bool, findings: Findings
     ) -> None:
-        self._mesh, self._history, self._pictures, self._findings = mesh, history, pictures, findings
+        """With `takes_time`, it is also a breach to send a packet sooner than a radio could."""
+        self._mesh = mesh = history.mesh
+        self._history, self._pictures, self._findings = history, pictures, findings
+        self._takes_time = takes_time
         self.gateway = np.array([site.gateway for site in mesh.relays])
         self.keys = np.empty(0, np.int64)
         """The packets being followed, sorted."""
-        self.heard: Frames = np.empty((0, len(mesh.relays)), np.int32)
-        """For each of them and each relay, the frame in which it was first heard, or FOREVER."""
+        self.holdings = Holdings.empty(0, len(mesh.relays))
         self._last_sent = np.empty(0, np.int64)
         self._newest_forgotten = np.zeros((len(mesh.layers) + 1, len(mesh.relays)), np.int64)
+        self._open_until = np.zeros_like(self._newest_forgotten)
         self._newest_forgotten[1:] = pictures.newest_keys(from_frame)[:, None]
         self._starts = mesh.adjacency.indptr.astype(np.int64)
         self._receivers = mesh.adjacency.indices.astype(np.int64)
 
     def check(self, sent: Sent, lost: Rows) -> None:
-        rows = np.flatnonzero((sent.seq >= 0) & (sent.layer > 0))
-        frame, relay = sent.frame[rows], sent.relay[rows]
-        key = packet_keys(sent.layer[rows], sent.seq[rows])
-        covered = np.where(sent.seq_from[rows] >= 0, (sent.seq - sent.seq_from)[rows].clip(0), 0)
-        self._follow(key, sent.frame[0])
-        packet = np.searchsorted(self.keys, key)
-        self._last_sent[packet] = frame
-        sending = self._sendings(frame, sent.slot[rows], relay)
+        rows = self._video_rows(sent)
+        frame, slot, relay = sent.frame[rows], sent.slot[rows], sent.relay[rows]
+        key, coded = packet_keys(sent.layer[rows], sent.seq[rows]), sent.seq_from[rows] >= 0
+        first_key = np.where(coded, packet_keys(sent.layer[rows], sent.seq_from[rows]), key)
+        covered = _between(first_key[coded], key[coded])
+        self._follow(np.union1d(key, covered), sent.frame[0])
+        last = np.searchsorted(self.keys, key)
+        self._last_sent[last] = frame
+        self._last_sent[np.searchsorted(self.keys, covered)] = sent.frame[-1]
+        first = np.where(coded, last - (key - first_key), -1)
+        sending = self._sendings(frame, slot, relay)
         lost_sending, lost_relay = self._sorted_losses(lost)
         losses = np.searchsorted(lost_sending, sending)
-        had = np.empty(len(rows), np.bool_)
+        verdicts = np.empty(len(rows), np.int8)
         for start, end, situation in lasting(self._history.situations):
             part = slice(*np.searchsorted(frame, (start, end)))
             if part.start < part.stop:
-                had[part] = _play(
-                    (frame[part], relay[part], packet[part], covered[part], sending[part], losses[part]),
+                verdicts[part] = deliver(
+                    (
+                        frame[part],
+                        slot[part],
+                        relay[part],
+                        first[part],
+                        last[part],
+                        sending[part],
+                        losses[part],
+                    ),
                     (lost_sending, lost_relay),
                     (self._starts, self._receivers, self._open_links(situation)),
+                    (self.holdings.heard, self.holdings.wait, self.holdings.equation),
                     self.keys,
-                    self.heard,
+                    self._open_until,
+                    self._mesh.radio.slots,
                 )
-        doubtful = np.flatnonzero(~had | self.gateway[relay])
-        rows = rows[doubtful[~self._had_otherwise(key[doubtful], frame[doubtful], relay[doubtful])]]
-        sent.report(self._findings, Clause.UNHEARD, rows, lambda row: self._describe(sent, row))
+        cabled, existed = self.gateway[relay], self._pictures.existed
+        made = existed(first_key[cabled], frame[cabled]) & existed(key[cabled], frame[cabled])
+        verdicts[cabled] = np.where(made, HAD, UNHEARD)
+        self._report(sent, Clause.UNHEARD, rows[verdicts == UNHEARD], "it had not heard it")
+        if self._takes_time:
+            self._report(sent, Clause.TOO_SOON, rows[verdicts == TOO_SOON], "it had only just got it")
 
-    def _had_otherwise(self, key: Ints, frame: Ints, relay: Ints) -> NDArray[np.bool_]:
-        """By cable, or heard so long ago that it is no longer followed."""
-        from_cable = self._pictures.existed(key, frame)
-        return np.where(
-            self.gateway[relay], from_cable, key <= self._newest_forgotten[key >> SEQ_BITS, relay]
+    def decoded_any(self, first_keys: Ints, last_keys: Ints, layers: Ints, relays: Ints) -> NDArray[np.bool_]:
+        """For each relay, whether it decoded any packet of these pictures, up to its layer (from 0)."""
+        found = np.zeros(len(relays), np.bool_)
+        for layer in range(layers.max() + 1) if self._open_until.any() else ():
+            last = last_keys[:, layer].max()
+            first = first_keys[:, layer].min(where=first_keys[:, layer] > 0, initial=last + 1)
+            wait = self.holdings.wait[slice(*np.searchsorted(self.keys, (first, last + 1)))]
+            found |= (layers >= layer) & (wait[:, relays] < 0).any(axis=0)
+        return found
+
+    def _video_rows(self, sent: Sent) -> Ints:
+        video = (sent.seq >= 0) & (sent.layer > 0)
+        odd = (
+            video
+            & (sent.seq_from >= 0)
+            & ((sent.seq_from > sent.seq) | (sent.seq - sent.seq_from >= MAX_BLOCK))
         )
+        self._report(sent, Clause.IMPOSSIBLE_ROW, np.flatnonzero(odd), f"a block is 1 to {MAX_BLOCK} packets")
+        return np.flatnonzero(video & ~odd)
 
-    def _describe(self, sent: Sent, row: int) -> str:
-        why = "the head-end had not made it" if self.gateway[sent.relay[row]] else "it had not heard it"
-        return f"sent seq {sent.seq[row]} of layer {sent.layer[row]} in slot {sent.slot[row]}, but {why}"
+    def _report(self, sent: Sent, clause: Clause, rows: Ints, why: str) -> None:
+        def what(row: int) -> str:
+            block = f"a code over seq {sent.seq_from[row]} to " if sent.seq_from[row] >= 0 else ""
+            cabled = clause is Clause.UNHEARD and self.gateway[sent.relay[row]]
+            return (
+                f"sent {block}seq {sent.seq[row]} of layer {sent.layer[row]} in slot {sent.slot[row]},"
+                f" but {'the head-end had not made it' if cabled else why}"
+            )
+
+        sent.report(self._findings, clause, rows, what)
 
     def _follow(self, keys: Ints, frame: int) -> None:
         """Makes room for these packets, and forgets those that have long been off the air."""
         stale = self._last_sent < frame - self._mesh.radio.frames(KEEP_S)
+        stale &= ~np.isin(self.keys, keys)
         for layer in np.unique(self.keys[stale] >> SEQ_BITS):
             newest_first = np.flatnonzero(stale & (self.keys >> SEQ_BITS == layer))[::-1]
-            heard = self.heard[newest_first] < FOREVER
+            heard = self.holdings.heard[newest_first] < FOREVER
             newest = np.where(heard.any(axis=0), self.keys[newest_first][heard.argmax(axis=0)], 0)
             np.maximum(self._newest_forgotten[layer], newest, out=self._newest_forgotten[layer])
         kept = np.flatnonzero(~stale)
-        merged = np.union1d(self.keys[kept], np.unique(keys))
+        merged = np.union1d(self.keys[kept], keys)
+        holdings, last_sent = Holdings.empty(len(merged), len(self.gateway)), np.zeros(len(merged), np.int64)
+        old = np.flatnonzero(merged <= self._newest_forgotten.max(axis=1)[merged >> SEQ_BITS])
+        known = merged[old, None] <= self._newest_forgotten[merged[old] >> SEQ_BITS]
+        holdings.heard[old] = np.where(known, 0, FOREVER)
         moved = np.searchsorted(merged, self.keys[kept])
-        heard_frames = np.full((len(merged), len(self.gateway)), FOREVER, np.int32)
-        last_sent = np.zeros(len(merged), np.int64)
-        heard_frames[moved], last_sent[moved] = self.heard[kept], self._last_sent[kept]
-        self.keys, self.heard, self._last_sent = merged, heard_frames, last_sent
+        holdings.heard[moved], holdings.wait[moved] = self.holdings.heard[kept], self.holdings.wait[kept]
+        holdings.equation[moved], last_sent[moved] = self.holdings.equation[kept], self._last_sent[kept]
+        self.keys, self.holdings, self._last_sent = merged, holdings, last_sent
 
     def _sendings(self, frame: Ints, slot: Ints, sender: Ints) -> Ints:
         """One number for each transmission."""
@@ -113,40 +153,10 @@ class Hearing:
         return is_open
 
 
-@native
-def _play(
-    sent: tuple[Ints, Ints, Ints, Ints, Ints, Ints],
-    lost: tuple[Ints, Ints],
-    links: tuple[Ints, Ints, NDArray[np.bool_]],
-    keys: Ints,
-    heard: Frames,
-) -> NDArray[np.bool_]:
-    """Delivers each transmission, and returns whether its sender had already heard all that it holds.
-
-    A coded packet also covers some packets before its own. It gives a receiver the one that it lacks.
-    """
-    frame, relay, packet, covered, sending, losses = sent
-    lost_sending, lost_relay = lost
-    starts, receivers, is_open = links
-    had = np.empty(len(frame), np.bool_)
-    deaf_to = np.full(heard.shape[1], -1)
-    for row in range(len(frame)):
-        sender, last = relay[row], packet[row]
-        first = max(last - covered[row], 0)
-        had[row] = keys[last] - keys[first] == covered[row]
-        for held in range(first, last + 1):
-            had[row] &= heard[held, sender] < FOREVER
-        loss = losses[row]
-        while loss < len(lost_sending) and lost_sending[loss] == sending[row]:
-            deaf_to[lost_relay[loss]] = row
-            loss += 1
-        for entry in range(starts[sender], starts[sender + 1]):
-            receiver = receivers[entry]
-            if is_open[entry] and deaf_to[receiver] != row:
-                lacking, lacked = 0, last
-                for held in range(first, last + 1):
-                    if heard[held, receiver] == FOREVER:
-                        lacking, lacked = lacking + 1, held
-                if lacking == 1:
-                    heard[lacked, receiver] = frame[row]
-    return had
+def _between(firsts: Ints, lasts: Ints) -> Ints:
+    """Every number that is in any of these blocks, in order."""
+    ends, which = np.unique(lasts, return_inverse=True)
+    starts = ends.copy()
+    np.minimum.at(starts, which, firsts)
+    numbers = ends[:, None] - np.arange(MAX_BLOCK)
+    return np.unique(numbers[numbers >= starts[:, None]])

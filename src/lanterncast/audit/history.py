@@ -1,22 +1,22 @@
 """What was done to a run, replayed from its events: faults, reachability and viewers."""
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import zip_longest
-from pathlib import Path
 from typing import Any, NamedTuple
 
 import msgspec
 
+from lanterncast.audit.extent import Extent
+from lanterncast.audit.report import Clause, Findings
 from lanterncast.audit.spans import FOREVER, Span, lasting, union
 from lanterncast.model.errors import UserError
-from lanterncast.model.files import read_text
 from lanterncast.model.mesh import Link, Mesh
-from lanterncast.model.record import RunInfo
-from lanterncast.model.scenario import FIELDS, MAX_CONTROLLERS, Event, json_lines, parse_event
-from lanterncast.model.world import Action, State, World
+from lanterncast.model.scenario import FIELDS, MAX_CONTROLLERS, Event, parse_event
+from lanterncast.model.world import Action, Why, World
 
 Counts = tuple[int, ...]
+Line = tuple[str, dict[str, Any]]
 
 
 class Situation(NamedTuple):
@@ -27,7 +27,9 @@ class Situation(NamedTuple):
     unusable: frozenset[Link]
     reachable: frozenset[int]
     majority: bool
-    faultless: bool
+    settles: bool
+    """False while links lose packets, or while something is down and no majority could plan around it."""
+    why_unreachable: dict[int, Why]
 
     def down_links(self, mesh: Mesh) -> frozenset[Link]:
         """The unusable links, and those of relays that are not live."""
@@ -35,9 +37,11 @@ class Situation(NamedTuple):
 
 
 class History:
-    def __init__(self, directory: Path, mesh: Mesh, info: RunInfo) -> None:
+    def __init__(self, extent: Extent, mesh: Mesh, findings: Findings) -> None:
+        info, lines = extent.info, list(extent.lines("events.jsonl"))
+        _check_causes(lines, findings)
         self.mesh, self.usable_loss = mesh, info.usable_loss
-        events = sorted(_events(directory / "events.jsonl", mesh), key=lambda entry: entry[0])
+        events = sorted(_events(lines, mesh), key=lambda entry: entry[0])
         self.start_frame = next((frame - mesh.radio.frames(e.at) for frame, e in events if e.at >= 0), None)
         """The frame of `at` 0, if there is an event to tell by."""
         controllers = max(info.controllers or 0, _controllers_needed(events, info.controllers is None))
@@ -61,7 +65,7 @@ class History:
             self.faults.append((frame, action))
             self.situations.append((frame, situation))
         real: dict[int, list[tuple[int, Counts]]] = defaultdict(list)
-        for frame, event in _events(directory / "viewers.jsonl", mesh, do="viewers"):
+        for frame, event in _events(extent.lines("viewers.jsonl"), mesh, do="viewers"):
             action = world.resolve(event)
             real[action.access_point].append((frame, action.counts))
         self.viewers = {point: _together(scripted[point], real[point]) for point in {*scripted, *real}}
@@ -74,17 +78,10 @@ class History:
     def situation_at(self, frame: int) -> Situation:
         return next(situation for start, situation in reversed(self.situations) if start <= frame)
 
-    def troubled(self) -> list[Span]:
-        """When any fault was in force."""
-        return union(
-            (start, max(end, start + 1)) for start, end, s in self._every_situation() if not s.faultless
-        )
-
-    def _every_situation(self) -> Iterator[tuple[int, int, Situation]]:
-        """Even one that lasted no time: a relay killed and restarted in one frame has still failed."""
-        ends = [frame for frame, _ in self.situations[1:]]
-        for (start, situation), end in zip(self.situations, [*ends, FOREVER], strict=True):
-            yield start, end, situation
+    def unsettled(self) -> list[Span]:
+        """The frame of each event, and the times in which a fault keeps a mesh from settling."""
+        lasts = [(start, end) for start, end, situation in lasting(self.situations) if not situation.settles]
+        return union(lasts + [(frame, frame + 1) for frame, _ in self.faults])
 
     def _spans_by_relay(self, members: list[tuple[int, frozenset[int]]]) -> list[list[Span]]:
         spans: list[list[Span]] = [[] for _ in self.mesh.relays]
@@ -104,9 +101,20 @@ def frame_of(fields: dict[str, Any], place: str) -> int:
     return frame
 
 
-def _events(path: Path, mesh: Mesh, **implied: str) -> Iterator[tuple[int, Event]]:
+def _check_causes(lines: Iterable[Line], findings: Findings) -> None:
+    for place, fields in lines:
+        if (cause := fields.get("cause")) in ("crash", "stall"):
+            nodes = [f"relay {name}" for name in fields.get("relays") or ()]
+            nodes += [f"controller {number}" for number in fields.get("controllers") or ()]
+            nodes += ["the head-end"] if fields.get("head_end") else []
+            who = ", ".join(nodes[:3]) + (f" and {len(nodes) - 3} more" if len(nodes) > 3 else "")
+            clause, verb = (Clause.CRASH, "crashed") if cause == "crash" else (Clause.HANG, "hung")
+            findings.add(clause, frame_of(fields, place), None, f"{who or 'a process'} {verb}")
+
+
+def _events(lines: Iterable[Line], mesh: Mesh, **implied: str) -> Iterator[tuple[int, Event]]:
     """Fields and verbs that other tools have added are passed over. `at` is -1 where it is not given."""
-    for place, fields in json_lines(read_text(path) if path.exists() else "", path):
+    for place, fields in lines:
         known = {name: fields[name] for name in Event.__struct_fields__ if name in fields} | implied
         if str(known.get("do")) in FIELDS:
             timed = isinstance(at := known.get("at"), int | float) and at >= 0
@@ -125,14 +133,15 @@ def _situation(world: World, amnesiacs: set[int]) -> Situation:
     """A controller back without its disk is no part of a majority until one, or everyone, can teach it."""
     working, count = world.working_controllers(), len(world.controllers)
     down = frozenset(world.down_relays())
-    everyone = len(working) == count
+    majority = len(working) == count or 2 * len(working - amnesiacs) > count
     return Situation(
         down_relays=down,
         cut=frozenset(world.cut),
         unusable=frozenset(world.unusable_links()),
         reachable=world.reachable(),
-        majority=everyone or 2 * len(working - amnesiacs) > count,
-        faultless=everyone and world.head_end is State.LIVE and not (down or world.cut or world.loss),
+        majority=majority,
+        settles=not world.loss and (majority or not (down or world.cut)),
+        why_unreachable=world.why_unreachable(),
     )
 
 

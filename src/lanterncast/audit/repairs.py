@@ -1,10 +1,9 @@
-"""What each relay or link failure cost."""
-
-from collections.abc import Iterator
+"""What each failure cost."""
 
 import numpy as np
 
 from lanterncast.audit.commits import Commits, changed_rows
+from lanterncast.audit.darkness import Darkness
 from lanterncast.audit.history import History
 from lanterncast.audit.quality import Stretch
 from lanterncast.audit.report import Repair
@@ -29,6 +28,7 @@ class Repairs:
         service: list[Steps],
         stretches: list[list[Stretch]],
         outages: dict[int, list[Span]],
+        darkness: Darkness,
         counted: Span,
     ) -> None:
         self._history, self._commits, self._running, self._service = history, commits, running, service
@@ -45,16 +45,29 @@ class Repairs:
             for layers in range(len(history.mesh.layers))
         ]
         """For each layer, when it was the lowest that some reachable access point lacked."""
+        self._failures = [
+            (frame, action)
+            for frame, action in history.faults
+            if frame < counted[1] and (self._hits_mesh(action) or _stops_head_end(action))
+        ]
+        self._darkness = darkness
+        self._spells = darkness.after([frame for frame, _ in self._failures], self._radio.frames(WINDOW_S))
 
-    def __iter__(self) -> Iterator[Repair]:
-        for frame, action in self._history.faults:
-            failed = (
-                (action.do in ("kill", "pause") and action.relays)
-                or (action.do == "cut" and action.links)
-                or (action.do == "loss" and action.links != () and action.rate > self._history.usable_loss)
-            )
-            if failed and frame < self._counted[1]:
-                yield self._measure(frame, action)
+    def of_relays_and_links(self) -> list[Repair]:
+        return [self._measure(frame, action) for frame, action in self._failures if self._hits_mesh(action)]
+
+    def of_the_head_end(self) -> list[Repair]:
+        """An event that hit relays too is among those of relays and links."""
+        return [
+            self._measure(frame, action) for frame, action in self._failures if not self._hits_mesh(action)
+        ]
+
+    def _hits_mesh(self, action: Action) -> bool:
+        return bool(
+            (action.do in ("kill", "pause") and action.relays)
+            or (action.do == "cut" and action.links)
+            or (action.do == "loss" and action.links != () and action.rate > self._history.usable_loss)
+        )
 
     def _measure(self, frame: int, action: Action) -> Repair:
         before = max(frame - self._radio.frames(LEAD_S), self._counted[0])
@@ -67,6 +80,8 @@ class Repairs:
             for start, stop in self._outages.get(relay, ())
             if before <= start < end and frame < stop
         ]
+        dark = self._darkness.access_points(self._spells[frame])
+        by_reason = self._darkness.seconds_by_reason(self._spells[frame])
         return Repair(
             frame=frame,
             outage_s=self._seconds(max(outages, default=0)),
@@ -74,6 +89,11 @@ class Repairs:
             bystanders=self._bystanders(frame, action, before, end),
             floor_back_s=self._seconds(back - frame) if back < self._counted[1] else None,
             failure=action.in_words(self._history.mesh),
+            dark_aps=len(dark),
+            dark_ap_s=round(sum(by_reason.values()), 3),
+            dark_longest_s=dark[0].dark_s if dark else 0.0,
+            dark_ap_s_by_reason=by_reason,
+            reachable_aps=sum(len(self._history.mesh.access_points_at[relay]) for relay in reachable),
         )
 
     def _changed(self, frame: int, end: int) -> set[int]:
@@ -110,6 +130,10 @@ class Repairs:
 
     def _seconds(self, frames: int) -> float:
         return round(frames * self._radio.frame_ms / 1000, 3)
+
+
+def _stops_head_end(action: Action) -> bool:
+    return action.do in ("kill", "pause") and action.head_end
 
 
 def _at_or_below(plan: Plan, action: Action) -> set[int]:

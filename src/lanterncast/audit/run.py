@@ -1,5 +1,6 @@
 """One pass over a record: every check, then every figure."""
 
+from collections import defaultdict
 from collections.abc import Callable, Iterable
 from pathlib import Path
 
@@ -10,7 +11,9 @@ from lanterncast.audit import quality, timing
 from lanterncast.audit.claims import Claims
 from lanterncast.audit.collisions import CollisionCheck
 from lanterncast.audit.commits import Commits
-from lanterncast.audit.decoding import Decoding
+from lanterncast.audit.darkness import Darkness
+from lanterncast.audit.decoding import Chains, Decoding
+from lanterncast.audit.extent import Extent
 from lanterncast.audit.hearing import Hearing
 from lanterncast.audit.history import History
 from lanterncast.audit.ladders import worth_over_time
@@ -20,16 +23,15 @@ from lanterncast.audit.repairs import Repairs
 from lanterncast.audit.report import Clause, Findings, Report
 from lanterncast.audit.schedule import ScheduleCheck
 from lanterncast.audit.service import Leeway, verified_service
-from lanterncast.audit.spans import FOREVER, Span, Steps, intersect, subtract, union
-from lanterncast.audit.tables import TableReader
+from lanterncast.audit.spans import FOREVER, Span, Steps, covers, intersect, subtract, union
 from lanterncast.audit.window import Sent
+from lanterncast.model.durable import write_durably
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import load_mesh
 from lanterncast.model.plan import MAX_CYCLE_FRAMES
-from lanterncast.model.tables import trimmed_before
 
 SETTLE_S = 5.0
-"""How long after the last fault or loss a run counts as one in which nothing fails."""
+"""How long after the last event or loss a run counts as one in which nothing fails."""
 
 Progress = Callable[[float], None]
 """Told the share of the air's record that has been checked."""
@@ -43,47 +45,46 @@ def run_audit(directory: Path | str, progress: Progress | None = None) -> Report
 
 
 def examine(directory: Path | str, progress: Progress | None = None) -> "Audit":
-    """Changes nothing on disk. A record too damaged to judge is a `UserError`."""
+    """Changes nothing on disk. A record too damaged or too empty to judge is a `UserError`."""
     if not (Path(directory) / "mesh.json").is_file():
         raise UserError(f"{directory} is not a record: it has no mesh.json")
-    return Audit(Path(directory), progress or (lambda _: None))
+    audit = Audit(Path(directory), progress or (lambda _: None))
+    if audit.report.ok and not (audit.report.transmissions and audit.counted[0] < audit.counted[1]):
+        raise UserError(f"{directory} cannot be judged: it holds no transmissions from a counted run")
+    return audit
 
 
 def save_report(directory: Path, report: Report) -> None:
-    unfinished = directory / ".report.json"
-    unfinished.write_bytes(msgspec.json.format(msgspec.json.encode(report)) + b"\n")
-    unfinished.replace(directory / "report.json")
+    write_durably(directory / "report.json", msgspec.json.format(msgspec.json.encode(report)) + b"\n")
 
 
 class Audit:
     """The report, and the timelines from which it was worked out."""
 
     def __init__(self, directory: Path, progress: Progress) -> None:
-        self._directory = directory
         self.mesh = mesh = load_mesh(directory / "mesh.json")
         self._findings = findings = Findings(mesh)
-        self._pictures = Pictures(TableReader(directory, "pictures").read(), mesh, findings)
-        self._info = info = timing.read_run_info(directory, self._pictures)
-        self._from_frame = trimmed_before(directory)
-        self.history = History(directory, mesh, info)
-        self.commits = Commits(directory, mesh, findings)
-        self._sent, self._lost = TableReader(directory, "sent"), TableReader(directory, "lost")
-        self._claims = Claims(TableReader(directory, "served").read(), self.history, findings)
+        self._extent = extent = Extent(directory, mesh.radio)
+        self.history = History(extent, mesh, findings)
+        self.commits = Commits(extent, mesh, findings)
+        self._pictures = Pictures(extent.tables["pictures"].read(), mesh, findings)
+        self._claims = Claims(extent.tables["served"].read(), self.history, findings)
 
-        last_sent = int(self._sent.frames.max(initial=0))
-        end = 1 + (last_sent if info.last_frame is None else info.last_frame)
-        self._first_frame = info.first_frame
+        end, self._first_frame = extent.end, extent.info.first_frame
         if self._first_frame is None:
             self._first_frame = timing.infer_first_frame(self.history, self._claims, end)
         self.counted: Span = (end if self._first_frame is None else min(self._first_frame, end), end)
         calm = self._calm()
 
-        self.running, decoding = self._replay_air(calm, progress)
+        self._transmissions = 0
+        self._delays: list[int] = []
+        self.running, chains = self._replay_air(calm, progress)
         """The newest epoch on the air, from each frame on."""
-        self.service = self._verify_service(decoding, max(last_sent, end - 1))
+        self.service = self._verify_service(chains)
         """For each relay, the layers that it served from each frame on."""
         self._outages = find_outages(self.history, self.service, end)
         check_outages(self._outages, self.counted[0], self.history, self.running, self.commits.plan, findings)
+        self.darkness = Darkness(self.history, self.service, self.counted)
         self.worth = worth_over_time(mesh, self._pictures, self.commits, self.running)
         self.stretches = [
             quality.stretches_of(point, self.history, self.service, self.worth, self.counted)
@@ -91,50 +92,58 @@ class Audit:
         ]
         switches = [quality.unasked_switches(stretches) for stretches in self.stretches]
         quality.check_steadiness(mesh, switches, calm, findings)
-        self.report = self._report(decoding.delay_frames, switches)
+        self._pacing = timing.Pacing(extent, mesh.radio, self.counted, findings)
+        self.report = self._report(switches)
 
     def _calm(self) -> list[Span]:
-        """When nothing fails or is lost."""
+        """When nothing fails or is lost. What failed earlier may still be down."""
         settle = self.mesh.radio.frames(SETTLE_S)
         lead = self.mesh.radio.frames(0.5)  # a break is dated from the last good picture before a fault
-        troubled = self.history.troubled() + union((frame, frame + 1) for frame in self._lost.frames.tolist())
+        losses = union((frame, frame + 1) for frame in self._extent.tables["lost"].frames.tolist())
+        troubled = self.history.unsettled() + losses
         return subtract([(0, FOREVER)], union((start - lead, end + settle) for start, end in troubled))
 
-    def _replay_air(self, calm: list[Span], progress: Progress) -> tuple[Steps, Decoding]:
-        mesh, findings = self.mesh, self._findings
-        schedule, collisions = (
-            ScheduleCheck(mesh, self.commits, calm, findings),
-            CollisionCheck(mesh, findings),
-        )
-        hearing = Hearing(mesh, self.history, self._pictures, self._from_frame, findings)
-        decoding = Decoding(self._pictures, hearing, self._claims, self.counted, self._from_frame)
-        for start, end in self._sent.windows(self._from_frame):
-            sent = Sent.of(self._sent.read(start, end), mesh, findings)
-            if len(sent.frame):
-                decoding.advance(sent.frame[0])
-                schedule.check(sent)
-                collisions.check(sent)
-                hearing.check(sent, self._lost.read(start, end))
-                decoding.advance(end)
-            progress(np.searchsorted(self._sent.frames, end) / len(self._sent.frames))
-        decoding.finish()
-        trimmed = [
-            (commit.frame, commit.epoch) for commit in self.commits.log if commit.frame < self._from_frame
-        ]
-        return sorted(trimmed) + schedule.running, decoding
+    def _replay_air(self, calm: list[Span], progress: Progress) -> tuple[Steps, Chains]:
+        mesh, findings, extent = self.mesh, self._findings, self._extent
+        schedule = ScheduleCheck(self.history, self.commits, calm, findings)
+        collisions, table = CollisionCheck(mesh, findings), extent.tables["sent"]
+        chains: Chains = defaultdict(list)
+        for whole in extent.air:
+            hearing = Hearing(self.history, self._pictures, whole[0], extent.info.version >= 2, findings)
+            decoding = Decoding(self._pictures, hearing, self._claims, self.counted, whole[0])
+            for start, end in table.windows(*whole):
+                sent = Sent.of(rows := table.read(start, end), mesh, findings)
+                self._transmissions += len(rows["frame"])
+                if len(sent.frame):
+                    decoding.advance(sent.frame[0])
+                    schedule.check(sent)
+                    collisions.check(sent)
+                    hearing.check(sent, extent.tables["lost"].read(start, end))
+                    decoding.advance(end)
+                progress(np.searchsorted(table.frames, end) / len(table.frames))
+            decoding.finish(whole[1])
+            self._delays += [] if decoding.delay_frames is None else [decoding.delay_frames]
+            for key, found in decoding.chains.items():
+                chains[key] += found
+        unseen = [(c.frame, c.epoch) for c in self.commits.log if not covers(extent.air, c.frame)]
+        running: Steps = []
+        for frame, epoch in sorted(unseen + schedule.running):
+            running += [(frame, epoch)] if not running or epoch > running[-1][1] else []
+        return running, chains
 
-    def _verify_service(self, decoding: Decoding, last_frame: int) -> list[Steps]:
+    def _verify_service(self, chains: Chains) -> list[Steps]:
         """Claims can be checked from the first keyframe whose packets were kept, until 1 s from the end."""
-        pictures, start = self._pictures, 0
-        if self._from_frame:
-            keyframes = pictures.frame[pictures.keyframe[:, 0] & (pictures.frame > self._from_frame)]
-            start = int(keyframes.min(initial=last_frame)) + pictures.late_frames
+        pictures, checkable = self._pictures, []
+        for start, end in self._extent.air:
+            keyframes = pictures.frame[pictures.keyframe[:, 0] & (pictures.frame > start)]
+            first = int(keyframes.min(initial=end)) + pictures.late_frames if start else 0
+            checkable.append((first, end - 1 - pictures.late_frames))
         leeway = Leeway.of(self.mesh.radio, pictures, min(self.commits.cycle_frames, MAX_CYCLE_FRAMES))
-        checkable = (start, last_frame - pictures.late_frames)
-        return verified_service(self.mesh, self._claims, decoding.chains, checkable, leeway, self._findings)
+        return verified_service(self.mesh, self._claims, chains, union(checkable), leeway, self._findings)
 
-    def _report(self, delay_frames: int | None, switches: list[list[int]]) -> Report:
+    def _report(self, switches: list[list[int]]) -> Report:
         mesh, counts, frame_s = self.mesh, self._findings.counts, self.mesh.radio.frame_ms / 1000
+        extent, darkness = self._extent, self.darkness
         rates = [quality.mean_rate_mbps(mesh, stretches) for stretches in self.stretches]
         worst = _lowest(rates)
         total_mbps, viewer_frames = np.sum([(0, 0), *(quality.viewer_totals(s) for s in self.stretches)], 0)
@@ -148,21 +157,33 @@ class Audit:
             self.service,
             self.stretches,
             self._outages,
+            darkness,
             self.counted,
         )
+        dark_by_reason = darkness.seconds_by_reason(darkness.spells)
+        never = "the run never began to count: some reachable access point never had the base layer"
         return Report(
             ok=not counts,
+            whole=extent.finished and not extent.gaps,
             first_frame=self._first_frame,
             last_frame=self.counted[1] - 1,
             cold_start_s=None if self._first_frame is None else round(self._first_frame * frame_s, 3),
+            access_points=len(rates),
             worst_served_mbps=_rounded(worst),
             worst_served_ap=None if worst is None else mesh.access_points[rates.index(worst)].id,
+            worst_served_leaves_out=rates.count(None),
+            unreachable_aps=sum(
+                any(s.start < s.end and not s.reachable for s in own) for own in self.stretches
+            ),
             worst_5s_mbps=_rounded(_lowest(quality.worst_window_mbps(mesh, s) for s in self.stretches)),
             viewer_mean_mbps=_rounded(total_mbps / viewer_frames if viewer_frames else None),
             longest_outage_s=round(max(outages, default=0) * frame_s, 3),
+            dark_ap_s=round(sum(dark_by_reason.values()), 3),
+            dark_aps_max=darkness.most_at_once(),
+            dark_ap_s_by_reason=dark_by_reason,
             collisions=counts[Clause.COLLISION],
             epochs=len(self.commits.frames),
-            delay_ms_max=None if delay_frames is None else delay_frames * mesh.radio.frame_ms,
+            delay_ms_max=max(self._delays) * mesh.radio.frame_ms if self._delays else None,
             raises=len(waits),
             ask_to_service_p99_s=round(
                 float(np.percentile(granted or 0, 99, method="inverted_cdf")) * frame_s, 3
@@ -172,25 +193,18 @@ class Audit:
                 (quality.busiest_minute(mesh, s)[0] for s in switches), default=0
             ),
             control_share=round(self.commits.control_share, 4),
-            real_time_factor=timing.real_time_factor(self._directory, mesh.radio, self.counted),
-            transmissions=self._sent.row_count,
-            air_checked_from_frame=self._from_frame,
-            repairs=list(repairs),
+            real_time_factor=self._pacing.real_time_factor,
+            longest_stall_s=self._pacing.longest_stall_s,
+            transmissions=self._transmissions,
+            air_checked_from_frame=extent.trimmed_before,
+            air_gaps=extent.gaps,
+            repairs=repairs.of_relays_and_links(),
+            head_end_failures=repairs.of_the_head_end(),
+            dark=darkness.access_points(darkness.spells),
             breach_counts={clause.value[1]: counts[clause] for clause in Clause if counts[clause]},
             breaches=self._findings.breaches(),
-            notes=list(self._notes()),
+            notes=extent.notes + [never] * (self._first_frame is None),
         )
-
-    def _notes(self) -> Iterable[str]:
-        if self._from_frame:
-            yield (
-                f"a size cap removed transmissions before frame {self._from_frame}: until then only commits"
-                " and outages were checked, and what relays served is their own account"
-            )
-        if self._first_frame is None:
-            yield "the run never began to count: some reachable access point never had the base layer"
-        if self._info.mode and self._info.last_frame is None:
-            yield "the run did not end in good order, so its last rows may be missing"
 
 
 def _lowest(values: Iterable[float | None]) -> float | None:

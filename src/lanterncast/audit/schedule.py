@@ -7,11 +7,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lanterncast.audit.commits import Commits
+from lanterncast.audit.history import History
 from lanterncast.audit.report import Clause, Findings
 from lanterncast.audit.spans import FOREVER, Span, Steps, covers
 from lanterncast.audit.tables import Ints
 from lanterncast.audit.window import Sent
-from lanterncast.model.mesh import Mesh
 from lanterncast.model.native import native
 from lanterncast.model.plan import MAX_CYCLE_FRAMES
 
@@ -27,7 +27,8 @@ class _Grants(NamedTuple):
 
 
 class ScheduleCheck:
-    def __init__(self, mesh: Mesh, commits: Commits, calm: list[Span], findings: Findings) -> None:
+    def __init__(self, history: History, commits: Commits, calm: list[Span], findings: Findings) -> None:
+        self._history, mesh = history, history.mesh
         self._mesh, self._commits, self._calm, self._findings = mesh, commits, calm, findings
         self._grants = lru_cache(4)(self._tabulate)
         self._last_frame = np.full(len(mesh.relays), -1)
@@ -77,7 +78,7 @@ class ScheduleCheck:
         sent.report(self._findings, Clause.WRONG_SLOT, rows[refused], what)
 
     def _check_switches(self, sent: Sent) -> None:
-        """While nothing fails, nobody is behind the newest epoch that has been on the air."""
+        """While nothing fails, no reachable relay is behind the newest epoch that has been on the air."""
         firsts = np.append(0, np.flatnonzero(np.diff(sent.frame)) + 1)
         ends = np.append(firsts[1:], len(sent.frame))
         so_far = self.running[-1][1] if self.running else 0
@@ -86,7 +87,9 @@ class ScheduleCheck:
         self.running += zip(sent.frame[firsts[rises]].tolist(), newest[rises].tolist(), strict=True)
         for at in np.flatnonzero(np.minimum.reduceat(sent.epoch, firsts) < newest):
             if covers(self._calm, sent.frame[firsts[at]]):
-                self._report_ragged(sent, np.arange(firsts[at], ends[at]), newest[at])
+                rows = np.arange(firsts[at], ends[at])
+                unreachable = list(self._history.situation_at(sent.frame[rows[0]]).why_unreachable)
+                self._report_ragged(sent, rows[~np.isin(sent.relay[rows], unreachable)], newest[at])
 
     def _report_ragged(self, sent: Sent, rows: Ints, newest: int) -> None:
         sent.report(
@@ -94,10 +97,10 @@ class ScheduleCheck:
             Clause.RAGGED_SWITCH,
             rows[sent.epoch[rows] < newest],
             lambda i: (
-                f"still sent epoch {sent.epoch[i]} when epoch {newest} was running and nothing had failed"
+                f"still sent epoch {sent.epoch[i]} when epoch {newest} was running and the mesh had settled"
             ),
         )
-        if self._findings.room(Clause.ROWS_RISE):
+        if (sent.epoch[rows] < newest).any() and self._findings.room(Clause.ROWS_RISE):
             epochs = dict(zip(sent.relay[rows].tolist(), sent.epoch[rows].tolist(), strict=True))
             plans = {relay: self._commits.plan(epoch) for relay, epoch in epochs.items()}
             running = {relay: plan.rows[relay] for relay, plan in plans.items() if plan is not None}

@@ -7,7 +7,7 @@ allowances here decide only whether it is blamed for saying otherwise, and never
 from typing import NamedTuple
 
 from lanterncast.audit.claims import Claims
-from lanterncast.audit.decoding import Chain
+from lanterncast.audit.decoding import Chains
 from lanterncast.audit.pictures import Pictures
 from lanterncast.audit.report import Clause, Findings
 from lanterncast.audit.spans import Span, Steps, at_least, intersect, stacked, subtract, union
@@ -35,8 +35,8 @@ class Leeway(NamedTuple):
 def verified_service(
     mesh: Mesh,
     claims: Claims,
-    chains: dict[tuple[int, int], list[Chain]],
-    checkable: Span,
+    chains: Chains,
+    checkable: list[Span],
     leeway: Leeway,
     findings: Findings,
 ) -> list[Steps]:
@@ -49,9 +49,11 @@ def verified_service(
         for layers in range(1, len(mesh.layers) + 1):
             claimed, own = at_least(steps, layers), chains.get((relay, layers), [])
             decodable = union((chain.first_arrived, chain.last_arrived + due_frames) for chain in own)
-            unsupported = subtract(intersect(claimed, [checkable]), decodable)
+            unsupported = subtract(intersect(claimed, checkable), decodable)
             levels.append(subtract(claimed, unsupported))
-            allowed = union((start - EARLY_FRAMES, end + slack_frames) for start, end in decodable)
+            allowed = union(
+                (c.first_arrived - EARLY_FRAMES, c.at_latest + due_frames + slack_frames) for c in own
+            )
             false = subtract(unsupported, allowed)
             overclaims += [(start, end, relay, layers) for start, end in subtract(false, excused)]
             excused = union([*excused, *false])

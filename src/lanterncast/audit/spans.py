@@ -4,8 +4,7 @@ from bisect import bisect_right
 from collections.abc import Iterable, Iterator, Sequence
 from typing import TypeVar
 
-FOREVER = 2**31 - 1
-"""Later than any frame: 248 days of 10 ms."""
+from lanterncast.model.durable import FOREVER as FOREVER
 
 Span = tuple[int, int]
 """A first frame, and the frame after the last. Lists of them are sorted and do not touch."""

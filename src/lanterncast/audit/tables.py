@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from lanterncast.audit.spans import FOREVER, Span
 from lanterncast.model.errors import UserError
-from lanterncast.model.tables import COLUMNS, Table
+from lanterncast.model.tables import COLUMNS, Table, first_frame_of
 
 WINDOW_ROWS = 500_000
 WINDOW_FRAMES = 1000
@@ -38,35 +38,38 @@ class _Group(NamedTuple):
 
 
 class TableReader:
-    def __init__(self, directory: Path, table: Table) -> None:
+    def __init__(self, directory: Path, table: Table, cut_short: bool = False) -> None:
+        self.damaged_from = FOREVER
+        """In a record that was cut short, the first frame of any file that cannot be read."""
         self._names = list(COLUMNS[table])
         self._groups: list[_Group] = []
         self._cache: dict[_Group, Rows] = {}
         frames, counts = [np.empty(0, np.int64)], [np.empty(0, np.int64)]
         for path in sorted((directory / table).rglob("[!.]*.parquet")):
-            with _opened(path) as file:
-                for number in range(file.num_row_groups):
-                    found, count = np.unique(_read(file, number, ["frame"])["frame"], return_counts=True)
-                    if len(found) and not 0 <= found[0] <= found[-1] < FOREVER:
-                        raise ValueError(f"a frame is null or outside 0 to {FOREVER - 1}")
+            try:
+                for number, (found, count) in enumerate(_frames_by_group(path)):
                     if len(found):
                         self._groups.append(_Group(path, number, int(found[0]), int(found[-1])))
                         frames.append(found)
                         counts.append(count)
+            except UserError:
+                if not cut_short or (first_frame := first_frame_of(path)) is None:
+                    raise
+                self.damaged_from = min(self.damaged_from, first_frame)
         self.frames, positions = np.unique(np.concatenate(frames), return_inverse=True)
         """Each frame that has a row."""
         self._counts = np.bincount(positions, np.concatenate(counts)).astype(np.int64)
-        self.row_count = int(self._counts.sum())
+        self.end = int(self.frames.max(initial=-1)) + 1
 
-    def windows(self, first_frame: int = 0) -> Iterator[Span]:
-        """Consecutive spans, each with a modest number of rows, that cover all from `first_frame` on."""
+    def windows(self, first_frame: int, end_frame: int) -> Iterator[Span]:
+        """Consecutive spans, each with a modest number of rows, that cover all rows of these frames."""
         totals = np.cumsum(self._counts)
         at = int(np.searchsorted(self.frames, first_frame))
-        while at < len(self.frames):
+        while at < len(self.frames) and self.frames[at] < end_frame:
             full = int(np.searchsorted(totals, totals[at] + WINDOW_ROWS, side="right"))
             following = min(full, at + WINDOW_FRAMES)
             end = int(self.frames[following] if following < len(self.frames) else self.frames[-1] + 1)
-            yield first_frame, end
+            yield first_frame, min(end, end_frame)
             first_frame, at = end, following
 
     def read(self, start: int = 0, end: int = FOREVER) -> Rows:
@@ -86,6 +89,16 @@ class TableReader:
     def _load(self, group: _Group) -> Rows:
         with _opened(group.path) as file:
             return _read(file, group.number, self._names)
+
+
+def _frames_by_group(path: Path) -> Iterator[tuple[Ints, Ints]]:
+    """The frames that each row group has, and its number of rows in each."""
+    with _opened(path) as file:
+        for number in range(file.num_row_groups):
+            found, count = np.unique(_read(file, number, ["frame"])["frame"], return_counts=True)
+            if len(found) and not 0 <= found[0] <= found[-1] < FOREVER:
+                raise ValueError(f"a frame is null or outside 0 to {FOREVER - 1}")
+            yield found, count
 
 
 @contextmanager

@@ -14,6 +14,7 @@ from lanterncast.cli.progress import progress_bar
 
 BREACHES_SHOWN = 20
 REPAIRS_SHOWN = 12
+DARK_SHOWN = 5
 
 log = logging.getLogger(__name__)
 
@@ -49,18 +50,29 @@ def _print_report(report: Report, as_json: bool) -> None:
 
 def _lines(report: Report) -> Iterator[str]:
     yield from (f"{name:<28}{value}" for name, value in report.figures())
-    for repair in report.repairs[:REPAIRS_SHOWN]:
-        yield (
-            f"frame {repair.frame}, {repair.failure}: outage {repair.outage_s:g} s,"
+    for point in report.dark[:DARK_SHOWN]:
+        yield f"{point.ap} was dark for {point.dark_s:g} s ({', '.join(point.why)})"
+    if len(report.dark) > DARK_SHOWN:
+        yield f"and {len(report.dark) - DARK_SHOWN:,} more were dark, listed in report.json"
+    for repair in report.failures[:REPAIRS_SHOWN]:
+        rest = (
+            f"for the {repair.reachable_aps:,} still reachable, outage {repair.outage_s:g} s,"
             f" floor {repair.floor_words},"
             f" rows changed {repair.relays_changed}, bystanders {repair.bystanders}"
         )
-    if len(report.repairs) > REPAIRS_SHOWN:
-        yield f"and {len(report.repairs) - REPAIRS_SHOWN} more failures, in report.json"
+        yield (
+            f"frame {repair.frame}, {repair.failure}: {repair.dark_words};"
+            f" {rest if repair.reachable_aps else 'no access point was left reachable'}"
+        )
+    if len(report.failures) > REPAIRS_SHOWN:
+        yield f"and {len(report.failures) - REPAIRS_SHOWN} more failures, in report.json"
     yield from (f"note: {note}" for note in report.notes)
     yield ""
     for number, promise in PROMISES.items():
-        yield f"{'kept  ' if report.kept(number) else 'BROKEN'}  {f'{number}. ' if number else ''}{promise}"
+        label = f"{number}. {promise}" if number > 0 else promise
+        yield f"{'kept  ' if report.kept(number) else 'BROKEN'}  {label}"
+    if report.ok and not report.whole:
+        yield f"{report.verdict}."
     if not report.ok:
         yield ""
         yield ", ".join(f"{clause}: {count:,}" for clause, count in report.breach_counts.items())

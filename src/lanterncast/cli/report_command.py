@@ -21,6 +21,7 @@ def run(args: argparse.Namespace) -> int:
     check_replaceable(out)
     audit = examine_with_progress(args.record)
     out.write_text(record_page(audit), "utf-8")
-    verdict = "every promise was kept" if audit.report.ok else "A PROMISE WAS BROKEN"
-    print(json.dumps({"page": str(out), "ok": audit.report.ok}) if args.json else f"Wrote {out}: {verdict}.")
+    verdict = audit.report.verdict.lower() if audit.report.ok else audit.report.verdict.upper()
+    words = f"Wrote {out}: {verdict}. Dark: {audit.report.dark_words}."
+    print(json.dumps({"page": str(out), "ok": audit.report.ok}) if args.json else words)
     return 0 if audit.report.ok else 1

@@ -1,20 +1,24 @@
 """Writing the record of a run. `audit` reads it; docs/formats.md describes it."""
 
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 from types import TracebackType
-from typing import Annotated, Any, BinaryIO, Literal, Self
+from typing import Annotated, Any, Literal, Self
 
 import msgspec
 from msgspec import Meta, Struct
 
+from lanterncast.model.durable import FOREVER, Saver, TextFiles, sync
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh, mesh_json
 from lanterncast.model.plan import Plan, plan_json
 from lanterncast.model.scenario import MAX_CONTROLLERS, Cause
-from lanterncast.model.tables import TableWriter
+from lanterncast.model.tables import COLUMNS, TableWriter
 from lanterncast.model.world import USABLE_LOSS, Action
 
+VERSION = 1
+"""Of the record. From 2 on, the air gives relays time to forward and to think, and `audit` checks that."""
 PACE_GAP_S = 0.1
 LINGER_S = 1.2
 """Air time after the last counted frame: a relay may write a break up to 1 s after it began."""
@@ -32,6 +36,7 @@ class RunInfo(Struct, omit_defaults=True):
     """The last counted frame; None if the run did not end in good order."""
     usable_loss: Annotated[float, Meta(ge=0, le=1)] = 0.02
     """The most that a usable link could lose. Release 0.1.0 did not say, and the default is its limit."""
+    version: int = 1
 
 
 def check_unused(directory: Path) -> None:
@@ -40,11 +45,32 @@ def check_unused(directory: Path) -> None:
         raise UserError(f"{directory} already exists and is not empty; a record is never overwritten")
 
 
-class RecordWriter:
-    """Claims a new directory, and writes one process's share of the record into it.
+class AirWriter:
+    """Writes `sent` and `lost` from `first_frame` on. A later one may take over, and the gap is stated."""
 
-    Other processes add to the tables through a `TableWriter` of their own, each with its own `part`.
-    With `cap_bytes`, the oldest `sent` and `lost` files make way for new ones, and the record says so.
+    def __init__(
+        self, directory: Path, first_frame: int = 0, cap_bytes: int | None = None, patient: bool = False
+    ) -> None:
+        part = f"from{first_frame}"
+        self.sent = TableWriter(directory, "sent", part, cap_bytes, saved_elsewhere=True)
+        self.lost = TableWriter(directory, "lost", part, saved_elsewhere=True)
+        self._saver = Saver(directory, "air", (self.lost, self.sent), first_frame, patient)
+
+    def reached(self, frame: int) -> None:
+        """Call after adding each frame's rows, with the number of the next frame."""
+        self._saver.reached(frame)
+
+    def close(self) -> None:
+        self.lost.close()
+        self.sent.close()
+        self._saver.close()
+
+
+class RecordWriter:
+    """Claims a new directory, and writes the main share of the record into it. No later error is raised.
+
+    A simulation writes the air's share through it too, as `sent` and `lost`. With `cap_bytes`, their oldest
+    files make way for new ones, and the record says so. A real run has an `AirWriter` in another process.
     """
 
     def __init__(
@@ -58,22 +84,44 @@ class RecordWriter:
         cap_bytes: int | None = None,
     ) -> None:
         self.directory, self._mesh = Path(directory), mesh
+        self.info = RunInfo(mode, controllers, seed, usable_loss=USABLE_LOSS, version=VERSION)
+        self._texts = TextFiles(self.directory)
+        self._plans: dict[int, int] = {}
+        """A hash of the first plan of each epoch."""
+        self._paced_s = float("-inf")
+        self._unwritten_pace: dict[str, float] | None = None
         check_unused(self.directory)
         try:
-            (self.directory / "epochs").mkdir(parents=True)
+            self._claim()
         except OSError as error:
             raise UserError(f"{self.directory}: cannot start a record there: {error.strerror}") from error
-        (self.directory / "mesh.json").write_bytes(mesh_json(mesh))
-        self.info = RunInfo(mode, controllers, seed, usable_loss=USABLE_LOSS)
-        self._save_info()
-        self._logs: dict[str, BinaryIO] = {}
-        self._log("events")
-        self._log("commits")
-        self._paced_s = float("-inf")
-        self.sent = TableWriter(self.directory, "sent", "main", cap_bytes)
-        self.lost = TableWriter(self.directory, "lost", "main")
-        self.pictures = TableWriter(self.directory, "pictures", "main")
-        self.served = TableWriter(self.directory, "served", "main")
+        simulated = mode == "simulate"
+        self.pictures = TableWriter(self.directory, "pictures", "main", saved_elsewhere=True)
+        self.served = TableWriter(self.directory, "served", "main", saved_elsewhere=True)
+        self._saver = Saver(self.directory, "main", (self._texts, self.pictures, self.served), 0, simulated)
+        self._air = AirWriter(self.directory, 0, cap_bytes, patient=True) if simulated else None
+        if self._air:
+            self.sent, self.lost = self._air.sent, self._air.lost
+
+    def _claim(self) -> None:
+        folder = self.directory.absolute()
+        holders = [parent.parent for parent in (folder, *folder.parents) if not parent.exists()]
+        for name in ("epochs", *COLUMNS):
+            (folder / name).mkdir(parents=True)
+        for holder in holders:
+            with suppress(PermissionError):  # a folder that may be written to but not read
+                sync(holder)
+        for name in ("events.jsonl", "commits.jsonl"):
+            self._texts.append(name, b"")
+        self._texts.replace("run.json", msgspec.json.encode(self.info) + b"\n")
+        self._texts.replace("mesh.json", mesh_json(self._mesh))
+        self._texts.save()
+
+    def reached(self, frame: int) -> None:
+        """Call in every frame, or call `pace`: all that is known of earlier frames has been added."""
+        self._saver.reached(frame)
+        if self._air:
+            self._air.reached(frame)
 
     def start_counting(self, first_frame: int) -> None:
         self.info.first_frame = first_frame
@@ -98,23 +146,32 @@ class RecordWriter:
 
         A second, different plan for one epoch is kept beside the first, for `audit` to find.
         """
-        text, path = plan_json(plan, self._mesh), self.directory / "epochs" / f"{plan.epoch}.json"
-        if path.exists() and path.read_bytes() != text:
-            path = path.with_name(f"{plan.epoch}.again-in-frame-{frame}.json")
-        path.write_bytes(text)
+        text, name = plan_json(plan, self._mesh), f"epochs/{plan.epoch}"
+        if plan.epoch not in self._plans:
+            self._plans[plan.epoch] = hash(text)
+            self._texts.append(f"{name}.json", text)
+        elif self._plans[plan.epoch] != hash(text):
+            self._texts.append(f"{name}.again-in-frame-{frame}.json", text)
         self._append("commits", {"epoch": plan.epoch, "frame": frame})
 
     def pace(self, frame: int, wall_s: float) -> None:
-        """Notes that the air reached `frame` at this monotonic time. Call as often as you like."""
+        """Call in every frame, with the monotonic time at which it began. Both ends of a stall are kept."""
+        sample, before = {"frame": frame, "wall_s": round(wall_s, 4)}, self._unwritten_pace
+        self._unwritten_pace = sample
         if wall_s >= self._paced_s + PACE_GAP_S:
-            self._paced_s = wall_s
-            self._append("pacing", {"frame": frame, "wall_s": round(wall_s, 4)})
+            if before and wall_s >= before["wall_s"] + PACE_GAP_S:
+                self._append("pacing", before)
+            self._append("pacing", sample)
+            self._paced_s, self._unwritten_pace = wall_s, None
+        self.reached(frame)
 
     def close(self) -> None:
-        for log in self._logs.values():
-            log.close()
-        for table in (self.lost, self.pictures, self.served, self.sent):
-            table.close()
+        self.pictures.close()
+        self.served.close()
+        self.reached(FOREVER)
+        if self._air:
+            self._air.close()
+        self._saver.close()
 
     def __enter__(self) -> Self:
         return self
@@ -122,15 +179,9 @@ class RecordWriter:
     def __exit__(self, kind: object, error: object, trace: TracebackType | None) -> None:
         self.close()
 
-    def _log(self, name: str) -> BinaryIO:
-        if name not in self._logs:
-            self._logs[name] = (self.directory / f"{name}.jsonl").open("ab", buffering=0)
-        return self._logs[name]
-
     def _append(self, name: str, fields: dict[str, Any]) -> None:
-        self._log(name).write(msgspec.json.encode(fields) + b"\n")
+        self._texts.append(f"{name}.jsonl", msgspec.json.encode(fields) + b"\n")
 
     def _save_info(self) -> None:
-        unfinished = self.directory / ".run.json"
-        unfinished.write_bytes(msgspec.json.encode(self.info) + b"\n")
-        unfinished.replace(self.directory / "run.json")
+        self._texts.replace("run.json", msgspec.json.encode(self.info) + b"\n")
+        self._saver.save_soon()

@@ -1,8 +1,10 @@
 """The record's Parquet tables: their columns, and a writer for one process's part of one."""
 
+import re
+import threading
 from collections.abc import Iterable, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Literal
 
@@ -10,6 +12,8 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
+
+from lanterncast.model.durable import sync, write_durably
 
 Table = Literal["sent", "lost", "pictures", "served"]
 
@@ -44,62 +48,92 @@ NULLABLE = ("seq", "seq_from")
 TRIMMED = "trimmed-before-frame-"
 """Begins the name of an empty file that says from which frame on `sent` and `lost` are whole."""
 
-FILE_ROWS = 400_000
+FILE_ROWS = 200_000
 FILE_FRAMES = 2000
+
+
+@dataclass
+class _File:
+    number: int
+    batches: list[NDArray[Any]] = field(default_factory=list)
+    rows: int = 0
+    saved_batches: int = 0
+    path: Path | None = None
 
 
 class TableWriter:
     """Writes rows, given in roughly rising frame order, as files that no other `part` will name.
 
-    Each file appears whole or not at all. One is encoded in the background while the next fills, so
-    `add` blocks only if the disk falls a whole file behind. The same rows give the same bytes.
+    Each file appears whole or not at all. The newest is written anew by each `save` until it is full, so
+    the same rows end as the same bytes however often they were saved. A full file is saved at once, unless
+    `saved_elsewhere` says that another thread calls `save`.
     """
 
-    def __init__(self, directory: Path, table: Table, part: str = "0", cap_bytes: int | None = None) -> None:
+    def __init__(
+        self,
+        directory: Path,
+        table: Table,
+        part: str = "0",
+        cap_bytes: int | None = None,
+        saved_elsewhere: bool = False,
+    ) -> None:
         self._directory, self._table, self._part, self._cap_bytes = Path(directory), table, part, cap_bytes
+        self._saved_elsewhere = saved_elsewhere
         self._dtype = np.dtype(list(COLUMNS[table].items()))
-        self._batches: list[NDArray[Any]] = []
-        self._rows = 0
-        self._files = 0
-        self._pool = ThreadPoolExecutor(1, thread_name_prefix=f"record-{table}")
-        self._writing: Future[None] | None = None
+        self._filling = _File(0)
+        self._full: list[_File] = []
+        self._lock = threading.Lock()
         (self._directory / table).mkdir(parents=True, exist_ok=True)
         # pyarrow's first array imports pandas, which in the middle of a run would hold up the caller's loop.
         pa.array(np.empty(0))
+
+    @property
+    def unsaved_rows(self) -> int:
+        return sum(file.rows for file in self._full)
 
     def add(self, rows: NDArray[Any] | Iterable[Sequence[int]]) -> None:
         """Takes a structured array with the table's column names, or tuples in column order."""
         batch = rows.copy() if isinstance(rows, np.ndarray) else np.array(list(map(tuple, rows)), self._dtype)
         if len(batch):
-            self._batches.append(batch)
-            self._rows += len(batch)
-            if self._rows >= FILE_ROWS or batch["frame"][-1] >= self._batches[0]["frame"][0] + FILE_FRAMES:
-                self._hand_over()
+            file = self._filling
+            file.batches.append(batch)
+            file.rows += len(batch)
+            if file.rows >= FILE_ROWS or batch["frame"][-1] >= file.batches[0]["frame"][0] + FILE_FRAMES:
+                self.flush()
 
     def flush(self) -> None:
-        """Returns once every row so far is in a file."""
-        if self._batches:
-            self._hand_over()
-        self._wait()
+        """Ends the newest file."""
+        with self._lock:
+            if self._filling.batches:
+                self._full = [*self._full, self._filling]
+                self._filling = _File(self._filling.number + 1)
+        if not self._saved_elsewhere:
+            self.save()
 
     def close(self) -> None:
-        if not self._files and not self._batches:
-            self._batches.append(np.empty(0, self._dtype))
+        if not self._filling.number and not self._filling.batches:
+            self._filling.batches.append(np.empty(0, self._dtype))
         self.flush()
-        self._pool.shutdown()
 
-    def _wait(self) -> None:
-        writing, self._writing = self._writing, None
-        if writing is not None:
-            writing.result()
+    def save(self) -> None:
+        with self._lock:
+            full, filling = self._full, self._filling
+        for file in full:
+            self._write(file)
+            with self._lock:
+                self._full = [other for other in self._full if other is not file]
+        self._write(filling)
+        if full and self._cap_bytes is not None:
+            trim(self._directory, self._cap_bytes)
 
-    def _hand_over(self) -> None:
-        self._wait()
-        self._writing = self._pool.submit(self._write, self._batches, self._files)
-        self._batches, self._rows = [], 0
-        self._files += 1
+    def drop_unsaved(self) -> None:
+        with self._lock:
+            self._full = []
 
-    def _write(self, batches: list[NDArray[Any]], number: int) -> None:
+    def _write(self, file: _File) -> None:
+        batches = file.batches[:]
+        if (count := len(batches)) == file.saved_batches:
+            return
         if all(batch.dtype == batches[0].dtype for batch in batches):
             # Joined as bytes: numpy would copy a structured array one field at a time.
             batches = [np.concatenate([batch.view(np.uint8) for batch in batches]).view(batches[0].dtype)]
@@ -109,16 +143,25 @@ class TableWriter:
         }
         frames = columns["frame"]
         first, last = (max(frames.min(), 0), max(frames.max(), 0)) if len(frames) else (0, 0)
-        path = self._directory / self._table / f"{first:010}-{last:010}-{self._part}-{number}.parquet"
+        path = self._directory / self._table / f"{first:010}-{last:010}-{self._part}-{file.number}.parquet"
         arrays = {
             name: pa.array(values, mask=values < 0 if name in NULLABLE else None)
             for name, values in columns.items()
         }
-        unfinished = path.with_name(f".{path.stem}")
-        pq.write_table(pa.table(arrays), unfinished, compression="zstd")
-        unfinished.replace(path)
-        if self._cap_bytes is not None:
-            trim(self._directory, self._cap_bytes)
+        encoded = pa.BufferOutputStream()
+        pq.write_table(pa.table(arrays), encoded, compression="zstd")
+        if file.path is not None:
+            with suppress(FileNotFoundError):  # a cap may have taken it
+                file.path.replace(path)  # first, so that no row is ever in two files
+        file.path = path
+        write_durably(path, memoryview(encoded.getvalue()))
+        file.saved_batches = count
+
+
+def first_frame_of(path: Path) -> int | None:
+    """Of a file that still has the name that `TableWriter` gave it."""
+    named = re.match(r"(\d{10})-\d{10}-", path.name)
+    return int(named[1]) if named else None
 
 
 def trimmed_before(directory: Path) -> int:
@@ -148,6 +191,7 @@ def trim(directory: Path, cap_bytes: int) -> None:
             break
         if last and last >= (before := trimmed_before(directory)):
             (directory / f"{TRIMMED}{last + 1}").touch()
+            sync(directory)
             (directory / f"{TRIMMED}{before}").unlink(missing_ok=True)
         if last:
             path.unlink(missing_ok=True)

@@ -1,0 +1,125 @@
+"""How much of a record is whole. Nothing outside that is judged, and the report says what was left out.
+
+A run that was cut short leaves files that end at different frames. The judged part ends before the earliest
+of them, by as long as a relay may take to report a break, so that a missing row is never read as a breach.
+"""
+
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+from msgspec import Struct
+
+from lanterncast.audit.pictures import LATE_S
+from lanterncast.audit.spans import FOREVER, Span, intersect, subtract, union
+from lanterncast.audit.tables import TableReader
+from lanterncast.model.durable import whole_spans
+from lanterncast.model.errors import UserError
+from lanterncast.model.files import decode_json, read_text
+from lanterncast.model.mesh import Radio
+from lanterncast.model.record import RunInfo
+from lanterncast.model.tables import COLUMNS, trimmed_before
+from lanterncast.model.world import USABLE_LOSS
+
+OPTIONAL_LOGS = ("viewers.jsonl", "pacing.jsonl")
+
+
+class EarlierReport(Struct):
+    first_frame: int | None = None
+    last_frame: int | None = None
+    real_time_factor: float | None = None
+    longest_stall_s: float | None = None
+
+
+class Extent:
+    def __init__(self, directory: Path, radio: Radio) -> None:
+        self.directory = directory
+        self.notes: list[str] = []
+        self.earlier = EarlierReport()
+        """Stands in for run.json, if that is missing or damaged."""
+        stated = self._read_info()
+        self.info = stated or RunInfo(
+            first_frame=self.earlier.first_frame, last_frame=self.earlier.last_frame
+        )
+        if not all(0 <= (frame or 0) < FOREVER for frame in (self.info.first_frame, self.info.last_frame)):
+            raise UserError(f"{directory}: the counted span is not within frames 0 to {FOREVER - 1}")
+        main, air = whole_spans(directory, "main"), whole_spans(directory, "air")
+        self.finished = main[:1] in ([], [(0, FOREVER)]) and not (
+            self.info.last_frame is None and (self.info.mode or (self.notes and not main))
+        )
+        self.tables = {name: TableReader(directory, name, not self.finished) for name in COLUMNS}
+        if stated is None and (self.tables["pictures"].read()["slots"] > 0).any():
+            self.info.usable_loss = USABLE_LOSS
+
+        sent_end = self.tables["sent"].end
+        air = union(air) if air else [(0, sent_end if main else FOREVER)]
+        self.whole_end = FOREVER
+        """All but `sent` and `lost` is whole before this frame."""
+        self.end = sent_end if self.info.last_frame is None else self.info.last_frame + 1
+        """The frame after the last that is judged."""
+        horizon = max(sent_end, self.end)
+        if not self.finished:
+            self.whole_end = self._common_end(main, air)
+            horizon = max(self.whole_end - radio.frames(LATE_S), 0)
+            self.end = max(horizon - radio.frames(LATE_S), 0)
+            if self.info.last_frame is not None:
+                self.end = min(self.end, self.info.last_frame + 1)
+            self.notes.append(
+                f"the run or its record was cut short, so only frames before {self.end} are judged"
+            )
+        self.trimmed_before = trimmed_before(directory)
+        self.air = intersect(air, [(self.trimmed_before, horizon)])
+        """The spans in which `sent` and `lost` are whole."""
+        self.gaps = subtract([(self.trimmed_before, self.end)], air)
+        """Where else they are not, apart from what a size cap took."""
+        self.notes += self._air_notes()
+
+    def lines(self, name: str) -> Iterator[tuple[str, dict[str, Any]]]:
+        """The objects in a JSON Lines file, up to where it is torn if it may be."""
+        path = self.directory / name
+        if name != "commits.jsonl" and not path.exists():
+            return
+        try:
+            lines = path.read_bytes().split(b"\n")
+        except OSError as error:
+            raise UserError(f"{path}: {error.strerror}") from error
+        for number, line in enumerate(lines, start=1):
+            if text := line.decode("utf-8-sig", errors="replace").strip():
+                place = f"{path}, line {number}"
+                try:
+                    yield place, decode_json(text, dict[str, Any], place)
+                except UserError:
+                    if name in OPTIONAL_LOGS:
+                        self.notes.append(f"{name} is damaged at line {number}, and was read only that far")
+                    elif self.finished or not (number == len(lines) or b"\0" in line):
+                        raise
+                    return
+
+    def _read_info(self) -> RunInfo | None:
+        path = self.directory / "run.json"
+        if path.exists():
+            with suppress(UserError):
+                return decode_json(read_text(path), RunInfo, path)
+            self.notes.append("run.json is damaged, so the counted span was inferred")
+        with suppress(UserError):
+            self.earlier = decode_json(read_text(self.directory / "report.json"), EarlierReport, "")
+        return None
+
+    def _common_end(self, main: list[Span], air: list[Span]) -> int:
+        ends = [table.damaged_from for table in self.tables.values()]
+        ends.append(self.tables["sent"].end if not air or air[-1][1] == FOREVER else air[-1][1])
+        if main:
+            ends.append(main[0][1] if main[0][0] == 0 else 0)
+        else:
+            ends += [self.tables["pictures"].end, self.tables["served"].end]
+        return min(ends)
+
+    def _air_notes(self) -> Iterator[str]:
+        unchecked = "only commits and outages were checked, and what relays served is their own account"
+        if self.trimmed_before:
+            before = f"before frame {self.trimmed_before}"
+            yield f"a size cap removed transmissions {before}: until then {unchecked}"
+        if self.gaps:
+            spans = ", ".join(f"{start} to {end - 1}" for start, end in self.gaps)
+            yield f"transmissions were not recorded in frames {spans}: there {unchecked}"

@@ -77,11 +77,21 @@ class Figures(defaultdict):
         assert after is plan or not broken_rules(mesh, after), broken_rules(mesh, after)
         return after
 
-    def settle(self, mesh: Mesh, plans: list[Plan], conditions: Conditions) -> Plan:
+    def settle(
+        self, mesh: Mesh, plans: list[Plan], conditions: Conditions, earlier: Plan | None = None
+    ) -> Plan:
         """Appends each improvement to `plans`."""
         for seed in range(MOST_IMPROVEMENTS):
             after = self.timed(
-                "improve", improve, mesh, plans[-1], conditions, steps=STEPS, seed=seed, renew=False
+                "improve",
+                improve,
+                mesh,
+                plans[-1],
+                conditions,
+                steps=STEPS,
+                seed=seed,
+                renew=False,
+                earlier=earlier,
             )
             if after is plans[-1]:
                 break
@@ -92,12 +102,12 @@ class Figures(defaultdict):
         self["gaps in the standbys"].append(Standbys(Draft(mesh, plans[-1], conditions)).gaps())
         return plans[-1]
 
-    def fail(self, mesh: Mesh, plan: Plan, conditions: Conditions) -> Plan:
+    def fail(self, mesh: Mesh, plan: Plan, conditions: Conditions, earlier: Plan | None = None) -> Plan:
         down = conditions.down_links
         plans = [plan, self.timed("repair", repair, mesh, plan, conditions)]
         self["rows"].append(changed(mesh, *plans))
         self["Mbps"].append(score(mesh, plans[1], conditions).floor_mbps)
-        self.settle(mesh, plans, conditions)
+        self.settle(mesh, plans, conditions, earlier or plan)
         had, has = received_layers(mesh, plan, down), [heard_layers(mesh, each, down) for each in plans]
         self["bystanders"].append((np.array(has[1]) < had).sum())
         self["bystanders, settled"].append((np.min(has, axis=0) < had).sum())
@@ -140,7 +150,7 @@ def fallbacks(mesh: Mesh, plan: Plan, count: int) -> None:
             )
             lifted = figures.timed("lifting", repair, mesh, during, calm)
             figures["Mbps, lifted"].append(score(mesh, lifted).floor_mbps)
-            after = figures.settle(mesh, [during, lifted], calm)
+            after = figures.settle(mesh, [during, lifted], calm, plan)
             figures["senders added for good"].append(score(mesh, after).senders - score(mesh, plan).senders)
         figures.show(f"a fallback for {size}, then lifted")
 
@@ -150,18 +160,18 @@ def loss(mesh: Mesh, plan: Plan, count: int) -> None:
     for name, rates in (("1%", [0.01]), ("8%", [0.08]), ("0 to 15%", [0, 0, 0.01, 0.02, 0.05, 0.1, 0.15])):
         figures, losses = Figures(), tuple((pair, dice.choice(rates)) for pair in sorted(mesh.links))
         wet = figures.fail(mesh, plan, replace(calm, losses=losses))
-        figures["Mbps, dry again"].append(score(mesh, Figures().settle(mesh, [wet], calm)).floor_mbps)
+        figures["Mbps, dry again"].append(score(mesh, Figures().settle(mesh, [wet], calm, plan)).floor_mbps)
         figures.show(f"{name} loss on every link")
 
 
 def night(mesh: Mesh, plan: Plan, count: int) -> None:
     """Senders fail one after another, and each returns after a few more have. Nothing renews the plan."""
-    dice, figures, dead = random.Random(1), Figures(), []
+    dice, figures, dead, first = random.Random(1), Figures(), [], plan
     for _ in range(count):
         dead = [*dead, dice.choice(senders(mesh, plan))][-DOWN_AT_ONCE:]
-        plan = figures.fail(mesh, plan, replace(Conditions.of(mesh), down_links=mesh.links_at(dead)))
+        plan = figures.fail(mesh, plan, replace(Conditions.of(mesh), down_links=mesh.links_at(dead)), first)
     figures.show(f"a night of {count} failures")
-    describe("  all mended", mesh, plan := figures.settle(mesh, [plan], Conditions.of(mesh)))
+    describe("  all mended", mesh, plan := figures.settle(mesh, [plan], Conditions.of(mesh), first))
     describe("  renewed", mesh, improve(mesh, plan, Conditions.of(mesh), steps=STEPS, seed=0))
 
 

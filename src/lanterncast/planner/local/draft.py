@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lanterncast.model.mesh import Mesh
-from lanterncast.model.plan import Conditions, Plan, Row, ladder_of
+from lanterncast.model.plan import FORWARD_SLOTS, Conditions, Plan, Row, ladder_of
 from lanterncast.model.score import Shortfall, rate_table
 from lanterncast.model.score import shortfall as by_rate
 from lanterncast.planner.demand import asking
@@ -27,9 +27,6 @@ from lanterncast.planner.local.tree import attach, prefer_good_links, straighten
 
 FLOOR_SHARE = 0.9
 """The floor that a plan aims at is what it gives this share of the relays with access points."""
-
-FORWARD_SLOTS = 2
-"""A radio can forward what it heard in slot s from slot s + 2 on."""
 
 
 class Checkpoint(NamedTuple):

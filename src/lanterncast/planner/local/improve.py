@@ -23,6 +23,7 @@ from lanterncast.planner.local.room import Effort, make_room
 from lanterncast.planner.local.standbys import Standbys
 from lanterncast.planner.local.table import without
 from lanterncast.planner.local.tidy import tidy
+from lanterncast.planner.turns import Turns
 
 RESERVE_ROWS = 20
 """No new path of standbys is begun once about this many rows have changed in one step."""
@@ -30,7 +31,7 @@ SHORTCUTS = 2
 FAILURES, MOST_FAILURES = 4, 24
 CHAINS, WIDENING_CHAINS = 6, 24
 STANDBY_MISSES, RING_MISSES = 16, 4
-CLUTTER = 0.1
+CLUTTER = 0.05
 """Needless senders are worth an epoch once they are this share of all."""
 
 
@@ -62,12 +63,13 @@ def improve(
     def acceptable(other: Plan) -> bool:
         return step.spares(Draft(mesh, other, conditions).heard())
 
-    if earlier and earlier.rows != plan.rows:
+    if earlier and earlier.rows != plan.rows and Turns.of(earlier) == Turns.of(plan):
         back = repair(mesh, replace(earlier, epoch=plan.epoch), conditions, whole_layers=whole_layers)
         if is_better(Draft(mesh, back, conditions), draft) and acceptable(back):
             return back
     tidied = step.tidy(steps)
-    if step.raise_rates() or tidied or step.rebuild_reserve():
+    like = Draft(mesh, earlier, Conditions.of(mesh)) if earlier and not renew else None
+    if step.raise_rates() or tidied or step.rebuild_reserve(like):
         return draft.finish()
     if not (renew and steps):
         return plan
@@ -113,8 +115,11 @@ class _Step:
                 pass
         return self.rank < before
 
-    def rebuild_reserve(self) -> bool:
-        """Standbys for the base layer; then the floor for those who may yet ask for it, and its rings."""
+    def rebuild_reserve(self, like: Draft | None) -> bool:
+        """Standbys for the base layer; then the floor for those who may yet ask for it, and its rings.
+
+        If the reserve need only be `like` that of another plan, a failure changes no rows far from itself.
+        """
         draft, standbys, floor = self.draft, self.standbys, self.draft.floor
         if not standbys:
             return False
@@ -122,7 +127,7 @@ class _Step:
         draft.keep, draft.most_rows, draft.seed = self._asked_nearby + unasked, RESERVE_ROWS, 0
         protected = draft.asked_floor(draft.heard())
         buying = Effort(FAILURES, CHAINS, take_idle=True, take_rings=True, take_above=max(protected, floor))
-        gently = Effort(FAILURES, CHAINS)
+        gently, enough = Effort(FAILURES, CHAINS), Standbys(like).gaps() if like else 0
 
         def lacks() -> list[int]:
             return [standbys.gaps(), int(unasked[floor] @ (draft.heard() < floor)), standbys.gaps(floor)]
@@ -143,9 +148,9 @@ class _Step:
         gaps, short, rings = lacks()
         return any(
             [
-                gaps and mended(lambda: self._guard(1, buying, STANDBY_MISSES)),
+                gaps > enough and mended(lambda: self._guard(1, buying, STANDBY_MISSES, enough)),
                 short and mended(lambda: grant(draft, floor, unasked[floor].astype(np.int64), gently)),
-                rings and mended(lambda: self._guard(floor, gently, RING_MISSES)),
+                rings and not like and mended(lambda: self._guard(floor, gently, RING_MISSES, 0)),
             ]
         )
 
@@ -205,7 +210,7 @@ class _Step:
         draft.keep = self._asked_nearby
         return self._try(widen)
 
-    def _guard(self, layer: int, effort: Effort, misses: int) -> None:
+    def _guard(self, layer: int, effort: Effort, misses: int, enough: int) -> None:
         """Adds senders, for the worst failures first, until `misses` of them have found no room."""
         draft, standbys = self.draft, Standbys(self.draft)
         effort, everyone = (
@@ -213,7 +218,7 @@ class _Step:
             draft.counted.astype(np.int64),
         )
         tried: set[frozenset[Link]] = set()
-        while misses and not draft.is_full():
+        while misses and not draft.is_full() and standbys.gaps(layer) > enough:
             failure = next((links for links in standbys.failures(layer) if links not in tried), None)
             if failure is None:
                 return

@@ -21,7 +21,7 @@ class Effort(NamedTuple):
     chains: int
     """Tries at moving other relays' slots, for each slot that is not free."""
     take_idle: bool = False
-    """Whether to take from senders that nobody depends on, unless they are standbys."""
+    """Whether to take layers above the base from senders that nobody depends on."""
     take_rings: bool = False
     """Whether to look for those beyond the ones that their neighbourhood shows to be needless."""
     thin_from: int = NO_LAYER
@@ -62,13 +62,10 @@ def _give_way(draft: Draft, relay: int, path: Ints, protected: int, effort: Effo
         if effort.take_rings:
             for layer in sorted(set(level[level > 1].tolist()), reverse=True):
                 yield from best(unused(layer))
-        if effort.take_idle and (standbys := best(idle & (level == 1))):
-            yield from Standbys(draft).needless(standbys)
 
     def painful() -> Iterator[int]:
         if effort.take_standbys:
-            yield from best(idle & (level == 1))
-            yield from best(unused(1))
+            yield from Standbys(draft).least_missed(best(unused(1)))
         if (most := int(level.max(initial=0))) > protected:
             harm = np.where(level == most, 1 + draft.dependants(most)[around], np.inf)
             yield int(around[(harm / freed).argmin()])

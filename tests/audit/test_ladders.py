@@ -5,7 +5,9 @@ from dataclasses import replace
 import pytest
 from msgspec import structs
 
+from lanterncast.audit import examine
 from lanterncast.model.mesh import Layer
+from lanterncast.web.report.record import record_page
 from tests.audit.stage import FIRST_PLAN, revised
 
 WHOLE = revised(
@@ -33,6 +35,11 @@ def test_a_thinned_layer_is_worth_its_share_and_is_no_layer_change(wide):
     assert report.ok and report.unasked_switches_per_min_max == 0
     assert report.worst_served_mbps == pytest.approx((2 * 2.0 + 0.8) / 3)
     assert report.viewer_mean_mbps == pytest.approx((2 * 1.2 + 0.8) / 3, abs=1e-4)
+
+
+def test_the_report_page_draws_thinned_layers(wide):
+    wide.commit(1090, THIN)
+    assert "where layers are thinned" in record_page(examine(thin_from(wide.play(), 1100).write()))
 
 
 def test_whoever_asks_only_for_whole_layers_keeps_the_top_rate(wide):

@@ -8,6 +8,7 @@ import pytest
 from lanterncast.cli.main import main
 from lanterncast.model.mesh import mesh_json
 from lanterncast.model.plan import plan_json
+from lanterncast.model.terms import TERMS
 from tests.audit.stage import FIRST_PLAN, Stage, city, revised
 
 MARKUP = '<script src="x">[/b]&'
@@ -53,8 +54,21 @@ def test_the_report_shows_figures_events_and_breaches_and_keeps_names_as_text(tm
 
     assert main(["report", str(record)]) == 1
     page = Page(record / "report.html")
-    assert page.self_contained and page.tags.count("svg") == 5
+    assert page.self_contained and page.tags.count("svg") == 6
     assert {"A promise was broken", "✗ Base layer in 3 s", "4.02 s", f"kill {MARKUP}"} <= set(page.texts)
+
+
+def test_the_report_names_who_was_dark_marks_every_event_and_defines_its_words(tmp_path):
+    stage = Stage(tmp_path / "record")
+    for frame in range(200, 1400, 20):
+        stage.event(frame, "kill" if frame % 40 else "restart", controllers=[2])
+    stage.event(1400, "kill", relays=["r4"])
+    stage.serve([5], (1400, 0))
+    assert main(["report", str(stage.play().write())]) == 0
+    page, markup = Page(stage.directory / "report.html"), (stage.directory / "report.html").read_text()
+    assert {"1 of 4 went dark", "gateway down 2 s", "1 dark for up to 2 s (gateway down)"} <= set(page.texts)
+    assert {"Floor", TERMS["floor"], TERMS["bystanders"], TERMS["rows changed"]} <= set(page.texts)
+    assert markup.count('class="tick"') == 61 * 5 and "thinned</h3>" not in markup
 
 
 def test_a_run_that_never_counted_still_gets_a_report(tmp_path):

@@ -11,10 +11,12 @@ from lanterncast.audit import Audit, Report, examine
 from lanterncast.audit.report import PROMISES
 from lanterncast.audit.run import save_report
 from lanterncast.cli.progress import progress_bar
+from lanterncast.model.terms import TERMS
 
 BREACHES_SHOWN = 20
 REPAIRS_SHOWN = 12
 DARK_SHOWN = 5
+FAILURE_TERMS = ("dark", "outage", "floor", "rows changed", "bystanders")
 
 log = logging.getLogger(__name__)
 
@@ -66,6 +68,7 @@ def _lines(report: Report) -> Iterator[str]:
         )
     if len(report.failures) > REPAIRS_SHOWN:
         yield f"and {len(report.failures) - REPAIRS_SHOWN} more failures, in report.json"
+    yield from (f"  {term}: {TERMS[term]}" for term in FAILURE_TERMS if report.failures)
     yield from (f"note: {note}" for note in report.notes)
     yield ""
     for number, promise in PROMISES.items():

@@ -17,7 +17,7 @@ from lanterncast.model.scenario import MAX_CONTROLLERS, Cause
 from lanterncast.model.tables import COLUMNS, TableWriter
 from lanterncast.model.world import USABLE_LOSS, Action
 
-VERSION = 1
+VERSION = 2
 """Of the record. From 2 on, the air gives relays time to forward and to think, and `audit` checks that."""
 PACE_GAP_S = 0.1
 LINGER_S = 1.2

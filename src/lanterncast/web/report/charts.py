@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable, Iterable, Sequence
+from itertools import groupby
 from typing import Any
 
 import numpy as np
@@ -90,16 +91,22 @@ class Chart:
         self._parts.append(tag("line", tag("title", hint), stroke=colour, stroke_width=2, **place))
 
     def marks(self, marks: Iterable[tuple[float, str, str]]) -> None:
-        """Each is an x, a short label and a hint. A label that would touch the one before is left out."""
+        """Each is an x, a short label and a hint. Marks that fall on one pixel share a tick.
+
+        A label that would touch the one before is left out, and so is its line across the plot.
+        """
         free_from = 0.0
-        for at, label, hint in marks:
-            x = self.x(at)
-            self._parts.append(tag("line", x1=x, x2=x, y1=ABOVE, y2=self.y(0), class_="mark"))
+        for x, group in groupby(marks, lambda mark: round(self.x(mark[0]))):
+            _, labels, hints = zip(*group, strict=True)
+            label, hint = labels[0], "; ".join(hints)
+            tick = {"x1": x, "x2": x, "y1": ABOVE - 3, "y2": ABOVE + 5}
+            self._parts.append(tag("line", tag("title", hint), class_="tick", **tick))
             if x >= free_from:
+                self._parts.append(tag("line", x1=x, x2=x, y1=ABOVE, y2=self.y(0), class_="mark"))
                 self._parts.append(
-                    tag("text", label, tag("title", hint), x=x, y=ABOVE - 4, text_anchor="middle")
+                    tag("text", label, tag("title", hint), x=x, y=ABOVE - 5, text_anchor="middle")
                 )
-                free_from = x + 7 * len(label) + 4
+                free_from = x + 7 * len(label) + 12
 
     def svg(self, name: str) -> Html:
         box = f"0 0 {WIDTH} {self._height + ABOVE + BELOW}"

@@ -6,6 +6,7 @@ from importlib.resources import files
 from pathlib import Path
 
 from lanterncast.model.errors import UserError
+from lanterncast.model.terms import TERMS
 
 _OPENING = (
     '<!doctype html><html lang="en"><meta charset="utf-8"><meta name="generator" content="lanterncast">'
@@ -60,9 +61,17 @@ def layers_legend(top: int, none: str, unreachable: str) -> Html:
 
 
 def table(headings: Sequence[str], rows: Iterable[Sequence[object]]) -> Html:
-    head = tag("tr", *(tag("th", heading) for heading in headings))
-    body = (tag("tr", *(tag("td", cell) for cell in row)) for row in rows)
-    return tag("div", tag("table", head, *body), class_="scrolls")
+    """On a phone each row becomes a card, so each cell carries its heading."""
+    head = tag("thead", tag("tr", *(tag("th", heading) for heading in headings)))
+    labelled = (zip(headings, row, strict=True) for row in rows)
+    body = (tag("tr", *(tag("td", cell, data_label=name) for name, cell in row)) for row in labelled)
+    return tag("div", tag("table", head, tag("tbody", *body)), class_="scrolls")
+
+
+def glossary(*terms: str) -> Html:
+    """Says what these of `TERMS` mean."""
+    entries = (tag("div", tag("dt", term.capitalize()), tag("dd", TERMS[term])) for term in terms)
+    return tag("dl", *entries, class_="terms")
 
 
 def tiles(figures: Iterable[tuple[str, str]]) -> Html:

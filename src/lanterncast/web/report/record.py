@@ -10,10 +10,14 @@ from lanterncast.audit import Audit
 from lanterncast.audit.quality import mean_rate_mbps, rate_mbps, unasked_switches
 from lanterncast.audit.report import PROMISES
 from lanterncast.audit.spans import Span, intersect, lasting, subtract, value_at
+from lanterncast.model.terms import TERMS
+from lanterncast.model.world import Why
 from lanterncast.web.report.charts import Chart
 from lanterncast.web.report.map import draw_map, tree_order
 from lanterncast.web.report.page import (
+    BAD,
     Html,
+    glossary,
     layer_colour,
     layers_legend,
     legend,
@@ -27,9 +31,16 @@ from lanterncast.web.report.page import (
 MAX_COLUMNS = 500
 MAX_RELAY_ROWS = 240
 MAX_TABLE_ROWS = 200
-MAX_MARKS = 40
 WORST_SHOWN = 8
 WORST, MEAN, COMMIT = "#ffb547", "#7f9cff", "#4cd9a4"
+WHY_COLOURS = {
+    Why.HEAD_END_DOWN: "#e9edf7",
+    Why.GATEWAY_DOWN: "#ffb547",
+    Why.RELAY_DOWN: "#c58bff",
+    Why.CUT_OFF: "#7f9cff",
+    Why.LOSSY: "#2dc4b0",
+    Why.OUTAGE: BAD,
+}
 
 
 def record_page(audit: Audit) -> str:
@@ -61,15 +72,20 @@ class _RecordPage:
             )
             for k, words in PROMISES.items()
         )
+        dark = tag("span", f"{len(report.dark):,} of {report.access_points:,} went dark", class_="warned")
         yield section(
-            "Every promise was kept" if report.ok else "A promise was broken",
+            report.verdict,
             " ".join(f"{note[0].upper()}{note[1:]}." for note in report.notes),
-            tag("p", *verdicts, class_="verdicts"),
+            tag("p", *verdicts, *[dark] * bool(report.dark), class_="verdicts"),
             tiles(report.figures()),
         )
+        if report.dark:
+            yield self._dark_section()
         if report.breaches:
             counts = ", ".join(f"{clause} {count:,}" for clause, count in report.breach_counts.items())
-            rows = ((b.frame, b.promise or "", b.clause, b.relay or "", b.what) for b in report.breaches)
+            rows = (
+                (b.frame, max(b.promise, 0) or "", b.clause, b.relay or "", b.what) for b in report.breaches
+            )
             headings = ("Frame", "Promise", "Clause", "Relay", "What")
             yield section(
                 "Breaches", f"In all: {counts}. The first of each kind follow.", table(headings, rows)
@@ -81,9 +97,27 @@ class _RecordPage:
             if self._events:
                 yield self._events_section()
             yield self._places()
+        yield section("What the words mean", "", glossary(*(term for term in TERMS if term != "short")))
+
+    def _dark_section(self) -> Html:
+        report = self._report
+        rows = [
+            (point.ap, f"{point.dark_s:g} s", ", ".join(f"{why} {s:g} s" for why, s in point.why.items()))
+            for point in report.dark[:WORST_SHOWN]
+        ]
+        totals = ", ".join(f"{why} {s:,.10g}" for why, s in report.dark_ap_s_by_reason.items())
+        more = f" These were dark for longest; report.json lists all {len(report.dark):,}."
+        note = (
+            f"Access-point seconds without a picture: {totals}.{more if len(report.dark) > len(rows) else ''}"
+        )
+        return section("Who was dark", note, table(("Access point", "Dark for", "Why"), rows))
 
     def _timelines(self, served: NDArray[Any]) -> Iterator[Html]:
         yield from self._rates()
+        if self._report.dark:
+            yield from self._darkness()
+        if any(worth.whole_layers < self._top for _, worth in self._audit.worth):
+            yield from self._ladders()
         at_points = served[[point.relay for point in self._mesh.access_points]]
         shares = self._chart(130, 100)
         shares.y_axis("%")
@@ -126,6 +160,31 @@ class _RecordPage:
         yield self._finish(chart, "Rate in Mbps; all that is asked counts as the top layer")
         yield legend([(WORST, "the worst reachable access point at each moment"), (MEAN, "their mean")])
 
+    def _darkness(self) -> Iterator[Html]:
+        reasons = list(Why)
+        grid = np.full((len(self._mesh.relays), self._columns), len(reasons), np.int8)
+        for spell in self._audit.darkness.spells:
+            self._lower(grid[spell.relay], (spell.start, spell.end), reasons.index(spell.why))
+        at_points = grid[[point.relay for point in self._mesh.access_points]]
+        counts = {why: (at_points == at).sum(axis=0) for at, why in enumerate(reasons)}
+        chart = self._chart(90, int((at_points < len(reasons)).sum(axis=0).max()))
+        chart.y_axis(whole=True)
+        chart.stack((count, WHY_COLOURS[why]) for why, count in counts.items())
+        yield self._finish(chart, "Dark access points, by reason")
+        yield legend((WHY_COLOURS[why], why.value) for why, count in counts.items() if count.any())
+
+    def _ladders(self) -> Iterator[Html]:
+        rates = np.full((self._top + 1, self._columns), np.inf)
+        for start, end, worth in lasting(self._audit.worth):
+            for span in intersect([(start, end)], [self._audit.counted]):
+                for row, mbps in zip(rates, worth.rates_mbps, strict=True):
+                    self._lower(row, span, mbps)
+        chart = self._chart(110, self._mesh.layers[-1].mbps)
+        chart.y_axis()
+        chart.stack((own, self._colour(k)) for k, own in enumerate(np.diff(rates, axis=0), start=1))
+        yield self._finish(chart, "Mbps of each layer; the stack is below the top where layers are thinned")
+        yield legend((self._colour(k), f"layer {k}") for k in range(self._top, 0, -1))
+
     def _served_grid(self) -> NDArray[Any]:
         """By relay and column: the fewest layers served while reachable, or -1 if it never was."""
         grid = np.full((len(self._mesh.relays), self._columns), self._top + 1, np.int8)
@@ -140,20 +199,24 @@ class _RecordPage:
             yield from ((span, layers) for span in intersect([(start, end)], reachable))
 
     def _events_section(self) -> Html:
-        repairs = {(repair.frame, repair.failure): repair for repair in self._report.repairs}
+        repairs = {(repair.frame, repair.failure): repair for repair in self._report.failures}
         rows = []
         for (frame, _), (at, number, what) in zip(self._audit.history.faults, self._events, strict=True):
-            cost: tuple[object, ...] = ("",) * 4
+            cost: tuple[object, ...] = ("",) * 5
             if repair := repairs.get((frame, what)):
                 cost = (
-                    f"{repair.outage_s:g} s",
+                    repair.dark_words,
+                    f"{repair.outage_s:g} s" if repair.reachable_aps else "",
                     repair.floor_words,
                     repair.relays_changed,
                     repair.bystanders,
                 )
             rows.append((number, f"{at:g} s", what, *cost))
-        headings = ("", "At", "Event", "Outage", "Floor", "Rows changed", "Bystanders")
-        note = f"The first {MAX_TABLE_ROWS} of {len(rows):,}." if len(rows) > MAX_TABLE_ROWS else ""
+        headings = ("Mark", "At", "Event", "Dark", "Outage", "Floor", "Rows changed", "Bystanders")
+        note = "The outage, the floor and the bystanders are about those that were still reachable."
+        note += (
+            f" These are the first {MAX_TABLE_ROWS} of {len(rows):,}." if len(rows) > MAX_TABLE_ROWS else ""
+        )
         return section("Failures and repairs", note, table(headings, rows[:MAX_TABLE_ROWS]))
 
     def _places(self) -> Html:
@@ -167,7 +230,7 @@ class _RecordPage:
         rows, labels = [], dict[int, str]()
         for mbps, point in sorted((mbps, point) for mbps, point in rates if mbps is not None)[:WORST_SHOWN]:
             name, relay = mesh.access_points[point].id, mesh.access_points[point].relay
-            dark = sum(s.end - s.start for s in stretches[point] if s.reachable and not s.receives)
+            dark = sum(s.end - s.start for s in stretches[point] if not s.receives)
             dark_s, switches = dark * mesh.radio.frame_ms / 1000, len(unasked_switches(stretches[point]))
             rows.append((name, mesh.relays[relay].id, f"{mbps:.2f} Mbps", f"{dark_s:g} s", switches))
             labels.setdefault(relay, name)
@@ -178,7 +241,7 @@ class _RecordPage:
             draw_map(mesh, self._first_plan, fewest, hints, labels),
             layers_legend(self._top, "had an outage", "never reachable"),
             tag("h3", "The worst-served access points, ringed above"),
-            table(("Access point", "Relay", "Mean rate", "Without base", "Unasked switches"), rows),
+            table(("Access point", "Relay", "Mean rate", "Dark for", "Unasked switches"), rows),
         )
 
     def _lower(self, row: NDArray[Any], span: Span, value: float) -> None:
@@ -195,7 +258,7 @@ class _RecordPage:
     def _finish(self, chart: Chart, name: str) -> Html:
         chart.x_axis(" s")
         shown = [event for event in self._events if 0 <= event[0] <= self._seconds(self._end)]
-        chart.marks(shown if len(shown) <= MAX_MARKS else ())
+        chart.marks(shown)
         return chart.svg(name)
 
     def _colour(self, layers: int) -> str:

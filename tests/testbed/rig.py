@@ -58,12 +58,12 @@ def write_scenario(folder: Path, seconds: float, *events: dict, **header) -> Pat
 class Command:
     """One `lanterncast` command."""
 
-    def __init__(self, folder: Path, *words, **popen) -> None:
+    def __init__(self, folder: Path, *words, program=("-m", "lanterncast"), **popen) -> None:
         name = uuid.uuid4().hex
         self._out, self._err = (folder / f"{name}.{kind}" for kind in ("out", "err"))
         with self._out.open("w") as out, self._err.open("w") as err:
             self.process = subprocess.Popen(
-                [sys.executable, "-m", "lanterncast", *map(str, words)],
+                [sys.executable, *program, *map(str, words)],
                 stdout=out,
                 stderr=err,
                 **popen,
@@ -107,8 +107,8 @@ def still_running(processes) -> list[psutil.Process]:
 class Run(Command):
     """A command that serves the front port and leaves a record."""
 
-    def __init__(self, folder: Path, *words, port: int | None = None, **popen) -> None:
-        self.record = folder / f"record-{uuid.uuid4().hex[:8]}"
+    def __init__(self, folder: Path, *words, port: int | None = None, record=None, **popen) -> None:
+        self.record = record or folder / f"record-{uuid.uuid4().hex[:8]}"
         self._held = socket.socket()
         if port is None:
             self._held.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
@@ -147,6 +147,20 @@ class Run(Command):
 
         return eventually(look, f"{do} {fields}")[-1]
 
+    def act(self, **event) -> dict:
+        request = urllib.request.Request(
+            f"{self.url}/actions", json.dumps(event).encode(), {"Content-Type": "application/json"}
+        )
+        with urllib.request.urlopen(request, timeout=PATIENCE_S) as answer:
+            return json.load(answer)
+
+    def story(self) -> list[tuple]:
+        """The events, each as its verb, its nodes and its cause."""
+        return [
+            (e["do"], *e["relays"], *e["controllers"], *["head-end"] * e.get("head_end", 0), e.get("cause"))
+            for e in self.events()
+        ]
+
     def epochs(self) -> list[int]:
         return sorted(int(path.stem) for path in (self.record / "epochs").iterdir())
 
@@ -160,9 +174,9 @@ class Run(Command):
         assert "Traceback" not in self.stderr, self.stderr
         return json.loads((self.record / "report.json").read_text())
 
-    def stop(self) -> dict:
+    def stop(self, exit_code: int = 0) -> dict:
         self.process.send_signal(signal.SIGINT)
-        return self.report()
+        return self.report(exit_code)
 
     def close(self) -> None:
         super().close()

@@ -1,27 +1,33 @@
 """Roles started one by one from a cluster folder, each on a loopback address of its own."""
 
 import asyncio
+import json
 import random
+import shutil
 import socket
 import stat
+import urllib.error
+from pathlib import Path
 
+import psutil
+import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import replace
 
+from lanterncast.model.mesh import load_mesh
 from lanterncast.net.config import load_cluster
 from lanterncast.net.connections import dial
 from lanterncast.net.transport import framed, packed
 from lanterncast.wire.cable import AskFact, Feed, LinkFact, Report, Stamp
-from tests.testbed.rig import QUICK, Command, eventually
+from tests.testbed.rig import QUICK, Command, eventually, still_running
 
-ROLES = (
+MACHINES = (
     "head-end",
     "controller:0",
     "controller:1",
     "controller:2",
-    "shard:0",
-    "relays:0",
-    "shard:1",
-    "relays:1",
+    "shard:0 relays:0",
+    "shard:1 relays:1",
 )
 
 
@@ -36,32 +42,108 @@ def folder(start, ladder, tmp_path):
     return tmp_path / "cluster"
 
 
-def start_all(start, folder):
-    machines = {role: start("node", folder, role, kind=Command) for role in ROLES}
+def start_air(start, folder, **options):
     front = load_cluster(folder).front
-    air = start("node", folder, "air", port=front.port)
+    air = start("node", folder, "air", port=front.port, **options)
     air.url = f"http://{front}"
-    return air.until_ready(), machines
+    return air
 
 
-def test_the_leaders_machine_is_lost_and_replaced_by_an_empty_one(start, folder):
+def start_all(start, folder, **options):
+    machines = {names: start("node", folder, *names.split(), kind=Command) for names in MACHINES}
+    return start_air(start, folder, **options).until_ready(), machines
+
+
+def second_district(folder):
+    """Its relays, none of which is the gateway."""
+    mesh = load_mesh(folder / "mesh.json")
+    return [mesh.relays[relay].id for relay in load_cluster(folder).relays_of(1, len(mesh.relays))]
+
+
+def test_machines_are_lost_and_replaced_by_empty_ones(start, folder, tmp_path):
     air, machines = start_all(start, folder)
     leader = air.status()["leader"]
 
     machines.pop(f"controller:{leader}").process.kill()
-    air.until_recorded("pause", controllers=[leader])
+    air.until_recorded("pause", controllers=[leader], cause="outside")
     eventually(lambda: air.status().get("leader") not in (None, leader), "another leader")
-    machines["new"] = start("node", folder, f"controller:{leader}", kind=Command)
-    air.until_recorded("restart", controllers=[leader])
-    machines.pop("relays:1").process.kill()
-    air.until_recorded("kill", relays=["b2"])
-    machines["newer"] = start("node", folder, "relays:1", kind=Command)
-    air.until_recorded("restart", relays=["b0", "b1", "b2"])
+    machines["new"] = start("node", folder, f"controller:{leader}", "--state", tmp_path / "new", kind=Command)
+    air.until_recorded("restart", controllers=[leader], cause="outside")
+    machines.pop("shard:1 relays:1").process.kill()
+    air.let_frames_pass(100)
+    with pytest.raises(urllib.error.HTTPError):
+        air.act(do="resume", relays=second_district(folder))
+    machines["newer"] = start("node", folder, "shard:1", "relays:1", kind=Command)
+    back = air.until_recorded("restart", relays=second_district(folder), cause="outside")
     air.let_frames_pass(450)
 
     air.stop()
-    assert [machine.wait() for machine in machines.values()] == [0] * len(ROLES)
+    assert [machine.wait() for machine in machines.values()] == [0] * len(MACHINES)
+    served = pq.read_table(
+        air.record / "served", filters=[("frame", ">=", back["frame"]), ("layers", ">", 0)]
+    )
+    assert set(served["relay"].to_pylist()) >= set(load_cluster(folder).relays_of(1, 6))
     assert stat.S_IMODE((folder / "secret").stat().st_mode) == 0o600
+
+
+@pytest.mark.parametrize("names", ["shard:1 relays:1", "head-end", "controller:1"])
+def test_a_frozen_machine_is_left_behind_and_comes_back(names, start, folder):
+    air, machines = start_all(start, folder)
+    frozen = [psutil.Process(machines[names].process.pid), *machines[names].family()]
+
+    for process in frozen:
+        process.suspend()
+    air.until_recorded("pause")
+    air.let_frames_pass(300)
+    for process in reversed(frozen):
+        process.resume()
+    air.until_recorded("resume")
+    air.let_frames_pass(450)
+
+    air.stop()
+    nodes = {"head-end": ["head-end"], "controller:1": [1]}.get(names, second_district(folder))
+    assert air.story() == [(verb, *nodes, "outside") for verb in ("pause", "resume")]
+
+
+def test_every_role_joins_the_next_run_when_the_airs_machine_has_lost_power(start, folder):
+    first, machines = start_all(start, folder)
+    first.let_frames_pass(100)
+    old_nodes = [machines["head-end"].named("head-end"), machines["shard:0 relays:0"].named("relay a0")]
+    family = first.family()
+    first.close()
+    eventually(lambda: not still_running(family), "the air to end")
+    commits = (first.record / "commits.jsonl").read_text()
+
+    second = start_air(start, folder, record=first.record).until_ready()
+    second.let_frames_pass(100)
+
+    assert not still_running(old_nodes)
+    second.stop()
+    assert Path(f"{first.record}.1", "commits.jsonl").read_text() == commits
+    assert second.epochs()[0] >= json.loads(commits.splitlines()[-1])["epoch"]
+    assert (folder / "store" / "controller-0").is_dir()
+
+
+def test_a_run_without_a_scenario_starts_without_a_machine_that_it_can_spare(start, folder):
+    for names in MACHINES[:-1]:
+        start("node", folder, *names.split(), kind=Command)
+    script = "import lanterncast.testbed.conductor as c; c.LATECOMERS_S = 0; import lanterncast.__main__"
+    air = start_air(start, folder, program=("-c", script)).until_ready()
+
+    start("node", folder, *MACHINES[-1].split(), kind=Command)
+    air.until_recorded("resume", relays=second_district(folder))
+    air.let_frames_pass(450)
+
+    air.stop()
+
+
+def test_a_cluster_folder_of_release_0_1_0_runs_unchanged(start, tmp_path):
+    folder = Path(shutil.copytree(Path(__file__).parent / "released-cluster", tmp_path / "cluster"))
+    start("node", folder, *" ".join(MACHINES).split(), kind=Command)
+
+    air = start_air(start, folder).until_ready()
+
+    assert air.stop()["ok"]
 
 
 def test_every_picture_that_was_sent_is_on_record_though_the_head_ends_machine_hangs_and_dies(start, folder):
@@ -78,12 +160,25 @@ def test_every_picture_that_was_sent_is_on_record_though_the_head_ends_machine_h
 
 
 def test_malformed_messages_crash_nothing(start, folder):
-    air, machines = start_all(start, folder)
-    cluster, draw = load_cluster(folder), random.Random(1)
-    doors = [(cluster.hub, "controller 7"), (cluster.hub, "shard 0"), (cluster.hub, "conductor")]
-    doors += [(cluster.conductor, "relays:9"), (cluster.head_end, "gateway 99")]
-    doors += [(group.shard, "relay 99") for group in cluster.groups]
-    doors += [(at, "gateway 99") for place in cluster.controllers for at in (place.cable, place.store)]
+    script = "import secrets; secrets.token_hex = lambda size: 'known'; import lanterncast.__main__"
+    air, machines = start_all(start, folder, program=("-c", script))
+    cluster, draw = replace(load_cluster(folder), run_id="known"), random.Random(1)
+    doors = [
+        (cluster.hub, cluster.caller_name("controller 7")),
+        (cluster.hub, "shard 9"),
+        (cluster.hub, "conductor"),
+    ]
+    doors += [
+        (cluster.conductor, "relays:9"),
+        (cluster.conductor, "launcher"),
+        (cluster.head_end, cluster.caller_name("gateway 99")),
+    ]
+    doors += [(group.shard, cluster.caller_name("relay 99 1")) for group in cluster.groups]
+    doors += [
+        (at, cluster.caller_name("gateway 99"))
+        for place in cluster.controllers
+        for at in (place.cable, place.store)
+    ]
     nonsense = [
         Report(99, -5, [LinkFact(-1, 0, 99, 3, (500,), ()), AskFact(10**9, 0, (-1,) * 40, -1)]),
         Feed(Stamp(-1, 0, 0, 9), (b"x",), [(99, -1, b"")]),

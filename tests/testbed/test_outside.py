@@ -1,7 +1,11 @@
 """Signals that nobody told the launcher about, and the launcher's own end."""
 
+import os
 import signal
+from functools import partial
 
+import psutil
+import pyarrow.parquet as pq
 import pytest
 
 from tests.testbed.rig import LEAN, QUICK, eventually, still_running
@@ -23,27 +27,101 @@ def test_kills_and_stops_from_outside_are_recorded_and_survived(start, ladder):
     controller = run.named("controller 1")
     helpers = controller.children(recursive=True)
     controller.kill()
-    run.until_recorded("kill", controllers=[1])
+    run.until_recorded("restart", controllers=[1])
     assert helpers and not still_running(helpers)
     run.let_frames_pass(300)
     run.named("relay b1").kill()
-    run.until_recorded("kill", relays=["b1"])
+    run.until_recorded("restart", relays=["b1"])
+    run.named("head-end").terminate()
+    run.until_recorded("restart", head_end=True)
     run.let_frames_pass(450)
 
     run.stop()
-    assert len(run.events()) == 6
+    steps = {"a1": ("pause", "resume"), 1: ("kill", "restart"), "b1": ("kill", "restart")}
+    expected = [(verb, node, "outside") for node, verbs in steps.items() for verb in verbs]
+    expected[2:2] = [(verb, "head-end", "outside") for verb in ("pause", "resume")]
+    assert run.story() == [*expected, ("kill", "head-end", "outside"), ("restart", "head-end", "outside")]
+    assert "will restart b1 at once" in run.stderr
 
 
-@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["dies", "stalls"])
-def test_the_run_goes_on_without_a_shard_that(fault, start, ladder):
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["dies", "is stopped"])
+def test_the_run_goes_on_without_a_shard_and_takes_it_back_when_it(fault, start, ladder):
     run = start("run", ladder, "--shards", 2, *LEAN).until_ready()
+    shard, relay = run.named("lc shard:1"), run.named("relay b2")
 
-    run.named("lc shard:1").send_signal(fault)
-    killed = lambda: sorted(r for event in run.events() if event["do"] == "kill" for r in event["relays"])  # noqa: E731
-    eventually(lambda: killed() == ["b0", "b1", "b2"], "its relays to be given up")
+    shard.send_signal(fault)
+    run.until_recorded("pause")
+    if fault is signal.SIGSTOP:
+        run.let_frames_pass(400)
+        shard.resume()
+    back = run.until_recorded("resume")
     run.let_frames_pass(450)
 
+    assert still_running([relay])
     run.stop()
+    assert run.story() == [(verb, "b0", "b1", "b2", "outside") for verb in ("pause", "resume")]
+    senders = pq.read_table(run.record / "sent", filters=[("frame", ">", back["frame"])])["relay"]
+    assert set(senders.to_pylist()) == set(range(6))
+
+
+def test_a_keeper_that_is_killed_comes_back_with_all_but_the_relay_that_the_operator_killed(start, ladder):
+    run = start("run", ladder, "--shards", 2, *LEAN).until_ready()
+    run.act(do="kill", relays=["b2"])
+
+    run.named("lc relays:1").kill()
+    run.until_recorded("restart", relays=["b0", "b1"], cause="outside")
+    run.let_frames_pass(450)
+
+    assert "relay b2" not in [process.name() for process in run.family()]
+    run.stop()
+
+
+@pytest.mark.parametrize("victim", ["relay b1", "lc shard:0", "lc head-end"])
+def test_a_crash_is_healed_and_fails_the_run(victim, start, ladder):
+    run = start("run", ladder, *LEAN).until_ready()
+
+    crashed = run.named(victim)
+    crashed.rlimit(psutil.RLIMIT_CORE, (0, 0))
+    crashed.send_signal(signal.SIGSEGV)
+    run.until_recorded("resume" if victim == "lc shard:0" else "restart", cause="crash")
+    run.let_frames_pass(50)
+
+    assert run.named(victim).pid != crashed.pid
+    assert not run.stop(exit_code=1)["ok"]
+
+
+@pytest.mark.parametrize(
+    ("relay", "fault", "story"),
+    [
+        ("b1", "1 / 0", [("kill", "crash"), ("restart", "crash")]),
+        ("a0", "1 / 0", [("kill", "crash"), ("restart", "crash")]),
+        ("b1", "time.sleep(1e6)", [("pause", "stall"), ("kill", "stall"), ("restart", "stall")]),
+    ],
+)
+def test_a_fault_planted_in_a_relay_is_recorded_as_its_own(relay, fault, story, start, ladder, tmp_path):
+    trigger = tmp_path / "trigger"
+    script = f"""
+import os, sys, time
+from lanterncast.cli.main import main
+from lanterncast.relay.relay import Relay
+
+def step(self, inbox, step=Relay.step):
+    if os.path.exists({str(trigger)!r}) and open("/proc/self/comm").read() == "relay {relay}\\n":
+        os.remove({str(trigger)!r})
+        {fault}
+    return step(self, inbox)
+
+Relay.step = step
+sys.exit(main())
+"""
+    run = start("run", ladder, *LEAN, program=("-c", script)).until_ready()
+
+    trigger.touch()
+    run.until_recorded("restart")
+    run.process.terminate()
+
+    assert run.wait() == 1
+    assert run.story() == [(verb, relay, cause) for verb, cause in story]
 
 
 @pytest.mark.parametrize("part", ["hub", "recorder"])
@@ -58,9 +136,15 @@ def test_the_run_ends_with_an_error_without_its(part, start, ladder):
     assert not still_running(family)
 
 
-@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL], ids=lambda n: n.name)
-def test_no_process_outlives_the_launcher(number, start, ladder):
-    run = start("run", ladder, *QUICK).until_ready()
+@pytest.mark.parametrize(
+    "number", [signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGKILL], ids=lambda n: n.name
+)
+def test_no_process_or_scratch_file_outlives_the_launcher(number, start, ladder, tmp_path):
+    (scratch := tmp_path / "scratch").mkdir()
+    heed_hang_ups = partial(signal.signal, signal.SIGHUP, signal.SIG_DFL)
+    run = start("run", ladder, *QUICK, env=os.environ | {"TMPDIR": str(scratch)}, preexec_fn=heed_hang_ups)
+    run.until_ready()
+    assert any(scratch.iterdir())
     run.named("relay b2").suspend()
     for process in (controller := run.named("controller 2"), *controller.children()):
         process.suspend()
@@ -74,6 +158,7 @@ def test_no_process_outlives_the_launcher(number, start, ladder):
     else:
         run.report()
         assert not still_running(family)
+    assert not any(scratch.iterdir())
 
 
 def test_an_interrupt_while_starting_leaves_nothing_behind(start, ladder):

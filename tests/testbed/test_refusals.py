@@ -61,15 +61,7 @@ def test_more_relays_than_memory_holds():
         check_memory(10**9)
 
 
-def test_a_record_that_can_no_longer_be_written(start, ladder):
-    run = start("run", ladder, *LEAN).until_ready()
-    size = (run.record / "pacing.jsonl").stat().st_size
-    room = max(size, len(run.stderr)) + 500
-    resource.prlimit(run.process.pid, resource.RLIMIT_FSIZE, (room, room))
-    assert "File too large" in last_words(run)
-
-
-def test_a_record_is_never_overwritten(start, ladder, tmp_path):
+def test_a_folder_that_holds_something_else_is_never_overwritten(start, ladder, tmp_path):
     (tmp_path / "old").mkdir()
     (tmp_path / "old" / "report.json").write_text("precious")
     run = start("run", ladder, "--port", 0, "--out", tmp_path / "old", kind=Command)

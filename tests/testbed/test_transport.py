@@ -26,11 +26,14 @@ SHAPES = [
     air_messages.ToConductor,
     keeper_messages.ToKeeper,
     keeper_messages.FromKeeper,
+    keeper_messages.ToLauncher,
+    keeper_messages.FromLauncher,
+    air_messages.FromRecorder,
 ]
 SAMPLES = [
     Heartbeat(1, 2, 3),
     air_messages.Advance(7, b"batch", [air_messages.Switch(1, "boot"), air_messages.Cut(((1, 2),), True)]),
-    air_messages.RadioNews((1, 2), "attached"),
+    air_messages.RadioNews(1, 2, "attached"),
     keeper_messages.Order("restart", (4,), "old"),
 ]
 

@@ -1,7 +1,6 @@
 """What `run`, `demo`, `setup` and `node` have in common."""
 
 import argparse
-import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -12,7 +11,11 @@ from lanterncast.model.mesh import Mesh
 from lanterncast.model.scenario import MAX_SECONDS, Scenario, load_scenario
 from lanterncast.net.config import LOOPBACK, Settings
 from lanterncast.planner.methods import METHODS
+from lanterncast.testbed.folders import scratch_folder
+from lanterncast.testbed.job import Job
 from lanterncast.testbed.launcher import Ending
+
+OPEN_ENDED_CAP_MB = 1000
 
 
 def add_settings(parser: argparse.ArgumentParser, plan_seconds: float | None = None) -> None:
@@ -29,6 +32,7 @@ def add_settings(parser: argparse.ArgumentParser, plan_seconds: float | None = N
     )
     parser.add_argument("--method", choices=METHODS, default="search", help="the planner, or a baseline")
     parser.add_argument("--no-reserve", action="store_true", help="hold back no standbys or spare slots")
+    parser.add_argument("--whole-layers", action="store_true", help="thin no layer")
     parser.add_argument(
         "--plan-seconds",
         type=between(float, 0.01, 3600),
@@ -49,6 +53,7 @@ def settings_from(args: argparse.Namespace, mesh: Mesh) -> Settings:
         encoding=args.encoding,
         method=args.method,
         reserve=not args.no_reserve,
+        whole_layers=args.whole_layers,
         first_plan_seconds=args.plan_seconds or min(max(len(mesh.relays) / 100, 2), 10),
         discipline=not args.no_clock_discipline,
     )
@@ -70,23 +75,32 @@ def add_front(parser: argparse.ArgumentParser) -> None:
 def add_job(parser: argparse.ArgumentParser, *, required: bool) -> None:
     parser.add_argument("--scenario", type=Path, metavar="FILE", help="without one, runs until interrupted")
     parser.add_argument(
-        "--out", type=Path, metavar="DIR", required=required, help="a new folder for the record"
+        "--out",
+        type=Path,
+        metavar="DIR",
+        required=required,
+        help="for the record; an earlier one there moves to DIR.1, DIR.2 and so on",
     )
     parser.add_argument(
         "--cap-mb",
         type=between(int, 1, 1 << 30),
         metavar="MB",
-        help="drop the air's oldest rows past this size",
+        help=f"drop the oldest rows past this size (default: {OPEN_ENDED_CAP_MB} without a scenario)",
     )
     parser.add_argument(
         "--state",
         type=Path,
         metavar="DIR",
-        help="keep the store here, so that a later run goes on from its epoch",
+        help="keep the store here, for later runs too (default for `node`: FOLDER/store)",
     )
 
 
-def scenario_from(args: argparse.Namespace, mesh: Mesh, controllers: int | None) -> Scenario:
+def job_from(args: argparse.Namespace, mesh: Mesh, controllers: int | None) -> Job:
+    cap_mb = args.cap_mb or (None if args.scenario else OPEN_ENDED_CAP_MB)
+    return Job(_scenario_from(args, mesh, controllers), args.out, cap_mb and cap_mb * 1_000_000)
+
+
+def _scenario_from(args: argparse.Namespace, mesh: Mesh, controllers: int | None) -> Scenario:
     if args.scenario is None:
         return Scenario(MAX_SECONDS, controllers=controllers or 3)
     scenario = load_scenario(args.scenario, mesh)
@@ -98,17 +112,19 @@ def scenario_from(args: argparse.Namespace, mesh: Mesh, controllers: int | None)
 @contextmanager
 def state_dir(kept: Path | None) -> Iterator[Path]:
     if kept is None:
-        with tempfile.TemporaryDirectory(prefix="lanterncast-") as folder:
-            yield Path(folder)
+        with scratch_folder() as folder:
+            yield folder
     else:
         kept.mkdir(parents=True, exist_ok=True)
         yield kept.resolve()
 
 
-def audit_and_report(ending: Ending, out: Path, *, open_ended: bool, as_json: bool) -> int:
+def audit_and_report(ending: Ending, job: Job, *, as_json: bool) -> int:
     """An interrupt is the proper end of an open-ended run."""
     from lanterncast.cli.audit_command import audit_and_print
 
     if not ending.counted:
         raise KeyboardInterrupt
-    return audit_and_print(out, as_json) or (130 if ending.interrupted and not open_ended else 0)
+    return audit_and_print(ending.record, as_json) or (
+        130 if ending.interrupted and not job.open_ended else 0
+    )

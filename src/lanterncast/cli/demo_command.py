@@ -2,7 +2,6 @@
 
 import argparse
 import sys
-import tempfile
 from pathlib import Path
 
 from lanterncast.cli import cluster_options as options
@@ -11,6 +10,7 @@ from lanterncast.cli.run_command import run_here
 from lanterncast.maps.generate import generate_city
 from lanterncast.model.mesh import MAX_RELAYS
 from lanterncast.model.scenario import MAX_SECONDS, Scenario
+from lanterncast.testbed.folders import scratch_folder
 from lanterncast.testbed.job import Job
 from lanterncast.testbed.machine import usable_cores
 
@@ -31,7 +31,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="S",
         help="(default: until Ctrl-C)",
     )
-    parser.add_argument("--out", type=Path, metavar="DIR", help="keep the record in this new folder")
+    parser.add_argument("--out", type=Path, metavar="DIR", help="keep the record in this folder")
     options.add_front(parser)
     options.add_settings(parser)
 
@@ -48,8 +48,11 @@ def run(args: argparse.Namespace) -> int:
             flush=True,
         )
 
-    with tempfile.TemporaryDirectory(prefix="lanterncast-") as scratch:
-        out = args.out or Path(scratch) / "record"
-        job = Job(Scenario(args.seconds or MAX_SECONDS), out, None if args.out else CAP_BYTES, invite)
-        ending = run_here(args, mesh, job, state=None, shards=None)
-        return options.audit_and_report(ending, out, open_ended=args.seconds is None, as_json=args.json)
+    with scratch_folder() as scratch:
+        out = args.out or scratch / "record"
+        kept_cap_bytes = None if args.seconds else options.OPEN_ENDED_CAP_MB * 1_000_000
+        job = Job(
+            Scenario(args.seconds or MAX_SECONDS), out, kept_cap_bytes if args.out else CAP_BYTES, invite
+        )
+        ending = run_here(args, mesh, job, state=scratch / "store", shards=None)
+        return options.audit_and_report(ending, job, as_json=args.json)

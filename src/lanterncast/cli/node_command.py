@@ -7,12 +7,12 @@ from pathlib import Path
 from lanterncast.cli import cluster_options as options
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import load_mesh
-from lanterncast.net.config import MESH_FILE, load_cluster
-from lanterncast.testbed.job import Job
+from lanterncast.net.config import CLUSTER_FILE, MESH_FILE, load_cluster
 from lanterncast.testbed.launcher import conduct, take_part
 from lanterncast.testbed.roles import roles_of
 
 AIR = "air"
+STATE_FOLDER = "store"
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -28,23 +28,27 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> int:
     cluster, mesh = load_cluster(args.folder), load_mesh(args.folder / MESH_FILE)
+    grouped = cluster.relay_groups
+    if grouped and (len(grouped) != len(mesh.relays) or set(grouped) != set(range(len(cluster.groups)))):
+        raise UserError(
+            f"{args.folder / CLUSTER_FILE}: relay_groups must share {len(mesh.relays)} relays among"
+            f" all {len(cluster.groups)} groups; remove it to deal them out in turn"
+        )
     known = {str(role): role for role in roles_of(cluster)}
     for name in args.roles:
         if name != AIR and name not in known:
             raise UserError(f"{args.folder} has no role {name!r}, only {', '.join([AIR, *known])}")
     roles = [role for name, role in known.items() if name in args.roles]
+    state_dir = (args.state or args.folder / STATE_FOLDER).resolve()
     if AIR not in args.roles:
         if args.out or args.scenario or args.cap_mb:
             raise UserError("--out, --scenario and --cap-mb belong to the air's role")
-        with options.state_dir(args.state) as state_dir:
-            take_part(cluster, mesh, roles, state_dir)
+        take_part(cluster, mesh, roles, state_dir)
         if args.json:
             print(json.dumps({"ended": args.roles}))
         return 0
     if args.out is None:
-        raise UserError("the air's role needs --out, a new folder for the record")
-    scenario = options.scenario_from(args, mesh, len(cluster.controllers))
-    job = Job(scenario, args.out, args.cap_mb and args.cap_mb * 1_000_000)
-    with options.state_dir(args.state) as state_dir:
-        ending = conduct(cluster, mesh, roles, state_dir, job)
-    return options.audit_and_report(ending, args.out, open_ended=args.scenario is None, as_json=args.json)
+        raise UserError("the air's role needs --out, a folder for the record")
+    job = options.job_from(args, mesh, len(cluster.controllers))
+    ending = conduct(cluster, mesh, roles, state_dir, job)
+    return options.audit_and_report(ending, job, as_json=args.json)

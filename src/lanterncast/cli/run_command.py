@@ -37,10 +37,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> int:
     mesh = load_mesh(args.mesh)
-    scenario = options.scenario_from(args, mesh, args.controllers)
-    job = Job(scenario, args.out, args.cap_mb and args.cap_mb * 1_000_000)
+    job = options.job_from(args, mesh, args.controllers)
     ending = run_here(args, mesh, job, args.state, args.shards)
-    return options.audit_and_report(ending, args.out, open_ended=args.scenario is None, as_json=args.json)
+    return options.audit_and_report(ending, job, as_json=args.json)
 
 
 def run_here(

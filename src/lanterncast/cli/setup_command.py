@@ -2,7 +2,9 @@
 
 import argparse
 import json
+import logging
 import shlex
+import sys
 from pathlib import Path
 
 from lanterncast.cli import cluster_options as options
@@ -11,8 +13,13 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import load_mesh, mesh_json
 from lanterncast.model.scenario import MAX_CONTROLLERS
 from lanterncast.net.config import MAX_GROUPS, MESH_FILE, save_cluster
-from lanterncast.testbed.layout import DEFAULT_PORT, on_machines
+from lanterncast.testbed.layout import DEFAULT_PORT, hosts_of_gateways, on_machines
 from lanterncast.testbed.roles import roles_of
+from lanterncast.testbed.units import unit_name, unit_text
+
+UNITS_FOLDER = "systemd"
+
+log = logging.getLogger(__name__)
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -62,6 +69,15 @@ def run(args: argparse.Namespace) -> int:
     words = {args.air: ["air"]}
     for role in roles_of(cluster):
         words.setdefault(role.host(cluster), []).append(str(role))
+    folder = args.out.resolve()
+    (folder / UNITS_FOLDER).mkdir()
+    for host, some in words.items():
+        record = ["--out", str(folder / "record")] if host == args.air else []
+        start = [sys.executable, "-m", "lanterncast", "node", str(folder), *some, *record]
+        (folder / UNITS_FOLDER / unit_name(host)).write_text(unit_text(host, start))
+    if len(hosts := hosts_of_gateways(cluster, mesh)) == 1:
+        log.warning("warning: every gateway is on %s, so the whole city is dark while it is down", *hosts)
+
     words[args.air] += ["--out", "RECORD"]
     commands = {
         host: shlex.join(["lanterncast", "node", str(args.out), *some]) for host, some in words.items()
@@ -72,5 +88,6 @@ def run(args: argparse.Namespace) -> int:
         print(f"Copy {args.out} to every machine, keeping its `secret` file private. Then, in any order:")
         for host, command in commands.items():
             print(f"  on {host}: {command}")
+        print(f"To start them at boot, enable each machine's unit from {args.out / UNITS_FOLDER} instead.")
         print(f"The operator's page will be at http://{cluster.front}/")
     return 0

@@ -46,7 +46,10 @@ class _Shell:
         self._isolate(True)  # Until the first tick says otherwise.
         settings = cluster.settings
         options = jobs.PlannerOptions(
-            method=settings.method, reserve=settings.reserve, first_seconds=settings.first_plan_seconds
+            method=settings.method,
+            whole_layers=settings.whole_layers,
+            reserve=settings.reserve,
+            first_seconds=settings.first_plan_seconds,
         )
         plan = functools.partial(jobs.run_job, mesh, options=options)
         self._workers = {kind: PlannerWorker(plan, self._step, nice) for kind, nice in NICENESS.items()}

@@ -46,7 +46,7 @@ class Cables:
             dialled[f"{HEAD_END} 0"] = cluster.head_end
         async with asyncio.TaskGroup() as tasks:
             if listener:
-                tasks.create_task(serve(listener, cluster.secret, self._carry))
+                tasks.create_task(serve(listener, cluster.secret, self._admit))
             for name, address in dialled.items():
                 tasks.create_task(self._keep_dialling(name, address))
 
@@ -60,9 +60,16 @@ class Cables:
                 channel.send_packed(data)
 
     async def _keep_dialling(self, name: str, address: Address) -> None:
+        own_name = self._cluster.caller_name(f"{self._role} {self._index}")
         while True:
-            await self._carry(name, await dial(address, self._cluster.secret, f"{self._role} {self._index}"))
+            await self._carry(name, await dial(address, self._cluster.secret, own_name))
             await asyncio.sleep(REDIAL_S)  # A dying peer's port can outlast its connections.
+
+    async def _admit(self, caller_name: str, connection: socket.socket) -> None:
+        if name := self._cluster.name_in_run(caller_name):
+            await self._carry(name, connection)
+        else:
+            connection.close()
 
     async def _carry(self, name: str, connection: socket.socket) -> None:
         channel = Channel[Message](Message, self._receive)

@@ -2,6 +2,7 @@
 
 import os
 import secrets
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -63,6 +64,7 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True):
     encoding: Literal["auto", "live", "replay"] = "auto"
     method: Method = "search"
     reserve: bool = True
+    whole_layers: bool = False
     first_plan_seconds: Annotated[float, Meta(gt=0, le=3600)] = 10
     discipline: bool = True
     """Off only to show that undisciplined clocks collide."""
@@ -83,13 +85,22 @@ class Cluster(Struct, frozen=True, forbid_unknown_fields=True):
     """Kept in a file of its own, beside the cluster file."""
     run_id: str = ""
     """Drawn by the conductor for each run, since each counts its frames from 0."""
+    relay_groups: tuple[Annotated[int, Meta(ge=0)], ...] = ()
+    """The group of each relay, in the mesh file's order. Without it, relays are dealt out in turn."""
 
-    def relays_of(self, group: int, relay_count: int) -> range:
-        """Dealt out in turn, so that every shard gets its share of the busy ones."""
-        return range(group, relay_count, len(self.groups))
+    def relays_of(self, group: int, relay_count: int) -> Sequence[int]:
+        return [relay for relay in range(relay_count) if self.group_of(relay) == group]
 
     def group_of(self, relay: int) -> int:
-        return relay % len(self.groups)
+        return self.relay_groups[relay] if self.relay_groups else relay % len(self.groups)
+
+    def caller_name(self, name: str) -> str:
+        """What a node dials as. One left over from another run is refused, so its time never runs back."""
+        return f"{name}@{self.run_id}"
+
+    def name_in_run(self, caller_name: str) -> str | None:
+        name, _, run_id = caller_name.partition("@")
+        return name if run_id and run_id == self.run_id else None
 
 
 def new_secret() -> str:

@@ -27,9 +27,9 @@ def die_with_parent() -> None:
     _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL, 0, 0, 0)
 
 
-def adopt_orphans() -> None:
+def adopt_orphans(adopting: bool) -> None:
     """Makes this process the parent of its children's orphans, so that it can wait for them too."""
-    _prctl(_PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
+    _prctl(_PR_SET_CHILD_SUBREAPER, adopting, 0, 0, 0)
 
 
 def signal_group(leader: int, number: signal.Signals) -> None:
@@ -60,6 +60,33 @@ async def first_of(*jobs: Coroutine[Any, Any, object]) -> None:
         task.result()
 
 
+def run_loop(main: Coroutine[Any, Any, object]) -> None:
+    """As `asyncio.run`, but a fault in a callback ends it too, where asyncio would carry on half alive."""
+
+    async def guarded() -> None:
+        loop = asyncio.get_running_loop()
+        crashed: asyncio.Future[None] = loop.create_future()
+
+        def crash(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+            error = context.get("exception")
+            in_callback = "handle" in context or "transport" in context
+            if in_callback and error and not isinstance(error, OSError) and not crashed.done():
+                crashed.set_exception(error)
+            else:
+                loop.default_exception_handler(context)
+
+        async def until_crashed() -> None:
+            await crashed
+
+        loop.set_exception_handler(crash)
+        try:
+            await first_of(main, until_crashed())
+        finally:
+            signal.set_wakeup_fd(-1)  # The loop closes it before it lets go of its signals.
+
+    asyncio.run(guarded())
+
+
 def user_error_in(error: BaseException) -> str | None:
     """The line to show for an error that is the user's to mend, even from inside a task group."""
     if isinstance(error, BaseExceptionGroup):
@@ -74,8 +101,7 @@ def fork(name: str, main: Callable[[], object], notes: socket.socket) -> int:
     writes. Call it from the main thread.
     """
     parent = os.getpid()
-    sys.stdout.flush()
-    sys.stderr.flush()
+    _flush_output()
     if child := os.fork():
         os.setpgid(child, child)
         return child
@@ -93,8 +119,14 @@ def fork(name: str, main: Callable[[], object], notes: socket.socket) -> int:
         else:
             log.exception("%s failed", name)
     finally:
-        sys.stderr.flush()
+        _flush_output()
         os._exit(status)
+
+
+def _flush_output() -> None:
+    for stream in (sys.stdout, sys.stderr):
+        with suppress(OSError):  # The log's disk may be full.
+            stream.flush()
 
 
 def _leave_parent(name: str, kept_fd: int) -> None:
@@ -102,7 +134,7 @@ def _leave_parent(name: str, kept_fd: int) -> None:
     os.setpgid(0, 0)
     _prctl(_PR_SET_NAME, name.encode(), 0, 0, 0)
     signal.set_wakeup_fd(-1)
-    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGCHLD):
+    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGCHLD):
         signal.signal(number, signal.SIG_DFL)
     signal.signal(signal.SIGTTOU, signal.SIG_IGN)
     os.closerange(3, kept_fd)

@@ -7,7 +7,7 @@ from collections.abc import AsyncIterator, Callable
 from msgspec import Struct
 
 from lanterncast.net.config import Cluster
-from lanterncast.net.connections import dial
+from lanterncast.net.connections import REDIAL_S, dial
 from lanterncast.net.transport import Channel
 
 MAX_BACKLOG_TICKS = 32
@@ -46,7 +46,7 @@ async def ticks(
             arrived.set()
 
         channel = Channel(Tick, take)
-        await channel.open(await dial(cluster.hub, cluster.secret, name))
+        await channel.open(await dial(cluster.hub, cluster.secret, cluster.caller_name(name)))
         on_line(channel)
         closed = asyncio.create_task(channel.until_closed())
         closed.add_done_callback(lambda _, arrived=arrived: arrived.set())  # type: ignore[misc]
@@ -60,3 +60,4 @@ async def ticks(
                     channel.send(tick.frame)
         finally:
             closed.cancel()
+        await asyncio.sleep(REDIAL_S)

@@ -3,15 +3,17 @@
 import asyncio
 import select
 import socket
-from collections.abc import Sequence
+import time
+from collections.abc import Callable, Sequence
+from functools import partial
 from itertools import zip_longest
 
 import msgspec
 
 from lanterncast.net.cables import Cables
 from lanterncast.net.config import Address, Cluster, GroupPlace
-from lanterncast.net.connections import dial_blocking, listen
-from lanterncast.net.processes import first_of
+from lanterncast.net.connections import REDIAL_S, dial_blocking, listen
+from lanterncast.net.processes import run_loop
 from lanterncast.net.reporting import Scripted, Served, Watching, read_notes, tell_conductor
 from lanterncast.net.transport import Deframer, framed
 from lanterncast.relay.relay import Relay, RelayConfig
@@ -30,23 +32,17 @@ def run_relay(
     access_points: Sequence[str],
     line: socket.socket,
 ) -> None:
-    """Returns when the radio goes away. `line` brings the scripted viewers of its access points."""
+    """Until killed. `line` brings the scripted viewers of its access points."""
     listener = listen(viewers_at)
-    radio = dial_blocking(
-        place.shard, cluster.secret, f"relay {config.index} {life}", near=place.host == place.shard.host
+    name = cluster.caller_name(f"relay {config.index} {life}")
+    dial_radio = partial(
+        dial_blocking, place.shard, cluster.secret, name, near=place.host == place.shard.host
     )
-    shell = _Shell(cluster, config, radio, access_points, line)
-    try:
-        if config.gateway:
-            asyncio.run(shell.run_with_cables(listener))
-        else:
-            shell.run(listener)
-    except _RadioGone:
-        pass
-
-
-class _RadioGone(Exception):
-    pass
+    shell = _Shell(cluster, config, dial_radio, access_points, line)
+    if config.gateway:
+        run_loop(shell.run_with_cables(listener))
+    else:
+        shell.run(listener)
 
 
 class _Shell:
@@ -54,13 +50,13 @@ class _Shell:
         self,
         cluster: Cluster,
         config: RelayConfig,
-        radio: socket.socket,
+        dial_radio: Callable[[], socket.socket],
         access_points: Sequence[str],
         line: socket.socket,
     ) -> None:
         self._config, self._access_points = config, access_points
         self._relay = Relay(config)
-        self._radio, self._line = radio, line
+        self._dial_radio, self._radio, self._line = dial_radio, dial_radio(), line
         self._deframer = Deframer()
         self._cables = Cables(cluster, "gateway", config.index, self._hear_cable) if config.gateway else None
         self._viewers: ViewerServer | None = None
@@ -69,47 +65,52 @@ class _Shell:
 
     def run(self, listener: socket.socket) -> None:
         """Without an event loop, which would cost each of hundreds of relays dear."""
-        handlers = {self._radio.fileno(): self._answer_radio, self._line.fileno(): self._read_scripted}
         with select.epoll() as poller:
-            for fd in (*handlers, listener.fileno()):
-                poller.register(fd, select.EPOLLIN)
+            for connection in (self._radio, self._line, listener):
+                poller.register(connection, select.EPOLLIN)
             while True:
                 for fd, _ in poller.poll(None, 3):
-                    if fd in handlers:
-                        handlers[fd]()
-                    else:  # the first viewer: most relays never have one
+                    if fd == self._line.fileno():
+                        self._read_scripted()
+                    elif fd == listener.fileno():  # the first viewer: most relays never have one
                         poller.unregister(listener)
                         self._serve_viewers(listener)
+                    elif not self._answer_radio():
+                        poller.unregister(self._radio)
+                        poller.register(self._redial(), select.EPOLLIN)
 
     async def run_with_cables(self, listener: socket.socket) -> None:
         loop = asyncio.get_running_loop()
-        ended: asyncio.Future[None] = loop.create_future()
 
         def answer_radio() -> None:
-            try:
-                self._answer_radio()
-            except Exception as error:
+            if not self._answer_radio():
                 loop.remove_reader(self._radio)
-                ended.set_exception(error)
-
-        async def until_ended() -> None:
-            await ended
+                loop.add_reader(self._redial(), answer_radio)
 
         loop.add_reader(self._radio, answer_radio)
         loop.add_reader(self._line, self._read_scripted)
         self._serve_viewers(listener)
-        await first_of(until_ended(), *([self._cables.run()] if self._cables else []))
+        if self._cables:
+            await self._cables.run()
+
+    def _redial(self) -> socket.socket:
+        """Its viewers stay connected meanwhile, as if it were paused."""
+        self._radio.close()
+        time.sleep(REDIAL_S)
+        self._radio, self._deframer = self._dial_radio(), Deframer()
+        return self._radio
 
     def _serve_viewers(self, listener: socket.socket) -> None:
         self._viewers = ViewerServer(self._relay, self._access_points, self._count_real, self._config.layers)
         self._viewers.start(listener)
 
-    def _answer_radio(self) -> None:
+    def _answer_radio(self) -> bool:
+        """False if the radio has gone."""
         relay = self._relay
         try:
             inboxes = self._deframer.read(self._radio)
-        except OSError as error:
-            raise _RadioGone from error
+        except OSError:
+            return False
         for inbox in inboxes:
             order = relay.step(inbox)
             if served := relay.pictures.served:
@@ -117,12 +118,13 @@ class _Shell:
                 served.clear()
             try:
                 self._radio.sendall(framed(order))
-            except OSError as error:
-                raise _RadioGone from error
+            except OSError:
+                return False
             if self._cables and (report := relay.take_report()):
                 self._cables.send("controller", report)
         if self._viewers:
             self._viewers.tend()
+        return True
 
     def _hear_cable(self, message: Message) -> None:
         if isinstance(message, Feed):

@@ -18,6 +18,8 @@ class _Message(Struct, frozen=True, tag=True, array_like=True):
 class Switch(_Message, frozen=True):
     relay: int
     do: Literal["boot", "silence", "resume"]
+    life: int = 0
+    """Of the process whose radio this is."""
 
 
 class Cut(_Message, frozen=True):
@@ -37,14 +39,25 @@ Command = Switch | Cut | Loss
 class Physics(_Message, frozen=True):
     """Hub to replica, first of all."""
 
+    run_id: str
     mesh_fingerprint: str
     seed: int
     offset_ms: float
     drift_ppm: float
 
 
+class AskSnapshot(_Message, frozen=True):
+    """A joining shard to the hub, and the hub to the recorder."""
+
+
+class Snapshot(_Message, frozen=True):
+    """The recorder's answer, which the hub passes on with every `Advance` since."""
+
+    air: bytes
+
+
 class Advance(_Message, frozen=True):
-    """Hub to replica: play the frame before `frame` with `batch`, apply `commands`, then gather `frame`."""
+    """Hub to replica: play the frame before `frame` with `batch`, apply `commands`, then wake the relays."""
 
     frame: int
     batch: bytes
@@ -58,28 +71,35 @@ class Excuse(_Message, frozen=True):
 
 
 class Halt(_Message, frozen=True):
-    """Conductor to hub, and hub to replica: the run is over."""
+    """Conductor to hub, and hub to recorder and conductor: the run is over."""
 
 
 class Batch(_Message, frozen=True):
-    """Shard to hub: its relays' orders for one frame."""
+    """Shard to hub: its relays' orders for one frame. The first is empty, and says that it has joined."""
 
     frame: int
     orders: bytes
 
 
 class RadioNews(_Message, frozen=True):
-    """Shard to conductor, through the hub. `lost` is the hub's own: their shard has died or stalled."""
+    """Shard to conductor, through the hub."""
 
-    relays: tuple[int, ...]
-    news: Literal["attached", "detached", "stalled", "answering", "lost"]
-    life: int = 0
-    """Of the process that has attached."""
+    relay: int
+    life: int
+    news: Literal["attached", "detached", "stalled", "answering"]
 
 
-class HeadEndNews(_Message, frozen=True):
+class ShardNews(_Message, frozen=True):
     """Hub to conductor."""
 
+    shard: int
+    news: Literal["joined", "left", "stalled"]
+
+
+class FollowerNews(_Message, frozen=True):
+    """Hub to conductor: the head-end or a controller has stopped answering its ticks, or answers again."""
+
+    name: str
     stalled: bool
 
 
@@ -93,12 +113,19 @@ class Recorded(_Message, frozen=True):
 
 
 class Apply(_Message, frozen=True):
-    """Conductor to hub: what holds from the next frame on. `excused` relays are let off this one too."""
+    """Conductor to hub: what holds from the next frame on. `excused` relays are let off at once."""
 
     commands: list[Command]
     excused: tuple[int, ...]
     isolated: tuple[int, ...]
-    head_end_live: bool
+    resting: tuple[str, ...]
+    """The followers that are not live."""
+
+
+class Leave(_Message, frozen=True):
+    """Conductor to hub: this shard cannot answer, so go on without it until it joins again."""
+
+    shard: int
 
 
 class Release(_Message, frozen=True):
@@ -121,7 +148,8 @@ class Allow(_Message, frozen=True):
     frame: int
 
 
-ToReplica = Physics | Advance | Excuse | Halt
-FromShard = Batch | RadioNews
-FromConductor = Apply | Release | Allow | Halt
-ToConductor = Began | RadioNews | HeadEndNews | Pictures | Halt
+ToReplica = Physics | AskSnapshot | Snapshot | Advance | Excuse | Halt
+FromShard = Batch | RadioNews | AskSnapshot
+FromRecorder = Recorded | Snapshot
+FromConductor = Apply | Leave | Release | Allow | Halt
+ToConductor = Began | RadioNews | ShardNews | FollowerNews | Pictures | Halt

@@ -3,12 +3,12 @@
 import asyncio
 import gc
 import logging
-import secrets
 import shutil
 import time
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, suppress
+from itertools import count
 
 from lanterncast.controller.store.reader import committed
 from lanterncast.model.errors import UserError
@@ -19,13 +19,17 @@ from lanterncast.net.config import Address, Cluster
 from lanterncast.net.connections import dial, listen, serve
 from lanterncast.net.processes import first_of
 from lanterncast.testbed.air_messages import CONDUCTOR, Halt, Release
+from lanterncast.testbed.folders import held
 from lanterncast.testbed.job import Job
 from lanterncast.testbed.keeper_messages import SaveDisk, Stop, Welcome
 from lanterncast.testbed.live_run import PACE_WINDOW_S, LiveRun
+from lanterncast.testbed.roles import Role
 from lanterncast.web.operator.port import front_port
 
 START_S = 180
 """Wall time for the nodes to start and the first plan to be committed, beyond the search itself."""
+LATECOMERS_S = 30
+"""After which a run with no scenario starts without machines that it can do without."""
 COLD_START_S = 30
 """Air time for the base layer to reach everyone. The promise is 10."""
 AIR_STUCK_S = 60
@@ -58,8 +62,8 @@ class Conductor:
                 live, cluster.front.host, cluster.front.port, secret=cluster.secret
             ) as port:
                 self._url = f"http://{Address(cluster.front.host, port)}/"
-                keepers = serve(listen(cluster.conductor), cluster.secret, live.keepers.admit)
-                await first_of(keepers, self._conduct())
+                roles = serve(listen(cluster.conductor), cluster.secret, live.admit)
+                await first_of(roles, live.launchers.watch(), self._conduct())
 
     async def _conduct(self) -> None:
         live = self.live
@@ -68,7 +72,7 @@ class Conductor:
             return
         scenario = self._job.scenario
         self._closing.callback(self._discard_empty_record)
-        live.record = self._closing.enter_context(
+        record = self._closing.enter_context(
             RecordWriter(
                 self._job.out,
                 self._mesh,
@@ -77,11 +81,14 @@ class Conductor:
                 seed=scenario.seed,
             )
         )
-        live.keepers.welcome(Welcome(secrets.token_hex(8), self._mesh.fingerprint, scenario.drift_ppm))
+        self._closing.enter_context(held(self._job.out))
+        live.begin(record, Welcome(self._job.run_id, self._mesh.fingerprint))
         try:
             await first_of(self._read_commits(), self._watch_air(), self._play())
-        finally:
-            await self._stop()
+        except BaseException:
+            await self._stop(everywhere=live.first_frame is None)
+            raise
+        await self._stop(everywhere=True)
 
     def _discard_empty_record(self) -> None:
         """If the air never ran, the same command may be tried again."""
@@ -94,17 +101,38 @@ class Conductor:
 
         async def reach_hub() -> None:
             await live.hub.open(await dial(cluster.hub, cluster.secret, CONDUCTOR, near=True))
-            while not await self._wait_wall(lambda: not live.keepers.absent, _REMIND_S):
-                log.info("waiting for %s", ", ".join(map(str, live.keepers.absent)))
+            for waited_s in count(_REMIND_S, _REMIND_S):
+                if await self._wait_wall(lambda: not live.absent, _REMIND_S):
+                    return
+                absent = ", ".join(map(str, live.absent))
+                if self._job.open_ended and waited_s >= LATECOMERS_S and self._can_do_without(live.absent):
+                    log.warning("starting without %s, which can join later", absent)
+                    return
+                log.info("waiting for %s", absent)
 
         async def give_up() -> None:
             await self._wait_wall(lambda: False, float("inf"))
 
         await first_of(reach_hub(), give_up())
 
+    def _can_do_without(self, absent: Sequence[Role]) -> bool:
+        """The first plan needs a gateway and a majority, and the broadcast a head-end."""
+        cluster, kinds = self._cluster, [role.kind for role in absent]
+        lost_groups = {role.number for role in absent if role.kind in ("shard", "relays")}
+        gateways = (relay for relay, site in enumerate(self._mesh.relays) if site.gateway)
+        return (
+            "head-end" not in kinds
+            and 2 * kinds.count("controller") < len(cluster.controllers)
+            and any(cluster.group_of(gateway) not in lost_groups for gateway in gateways)
+        )
+
     async def _read_commits(self) -> None:
+        live = self.live
+        # Until its keeper has answered, a controller may be one of an earlier run.
+        while not all(role in live.rostered or role in live.absent for role in live.faults.kept):
+            await asyncio.sleep(_LOOK_S)
         async for commit in committed(self._cluster):
-            self.live.hear_commit(commit)
+            live.hear_commit(commit)
 
     async def _play(self) -> None:
         live = self.live
@@ -128,7 +156,7 @@ class Conductor:
 
         def unattached() -> list[int]:
             relays = enumerate(live.world.relays)
-            return [r for r, state in relays if state is State.LIVE and r not in live.faults.attached]
+            return [r for r, state in relays if state is State.LIVE and not live.faults.relays[r].attached]
 
         patience_s = START_S + self._cluster.settings.first_plan_seconds
         if not await self._wait_wall(lambda: bool(live.commits) and not unattached(), patience_s):
@@ -192,13 +220,17 @@ class Conductor:
             stuck_s = stuck_s + self._released if live.frame == frame else 0
             frame, factor = live.frame, live.real_time_factor
             if stuck_s >= AIR_STUCK_S:
+                live.record.pace(frame, time.monotonic())
                 raise UserError(f"the air has been stuck in frame {frame} for {AIR_STUCK_S} s")
             if factor and factor < REAL_TIME and running_s > PACE_WINDOW_S and not said_slow:
                 said_slow = True
                 log.warning("this machine runs the air at %.2f of real time: slower, but as correct", factor)
 
-    async def _stop(self) -> None:
-        """The air stops first, so that the record does not show the nodes' ends as failures."""
+    async def _stop(self, *, everywhere: bool) -> None:
+        """The air stops first, so that the record does not show the nodes' ends as failures.
+
+        If a broadcast has been broken off, the other machines are left to wait for the next.
+        """
         live = self.live
         live.ending = True
         live.hub.send(Halt())
@@ -206,10 +238,11 @@ class Conductor:
             async with asyncio.timeout(STOP_S):
                 while not live.halted and live.hub.is_open:
                     await asyncio.sleep(_LOOK_S)
-        live.keepers.send_all(Stop())
-        with suppress(TimeoutError):
-            async with asyncio.timeout(STOP_S):
-                await live.keepers.until_all_left()
+        if everywhere:
+            live.launchers.send_all(Stop())
+            with suppress(TimeoutError):
+                async with asyncio.timeout(STOP_S):
+                    await live.keepers.until_all_left()
         live.hub.close()
 
     async def _next_frame(self) -> None:

@@ -1,45 +1,57 @@
-"""Carrying out events on a running cluster, and recording what happens to it from outside.
+"""Carrying out events on a running cluster, recording what happens to it unasked, and healing that.
 
 The world, the air and the record agree: an action's commands reach the air together, it is recorded with
-the frame from which they hold, and only then is any process signalled. A relay's radio is on exactly while
-the relay is live and attached to its shard.
+the frame from which they hold, and only then is any process signalled. News only changes what is known of a
+node; `_settle` then records the difference from the world. A node that dies or hangs unasked is restarted.
 """
 
 import asyncio
 import logging
-from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections import defaultdict, deque
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
+from itertools import count
+from typing import Literal
 
-import msgspec
+from msgspec.structs import replace
 
 from lanterncast.model.mesh import Mesh
-from lanterncast.model.scenario import Verb
+from lanterncast.model.scenario import Cause, Disk, Verb
 from lanterncast.model.world import Action, State, World
 from lanterncast.net.config import Cluster
 from lanterncast.net.reporting import Scripted
-from lanterncast.testbed.air_messages import Apply, Command, Cut, Loss, RadioNews, Switch
-from lanterncast.testbed.keeper_messages import Order, ToKeeper
-from lanterncast.testbed.roles import Role
+from lanterncast.testbed.air_messages import Apply, Command, Cut, FollowerNews, Loss, RadioNews, Switch
+from lanterncast.testbed.keeper_messages import Changed, Order, Roster, ToKeeper
+from lanterncast.testbed.nodes import Node, action_on
+from lanterncast.testbed.restarts import when
+from lanterncast.testbed.roles import Role, roles_of
 
-_STEPS: dict[tuple[State, State], tuple[Verb, ...]] = {
-    (State.LIVE, State.PAUSED): ("pause",),
-    (State.LIVE, State.DEAD): ("kill",),
-    (State.PAUSED, State.LIVE): ("resume",),
-    (State.PAUSED, State.DEAD): ("kill",),
-    (State.DEAD, State.LIVE): ("restart",),
-    (State.DEAD, State.PAUSED): ("restart", "pause"),
+HUNG_S = 1
+"""For a node that has stalled to answer after all, before it is restarted."""
+
+_RESULTS: dict[Verb, State] = {
+    "kill": State.DEAD,
+    "pause": State.PAUSED,
+    "resume": State.LIVE,
+    "restart": State.LIVE,
 }
-"""The events that take a node from the state on record to the one in which it was found."""
+_STEPS: dict[tuple[State, State], Verb] = {
+    (State.LIVE, State.PAUSED): "pause",
+    (State.LIVE, State.DEAD): "kill",
+    (State.PAUSED, State.LIVE): "resume",
+    (State.PAUSED, State.DEAD): "kill",
+    (State.DEAD, State.LIVE): "restart",
+}
+"""From the state on record to the true one. A new process stays dead on record until it can take part."""
 
 log = logging.getLogger(__name__)
 
 
 @dataclass
 class _Pending:
-    actions: Sequence[Action] = ()
+    actions: Sequence[tuple[Action, Cause | None]] = ()
+    why: str = ""
     orders: Sequence[tuple[Role, ToKeeper]] = ()
-    noticed: str = ""
     done: asyncio.Event = field(default_factory=asyncio.Event)
 
 
@@ -51,21 +63,26 @@ class Faults:
         *,
         to_hub: Callable[[Apply], None],
         to_keeper: Callable[[Role, ToKeeper], None],
-        on_event: Callable[[int, Action], None],
+        on_event: Callable[[int, Action, Cause | None], None],
+        later: Callable[[float, Callable[[], None]], object],
     ) -> None:
         self.world = World(mesh, len(cluster.controllers))
         self.at = 0.0
         """The time to give to what is noticed now."""
-        self.attached: set[int] = set()
-        self.out_of_reach: set[Role] = set()
-        """Keepers that are away, and shards that are lost. Their nodes cannot be resumed or restarted."""
+        self.out_of_reach: dict[Role, str] = {}
+        """Keepers and shards that are away, and why. Their nodes count as paused."""
         self._cluster, self._mesh = cluster, mesh
-        self._to_hub, self._to_keeper, self._on_event = to_hub, to_keeper, on_event
-        self._unbooted: set[int] = set()
-        self._life = 0
-        self._lives: dict[int, int] = {}
-        """The life in which each relay was restarted. News of an earlier one may still be on its way."""
-        self._radios_on: set[int] = set()
+        self._to_hub, self._to_keeper, self._on_event, self._later = to_hub, to_keeper, on_event, later
+        self.kept = {
+            role: {number: Node(role, number) for number in role.nodes(cluster, mesh)}
+            for role in roles_of(cluster)
+            if role.kind != "shard"
+        }
+        self.relays = [self.kept[Role("relays", cluster.group_of(r))][r] for r in range(len(mesh.relays))]
+        self._followers = [
+            node for nodes in self.kept.values() for node in nodes.values() if not node.is_relay
+        ]
+        self._lives = count(1)
         self._pending: deque[_Pending] = deque()
 
     @property
@@ -73,148 +90,202 @@ class Faults:
         """Whether the hub has been told of something that is not yet known to be in force."""
         return bool(self._pending)
 
-    def carry_out(self, actions: Iterable[Action], noticed: str = "") -> asyncio.Event:
-        """Each action changes `world` before the next is drawn. The event is set once all are in force.
-
-        `noticed` is the cause of actions that have already happened, for which no process is signalled.
-        """
+    def carry_out(self, actions: Iterable[Action]) -> tuple[list[Action], asyncio.Event]:
+        """Each action changes `world` before the next is drawn. Returns them less the nodes that could not
+        follow, and an event that is set once all are in force."""
         done: list[Action] = []
         commands: list[Command] = []
         orders: list[tuple[Role, ToKeeper]] = []
-        for action in map(self._possible, actions):
+        for action in actions:
+            nodes = self._named(action)
+            if action.do == "viewers":
+                orders.append(self.scripted(action.access_point, action.counts))
+            elif action.do in ("kill", "pause", "resume", "restart"):
+                orders += self._order(action.do, nodes, action.disk, by_hand=True)
+                following = [node for node in nodes if node.state(self.out_of_reach) is _RESULTS[action.do]]
+                action = replace(action_on(following, action.do, action.at), disk=action.disk)
             self.world.apply(action)
-            self._forget_processes(action, noticed)
-            commands += self._commands(action)
-            orders += () if noticed else self._orders(action)
+            commands += self._commands(action, nodes)
             done.append(action)
-        silenced = tuple(c.relay for c in commands if isinstance(c, Switch) and c.do == "silence")
-        return self._apply(commands, silenced if noticed else (), _Pending(done, orders, noticed))
+        return done, self._apply(commands, _Pending([(action, None) for action in done], orders=orders))
+
+    def keep_dead(self, named: Action) -> None:
+        """A `kill` holds too for nodes that are dead already, and would be restarted."""
+        for role, order in self._order("kill", self._named(named), by_hand=True):
+            self._to_keeper(role, order)
 
     def in_force(self, frame: int, applied: int) -> None:
         """The hub has begun `frame` with this many more of our messages."""
         for _ in range(applied):
             pending = self._pending.popleft()
-            cause = pending.noticed and f" ({pending.noticed})"
-            for action in pending.actions:
-                self._on_event(frame, action)
+            for action, cause in pending.actions:
+                self._on_event(frame, action, cause)
                 if action.do != "viewers":
-                    log.info("%6.2f s: %s%s", action.at, action.in_words(self._mesh), cause)
+                    why = pending.why and f" ({pending.why})"
+                    log.info("%6.2f s: %s%s", action.at, action.in_words(self._mesh), why)
             for role, order in pending.orders:
                 self._to_keeper(role, order)
             pending.done.set()
 
-    def found(self, role: Role, nodes: Iterable[int], state: State, why: str) -> None:
-        """Records that these nodes are in `state`, though no event put them there."""
-        changed: dict[Verb, list[int]] = {"kill": [], "resume": [], "restart": [], "pause": []}
-        for node in nodes:
-            for verb in _STEPS.get((self.state_of(role, node), state), ()):
-                changed[verb].append(node)
-        for verb, some in changed.items():
-            if some:
-                self.carry_out([self._action(verb, role, tuple(some))], noticed=why)
-
-    def lose_keeper(self, role: Role) -> None:
-        """Its machine may be dead or only cut off. Either way its nodes are not live until it is back."""
-        self.out_of_reach.add(role)
-        nodes = role.nodes(self._cluster, self._mesh)
-        for relay in nodes if role.kind == "relays" else ():
-            self._lives.pop(relay, None)  # A keeper that is started afresh begins again from life 0.
-        live = [node for node in nodes if self.state_of(role, node) is State.LIVE]
-        self.found(role, live, State.PAUSED, f"{role} is out of reach")
-
-    def state_of(self, role: Role, node: int) -> State:
-        if role.kind == "head-end":
-            return self.world.head_end
-        return self.world.controllers[node] if role.kind == "controller" else self.world.relays[node]
-
-    def hear_radios(self, news: RadioNews) -> None:
-        relays = [relay for relay in news.relays if 0 <= relay < len(self._mesh.relays)]
-        role = Role("relays")
-        match news.news:
-            case "attached":
-                relays = [relay for relay in relays if news.life >= self._lives.get(relay, 0)]
-                self.attached.update(relays)
-                self._unbooted.update(relays)
-                self._apply([command for relay in relays for command in self._switch(relay)], (), _Pending())
-            case "detached":
-                self.found(role, self.attached.intersection(relays), State.DEAD, "its radio lost its process")
-                self.attached.difference_update(relays)
-            case "stalled":
-                self.found(role, self._radios_on.intersection(relays), State.PAUSED, "no answer to the air")
-            case "answering":
-                self.found(role, self.attached.intersection(relays), State.LIVE, "answering the air again")
-            case "lost":
-                self.out_of_reach.update(Role("shard", self._cluster.group_of(relay)) for relay in relays)
-                self.found(role, relays, State.DEAD, "their shard of the air has died or stalled")
-
-    def scripted(self, access_point: int) -> tuple[Role, Scripted]:
+    def scripted(self, access_point: int, counts: tuple[int, ...]) -> tuple[Role, Scripted]:
         relay = self._mesh.access_points[access_point].relay
         position = self._mesh.access_points_at[relay].index(access_point)
-        role = Role("relays", self._cluster.group_of(relay))
-        return role, Scripted(relay, position, self.world.viewers[access_point])
+        return self.relays[relay].keeper, Scripted(relay, position, counts)
 
-    def _forget_processes(self, action: Action, noticed: str) -> None:
-        if action.do == "kill":
-            self.attached.difference_update(action.relays)
-            for relay in action.relays:
-                self._lives.pop(relay, None)
-        elif action.do == "restart" and not noticed:
-            # A process that was killed as it started may have attached since, or may yet be heard of.
-            self.attached.difference_update(action.relays)
-            self._life += 1
-            self._lives.update(dict.fromkeys(action.relays, self._life))
+    def lose(self, role: Role, why: str, cause: Cause = "outside") -> None:
+        """Its machine may be dead or only cut off. Either way its nodes are not live until it is back."""
+        self.out_of_reach.setdefault(role, why)
+        nodes = self._nodes_of(role)
+        for node in nodes if role.kind == "shard" else ():
+            node.attached = node.stalled = False
+        self._blame([node for node in nodes if node.state_on_record(self.world) is State.LIVE], cause)
+        self._settle(nodes, f"{role}: {self.out_of_reach[role]}")
 
-    def _apply(self, commands: list[Command], excused: tuple[int, ...], pending: _Pending) -> asyncio.Event:
+    def blame_crash(self, role: Role) -> None:
+        """Its line closes before anyone knows why, so only its nodes' next event can have the true cause."""
+        self._blame(self._nodes_of(role), "crash")
+
+    def regain(self, role: Role) -> None:
+        if self.out_of_reach.pop(role, None):
+            self._settle(self._nodes_of(role), f"{role} is back")
+
+    def take_roster(self, role: Role, roster: Roster) -> None:
+        nodes = self._nodes_of(role)
+        first = [node for node in nodes if not node.life and node.process is State.LIVE]
+        for node in nodes:
+            life, state = roster.processes.get(node.number, (None, State.DEAD))
+            if node.killed and life is not None:
+                self._to_keeper(role, Order("kill", (node.number,)))
+            elif life == node.life and node.process is not State.DEAD:
+                node.process = state
+            elif node.life:
+                node.end_life()
+        self.out_of_reach.pop(role, None)
+        self._start(first)
+        self._settle(nodes, f"{role} is back")
+        self._heal([node for node in nodes if node.process is State.DEAD or node.stalled])
+
+    def hear_keeper(self, role: Role, change: Changed) -> None:
+        node = self.kept[role].get(change.node)
+        if node is None or change.life != node.life or node.process is State.DEAD:
+            return
+        node.process, node.stalled = change.state, False
+        if change.state is State.DEAD:
+            node.end_life()
+        self._blame([node], change.cause)
+        self._settle([node], "it crashed" if change.cause == "crash" else "signalled from outside")
+        self._heal([node] if change.state is State.DEAD else [])
+
+    def hear_radio(self, news: RadioNews) -> None:
+        node = self.relays[news.relay] if 0 <= news.relay < len(self.relays) else None
+        if node is None or news.life != node.life or node.process is State.DEAD:
+            return
+        if news.news in ("stalled", "answering"):
+            self._hear_of_stall(node, news.news == "stalled")
+        else:
+            # If its process has died, the keeper will say why.
+            node.attached = news.news == "attached"
+            self._settle([node], "")
+
+    def hear_follower(self, news: FollowerNews) -> None:
+        for node in self._followers:
+            if node.follower_name == news.name:
+                self._hear_of_stall(node, news.stalled)
+
+    def _hear_of_stall(self, node: Node, stalled: bool) -> None:
+        if stalled and node.state(self.out_of_reach) is State.LIVE:
+            node.stalled, node.cause = True, "stall"
+            self._settle([node], "no answer to the air")
+            self._heal([node], HUNG_S)
+        elif not stalled and node.stalled:
+            node.stalled = False
+            self._settle([node], "answering the air again")
+
+    def _heal(self, nodes: Iterable[Node], least_wait_s: float = 0) -> None:
+        waiting: dict[float, dict[Node, int]] = defaultdict(dict)
+        for node in nodes:
+            if not node.killed:
+                waiting[max(node.back_off.next_wait_s(), least_wait_s)][node] = node.life
+        for wait_s, lives in waiting.items():
+            log.warning("will %s %s", action_on(lives, "restart", 0).in_words(self._mesh), when(wait_s))
+            self._later(wait_s, lambda lives=lives: self._restart(lives))  # type: ignore[misc]
+
+    def _restart(self, lives: dict[Node, int]) -> None:
+        """Unless something else has happened to them meanwhile."""
+        nodes = [node for node, life in lives.items() if node.life == life and not node.killed]
+        nodes = [
+            n for n in nodes if (n.process is State.DEAD or n.stalled) and n.keeper not in self.out_of_reach
+        ]
+        for node in nodes:
+            node.end_life()
+        self._settle(nodes, "it hangs")
+        self._start(nodes)
+        self._settle(nodes, "nobody had asked for its end")
+
+    def _start(self, nodes: Sequence[Node]) -> None:
+        """Without waiting for a frame, since the air may be held. No radio comes on before its turn."""
+        for role, order in self._order("restart", nodes):
+            self._to_keeper(role, order)
+
+    def _order(
+        self,
+        do: Literal["kill", "pause", "resume", "restart"],
+        nodes: Sequence[Node],
+        disk: Disk = "kept",
+        *,
+        by_hand: bool = False,
+    ) -> Iterator[tuple[Role, ToKeeper]]:
+        """A keeper that is away learns of a kill, and a restart is made up for, when it is back."""
+        life = next(self._lives)
+        numbers: dict[Role, list[int]] = defaultdict(list)
+        for node in nodes:
+            if by_hand:
+                node.killed, node.cause = do == "kill", "outside"
+            if do == "kill":
+                node.end_life()
+            if node.keeper not in self.out_of_reach:
+                numbers[node.keeper].append(node.number)
+                if do == "restart":
+                    node.begin_life(life)
+                node.process = _RESULTS[do]
+        return ((role, Order(do, tuple(some), disk, life)) for role, some in numbers.items())
+
+    def _settle(self, nodes: Collection[Node], why: str) -> None:
+        changed: dict[tuple[Verb, Cause], list[Node]] = defaultdict(list)
+        for node in nodes:
+            if verb := _STEPS.get((node.state_on_record(self.world), node.state(self.out_of_reach))):
+                changed[verb, node.cause].append(node)
+        actions = [(action_on(some, verb, self.at), cause) for (verb, cause), some in changed.items()]
+        for action, _ in actions:
+            self.world.apply(action)
+        switches = [switch for node in nodes for switch in node.switch_radio(self.world)]
+        if actions or switches:
+            self._apply(list(switches), _Pending(actions, why), excusing=True)
+
+    def _apply(self, commands: list[Command], pending: _Pending, *, excusing: bool = False) -> asyncio.Event:
         world = self.world
-        self._to_hub(Apply(commands, excused, tuple(world.isolated), world.head_end is State.LIVE))
+        excused = [c.relay for c in commands if excusing and isinstance(c, Switch) and c.do == "silence"]
+        resting = [n.follower_name for n in self._followers if n.state_on_record(world) is not State.LIVE]
+        self._to_hub(Apply(commands, tuple(excused), tuple(world.isolated), tuple(resting)))
         self._pending.append(pending)
         return pending.done
 
-    def _possible(self, action: Action) -> Action:
-        if action.do not in ("resume", "restart") or not self.out_of_reach:
-            return action
-        lost_groups = {role.number for role in self.out_of_reach if role.kind in ("shard", "relays")}
-        return msgspec.structs.replace(
-            action,
-            relays=tuple(r for r in action.relays if self._cluster.group_of(r) not in lost_groups),
-            controllers=tuple(
-                c for c in action.controllers if Role("controller", c) not in self.out_of_reach
-            ),
-            head_end=action.head_end and Role("head-end") not in self.out_of_reach,
-        )
-
-    def _commands(self, action: Action) -> Sequence[Command]:
+    def _commands(self, action: Action, nodes: Iterable[Node]) -> Sequence[Command]:
         if action.do in ("cut", "mend"):
             return [Cut(action.links or (), action.do == "cut")]
         if action.do == "loss":
             return [Loss(action.rate, action.links, action.burst_ms)]
-        return [command for relay in action.relays for command in self._switch(relay)]
+        return [switch for node in nodes for switch in node.switch_radio(self.world)]
 
-    def _switch(self, relay: int) -> Iterator[Switch]:
-        wanted = relay in self.attached and self.world.relays[relay] is State.LIVE
-        if relay in self._radios_on and (relay in self._unbooted or not wanted):
-            self._radios_on.remove(relay)
-            yield Switch(relay, "silence")
-        if wanted and relay not in self._radios_on:
-            self._radios_on.add(relay)
-            yield Switch(relay, "boot" if relay in self._unbooted else "resume")
-            self._unbooted.discard(relay)
+    def _named(self, action: Action) -> list[Node]:
+        nodes = [self.relays[relay] for relay in action.relays]
+        nodes += (self.kept[Role("controller", number)][number] for number in action.controllers)
+        return [*nodes, self.kept[Role("head-end")][0]] if action.head_end else nodes
 
-    def _orders(self, action: Action) -> Iterator[tuple[Role, ToKeeper]]:
-        if action.do == "viewers":
-            yield self.scripted(action.access_point)
-        elif action.do in ("kill", "pause", "resume", "restart"):
-            nodes = {Role("controller", controller): [controller] for controller in action.controllers}
-            if action.head_end:
-                nodes[Role("head-end")] = [0]
-            for relay in action.relays:
-                nodes.setdefault(Role("relays", self._cluster.group_of(relay)), []).append(relay)
-            for role, some in nodes.items():
-                yield role, Order(action.do, tuple(some), action.disk, self._life)
+    def _nodes_of(self, role: Role) -> Collection[Node]:
+        return self.kept[Role("relays", role.number) if role.kind == "shard" else role].values()
 
-    def _action(self, verb: Verb, role: Role, nodes: tuple[int, ...]) -> Action:
-        if role.kind == "head-end":
-            return Action(verb, self.at, head_end=True)
-        if role.kind == "controller":
-            return Action(verb, self.at, controllers=nodes)
-        return Action(verb, self.at, relays=nodes)
+    @staticmethod
+    def _blame(nodes: Iterable[Node], cause: Cause) -> None:
+        for node in nodes:
+            node.cause = cause

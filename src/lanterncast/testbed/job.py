@@ -1,11 +1,12 @@
 """What a run is asked to do."""
 
+import secrets
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from lanterncast.model.scenario import Scenario
+from lanterncast.model.scenario import MAX_SECONDS, Scenario
 
 
 @dataclass(frozen=True)
@@ -16,3 +17,9 @@ class Job:
     on_ready: Callable[[str], None] = lambda url: None
     """Called with the front port's URL when the run begins to count."""
     launched_s: float = field(default_factory=time.monotonic)
+    run_id: str = field(default_factory=lambda: secrets.token_hex(8))
+
+    @property
+    def open_ended(self) -> bool:
+        """It has no scenario, and runs until it is interrupted."""
+        return self.scenario.seconds == MAX_SECONDS and not self.scenario.events

@@ -2,11 +2,13 @@
 
 It has done the slow imports once, so a node starts in the time of a fork. It carries out the conductor's
 orders with real signals, and waits until each has taken effect, so that any other change that the system
-reports must have come from outside. Its nodes carry on while the conductor is out of reach.
+reports must have come from outside. It starts a node only when told to. Its nodes carry on while the
+conductor is out of reach.
 """
 
 import asyncio
 import os
+import secrets
 import signal
 import socket
 from collections import deque
@@ -22,19 +24,21 @@ from lanterncast.model.mesh import Mesh
 from lanterncast.model.scenario import Disk
 from lanterncast.model.world import State
 from lanterncast.net.config import Cluster
-from lanterncast.net.connections import dial
+from lanterncast.net.connections import REDIAL_S, dial
 from lanterncast.net.processes import adopt_orphans, end_groups, first_of, fork, signal_group
 from lanterncast.net.reporting import Scripted, read_notes
 from lanterncast.net.transport import Channel, framed, packed
 from lanterncast.testbed import keeper_messages as messages
+from lanterncast.testbed.restarts import cause_of_end
 
-MAX_HELD_NOTES = 200_000
+MAX_KEPT_NOTES = 20_000
 GOODBYE_S = 5
 
 
 @dataclass
 class _Child:
     pid: int
+    life: int
     line: socket.socket
     state: State = State.LIVE
 
@@ -52,7 +56,9 @@ class Keeper:
         self._welcomed = False
         self._stopping = asyncio.Event()
         self._failure: UserError | None = None
-        self._held: deque[bytes] = deque(maxlen=MAX_HELD_NOTES)
+        self._kept: deque[bytes] = deque(maxlen=MAX_KEPT_NOTES)
+        """The last notes told, since those on their way are lost with a line."""
+        self._told = 0
         self._scripted: dict[int, dict[int, Scripted]] = {}
 
     def main(self, node: int, life: int, welcome: messages.Welcome, line: socket.socket) -> None:
@@ -73,8 +79,8 @@ class Keeper:
         """Called while the nodes are dead."""
 
     async def run(self) -> None:
-        """Returns when the conductor ends the run, or on SIGINT or SIGTERM."""
-        adopt_orphans()
+        """Returns on SIGINT or SIGTERM."""
+        adopt_orphans(True)
         loop = asyncio.get_running_loop()
         loop.add_signal_handler(signal.SIGCHLD, self._notice_changes)
         for number in (signal.SIGINT, signal.SIGTERM):
@@ -87,11 +93,14 @@ class Keeper:
             raise self._failure
 
     async def _stay_in_touch(self) -> None:
+        name = f"{self._name} {secrets.token_hex(8)}"
         while True:
             channel = Channel[messages.ToKeeper](messages.ToKeeper, self._obey)
             self._conductor, self._welcomed = channel, False
-            await channel.open(await dial(self.cluster.conductor, self.cluster.secret, self._name))
+            await channel.open(await dial(self.cluster.conductor, self.cluster.secret, name))
             await channel.until_closed()
+            self._welcomed = False
+            await asyncio.sleep(REDIAL_S)
 
     async def _wind_up(self) -> None:
         await self._stopping.wait()
@@ -124,8 +133,6 @@ class Keeper:
                     self._pause(running)
                     self.save_disk()
                     self._resume(running)
-                case messages.Stop():
-                    self._stopping.set()
         except (UserError, OSError) as error:
             self._failure = UserError(f"{self._name}: {error}")
             self._stopping.set()
@@ -133,39 +140,34 @@ class Keeper:
     def _join(self, welcome: messages.Welcome) -> None:
         if welcome.mesh_fingerprint != self.mesh.fingerprint:
             raise UserError("this machine's mesh is not the one that the conductor runs")
-        afresh = welcome.run_id != self.cluster.run_id
-        if afresh:
+        if welcome.run_id != self.cluster.run_id:
             self._kill(self._nodes)
-            self._held.clear()
+            self._kept.clear()
             self._scripted.clear()
-            self._welcome = welcome
+            self._welcome, self._told = welcome, 0
             self.cluster = msgspec.structs.replace(self.cluster, run_id=welcome.run_id)
-        absent = State.LIVE if afresh else State.DEAD
-        states = {
-            node: self._children[node].state if node in self._children else absent for node in self._nodes
-        }
+        unheard = list(self._kept)[max(len(self._kept) - (self._told - welcome.heard), 0) :]
+        processes = {node: (child.life, child.state) for node, child in self._children.items()}
+        roster = packed(messages.Roster(processes, self.viewer_ports, self._told))
+        if self._conductor:
+            self._conductor.send_packed(b"".join([*unheard, roster]))
         self._welcomed = True
-        for _ in range(len(self._held)):
-            self._tell(self._held.popleft())
-        self._tell(packed(messages.Roster(afresh, states, self.viewer_ports)))
-        if afresh:
-            self._start(self._nodes)
 
     def _tell(self, data: bytes) -> None:
+        self._kept.append(data)
+        self._told += 1
         if self._conductor and self._welcomed:
             self._conductor.send_packed(data)
-        else:
-            self._held.append(data)
 
-    def _start(self, nodes: Iterable[int], life: int = 0) -> None:
+    def _start(self, nodes: Iterable[int], life: int) -> None:
         for node in self.in_starting_order(nodes):
-            if self._welcome and node in self._nodes:
+            if self._welcome and node in self._nodes and not self._stopping.is_set():
                 ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
                 with theirs:
                     main = partial(self.main, node, life, self._welcome, theirs)
                     pid = fork(self.title(node), main, theirs)
                 ours.setblocking(False)
-                self._children[node] = _Child(pid, ours)
+                self._children[node] = _Child(pid, life, ours)
                 asyncio.get_running_loop().add_reader(ours, self._forward_notes, ours)
                 self._pass_on(node, self._scripted.get(node, {}).values())
 
@@ -206,12 +208,12 @@ class Keeper:
             child, state = self._children[node], State.PAUSED if os.WIFSTOPPED(status) else State.LIVE
             if child.state is not state:
                 child.state = state
-                self._tell(packed(messages.Changed(node, state)))
+                self._tell(packed(messages.Changed(node, child.life, state)))
                 self._pass_on(node, self._scripted.get(node, {}).values())
         else:
+            life = self._children[node].life
             self._kill([node])
-            crashed = os.WIFEXITED(status) and os.WEXITSTATUS(status) != 0
-            self._tell(packed(messages.Changed(node, State.DEAD, crashed)))
+            self._tell(packed(messages.Changed(node, life, State.DEAD, cause_of_end(status))))
 
     def _pass_on(self, node: int, scripted: Iterable[Scripted]) -> None:
         """A node that is not running is told the latest counts when it runs again."""

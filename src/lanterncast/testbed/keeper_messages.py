@@ -1,12 +1,19 @@
-"""What the conductor tells a keeper, and what it hears back. A node is named by its index within its role."""
+"""What the conductor tells keepers and launchers, and what it hears back.
+
+A node is named by its index within its role. Each of its processes has a `life`, which the conductor gives
+out and never repeats within a run.
+"""
 
 from typing import Literal
 
 from msgspec import Struct
 
-from lanterncast.model.scenario import Disk
+from lanterncast.model.scenario import Cause, Disk
 from lanterncast.model.world import State
 from lanterncast.net.reporting import Note, Scripted
+
+LAUNCHER = "launcher"
+BEAT_S = 0.05
 
 
 class _Message(Struct, frozen=True, tag=True, array_like=True):
@@ -14,11 +21,12 @@ class _Message(Struct, frozen=True, tag=True, array_like=True):
 
 
 class Welcome(_Message, frozen=True):
-    """A keeper that has not seen this `run_id` starts all of its nodes afresh."""
+    """A keeper kills all nodes of any other run."""
 
     run_id: str
     mesh_fingerprint: str
-    drift_ppm: float
+    heard: int = 0
+    """How many of this keeper's notes and changes have arrived. It sends the rest again."""
 
 
 class Order(_Message, frozen=True):
@@ -26,32 +34,55 @@ class Order(_Message, frozen=True):
     nodes: tuple[int, ...]
     disk: Disk = "kept"
     life: int = 0
-    """Tells the processes of this restart from all earlier ones."""
 
 
 class SaveDisk(_Message, frozen=True):
     """Keep a copy of the disk, for a restart with an `old` one."""
 
 
-class Stop(_Message, frozen=True):
-    """Kill every node, pass on what they said, and exit."""
-
-
 class Roster(_Message, frozen=True):
     """The answer to `Welcome`."""
 
-    afresh: bool
-    states: dict[int, State]
+    processes: dict[int, tuple[int, State]]
+    """The life and state of each node that has one."""
     viewer_ports: dict[int, int]
+    told: int
+    """How many notes and changes this keeper has sent in this run."""
 
 
 class Changed(_Message, frozen=True):
     """Something other than an `Order` has stopped, continued or ended a node."""
 
     node: int
+    life: int
     state: State
-    crashed: bool = False
+    cause: Cause = "outside"
 
 
-ToKeeper = Welcome | Order | Scripted | SaveDisk | Stop
+class Beat(_Message, frozen=True):
+    """Launcher to conductor, every `BEAT_S`: this machine runs."""
+
+    roles: tuple[str, ...]
+    stopped: tuple[str, ...] = ()
+
+
+class Crashed(_Message, frozen=True):
+    """Launcher to conductor: this role's process has ended by its own fault, and will be started again."""
+
+    role: str
+
+
+class Replace(_Message, frozen=True):
+    """Conductor to launcher: this role's process hangs, so kill it and start another."""
+
+    role: str
+
+
+class Stop(_Message, frozen=True):
+    """Conductor to launcher: the run is over, so end every role."""
+
+
+ToKeeper = Welcome | Order | Scripted | SaveDisk
 FromKeeper = Roster | Changed | Note
+ToLauncher = Replace | Stop
+FromLauncher = Beat | Crashed

@@ -2,11 +2,14 @@
 
 import asyncio
 import socket
+from collections import Counter
 from collections.abc import Callable
+
+from msgspec.structs import replace
 
 from lanterncast.net.config import Cluster
 from lanterncast.net.transport import Channel
-from lanterncast.testbed.keeper_messages import FromKeeper, ToKeeper, Welcome
+from lanterncast.testbed.keeper_messages import FromKeeper, Roster, ToKeeper, Welcome
 from lanterncast.testbed.roles import Role, roles_of
 
 
@@ -20,6 +23,8 @@ class Keepers:
         self._roles = {str(role): role for role in roles_of(cluster) if role.kind != "shard"}
         self._on_message, self._on_lost = on_message, on_lost
         self._channels: dict[Role, Channel[FromKeeper]] = {}
+        self._processes: dict[Role, str] = {}
+        self._heard = Counter[Role]()
         self._welcome: Welcome | None = None
 
     @property
@@ -27,7 +32,7 @@ class Keepers:
         return [role for role in self._roles.values() if role not in self._channels]
 
     def welcome(self, welcome: Welcome) -> None:
-        """Lets every keeper, now and from now on, start its nodes."""
+        """Asks every keeper, now and from now on, for its roster."""
         self._welcome = welcome
         self.send_all(welcome)
 
@@ -39,23 +44,36 @@ class Keepers:
         for channel in self._channels.values():
             channel.send(message)
 
+    def hang_up(self, role: Role) -> None:
+        """A keeper that still runs will dial again."""
+        if channel := self._channels.pop(role, None):
+            channel.close()
+            if self._welcome:
+                self._on_lost(role)
+
     async def until_all_left(self) -> None:
         await asyncio.gather(*(channel.until_closed() for channel in self._channels.values()))
 
     async def admit(self, name: str, connection: socket.socket) -> None:
+        name, _, process = name.partition(" ")
         if name not in self._roles:
             connection.close()
             return
         role = self._roles[name]
-        channel = Channel[FromKeeper](FromKeeper, lambda message: self._on_message(role, message))
+
+        def hear(message: FromKeeper) -> None:
+            if self._channels.get(role) is channel:
+                self._heard[role] = message.told if isinstance(message, Roster) else self._heard[role] + 1
+                self._on_message(role, message)
+
+        channel = Channel[FromKeeper](FromKeeper, hear)
         await channel.open(connection)
-        if role in self._channels:
-            self._channels[role].close()
+        self.hang_up(role)
+        if self._processes.get(role) != process:
+            self._processes[role], self._heard[role] = process, 0
         self._channels[role] = channel
         if self._welcome:
-            channel.send(self._welcome)
+            channel.send(replace(self._welcome, heard=self._heard[role]))
         await channel.until_closed()
         if self._channels.get(role) is channel:
-            del self._channels[role]
-            if self._welcome:
-                self._on_lost(role)
+            self.hang_up(role)

@@ -1,44 +1,42 @@
 """Starting some or all of a cluster's roles on this machine, and leaving no process behind.
 
-Every process is forked, from this one or from a keeper, and dies with its parent. The forks come first,
-before this process has an event loop or threads of its own.
+Every process is forked, from this one or from a keeper, and dies with its parent.
 """
 
 import asyncio
+import dataclasses
 import logging
 import os
 import signal
-import socket
-import time
-from collections.abc import Callable, Coroutine, Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+import sys
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import closing, contextmanager
 from functools import partial
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
-import msgspec
+from msgspec.structs import replace
 
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.net.config import Cluster
-from lanterncast.net.processes import end_groups, fork, signal_group
-from lanterncast.net.reporting import Failed, read_notes
-from lanterncast.testbed.air_messages import Physics
+from lanterncast.net.processes import first_of
+from lanterncast.testbed.air_messages import RECORDER, Physics
+from lanterncast.testbed.folders import make_way_for_record
 from lanterncast.testbed.hub import run_hub
 from lanterncast.testbed.job import Job
 from lanterncast.testbed.machine import check_memory, claim_file_descriptors
 from lanterncast.testbed.roles import Role, run_keeper
+from lanterncast.testbed.supervisor import Main, Supervisor
 
-GRACE_S = 5
 EXPLAIN_AFTER_S = 5
-INTERRUPTS = (signal.SIGINT, signal.SIGTERM)
-
-Main = Callable[[], Coroutine[Any, Any, None]]
+HUB = "hub"
 
 log = logging.getLogger(__name__)
 
 
 class Ending(NamedTuple):
+    record: Path
     counted: bool
     """The run became ready, so there is a record worth auditing."""
     interrupted: bool
@@ -46,14 +44,15 @@ class Ending(NamedTuple):
 
 def conduct(cluster: Cluster, mesh: Mesh, roles: Sequence[Role], state_dir: Path, job: Job) -> Ending:
     """Runs the air's hub, its recorder and the conductor here, together with `roles`."""
-    with _forked(_mains(cluster, mesh, roles, state_dir, job)) as lines:
-        return asyncio.run(_conduct(cluster, mesh, job, lines))
+    job = dataclasses.replace(job, out=make_way_for_record(job.out))
+    with _forked(_mains(cluster, mesh, roles, state_dir, job)) as supervisor:
+        return asyncio.run(_conduct(replace(cluster, run_id=job.run_id), mesh, job, supervisor))
 
 
 def take_part(cluster: Cluster, mesh: Mesh, roles: Sequence[Role], state_dir: Path) -> None:
-    """Runs `roles` for an air that is elsewhere, until its run ends or this process is interrupted."""
-    with _forked(_mains(cluster, mesh, roles, state_dir, None)) as lines:
-        asyncio.run(_outlast(lines))
+    """Runs `roles` for an air that is elsewhere, until it ends a run or this process is interrupted."""
+    with _forked(_mains(cluster, mesh, roles, state_dir, None)) as supervisor:
+        asyncio.run(_outlast(cluster, supervisor))
 
 
 def _mains(
@@ -69,8 +68,8 @@ def _mains(
             yield str(role), partial(run_keeper, cluster, mesh, role, state_dir)
     if job:
         scenario = job.scenario
-        physics = Physics(mesh.fingerprint, scenario.seed, scenario.offset_ms, scenario.drift_ppm)
-        yield "hub", partial(run_hub, cluster, mesh, physics)
+        physics = Physics(job.run_id, mesh.fingerprint, scenario.seed, scenario.offset_ms, scenario.drift_ppm)
+        yield HUB, partial(run_hub, replace(cluster, run_id=job.run_id), mesh, physics)
 
         from lanterncast.model.record import check_unused
 
@@ -93,7 +92,7 @@ def _mains(
     if job:
         from lanterncast.testbed.recorder import run_recorder
 
-        yield "recorder", partial(run_recorder, cluster, mesh, job.out, job.cap_bytes)
+        yield RECORDER, partial(run_recorder, cluster, mesh, job.out, job.cap_bytes)
 
 
 @contextmanager
@@ -109,85 +108,59 @@ def _explaining_a_wait(line: str) -> Iterator[None]:
 
 
 @contextmanager
-def _forked(mains: Iterable[tuple[str, Main]]) -> Iterator[dict[str, socket.socket]]:
-    """Yields, for each process, a line that carries its last words and closes when it ends."""
-    # SIGINT too, since a script's background job begins deaf to it.
-    handlers = {number: signal.signal(number, signal.default_int_handler) for number in INTERRUPTS}
-    pids, lines = [], {}
+def _forked(mains: Iterable[tuple[str, Main]]) -> Iterator[Supervisor]:
+    handlers = {number: signal.signal(number, signal.default_int_handler) for number in _interrupts()}
     try:
-        for name, main in mains:
-            lines[name], theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
-            with theirs:
-                pids.append(fork(f"lc {name}", partial(_run, main), theirs))
-        yield lines
+        with closing(Supervisor()) as supervisor:
+            for name, main in mains:
+                supervisor.start(name, main, is_role=name not in (HUB, RECORDER))
+            yield supervisor
     finally:
-        _end(pids)
-        for line in lines.values():
-            line.close()
         for number, handler in handlers.items():
             signal.signal(number, handler)
 
 
-def _run(main: Main) -> None:
-    asyncio.run(main())
-
-
-def _end(pids: Sequence[int]) -> None:
-    """Asks first, so that each keeper sees its own nodes gone."""
-    for pid in pids:
-        signal_group(pid, signal.SIGTERM)
-        signal_group(pid, signal.SIGCONT)
-    deadline_s = time.monotonic() + GRACE_S
-    for pid in pids:
-        while (
-            not os.waitid(os.P_PID, pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)
-            and time.monotonic() < deadline_s
-        ):
-            time.sleep(0.01)
-    end_groups(pids)
-
-
-def _watch(lines: Mapping[str, socket.socket], on_end: Callable[[str, str | None], None]) -> None:
-    """Calls `on_end(name, reason)` once for each process that ends or gives up."""
-    loop = asyncio.get_running_loop()
-
-    def read(name: str) -> None:
-        notes, _ = read_notes(lines[name])
-        loop.remove_reader(lines[name])
-        on_end(name, msgspec.msgpack.decode(notes[0], type=Failed).reason if notes else None)
-
-    for name, line in lines.items():
-        loop.add_reader(line, read, name)
+def _interrupts() -> list[signal.Signals]:
+    """SIGINT even in a script's background job, which begins deaf to it, but not SIGHUP under `nohup`."""
+    hang_up = [] if signal.getsignal(signal.SIGHUP) is signal.SIG_IGN else [signal.SIGHUP]
+    return [signal.SIGINT, signal.SIGTERM, *hang_up]
 
 
 def _on_interrupt(handler: Callable[[], object]) -> None:
-    for number in INTERRUPTS:
-        asyncio.get_running_loop().add_signal_handler(number, handler)
+    terminals = [stream.fileno() for stream in (sys.stdout, sys.stderr) if stream.isatty()]
+
+    def interrupt() -> None:
+        for terminal in terminals:
+            if not os.isatty(terminal):  # It has been hung up, and a write to it would spoil the ending.
+                os.dup2(os.open(os.devnull, os.O_WRONLY), terminal)
+        handler()
+
+    for number in _interrupts():
+        asyncio.get_running_loop().add_signal_handler(number, interrupt)
 
 
-async def _conduct(cluster: Cluster, mesh: Mesh, job: Job, lines: Mapping[str, socket.socket]) -> Ending:
+async def _conduct(cluster: Cluster, mesh: Mesh, job: Job, supervisor: Supervisor) -> Ending:
     from lanterncast.testbed.conductor import Conductor
+
+    async def supervise() -> None:
+        await supervisor.run(cluster, conductor.live.fail, near=True)
+        await asyncio.Event().wait()
 
     conductor = Conductor(cluster, mesh, job)
     _on_interrupt(conductor.interrupt)
-    _watch(lines, lambda name, reason: conductor.live.fail(reason or f"the process of {name} has ended"))
-    await conductor.run()
-    return Ending(conductor.live.first_frame is not None, conductor.interrupted)
+    await first_of(conductor.run(), supervise())
+    return Ending(job.out, conductor.live.first_frame is not None, conductor.interrupted)
 
 
-async def _outlast(lines: Mapping[str, socket.socket]) -> None:
-    running, reasons, over = set(lines), [], asyncio.Event()
+async def _outlast(cluster: Cluster, supervisor: Supervisor) -> None:
+    reasons: list[str] = []
+    over = asyncio.Event()
 
-    def note_end(name: str, reason: str | None) -> None:
-        log.info("%s has ended", name)
-        running.remove(name)
-        if reason:
-            reasons.append(reason)
-        if reason or not running:
-            over.set()
+    def fail(reason: str) -> None:
+        reasons.append(reason)
+        over.set()
 
     _on_interrupt(over.set)
-    _watch(lines, note_end)
-    await over.wait()
+    await first_of(over.wait(), supervisor.run(cluster, fail, near=False))
     if reasons:
         raise UserError(reasons[0])

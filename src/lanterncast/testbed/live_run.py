@@ -2,17 +2,18 @@
 
 import asyncio
 import logging
-from collections import deque
-from collections.abc import Callable
-from typing import ParamSpec
+import socket
+from collections import Counter, deque
+from collections.abc import Callable, Mapping
 
-import msgspec
+from msgspec.structs import replace
 
+from lanterncast.controller.recovery import recovery_warning
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Plan
 from lanterncast.model.record import RecordWriter
-from lanterncast.model.scenario import Event
+from lanterncast.model.scenario import Cause, Event
 from lanterncast.model.world import Action, State
 from lanterncast.net.config import Cluster
 from lanterncast.net.reporting import Failed, Leading, Served, Watching
@@ -20,8 +21,9 @@ from lanterncast.net.ticks import Pictures
 from lanterncast.net.transport import Channel
 from lanterncast.testbed import air_messages as air
 from lanterncast.testbed.faults import Faults
-from lanterncast.testbed.keeper_messages import Changed, FromKeeper, Roster
+from lanterncast.testbed.keeper_messages import LAUNCHER, Changed, FromKeeper, Replace, Roster, Welcome
 from lanterncast.testbed.keepers import Keepers
+from lanterncast.testbed.launchers import Launchers
 from lanterncast.testbed.roles import Role
 from lanterncast.wire.cable import Commit
 
@@ -31,7 +33,6 @@ LAG_S = 0.5
 LATE_S = 0.05
 """How far it may run past an event that is due, or one whose processes have yet to be signalled."""
 
-P = ParamSpec("P")
 log = logging.getLogger(__name__)
 
 
@@ -39,14 +40,20 @@ class LiveRun:
     """It is also the `RunView` that the operator's page reads."""
 
     record: RecordWriter
-    """Set before any keeper is welcomed."""
+    """Set by `begin`."""
 
     def __init__(self, cluster: Cluster, mesh: Mesh) -> None:
-        self.hub = Channel[air.ToConductor](air.ToConductor, self._recording(self._hear_hub))
-        self.keepers = Keepers(cluster, self._recording(self._hear_keeper), self._lose_keeper)
+        self.hub = Channel[air.ToConductor](air.ToConductor, self._hear_hub)
+        self.keepers = Keepers(cluster, self._hear_keeper, self._lose)
         self.faults = Faults(
-            cluster, mesh, to_hub=self.hub.send, to_keeper=self.keepers.send, on_event=self._record_event
+            cluster,
+            mesh,
+            to_hub=self.hub.send,
+            to_keeper=self.keepers.send,
+            on_event=self._record_event,
+            later=self._later,
         )
+        self.launchers = Launchers(cluster, self._give_up_on, self._hear_of_crash)
         self.world = self.faults.world
         self.frame = 0
         self.first_frame: int | None = None
@@ -60,6 +67,8 @@ class LiveRun:
         """Set by each frame."""
         self.failure: str | None = None
         """Why the run cannot go on."""
+        self.unasked = Counter[Cause]()
+        """How many nodes have been killed or paused with nobody asking, by cause."""
         self.has_old_disks = False
         self.ending = self.halted = False
 
@@ -70,7 +79,31 @@ class LiveRun:
         self._terms: dict[int, int] = {}
         self._last_leader: int | None = None
         self._viewer_ports: dict[int, int] = {}
-        self._rostered: set[Role] = set()
+        self._shards: set[Role] = set()
+        self._whys: dict[Role, str] = {}
+        """Why the conductor has hung up on a role."""
+        self.rostered: set[Role] = set()
+        self._begun = False
+
+    @property
+    def absent(self) -> list[Role]:
+        shards = (Role("shard", number) for number in range(len(self._cluster.groups)))
+        return self.keepers.absent + [shard for shard in shards if shard not in self._shards]
+
+    @property
+    def out_of_reach(self) -> Mapping[str, str]:
+        """Each keeper or shard that is away, such as "shard:3", and why."""
+        return {str(role): why for role, why in self.faults.out_of_reach.items()}
+
+    async def admit(self, name: str, connection: socket.socket) -> None:
+        await (self.launchers.admit(connection) if name == LAUNCHER else self.keepers.admit(name, connection))
+
+    def begin(self, record: RecordWriter, welcome: Welcome) -> None:
+        """Has every keeper start its nodes, now or when it comes."""
+        self.record, self._begun = record, True
+        for role in self.absent:
+            self.faults.lose(role, "it has not come")
+        self.keepers.welcome(welcome)
 
     @property
     def real_time_factor(self) -> float | None:
@@ -86,7 +119,7 @@ class LiveRun:
         return max(working, key=self._terms.__getitem__, default=None)
 
     def viewer_address(self, relay: int) -> tuple[str, int] | None:
-        if relay not in self.faults.attached or relay not in self._viewer_ports:
+        if not self.faults.relays[relay].attached or relay not in self._viewer_ports:
             return None
         return self._cluster.groups[self._cluster.group_of(relay)].viewer_host, self._viewer_ports[relay]
 
@@ -105,6 +138,8 @@ class LiveRun:
     def resolve(self, event: Event) -> Action:
         running = [plan for plan in self.commits if plan.epoch <= self.running_epoch] or self.commits
         leader = self._last_leader if self.leader is None else self.leader
+        if event.do == "kill":
+            self.faults.keep_dead(self.world.resolve(replace(event, do="restart"), None, leader))
         return self.world.resolve(event, running[-1] if running else None, leader)
 
     async def perform(self, event: Event) -> Action:
@@ -112,30 +147,24 @@ class LiveRun:
             raise UserError("the run is not counting")
         if event.disk == "old" and not self.has_old_disks:
             raise UserError("old disks are kept only for a scenario that uses them")
-        action = self.resolve(msgspec.structs.replace(event, at=self.faults.at))
-        await self.faults.carry_out([action]).wait()
+        asked = self.resolve(replace(event, at=self.faults.at))
+        [action], in_force = self.faults.carry_out([asked])
+        await in_force.wait()
+        if action != asked and not (action.relays or action.controllers or action.head_end):
+            away = ", ".join(f"{role} ({why})" for role, why in self.out_of_reach.items())
+            raise UserError(f"cannot {asked.in_words(self._mesh)} now; out of reach: {away or 'its process'}")
         return action
 
     def hear_commit(self, commit: Commit) -> None:
         """A stored plan for another mesh is no part of this run."""
         if commit.mesh_fingerprint == self._mesh.fingerprint:
+            if not self.commits and (warning := recovery_warning(self._mesh, commit.plan)):
+                log.warning("%s", warning)
             self.commits.append(commit.plan)
-            if commit.ashore:
+            if commit.district:
                 self.lifeboats.append(commit.plan.epoch)
             self.record.commit(self.frame, commit.plan)
             log.debug("frame %d: epoch %d is committed", self.frame, commit.plan.epoch)
-
-    def _recording(self, hear: Callable[P, None]) -> Callable[P, None]:
-        """A record that cannot be written ends the run."""
-
-        def guarded(*args: P.args, **kwargs: P.kwargs) -> None:
-            try:
-                hear(*args, **kwargs)
-            except OSError as error:
-                self.failure = f"cannot write the record: {error.strerror or error}"
-                self.changed.set()
-
-        return guarded
 
     def _hear_hub(self, message: air.ToConductor) -> None:
         match message:
@@ -145,11 +174,22 @@ class LiveRun:
                 self.record.pictures.add(rows)
             case air.Halt():
                 self.halted = True
-            case air.RadioNews() if not self.ending:
-                self.faults.hear_radios(message)
-            case air.HeadEndNews(stalled) if not self.ending and self.world.head_end is not State.DEAD:
-                state, why = (State.PAUSED, "no answer to the air") if stalled else (State.LIVE, "back again")
-                self.faults.found(Role("head-end"), [0], state, why)
+            case _ if self.ending:
+                pass
+            case air.RadioNews():
+                self.faults.hear_radio(message)
+            case air.FollowerNews():
+                self.faults.hear_follower(message)
+            case air.ShardNews(number, "joined"):
+                self._shards.add(Role("shard", number))
+                self._whys.pop(Role("shard", number), None)
+                self.faults.regain(Role("shard", number))
+            case air.ShardNews(number, "left"):
+                self._lose(Role("shard", number))
+            case air.ShardNews(number, "stalled"):
+                self._whys[Role("shard", number)] = "no answer to the air"
+                self._lose(Role("shard", number), "stall")
+                self.launchers.send_all(Replace(str(Role("shard", number))))
         self.changed.set()
 
     def _begin_frame(self, began: air.Began) -> None:
@@ -166,8 +206,10 @@ class LiveRun:
             self._paces.popleft()
         self._allow_frames()
 
-    def _record_event(self, frame: int, action: Action) -> None:
-        self.record.event(frame, action)
+    def _record_event(self, frame: int, action: Action, cause: Cause | None) -> None:
+        self.record.event(frame, action, cause)
+        if cause and action.do in ("kill", "pause"):
+            self.unasked[cause] += len(action.relays) + len(action.controllers) + action.head_end
         if action.do == "kill":
             for controller in action.controllers:
                 self._terms.pop(controller, None)
@@ -183,7 +225,7 @@ class LiveRun:
             del self.watching[access_point]
 
     def _hear_keeper(self, role: Role, message: FromKeeper) -> None:
-        nodes = role.nodes(self._cluster, self._mesh)
+        nodes = self.faults.kept[role]
         match message:
             case Served(relay, changes) if changes and role.kind == "relays" and relay in nodes:
                 self.record.served.add([(frame, relay, layers) for frame, layers in changes])
@@ -198,11 +240,11 @@ class LiveRun:
                     log.debug("frame %d: controller %d leads in term %d", self.frame, controller, term)
             case Failed(reason):
                 self.fail(reason)
-            case Changed(node, state, crashed) if node in nodes and not self.ending:
-                if crashed:
+            case Changed(state=state, cause=cause) if not self.ending:
+                if state is State.DEAD and cause == "crash" and self.first_frame is None:
                     self.fail(f"a process of {role} has crashed")
-                self.faults.found(role, [node], state, "it crashed" if crashed else "signalled from outside")
-            case Roster():
+                self.faults.hear_keeper(role, message)
+            case Roster() if not self.ending:
                 self._take_roster(role, message)
 
     def fail(self, reason: str) -> None:
@@ -214,20 +256,31 @@ class LiveRun:
             log.error("%s", reason)
 
     def _take_roster(self, role: Role, roster: Roster) -> None:
-        nodes = role.nodes(self._cluster, self._mesh)
         self._viewer_ports.update(roster.viewer_ports)
-        self.faults.out_of_reach.discard(role)
-        if roster.afresh and role in self._rostered:
-            self.faults.found(role, nodes, State.DEAD, f"{role} has been started again")
-        self._rostered.add(role)
-        for state in State:
-            found = [node for node in nodes if roster.states.get(node) is state]
-            self.faults.found(role, found, state, f"{role} is back")
-        for point in self.world.viewers:
-            keeper, scripted = self.faults.scripted(point)
+        self._whys.pop(role, None)
+        self.rostered.add(role)
+        for point, counts in self.world.viewers.items():
+            keeper, scripted = self.faults.scripted(point, counts)
             if keeper == role:
                 self.keepers.send(role, scripted)
+        self.faults.take_roster(role, roster)
 
-    def _lose_keeper(self, role: Role) -> None:
-        if not self.ending:
-            self.faults.lose_keeper(role)
+    def _give_up_on(self, role: Role, why: str) -> None:
+        self._whys[role] = why
+        if role.kind == "shard":
+            self.hub.send(air.Leave(role.number))
+        else:
+            self.keepers.hang_up(role)
+
+    def _hear_of_crash(self, role: Role) -> None:
+        if self.first_frame is None:
+            self.fail(f"the process of {role} has crashed")
+        self.faults.blame_crash(role)
+
+    def _lose(self, role: Role, cause: Cause = "outside") -> None:
+        self._shards.discard(role)
+        if self._begun and not self.ending:
+            self.faults.lose(role, self._whys.get(role, "its connection has closed"), cause)
+
+    def _later(self, seconds: float, call: Callable[[], None]) -> None:
+        asyncio.get_running_loop().call_later(seconds, lambda: None if self.ending else call())

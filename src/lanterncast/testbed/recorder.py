@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from lanterncast.model.mesh import Mesh
-from lanterncast.model.tables import TableWriter
+from lanterncast.model.record import AirWriter
 from lanterncast.net.config import Cluster
 from lanterncast.testbed.air_messages import RECORDER, Recorded
 from lanterncast.testbed.replica import Replica
@@ -16,34 +16,33 @@ async def run_recorder(cluster: Cluster, mesh: Mesh, directory: Path, cap_bytes:
     try:
         await recorder.follow(cluster, RECORDER, cluster.hub.host)
     finally:
-        recorder.close_tables()
+        recorder.close_record()
 
 
 class _Recorder(Replica):
     def __init__(self, mesh: Mesh, directory: Path, cap_bytes: int | None) -> None:
         super().__init__(mesh, owned=[])
         self._directory, self._cap_bytes = directory, cap_bytes
-        self._tables: list[TableWriter] = []
+        self._writer: AirWriter | None = None
         """Opened at the first frame, by when the conductor has claimed the directory."""
         self._epoch = 0
 
     def played(self) -> None:
-        if not self._tables:
-            self._tables = [
-                TableWriter(self._directory, "sent", "air", self._cap_bytes),
-                TableWriter(self._directory, "lost", "air"),
-            ]
+        if self._writer is None:
+            self._writer = AirWriter(self._directory, self.air.frame - 1, self._cap_bytes)
         sent = self.air.sent()
-        self._tables[0].add(sent)
-        self._tables[1].add(self.air.lost())
+        self._writer.sent.add(sent)
+        self._writer.lost.add(self.air.lost())
+        self._writer.reached(self.air.frame)
         if self.air.frame % REPORT_EVERY_FRAMES == 0:
             self._epoch = int(sent["epoch"].max(initial=self._epoch))
             self.hub.send(Recorded(self.air.frame, self._epoch, int(self.air.collisions)))
 
     def halt(self) -> None:
-        self.close_tables()
+        self.close_record()
         super().halt()
 
-    def close_tables(self) -> None:
-        while self._tables:
-            self._tables.pop().close()
+    def close_record(self) -> None:
+        writer, self._writer = self._writer, None
+        if writer:
+            writer.close()

@@ -1,6 +1,6 @@
 """One copy of the air, kept in step by the hub. Shards and the recorder are built on it."""
 
-import asyncio
+import zlib
 from collections.abc import Sequence
 
 from lanterncast.model.errors import UserError
@@ -23,22 +23,27 @@ def warm_up(mesh: Mesh) -> None:
 
 class Replica:
     air: Air
-    """Exists from `started` on."""
+    """Exists from `made` on."""
 
     def __init__(self, mesh: Mesh, owned: Sequence[int]) -> None:
         self._mesh, self._owned = mesh, owned
         self.hub = Channel[messages.ToReplica](messages.ToReplica, self._hear)
-        self.started = asyncio.Event()
         self._mismatched = False
 
     async def follow(self, cluster: Cluster, name: str, host: str) -> None:
-        """Returns when the hub ends the run or goes away."""
-        await self.hub.open(await dial(cluster.hub, cluster.secret, name, near=host == cluster.hub.host))
+        """Returns when the hub ends the run, hangs up or goes away."""
+        connection = await dial(cluster.hub, cluster.secret, name, near=host == cluster.hub.host)
+        self.hub = Channel[messages.ToReplica](messages.ToReplica, self._hear)
+        await self.hub.open(connection)
         await self.hub.until_closed()
         if self._mismatched:
             raise UserError(f"{name}: this machine's mesh is not the one that the air runs")
-        if not self.started.is_set():
-            raise UserError(f"{name}: refused by the air; a shard can join only once, before frame 0")
+
+    def made(self, run_id: str) -> None:
+        """The air is new, as it was before frame 0."""
+
+    def restored(self) -> None:
+        """The air has been brought to where the others are."""
 
     def played(self) -> None:
         """The air has just played a frame."""
@@ -47,7 +52,7 @@ class Replica:
         """A radio, here or elsewhere, has been switched."""
 
     def gather(self) -> None:
-        """The air is ready for the orders of its next frame."""
+        """The air is ready to wake its relays."""
 
     def excuse(self, relays: Sequence[int]) -> None:
         """These relays will not answer."""
@@ -68,7 +73,12 @@ class Replica:
                 self.excuse(message.relays)
             case messages.Halt():
                 self.halt()
-            case messages.Physics(fingerprint, seed, offset_ms, drift_ppm):
+            case messages.AskSnapshot():
+                self.hub.send(messages.Snapshot(zlib.compress(self.air.snapshot(), 1)))
+            case messages.Snapshot():
+                self.air.restore(zlib.decompress(message.air))
+                self.restored()
+            case messages.Physics(run_id, fingerprint, seed, offset_ms, drift_ppm):
                 self._mismatched = fingerprint != self._mesh.fingerprint
                 if self._mismatched:
                     self.hub.close()
@@ -76,7 +86,7 @@ class Replica:
                 self.air = Air(
                     self._mesh, seed=seed, offset_ms=offset_ms, drift_ppm=drift_ppm, owned=self._owned
                 )
-                self.started.set()
+                self.made(run_id)
 
     def _apply(self, command: messages.Command) -> None:
         match command:

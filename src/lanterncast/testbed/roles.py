@@ -4,13 +4,12 @@ Each role imports only what it needs, once it has been forked: what the relays' 
 into every relay.
 """
 
-import asyncio
 import dataclasses
 import fcntl
 import math
 import shutil
 import socket
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Literal, NamedTuple, get_args
 
@@ -21,6 +20,7 @@ from lanterncast.model.mesh import Mesh
 from lanterncast.model.scenario import Disk
 from lanterncast.net.config import Address, Cluster
 from lanterncast.net.connections import bind
+from lanterncast.net.processes import run_loop
 from lanterncast.testbed.keeper import Keeper
 from lanterncast.testbed.keeper_messages import Welcome
 from lanterncast.testbed.machine import usable_cores
@@ -45,7 +45,7 @@ class Role(NamedTuple):
         group = cluster.groups[self.number]
         return group.shard.host if self.kind == "shard" else group.host
 
-    def nodes(self, cluster: Cluster, mesh: Mesh) -> range:
+    def nodes(self, cluster: Cluster, mesh: Mesh) -> Sequence[int]:
         if self.kind in ("shard", "relays"):
             return cluster.relays_of(self.number, len(mesh.relays))
         return range(self.number, self.number + 1)
@@ -115,7 +115,7 @@ class _HeadEndKeeper(Keeper):
         return "head-end"
 
     def main(self, node: int, life: int, welcome: Welcome, line: socket.socket) -> None:
-        asyncio.run(self._run_head_end(self.cluster, self.mesh))
+        run_loop(self._run_head_end(self.cluster, self.mesh))
 
 
 class _ControllerKeeper(Keeper):
@@ -140,7 +140,7 @@ class _ControllerKeeper(Keeper):
         return f"controller {node}"
 
     def main(self, node: int, life: int, welcome: Welcome, line: socket.socket) -> None:
-        asyncio.run(self._run_controller(self.cluster, self.mesh, node, self._disk, self._watermark))
+        run_loop(self._run_controller(self.cluster, self.mesh, node, self._disk, self._watermark))
 
     def save_disk(self) -> None:
         shutil.rmtree(self._old_disk, ignore_errors=True)

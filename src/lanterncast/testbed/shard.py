@@ -1,145 +1,164 @@
 """A shard of the air: a replica that hands one group of relays their inboxes, and collects their orders.
 
-Each inbox is answered by one order, so an order counts only if it answers the last inbox sent. The frame
-waits for a relay that is merely slow, but not for one that is known to be stopped, nor past `STALL_S`.
+Each inbox is answered by one order, so an order counts only if it answers the last inbox sent. The shard
+plays the next frame while its relays think. It waits for a relay that is merely slow, but not for one that
+is known to be stopped, nor past `STALL_S`.
 
-Dozing relays are woken a frame early, just after the batch has gone, so that they work while the hub and
-the physics would leave most cores idle, and the next frame finds their orders ready.
+Its relays stay attached while it is out of touch with the hub. When it has joined again it names them all,
+and the conductor switches their radios on.
 """
 
 import asyncio
 import select
 import socket
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
+from typing import Literal
+
+from msgspec.structs import replace
 
 from lanterncast.model.mesh import Mesh
 from lanterncast.net.config import Cluster
-from lanterncast.net.connections import listen, serve
+from lanterncast.net.connections import REDIAL_S, listen, serve
 from lanterncast.net.processes import first_of
 from lanterncast.net.transport import Deframer, framed
-from lanterncast.testbed.air_messages import Batch, RadioNews, Switch
+from lanterncast.testbed.air_messages import AskSnapshot, Batch, RadioNews, Switch
 from lanterncast.testbed.replica import Replica
 
 STALL_S = 2
 MAX_ORDER_BYTES = 4 << 20
 
 _WATCH_STEP_S = 0.25
-_BLOCK_S = 0.003
-"""How long the event loop may be kept waiting for one more answer."""
 
 
 async def run_shard(cluster: Cluster, mesh: Mesh, group: int) -> None:
+    """Serves one run after another, until it is ended."""
     address = cluster.groups[group].shard
-    shard = Shard(mesh, cluster.relays_of(group, len(mesh.relays)))
+    shard = Shard(cluster, mesh, cluster.relays_of(group, len(mesh.relays)))
 
-    async def serve_relays() -> None:
-        await shard.started.wait()
-        await serve(listen(address), cluster.secret, shard.attach)
+    async def stay_in_step() -> None:
+        while True:
+            await shard.follow(cluster, f"shard {group}", address.host)
+            shard.fall_out()
+            await asyncio.sleep(REDIAL_S)
 
-    await first_of(shard.follow(cluster, f"shard {group}", address.host), serve_relays(), shard.watch())
+    await first_of(stay_in_step(), serve(listen(address), cluster.secret, shard.attach), shard.watch())
 
 
 class _Radio:
     """The connection to one relay's process."""
 
-    __slots__ = ("connection", "deframer", "owed", "relay", "stalled", "unsent")
+    __slots__ = ("connection", "deframer", "life", "on", "owed", "relay", "stalled", "unsent")
 
-    def __init__(self, relay: int, connection: socket.socket) -> None:
-        self.relay, self.connection = relay, connection
+    def __init__(self, relay: int, life: int, connection: socket.socket) -> None:
+        self.relay, self.life, self.connection = relay, life, connection
         self.deframer = Deframer(MAX_ORDER_BYTES)
         self.unsent = b""
         self.owed = 0
-        self.stalled = False
+        self.on = self.stalled = False
 
 
 class Shard(Replica):
-    def __init__(self, mesh: Mesh, relays: range) -> None:
+    def __init__(self, cluster: Cluster, mesh: Mesh, relays: Sequence[int]) -> None:
         super().__init__(mesh, relays)
+        self._cluster = cluster
         self._names = {f"relay {relay}": relay for relay in relays}
-        self._arriving: dict[int, socket.socket] = {}
-        """Attached, and waiting for the frame in which their radio boots."""
         self._radios: dict[int, _Radio] = {}
         self._by_fd: dict[int, _Radio] = {}
         self._poller = select.epoll()
-        self._gathering = False
+        self._in_step = False
+        self._asked_frame: int | None = None
+        """The frame for which the relays have been asked, until its batch has gone."""
+        self._must_wake = False
         self._awaited: set[int] = set()
         self._orders: dict[int, bytes] = {}
+        asyncio.get_running_loop().add_reader(self._poller.fileno(), self._take_answers)
 
     async def attach(self, name: str, connection: socket.socket) -> None:
-        name, _, life = name.rpartition(" ")
-        if name not in self._names or not life.isdecimal():
+        name, _, life = (self._cluster.name_in_run(name) or "").rpartition(" ")
+        relay = self._names.get(name)
+        before = None if relay is None else self._radios.get(relay)
+        if relay is None or not life.isdecimal() or (before and before.life > int(life)):
             connection.close()
             return
-        relay = self._names[name]
-        if relay in self._arriving:
-            self._arriving[relay].close()
-        if relay in self._radios:
-            self._detach(self._radios[relay])
-            self._answer_if_complete()
-        self._arriving[relay] = connection
-        self.hub.send(RadioNews((relay,), "attached", int(life)))
+        if before:
+            self._detach(before)
+        radio = self._radios[relay] = self._by_fd[connection.fileno()] = _Radio(relay, int(life), connection)
+        self._poller.register(connection, select.EPOLLIN)
+        self._tell(radio, "attached")
+        self._move_on()
 
     async def watch(self) -> None:
         """Gives up on relays once none has answered for `STALL_S`."""
-        await self.started.wait()
-        progress, idle_s = (0, 0), 0.0
+        progress, idle_s = None, 0.0
         while True:
             await asyncio.sleep(_WATCH_STEP_S)
-            before, progress = progress, (self.air.frame, len(self._awaited))
-            idle_s = idle_s + _WATCH_STEP_S if progress == before and self._gathering else 0
+            before, progress = progress, (self._asked_frame, len(self._awaited))
+            idle_s = idle_s + _WATCH_STEP_S if progress == before and self._awaited else 0
             if idle_s >= STALL_S:
-                stalled = tuple(self._awaited)
-                for relay in stalled:
+                for relay in self._awaited:
                     self._radios[relay].stalled = True
-                self.hub.send(RadioNews(stalled, "stalled"))
-                self.excuse(stalled)
+                    self._tell(self._radios[relay], "stalled")
+                self.excuse(tuple(self._awaited))
+
+    def made(self, run_id: str) -> None:
+        if run_id != self._cluster.run_id:
+            self._cluster = replace(self._cluster, run_id=run_id)
+            for radio in list(self._radios.values()):
+                self._detach(radio)
+        self.hub.send(AskSnapshot())
+
+    def restored(self) -> None:
+        self._in_step = True
+        self.hub.send(Batch(self.air.frame, b""))
+        for radio in self._radios.values():
+            self._tell(radio, "attached")
+
+    def fall_out(self) -> None:
+        self._in_step, self._asked_frame, self._must_wake = False, None, False
+        self._awaited.clear()
+        self._orders.clear()
+        for radio in self._radios.values():
+            radio.on = radio.stalled = False
 
     def switched(self, switch: Switch) -> None:
-        relay = switch.relay
-        self._awaited.discard(relay)
-        self._orders.pop(relay, None)
-        if switch.do == "boot" and relay in self._arriving:
-            radio = self._radios[relay] = _Radio(relay, self._arriving.pop(relay))
-            self._by_fd[radio.connection.fileno()] = radio
-            self._poller.register(radio.connection, select.EPOLLIN)
-        elif switch.do == "resume" and relay in self._radios:
-            self._radios[relay].stalled = False
+        self._awaited.discard(switch.relay)
+        self._orders.pop(switch.relay, None)
+        if radio := self._radios.get(switch.relay):
+            radio.on = switch.do != "silence" and switch.life == radio.life
 
     def gather(self) -> None:
-        self._gathering = True
-        self._poll(0)
-        while self._awaited and self._poll(_BLOCK_S):
-            pass
-        if self._awaited:
-            asyncio.get_running_loop().add_reader(self._poller.fileno(), self._take_stragglers)
-        self._answer_if_complete()
+        self._must_wake = True
+        self._move_on()
 
     def excuse(self, relays: Sequence[int]) -> None:
-        self._awaited.difference_update(relays)
-        self._answer_if_complete()
+        for relay in self._radios.keys() & relays:
+            self._radios[relay].on = False
+            self._awaited.discard(relay)
+        self._move_on()
 
-    def _hand_out(self, inboxes: Iterable[tuple[int, memoryview]]) -> None:
-        for relay, inbox in inboxes:
-            if radio := self._radios.get(relay):
-                radio.owed += 1
-                if not radio.stalled:
+    def _move_on(self) -> None:
+        """Sends the batch once it is whole, and then wakes the relays if a frame has been played since."""
+        while not self._awaited:
+            if self._asked_frame is not None:
+                self.hub.send(Batch(self._asked_frame, self.air.compact(list(self._orders.items()))))
+                self._asked_frame = None
+                self._orders.clear()
+            if not self._must_wake:
+                return
+            self._asked_frame, self._must_wake = self.air.frame + 1, False
+            for relay, inbox in self.air.wakes():
+                if (radio := self._radios.get(relay)) and radio.on:
+                    radio.owed += 1
                     self._awaited.add(relay)
-                self._send(radio, framed(inbox))
+                    self._send(radio, framed(inbox))
 
-    def _take_stragglers(self) -> None:
-        self._poll(0)
-        self._answer_if_complete()
-
-    def _poll(self, seconds: float) -> bool:
-        """Says whether any radio was ready."""
-        ready = self._poller.poll(seconds, len(self._names))
-        for fd, events in ready:
-            radio = self._by_fd[fd]
+    def _take_answers(self) -> None:
+        for fd, events in self._poller.poll(0, len(self._names)):
             if events == select.EPOLLOUT:
-                self._send(radio, b"")
+                self._send(self._by_fd[fd], b"")
             else:
-                self._receive(radio)
-        return bool(ready)
+                self._receive(self._by_fd[fd])
+        self._move_on()
 
     def _send(self, radio: _Radio, data: bytes) -> None:
         was_blocked = bool(radio.unsent)
@@ -168,19 +187,15 @@ class Shard(Replica):
             self._orders[radio.relay] = orders[-1]
         elif radio.stalled:
             radio.stalled = False
-            self.hub.send(RadioNews((radio.relay,), "answering"))
+            self._tell(radio, "answering")
 
     def _detach(self, radio: _Radio) -> None:
         self._poller.unregister(radio.connection)
         del self._radios[radio.relay], self._by_fd[radio.connection.fileno()]
         radio.connection.close()
         self._awaited.discard(radio.relay)
-        self.hub.send(RadioNews((radio.relay,), "detached"))
+        self._tell(radio, "detached")
 
-    def _answer_if_complete(self) -> None:
-        if self._gathering and not self._awaited:
-            self._gathering = False
-            asyncio.get_running_loop().remove_reader(self._poller.fileno())
-            self.hub.send(Batch(self.air.frame, self.air.compact(list(self._orders.items()))))
-            self._orders.clear()
-            self._hand_out(self.air.wakes())
+    def _tell(self, radio: _Radio, news: Literal["attached", "detached", "stalled", "answering"]) -> None:
+        if self._in_step:
+            self.hub.send(RadioNews(radio.relay, radio.life, news))

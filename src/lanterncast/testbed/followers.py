@@ -1,0 +1,104 @@
+"""The hub's lines to those who only follow air time: the head-end and the controllers.
+
+The air waits for a live head-end, so a slow encoder starves nobody. It waits for no controller, since a slow
+one is a fault that the protocol must bear.
+"""
+
+import asyncio
+import socket
+from collections.abc import Callable, Collection
+from dataclasses import dataclass
+
+from lanterncast.net.cables import HEAD_END
+from lanterncast.net.ticks import Pictures, Tick
+from lanterncast.net.transport import Channel, packed
+from lanterncast.testbed.air_messages import FollowerNews
+
+HEAD_END_LAG_FRAMES = 3
+STALL_S = 6
+MAX_UNSENT_TICK_BYTES = 4096
+
+_WATCH_STEP_S = 0.25
+
+
+@dataclass
+class _Follower:
+    channel: Channel[int | Pictures]
+    done_frame: int | None = None
+    """None unless the air may wait for it."""
+    owes_answer: bool = False
+    silent_s: float = 0
+    stalled: bool = False
+
+
+class Followers:
+    def __init__(self, to_conductor: Callable[[object], None], on_change: Callable[[], None]) -> None:
+        self.isolated: tuple[int, ...] = ()
+        self._to_conductor, self._on_change = to_conductor, on_change
+        self._followers: dict[str, _Follower] = {}
+        self._resting: set[str] = set()
+        self._frame = 0
+
+    @property
+    def may_start(self) -> bool:
+        return HEAD_END in self._resting or self._head_end_frame is not None
+
+    def keep_up_with(self, frame: int) -> bool:
+        done = self._head_end_frame
+        return done is None or frame - done < HEAD_END_LAG_FRAMES
+
+    def rest(self, names: Collection[str], *, and_no_others: bool) -> None:
+        """Nothing is expected of these."""
+        self._resting = set(names) if and_no_others else self._resting.union(names)
+        for name in self._followers.keys() & names:
+            follower = self._followers[name]
+            follower.done_frame, follower.owes_answer, follower.silent_s = None, False, 0
+
+    def tick(self, frame: int) -> None:
+        self._frame, tick = frame, packed(Tick(frame, self.isolated))
+        for name, follower in self._followers.items():
+            resting = name in self._resting
+            follower.owes_answer = not resting
+            left_out = resting and name == HEAD_END and not follower.stalled
+            if not left_out and follower.channel.unsent_bytes < MAX_UNSENT_TICK_BYTES:
+                follower.channel.send_packed(tick)
+
+    async def watch(self) -> None:
+        """Counts short steps, so that time for which the hub itself was stopped counts against nobody."""
+        while True:
+            await asyncio.sleep(_WATCH_STEP_S)
+            for name, follower in self._followers.items():
+                if follower.done_frame is None:
+                    continue
+                follower.silent_s += _WATCH_STEP_S * follower.owes_answer
+                if follower.silent_s >= STALL_S:
+                    follower.done_frame, follower.stalled = None, True
+                    self._to_conductor(FollowerNews(name, stalled=True))
+                    self._on_change()
+
+    async def serve(self, name: str, connection: socket.socket) -> None:
+        follower = _Follower(Channel(int | Pictures, lambda message: self._hear(name, follower, message)))
+        await follower.channel.open(connection)
+        if name in self._followers:
+            self._followers[name].channel.close()
+        self._followers[name] = follower
+        await follower.channel.until_closed()
+        if self._followers.get(name) is follower:
+            del self._followers[name]
+
+    @property
+    def _head_end_frame(self) -> int | None:
+        return self._followers[HEAD_END].done_frame if HEAD_END in self._followers else None
+
+    def _hear(self, name: str, follower: _Follower, message: int | Pictures) -> None:
+        if isinstance(message, Pictures):
+            if name == HEAD_END:
+                self._to_conductor(message)
+            return
+        if follower.stalled:
+            follower.stalled = False
+            self._to_conductor(FollowerNews(name, stalled=False))
+        follower.done_frame = None if name in self._resting else message
+        follower.owes_answer, follower.silent_s = message < self._frame, 0
+        if name == HEAD_END:
+            self._on_change()

@@ -1,0 +1,79 @@
+"""What the conductor knows of one node. Its state on record follows from these facts alone."""
+
+from collections.abc import Container, Iterable, Iterator
+from dataclasses import dataclass, field
+
+from lanterncast.model.scenario import Cause, Verb
+from lanterncast.model.world import Action, State, World
+from lanterncast.net.cables import HEAD_END
+from lanterncast.testbed.air_messages import Switch
+from lanterncast.testbed.restarts import BackOff
+from lanterncast.testbed.roles import Role
+
+
+@dataclass(eq=False)
+class Node:
+    keeper: Role
+    number: int
+    process: State = State.LIVE
+    life: int = 0
+    killed: bool = False
+    """By a scenario or the operator, so it stays dead."""
+    stalled: bool = False
+    cause: Cause = "outside"
+    """Of its last failure, and so of its recovery."""
+    back_off: BackOff = field(default_factory=BackOff)
+
+    attached: bool = False
+    """A relay's present process has reached its shard."""
+    _booted_life: int | None = None
+    _radio_on: bool = False
+
+    @property
+    def is_relay(self) -> bool:
+        return self.keeper.kind == "relays"
+
+    @property
+    def follower_name(self) -> str:
+        """What the hub calls the head-end or a controller."""
+        return HEAD_END if self.keeper.kind == "head-end" else f"controller {self.number}"
+
+    def state(self, out_of_reach: Container[Role]) -> State:
+        shard_is_away = self.is_relay and Role("shard", self.keeper.number) in out_of_reach
+        held_up = self.stalled or shard_is_away or self.keeper in out_of_reach
+        return State.PAUSED if held_up and self.process is State.LIVE else self.process
+
+    def state_on_record(self, world: World) -> State:
+        if self.keeper.kind == "head-end":
+            return world.head_end
+        return world.relays[self.number] if self.is_relay else world.controllers[self.number]
+
+    def begin_life(self, life: int) -> None:
+        self.process, self.life, self.stalled, self.attached = State.LIVE, life, False, False
+
+    def end_life(self) -> None:
+        self.process, self.stalled, self.attached = State.DEAD, False, False
+
+    def switch_radio(self, world: World) -> Iterator[Switch]:
+        """A radio is on exactly while its relay is live on record and attached. Each life boots it once."""
+        wanted = self.attached and self.state_on_record(world) is State.LIVE
+        if wanted != self._radio_on:
+            self._radio_on = wanted
+            if not wanted:
+                yield Switch(self.number, "silence")
+            else:
+                yield Switch(self.number, "resume" if self._booted_life == self.life else "boot", self.life)
+                self._booted_life = self.life
+
+
+def action_on(nodes: Iterable[Node], verb: Verb, at: float) -> Action:
+    numbers: dict[str, list[int]] = {"relays": [], "controller": [], "head-end": []}
+    for node in nodes:
+        numbers[node.keeper.kind].append(node.number)
+    return Action(
+        verb,
+        at,
+        relays=tuple(numbers["relays"]),
+        controllers=tuple(numbers["controller"]),
+        head_end=bool(numbers["head-end"]),
+    )

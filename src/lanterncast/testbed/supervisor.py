@@ -1,0 +1,144 @@
+"""The launcher's children: it starts a role again when it ends unasked, and speaks for this machine."""
+
+import asyncio
+import logging
+import os
+import signal
+import socket
+import time
+from collections.abc import Callable, Collection, Coroutine
+from dataclasses import dataclass, field
+from typing import Any
+
+import msgspec
+import psutil
+
+from lanterncast.net.config import Cluster
+from lanterncast.net.connections import dial
+from lanterncast.net.processes import adopt_orphans, end_groups, first_of, fork, run_loop, signal_group
+from lanterncast.net.reporting import Failed, read_notes
+from lanterncast.net.transport import Channel
+from lanterncast.testbed import keeper_messages as messages
+from lanterncast.testbed.restarts import BackOff, cause_of_end, when
+
+GRACE_S = 5
+
+Main = Callable[[], Coroutine[Any, Any, None]]
+
+log = logging.getLogger(__name__)
+
+
+@dataclass(eq=False)
+class _Part:
+    name: str
+    main: Main
+    is_role: bool
+    """The hub and the recorder are not, and the run cannot go on without them."""
+    starts: int = 0
+    stopped: bool = False
+    back_off: BackOff = field(default_factory=BackOff)
+
+
+class Supervisor:
+    def __init__(self) -> None:
+        self._running: dict[int, tuple[_Part, socket.socket]] = {}
+        """By process id, with the line that carries its last words."""
+        self._parts: list[_Part] = []
+        self._strangers = {child.pid for child in psutil.Process().children()}
+        self._conductor = Channel[messages.ToLauncher](messages.ToLauncher, self._obey)
+        self._over = False
+        self._on_failure: Callable[[str], None] = lambda reason: None
+
+    def start(self, name: str, main: Main, *, is_role: bool) -> None:
+        self._parts.append(_Part(name, main, is_role))
+        self._fork(self._parts[-1])
+
+    async def run(self, cluster: Cluster, on_failure: Callable[[str], None], *, near: bool) -> None:
+        """Until the conductor has ended the run, and every role has ended.
+
+        `on_failure` hears of a part that cannot be started again, or could not be started in the first place.
+        """
+        self._on_failure = on_failure
+        asyncio.get_running_loop().add_signal_handler(signal.SIGCHLD, self._notice_changes)
+        self._notice_changes()
+        adopt_orphans(True)
+        try:
+            while not self._over:
+                connection = await dial(cluster.conductor, cluster.secret, messages.LAUNCHER, near=near)
+                self._conductor = Channel[messages.ToLauncher](messages.ToLauncher, self._obey)
+                await self._conductor.open(connection)
+                await first_of(self._conductor.until_closed(), self._beat())
+        finally:
+            self._over = True
+            adopt_orphans(False)
+            asyncio.get_running_loop().remove_signal_handler(signal.SIGCHLD)
+
+    def close(self) -> None:
+        """Asks first, so that each keeper sees its own nodes gone."""
+        _ask_to_end(self._running)
+        deadline_s = time.monotonic() + GRACE_S
+        for pid, (_, line) in self._running.items():
+            while (
+                not os.waitid(os.P_PID, pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+                and time.monotonic() < deadline_s
+            ):
+                time.sleep(0.01)
+            line.close()
+        end_groups(self._running)
+
+    async def _beat(self) -> None:
+        roles = tuple(part.name for part in self._parts if part.is_role)
+        while not self._over or self._role_pids():
+            self._conductor.send(messages.Beat(roles, tuple(p.name for p in self._parts if p.stopped)))
+            await asyncio.sleep(messages.BEAT_S)
+
+    def _obey(self, message: messages.ToLauncher) -> None:
+        if isinstance(message, messages.Stop):
+            self._over = True
+            _ask_to_end(self._role_pids())
+            return
+        for pid in self._role_pids():
+            if self._running[pid][0].name == message.role:
+                signal_group(pid, signal.SIGKILL)
+
+    def _role_pids(self) -> list[int]:
+        return [pid for pid, (part, _) in self._running.items() if part.is_role]
+
+    def _fork(self, part: _Part) -> None:
+        if self._over:
+            return
+        ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        with theirs:
+            self._running[fork(f"lc {part.name}", lambda: run_loop(part.main()), theirs)] = part, ours
+        part.starts += 1
+
+    def _notice_changes(self) -> None:
+        for pid, (part, _) in list(self._running.items()):
+            changed, status = os.waitpid(pid, os.WNOHANG | os.WUNTRACED | os.WCONTINUED)
+            if changed:
+                part.stopped = os.WIFSTOPPED(status)
+                if not part.stopped and not os.WIFCONTINUED(status):
+                    self._notice_end(pid, status)
+
+    def _notice_end(self, pid: int, status: int) -> None:
+        part, line = self._running.pop(pid)
+        with line:
+            notes, _ = read_notes(line)
+        reason = msgspec.msgpack.decode(notes[0], type=Failed).reason if notes else None
+        if not part.is_role or (reason and part.starts == 1):
+            self._on_failure(reason or f"the process of {part.name} has ended")
+        elif not self._over:
+            if status and cause_of_end(status) == "crash":  # A keeper ends in good order on SIGTERM.
+                self._conductor.send(messages.Crashed(part.name))
+            # Its nodes have been sent SIGKILL, but hold their ports and disks until they are gone.
+            children = {child.pid for child in psutil.Process().children()}
+            end_groups({pid, *children - self._strangers - self._running.keys()})
+            wait_s = part.back_off.next_wait_s()
+            log.warning("%s; starting it again %s", reason or f"{part.name} has ended", when(wait_s))
+            asyncio.get_running_loop().call_later(wait_s, self._fork, part)
+
+
+def _ask_to_end(pids: Collection[int]) -> None:
+    for pid in pids:
+        signal_group(pid, signal.SIGTERM)
+        signal_group(pid, signal.SIGCONT)

@@ -1,0 +1,44 @@
+"""systemd units that keep each machine's roles running."""
+
+import getpass
+import re
+from collections.abc import Sequence
+
+_UNIT = """\
+[Unit]
+Description=lanterncast on {host}
+Wants=network-online.target
+After=network-online.target
+StartLimitIntervalSec=0
+
+[Service]
+User={user}
+ExecStart={command}
+Restart=always
+RestartSec=1
+# The launcher stops its own processes in order, and on the air's machine it then audits the record.
+KillMode=mixed
+TimeoutStopSec=300
+OOMPolicy=continue
+SuccessExitStatus=130
+
+[Install]
+WantedBy=multi-user.target
+"""
+
+
+def unit_name(host: str) -> str:
+    return f"lanterncast-{re.sub(r'[^A-Za-z0-9.-]', '_', host)}.service"
+
+
+def unit_text(host: str, command: Sequence[str]) -> str:
+    words = " ".join(_quoted(word).replace("$", "$$") for word in command)
+    return _UNIT.format(host=_quoted(host), user=getpass.getuser(), command=words)
+
+
+def _quoted(word: str) -> str:
+    """As systemd.syntax(7) has it."""
+    if re.fullmatch(r"[\w./:=-]+", word):
+        return word
+    escaped = re.sub(r'[\x00-\x1f\\"]', lambda found: f"\\x{ord(found[0]):02x}", word)
+    return '"' + escaped.replace("%", "%%") + '"'

@@ -3,15 +3,15 @@
 >>> mesh = load("benchmarks/cities/old-town.json")
 >>> first = plan(mesh, steps=50, seed=1)
 >>> failed = conditions(mesh, dead_relays=["r7"])
->>> score(mesh, repair(mesh, first, failed), failed).short[0]
-0
+>>> score(mesh, repair(mesh, first, failed), failed).floor_mbps > 3.6
+True
 """
 
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import Mesh, link
+from lanterncast.model.mesh import Link, Mesh, link
 from lanterncast.model.mesh import load_mesh as load
 from lanterncast.model.plan import Conditions, Plan, Row, load_plan, plan_json
 from lanterncast.model.rules import broken_rules
@@ -35,16 +35,16 @@ def conditions(
     cut_links: Iterable[tuple[str, str]] = (),
     asks: Mapping[str, int] | None = None,
     viewers: Mapping[str, int] | None = None,
+    losses: Mapping[tuple[str, str], float] | None = None,
 ) -> Conditions:
-    """What has failed, and, by access point, any asks and viewers that differ from the file's and from 1."""
+    """What has failed, and any asks, viewers (1 each) and link losses that differ from the mesh file's."""
     usual = Conditions.of(mesh)
     dead = [_position(mesh.relay_index, name, "relay") for name in dead_relays]
-    down = set(mesh.links_at(dead))
-    for names in cut_links:
-        a, b = (_position(mesh.relay_index, name, "relay") for name in names)
-        if b not in mesh.neighbours[a]:
-            raise UserError(f"no link joins {names[0]!r} and {names[1]!r}")
-        down.add(link(a, b))
+    down, lost = mesh.links_at(dead) | {_link(mesh, names) for names in cut_links}, dict(usual.losses)
+    for names, share in (losses or {}).items():
+        if not 0 <= share <= 1:
+            raise UserError(f"the link from {names[0]!r} to {names[1]!r} cannot lose a share of {share}")
+        lost[_link(mesh, names)] = share
     asked, watching = list(usual.asks), list(usual.viewers)
     for name, layers in (asks or {}).items():
         if not 1 <= layers <= len(mesh.layers):
@@ -54,11 +54,18 @@ def conditions(
         if count < 0:
             raise UserError(f"access point {name!r} cannot have {count} viewers")
         watching[_position(mesh.access_point_index, name, "access point")] = count
-    return Conditions(tuple(asked), tuple(watching), frozenset(down))
+    return Conditions(tuple(asked), tuple(watching), down, tuple(sorted(i for i in lost.items() if i[1])))
 
 
 def save_plan(path: Path | str, mesh: Mesh, plan: Plan) -> None:
     Path(path).write_bytes(plan_json(plan, mesh))
+
+
+def _link(mesh: Mesh, names: tuple[str, str]) -> Link:
+    a, b = (_position(mesh.relay_index, name, "relay") for name in names)
+    if b not in mesh.neighbours[a]:
+        raise UserError(f"no link joins {names[0]!r} and {names[1]!r}")
+    return link(a, b)
 
 
 def _position(index: Mapping[str, int], name: str, kind: str) -> int:

@@ -46,7 +46,8 @@ def city(spare_link=False):
                 + [["r0", "r2"]] * spare_link,
                 "access_points": [{"id": f"ap{i}", "relay": f"r{i}", "asks": 2} for i in (1, 2, 3, 5)],
             }
-        )
+        ),
+        recorded=True,
     )
 
 

@@ -1,14 +1,20 @@
 """Mesh and plan files as people save them."""
 
 import json
+from dataclasses import replace
 
 import pytest
 
 from lanterncast.model import files
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import load_mesh, mesh_json, parse_mesh
+from lanterncast.model.mesh import Radio, load_mesh, mesh_json, parse_mesh
 from lanterncast.model.plan import load_plan, plan_json
-from tests.audit.stage import FIRST_PLAN, city
+from tests.audit.stage import FIRST_PLAN
+from tests.audit.stage import city as stage_city
+
+
+def city():
+    return replace(stage_city(), radio=Radio(slot_bytes=1040, interference_m=400.0))
 
 
 def test_a_byte_order_mark_windows_lines_and_quoted_numbers_change_nothing(tmp_path):

@@ -1,11 +1,14 @@
 import time
+from contextlib import suppress
 
 import pytest
 from hypothesis import given, settings
 
 from benchmarks.exact import exact_plan
 from lanterncast.maps.generate import generate_city
+from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Radio
+from lanterncast.model.plan import Plan, Row
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import score
 from lanterncast.planner.bound.floor import floor_bound
@@ -20,8 +23,26 @@ LADDER = [(0, 1), (0, 2), (1, 3), (2, 4), (3, 5), (4, 5)]
 def test_a_chain_is_its_own_bottleneck():
     mesh = drawn([(0, 1), (1, 2), (2, 3)], {3: 2}, slots=7, layers=(1, 2))
     bound = floor_bound(mesh, seconds=0)
+    assert (bound.mbps, floor_bound(mesh, seconds=0, whole_layers=True).mbps) == (1.5, 1)
+    assert score(mesh, find_plan(mesh)).floor_mbps == 1.5
     assert (bound.floor, bound.relays, bound.missing_slots) == (1, (0, 1, 2), 3)
     assert "10 slots" in bound.reason and "r0, r1, r2" in bound.reason
+
+
+def test_the_bound_allows_for_a_higher_layer_that_is_worth_more_a_slot():
+    mesh = drawn([(0, 1)], {1: 3}, slots=4, layers=(1, 4, 1))
+    rows = (Row(None, ((0,), (1,), (2,)), ((0, 3),)), Row(0, (), ((1, 3),)))
+    plan = Plan(1, 2, rows, ladder=(1, 1, 1))
+    assert not broken_rules(mesh, plan)
+    assert score(mesh, plan).floor_mbps == floor_bound(mesh, seconds=0).mbps == 2.25
+
+
+@settings(max_examples=60, deadline=None, derandomize=True)
+@given(any_mesh(slots=(3, 5, 8, 12, 20)))
+def test_on_any_mesh_a_thinned_plan_is_within_the_bound(mesh):
+    with suppress(UserError):
+        plan = find_plan(mesh, steps=10, reserve=False, base_for_all=False)
+        assert score(mesh, plan).floor_mbps <= floor_bound(mesh, seconds=60).mbps
 
 
 def test_a_layer_that_just_fits_is_not_ruled_out():

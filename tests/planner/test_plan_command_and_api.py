@@ -21,7 +21,7 @@ def test_plan_writes_the_plan_that_it_reports(tmp_path, capsys):
 
 def test_plan_says_when_the_floor_is_proven_and_what_it_left_out(tmp_path, capsys):
     mesh = {
-        "radio": {"slots": 4},
+        "radio": {"slots": 4, "slot_bytes": 1290},
         "layers": [{"mbps": 1, "slots": 1}, {"mbps": 2, "slots": 1}],
         "relays": [{"id": name, "x": 0, "y": 0, "gateway": name == "a"} for name in "abcd"],
         "links": [["a", "b"], ["b", "c"]],
@@ -30,7 +30,7 @@ def test_plan_says_when_the_floor_is_proven_and_what_it_left_out(tmp_path, capsy
     (tmp_path / "mesh.json").write_text(json.dumps(mesh))
     assert main(["plan", str(tmp_path / "mesh.json"), "--out", str(tmp_path / "plan.json"), *QUICK]) == 0
     said = capsys.readouterr().out
-    assert said.startswith("floor 1, proven best")
+    assert said.startswith("1 Mbps, proven best")
     assert "no path to a gateway: 1 relays and 1 access points" in said
 
 

@@ -1,7 +1,9 @@
+from dataclasses import replace
+
 import pytest
 
 from lanterncast.maps.generate import generate_city
-from lanterncast.model.mesh import link, mesh_json, parse_mesh
+from lanterncast.model.mesh import Site, link
 from lanterncast.model.score import heard_layers
 from lanterncast.planner.search.first_plan import find_plan
 from lanterncast.planner.what_if import likely_roof, prospect, worst_losses
@@ -41,8 +43,8 @@ def test_each_loss_costs_what_killing_that_relay_costs(shape, gateways, reserve)
 
 
 def test_a_gateway_on_an_island_brings_in_its_access_points():
-    mesh = parse_mesh(mesh_json(city()).decode().replace('9000.0,"y":0.0,"gateway":true', '9000.0,"y":0.0'))
-    assert likely_roof(mesh) == 4
-    without, cabled = (prospect(mesh, roof, seconds=0.2, seed=0, reserve=True) for roof in (None, 4))
+    mesh = replace(city(), relays=(*city().relays[:4], Site("r4", 9000, 0), city().relays[5]))
+    assert likely_roof(mesh) == 5
+    without, cabled = (prospect(mesh, roof, seconds=0.2, seed=0, reserve=True) for roof in (None, 5))
     assert (without.gateway, without.score.access_points) == (None, 3)
-    assert (cabled.gateway, cabled.score.access_points, cabled.score.floor) == ("r4", 4, 3)
+    assert (cabled.gateway, cabled.score.access_points, cabled.score.floor) == ("r5", 4, 3)

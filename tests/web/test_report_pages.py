@@ -1,16 +1,18 @@
 """The pages of `report` and `explain`, through their commands."""
 
 import json
+from dataclasses import replace
 from html.parser import HTMLParser
 
 import pytest
 
 from lanterncast.cli.main import main
-from lanterncast.model.mesh import mesh_json
+from lanterncast.model.mesh import Radio, mesh_json
 from lanterncast.model.plan import plan_json
 from lanterncast.model.terms import TERMS
 from tests.audit.stage import FIRST_PLAN, Stage, city, revised
 
+CITY = replace(city(), radio=Radio(slot_bytes=1040, interference_m=400))
 MARKUP = '<script src="x">[/b]&'
 
 
@@ -39,7 +41,7 @@ def rename(path, old, new):
 @pytest.fixture
 def files(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
-    (tmp_path / "mesh.json").write_bytes(mesh_json(city()))
+    (tmp_path / "mesh.json").write_bytes(mesh_json(CITY))
     (tmp_path / "plan.json").write_bytes(plan_json(FIRST_PLAN, city()))
     return tmp_path
 
@@ -101,10 +103,19 @@ def test_explain_replaces_its_own_page_and_nothing_else(files, capsys):
     assert main(["explain", "mesh.json", "plan.json"]) == main(["explain", "mesh.json", "plan.json"]) == 0
     assert main(["explain", "mesh.json", "plan.json", "--out", "mesh.json"]) == 2
     assert "not a lanterncast page" in capsys.readouterr().err
-    assert (files / "mesh.json").read_bytes() == mesh_json(city())
+    assert (files / "mesh.json").read_bytes() == mesh_json(CITY)
 
 
 def test_explain_refuses_a_plan_that_breaks_a_rule(files, capsys):
     (files / "plan.json").write_bytes(plan_json(revised(FIRST_PLAN, 1, r2={"slots": ((0,),)}), city()))
     assert main(["explain", "mesh.json", "plan.json"]) == 1
     assert "interfere and share a slot" in capsys.readouterr().err
+
+
+def test_explain_weighs_its_own_guess_at_a_gateway_and_says_what_its_words_mean(files, capsys):
+    assert main(["explain", "mesh.json", "plan.json"]) == 0
+    said, page = capsys.readouterr().out, " ".join(Page(files / "plan.html").texts)
+    for words in ("gateway at r2", "ask for a layer and do not get it whole", "no layer thinned"):
+        assert words in said and words in page
+    assert main(["explain", "mesh.json", "plan.json", "--no-gateway"]) == 0
+    assert "gateway at" not in capsys.readouterr().out

@@ -62,7 +62,7 @@ class Audit:
     """The report, and the timelines from which it was worked out."""
 
     def __init__(self, directory: Path, progress: Progress) -> None:
-        self.mesh = mesh = load_mesh(directory / "mesh.json")
+        self.mesh = mesh = load_mesh(directory / "mesh.json", recorded=True)
         self._findings = findings = Findings(mesh)
         self._extent = extent = Extent(directory, mesh.radio)
         self.history = History(extent, mesh, findings)

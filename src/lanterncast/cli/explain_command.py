@@ -13,10 +13,10 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh, load_mesh
 from lanterncast.model.plan import Plan, load_plan
 from lanterncast.model.rules import broken_rules
-from lanterncast.model.score import score
-from lanterncast.planner.what_if import Loss, Prospect, likely_roof, prospect, worst_losses
+from lanterncast.model.terms import TERMS
+from lanterncast.planner.what_if import Loss, Prospect, likely_roof, prospect, score_under_loss, worst_losses
 from lanterncast.web.report.page import check_replaceable
-from lanterncast.web.report.plan import answers, plan_figures, plan_page
+from lanterncast.web.report.plan import WORDS, answers, plan_figures, plan_page
 
 MAX_SECONDS = 3600
 RULES_SHOWN = 10
@@ -37,12 +37,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         action="append",
         default=[],
         metavar="RELAY",
-        help="plan again with this relay cabled as a gateway; repeat it to compare roofs",
+        help="weigh this relay as a gateway; repeat it to compare roofs (default: a best guess)",
     )
+    parser.add_argument("--no-gateway", action="store_true", help="weigh no new gateway, which is quicker")
     parser.add_argument("--seconds", type=float, metavar="S", help="how long each of those searches may take")
     parser.add_argument(
         "--no-reserve", action="store_true", help="in them, hold back no airtime for failures"
     )
+    parser.add_argument("--whole-layers", action="store_true", help="in them and in repairs, thin no layer")
 
 
 def run(args: argparse.Namespace) -> int:
@@ -50,6 +52,8 @@ def run(args: argparse.Namespace) -> int:
         raise UserError("--top must be 1 or more")
     if args.seconds is not None and not 0 < args.seconds <= MAX_SECONDS:
         raise UserError(f"--seconds must be above 0 and at most {MAX_SECONDS}")
+    if args.gateway and args.no_gateway:
+        raise UserError("give --gateway or --no-gateway, not both")
     mesh = load_mesh(args.mesh)
     plan = load_plan(args.plan, mesh)
     roofs = [_roof(mesh, name) for name in dict.fromkeys(args.gateway)]
@@ -61,15 +65,29 @@ def run(args: argparse.Namespace) -> int:
             print(msgspec.json.encode({"broken": broken[:RULES_SHOWN]}).decode())
         return 1
 
-    losses = worst_losses(mesh, plan, args.top)
+    if not roofs and not args.no_gateway and (guess := likely_roof(mesh)) is not None:
+        roofs = [guess]
+    losses = worst_losses(mesh, plan, args.top, whole_layers=args.whole_layers)
     with progress_bar() as bar:
         prospects = [
-            prospect(mesh, roof, seconds=args.seconds, seed=0, reserve=not args.no_reserve)
+            prospect(
+                mesh,
+                roof,
+                seconds=args.seconds,
+                seed=0,
+                reserve=not args.no_reserve,
+                whole_layers=args.whole_layers,
+            )
             for roof in bar.track([None, *roofs] if roofs else [], description="Planning")
         ]
     out.write_text(plan_page(mesh, plan, losses, prospects), "utf-8")
     if args.json:
-        found = {"page": str(out), "score": score(mesh, plan), "losses": losses, "prospects": prospects}
+        found = {
+            "page": str(out),
+            "score": score_under_loss(mesh, plan),
+            "losses": losses,
+            "prospects": prospects,
+        }
         print(msgspec.json.encode(found).decode())
     else:
         _print(mesh, plan, losses, prospects)
@@ -97,5 +115,6 @@ def _print(mesh: Mesh, plan: Plan, losses: list[Loss], prospects: list[Prospect]
             for row in answer.rows:
                 table.add_row(*map(str, row))
             console.print(table)
-    if not prospects and (roof := likely_roof(mesh)) is not None:
-        console.print(f"\nTo see what one more gateway would gain, try --gateway {mesh.relays[roof].id}")
+    console.print("\nWhat the words mean", style="bold")
+    for word in WORDS:
+        console.print(f"{word}: {TERMS[word]}")

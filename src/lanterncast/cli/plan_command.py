@@ -8,14 +8,18 @@ from pathlib import Path
 from msgspec import structs
 
 from lanterncast.cli.progress import progress_bar
+from lanterncast.controller.recovery import recovery_warning, worst_recovery_s
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh, load_mesh
-from lanterncast.model.plan import Plan, plan_json
+from lanterncast.model.plan import Conditions, Plan, plan_json
 from lanterncast.model.rules import broken_rules
-from lanterncast.model.score import Score, control_share, score
+from lanterncast.model.score import Score, control_share, unusable_links
+from lanterncast.model.world import USABLE_LOSS
 from lanterncast.planner.bound.floor import Bound, floor_bound
 from lanterncast.planner.methods import METHODS
 from lanterncast.planner.search.first_plan import find_plan, warm_up
+from lanterncast.planner.what_if import score_under_loss
+from lanterncast.web.report.plan import thinning
 
 DEFAULT_SECONDS = 10
 BOUND_SHARE, MOST_BOUND_SECONDS = 0.25, 5
@@ -39,7 +43,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--bound-seconds",
         type=float,
         metavar="S",
-        help=f"for ruling out a higher floor (default: a quarter of --seconds, up to {MOST_BOUND_SECONDS})",
+        help=f"for ruling out a higher rate (default: a quarter of --seconds, up to {MOST_BOUND_SECONDS})",
     )
 
 
@@ -81,40 +85,51 @@ def run(args: argparse.Namespace) -> int:
             return 1
         args.out.write_bytes(plan_json(plan, mesh))
         bar.remove_task(task)
-        bar.add_task("looking for a bound on the floor", total=None)
-        result = score(mesh, plan)
-        bound = floor_bound(mesh, reached=result.floor, seconds=bound_seconds)
+        bar.add_task("looking for a bound on the rate", total=None)
+        result = score_under_loss(mesh, plan)
+        bound = floor_bound(
+            mesh, reached_mbps=result.floor_mbps, seconds=bound_seconds, whole_layers=args.whole_layers
+        )
     print(_as_json(mesh, plan, result, bound) if args.json else _as_text(mesh, plan, result, bound, args.out))
     return 0
 
 
 def _as_text(mesh: Mesh, plan: Plan, result: Score, bound: Bound, out: Path) -> str:
-    verdict = "proven best" if bound.floor == result.floor else f"at most {bound.floor}"
+    verdict = "proven best" if bound.mbps <= result.floor_mbps else f"at most {bound.mbps:g}"
     lines = [
-        f"floor {result.floor}, {verdict}: each of {result.access_points} access points gets "
-        f"{result.floor_mbps:g} Mbps or all that it asks for",
+        f"{result.floor_mbps:g} Mbps, {verdict}: each of {result.access_points} access points gets that, "
+        "or all that it asks for",
         *([bound.reason] if bound.relays else []),
-        f"short by layer {list(result.short)}; mean {result.mean_mbps:g} Mbps",
+        f"ladder {list(result.ladder)}: {thinning(mesh, result.ladder)}",
+        f"floor {result.floor} in whole layers; short by layer {list(result.short)}; "
+        f"mean {result.mean_mbps:g} Mbps",
         f"{result.senders} of {len(mesh.relays)} relays send; tree depth {result.depth}; "
         f"base wraps {result.base_wraps}",
         f"control: cycle of {plan.cycle_frames} frames, {control_share(mesh, plan):.1%} of the slots",
+        recovery_warning(mesh, plan)
+        or f"worst recovery of the base layer: {worst_recovery_s(mesh, plan):g} s",
     ]
-    if stranded := len(mesh.relays) - len(mesh.hops()):
-        lines.append(
-            f"left out, with no path to a gateway: {stranded} relays and "
-            f"{len(mesh.access_points) - result.access_points} access points"
-        )
+    joined, reachable = set(mesh.hops()), set(mesh.hops(unusable_links(Conditions.of(mesh))))
+    for why, relays in (
+        ("left out, with no path to a gateway", set(range(len(mesh.relays))) - joined),
+        (f"not counted, behind links that lose over {USABLE_LOSS:.0%}", joined - reachable),
+    ):
+        if relays:
+            points = sum(len(mesh.access_points_at[relay]) for relay in relays)
+            lines.append(f"{why}: {len(relays)} relays and {points} access points")
     return "\n".join([*lines, f"wrote {out}"])
 
 
 def _as_json(mesh: Mesh, plan: Plan, result: Score, bound: Bound) -> str:
     return json.dumps(
-        structs.asdict(result)
+        {name: value for name, value in structs.asdict(result).items() if name != "rank"}
         | {
             "cycle_frames": plan.cycle_frames,
             "control_share": control_share(mesh, plan),
             "relays_without_path": len(mesh.relays) - len(mesh.hops()),
+            "worst_recovery_s": worst_recovery_s(mesh, plan),
             "floor_bound": bound.floor,
+            "floor_mbps_bound": bound.mbps,
             "bound_reason": bound.reason,
             "bottleneck": [mesh.relays[relay].id for relay in bound.relays],
             "missing_slots": bound.missing_slots,

@@ -4,10 +4,12 @@ In memory a relay is its position in the mesh file; ids appear only in files and
 """
 
 import hashlib
+import math
 from collections import Counter, deque
 from collections.abc import Container, Iterable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
+from itertools import chain
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -26,6 +28,7 @@ MAX_RELAYS = 32_000
 MAX_LAYERS = 15
 MAX_METRES = 1e8
 MAX_INTERFERING_PAIRS = 20_000_000
+ROUNDING_MBPS = 0.001
 
 Link = tuple[int, int]
 """Two relays, the lower first."""
@@ -54,6 +57,11 @@ class Radio(Struct, frozen=True):
     def payload_bytes(self) -> int:
         """What a slot carries of the stream."""
         return self.slot_bytes - HEADER_BYTES
+
+    @property
+    def slot_mbps(self) -> float:
+        """What one slot in every frame carries of the stream."""
+        return self.payload_bytes * 8 / self.frame_ms / 1000
 
     def frames(self, seconds: float) -> int:
         return round(seconds * 1000 / self.frame_ms)
@@ -208,13 +216,14 @@ class _MeshFile(Struct, kw_only=True, omit_defaults=True):
     access_points: list[_AccessPointEntry]
 
 
-def load_mesh(path: Path | str) -> Mesh:
-    return parse_mesh(read_text(path), path)
+def load_mesh(path: Path | str, *, recorded: bool = False) -> Mesh:
+    return parse_mesh(read_text(path), path, recorded=recorded)
 
 
-def parse_mesh(text: str, where: Path | str = "mesh") -> Mesh:
+def parse_mesh(text: str, where: Path | str = "mesh", *, recorded: bool = False) -> Mesh:
+    """A `recorded` mesh has run already, so it opens whatever rates it claims."""
     file = decode_json(text, _MeshFile, where)
-    for problem in _problems(file):
+    for problem in chain(_problems(file), () if recorded else _false_rates(file.radio, file.layers)):
         raise UserError(f"{where}: {problem}")
     index = {site.id: relay for relay, site in enumerate(file.relays)}
     losses = {link(index[a], index[b]): rate for a, b, rate in file.link_loss}
@@ -243,6 +252,21 @@ def mesh_json(mesh: Mesh) -> bytes:
         access_points=[_AccessPointEntry(p.id, ids[p.relay], p.asks) for p in mesh.access_points],
     )
     return msgspec.json.encode(file) + b"\n"
+
+
+def _false_rates(radio: Radio, layers: list[Layer]) -> Iterable[str]:
+    own_mbps = np.diff([0, *(layer.mbps for layer in layers)]).tolist()
+    needed = [math.ceil((mbps - ROUNDING_MBPS) / radio.slot_mbps) for mbps in own_mbps]
+    for number, (layer, mbps, slots) in enumerate(zip(layers, own_mbps, needed, strict=True), 1):
+        if slots > layer.slots:
+            held = [each.slots for each in layers]
+            yield (
+                f"layer {number} adds {mbps:g} Mbps, but its slots carry "
+                f"{layer.slots * radio.slot_mbps:.3g}. A slot carries {radio.slot_mbps:.3g} Mbps and all "
+                f"the layers' slots "
+                f"{sum(held) * radio.slot_mbps:.3g}, so lower the mbps, or give the layers "
+                f"{list(map(max, needed, held))} slots in place of {held}"
+            )
 
 
 def _problems(file: _MeshFile) -> Iterable[str]:

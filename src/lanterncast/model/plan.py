@@ -78,6 +78,17 @@ def ladder_within(mesh: Mesh, slots: int) -> tuple[Ladder, int]:
     return ladder, sum(taken < slots for taken in below[:-1])
 
 
+def rungs(mesh: Mesh, above: int, *, thin: bool) -> list[tuple[Ladder, int]]:
+    """The floors above so many whole layers, each a ladder and the layers of it that all who ask must get.
+
+    They are a slot apart if layers may be thinned, and else a layer.
+    """
+    if thin:
+        lowest = max(sum(mesh.whole_ladder[:above]) + 1, mesh.layers[0].slots)
+        return [ladder_within(mesh, slots) for slots in range(lowest, sum(mesh.whole_ladder) + 1)]
+    return [(mesh.whole_ladder, layers) for layers in range(above + 1, len(mesh.layers) + 1)]
+
+
 def children_of(plan: Plan) -> list[list[int]]:
     children: list[list[int]] = [[] for _ in plan.rows]
     for relay, row in enumerate(plan.rows):

@@ -36,6 +36,10 @@ class Score(Struct, frozen=True):
     """Smaller is better: lexicographic max-min of the access points' rates, and then of the viewers'."""
 
 
+def unusable_links(conditions: Conditions) -> frozenset[Link]:
+    return conditions.down_links | {pair for pair, loss in conditions.losses if loss > USABLE_LOSS}
+
+
 def rate_table(mesh: Mesh, ladder: Ladder) -> list[list[float]]:
     """By layers asked for and layers received: the rate of an access point."""
     mbps, whole = mesh.rates_mbps(ladder), whole_layers(mesh, ladder)
@@ -59,7 +63,7 @@ def score(mesh: Mesh, plan: Plan, conditions: Conditions | None = None) -> Score
     conditions = conditions or Conditions.of(mesh)
     top, ladder = len(mesh.layers), ladder_of(mesh, plan)
     received = received_layers(mesh, plan, conditions.down_links)
-    unusable = conditions.down_links | {pair for pair, loss in conditions.losses if loss > USABLE_LOSS}
+    unusable = unusable_links(conditions)
     if unusable != conditions.down_links:
         clear = received_layers(mesh, plan, unusable)
         received = [layers or min(1, faint) for layers, faint in zip(clear, received, strict=True)]

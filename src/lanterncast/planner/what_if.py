@@ -1,20 +1,23 @@
 """Questions about a plan that need no cluster: whose loss would hurt most, and what a gateway would gain."""
 
-from collections import Counter
 from dataclasses import replace
 
 import numpy as np
 from msgspec import Struct, structs
-from scipy.sparse.csgraph import connected_components
+from scipy import sparse
+from scipy.sparse.csgraph import connected_components, shortest_path
 
 from lanterncast.model.mesh import Mesh
-from lanterncast.model.plan import Conditions, Plan
-from lanterncast.model.score import Score, heard_layers, score
+from lanterncast.model.plan import Conditions, Plan, ladder_of
+from lanterncast.model.score import Score, heard_layers, score, unusable_links
 from lanterncast.planner.graphs import Flags, Ints
 from lanterncast.planner.local.dependence import dependants
+from lanterncast.planner.local.draft import Draft
 from lanterncast.planner.local.repair import repair
-from lanterncast.planner.local.table import links_of
+from lanterncast.planner.local.table import links_of, without
 from lanterncast.planner.search.first_plan import find_plan
+
+ROOFS_WEIGHED = 300
 
 
 class Loss(Struct, frozen=True):
@@ -33,6 +36,8 @@ class Loss(Struct, frozen=True):
     """By the first local repair."""
     floor_after: int
     """After that repair, among those that still have a path."""
+    mbps_after: float
+    """The lowest rate then."""
 
 
 class Prospect(Struct, frozen=True):
@@ -44,15 +49,27 @@ class Prospect(Struct, frozen=True):
     """The access points that the worst single death would leave with no path."""
 
 
-def worst_losses(mesh: Mesh, plan: Plan, count: int) -> list[Loss]:
+def score_under_loss(mesh: Mesh, plan: Plan) -> Score:
+    """A layer above the base stops at a sender that lacks the slots to make good its listeners' losses."""
+    if not mesh.link_loss:
+        return score(mesh, plan)
+    rows = []
+    for row, needs in zip(plan.rows, Draft(mesh, plan, Conditions.of(mesh)).air.need[:, 1:], strict=True):
+        lacking = (layer for layer in range(1, len(row.slots)) if len(row.slots[layer]) < needs[layer])
+        rows.append(structs.replace(row, slots=row.slots[: next(lacking, None)]))
+    return score(mesh, structs.replace(plan, rows=tuple(rows)))
+
+
+def worst_losses(mesh: Mesh, plan: Plan, count: int, *, whole_layers: bool = False) -> list[Loss]:
     """Up to half by the access points that would lose the base layer, and the rest by the video lost."""
-    heard, level = heard_layers(mesh, plan), np.array([len(row.slots) for row in plan.rows])
+    heard = heard_layers(mesh, plan, unusable_links(Conditions.of(mesh)))
+    level = np.array([len(row.slots) for row in plan.rows])
     gets = np.zeros((len(mesh.layers) + 1, len(mesh.relays)), np.int64)
     for point in mesh.access_points:
         gets[min(point.asks, heard[point.relay]), point.relay] += 1
     layers = range(1, len(gets))
     losing = np.array([_depending(mesh, level >= layer, gets[layer:].sum(axis=0)) for layer in layers])
-    lost_mbps = np.diff([0, *(layer.mbps for layer in mesh.layers)]) @ losing
+    lost_mbps = np.diff(mesh.rates_mbps(ladder_of(mesh, plan))) @ losing
     # Whoever loses any layer loses the top one that it had, so this counts each access point once.
     hurt = np.sum([_depending(mesh, level >= layer, gets[layer]) for layer in layers], axis=0)
     no_base, no_path = losing[0], _depending(mesh, level >= 0, gets[1:].sum(axis=0))
@@ -61,7 +78,8 @@ def worst_losses(mesh: Mesh, plan: Plan, count: int) -> list[Loss]:
     losses = []
     for relay in list(dict.fromkeys(by_base.tolist() + by_video.tolist()))[:count]:
         conditions = structs.replace(Conditions.of(mesh), down_links=mesh.links_at([relay]))
-        repaired = repair(mesh, plan, conditions)
+        repaired = repair(mesh, plan, conditions, whole_layers=whole_layers)
+        floor, mbps = _floor_without(mesh, repaired, conditions, relay)
         losses.append(
             Loss(
                 relay=mesh.relays[relay].id,
@@ -70,31 +88,52 @@ def worst_losses(mesh: Mesh, plan: Plan, count: int) -> list[Loss]:
                 reduced=int(hurt[relay] - no_base[relay]),
                 lost_mbps=round(float(lost_mbps[relay]), 1),
                 rows_changed=sum(new != old for new, old in zip(repaired.rows, plan.rows, strict=True)),
-                floor_after=_floor_without(mesh, repaired, conditions, relay),
+                floor_after=floor,
+                mbps_after=mbps,
             )
         )
     return losses
 
 
-def prospect(mesh: Mesh, roof: int | None, *, seconds: float | None, seed: int, reserve: bool) -> Prospect:
+def prospect(
+    mesh: Mesh,
+    roof: int | None,
+    *,
+    seconds: float | None,
+    seed: int,
+    reserve: bool,
+    whole_layers: bool = False,
+) -> Prospect:
     """Plans afresh with `roof` cabled as a gateway. With None it gives the fair thing to compare that to."""
     if roof is not None:
         sites = list(mesh.relays)
         sites[roof] = structs.replace(sites[roof], gateway=True)
         mesh = replace(mesh, relays=tuple(sites))
-    plan = find_plan(mesh, seconds=seconds, seed=seed, reserve=reserve)
-    return Prospect(None if roof is None else mesh.relays[roof].id, score(mesh, plan), most_cut_off(mesh))
+    plan = find_plan(mesh, seconds=seconds, seed=seed, reserve=reserve, whole_layers=whole_layers)
+    return Prospect(
+        None if roof is None else mesh.relays[roof].id, score_under_loss(mesh, plan), most_cut_off(mesh)
+    )
 
 
 def likely_roof(mesh: Mesh) -> int | None:
-    """A first guess: the hub of the island with the most access points, or else the farthest relay."""
-    hops, (_, part) = mesh.hops(), connected_components(mesh.adjacency)
-    stranded = Counter(part[point.relay] for point in mesh.access_points if point.relay not in hops)
-    return max(
-        (relay for relay, site in enumerate(mesh.relays) if not site.gateway),
-        key=lambda relay: (stranded[part[relay]], hops.get(relay, 0), len(mesh.neighbours[relay])),
-        default=None,
-    )
+    """The relay that, as a gateway, brings in the most access points, and then shortens their ways the most.
+
+    A large mesh has only a sample of its relays weighed.
+    """
+    size, unusable = len(mesh.relays), unusable_links(Conditions.of(mesh))
+    start, to, _ = without(links_of(mesh), unusable)
+    graph = sparse.csr_array((np.ones(len(to)), to, start), shape=(size, size))
+    points = np.array([len(points) for points in mesh.access_points_at])
+    hops, (_, part) = np.full(size, float(size)), connected_components(graph)
+    for relay, count in mesh.hops(unusable).items():
+        hops[relay] = count
+    stranded = np.bincount(part, points * (hops == size))[part]
+    roofs = np.flatnonzero((stranded == stranded.max()) & (hops > 0))
+    if not len(roofs):
+        return None
+    roofs = roofs[np.argsort(-np.diff(start)[roofs], kind="stable")][:: -(-len(roofs) // ROOFS_WEIGHED)]
+    ways = np.minimum(shortest_path(graph, unweighted=True, indices=roofs), hops)
+    return int(roofs[(ways**2 @ points).argmin()])
 
 
 def most_cut_off(mesh: Mesh) -> int:
@@ -105,11 +144,12 @@ def most_cut_off(mesh: Mesh) -> int:
 
 def _depending(mesh: Mesh, sends: Flags, worth: Ints) -> Ints:
     """For each relay, the worth of the others that a flood through these senders reaches only through it."""
-    return dependants(links_of(mesh), sends, np.zeros_like(sends), worth)
+    usable = without(links_of(mesh), unusable_links(Conditions.of(mesh)))
+    return dependants(usable, sends, np.zeros_like(sends), worth)
 
 
-def _floor_without(mesh: Mesh, plan: Plan, conditions: Conditions, dead: int) -> int:
+def _floor_without(mesh: Mesh, plan: Plan, conditions: Conditions, dead: int) -> tuple[int, float]:
     """0 if nobody is left. A score would take a dead gateway for one that still serves its own."""
     after = score(mesh, plan, conditions)
     own = len(mesh.access_points_at[dead]) if mesh.relays[dead].gateway else 0
-    return after.floor if after.access_points > own else 0
+    return (after.floor, after.floor_mbps) if after.access_points > own else (0, 0.0)

@@ -1,7 +1,8 @@
-"""An upper bound on the floor of any valid plan, with the crowded place that proves it.
+"""An upper bound on the lowest rate of any valid plan, with the crowded place that proves it.
 
-Floors are ruled out from the top down: first by the senders that no plan can do without, then by linear
+Rungs are ruled out from the top down: first by the senders that no plan can do without, then by linear
 programs over the most crowded districts, and last by an integer program. Running out of time only loosens it.
+What is ruled out is a number of slots, so the proof holds for every way of sharing them between layers.
 """
 
 import math
@@ -12,7 +13,8 @@ import numpy as np
 from msgspec import Struct
 
 from lanterncast.model.mesh import Mesh
-from lanterncast.model.plan import Conditions
+from lanterncast.model.plan import Conditions, Ladder, rungs
+from lanterncast.model.score import unusable_links
 from lanterncast.planner.bound.crowds import Load, heavy_crowds, turn_slots
 from lanterncast.planner.demand import asking
 from lanterncast.planner.graphs import Ints
@@ -34,23 +36,42 @@ class Bound(Struct, frozen=True):
     """No valid plan has a higher one."""
     reason: str
     relays: tuple[int, ...] = ()
-    """The bottleneck of the next layer up. Empty if `floor` is the top layer."""
+    """The bottleneck of the next rate up. Empty if the top rate was not ruled out."""
     missing_slots: int = 0
-    """Somewhere in the bottleneck the next layer needs at least this many slots more than a frame has."""
+    """Somewhere in the bottleneck the next rate needs at least this many slots more than a frame has."""
+    mbps: float = math.inf
+    """No valid plan has a higher `floor_mbps`."""
 
 
 def floor_bound(
-    mesh: Mesh, conditions: Conditions | None = None, *, reached: int = 0, seconds: float = 5
+    mesh: Mesh,
+    conditions: Conditions | None = None,
+    *,
+    reached: int = 0,
+    reached_mbps: float = 0,
+    seconds: float = 5,
+    whole_layers: bool = False,
 ) -> Bound:
-    """Tries for about `seconds` to rule out the floors above `reached`, which some plan is known to have."""
-    deadline, top = monotonic() + seconds, len(mesh.layers)
-    bound = Bound(top, "there is no higher layer" if reached >= top else f"floor {top} was not ruled out")
+    """Tries for about `seconds` to rule out what lies above a floor or a rate that some plan has `reached`.
+
+    With `whole_layers` it bounds only the plans that thin none.
+    """
+    deadline, top, top_mbps = monotonic() + seconds, len(mesh.layers), mesh.layers[-1].mbps
+    higher = [
+        (ladder, layers)
+        for ladder, layers in rungs(mesh, reached, thin=not whole_layers)
+        if mesh.rates_mbps(ladder)[layers] > reached_mbps
+    ]
+    bound = Bound(
+        top, f"{top_mbps:g} Mbps was not ruled out" if higher else "there is no higher rate", mbps=top_mbps
+    )
     city = _City(mesh, conditions or Conditions.of(mesh))
-    for floor in range(top, reached, -1):
-        load = next((load for load in city.loads(floor, deadline) if load.slots > mesh.radio.slots), None)
+    for ladder, layers in reversed(higher):
+        loads = city.loads(ladder, layers, deadline)
+        load = next((load for load in loads if load.slots > mesh.radio.slots), None)
         if load is None:
             break
-        bound = _explained(mesh, floor, load)
+        bound = _explained(mesh, ladder, layers, load, thin=not whole_layers)
     return bound
 
 
@@ -58,12 +79,13 @@ class _City:
     def __init__(self, mesh: Mesh, conditions: Conditions) -> None:
         self._mesh, self._links = mesh, without(links_of(mesh), conditions.down_links)
         self._live = flood(self._links, np.ones(len(mesh.relays), np.int64), 1) > 0
-        self._asking = asking(mesh, conditions) * self._live
+        reachable = np.isin(np.arange(len(mesh.relays)), list(mesh.hops(unusable_links(conditions))))
+        self._asking = asking(mesh, conditions) * reachable
         self._places = np.array([(site.x, site.y) for site in mesh.relays])
 
-    def loads(self, floor: int, deadline: float) -> Iterator[Load]:
-        """Ever dearer lower bounds on the slots that this floor needs."""
-        yield self._forced(floor)
+    def loads(self, ladder: Ladder, floor: int, deadline: float) -> Iterator[Load]:
+        """Ever dearer lower bounds on the slots that so many layers of this ladder need."""
+        yield self._forced(ladder, floor)
         if monotonic() >= deadline:
             return
         from lanterncast.planner.bound.relaxation import Relaxation  # ortools is slow to import.
@@ -74,7 +96,7 @@ class _City:
         asks = dict(enumerate((self._asking[1 : floor + 1] > 0).sum(axis=0).tolist()))
 
         def around(centre: int, size: int) -> Relaxation:
-            return Relaxation(self._mesh, near, asks, sorted(self._nearest(centre, size).tolist()))
+            return Relaxation(self._mesh, near, asks, sorted(self._nearest(centre, size).tolist()), ladder)
 
         def share(part: float) -> float:
             return monotonic() + part * (deadline - monotonic())
@@ -95,11 +117,11 @@ class _City:
             if monotonic() + GLANCE_S < deadline:
                 yield around(centre, 2 * DISTRICT_RELAYS).linear(share(0.6), 1e-3)
 
-    def _forced(self, floor: int) -> Load:
+    def _forced(self, ladder: Ladder, floor: int) -> Load:
         """The heaviest crowd of relays that stand on every path to someone who asks."""
         mesh, slots = self._mesh, np.zeros(len(self._live))
-        for layer, asked in zip(mesh.layers[:floor], self._asking[1:], strict=False):
-            slots += layer.slots * (dependants(self._links, self._live, self._live, asked) > 0)
+        for size, asked in zip(ladder[:floor], self._asking[1:], strict=False):
+            slots += size * (dependants(self._links, self._live, self._live, asked) > 0)
         best = Load()
         for seed in np.argsort(-(mesh.interference @ slots + slots) * (slots > 0), kind="stable")[
             :FORCED_SEEDS
@@ -130,13 +152,25 @@ class _City:
         ]
 
 
-def _explained(mesh: Mesh, floor: int, load: Load) -> Bound:
+def _most_mbps(mesh: Mesh, slots: int) -> float:
+    """What so many slots can be worth, spent on the base and then on the layers that add most for each."""
+    base, *upper = mesh.layers
+    worth = [(high.mbps - low.mbps) / high.slots for low, high in zip(mesh.layers, upper, strict=False)]
+    by_slot = sorted(
+        np.repeat(worth, [layer.slots for layer in upper]).tolist() if upper else [], reverse=True
+    )
+    return round(base.mbps + sum(by_slot[: slots - base.slots]), 6) if slots >= base.slots else 0.0
+
+
+def _explained(mesh: Mesh, ladder: Ladder, layers: int, load: Load, *, thin: bool) -> Bound:
+    rates = mesh.rates_mbps(ladder)
     needed, relays = math.ceil(load.slots), tuple(sorted(set().union(*load.crowds)))
     names = ", ".join(mesh.relays[relay].id for relay in load.crowds[0][:4])
     names += ", ..." if len(load.crowds[0]) > 4 else ""
     where = "among" if len(load.crowds) == 1 else "somewhere among"
     reason = (
-        f"floor {floor} needs at least {needed} slots, and a frame has {mesh.radio.slots}, "
+        f"{rates[layers]:g} Mbps needs at least {needed} slots, and a frame has {mesh.radio.slots}, "
         f"{where} {len(relays)} relays ({names})"
     )
-    return Bound(floor - 1, reason, relays, needed - mesh.radio.slots)
+    mbps = _most_mbps(mesh, sum(ladder[:layers]) - 1) if thin else rates[layers - 1]
+    return Bound(layers - 1, reason, relays, needed - mesh.radio.slots, mbps)

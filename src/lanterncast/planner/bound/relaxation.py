@@ -19,6 +19,7 @@ from ortools.sat.python import cp_model
 from scipy import sparse
 
 from lanterncast.model.mesh import Mesh
+from lanterncast.model.plan import Ladder
 from lanterncast.planner.bound.crowds import Load, heavy_crowds, turn_slots
 from lanterncast.planner.graphs import Floats
 
@@ -30,7 +31,12 @@ ROUNDS = 3
 
 class Relaxation:
     def __init__(
-        self, mesh: Mesh, near: Mapping[int, set[int]], asks: Mapping[int, int], district: Sequence[int]
+        self,
+        mesh: Mesh,
+        near: Mapping[int, set[int]],
+        asks: Mapping[int, int],
+        district: Sequence[int],
+        ladder: Ladder | None = None,
     ) -> None:
         """`asks` is what each relay must get. Only its two highest values are modelled."""
         self._frame, self._district = mesh.radio.slots, np.array(district)
@@ -43,7 +49,7 @@ class Relaxation:
         roots = {v for v in district if mesh.relays[v].gateway or not near[v] <= inside}
         layers = sorted({asks.get(v, 0) for v in inside - roots} - {0})[-2:]
         self._slots = {
-            high: sum(layer.slots for layer in mesh.layers[low:high]) for low, high in pairwise([0, *layers])
+            high: sum((ladder or mesh.whole_ladder)[low:high]) for low, high in pairwise([0, *layers])
         }
         for v in district:
             for layer in layers:

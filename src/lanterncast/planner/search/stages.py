@@ -1,11 +1,8 @@
 """The order in which airtime is spent: the floor, then the reserve, then the layers above the floor."""
 
-from collections.abc import Iterator
-
 import numpy as np
 
-from lanterncast.model.mesh import Mesh
-from lanterncast.model.plan import Ladder, ladder_within
+from lanterncast.model.plan import ladder_within, rungs
 from lanterncast.planner.graphs import Flags, Ints
 from lanterncast.planner.search.problem import Problem
 from lanterncast.planner.search.reserve import add_standbys, ring_tolerance
@@ -13,21 +10,12 @@ from lanterncast.planner.search.schedule import Schedule
 from lanterncast.planner.search.spread import Worth
 from lanterncast.planner.search.team import Team
 
-RUNG_SHARE = 0.65
-"""Of the budget that is left, the most that one try at a rung may take."""
+RUNG_SHARE = 0.75
+"""Of the budget that is left for rungs, the most that one try may take."""
+RESERVE_SHARE, SPREAD_SHARE = 0.1, 0.4
+"""Of the whole budget, what is not for rungs."""
 STANDBY_COLOURS = 12
 """About as many base-only senders as share the air in one place."""
-
-
-def rungs(mesh: Mesh, above: int, *, thin: bool) -> Iterator[tuple[Ladder, int]]:
-    """The floors above so many whole layers, each a ladder and the layers of it that all who ask must get.
-
-    They are a slot apart if layers may be thinned, and else a layer.
-    """
-    if thin:
-        lowest = max(sum(mesh.whole_ladder[:above]) + 1, mesh.layers[0].slots)
-        return (ladder_within(mesh, slots) for slots in range(lowest, sum(mesh.whole_ladder) + 1))
-    return ((mesh.whole_ladder, layers) for layers in range(above + 1, len(mesh.layers) + 1))
 
 
 class Stages:
@@ -57,7 +45,7 @@ class Stages:
                 needs = self._needs(layers, common)
                 if np.array_equal(needs, failed):
                     continue
-                if self._cover(self.best.at(ladder), needs, self.problem.barred, RUNG_SHARE):
+                if self._cover(self.best.at(ladder), needs, self.problem.barred, self._share(layers)):
                     break
                 failed = needs
             else:
@@ -98,6 +86,11 @@ class Stages:
                 if not wider.refit(wider.level, wider.problem.barred, self.team.dice[0]):
                     break
                 self.best = wider
+
+    def _share(self, layers: int) -> float:
+        """A try that fails must leave time for the reserve, and for spreading any layer above the floor."""
+        kept = RESERVE_SHARE if self.floor == self.problem.top or layers == 1 else SPREAD_SHARE
+        return RUNG_SHARE * max(0, 1 - kept / max(kept, 1 - self.team.budget.spent))
 
     def _needs(self, layers: int, unasked: int) -> Ints:
         """Up to `layers`: what each relay is asked for, and at least `unasked` if it has an access point."""

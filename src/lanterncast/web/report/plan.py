@@ -5,16 +5,18 @@ from typing import NamedTuple
 
 import numpy as np
 
+from lanterncast.controller.recovery import worst_recovery_s
 from lanterncast.model.mesh import Mesh
-from lanterncast.model.plan import Plan
-from lanterncast.model.score import Score, control_share, received_layers, score
-from lanterncast.planner.what_if import Loss, Prospect, most_cut_off
+from lanterncast.model.plan import Ladder, Plan
+from lanterncast.model.score import control_share, received_layers
+from lanterncast.planner.what_if import Loss, Prospect, most_cut_off, score_under_loss
 from lanterncast.web.report.charts import Chart
 from lanterncast.web.report.map import draw_map, tree_order
 from lanterncast.web.report.page import (
     UNREACHABLE,
     Html,
     counted,
+    glossary,
     layer_colour,
     layers_legend,
     legend,
@@ -28,6 +30,7 @@ from lanterncast.web.report.page import (
 MAX_GRID_HEIGHT = 720
 NAMED_ROW_HEIGHT = 12
 CONTROL = -1
+WORDS = ("rate", "thinned", "floor", "short", "dark", "rows changed")
 
 
 class Answer(NamedTuple):
@@ -37,52 +40,65 @@ class Answer(NamedTuple):
     rows: Sequence[Sequence[object]]
 
 
+def thinning(mesh: Mesh, ladder: Ladder) -> str:
+    thinned = [
+        f"layer {number} thinned to {slots} of its {whole} slots"
+        for number, (slots, whole) in enumerate(zip(ladder, mesh.whole_ladder, strict=True), 1)
+        if slots < whole
+    ]
+    return ", ".join(thinned) or "no layer thinned"
+
+
 def plan_figures(mesh: Mesh, plan: Plan) -> list[tuple[str, str]]:
-    scored = score(mesh, plan)
+    scored = score_under_loss(mesh, plan)
     standbys = sum(len(row.slots) == 1 for row in plan.rows)
     no_path = len(mesh.access_points) - scored.access_points
     return [
-        ("Floor", _floor(scored)),
-        ("Short of each layer", _short(scored)),
+        ("Lowest rate", f"{scored.floor_mbps:g} Mbps"),
+        ("Layers", thinning(mesh, scored.ladder)),
+        ("Floor", counted(scored.floor, "whole layer")),
+        ("Short of each layer", " / ".join(map(str, scored.short))),
         ("Mean rate", f"{scored.mean_mbps:g} Mbps"),
         (
             "Access points",
-            f"{scored.access_points:,}" + (f", and {no_path:,} with no path" if no_path else ""),
+            f"{scored.access_points:,}" + (f", and {no_path:,} with no usable path" if no_path else ""),
         ),
-        ("Senders", f"{scored.senders:,}, {standbys:,} of them base only"),
+        ("Relays that send", f"{scored.senders:,}, {standbys:,} of them base only"),
         ("Depth", counted(scored.depth, "hop")),
         ("Base layer's delay", f"{counted(scored.base_wraps, 'frame')} on the worst path"),
-        ("Control share", f"{control_share(mesh, plan):.1%}, in a {plan.cycle_frames}-frame cycle"),
+        ("Longest outage", f"about {worst_recovery_s(mesh, plan):g} s, if everything reboots"),
+        ("Control turns", f"{control_share(mesh, plan):.1%} of slots, in a {plan.cycle_frames}-frame cycle"),
     ]
 
 
 def answers(mesh: Mesh, plan: Plan, losses: list[Loss], prospects: list[Prospect]) -> Iterator[Answer]:
     yield Answer(
         "The relays whose loss would hurt most",
-        "Other relays' access points: cut off for good, or dark or on fewer layers until the repair."
+        "Other relays' access points are cut off, with no path left, or else dark or on fewer layers until"
+        " the plan is repaired."
         " Those that take the base layer from the most come first, then those that take the most video."
         if losses
         else "No single loss takes a layer from an access point at another relay.",
-        ("Relay", "Cut off", "Dark", "Fewer layers", "Mbps lost", "Repair changes", "Floor after it"),
+        ("Relay", "Cut off", "Dark", "Fewer layers", "Mbps lost", "Rows changed", "Lowest rate after"),
         [
             (
                 loss.relay + " (gateway)" * mesh.relays[mesh.relay_index[loss.relay]].gateway,
                 *(loss.cut_off, loss.dark, loss.reduced, loss.lost_mbps),
-                *(counted(loss.rows_changed, "row"), loss.floor_after),
+                *(loss.rows_changed, f"{loss.mbps_after:g} Mbps"),
             )
             for loss in losses
         ],
     )
     if prospects:
-        named = [("this plan", Prospect(None, score(mesh, plan), most_cut_off(mesh)))]
+        named = [("this plan", Prospect(None, score_under_loss(mesh, plan), most_cut_off(mesh)))]
         named += [("planned again" if p.gateway is None else f"gateway at {p.gateway}", p) for p in prospects]
         yield Answer(
             "What one more gateway would gain",
             'Each is a fresh search with the same budget, so compare a gateway with "planned again".'
             " Small differences either way are the search's noise.",
-            ("", "Floor", "Short", "Mean Mbps", "Reachable", "Depth", "Worst loss cuts off"),
+            ("Plan", "Lowest rate", "Mean rate", "Access points", "Depth", "Worst loss cuts off"),
             [
-                (name, _floor(s), _short(s), s.mean_mbps, s.access_points, s.depth, cut_off)
+                (name, f"{s.floor_mbps:g} Mbps", f"{s.mean_mbps:g} Mbps", s.access_points, s.depth, cut_off)
                 for name, s, cut_off in ((name, p.score, p.most_cut_off) for name, p in named)
             ],
         )
@@ -118,6 +134,7 @@ def plan_page(mesh: Mesh, plan: Plan, losses: list[Loss], prospects: list[Prospe
             "Relays that are far enough apart send in the same slot.",
             tag("div", *_slot_charts(mesh, plan), class_="scrolls"),
         ),
+        section("What the words mean", "", glossary(*WORDS)),
     ]
     return page(mesh.name, f"epoch {plan.epoch} of a plan for {len(mesh.relays):,} relays", sections)
 
@@ -147,11 +164,3 @@ def _slot_charts(mesh: Mesh, plan: Plan) -> Iterator[Html]:
     yield by_sender.svg("Each sender's slots, subtree by subtree")
     layers = [(layer_colour(layer, top), f"layer {layer}") for layer in range(1, top + 1)]
     yield legend([*layers, (UNREACHABLE, "control turns")])
-
-
-def _floor(scored: Score) -> str:
-    return f"{scored.floor} ({scored.floor_mbps:g} Mbps)"
-
-
-def _short(scored: Score) -> str:
-    return " / ".join(map(str, scored.short))

@@ -1,0 +1,67 @@
+"""First plans and scores where links lose packets from the start."""
+
+import json
+from dataclasses import replace
+from pathlib import Path
+
+from lanterncast import api
+from lanterncast.cli.main import main
+from lanterncast.model.plan import Plan, Row
+from lanterncast.model.rules import broken_rules
+from lanterncast.model.score import received_layers, score
+from lanterncast.planner.search.first_plan import find_plan
+from lanterncast.planner.what_if import score_under_loss
+from tests.planner.test_search import drawn
+
+WEAK = [
+    str(Path(__file__).parents[1] / "maps" / "faults" / f"weak.{part}.csv") for part in ("sites", "links")
+]
+TRIANGLE = [(0, 1), (1, 2), (0, 2)]
+
+
+def lossy(mesh, losses):
+    return replace(mesh, link_loss=tuple(sorted(losses.items())))
+
+
+def test_an_imported_weak_link_is_not_the_way_to_the_barn(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    assert main(["import", *WEAK, "--out", "mesh.json"]) == 0
+    assert main(["plan", "mesh.json", "--out", "plan.json"]) == 0
+    assert json.loads(Path("plan.json").read_text())["relays"]["barn"]["parent"] == "mill"
+
+
+def test_a_listener_takes_the_better_of_two_senders():
+    square = drawn([(0, 1), (0, 2), (1, 3), (2, 3), (1, 4), (2, 5)], {3: 2, 4: 2, 5: 2}, slots=40)
+    for bad, good in ((1, 2), (2, 1)):
+        assert find_plan(lossy(square, {(bad, 3): 0.1})).rows[3].parent == good
+
+
+def test_a_sender_has_slots_for_its_losses_and_the_ladder_pays():
+    dry = drawn([(0, 1), (1, 2)], {2: 2}, slots=21, layers=(1, 9))
+    wet = lossy(dry, {(0, 1): 0.2, (1, 2): 0.2})
+    plan = find_plan(wet)
+    assert broken_rules(wet, plan) == []
+    assert len(plan.rows[0].slots[1]) > plan.ladder[1]
+    assert 1.5 < score_under_loss(wet, plan).floor_mbps == score(wet, plan).floor_mbps < 2
+    assert (score(dry, find_plan(dry)).floor_mbps, score_under_loss(wet, find_plan(dry)).floor_mbps) == (2, 1)
+
+
+def test_a_link_that_is_not_usable_gets_the_base_only_from_slots_left_over():
+    for slots, beyond in ((5, 0), (6, 1)):
+        mesh = lossy(drawn([(0, 1), (1, 2), (2, 3)], {2: 2, 3: 2}, slots=slots), {(2, 3): 0.5})
+        plan = find_plan(mesh)
+        assert received_layers(mesh, plan)[2:] == [2, beyond]
+        assert (score(mesh, plan).access_points, score(mesh, plan).floor_mbps) == (1, 2)
+
+
+def test_a_tree_that_hangs_on_an_unusable_link_scores_only_the_base_there():
+    mesh = lossy(drawn(TRIANGLE, {2: 2}, slots=9), {(0, 2): 0.7})
+    plan = Plan(1, 3, (Row(None, ((0,), (1,)), ((0, 8),)), Row(0, (), ((1, 8),)), Row(0, (), ((2, 8),))))
+    assert score(mesh, plan).floor_mbps == score(mesh, plan, api.conditions(mesh)).floor_mbps == 1
+    mended = api.conditions(mesh, losses={("r2", "r0"): 0})
+    assert score(mesh, plan, mended).floor_mbps == 2
+
+
+def test_the_base_is_planned_even_where_its_losses_find_no_room():
+    mesh = lossy(drawn([(0, 1), (1, 2)], {2: 1}, slots=3), {(0, 1): 0.2, (1, 2): 0.2})
+    assert score(mesh, find_plan(mesh)).floor_mbps == 2

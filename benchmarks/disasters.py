@@ -18,6 +18,7 @@ from msgspec.structs import replace
 
 from lanterncast.audit import examine
 from lanterncast.controller.jobs import warm_up
+from lanterncast.controller.recovery import worst_recovery_s
 from lanterncast.maps.generate import SHAPES, generate_city
 from lanterncast.maps.scenarios import generate_scenario
 from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
@@ -89,13 +90,16 @@ def play(job):
     mesh, scenario = draw(*job)
     with tempfile.TemporaryDirectory() as out:
         with RecordWriter(out, mesh, mode="simulate", controllers=scenario.controllers, seed=seed) as record:
-            Simulation(mesh, scenario, record).play()
+            city = Simulation(mesh, scenario, record)
+            city.play()
         report = examine(Path(out)).report
     return {
         "kind": kind,
         "seed": seed,
         "city": mesh.name,
         "outage_s": report.longest_outage_s,
+        "foreseen_s": worst_recovery_s(mesh, city.commits[1].plan),
+        "fallbacks": sum(bool(commit.district) for commit in city.commits.values()),
         "mbps": report.worst_served_mbps,
         "delay_ms": report.delay_ms_max,
         "unasked_switches": report.unasked_switches_per_min_max,
@@ -109,20 +113,28 @@ def main():
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--runs", type=int, default=24)
     parser.add_argument("--radios", action="store_true", help="draw other radios, layers and clocks too")
+    parser.add_argument("--workers", type=int, help="default: one for each core")
     args = parser.parse_args()
     if unknown := set(args.kinds) - set(KINDS):
         parser.error(f"no kind {unknown.pop()!r}; there are {', '.join(KINDS)}")
     warm_up()
     jobs = [(kind, args.seed + run, args.radios) for kind in args.kinds for run in range(args.runs)]
     runs = []
-    with multiprocessing.Pool(maxtasksperchild=8) as pool:
+    with multiprocessing.Pool(args.workers, maxtasksperchild=8) as pool:
         for run in pool.imap_unordered(play, jobs):
             print(json.dumps(run), flush=True)
             runs.append(run)
     for kind in args.kinds:
         outages = [run["outage_s"] for run in runs if run["kind"] == kind]
+        rates = [run["mbps"] for run in runs if run["kind"] == kind and run["mbps"] is not None]
         broken = sorted(run["seed"] for run in runs if run["kind"] == kind and run["breaches"])
-        figures = {"median_s": round(statistics.median(outages), 2), "most_s": max(outages), "broken": broken}
+        figures = {
+            "median_s": round(statistics.median(outages), 2),
+            "most_s": max(outages),
+            "over_2_s": sum(outage > 2 for outage in outages),
+            "mean_mbps": round(statistics.mean(rates), 2) if rates else None,
+            "broken": broken,
+        }
         print(json.dumps({kind: figures}))
     sys.exit(any(run["breaches"] for run in runs))
 

@@ -3,7 +3,6 @@
 python benchmarks/planning_costs.py [MESH SCENARIO]     (with no files: the swarm's first 40 cities)
 """
 
-import functools
 import json
 import statistics
 import sys
@@ -18,14 +17,13 @@ from lanterncast.testbed.simulation import costs, simulation
 from lanterncast.testbed.simulation.random_runs import draw_run
 from lanterncast.testbed.simulation.swarm import MOST_RELAYS
 
-model_for = functools.cache(costs.PlanningCosts)
-timings = {"first": [], "lifeboat": [], "repair": [], "improve": []}
+timings = {"first": [], "fallback": [], "repair": [], "improve": []}
 
 
 def timed_job(mesh, job, options):
     began = time.thread_time()
     done = jobs.run_job(mesh, job, options)
-    timings[job.kind].append((time.thread_time() - began, model_for(mesh).seconds(done)))
+    timings[job.kind].append((time.thread_time() - began, costs.planning_s(mesh, done)))
     return done
 
 
@@ -40,7 +38,7 @@ def main():
     for mesh, scenario, planner in runs:
         with tempfile.TemporaryDirectory() as out, RecordWriter(out, mesh, mode="simulate") as record:
             simulation.Simulation(mesh, scenario, record, simulation.Options(planner=planner)).play()
-    for kind in filter(timings.get, ("lifeboat", "repair", "improve")):
+    for kind in filter(timings.get, ("fallback", "repair", "improve")):
         took, charged = zip(*timings[kind], strict=True)
         figures = {
             "jobs": len(took),

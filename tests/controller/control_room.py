@@ -2,8 +2,7 @@
 
 import random
 
-from msgspec import structs
-
+from lanterncast.controller.effects import PlanFailed
 from lanterncast.controller.jobs import PlannerOptions, run_job
 from lanterncast.maps.generate import generate_city
 from lanterncast.model.scenario import Event
@@ -11,7 +10,8 @@ from lanterncast.model.world import World
 from lanterncast.testbed.simulation.agenda import Agenda
 from lanterncast.testbed.simulation.controllers import Controllers
 from lanterncast.testbed.simulation.store import EMPTY, Store
-from lanterncast.wire.cable import HeadEndStatus, LinkFact, Report
+from lanterncast.wire.cable import HeadEndStatus, Report
+from tests.controller.facts import DOWN, about, page
 
 GRID = generate_city(36, seed=1, shape="grid")
 
@@ -22,7 +22,7 @@ class ControlRoom:
         self.commits, self.told, self.jobs, self.facts = [], [], [], []
         self.head_end = HeadEndStatus(nonce=1, epoch=0, start=0)
         self.head_end_listens = True
-        self.layers_lost = 0  # What the planner pretends that its plans have lost of the floor.
+        self.planner = run_job
         self.world, self.agenda = World(mesh, count), Agenda(mesh.radio)
         self.options = PlannerOptions(method=method, first_steps=200)
         self.store = Store(count, self.agenda, random.Random(seed), self.commits.append, stored)
@@ -54,16 +54,22 @@ class ControlRoom:
         self.world.apply(action)
         self.controllers.carry_out(action)
 
-    def cut_a_tree_link(self):
+    def light_up(self):
+        self.facts += [page(self.mesh, relay, self.frame) for relay in range(len(self.mesh.relays))]
+        self.wait(100)
+
+    def cut_a_tree_link(self, first=0):
         """Returns the relay that has lost its parent, and that parent."""
-        child, row = next((r, row) for r, row in enumerate(self.newest.plan.rows) if row.parent is not None)
-        self.facts.append(LinkFact(child, self.frame, row.parent, row.parent, (), ()))
+        child, row = [each for each in enumerate(self.newest.plan.rows) if each[1].parent is not None][first]
+        self.facts.append(about(self.mesh, child, row.parent, self.frame, DOWN))
         return child, row.parent
 
     def _tick(self):
         self.controllers.frame = self.frame
         if self.frame % 5 == 0 or self.facts:
-            self.controllers.broadcast(Report(self.mesh.gateways[0], self.frame, self.facts))
+            self.controllers.broadcast(
+                Report(self.mesh.gateways[0], self.frame, self.facts, fed_frame=self.frame)
+            )
             self.controllers.broadcast(self.head_end)
             self.facts = []
         self.agenda.advance()
@@ -71,11 +77,14 @@ class ControlRoom:
 
     def _plan(self, job):
         self.jobs.append((self.frame, job))
-        done = run_job(self.mesh, job, self.options)
-        return structs.replace(done, floor=done.floor - self.layers_lost)
+        try:
+            return self.planner(self.mesh, job, self.options)
+        except ZeroDivisionError as error:
+            return PlanFailed(job, repr(error))
 
     def _tell(self, message):
         self.told.append(message)
         status = self.head_end
         if self.head_end_listens and (status.epoch or message.nonce == status.nonce):
-            self.head_end = HeadEndStatus(status.nonce, max(status.epoch, message.commit.plan.epoch), 0)
+            epoch = max(status.epoch, message.commit.plan.epoch)
+            self.head_end = HeadEndStatus(status.nonce, epoch, 0, epoch)

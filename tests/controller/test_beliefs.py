@@ -1,8 +1,11 @@
+import dataclasses
 import itertools
+import random
 
 from lanterncast.controller.beliefs import Beliefs
 from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Mesh, Radio, Site
-from lanterncast.wire.cable import AllGoodFact, AskFact, LinkFact, Report
+from lanterncast.wire.cable import AskFact, LinksFact, LinkState, Report
+from tests.controller.facts import CLEAR, DOWN, about, page
 
 #   0 -- 1 -- 4 -- 5 -- 6      0 is the gateway; it also links to 3, and 4 to each of 1, 2 and 3.
 #    `-- 2 --'
@@ -15,98 +18,148 @@ def city(gateways=(0,)):
     return Mesh("city", Radio(), DEFAULT_LAYERS, sites, LINKS, points)
 
 
+CITY = city()
+
+
 def lost(origin, other, frame):
-    return LinkFact(origin, frame, other, other, (), ())
+    return about(CITY, origin, other, frame, DOWN)
 
 
 def hears(origin, other, frame):
-    return LinkFact(origin, frame, other, other, (other,), ())
+    return about(CITY, origin, other, frame, CLEAR)
 
 
-def poor(origin, other, frame):
-    return LinkFact(origin, frame, other, other, (), (other,))
+def loses(origin, other, frame, loss, packets=400):
+    return about(CITY, origin, other, frame, LinkState(loss, packets))
 
 
 def down_after(beliefs, frame, *facts):
     beliefs.hear(frame, Report(0, frame, list(facts)))
-    return beliefs.down_links(frame)
+    beliefs.update(frame)
+    return beliefs.links.down
 
 
-def test_the_latest_fact_about_a_link_wins_in_any_order_and_from_either_end():
-    for facts in itertools.permutations([lost(1, 4, 10), hears(4, 1, 20), lost(2, 4, 15), hears(4, 2, 5)]):
-        assert down_after(Beliefs(city()), 30, *facts, *facts) == {(2, 4)}
+def losses_after(beliefs, frame, *facts):
+    down_after(beliefs, frame, *facts)
+    return dict(beliefs.conditions().losses)
 
 
-def test_a_roster_speaks_for_every_neighbour_in_its_range():
-    beliefs = Beliefs(city())
-    assert down_after(beliefs, 10, LinkFact(4, 9, 0, 3, good=(2,), poor=())) == {(1, 4), (3, 4)}
-    assert down_after(beliefs, 20, AllGoodFact(4, 19)) == set()
+def surveyed():
+    beliefs = Beliefs(CITY)
+    down_after(beliefs, 2, *(page(CITY, relay, 1) for relay in range(7)))
+    return beliefs
+
+
+def test_the_latest_fact_from_each_end_wins_in_any_order():
+    for facts in itertools.permutations([lost(1, 4, 10), hears(1, 4, 20), lost(2, 4, 15), hears(2, 4, 5)]):
+        assert down_after(Beliefs(CITY), 30, *facts, *facts) == {(2, 4)}
+
+
+def test_a_link_is_down_while_its_other_end_has_yet_to_notice_but_not_for_ever():
+    beliefs = surveyed()
+    assert down_after(beliefs, 30, lost(1, 4, 10), hears(4, 1, 25)) == {(1, 4)}
+    assert down_after(beliefs, 200, hears(4, 1, 195)) == set()
+
+
+def test_a_relay_that_has_rebooted_takes_back_what_it_said():
+    beliefs = surveyed()
+    assert down_after(beliefs, 10, page(CITY, 4, 9, lost=(1, 3))) == {(1, 4), (3, 4)}
+    assert down_after(beliefs, 20, LinksFact(4, 19, 0, (None,) * 4, False)) == set()
 
 
 def test_a_relay_that_two_neighbours_lose_is_presumed_dead():
-    beliefs = Beliefs(city())
+    beliefs = surveyed()
     assert down_after(beliefs, 10, lost(1, 4, 8)) == {(1, 4)}
     assert down_after(beliefs, 11, lost(2, 4, 8)) == {(1, 4), (2, 4), (3, 4), (4, 5)}
 
 
-def test_any_sign_of_life_ends_the_presumption():
-    for sign in (AskFact(4, 12, (), 0), hears(3, 4, 12)):
-        beliefs = Beliefs(city())
+def test_a_page_from_a_neighbour_that_has_yet_to_notice_is_no_sign_of_life():
+    beliefs = surveyed()
+    assert len(down_after(beliefs, 15, lost(1, 4, 8), lost(2, 4, 8), page(CITY, 3, 12))) == 4
+
+
+def test_its_own_word_or_being_heard_again_ends_the_presumption():
+    for sign, down in ((AskFact(4, 12, (), 0), {(1, 4), (2, 4)}), (hears(2, 4, 12), {(1, 4)})):
+        beliefs = surveyed()
         down_after(beliefs, 10, lost(1, 4, 8), lost(2, 4, 8))
-        assert down_after(beliefs, 15, sign) == {(1, 4), (2, 4)}
+        assert down_after(beliefs, 15, sign) == down
 
 
-def test_rosters_that_repeat_two_old_cuts_are_no_new_witnesses():
-    beliefs = Beliefs(city())
-    down_after(beliefs, 15, lost(1, 4, 8), lost(2, 4, 8), hears(3, 4, 12))
+def test_pages_that_repeat_two_old_cuts_are_no_new_witnesses():
+    beliefs = surveyed()
+    down_after(beliefs, 15, lost(1, 4, 8), lost(2, 4, 8), hears(4, 3, 12))
     assert down_after(beliefs, 900, lost(1, 4, 890), lost(2, 4, 895)) == {(1, 4), (2, 4)}
 
 
-def test_rosters_that_never_heard_a_relay_are_no_witnesses_of_its_death():
-    rosters = [LinkFact(origin, 60, 0, 6, good=(0,), poor=()) for origin in (1, 2)]
-    assert down_after(Beliefs(city()), 62, hears(3, 4, 58), *rosters) == {(1, 4), (2, 4)}
+def test_neighbours_that_never_heard_a_relay_are_no_witnesses_of_its_death():
+    assert down_after(Beliefs(CITY), 62, hears(3, 4, 58), lost(1, 4, 60), lost(2, 4, 60)) == {(1, 4), (2, 4)}
 
 
 def test_a_wrong_presumption_gives_way_by_itself_within_a_second():
-    beliefs = Beliefs(city())
-    down_after(beliefs, 10, lost(1, 4, 8), lost(2, 4, 8))
-    assert 6 in city().hops(down_after(beliefs, 110))
+    beliefs = surveyed()
+    assert 6 not in CITY.hops(down_after(beliefs, 10, lost(1, 4, 8), lost(2, 4, 8)))
+    assert 6 in CITY.hops(down_after(beliefs, 110))
 
 
 def test_a_district_is_reachable_again_as_soon_as_its_edge_is_heard():
-    beliefs = Beliefs(city())
+    beliefs = surveyed()
     down_after(beliefs, 10, lost(1, 4, 8), lost(2, 4, 8), lost(3, 4, 8))
-    assert 6 not in city().hops(down_after(beliefs, 500))
-    assert 6 in city().hops(down_after(beliefs, 600, hears(2, 4, 598)))
+    assert 6 not in CITY.hops(down_after(beliefs, 500))
+    assert 6 in CITY.hops(down_after(beliefs, 600, hears(2, 4, 598)))
 
 
-def test_a_poor_link_is_used_only_when_nothing_else_reaches_a_relay():
-    beliefs = Beliefs(city())
-    assert down_after(beliefs, 10, poor(4, 1, 8), poor(5, 4, 8)) == {(1, 4)}
+def test_an_unusable_link_is_used_only_when_nothing_else_reaches_a_relay():
+    beliefs = Beliefs(CITY)
+    assert down_after(beliefs, 10, loses(4, 1, 8, 0.4), loses(5, 4, 8, 0.4)) == {(1, 4)}
     assert down_after(beliefs, 20, lost(4, 2, 18), lost(4, 3, 18)) == {(2, 4), (3, 4)}
+
+
+def test_a_small_sample_cannot_make_a_link_unusable():
+    beliefs = Beliefs(CITY)
+    assert losses_after(beliefs, 10, loses(4, 1, 8, 0.28, packets=60)) == {(1, 4): 0.2}
+    assert beliefs.links.down == set()
+
+
+def test_the_two_ends_are_weighed_by_their_samples():
+    facts = loses(1, 4, 8, 0, packets=100), loses(4, 1, 8, 0.1, packets=900)
+    assert losses_after(Beliefs(CITY), 10, *facts) == {(1, 4): 0.09}
+
+
+def test_the_mesh_files_loss_stands_until_the_link_is_measured():
+    beliefs = Beliefs(dataclasses.replace(CITY, link_loss=(((1, 4), 0.1),)))
+    assert losses_after(beliefs, 10, loses(4, 1, 8, 0, packets=5)) == {(1, 4): 0.1}
+    assert losses_after(beliefs, 20, loses(4, 1, 18, 0)) == {}
+
+
+def test_a_rate_that_only_wavers_settles_and_one_that_moves_is_followed():
+    beliefs, chance = Beliefs(CITY), random.Random(1)
+    wavering = [losses_after(beliefs, at, loses(4, 1, at, chance.uniform(0.07, 0.09))) for at in range(50)]
+    assert len({losses[1, 4] for losses in wavering}) <= 2
+    assert losses_after(beliefs, 60, loses(4, 1, 60, 0.15)) == {(1, 4): 0.15}
 
 
 def test_a_gateway_is_dead_while_its_reports_stop():
     beliefs = Beliefs(city(gateways=(0, 6)))
-    assert down_after(beliefs, 50) == {(5, 6)}
-    beliefs.hear(51, Report(6, 51, []))
-    assert beliefs.down_links(51) == set()
+    assert down_after(beliefs, 5000) == set()
+    assert down_after(beliefs, 5050) == {(5, 6)}
+    beliefs.hear(5051, Report(6, 5051, []))
+    assert down_after(beliefs, 5051) == set()
 
 
 def test_inherited_links_are_avoided_until_reported_but_never_cut_a_relay_off():
-    beliefs = Beliefs(city())
-    beliefs.inherit({(1, 4), (5, 6)})
+    beliefs = Beliefs(CITY)
+    beliefs.links.inherit({(1, 4), (5, 6)})
     assert down_after(beliefs, 10) == {(1, 4)}
-    assert down_after(beliefs, 20, AllGoodFact(1, 15)) == set()
+    assert down_after(beliefs, 20, page(CITY, 1, 15)) == set()
 
 
-def test_the_latest_asks_win_and_a_raise_is_noticed_once():
-    beliefs = Beliefs(city())
+def test_the_latest_asks_win():
+    beliefs = Beliefs(CITY)
     down_after(beliefs, 20, AskFact(6, 15, (1, 0, 0, 1, 0), 6), AskFact(6, 10, (2, 0, 0, 0, 0), 1))
-    assert sorted(beliefs.conditions(20).asks) == [1, 4]
-    assert (beliefs.take_raised(), beliefs.take_raised()) == ({6}, set())
+    assert sorted(beliefs.conditions().asks) == [1, 4]
 
 
 def test_facts_that_no_relay_could_have_sent_are_ignored():
-    from_the_future, from_nobody, about_a_stranger = lost(1, 4, 9999), lost(77, 4, 5), lost(1, 6, 5)
-    assert down_after(Beliefs(city()), 10, from_the_future, from_nobody, about_a_stranger) == set()
+    from_the_future, from_nobody = lost(1, 4, 9999), LinksFact(77, 5, 0, (DOWN,), False)
+    about_strangers = [LinksFact(1, 5, first, (DOWN,), False) for first in (-1, 2)]
+    assert down_after(Beliefs(CITY), 10, from_the_future, from_nobody, *about_strangers) == set()

@@ -1,14 +1,23 @@
-import pytest
+import random
+from pathlib import Path
 
+import pytest
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from lanterncast.controller.effects import Head, StoreRead
+from lanterncast.controller.jobs import run_job
 from lanterncast.maps.generate import generate_city
 from lanterncast.model.mesh import Radio, link
-from lanterncast.wire.cable import HeadEndStatus, LinkFact
+from lanterncast.model.score import score
+from lanterncast.wire.cable import AskFact, Commit, HeadEndStatus, LinksFact, LinkState
 from tests.controller.control_room import GRID, ControlRoom
+from tests.controller.facts import CLEAR, DOWN, about
 
 
 def settled(**how):
     room = ControlRoom(**how)
-    room.wait(100)
+    room.light_up()
     return room
 
 
@@ -43,11 +52,11 @@ def test_a_cut_link_is_planned_round_within_a_few_frames():
 def test_links_that_come_back_one_by_one_are_planned_for_together():
     room = settled()
     lost = [(other, 0) for other in GRID.neighbours[0]]
-    room.facts += [LinkFact(a, room.frame, b, b, (), ()) for a, b in lost]
+    room.facts += [about(GRID, a, b, room.frame, DOWN) for a, b in lost]
     room.wait(30)
     room.jobs.clear()
     for a, b in lost[:3]:
-        room.facts.append(LinkFact(a, room.frame, b, b, (b,), ()))
+        room.facts.append(about(GRID, a, b, room.frame, CLEAR))
         room.wait(8)
     room.wait(15)
     assert [len(job.conditions.down_links) for _, job in room.jobs if job.kind == "repair"] == [len(lost) - 3]
@@ -146,13 +155,15 @@ def test_a_restarted_head_end_hears_nothing_until_a_swap_has_proved_the_newest_e
     assert room.head_end.epoch == room.newest.plan.epoch
 
 
-def test_a_restarted_cluster_resumes_its_plan_and_forgets_its_failures():
+def test_a_restarted_cluster_resumes_its_plan_and_forgets_a_failure_once_the_link_is_heard():
     before = settled()
     before.cut_a_tree_link()
     before.wait(20)
     room = ControlRoom(stored=before.store.contents, run_id="the next run")
     assert room.told[0].commit == before.newest
-    assert all(job.kind != "first" and not job.conditions.down_links for _, job in room.jobs)
+    room.light_up()
+    assert all(job.kind != "first" for _, job in room.jobs)
+    assert room.jobs[-1][1].conditions.down_links == set()
 
 
 def test_a_stored_plan_for_another_mesh_is_replaced_under_the_next_epoch():
@@ -188,25 +199,114 @@ def test_nothing_is_improved_while_links_keep_changing():
     a, b = GRID.links[-1]
     began = room.frame
     for flap in range(10):
-        room.facts.append(LinkFact(a, room.frame, b, b, (b,) * (flap % 2), ()))
+        room.facts.append(about(GRID, a, b, room.frame, (DOWN, CLEAR)[flap % 2]))
         room.wait(20)
     assert {job.kind for frame, job in room.jobs if frame > began + 1} == {"repair"}
 
 
-@pytest.mark.parametrize(("layers_lost", "improves"), [(0, False), (1, True)])
-def test_only_a_failure_that_costs_the_floor_is_followed_by_an_improvement_at_once(layers_lost, improves):
+def test_what_a_failure_took_is_sought_back_within_half_a_second():
     room = settled()
-    room.layers_lost = layers_lost
-    room.cut_a_tree_link()
-    room.wait(10)
+    room.wait(3000)
     room.jobs.clear()
-    room.wait(250)
-    assert any(job.kind == "improve" for _, job in room.jobs) == improves
-    room.wait(100)
-    assert any(job.kind == "improve" for _, job in room.jobs)
+    room.cut_a_tree_link()
+    room.wait(50)
+    assert [job.kind for _, job in room.jobs][:2] == ["repair", "improve"]
+
+
+def test_nothing_is_improved_until_the_relays_have_been_heard_from():
+    room = ControlRoom()
+    room.wait(150)
+    assert "improve" not in {job.kind for _, job in room.jobs}
+    room.light_up()
+    assert "improve" in {job.kind for _, job in room.jobs}
 
 
 def test_improvements_that_find_nothing_grow_rare():
     room = settled(mesh=generate_city(36, seed=1, shape="grid", radio=Radio(slots=240)))
     room.wait(6000)
     assert 1 <= sum(frame > 3000 for frame, _ in room.jobs) <= 4
+
+
+def test_losses_that_keep_being_reported_are_planned_for_once_a_second():
+    room, chance = settled(), random.Random(1)
+    room.jobs.clear()
+    for _ in range(500):
+        relay = chance.randrange(len(GRID.relays))
+        links = tuple(LinkState(chance.uniform(0.01, 0.1), 300) for _ in GRID.neighbours[relay])
+        room.facts.append(LinksFact(relay, room.frame, 0, links, False))
+        room.wait(1)
+    repairs = [job for _, job in room.jobs if job.kind == "repair"]
+    assert 4 <= len(repairs) <= 6
+    assert len(repairs[-1].conditions.losses) == len(GRID.links)
+
+
+def test_a_repair_that_fails_is_not_tried_again_but_whoever_it_left_dark_gets_a_fallback(caplog):
+    room = settled(method="greedy-backbone")
+    room.planner = lambda mesh, job, options: 1 / 0 if job.kind == "repair" else run_job(mesh, job, options)
+    sends = [bool(row.slots) for row in room.newest.plan.rows]
+    relay = next(
+        r for r, near in enumerate(GRID.neighbours) if not sends[r] and not all(sends[n] for n in near)
+    )
+    room.facts += [about(GRID, relay, n, room.frame, DOWN) for n in GRID.neighbours[relay] if sends[n]]
+    room.jobs.clear()
+    room.wait(200)
+    assert [job.kind for _, job in room.jobs].count("repair") == 1
+    assert "ZeroDivisionError" in caplog.text
+    assert relay in room.newest.district
+
+
+@pytest.mark.parametrize("head_end_starts_them", [True, False])
+def test_a_long_lease_is_forgotten_once_no_head_end_can_be_stamping_it(head_end_starts_them):
+    room = ControlRoom(method="greedy-backbone")
+    room.light_up()
+    room.planner = lambda *asked: replace(run_job(*asked), lease_frames=500)
+    room.cut_a_tree_link()
+    room.wait(20)
+    assert room.newest.longest_lease_frames == 500
+    room.planner, room.head_end_listens = run_job, head_end_starts_them
+    for child in (10, 20):
+        room.cut_a_tree_link(child)
+        room.wait(20)
+    assert (room.newest.longest_lease_frames < 500) == head_end_starts_them
+
+
+def test_another_meshs_lease_is_not_waited_out():
+    stored = settled().store.contents
+    stored = replace(stored, commit=replace(stored.commit, lease_frames=500, longest_lease_frames=500))
+    first = ControlRoom(generate_city(20, seed=2), stored=stored, run_id="the next run").commits[0]
+    assert first.longest_lease_frames == first.lease_frames
+
+
+def test_a_raise_is_planned_for_at_once_however_long_the_plan_has_been_idle():
+    room = settled()
+    room.planner = lambda *asked: replace(run_job(*asked), received=(1,) * len(GRID.relays))
+    room.wait(3000)
+    room.jobs.clear()
+    room.facts.append(AskFact(GRID.access_points[0].relay, room.frame, (0, 15, 0, 0, 0), 9))
+    room.wait(25)
+    assert [job.kind for _, job in room.jobs] == ["improve"]
+
+
+def test_a_relay_that_an_improvement_cost_a_layer_is_spared_for_a_minute():
+    room = settled()
+    room.wait(1000)
+
+    def takes_a_layer(*asked):
+        room.planner = run_job
+        return replace(run_job(*asked), lease_frames=room.newest.lease_frames + 1, losers=frozenset({7}))
+
+    room.planner = takes_a_layer
+    room.wait(9000)
+    spared = [frame for frame, job in room.jobs if 7 in job.spared]
+    assert 5000 < spared[-1] - spared[0] < 6000
+    assert room.jobs[-1][1].spared == set()
+
+
+def test_a_city_that_release_0_1_left_on_the_base_layer_gets_its_layers_back():
+    packed = Path(__file__).with_name("released-lifeboat.msgpack").read_bytes()
+    commit = msgpack.decode(packed, type=Commit)
+    room = settled(stored=StoreRead(5, Head("an earlier run", 1, 0, 2), commit))
+    assert room.told[0].commit == commit
+    room.wait(300)
+    assert score(GRID, commit.plan).floor == 1
+    assert score(GRID, room.newest.plan).floor >= 4

@@ -1,6 +1,7 @@
 import pytest
 from msgspec import structs
 
+from lanterncast.controller import jobs
 from lanterncast.controller.effects import PlanJob
 from lanterncast.controller.jobs import BrokenPlan, PlannerOptions, run_job, vet
 from lanterncast.model.mesh import link
@@ -48,3 +49,14 @@ def test_a_textbook_plan_is_not_improved():
     plan = first_plan(options)
     greedy = structs.replace(CALM, asks=(5,) * len(CALM.asks))
     assert run_job(GRID, PlanJob("improve", plan, greedy, 0), options).plan == plan
+
+
+def test_an_improvement_that_takes_a_layer_from_a_spared_relay_comes_to_nothing(monkeypatch):
+    options = PlannerOptions(first_steps=100)
+    plan = first_plan(options)
+    base_only = structs.replace(plan, rows=tuple(structs.replace(r, slots=r.slots[:1]) for r in plan.rows))
+    monkeypatch.setattr(jobs, "improve", lambda *asked, **how: base_only)
+    taken = run_job(GRID, PlanJob("improve", plan, CALM, 0), options)
+    assert taken.plan == base_only
+    spared = frozenset({max(taken.losers)})
+    assert run_job(GRID, PlanJob("improve", plan, CALM, 0, spared=spared), options).plan == plan

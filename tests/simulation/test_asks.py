@@ -5,7 +5,7 @@ from tests.simulation.stories import running, sketch
 
 
 @pytest.mark.parametrize(
-    ("slots", "at_once", "later"), [(120, "granted", "granted"), (22, "waiting", "refused")]
+    ("slots", "at_once", "later"), [(120, "granted", "granted"), (12, "waiting", "refused")]
 )
 def test_a_raise_is_granted_if_there_is_airtime_and_otherwise_waits_and_is_refused(
     tmp_path, slots, at_once, later

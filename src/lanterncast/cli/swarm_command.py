@@ -26,6 +26,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         default=MOST_RELAYS,
         help=f"the size of the largest city (default: {MOST_RELAYS})",
     )
+    parser.add_argument(
+        "--lossy", action="store_true", help="also draw hubs, mixed link qualities and bursts"
+    )
     parser.add_argument("--workers", type=int, default=os.cpu_count() or 1, help="default: one for each core")
 
 
@@ -36,10 +39,10 @@ def run(args: argparse.Namespace) -> int:
             raise UserError(f"--{option} must be from {least} to {most}")
     if args.out:
         check_unused(args.out)
-        runs, total = iter([run_seed(args.seed, args.relays, args.out)]), 1
+        runs, total = iter([run_seed(args.seed, args.relays, args.out, lossy=args.lossy)]), 1
     else:
         seeds = range(args.seed, args.seed + args.runs)
-        runs, total = run_seeds(seeds, args.relays, min(args.workers, args.runs)), args.runs
+        runs, total = run_seeds(seeds, args.relays, min(args.workers, args.runs), lossy=args.lossy), args.runs
     outcomes = []
     with progress_bar() as bar:
         for outcome in bar.track(runs, total, description="simulating"):
@@ -63,5 +66,6 @@ def _summarise(outcomes: list[Outcome], args: argparse.Namespace) -> int:
     if refused:
         print(f"{refused} more cities were drawn in which no plan fits")
     if failed and not args.out:
-        print(f"replay one with: lanterncast swarm --seed {failed[0].seed} --relays {args.relays} --out DIR")
+        same = f"--relays {args.relays}{' --lossy' * args.lossy}"
+        print(f"replay one with: lanterncast swarm --seed {failed[0].seed} {same} --out DIR")
     return int(bool(failed))

@@ -15,6 +15,7 @@ from lanterncast.controller.effects import (
     Answer,
     Effect,
     PlanDone,
+    PlanFailed,
     StoreFailed,
     StoreRead,
     StoreSwapped,
@@ -67,12 +68,15 @@ class Controller:
             case HeadEndStatus():
                 self._head_end = event
                 effects += self._catch_up_head_end(frame, event)
-            case PlanDone():
+            case PlanDone() | PlanFailed():
                 self._policy.finish(frame, event)
             case StoreRead() | StoreSwapped() | StoreFailed():
                 effects += self._hear_store(frame, event)
         if self._leadership.can_swap and self.beliefs.cabled(frame):
             effects += self._lead(frame)
+        elif self._leadership.standing and self.commit:
+            # The store may be electing a leader of its own, which is time enough to plan a repair.
+            effects += filter(None, [self._policy.job(frame, self.commit, self._head_end)])
         for effect in effects:
             if isinstance(effect, SwapStore):
                 self._swapping = effect.commit
@@ -82,18 +86,19 @@ class Controller:
     def _hear_store(self, frame: int, answer: StoreRead | StoreSwapped | StoreFailed) -> list[Effect]:
         led = self.leading
         effects = self._leadership.answer(frame, answer, self.beliefs.cabled(frame))
+        if self._leadership.standing and self.commit:
+            self.beliefs.links.inherit(self.commit.down_links)
+        if isinstance(answer, StoreFailed):
+            self._policy.forget_proposal()
         if not isinstance(answer, StoreSwapped):
             return effects
         commit = self.commit
         if self.leading and not led:
             log.debug("frame %d: controller %d leads", frame, self.index)
-            if commit and frame > 0:  # At frame 0 its links are those of an earlier run.
-                self.beliefs.inherit(commit.down_links)
         if self._swapping:
             log.debug(
                 "frame %d: controller %d committed epoch %d", frame, self.index, self._swapping.plan.epoch
             )
-            self._policy.committed(self._swapping)
         if commit:
             self._proof = Committed(commit, self._nonce_before_swap)
             self._resend_at = frame
@@ -106,8 +111,6 @@ class Controller:
         commit = self.commit
         if commit is None or status.epoch >= commit.plan.epoch or frame < self._resend_at:
             return []
-        if self._policy.distress.relights(frame, commit, status):
-            return []  # The lifeboat is a moment away, and would wait a whole lease behind this epoch.
         message = Committed(commit) if status.epoch else self._proof_for(status)
         if message is None:
             return []
@@ -121,10 +124,9 @@ class Controller:
         newest, status = self._leadership.commit, self._head_end
         if status and status.epoch > (newest.plan.epoch if newest else 0):
             return []  # Deposed, or the store has lost a majority of its disks: a commit could only do harm.
-        if proposal := self._policy.proposal(frame, newest):
+        if proposal := self._policy.proposal(frame, newest, status):
             return [self._leadership.swap(proposal)]
-        relights = self.commit is not None and self._policy.distress.relights(frame, self.commit, status)
-        if status and status.epoch == 0 and self.commit and not (relights or self._proof_for(status)):
+        if status and status.epoch == 0 and self.commit and not self._proof_for(status):
             return [self._leadership.swap()]
-        job = self._policy.job(frame, newest, relights=relights)
+        job = self._policy.job(frame, newest, status)
         return [job] if job else []

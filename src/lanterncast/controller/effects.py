@@ -4,11 +4,10 @@ from typing import Literal
 
 from msgspec import Struct
 
-from lanterncast.model.mesh import Link
 from lanterncast.model.plan import Conditions, Plan
 from lanterncast.wire.cable import Commit, Committed, Heartbeat
 
-JobKind = Literal["first", "lifeboat", "repair", "improve"]
+JobKind = Literal["first", "fallback", "repair", "improve"]
 
 
 class Head(Struct, frozen=True):
@@ -52,21 +51,21 @@ class StoreFailed(Struct, frozen=True):
 
 
 class PlanJob(Struct, frozen=True):
-    """Answered by `PlanDone`. No job may wait behind one of another kind."""
+    """Always answered, by `PlanDone` or `PlanFailed`. No job may wait behind one of another kind."""
 
     kind: JobKind
     plan: Plan | None
     conditions: Conditions
     seed: int
-    draft: Plan | None = None
-    """A lifeboat that was planned for other links. It is mended, with no new search."""
+    district: frozenset[int] = frozenset()
+    """The relays that a fallback is for."""
+    spared: frozenset[int] = frozenset()
+    """An improvement may take no layer that they use from these relays."""
     renew: bool = False
-    """The improvement is a fresh plan if the running one is worn, and otherwise nothing."""
-    planned_round: frozenset[Link] | None = frozenset()
-    """The links that were down when `plan` was made, if that is known."""
+    """An improvement may be a fresh plan, if the running one is worn."""
 
 
-class PlanDone(Struct, frozen=True):
+class PlanDone(Struct, frozen=True, tag=True):
     """A plan that keeps every rule and every turn: the job's own if nothing better was found."""
 
     job: PlanJob
@@ -74,12 +73,18 @@ class PlanDone(Struct, frozen=True):
     lease_frames: int
     received: tuple[int, ...]
     """The layers that the plan gives each relay."""
-    floor: int
     gains: bool
     """Some relay gets a layer from this plan that the job's plan did not bring it."""
-    ashore: Plan | None = None
-    """If `plan` is a lifeboat, the plan that it was made from."""
+    losers: frozenset[int] = frozenset()
+    """The relays that lose a layer which one of their access points asks for."""
+
+
+class PlanFailed(Struct, frozen=True, tag=True):
+    """The planner has a bug, or its process died or hung. The running plan carries on."""
+
+    job: PlanJob
+    error: str
 
 
 Effect = Heartbeat | Committed | ReadStore | SwapStore | PlanJob
-Answer = StoreRead | StoreSwapped | StoreFailed | PlanDone
+Answer = StoreRead | StoreSwapped | StoreFailed | PlanDone | PlanFailed

@@ -22,14 +22,12 @@ from lanterncast.controller.effects import (
 from lanterncast.model.mesh import Radio
 from lanterncast.wire.cable import Commit, Heartbeat
 
-HEARTBEAT_S = 0.05
-SUSPICION_S = 0.3
-STAGGER_S = 0.04
-"""Each follower in line waits this much longer, so that they seldom race."""
-STUCK_S = 0.3
-"""A leader whose swap takes longer falls silent, in case it is the only one that cannot reach the store."""
-NEWCOMER_S = 0.3
-"""More patience after a start, a pause or an isolation, while the leader's cable finds its way back."""
+HEARTBEAT_S = 0.03
+"""Each follower in line also waits this much longer than the one before, so that they seldom race."""
+MISSED_HEARTBEATS = 5
+RECONNECT_S = 0.45
+"""How long a cable or the store may take to find its way back. A controller that has been away waits so much
+longer to stand. A leader whose swap takes longer falls silent, in case only it cannot reach the store."""
 
 
 class Leadership:
@@ -39,10 +37,8 @@ class Leadership:
         """The newest, while leading. A follower's may be stale."""
         self._index, self._count, self._run_id = index, count, run_id
         self._heartbeat_frames = max(1, radio.frames(HEARTBEAT_S))
-        self._suspicion_frames = max(4, radio.frames(SUSPICION_S))
-        self._stagger_frames = max(1, radio.frames(STAGGER_S))
-        self._stuck_frames = max(2, radio.frames(STUCK_S))
-        self._newcomer_frames = radio.frames(NEWCOMER_S)
+        self._suspicion_frames = MISSED_HEARTBEATS * self._heartbeat_frames
+        self._reconnect_frames = radio.frames(RECONNECT_S)
         self._revision = 0
         self._head: Head | None = None
         self._newest = Heartbeat(controller=0, term=0, epoch=0)
@@ -57,6 +53,11 @@ class Leadership:
     @property
     def can_swap(self) -> bool:
         return self.leading and self._under_way is None
+
+    @property
+    def standing(self) -> bool:
+        """Whether it is taking the lead."""
+        return not self.leading and isinstance(self._under_way, SwapStore)
 
     def swap(self, commit: Commit | None = None) -> SwapStore:
         """Commits the next epoch or, with none, proves that this controller still leads."""
@@ -97,12 +98,12 @@ class Leadership:
         was_away = self._last_frame is None or frame - self._last_frame > self._suspicion_frames
         self._last_frame = frame
         if was_away or not cabled:
-            self._wait(frame + self._newcomer_frames)
+            self._wait(frame + self._reconnect_frames)
         if self.leading and not cabled:
             self.leading = False
         if self._under_way is None:
             self._idle_at = frame
-        if self.leading and self._next_heartbeat <= frame <= self._idle_at + self._stuck_frames:
+        if self.leading and self._next_heartbeat <= frame <= self._idle_at + self._reconnect_frames:
             self._next_heartbeat = frame + self._heartbeat_frames
             return [self._newest]
         if (
@@ -120,7 +121,7 @@ class Leadership:
 
     def _wait(self, frame: int) -> None:
         place_in_line = (self._index - self._newest.controller - 1) % self._count
-        self._patient_until = frame + self._suspicion_frames + place_in_line * self._stagger_frames
+        self._patient_until = frame + self._suspicion_frames + place_in_line * self._heartbeat_frames
 
     def _vacant(self, frame: int) -> bool:
         head = self._head

@@ -10,38 +10,41 @@ from collections.abc import Callable
 
 import msgspec
 
-from lanterncast.controller.effects import PlanDone, PlanJob
+from lanterncast.controller.effects import PlanDone, PlanFailed, PlanJob
 from lanterncast.model.errors import UserError
 from lanterncast.net.processes import die_with_parent
 from lanterncast.net.transport import LENGTH, packed, receive
 
 RESTART_S = 0.1
+HUNG_S = 60.0
+"""Any job but the first plan's is given up after this long."""
 
-Outcome = PlanDone | str | None
-"""A plan, the text of a `UserError`, or nothing from a job that failed in any other way."""
+Outcome = PlanDone | PlanFailed | str
+"""Text is why there can be no first plan."""
 
 log = logging.getLogger(__name__)
 
 
 class PlannerWorker:
-    """Runs one job at a time. Of those submitted meanwhile only the newest is kept."""
+    """Runs one job at a time, and answers each."""
 
     def __init__(
-        self, plan: Callable[[PlanJob], PlanDone], on_done: Callable[[PlanDone], None], niceness: int = 0
+        self,
+        plan: Callable[[PlanJob], PlanDone],
+        on_done: Callable[[PlanDone | PlanFailed], None],
+        niceness: int = 0,
     ) -> None:
         self._plan = plan
         self._on_done = on_done
         self._niceness = niceness
-        self._next: asyncio.Queue[PlanJob] = asyncio.Queue(1)
+        self._next: asyncio.Queue[PlanJob] = asyncio.Queue()
         self._retried: PlanJob | None = None
 
     def submit(self, job: PlanJob) -> None:
-        if self._next.full():
-            self._next.get_nowait()
         self._next.put_nowait(job)
 
     async def run(self) -> None:
-        """Until cancelled, or a job raises `UserError`. A process that dies is replaced."""
+        """Until cancelled, or the first plan fails. A process that dies or hangs is replaced."""
         while True:
             near, far = socket.socketpair()
             with far:
@@ -49,7 +52,7 @@ class PlannerWorker:
             try:
                 await self._feed(near)
             except OSError:
-                log.warning("a planner process has died; starting another")
+                log.warning("a planner process has died or hung; starting another")
             finally:
                 os.kill(pid, signal.SIGKILL)
                 os.waitpid(pid, 0)
@@ -62,17 +65,24 @@ class PlannerWorker:
                 job = await self._next.get()
                 writer.write(packed(job))
                 try:
-                    outcome = await receive(reader, Outcome)
-                except OSError:
-                    # Only once, in case it is the job that kills the process.
-                    if self._next.empty() and job is not self._retried:
+                    async with asyncio.timeout(HUNG_S if job.plan else None):
+                        outcome = await receive(reader, Outcome)
+                except OSError as error:
+                    # Only once more, in case it is the job that kills the process.
+                    if job is self._retried or isinstance(error, TimeoutError):
+                        self._answer(PlanFailed(job, "its process died or hung"))
+                    else:
                         self._retried = job
                         self.submit(job)
                     raise
-                if isinstance(outcome, str):
-                    raise UserError(outcome)
-                if outcome:
-                    self._on_done(outcome)
+                self._answer(outcome)
+
+    def _answer(self, outcome: Outcome) -> None:
+        if isinstance(outcome, str):
+            raise UserError(outcome)
+        if isinstance(outcome, PlanFailed) and outcome.job.kind == "first":
+            raise RuntimeError(f"the search for the first plan failed: {outcome.error}")
+        self._on_done(outcome)
 
     def _fork(self, connection: socket.socket) -> int:
         """The child stays in the controller's process group, and holds none of its sockets open."""
@@ -98,4 +108,4 @@ class PlannerWorker:
             if isinstance(error, UserError) and job.kind == "first":
                 return str(error)
             log.exception("a planner job (%s) failed", job.kind)
-            return None
+            return PlanFailed(job, repr(error))

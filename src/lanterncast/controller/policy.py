@@ -1,216 +1,184 @@
 """When the leader plans, and which results it commits.
 
-Invariant: a repair waits only for the rest of the same news, and for the repair before it.
-Improvements run only while the links are calm, and are dropped if the plan or the links have moved. Every
-proposal takes the next epoch, and all but a lifeboat's launch (`distress`) were planned from the newest
-commit. While that is the lifeboat, repairs start from the plan that it left, and nothing is improved.
+Invariant: every proposal was planned from the newest commit, and takes the next epoch. A repair waits only
+for the rest of the same news and for the repair before it, and a fallback for no repair. Improvements run
+only while nothing needs either, and are dropped if the plan or the links have moved.
 """
 
-from functools import partial
+import logging
 
 from msgspec import structs
 
 from lanterncast.controller.beliefs import Beliefs
-from lanterncast.controller.distress import Distress
-from lanterncast.controller.effects import JobKind, PlanDone, PlanJob
-from lanterncast.controller.lease_length import SLACK_FRAMES
-from lanterncast.model.mesh import Link, Mesh
-from lanterncast.wire.cable import Commit
+from lanterncast.controller.effects import JobKind, PlanDone, PlanFailed, PlanJob
+from lanterncast.controller.links import NEWS_S
+from lanterncast.controller.unproven import Unproven
+from lanterncast.model.mesh import Link, Losses, Mesh
+from lanterncast.wire.cable import Commit, HeadEndStatus
 
 GATHER_FRAMES = 3
-"""One failure's alerts come by paths of different lengths."""
-RETURN_S = (0.15, 0.2)
-"""When links only come back, a repair waits until none has for so long, but no longer than this in all.
+"""One failure's reports come by paths of different lengths."""
+UNHURRIED_S = 0.2
+"""The wait for news that is no failure. A rebooting district is heard link by link, and squeezing it through
+the first would cost others layers."""
+IDLE_S = 8.0
+"""The wait between improvements doubles up to this while they find nothing."""
+STEADY_S = 60.0
+"""Improvements may take a layer in use from a relay once in so long, and check the plan for wear as often."""
 
-A rebooting district is heard link by link, and squeezing it through the first would cost others layers.
-"""
-CLEAR_WAY_S = 0.3
-"""For this long after asking for the lifeboat no repair starts or is committed: it would be in the way."""
-DETOUR_FRAMES = 15
-"""Added to the lifeboat's lease for unknown failures, unless a new head-end would have to wait it out."""
-LIGHTING_FRAMES_PER_HOP = 3
-"""Nothing is improved while the first table crosses the mesh: a relay that is booting could switch late."""
-CALM_S = 0.3
-HOLD_DOWN_S = 3.0
-"""After a failure that spares the floor, so as not to rebuild the reserve round a relay that reboots."""
-RAISE_GAP_S = 0.2
-"""The least time between two improvements, when a raised ask is waiting."""
-IMPROVE_GAP_S = (0.5, 8.0)
-"""The time between two improvements otherwise: it doubles while they find nothing."""
-RENEWAL_S = 90.0
-"""How often the plan is checked for wear."""
-LOST_JOB_S = {"first": 600.0, "lifeboat": 2.0, "repair": 2.0, "improve": 20.0}
-"""A job is given up after this long, in case its worker has died."""
+log = logging.getLogger(__name__)
 
 
 class Policy:
     def __init__(self, mesh: Mesh, beliefs: Beliefs) -> None:
-        self._mesh, self._beliefs = mesh, beliefs
-        self.distress = Distress(mesh, beliefs)
-        self._frames = mesh.radio.frames
-        self._lost_at: dict[str, int] = {}
-        """The kinds of job that are under way."""
-        self._results: dict[str, PlanDone] = {}
-        self._down_links: frozenset[Link] = frozenset()
-        self._links_moved_at = 0
-        self._repair_by: int | None = None
-        self._repaired: tuple[int, frozenset[Link]] | None = None
-        """An epoch that is known to need no repair while these links are down."""
-        self._received: tuple[int, ...] = ()
-        self._floor = self._settled_floor = 0
-        """The newest plan's, and the best since an improvement last found nothing."""
-        self._held_until = 0
-        self._improved_at = 0
-        self._improve_gap_s = IMPROVE_GAP_S[0]
-        self._raise_waiting = False
-        self._launched_at: int | None = None
+        self._mesh, self._beliefs, self._frames = mesh, beliefs, mesh.radio.frames
+        self._unproven = Unproven(mesh, beliefs)
+        self._under_way: set[JobKind] = set()
+        self._results: dict[JobKind, PlanDone] = {}
         self._jobs = 0
-        self._renew_at = self._frames(RENEWAL_S)
+        self._district: frozenset[int] = frozenset()
+        """The one that was last asked for."""
+        self._down_links: frozenset[Link] = frozenset()
+        self._losses: Losses = mesh.link_loss
+        self._losses_due = 0
+        self._repair_at = 0
+        self._settled: tuple[int, frozenset[Link], Losses, frozenset[int]] | None = None
+        """An epoch, and the links, losses and district for which it needs no repair."""
+        self._received: tuple[int, ...] = ()
+        self._asks = beliefs.asks
+        self._improved_at = self._idle_frames = 0
+        self._renew_at: int | None = None
+        self._spared_until: dict[int, int] = {}
 
-    def finish(self, frame: int, done: PlanDone) -> None:
-        self._lost_at.pop(done.job.kind, None)
-        self._results[done.job.kind] = done
-        if done.job.kind == "improve":
+    def finish(self, frame: int, result: PlanDone | PlanFailed) -> None:
+        job = result.job
+        self._under_way.discard(job.kind)
+        if job.kind == "improve":
             self._improved_at = frame
-            self._improve_gap_s = min(2 * self._improve_gap_s, IMPROVE_GAP_S[1])
+            self._idle_frames = min(
+                max(2 * self._idle_frames, self._frames(UNHURRIED_S)), self._frames(IDLE_S)
+            )
+        if isinstance(result, PlanDone):
+            self._results[job.kind] = result
+            return
+        log.error("frame %d: the planner failed in a job (%s): %s", frame, job.kind, result.error)
+        if job.plan and job.kind != "improve":  # It would fail again. Whoever is left dark gets a fallback.
+            self._settle(job.plan.epoch, job)
 
-    def proposal(self, frame: int, newest: Commit | None) -> Commit | None:
+    def proposal(self, frame: int, newest: Commit | None, head_end: HeadEndStatus | None) -> Commit | None:
         """The next epoch, if a finished job calls for one."""
-        if not self._fits(newest):
-            if (first := self._results.get("first")) is None:
-                return None
-            self._adopt(first)
-            return self._commit(first, newest)
-        assert newest is not None
-        self._results.pop("first", None)
-        for kind in ("lifeboat", "repair", "improve"):
+        running = newest if self._fits(newest) else None
+        for kind in ("first", "fallback", "repair", "improve"):
             done = self._results.pop(kind, None)
-            if done is None or done.job.plan is None or (kind == "repair" and self._launching(frame)):
+            if done is None or not self._current(frame, done.job, running):
                 continue
-            moved = kind == "improve" and done.job.conditions.down_links != self._beliefs.down_links(frame)
-            launches = kind == "lifeboat" and self._launched_at is not None and not newest.ashore
-            if moved or (done.job.plan.epoch != newest.plan.epoch and not launches):
+            self._received = done.received
+            if running and not _differs(done, running):
+                self._settle(running.plan.epoch, done.job)
                 continue
-            if newest.ashore and not done.ashore and self.distress.missed(frame, done.job.conditions):
-                continue
-            self._adopt(done)
-            if _differs(done, newest):
-                self._improve_gap_s = IMPROVE_GAP_S[0]
-                return self._commit(done, newest)
-            self._repaired = (newest.plan.epoch, done.job.conditions.down_links)
+            epoch = newest.plan.epoch + 1 if newest else 1
+            self._settle(epoch, done.job)
+            self._idle_frames = 0
             if kind == "improve":
-                self._settled_floor = done.floor
+                self._spared_until |= dict.fromkeys(done.losers, frame + self._frames(STEADY_S))
+            return Commit(
+                plan=structs.replace(done.plan, epoch=epoch),
+                mesh_fingerprint=self._mesh.fingerprint,
+                lease_frames=done.lease_frames,
+                longest_lease_frames=max(done.lease_frames, _outstanding_lease(running, head_end)),
+                keyframe=done.gains or bool(running and done.job.district - running.district),
+                down_links=done.job.conditions.down_links,
+                district=done.job.district,
+            )
         return None
 
-    def committed(self, commit: Commit) -> None:
-        if not commit.ashore:
-            self.distress.land()
-        self._repaired = (commit.plan.epoch, commit.down_links)
+    def forget_proposal(self) -> None:
+        """The swap failed, so its epoch may go to another leader's plan."""
+        self._settled = None
 
-    def job(self, frame: int, newest: Commit | None, *, relights: bool = False) -> PlanJob | None:
-        """What the leader should have planned next, if anything. `relights`: the whole mesh has rebooted."""
-        if self._lost_at:
-            self._lost_at = {kind: at for kind, at in self._lost_at.items() if at > frame}
-        if not self._fits(newest):
+    def job(self, frame: int, newest: Commit | None, head_end: HeadEndStatus | None) -> PlanJob | None:
+        """What the leader should have planned next, if anything."""
+        self._beliefs.update(frame)
+        if newest is None or not self._fits(newest):
             return self._start(frame, "first", None)
-        assert newest is not None
-        down_links = self._beliefs.down_links(frame)
-        if down_links is not self._down_links:
-            self._notice(frame, down_links)
-        self.distress.watch(frame)
-        repaired = self._repaired == (newest.plan.epoch, down_links)
-        if newest.ashore:
-            self._launched_at = None
-            if self.distress.over(frame, newest):
-                return self._start(frame, "repair", newest)
-            return None if repaired else self._start(frame, "lifeboat", newest)
-        if not self._busy("lifeboat") and (relights or self.distress.calls(frame, newest)):
-            self._launched_at = frame
-            return self._start(frame, "lifeboat", newest)
-        if self._launching(frame):
+        self._notice(frame)
+        stamping = head_end is not None and head_end.running_epoch > 0
+        self._district = district = self._unproven.district(frame, newest, stamping=stamping)
+        if self._settled == (newest.plan.epoch, self._down_links, self._losses, district):
+            return self._start(frame, "improve", newest) if self._should_improve(frame) else None
+        if district == newest.district and frame < self._repair_at:
             return None
-        if repaired:
-            self._repair_by = None
-            lit = frame >= LIGHTING_FRAMES_PER_HOP * (newest.lease_frames - SLACK_FRAMES)
-            return self._start(frame, "improve", newest) if lit and self._should_improve(frame) else None
-        still_at = self._links_moved_at + max(GATHER_FRAMES, self._frames(RETURN_S[0]))
-        if self._repair_by is not None and frame < min(self._repair_by, still_at):
-            return None
-        if job := self._start(frame, "repair", newest):
-            self._repair_by = None
-        return job
+        return self._start(frame, "fallback" if district else "repair", newest)
 
-    def _launching(self, frame: int) -> bool:
-        return self._launched_at is not None and frame < self._launched_at + self._frames(CLEAR_WAY_S)
+    def _notice(self, frame: int) -> None:
+        links, served = self._beliefs.links, self._received
+        if links.down is not self._down_links:
+            failure = not served or any(served[a] and served[b] for a, b in links.down - self._down_links)
+            self._repair_within(frame, GATHER_FRAMES if failure else self._frames(UNHURRIED_S))
+            self._down_links = links.down
+        elif frame >= self._losses_due and links.losses.rates != self._losses:
+            self._repair_within(frame, 0)
+            self._losses, self._losses_due = links.losses.rates, frame + self._frames(NEWS_S)
 
-    def _adopt(self, done: PlanDone) -> None:
-        self._received, self._floor = done.received, done.floor
-        self._settled_floor = max(self._settled_floor, done.floor)
-
-    def _notice(self, frame: int, down_links: frozenset[Link]) -> None:
-        served = self._received
-        failure = not served or any(served[a] and served[b] for a, b in down_links - self._down_links)
-        if failure and served:
-            self._held_until = frame + self._frames(HOLD_DOWN_S)
-        due = frame + (GATHER_FRAMES if failure else self._frames(RETURN_S[1]))
-        self._repair_by = due if self._repair_by is None else min(due, self._repair_by)
-        self._down_links, self._links_moved_at = down_links, frame
-        self._improve_gap_s = IMPROVE_GAP_S[0]
+    def _repair_within(self, frame: int, frames: int) -> None:
+        waiting = self._settled is None or self._settled[1:3] != (self._down_links, self._losses)
+        self._repair_at = min(frame + frames, self._repair_at) if waiting else frame + frames
+        self._idle_frames = 0
 
     def _should_improve(self, frame: int) -> bool:
-        if "improve" in self._lost_at or frame - self._links_moved_at < self._frames(CALM_S):
+        if self._district or frame < self._repair_at + self._frames(UNHURRIED_S):
             return False
-        self._raise_waiting |= any(
-            self._beliefs.most_asked(relay) > self._received[relay] for relay in self._beliefs.take_raised()
-        )
-        if frame < self._held_until and self._floor >= self._settled_floor and not self._raise_waiting:
+        waited, asks = frame - self._improved_at, self._beliefs.asks
+        if asks is not self._asks and waited >= self._frames(UNHURRIED_S):
+            self._asks, points = asks, self._mesh.access_points
+            served = self._received
+            if served and any(ask > served[point.relay] for ask, point in zip(asks, points, strict=True)):
+                self._idle_frames = 0
+        return waited >= self._idle_frames and not self._unproven.lighting_up
+
+    def _current(self, frame: int, job: PlanJob, running: Commit | None) -> bool:
+        if job.plan is None or running is None:
+            return job.plan is None and running is None
+        if job.plan.epoch != running.plan.epoch or (self._district and not job.district):
             return False
-        gap_s = RAISE_GAP_S if self._raise_waiting else self._improve_gap_s
-        if frame - self._improved_at < self._frames(gap_s):
-            return False
-        self._raise_waiting = False
-        return True
+        self._beliefs.update(frame)
+        return job.kind != "improve" or job.conditions.down_links == self._beliefs.links.down
+
+    def _settle(self, epoch: int, job: PlanJob) -> None:
+        self._settled = (epoch, job.conditions.down_links, job.conditions.losses, job.district)
 
     def _fits(self, commit: Commit | None) -> bool:
         return commit is not None and commit.mesh_fingerprint == self._mesh.fingerprint
 
-    def _busy(self, kind: str) -> bool:
-        return kind in self._lost_at or kind in self._results
-
     def _start(self, frame: int, kind: JobKind, newest: Commit | None) -> PlanJob | None:
-        if self._busy(kind):
+        if kind in self._under_way or kind in self._results:
             return None
-        self._lost_at[kind] = frame + self._frames(LOST_JOB_S[kind])
-        self._jobs += 1
-        job = partial(PlanJob, kind, conditions=self._beliefs.conditions(frame), seed=self._jobs)
+        self._under_way.add(kind)
         if newest is None:
-            return job(None, seed=0)
-        if newest.ashore:
-            ashore = structs.replace(newest.ashore, epoch=newest.plan.epoch)
-            return job(ashore, draft=newest.plan if kind == "lifeboat" else None, planned_round=None)
-        renew = kind == "improve" and frame >= self._renew_at
-        if renew:
-            self._renew_at = frame + self._frames(RENEWAL_S)
-        return job(newest.plan, planned_round=newest.down_links, renew=renew)
-
-    def _commit(self, done: PlanDone, newest: Commit | None) -> Commit:
-        detour_frames = DETOUR_FRAMES if done.ashore and not self.distress.blank else 0
-        longest = max(done.lease_frames + detour_frames, newest.longest_lease_frames if newest else 0)
-        return Commit(
-            plan=structs.replace(done.plan, epoch=newest.plan.epoch + 1 if newest else 1),
-            mesh_fingerprint=self._mesh.fingerprint,
-            lease_frames=longest if done.ashore else done.lease_frames,
-            longest_lease_frames=longest,
-            keyframe=done.gains or bool(done.ashore or (newest and newest.ashore)),
-            down_links=done.job.conditions.down_links,
-            normal_plan=done.ashore,
-        )
+            return PlanJob(kind, None, self._beliefs.conditions(), seed=0)
+        self._jobs += 1
+        if kind != "improve":
+            self._losses = self._beliefs.links.losses.rates
+        conditions = structs.replace(self._beliefs.conditions(), losses=self._losses)
+        if kind != "improve":
+            return PlanJob(kind, newest.plan, conditions, self._jobs, self._district)
+        renew = self._renew_at is not None and frame >= self._renew_at
+        if renew or self._renew_at is None:
+            self._renew_at = frame + self._frames(STEADY_S)
+        spared = frozenset(relay for relay, until in self._spared_until.items() if until > frame)
+        return PlanJob(kind, newest.plan, conditions, self._jobs, spared=spared, renew=renew)
 
 
-def _differs(done: PlanDone, newest: Commit) -> bool:
-    """Whether a result is worth an epoch. In the lifeboat the tree means nothing."""
-    if done.lease_frames > newest.lease_frames or bool(done.ashore) != bool(newest.ashore):
-        return True
-    if done.ashore:
-        return any(new.slots != old.slots for new, old in zip(done.plan.rows, newest.plan.rows, strict=True))
-    return done.plan.rows != newest.plan.rows
+def _differs(done: PlanDone, running: Commit) -> bool:
+    """Whether a result is worth an epoch."""
+    plan, old = done.plan, running.plan
+    same = (plan.rows, plan.ladder, done.job.district) == (old.rows, old.ladder, running.district)
+    return not same or done.lease_frames > running.lease_frames
+
+
+def _outstanding_lease(running: Commit | None, head_end: HeadEndStatus | None) -> int:
+    """How far ahead a head-end may still stamp. Once an epoch has started, no older one counts."""
+    if running is None:
+        return 0
+    started = head_end is not None and head_end.running_epoch == running.plan.epoch
+    return running.lease_frames if started else running.longest_lease_frames

@@ -19,7 +19,7 @@ from lanterncast.net.reporting import Leading, tell_conductor
 from lanterncast.net.ticks import ticks
 from lanterncast.wire.cable import Committed, Heartbeat, Message
 
-NICENESS = {"first": 0, "lifeboat": 0, "repair": 0, "improve": 10}
+NICENESS = {"first": 0, "fallback": 0, "repair": 0, "improve": 10}
 """Each kind of job has a process to itself, so a repair waits behind no other kind."""
 
 

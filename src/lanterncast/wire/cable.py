@@ -5,7 +5,7 @@ Any of them may be lost, repeated or late: each carries state, and is sent again
 
 from enum import IntEnum
 
-from msgspec import Struct, field
+from msgspec import Struct
 
 from lanterncast.model.mesh import Link
 from lanterncast.model.plan import Plan
@@ -28,14 +28,12 @@ class Commit(Struct, frozen=True):
     """Some relay gains a layer, so the head-end sends a keyframe as the epoch starts."""
     down_links: frozenset[Link] = frozenset()
     """What the plan assumed, for the next leader to start from."""
-    normal_plan: Plan | None = field(default=None, name="ashore")
-    """If `plan` is a fallback: the plan to go back to. Stores hold it under the name that 0.1.0 gave it."""
     district: frozenset[int] = frozenset()
-    """The relays that the fallback is for."""
+    """If `plan` is a fallback: the relays that it is for."""
 
     @property
     def ashore(self) -> Plan | None:
-        return self.normal_plan
+        return None
 
 
 class Stamp(Struct, frozen=True, array_like=True):

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from functools import partial
 
 from lanterncast.controller.controller import Controller
-from lanterncast.controller.effects import Answer, PlanDone, PlanJob
+from lanterncast.controller.effects import Answer, PlanDone, PlanFailed, PlanJob
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.world import Action, World
 from lanterncast.testbed.simulation import costs
@@ -27,13 +27,12 @@ class Controllers:
         store: Store,
         run_id: str,
         *,
-        plan: Callable[[PlanJob], PlanDone],
+        plan: Callable[[PlanJob], PlanDone | PlanFailed],
         to_head_end: Callable[[Committed], None],
     ) -> None:
         self.frame = 0
         self._mesh, self._world, self._agenda, self._store, self._run_id = mesh, world, agenda, store, run_id
         self._plan, self._to_head_end = plan, to_head_end
-        self._costs = costs.PlanningCosts(mesh)
         self._nodes = [_Node() for _ in world.controllers]
         for index, node in enumerate(self._nodes):
             self._boot(index, node)
@@ -97,7 +96,9 @@ class Controllers:
         for effect in node.controller.step(self.frame, event) if node.controller else ():
             if isinstance(effect, PlanJob):
                 done = self._plan(effect)
-                self._agenda.after(self._costs.seconds(done), partial(self._answer, index, node, done))
+                self._agenda.after(
+                    costs.planning_s(self._mesh, done), partial(self._answer, index, node, done)
+                )
             elif not isinstance(effect, Heartbeat | Committed):
                 self._store.submit(index, effect, partial(self._answer, index, node))
             elif index in self._world.isolated:

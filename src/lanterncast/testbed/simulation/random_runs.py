@@ -23,11 +23,13 @@ from lanterncast.testbed.simulation.stories import Stories
 
 AFTERMATH_S = 3.5
 """Played after the last fault, so that an outage which never ends has time to break the promise."""
+RELAYS_PER_HUB = 8
 
 
-def draw_run(seed: int, most_relays: int) -> tuple[Mesh, Scenario, PlannerOptions]:
+def draw_run(seed: int, most_relays: int, *, lossy: bool = False) -> tuple[Mesh, Scenario, PlannerOptions]:
+    """`lossy` adds hubs, links of mixed quality, and changes of weather with bursts of loss."""
     chance = random.Random(seed)
-    mesh = _draw_city(chance, seed, most_relays)
+    mesh = _draw_city(chance, seed, most_relays, lossy)
     controllers = chance.choice((3, 3, 5))
     stories = Stories(chance, mesh, controllers)
     events: list[Event] = []
@@ -38,6 +40,7 @@ def draw_run(seed: int, most_relays: int) -> tuple[Mesh, Scenario, PlannerOption
         at += chance.choice((chance.uniform(0, 1.5), chance.uniform(1.5, 5)))
     seconds = round(max((event.at for event in events), default=0) + AFTERMATH_S, 2)
     events += stories.churn(seconds)
+    events += stories.weather(seconds - AFTERMATH_S) if lossy else ()
     scenario = Scenario(
         seconds=seconds,
         seed=seed,
@@ -50,15 +53,20 @@ def draw_run(seed: int, most_relays: int) -> tuple[Mesh, Scenario, PlannerOption
     return mesh, scenario, PlannerOptions(method=method, reserve=chance.random() < 0.7)
 
 
-def _draw_city(chance: random.Random, seed: int, most_relays: int) -> Mesh:
+def _draw_city(chance: random.Random, seed: int, most_relays: int, lossy: bool) -> Mesh:
     radio, layers = draw_radio(chance) if chance.random() < 0.4 else (Radio(), DEFAULT_LAYERS)
     relays = chance.randint(min(3, most_relays), most_relays)
+    hubs = min(chance.choice((0, 1, 3)), relays // RELAYS_PER_HUB) if lossy else 0
     mesh = generate_city(
         relays,
         seed,
         chance.choice(SHAPES),
         gateways=min(relays, chance.choice((1, 1, 1, 2, 3))),
         access_points=chance.choice((None, None, math.ceil(relays / 2))),
+        hubs=hubs,
+        leaves=chance.randint(2, relays // (2 * hubs)) if hubs else 1,
+        lossy_share=chance.choice((0, 0.1, 0.3, 0.6, 1)) if lossy else 0,
+        max_loss=chance.choice((0.05, 0.2, 0.3, 0.5)) if lossy else 0.3,
         radio=radio,
         layers=layers,
         name=f"swarm-{seed}",

@@ -49,6 +49,17 @@ class Stories:
             counts = tuple(chance.choice((0, 0, 1, 7)) for _ in range(top))
             yield Event(round(chance.uniform(0, seconds), 2), "viewers", ap=point, counts=counts)
 
+    def weather(self, seconds: float) -> Iterator[Event]:
+        """Losses that no survey knew of: on some links or all, steady or in bursts."""
+        chance = self._chance
+        for _ in range(chance.randint(1, 3)):
+            links = chance.choice((None, self._any_links(1 + len(self._mesh.links) // 3)))
+            rate = chance.choice((0.01, 0.03, 0.08, 0.15) if links is None else (0.05, 0.1, 0.2, 0.4))
+            burst_ms = chance.choice((0, 5, 20, 50))
+            yield Event(
+                round(chance.uniform(0, seconds), 2), "loss", rate=rate, links=links, burst_ms=burst_ms
+            )
+
     def relay_fails(self) -> Iterator[Event]:
         return self._outage(0, relays=(self._chance.choice(("busiest", self._any_relay())),))
 

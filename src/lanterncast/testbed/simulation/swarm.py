@@ -32,9 +32,11 @@ class Outcome(Struct, frozen=True):
     """The planner refused the city, so nothing ran."""
 
 
-def run_seed(seed: int, most_relays: int = MOST_RELAYS, keep_in: Path | None = None) -> Outcome:
+def run_seed(
+    seed: int, most_relays: int = MOST_RELAYS, keep_in: Path | None = None, *, lossy: bool = False
+) -> Outcome:
     """With `keep_in`, leaves the record there, and in it the scenario that was drawn."""
-    mesh, scenario, planner = draw_run(seed, most_relays)
+    mesh, scenario, planner = draw_run(seed, most_relays, lossy=lossy)
     outcome = partial(Outcome, seed, len(mesh.relays), scenario.seconds)
     with tempfile.TemporaryDirectory(prefix="lanterncast-swarm-") as scratch:
         directory = keep_in or Path(scratch)
@@ -59,10 +61,12 @@ def run_seed(seed: int, most_relays: int = MOST_RELAYS, keep_in: Path | None = N
     )
 
 
-def run_seeds(seeds: Iterable[int], most_relays: int, workers: int) -> Iterator[Outcome]:
+def run_seeds(
+    seeds: Iterable[int], most_relays: int, workers: int, *, lossy: bool = False
+) -> Iterator[Outcome]:
     """In the order of `seeds`."""
     pool = ProcessPoolExecutor(workers, multiprocessing.get_context("spawn"))
     try:
-        yield from pool.map(partial(run_seed, most_relays=most_relays), seeds)
+        yield from pool.map(partial(run_seed, most_relays=most_relays, lossy=lossy), seeds)
     finally:
         pool.shutdown(cancel_futures=True)

@@ -4,7 +4,8 @@ import signal
 
 import pytest
 
-from lanterncast.controller.effects import PlanDone, PlanJob
+from lanterncast.controller import planner_worker
+from lanterncast.controller.effects import PlanDone, PlanFailed, PlanJob
 from lanterncast.controller.planner_worker import PlannerWorker
 from lanterncast.model.errors import UserError
 from lanterncast.model.plan import Conditions, Plan
@@ -13,7 +14,7 @@ ENDLESS, BUGGY, FATAL, IMPOSSIBLE = range(100, 104)
 
 
 def job(seed, kind="repair"):
-    return PlanJob(kind, None, Conditions((), ()), seed)
+    return PlanJob(kind, None if kind == "first" else Plan(1, 1, ()), Conditions((), ()), seed)
 
 
 def plan(job):
@@ -25,10 +26,10 @@ def plan(job):
         os.kill(os.getpid(), signal.SIGKILL)
     if job.seed == IMPOSSIBLE:
         raise UserError("nothing fits")
-    return PlanDone(job, Plan(1, 1, ()), 60, (), 0, False)
+    return PlanDone(job, Plan(1, 1, ()), 60, (), False)
 
 
-async def first_answer(*lanes, plan=plan):
+async def answers_to(*lanes, plan=plan, count=1):
     """Each lane is a worker of its own, which is given its jobs one after another."""
     answers = asyncio.Queue()
     async with asyncio.timeout(60), asyncio.TaskGroup() as tasks:
@@ -39,19 +40,20 @@ async def first_answer(*lanes, plan=plan):
             for each in jobs:
                 worker.submit(each)
                 await asyncio.sleep(0.1)
-        answer = await answers.get()
+        got = [await answers.get() for _ in range(count)]
         for task in running:
             task.cancel()
-    return answer.job
+    return {answer.job.seed: type(answer) for answer in got}
 
 
 def test_a_repair_is_done_while_a_search_never_ends():
-    assert asyncio.run(first_answer([job(ENDLESS, "improve")], [job(1)])) == job(1)
+    assert asyncio.run(answers_to([job(ENDLESS, "improve")], [job(1)])) == {1: PlanDone}
 
 
-@pytest.mark.parametrize("accident", [BUGGY, FATAL])
-def test_the_job_after_an_accident_is_done(accident):
-    assert asyncio.run(first_answer([job(accident), job(1)])) == job(1)
+@pytest.mark.parametrize("accident", [BUGGY, FATAL, ENDLESS])
+def test_an_accident_is_reported_and_the_next_job_is_done(accident, monkeypatch):
+    monkeypatch.setattr(planner_worker, "HUNG_S", 3)
+    assert asyncio.run(answers_to([job(accident), job(1)], count=2)) == {accident: PlanFailed, 1: PlanDone}
 
 
 def test_a_job_whose_process_is_killed_is_done_by_the_next(tmp_path):
@@ -62,10 +64,10 @@ def test_a_job_whose_process_is_killed_is_done_by_the_next(tmp_path):
         return plan(job)
 
     first = job(1, "first")
-    assert asyncio.run(first_answer([first], plan=plan_at_the_second_attempt)) == first
+    assert asyncio.run(answers_to([first], plan=plan_at_the_second_attempt)) == {1: PlanDone}
 
 
 def test_a_first_plan_that_cannot_fit_ends_the_controller():
     with pytest.raises(ExceptionGroup) as raised:
-        asyncio.run(first_answer([job(IMPOSSIBLE, "first")]))
+        asyncio.run(answers_to([job(IMPOSSIBLE, "first")]))
     assert raised.group_contains(UserError, match="nothing fits")

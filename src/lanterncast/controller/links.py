@@ -1,0 +1,134 @@
+"""Which links a plan may use, from what their ends report.
+
+Invariant: only a report can leave a relay out of the plan for long. A guess may steer the plan round a link,
+but soon gives way wherever that link is all that joins a relay to a gateway. Facts may come late or twice.
+
+- A link is down if either end says so, unless the other has heard it much later. With no report it is up, so
+  when the edge of a dark district is heard again the whole district is planned for at once.
+- A relay that two neighbours have lost since its last sign of life is presumed dead, which spares a repair
+  from leaning on it while its other neighbours' reports are on their way. Once they should all have come,
+  the links that nobody has reported are merely doubtful.
+- Unusably lossy links, and then doubtful ones, count as down except where nothing better reaches a relay.
+"""
+
+from collections import Counter, deque
+from collections.abc import Iterable, Set
+
+from lanterncast.controller.losses import LinkLosses
+from lanterncast.model.mesh import Link, Mesh, link
+from lanterncast.wire.cable import LinksFact, LinkState
+
+WITNESSES = 2
+NEWS_S = 1.0
+"""Within this long, every neighbour of a failure has noticed it and been heard."""
+
+
+class Links:
+    def __init__(self, mesh: Mesh) -> None:
+        self.losses = LinkLosses(mesh)
+        self.down: frozenset[Link] = frozenset()
+        """Those that a plan must not use, as of the last `judge`. The same object until they change."""
+        self.broken: frozenset[Link] = frozenset()
+        """The same, without those that are merely lossy."""
+        self._mesh = mesh
+        self._news_frames = mesh.radio.frames(NEWS_S)
+        self._said: dict[tuple[int, int], tuple[int, LinkState | None]] = {}
+        """By listener and speaker: the frame of the latest report, and what it said."""
+        self._lost_at: dict[tuple[int, int], int] = {}
+        """When a listener that had been hearing a speaker first said that it was not."""
+        self._reported_down: set[Link] = set()
+        self._inherited: set[Link] = set()
+        self._alive_at = [-1] * len(mesh.relays)
+        self._presumed_since: dict[int, int] = {}
+        self._dead_gateways: Set[int] = frozenset()
+        self._review_at: int | None = 0
+
+    def hear(self, fact: LinksFact) -> None:
+        listener, frame = fact.origin, fact.frame
+        for speaker, state in zip(self._mesh.neighbours[listener][fact.first :], fact.links, strict=False):
+            said_at, before = self._said.get((listener, speaker), (-1, None))
+            if frame > said_at:
+                self._said[listener, speaker] = frame, state
+                if not _is_down(state):
+                    if self._lost_at.pop((listener, speaker), None) is not None and state:
+                        self.sign_of_life(speaker, frame)
+                elif before and not _is_down(before):
+                    self._lost_at[listener, speaker] = frame
+                self._weigh(link(listener, speaker))
+
+    def sign_of_life(self, relay: int, frame: int) -> None:
+        if frame > self._alive_at[relay]:
+            self._alive_at[relay] = frame
+            if relay in self._presumed_since:
+                self._review_at = 0
+
+    def inherit(self, down_links: Iterable[Link]) -> None:
+        """Doubts the links that the last leader planned round, until there is a report about them."""
+        self._inherited = {pair for pair in down_links if not self._ends(pair)} - self.losses.unusable
+        self._review_at = 0
+
+    def judge(self, frame: int, dead_gateways: Set[int]) -> None:
+        if dead_gateways == self._dead_gateways and (self._review_at is None or frame < self._review_at):
+            return
+        mesh, self._dead_gateways = self._mesh, dead_gateways
+        self._presumed_since = {r: self._presumed_since.get(r, frame) for r in self._lost_relays()}
+        verdicts = {r: since + self._news_frames for r, since in self._presumed_since.items()}
+        self._review_at = min((at for at in verdicts.values() if at > frame), default=None)
+        dead = dead_gateways | {relay for relay, at in verdicts.items() if at > frame}
+        down = self._reported_down | mesh.links_at(dead)
+        doubtful = (self._inherited | mesh.links_at(verdicts)) - down
+        lossy = self.losses.unusable - down - doubtful
+        if lossy:  # The planner chooses among those that touch a relay which no better link reaches.
+            reached = mesh.hops(down | doubtful | lossy)
+            lossy = {(a, b) for a, b in lossy if a in reached and b in reached}
+        if doubtful:
+            doubtful -= self._lifelines(doubtful, down | lossy)
+        if (broken := down | doubtful) != self.broken:
+            self.broken = frozenset(broken)
+        if broken | lossy != self.down:
+            self.down = frozenset(broken | lossy)
+
+    def _ends(self, pair: Link) -> list[tuple[int, LinkState]]:
+        reports = (self._said.get(way, (-1, None)) for way in (pair, pair[::-1]))
+        return [(frame, state) for frame, state in reports if state]
+
+    def _weigh(self, pair: Link) -> None:
+        ends = self._ends(pair)
+        latest = max((frame for frame, _ in ends), default=0)
+        down = any(_is_down(state) and frame + self._news_frames > latest for frame, state in ends)
+        crossed = self.losses.measure(pair, (state for _, state in ends))
+        if down or crossed or pair in self._reported_down or (ends and pair in self._inherited):
+            self._review_at = 0
+            self._inherited.discard(pair)
+            (self._reported_down.add if down else self._reported_down.discard)(pair)
+
+    def _lost_relays(self) -> list[int]:
+        witnesses = Counter(relay for (_, relay), at in self._lost_at.items() if at > self._alive_at[relay])
+        return [
+            r for r, count in witnesses.items() if count >= WITNESSES and not self._mesh.relays[r].gateway
+        ]
+
+    def _lifelines(self, doubtful: set[Link], down: set[Link]) -> set[Link]:
+        """As few doubtful links as join all that they can, so that no route crosses one needlessly."""
+        chosen: set[Link] = set()
+        reached: set[int] = set()
+        todo: deque[tuple[int, Link | None]] = deque((gateway, None) for gateway in self._mesh.gateways)
+        last_resorts: deque[tuple[int, Link | None]] = deque()
+        while todo or last_resorts:
+            relay, lifeline = (todo or last_resorts).popleft()
+            if relay in reached:
+                continue
+            reached.add(relay)
+            if lifeline:
+                chosen.add(lifeline)
+            for other in self._mesh.neighbours[relay]:
+                if other not in reached and (pair := link(relay, other)) not in down:
+                    if pair in doubtful:
+                        last_resorts.append((other, pair))
+                    else:
+                        todo.append((other, None))
+        return chosen
+
+
+def _is_down(state: LinkState | None) -> bool:
+    return state is not None and state.loss >= 1

@@ -1,0 +1,50 @@
+"""Each link's loss, as a rate that settles.
+
+Invariant: a rate that is handed to the planner moves only when the evidence has left a band round it, and a
+link counts as unusable only when chance cannot explain its loss, because the promises cover the others.
+"""
+
+import math
+from collections.abc import Iterable
+
+from lanterncast.model.mesh import Link, Losses, Mesh
+from lanterncast.model.world import USABLE_LOSS
+from lanterncast.wire.cable import LinkState
+
+BAND = 0.25
+"""Of the rate, each way."""
+SURVEY_PACKETS = 50
+"""The weight of what the mesh file says, until the link's ends have measured as many."""
+
+
+class LinkLosses:
+    def __init__(self, mesh: Mesh) -> None:
+        self._surveyed = dict(mesh.link_loss)
+        self._rates = dict(mesh.link_loss)
+        self._sorted: Losses | None = mesh.link_loss
+        self.unusable = {pair for pair, rate in mesh.link_loss if rate > USABLE_LOSS}
+
+    @property
+    def rates(self) -> Losses:
+        """The same object for as long as they stay the same."""
+        if self._sorted is None:
+            self._sorted = tuple(sorted(item for item in self._rates.items() if item[1]))
+        return self._sorted
+
+    def measure(self, pair: Link, ends: Iterable[LinkState]) -> bool:
+        """Takes the latest from each end that hears the other. True if `unusable` has changed."""
+        samples = [(end.loss, end.packets) for end in ends if end.packets > 0 and 0 <= end.loss < 1]
+        measured = sum(packets for _, packets in samples)
+        if not measured:
+            return False
+        samples.append((self._surveyed.get(pair, 0), max(0, SURVEY_PACKETS - measured)))
+        total = max(measured, SURVEY_PACKETS)
+        rate = sum(loss * packets for loss, packets in samples) / total
+        was_unusable, believed = pair in self.unusable, self._rates.get(pair, 0)
+        two_sigma = 2 * math.sqrt(USABLE_LOSS * (1 - USABLE_LOSS) / total)
+        unusable = rate > USABLE_LOSS + (0 if was_unusable else two_sigma)
+        rate = math.ceil(100 * rate) / 100 if unusable else round(min(rate, USABLE_LOSS), 2)
+        if unusable != was_unusable or abs(rate - believed) > BAND * believed:
+            self._rates[pair], self._sorted = rate, None
+            (self.unusable.add if unusable else self.unusable.discard)(pair)
+        return unusable != was_unusable

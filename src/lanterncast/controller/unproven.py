@@ -1,0 +1,124 @@
+"""Where to give up repairing and fall back to the base layer (`planner.local.fallback`), and for how long.
+
+A repair routes round the failures that have been reported, and a dark district reports slowly, so one repair
+may only uncover the need for the next. A fallback needs no reports, and costs its district the upper layers.
+
+The rule: a relay is *unproven* from when it is stranded, comes back within reach or says that it is dark,
+until it reports video. If it is still without video when only the time for a fallback is left, the unproven
+relays round it fall back, until they are all proven.
+
+Invariant: this only chooses between valid plans, so a wrong guess costs time or quality and nothing else.
+"""
+
+from collections.abc import Set
+
+from lanterncast.controller.beliefs import Beliefs
+from lanterncast.controller.links import NEWS_S
+from lanterncast.controller.recovery import PROMISE_S, patience_frames
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.score import heard_layers, received_layers
+from lanterncast.wire.cable import DARK_S, Commit
+
+HOPELESS_S = 3 * PROMISE_S
+"""A relay that nothing can serve must not keep its neighbours on the base layer."""
+
+
+class Unproven:
+    def __init__(self, mesh: Mesh, beliefs: Beliefs) -> None:
+        self._mesh, self._beliefs, self._frames = mesh, beliefs, mesh.radio.frames
+        self._since: dict[int, int] = {}
+        self._quiet_from: dict[int, int] = {}
+        """One that lost video too briefly to say so owes no report: with no more bad news it is proven."""
+        self._doubted_at: dict[int, int] = {}
+        """Only video later than this is proof."""
+        self._reachable: Set[int] = frozenset()
+        self._owed: Set[int] = frozenset()
+        """Those with access points that usable links reach."""
+        self._stranded: Set[int] = frozenset()
+        self._cut_off_by_loss: frozenset[int] = frozenset()
+        self._seen: tuple[object, ...] = ()
+        self._flowing_since = 0
+
+    @property
+    def lighting_up(self) -> bool:
+        """Whether a relay that has come within reach has yet to be heard from."""
+        return any(
+            relay not in self._beliefs.video_at
+            for relay in self._since.keys() - self._beliefs.dark_since.keys()
+        )
+
+    def district(self, frame: int, newest: Commit, *, stamping: bool) -> frozenset[int]:
+        """The relays that should be in a fallback now. `stamping`: the head-end is running some epoch."""
+        beliefs = self._beliefs
+        if not stamping or frame - beliefs.fed_frame > self._frames(DARK_S):
+            self._flowing_since = frame
+        self._survey(frame, newest)
+        for relay in self._owed & beliefs.dark_since.keys():
+            self._doubted_at[relay] = beliefs.dark_since[relay]
+            self._doubt(relay, frame)
+        for relay in self._stranded & self._owed:
+            self._doubt(relay, frame)
+        self._since = {r: since for r, since in self._since.items() if not self._proven(r, frame)}
+        hopeless_before = frame - self._frames(HOPELESS_S)
+        waiting = {relay for relay, since in self._since.items() if since > hopeless_before}
+        due = frame - patience_frames(self._mesh.radio, newest.lease_frames)
+        overdue = {relay for relay in waiting & self._owed if self._dark_from(relay, frame) <= due}
+        district = newest.district | self._cut_off_by_loss
+        if overdue - district:
+            return district | self._around(overdue - district, frame, newest)
+        return district if self._cut_off_by_loss or district & waiting else frozenset()
+
+    def _survey(self, frame: int, newest: Commit) -> None:
+        mesh, links = self._mesh, self._beliefs.links
+        seen = (links.broken, links.losses.unusable, newest.plan.epoch)
+        if seen == self._seen:
+            return
+        self._seen = (links.broken, set(links.losses.unusable), newest.plan.epoch)
+        reachable = mesh.hops(links.broken).keys()
+        usable = (
+            mesh.hops(links.broken | links.losses.unusable).keys() if links.losses.unusable else reachable
+        )
+        heard = heard_layers(mesh, newest.plan, links.broken, most=1)
+        stranded = {relay for relay in reachable if not heard[relay]}
+        for relay in (self._reachable - reachable) | (stranded - self._stranded):
+            self._doubted_at[relay] = frame
+        for relay in (reachable - self._reachable) | (stranded - self._stranded):
+            self._doubt(relay, frame)
+        self._reachable, self._stranded = frozenset(reachable), stranded
+        self._owed = {relay for relay in usable if mesh.access_points_at[relay]}
+        # Such relays are served at nobody's cost, unless they are most of the city. Few reports leave it.
+        self._cut_off_by_loss = frozenset(reachable - usable if 2 * len(usable) < len(reachable) else ())
+
+    def _doubt(self, relay: int, frame: int) -> None:
+        self._since.setdefault(relay, frame)
+        self._quiet_from[relay] = frame
+
+    def _proven(self, relay: int, frame: int) -> bool:
+        quiet_frames = frame - self._quiet_from[relay]
+        if relay not in self._reachable or quiet_frames > self._frames(2 * NEWS_S):
+            return True
+        return quiet_frames > 0 and self._beliefs.video_at.get(relay, -1) > self._doubted_at.get(relay, -1)
+
+    def _dark_from(self, relay: int, frame: int) -> int:
+        """The frame from which a relay that is evidently without video has been waiting for it."""
+        if relay in self._stranded:
+            return self._since[relay]
+        said = self._beliefs.dark_since.get(relay)
+        if said is None:
+            return frame + 1
+        return max(said, self._since[relay] - self._frames(DARK_S), self._flowing_since)
+
+    def _around(self, overdue: set[int], frame: int, newest: Commit) -> frozenset[int]:
+        """With those that get their video through them, and the unproven relays that join on."""
+        mesh = self._mesh
+        behind = mesh.links_at(relay for relay in overdue if relay not in self._stranded)
+        before, after = (received_layers(mesh, newest.plan, down) for down in ((), behind))
+        found = [*overdue, *(r for r in self._reachable if before[r] and not after[r])]
+        district = set(found)
+        self._doubted_at |= dict.fromkeys(district - self._since.keys(), frame)
+        for relay in found:
+            self._doubt(relay, frame)
+            joining = [r for r in mesh.neighbours[relay] if r in self._since and r not in district]
+            district.update(joining)
+            found += joining
+        return frozenset(district)

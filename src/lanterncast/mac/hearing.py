@@ -18,7 +18,7 @@ from lanterncast.mac.radio import (
     ON_TABLE,
     TABLE,
 )
-from lanterncast.mac.state import OLDEST, Radios, item_at, push, seen_place, video_queue
+from lanterncast.mac.state import OLDEST, Radios, item_at, push, push_video, seen_place
 from lanterncast.model.native import native_borrowing
 
 RECEPTION = np.dtype([("relay", np.int64), ("link", np.int64), ("arrival_ns", np.int64)])
@@ -59,7 +59,9 @@ def _hear_payload(radios: Radios, inboxes: Inboxes, packet: np.void, receptions:
         if not seen[relay]:
             seen[relay] = True
             if layer <= radios.each[relay]["layers"]:
-                push(radios.queues, radios.each[relay], relay, video_queue(layer), address, 1)
+                push_video(
+                    radios.queues, radios.store, radios.each[relay], relay, address, radios.span[OLDEST]
+                )
             keep(inboxes, relay, address, packet["relay"], 0)
 
 

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from lanterncast.mac import fields
 from lanterncast.mac.fields import ITEM_BYTES, RUN_BYTES, Octets, copy, record_at, wide
-from lanterncast.mac.radio import OFFER, ON_PACKET, PROMISE, REPAIR, TABLE, VIDEO
+from lanterncast.mac.radio import FLOOD, OFFER, ON_PACKET, PROMISE, REPAIR, TABLE, VIDEO
 from lanterncast.mac.state import OLDEST, Radios, item_at, video_queue
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.native import native_borrowing
@@ -165,6 +165,7 @@ def write_inboxes(
             backlog, waiting = record_at(out, at, fields.BACKLOG), radio["queues"]
             backlog["first"] = waiting[video_queue(layer) if layer else TABLE, 1]
             backlog["second"] = waiting[video_queue(layer) + 1 if layer else OFFER, 1]
+            backlog["first"] += 0 if layer else waiting[FLOOD, 1]
             at += fields.BACKLOG_BYTES
         for place, link in enumerate(links):
             if link["packets"]:

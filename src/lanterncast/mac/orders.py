@@ -33,7 +33,16 @@ from lanterncast.mac.radio import (
     STAMP_BYTES,
     VIDEO,
 )
-from lanterncast.mac.state import Radios, push, seen_place, store_item, video_queue
+from lanterncast.mac.state import (
+    OLDEST,
+    Radios,
+    is_waiting,
+    push,
+    push_video,
+    seen_place,
+    store_item,
+    video_queue,
+)
 from lanterncast.model.native import native_borrowing
 
 
@@ -78,8 +87,8 @@ def _take_order(radios: Radios, relay: int, data: Octets) -> None:
     radio, order = radios.each[relay], record_at(data, 0, ORDER)
     radio["order"], radio["layers"] = order, order["layers"]
     take_stamp(radio, order["stamp"], order["stamp_rest"])
+    radio["layer_slots"].fill(0)
     for layer in range(1, radios.layer_count + 1):
-        radio["layer_slots"][layer] = 0
         if layer > order["layers"] or order["emptied"] >> layer & 1:
             radio["queues"][video_queue(layer) : video_queue(layer) + 2].fill(0)
     at = ORDER_BYTES
@@ -89,24 +98,35 @@ def _take_order(radios: Radios, relay: int, data: Octets) -> None:
         at += SLOT_BYTES
     while at < len(data):
         item = record_at(data, at, ITEM)
-        queue, copies, wanted = wide(item["route"]), 1, True
-        if queue >= VIDEO:
-            wanted = item["kind"] <= order["layers"]
-            if not item["covers"]:
-                seen = radios.seen[
-                    item["kind"] - 1, seen_place(radios, wide(item["kind"]), wide(item["target"]))
-                ]
-                wanted &= queue == REPAIR or not seen[relay]
-                seen[relay] = True
-            queue += video_queue(wide(item["kind"])) - VIDEO
-        elif queue == FLOOD:
-            copies, wanted = order["flood_copies"], is_new_flood(radio, data, at + ITEM_BYTES)
-        elif queue in (ALERT, FACT):
-            copies = order["up_copies"]
-        if wanted:
-            address = store_item(radios, data, at, ITEM_BYTES + item["size"])
-            push(radios.queues, radio, relay, queue, address, copies)
-        at += ITEM_BYTES + item["size"]
+        route, size = wide(item["route"]), ITEM_BYTES + item["size"]
+        if route >= VIDEO:
+            _take_packet(radios, relay, data[at : at + size])
+        elif route != FLOOD or is_new_flood(radio, data, at + ITEM_BYTES):
+            copies = (
+                order["flood_copies"]
+                if route == FLOOD
+                else order["up_copies"]
+                if route in (ALERT, FACT)
+                else 1
+            )
+            push(radios.queues, radio, relay, route, store_item(radios, data[at : at + size]), wide(copies))
+        at += size
+
+
+@native_borrowing
+def _take_packet(radios: Radios, relay: int, data: Octets) -> None:
+    radio, item = radios.each[relay], record_at(data, 0, ITEM)
+    layer, seq, wanted = wide(item["kind"]), wide(item["target"]), True
+    if not item["covers"]:
+        seen = radios.seen[layer - 1, seen_place(radios, layer, seq)]
+        wanted = not seen[relay] or (item["route"] == REPAIR and not is_waiting(radios, relay, layer, seq))
+        seen[relay] = True
+    if wanted and layer <= radio["layers"]:
+        address = store_item(radios, data)
+        if item["route"] == VIDEO:
+            push_video(radios.queues, radios.store, radio, relay, address, radios.span[OLDEST])
+        else:
+            push(radios.queues, radio, relay, video_queue(layer) + 1, address, 1)
 
 
 @native_borrowing

@@ -13,7 +13,7 @@ from struct import Struct
 
 HEADER_BYTES = 24
 """Of every packet: sender 2, epoch 4, frame 2, slot and layer 2, seq 4, packet count 1, lease 1, clock bound
-1, the bare oscillator's reading 3, its rate 2 and that rate's bound 1, and 1 that changes at each boot."""
+1, the bare oscillator's reading 3, its rate 2, and 2 for that rate's bound and a count of boots."""
 STAMP_BYTES = 15
 NOTE_HEADER_BYTES = 4
 """The addressee, then the route, the kind and the length."""
@@ -29,7 +29,8 @@ by its opening `FLOOD_HEAD`. The other notes go one hop. A CALL or a FLOOD wakes
 TABLE and OFFER reach only a relay that is waiting for them. FACT and OFFER use only the room that video
 leaves, and the others may take a slot from it.
 
-A VIDEO packet joins its layer's queue unless the radio has had it already. A REPAIR is sent regardless.
+A VIDEO packet joins its layer's queue unless the radio has had it already. A REPAIR is sent unless the
+same packet is still waiting.
 """
 FLOOD_HEAD = Struct("<IH")
 """A serial number that only rises, and a position within it."""
@@ -39,7 +40,7 @@ ITEM = Struct("<BBBIH")
 """Route; a note's kind or a packet's layer; for a coded packet, how many it covers; a note's addressee, or
 the (last) seq; and the length of the bytes that follow."""
 
-ORDER = Struct("<qiHIBBBBBBhBHBBHBBHBHqq")
+ORDER = Struct("<qiHIBBBBBBhHHBBHBBHBHqq")
 """The order's first frame: its start and length (ns) and the low bits of its number. The epoch. How many
 frames the order stands, and what wakes the relay sooner. The lease left, the `FILL` and `PROMISE` flags, and
 how many layers to queue. The clock's bound, rate and rate bound. The next hop toward a gateway (the relay
@@ -62,13 +63,13 @@ INBOX = Struct("<qHqqIHB")
 """A coarse reading of the clock, and the number of `HEARD` records. The greatest stamp. The epoch, frame (low
 bits) and lease of the packet whose lease reaches furthest. Then come a `READING`, a `BACKLOG` for tables and
 one for each layer, the `HEARD` records, and `RUN`s to the end."""
-READING = Struct("<HBHBhBHddddd")
+READING = Struct("<HBHBhHHddddd")
 """The neighbour with the best time: its place among the neighbours, its boot, how many packets, and its clock
 bound, rate and rate bound. The low bits of a frame and, from its start, the packets' mean nominal time. Their
 mean arrival time. The mean of this oscillator less the sender's. The sums of squares, about their means, of
 nominal time, and of nominal time by that difference."""
 BACKLOG = Struct("<HH")
-"""Waiting on TABLE and OFFER, or on a layer's VIDEO and REPAIR."""
+"""Waiting on FLOOD or TABLE, and on OFFER, or on a layer's VIDEO and REPAIR."""
 HEARD = Struct("<HHHHBB")
 """A neighbour's place, its packets heard and missed, the low bits of the last one's frame, for how many
 frames from there it promised packets, and how often it was the first to bring a greater stamp."""

@@ -82,7 +82,10 @@ def _add_payload(radios: Radios, radio: np.void, relay: int, layer: int, packet:
         return 0
     item = item_at(radios.store, entry >> COPY_BITS)
     size = item["size"] + (item["covers"] > 0)
-    if radio["notes"] and _notes_need_the_slot(radios, radio, relay, room - size, waiting / slots):
+    may_yield = radio["notes"] and (
+        layer > 1 or not radio["layer_slots"][2]
+    )  # the base only as a last resort
+    if may_yield and _notes_need_the_slot(radios, radio, relay, room - size, waiting / slots):
         return 0
     pop(queues, radio, queue)
     packet["payload"] = entry >> COPY_BITS

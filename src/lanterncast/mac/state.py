@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from lanterncast.mac.fields import ITEM, ORDER, SLOT, Octets, copy, record_at
+from lanterncast.mac.fields import ITEM, ORDER, SLOT, Octets, copy, record_at, wide
 from lanterncast.mac.radio import VIDEO
 from lanterncast.model.mesh import MAX_LAYERS, Mesh
 from lanterncast.model.native import native_borrowing
@@ -24,6 +24,7 @@ RECENT_FACTS, FLOOD_POSITIONS, MOST_NOTES = 61, 1024, 32
 COPY_BITS = 3
 """A queue's entry is an address above this many bits, which count the copies to send after the next."""
 MOST_COPIES = 1 << COPY_BITS
+BOOTS = 16
 TOP, OLDEST = range(2)
 
 RADIO = np.dtype(
@@ -113,7 +114,7 @@ def new_radios(mesh: Mesh) -> Radios:
 
 
 def power_on(radios: Radios, relay: int) -> None:
-    boot = (int(radios.each["boot"][relay]) + 1) % 256
+    boot = (int(radios.each["boot"][relay]) + 1) % BOOTS
     radios.each[relay] = np.zeros((), RADIO)
     radios.each["boot"][relay] = boot
     radios.seen[:, :, relay] = False
@@ -154,13 +155,13 @@ def _queued(radios: Radios) -> tuple[NDArray[np.int64], ...]:
 
 
 @native_borrowing
-def store_item(radios: Radios, data: Octets, at: int, size: int) -> int:
+def store_item(radios: Radios, data: Octets) -> int:
     """Returns its address."""
-    span, room = radios.span, len(radios.store)
+    span, room, size = radios.span, len(radios.store), len(data)
     if span[TOP] % room + size > room:
         span[TOP] += room - span[TOP] % room
     address = span[TOP]
-    copy(radios.store, address % room, data, at, size)
+    copy(radios.store, address % room, data, 0, size)
     span[TOP] += size
     span[OLDEST] = max(span[OLDEST], span[TOP] - room)
     return int(address)
@@ -198,6 +199,38 @@ def push(
     queues[place, queue, relay] = address << COPY_BITS | min(max(copies, 1), MOST_COPIES) - 1
     radio["queues"][queue, 1] += 1
     radio["notes"] += queue < VIDEO
+
+
+@native_borrowing
+def push_video(
+    queues: NDArray[np.int64], store: Octets, radio: np.void, relay: int, address: int, oldest: int
+) -> None:
+    """In order of seq, so that a relay which hears two paths at once does not pass their jumble on."""
+    item = item_at(store, address)
+    queue, mask = video_queue(wide(item["kind"])), len(queues) - 1
+    push(queues, radio, relay, queue, address, 1)
+    head = radio["queues"][queue, 0]
+    for place in range(head + radio["queues"][queue, 1] - 1, head, -1):
+        ahead = queues[place - 1 & mask, queue, relay]
+        if ahead >> COPY_BITS < oldest or item_at(store, ahead >> COPY_BITS)["target"] <= item["target"]:
+            break
+        queues[place - 1 & mask, queue, relay], queues[place & mask, queue, relay] = (
+            address << COPY_BITS,
+            ahead,
+        )
+
+
+@native_borrowing
+def is_waiting(radios: Radios, relay: int, layer: int, seq: int) -> bool:
+    """Whether either of the layer's queues holds this plain packet."""
+    for queue in range(video_queue(layer), video_queue(layer) + 2):
+        head, length = radios.each[relay]["queues"][queue, 0], radios.each[relay]["queues"][queue, 1]
+        for place in range(head, head + length):
+            address = radios.queues[place % len(radios.queues), queue, relay] >> COPY_BITS
+            item = item_at(radios.store, address)
+            if address >= radios.span[OLDEST] and item["target"] == seq and not item["covers"]:
+                return True
+    return False
 
 
 @native_borrowing

@@ -13,7 +13,7 @@ from lanterncast.relay.clock import NOISE_BOUND_NS, RATE_BASELINE_NS, Clock, wan
 
 RATE_STEP = 32e-9
 """Of the header's signed 16 bits, which so reach past 1,000 ppm."""
-BOUND_STEPS_PER_DOUBLING = 16
+BOUND_STEPS_PER_DOUBLING = 256
 GOOD_ENOUGH = 0.5e-6
 """The clock's own measurement does no better."""
 
@@ -22,7 +22,7 @@ def pack_rate(clock: Clock) -> tuple[int, int]:
     """The header's rate, and its bound on a log scale."""
     rate = max(-0x7FFF, min(0x7FFF, round(clock.rate / RATE_STEP)))
     bound = math.hypot(clock.rate_bound, rate * RATE_STEP - clock.rate, RATE_STEP)
-    return rate, min(0xFF, math.ceil(BOUND_STEPS_PER_DOUBLING * math.log2(bound / RATE_STEP)))
+    return rate, min(0xFFF, math.ceil(BOUND_STEPS_PER_DOUBLING * math.log2(bound / RATE_STEP)))
 
 
 class RateFit:

@@ -81,7 +81,8 @@ class Relay:
         self._feeds: deque[Feed] = deque(maxlen=MAX_WAITING_FEEDS)
         self._asked_frames = [0] * len(config.asks)
         self._row: OwnRow | None = None
-        self._row_is_stale = self._leased = False
+        self._row_is_stale = self._leased = self._joined = False
+        """It has joined once it has passed its first table on. Until then video would only queue behind that."""
         self._slots = b""
         self._stamp = (0, 0)
         self._stamp_frame = self._wake_frame = self._fed_frame = 0
@@ -187,6 +188,7 @@ class Relay:
             streams.tend(self.frame, backlogs, speaking=False)
             return self._silence(due, mac.ON_PACKET | mac.ON_TABLE * behind)
 
+        self._joined = self._joined or not self._sync.sending
         streaming = lease_left > 0 and bool(row.slots)
         turn_wait = (row.turn[0] - due) % row.cycle_frames if row.turn else mac.NO_TURN
         wake_on, flags = mac.ON_NEWS | mac.ON_TABLE * behind, 0
@@ -217,7 +219,15 @@ class Relay:
         self._wake_frame = due + frames
         head = ORDER.pack(
             *clock.timing(due),
-            *(due & 0xFFFF, self.epoch, frames, wake_on, min(lease_left, 0x7F), flags, streams.sent),
+            *(
+                due & 0xFFFF,
+                self.epoch,
+                frames,
+                wake_on,
+                min(lease_left, 0x7F),
+                flags,
+                streams.sent * self._joined,
+            ),
             *(math.ceil(steps), *pack_rate(clock)),
             self.config.index if self.config.gateway else neighbours.next_hop,
             *(neighbours.up_copies, neighbours.flood_copies),
@@ -230,7 +240,29 @@ class Relay:
         frames = 1 if self.config.gateway or (self._leases and not self.epoch) else LISTENER_ORDER_FRAMES
         self._wake_frame, hop = due + frames, self.config.index if self.config.gateway else mac.NOBODY
         return ORDER.pack(
-            0, 0, 0, 0, frames, wake_on, 0, 0, 0, 0, 0, 0, hop, 1, 1, 0, mac.NO_TURN, 0, 0, 0, 0, 0, 0
+            0,
+            0,
+            0,
+            0,
+            frames,
+            wake_on,
+            0,
+            0,
+            self._streams.sent * self._joined,
+            0,
+            0,
+            0,
+            hop,
+            1,
+            1,
+            0,
+            mac.NO_TURN,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
         )
 
     def _speak(self, row: OwnRow, lacking: int, streaming: bool, soon: bool, backlogs: Sequence[int]) -> None:

@@ -38,8 +38,10 @@ class TableSync:
             self._outbox += [item(FLOOD, CHUNK, EVERYONE, chunk) for chunk in chunks if self._accept(chunk)]
 
     def hear_chunk(self, route: int, chunk: bytes) -> None:
-        if self._accept(chunk) and route == TABLE:
-            self._outbox.append(item(TABLE, CHUNK, EVERYONE, chunk))
+        if self._accept(chunk) and route != OFFER:
+            self.sending = True
+            if route == TABLE:
+                self._outbox.append(item(TABLE, CHUNK, EVERYONE, chunk))
 
     def hear_want(self, body: bytes, asked: set[bytes]) -> None:
         """`asked` holds the wants that were answered from the same inbox."""

@@ -3,13 +3,13 @@ BIN := .venv/bin
 
 .PHONY: demo test lint lock
 
-demo: .venv/compiled
+demo: .venv/installed .venv/compiled
 	$(BIN)/lanterncast demo
 
-test: .venv/compiled
+test: .venv/tools .venv/compiled
 	$(BIN)/pytest -q -n auto --maxprocesses 8
 
-lint: .venv/installed
+lint: .venv/tools
 	$(BIN)/ruff check .
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
@@ -23,8 +23,12 @@ lock: .venv/installed
 	@$(PYTHON) -c 'import sys; sys.exit(None if sys.version_info >= (3, 11) else "lanterncast needs Python 3.11 or later")'
 	@echo "Installing lanterncast and its libraries into .venv"
 	@$(PYTHON) -m venv .venv
+	@$(BIN)/pip install --quiet --constraint requirements.lock --editable .
+	@touch $@
+
+.venv/tools: .venv/installed
+	@echo "Installing the test and lint tools into .venv"
 	@$(BIN)/pip install --quiet --requirement requirements.lock
-	@$(BIN)/pip install --quiet --no-deps --editable .
 	@touch $@
 
 # numba's cache misses a change to a function that another file calls, so any change to the source clears it.

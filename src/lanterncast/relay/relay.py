@@ -82,7 +82,7 @@ class Relay:
         self._asked_frames = [0] * len(config.asks)
         self._row: OwnRow | None = None
         self._row_is_stale = self._leased = self._joined = False
-        """It has joined once it has passed its first table on. Until then video would only queue behind that."""
+        """It has joined once it has passed its first table on. Video would only queue behind that."""
         self._slots = b""
         self._stamp = (0, 0)
         self._stamp_frame = self._wake_frame = self._fed_frame = 0

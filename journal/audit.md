@@ -90,3 +90,32 @@ events and plans still cost memory, transmissions do not.
 A dense per-frame recomputation that shares no code gave the same worst-served rate, worst 5 s, longest outage and number of raises
 on three simulated runs (old-town's festival, Lantern Bay's festival and storm). 2,500 random corruptions of a record's files
 crashed it in one way, an absurd number of controllers in `run.json`, which is now refused.
+
+## Crediting coded packets
+
+The record says which block a coded packet covers, but not its coefficients, and blocks overlap. The audit needs a rule that no
+honest relay can beat.
+
+The obvious rule decodes a block once as many coded packets touch its holes as it has holes. On paper it spends packets twice:
+with holes 1, 2 and 3 and packets over {1, 2} and {2, 3}, it solves the first block and then the second, three holes from two
+packets. With sliding blocks that chain need never end, so I did not build it.
+
+The rule that was kept is elimination on lengths alone. A generic equation is just a first hole and a last packet, and of two that
+begin at one hole the longer moves on to the next. It takes one byte for each packet and relay. A test compares it, packet by packet,
+with real elimination over random coefficients. A forged record of 1,050 relays with 6.9 million transmissions and 13.8 million
+losses takes 17 s on a loaded machine (`benchmarks/audit_speed.py DIR --forge`). A festival with no coded packet takes 8.9 s, against 8.7 s before.
+
+I had assumed that being generous about decoding could only favour the relay. It cannot: a break is dated from the last good
+picture's arrival, so crediting that arrival too early makes an honest date look late. A relay that has just decoded may therefore
+date a break up to the picture's 1 s deadline without blame. That is the nearly blind allowance from the first table above, so one
+hidden break there can go unblamed. The figures still cut it at the soonest date, and a relay that forwards what it could not have decoded is always caught.
+
+## Calm, and what a failure costs
+
+Any standing fault used to switch off the checks for ragged switches and unasked changes. Calm now returns 5 s after the last
+event. It stays off while links lose packets, because the promise excuses that, and while something is down with no majority to plan
+around it. Release 0.1.0's lantern-bay festival passes the stricter test.
+
+Rows changed were counted for 3 s, which was also the controller's wait before it rebuilt the reserve. Over 10 s, that festival's three
+failures cost 722, 769 and 765 rows, not 35, 44 and 39. The record does not say why a plan was committed, so the figure is an upper
+bound: it includes whatever else was committed then, which in that release meant the rota's shifts.

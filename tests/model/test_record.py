@@ -1,3 +1,5 @@
+import json
+
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
@@ -50,3 +52,11 @@ def test_a_cap_keeps_the_newest_frames_whole_and_marks_where_they_start(tmp_path
     assert 50_000 < sum(map(len, contents(tmp_path).values())) <= 100_000
     frames = pq.read_table(tmp_path / "sent")["frame"].to_numpy()
     assert np.array_equal(frames, np.repeat(np.arange(trimmed_before(tmp_path), 1000), 100))
+
+
+def test_pacing_keeps_both_ends_of_a_stall(tmp_path):
+    with RecordWriter(tmp_path, city(), mode="run") as record:
+        for frame in range(8):
+            record.pace(frame, frame / 100 + 4 * (frame > 5))
+    paces = [json.loads(line) for line in (tmp_path / "pacing.jsonl").read_text().splitlines()]
+    assert [pace["frame"] for pace in paces] == [0, 5, 6]

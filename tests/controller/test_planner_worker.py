@@ -26,7 +26,7 @@ def plan(job):
         os.kill(os.getpid(), signal.SIGKILL)
     if job.seed == IMPOSSIBLE:
         raise UserError("nothing fits")
-    return PlanDone(job, Plan(1, 1, ()), 60, (), False)
+    return PlanDone(job, Plan(1, 1, ()), 60, (), 0, False)
 
 
 async def answers_to(*lanes, plan=plan, count=1):

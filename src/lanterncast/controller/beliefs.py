@@ -5,7 +5,6 @@ A gateway whose reports stop is dead.
 """
 
 from lanterncast.controller.links import Links
-from lanterncast.controller.old_facts import converted
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions
 from lanterncast.wire.cable import DARK_S, AskFact, LinksFact, Report
@@ -39,7 +38,7 @@ class Beliefs:
             return
         self._gateway_heard_at[report.gateway] = frame
         self.fed_frame = max(self.fed_frame, report.fed_frame)
-        for fact in converted(self, self._mesh, report):
+        for fact in report.facts:
             if 0 <= fact.origin < len(self._word_at) and fact.frame <= report.frame:
                 self.links.sign_of_life(fact.origin, fact.frame)
                 if isinstance(fact, AskFact):

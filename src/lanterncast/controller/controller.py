@@ -88,6 +88,8 @@ class Controller:
         effects = self._leadership.answer(frame, answer, self.beliefs.cabled(frame))
         if self._leadership.standing and self.commit:
             self.beliefs.links.inherit(self.commit.down_links)
+        if self.commit:
+            self._policy.remember(self.commit)
         if isinstance(answer, StoreFailed):
             self._policy.forget_proposal()
         if not isinstance(answer, StoreSwapped):

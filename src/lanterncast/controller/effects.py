@@ -63,6 +63,8 @@ class PlanJob(Struct, frozen=True):
     """An improvement may take no layer that they use from these relays."""
     renew: bool = False
     """An improvement may be a fresh plan, if the running one is worn."""
+    earlier: Plan | None = None
+    """The best plan so far. An improvement may go back to it."""
 
 
 class PlanDone(Struct, frozen=True, tag=True):
@@ -73,6 +75,7 @@ class PlanDone(Struct, frozen=True, tag=True):
     lease_frames: int
     received: tuple[int, ...]
     """The layers that the plan gives each relay."""
+    floor_mbps: float
     gains: bool
     """Some relay gets a layer from this plan that the job's plan did not bring it."""
     losers: frozenset[int] = frozenset()

@@ -10,7 +10,7 @@ from lanterncast.controller.lease_length import lease_frames
 from lanterncast.model.mesh import Layer, Mesh, Radio, Site
 from lanterncast.model.plan import Conditions, Plan
 from lanterncast.model.rules import broken_rules
-from lanterncast.model.score import heard_layers, received_layers
+from lanterncast.model.score import heard_layers, received_layers, score
 from lanterncast.planner.local import repair
 from lanterncast.planner.local.fallback import fallback
 from lanterncast.planner.local.improve import improve
@@ -68,6 +68,7 @@ def _plan(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> Plan:
         reserve=options.reserve,
         renew=job.renew,
         spared=job.spared,
+        earlier=job.earlier,
         whole_layers=whole_layers,
     )
 
@@ -76,20 +77,21 @@ def vet(mesh: Mesh, job: PlanJob, plan: Plan) -> PlanDone:
     """Checks a job's result, and works out what committing it takes."""
     before, down_links = job.plan, job.conditions.down_links
     received = received_layers(mesh, plan, down_links)
+    floor_mbps = score(mesh, plan, job.conditions).floor_mbps
     # Links may come back while there is no majority to lengthen the lease.
     lease = max(lease_frames(mesh, plan, down) for down in {down_links, frozenset()})
     if plan is not before:
         for breach in broken_rules(mesh, plan):
             raise BrokenPlan(f"{job.kind}: {breach}")
     if before is None or plan is before:
-        return PlanDone(job, plan, lease, tuple(received), gains=False)
+        return PlanDone(job, plan, lease, tuple(received), floor_mbps, gains=False)
     if _turns(plan) != _turns(before):
         raise BrokenPlan(f"{job.kind}: the control turns changed")
     had, has = (heard_layers(mesh, each, down_links) for each in (before, plan))
     asked = zip(mesh.access_points, job.conditions.asks, strict=True)
     losers = frozenset(point.relay for point, asks in asked if has[point.relay] < min(asks, had[point.relay]))
     gains = any(now > then for now, then in zip(has, had, strict=True))
-    return PlanDone(job, plan, lease, tuple(received), gains, losers)
+    return PlanDone(job, plan, lease, tuple(received), floor_mbps, gains, losers)
 
 
 def warm_up() -> None:

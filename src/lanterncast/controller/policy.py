@@ -49,6 +49,12 @@ class Policy:
         self._improved_at = self._idle_frames = 0
         self._renew_at: int | None = None
         self._spared_until: dict[int, int] = {}
+        self._best: Commit | None = None
+
+    def remember(self, commit: Commit) -> None:
+        """Followers call this too, so that any leader can go back to the best plan."""
+        if not commit.district and (self._best is None or commit.floor_mbps >= self._best.floor_mbps):
+            self._best = commit
 
     def finish(self, frame: int, result: PlanDone | PlanFailed) -> None:
         job = result.job
@@ -89,6 +95,7 @@ class Policy:
                 keyframe=done.gains or bool(running and done.job.district - running.district),
                 down_links=done.job.conditions.down_links,
                 district=done.job.district,
+                floor_mbps=done.floor_mbps,
             )
         return None
 
@@ -165,8 +172,9 @@ class Policy:
         renew = self._renew_at is not None and frame >= self._renew_at
         if renew or self._renew_at is None:
             self._renew_at = frame + self._frames(STEADY_S)
+        earlier = self._best.plan if self._best and self._best.plan.epoch < newest.plan.epoch else None
         spared = frozenset(relay for relay, until in self._spared_until.items() if until > frame)
-        return PlanJob(kind, newest.plan, conditions, self._jobs, spared=spared, renew=renew)
+        return PlanJob(kind, newest.plan, conditions, self._jobs, spared=spared, renew=renew, earlier=earlier)
 
 
 def _differs(done: PlanDone, running: Commit) -> bool:

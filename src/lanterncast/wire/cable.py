@@ -3,16 +3,12 @@
 Any of them may be lost, repeated or late: each carries state, and is sent again while it matters.
 """
 
-from enum import IntEnum
-
 from msgspec import Struct
 
 from lanterncast.model.mesh import Link
 from lanterncast.model.plan import Plan
 
 DARK_S = 0.4
-LAUNCH_S = 1.0
-"""What boots before this is the run's own launch, which has time to light up with an ordinary plan."""
 
 
 class Commit(Struct, frozen=True):
@@ -30,10 +26,8 @@ class Commit(Struct, frozen=True):
     """What the plan assumed, for the next leader to start from."""
     district: frozenset[int] = frozenset()
     """If `plan` is a fallback: the relays that it is for."""
-
-    @property
-    def ashore(self) -> Plan | None:
-        return None
+    floor_mbps: float = 0
+    """The lowest rate that the plan gave when it was made."""
 
 
 class Stamp(Struct, frozen=True, array_like=True):
@@ -44,48 +38,6 @@ class Stamp(Struct, frozen=True, array_like=True):
     horizon: int
     previous: int
     """The epoch that runs until `start`, or 0 if the head-end makes no such promise."""
-
-
-class Quality(IntEnum):
-    DOWN = 0
-    POOR = 1
-    """Lossy or flapping: worth using only where nothing else joins a relay to a gateway."""
-    GOOD = 2
-
-
-class LinkFact(Struct, frozen=True, tag=True, array_like=True):
-    """Of the relays `low` to `high`, `origin` hears `good` and `poor` ones and no others.
-
-    An alert about one neighbour has `low == high`.
-    """
-
-    origin: int
-    frame: int
-    low: int
-    high: int
-    good: tuple[int, ...]
-    poor: tuple[int, ...]
-
-
-class AllGoodFact(Struct, frozen=True, tag=True, array_like=True):
-    """`origin` hears every one of its neighbours well."""
-
-    origin: int
-    frame: int
-
-
-class BootFact(Struct, frozen=True, tag=True, array_like=True):
-    """`origin` has rebooted since the run's launch, and has just got the slot table."""
-
-    origin: int
-    frame: int
-
-
-class DarkFact(Struct, frozen=True, tag=True, array_like=True):
-    """`origin` has an access point and hears of the head-end, but has had no video for `DARK_S`."""
-
-    origin: int
-    frame: int
 
 
 class LinkState(Struct, frozen=True, array_like=True):
@@ -116,7 +68,7 @@ class AskFact(Struct, frozen=True, tag=True, array_like=True):
     """At all of them together, roughly."""
 
 
-Fact = LinksFact | LinkFact | AllGoodFact | BootFact | DarkFact | AskFact
+Fact = LinksFact | AskFact
 
 
 class Feed(Struct, frozen=True, tag=True):
@@ -135,12 +87,8 @@ class Report(Struct, frozen=True, tag=True):
     gateway: int
     frame: int
     facts: list[Fact]
-    blank: bool = False
-    """The gateway has had no slot table since it booted."""
     fed_frame: int = 0
     """When the head-end last sent it video."""
-    loss: float = 0
-    """On the gateway's best link, over about the last second."""
 
 
 class Heartbeat(Struct, frozen=True, tag=True):

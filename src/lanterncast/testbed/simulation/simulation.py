@@ -170,6 +170,7 @@ class Simulation:
         self._air.step(batch)
         self.record.sent.add(self._air.sent())
         self.record.lost.add(self._air.lost())
+        self.record.reached(self.frame)
 
     def _wake(self, inboxes: Iterable[tuple[int, memoryview]]) -> None:
         for index, inbox in inboxes:

@@ -6,7 +6,7 @@ from lanterncast.maps.generate import generate_city
 from lanterncast.model.plan import Plan, Row
 from lanterncast.wire.cable import Commit, Committed
 from lanterncast.wire.leases import Leases, Lessor
-from lanterncast.wire.tables import Tables
+from lanterncast.wire.tables import Table
 
 MESH = generate_city(2)
 NONCE = 7
@@ -26,15 +26,15 @@ def test_a_new_head_end_takes_its_first_epoch_only_with_its_own_nonce():
     assert head_end.tick(1).stamp.epoch == 4
 
 
-@pytest.mark.parametrize("phase", range(4))
+@pytest.mark.parametrize("phase", range(3))
 def test_in_a_burst_of_commits_a_sleeping_relay_still_switches_with_everyone(phase):
-    """It hears only the last beacon before each wake, and that may be three frames old."""
+    """Its radio wakes it for each new epoch, but may bring it only one stamp in three frames."""
     head_end, sleeper = HeadEnd(MESH, NONCE, 0), Leases(0)
     head_end.hear(committed(1, NONCE))
     for frame in range(600):
         head_end.hear(committed(1 + frame))
         stamp = head_end.tick(frame).stamp
-        if frame % 15 == phase:
+        if frame % 3 == phase:
             sleeper.hear_stamp(stamp)
         sleeper.frames_left(frame)
         assert sleeper.epoch == head_end.running_epoch
@@ -60,7 +60,7 @@ def test_a_new_head_end_asks_for_keyframes_between_the_regular_ones_while_the_me
     assert asked == [33, 66, 133, 166, 233]
 
 
-@pytest.mark.parametrize(("heard_at", "expected"), [(105, []), (205, [260])])
+@pytest.mark.parametrize(("heard_at", "expected"), [(105, []), (205, [260, 289])])
 def test_while_the_mesh_lights_up_a_repairs_keyframe_keeps_to_the_spacing_and_is_not_lost(heard_at, expected):
     head_end, asked = HeadEnd(MESH, NONCE, 20), []
     head_end.hear(committed(1, NONCE))
@@ -72,20 +72,14 @@ def test_while_the_mesh_lights_up_a_repairs_keyframe_keeps_to_the_spacing_and_is
     assert asked == [33, 66, 133, 166, 233, *expected]
 
 
-def test_an_epoch_that_brings_links_back_asks_for_a_second_keyframe_for_those_that_join_it_late():
-    def requests(before, after):
-        head_end, asked = HeadEnd(MESH, NONCE, 0), []
-        for frame in range(900):
-            if frame in (0, 500):
-                commit = committed(1 + frame).commit
-                down_links = frozenset(after if frame else before)
-                head_end.hear(Committed(replace(commit, keyframe=True, down_links=down_links), NONCE))
-            head_end.tick(frame)
-            asked += [frame] if head_end.take_keyframe_request() and frame >= 500 else []
-        return asked
-
-    assert requests(before=[], after=[(0, 1)]) == [539]
-    assert requests(before=[(0, 1)], after=[]) == [539, 584]
+def test_an_epoch_that_brings_layers_asks_for_a_second_keyframe_for_those_that_join_it_late():
+    head_end, asked = HeadEnd(MESH, NONCE, 0), []
+    for frame in range(900):
+        if frame in (0, 500):
+            head_end.hear(Committed(replace(committed(1 + frame).commit, keyframe=True), NONCE))
+        head_end.tick(frame)
+        asked += [frame] if head_end.take_keyframe_request() and frame >= 500 else []
+    assert asked == [539, 584]
 
 
 def test_an_epoch_that_changes_no_slot_does_not_hold_up_one_that_does():
@@ -104,30 +98,23 @@ def test_an_epoch_that_changes_no_slot_does_not_hold_up_one_that_does():
     assert start_of_last(101) is not None
 
 
-def test_the_lifeboat_comes_as_a_whole_table_and_brings_frequent_keyframes():
-    head_end, asked = HeadEnd(MESH, NONCE, 0), []
-    head_end.hear(committed(1, NONCE))
-    for frame in range(900):
-        if frame == 500:
-            head_end.hear(Committed(replace(committed(2).commit, ashore=committed(1).commit.plan)))
+def test_every_feed_brings_a_gateway_that_has_just_booted_the_whole_table():
+    head_end = HeadEnd(MESH, NONCE, 0)
+    for frame in range(100):
+        head_end.hear(committed(1 + frame // 50, NONCE))
         feed = head_end.tick(frame)
-        asked += [frame] if head_end.take_keyframe_request() and frame >= 500 else []
-        if frame == 501:
-            (bulletin,) = feed.bulletins
-    assert Tables().accept(bulletin) == 2
-    assert asked == [566, 633, 666, 733]
+    table = Table(MESH.radio, 2, 5)
+    for chunk in feed.chunks:
+        table.accept(chunk)
+    assert (table.whole_epoch, table.own_row(2).slots) == (2, ((2,),))
 
 
-def test_the_lifeboat_waits_less_behind_an_epoch_than_another_plan_does():
-    def start_of_third(ashore):
-        head_end = HeadEnd(MESH, NONCE, 0)
-        commits = {0: committed(1, NONCE), 300: committed(2)}
-        commits[301] = Committed(replace(committed(3).commit, ashore=ashore))
-        for frame in range(500):
-            if frame in commits:
-                head_end.hear(commits[frame])
-            head_end.tick(frame)
-            if head_end.running_epoch == 3:
-                return frame
-
-    assert (start_of_third(committed(1).commit.plan), start_of_third(None)) == (347, 359)
+def test_the_encoder_shrinks_before_the_slots_and_grows_after_them():
+    head_end, thin, seen = HeadEnd(MESH, NONCE, 0), (1, 2, 2, 4, 1), []
+    for frame in range(400):
+        commit = committed(1 + frame // 100).commit
+        ladder = thin if commit.plan.epoch == 3 else None
+        head_end.hear(Committed(replace(commit, plan=replace(commit.plan, ladder=ladder)), NONCE))
+        head_end.tick(frame)
+        seen += [(frame, head_end.running_epoch)] if head_end.ladder == thin else []
+    assert (seen[0], seen[-1]) == ((200, 2), (338, 3))

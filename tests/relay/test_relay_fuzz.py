@@ -1,55 +1,68 @@
 """Whatever bytes a neighbour puts in a packet, the relay goes on and orders only what a radio can do."""
 
+import msgspec
+import numpy as np
 from hypothesis import given, settings
 from hypothesis import strategies as st
-from lanterncast.relay.gossip import split_bulletin
 
-from lanterncast.mac.radio import BEACON, HEARD, INBOX, ORDER, RUN
-from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
+from lanterncast.mac import fields
+from lanterncast.mac.radio import BACKLOG, HEARD, INBOX, READING, REPAIR, RUN, TABLE, VIDEO
+from lanterncast.model.mesh import DEFAULT_LAYERS, Mesh, Radio, Site
+from lanterncast.model.plan import Plan, Row
 from lanterncast.relay.relay import Relay, RelayConfig
-from lanterncast.wire.notes import CHUNK, note
-from lanterncast.wire.tables import Delta, Layout, Snapshot, encode
+from lanterncast.testbed.air import Air
+from lanterncast.wire.cable import Stamp
+from lanterncast.wire.notes import CHUNK
+from lanterncast.wire.stamps import pack_stamp
+from lanterncast.wire.tables import HEAD, Table
 
 RADIO = Radio()
+MESH = Mesh("pair", RADIO, DEFAULT_LAYERS, (Site("a", 0, 0, True), Site("b", 1, 0)), ((0, 1),), ())
+AIR = Air(MESH, seed=0, offset_ms=0, drift_ppm=0, owned=[1])
+
+byte, short = st.integers(0, 255), st.integers(0, 0xFFFF)
 numbers = st.integers(-5, 130) | st.integers(-(2**62), 2**62)
-slots = st.lists(st.lists(numbers, max_size=3).map(tuple), max_size=7).map(tuple)
-pairs = st.lists(numbers, min_size=2, max_size=2)
-bulletins = st.builds(Delta, numbers, st.just(1), st.booleans(), st.dictionaries(st.integers(-1, 3), slots))
-bulletins |= st.builds(
-    Snapshot,
-    numbers,
-    st.builds(Layout, numbers, pairs, pairs, pairs),
-    st.lists(slots, min_size=2, max_size=2),
+rows = st.lists(numbers | st.lists(numbers | st.lists(numbers, max_size=3), max_size=7), max_size=3)
+small = st.integers(0, 3)
+heads = st.builds(HEAD.pack, st.integers(1, 3), short, small, small, small, st.integers(0, 40), small, small)
+bodies = (rows | st.dictionaries(numbers, numbers)).map(msgspec.msgpack.encode)
+chunks = st.tuples(
+    st.just(TABLE), st.just(CHUNK), st.just(0), st.just(1), st.builds(bytes.__add__, heads, bodies)
 )
-
-
-def chunks(content):
-    return b"".join(note(CHUNK, 1, chunk) for chunk in split_bulletin(RADIO, (2, encode(content))))
-
-
-def inbox(frame, beacon=None, runs=(), notes=b"", epoch=1):
-    beacon = beacon or BEACON.pack(frame - 1, 0, 0, 0xFF, epoch, -5, 50, 0)
-    heard = HEARD.pack(0, 1, 1, (frame - 1) * RADIO.frame_ns, 0, epoch, 0, *BEACON.unpack(beacon))
-    video = b"".join(RUN.pack(layer, 0, 0, seq, len(payload)) + payload for layer, seq, payload in runs)
-    return INBOX.pack(frame * RADIO.frame_ns, 1, len(runs), 0) + heard + video + notes
-
-
+notes = st.tuples(
+    st.integers(0, VIDEO - 1), st.integers(0, 7), st.just(0), st.just(1), st.binary(max_size=30)
+)
+seqs, payloads = st.integers(0, 40) | st.integers(0, 2**32 - 1), st.binary(min_size=1, max_size=500)
+plain = st.tuples(st.just(VIDEO), st.integers(1, 5), st.just(0), seqs, payloads)
+coded = st.tuples(
+    st.just(REPAIR), st.integers(1, 5), st.integers(1, 255), seqs.map(lambda seq: max(seq, 255)), payloads
+)
+stamps = st.tuples(st.integers(0, 3 << 32) | st.integers(0, 2**63 - 1), st.integers(0, 2**56 - 1))
+times = st.tuples(byte, st.integers(-0x8000, 0x7FFF), st.integers(0, 0xFFF), short)
 packets = st.tuples(
-    st.none() | st.binary(min_size=BEACON.size, max_size=BEACON.size),
-    st.lists(
-        st.tuples(st.integers(1, 5), st.integers(0, 40) | st.integers(0, 2**32 - 1), st.binary(min_size=1))
-    ),
-    st.builds(note, st.integers(0, 7), st.just(1), st.binary(max_size=30)) | bulletins.map(chunks),
-    st.integers(1, 2),
+    st.lists(chunks | notes | plain | coded, max_size=4), st.none() | stamps, st.none() | times, short
 )
+
+
+def inbox(frame, runs, stamp=None, time=None, missed=0):
+    stamp = stamp or pack_stamp(Stamp(1, 0, frame + 50, 0), frame)
+    *claims, low_bits = time or (0, 0, 0, frame - 1)
+    reading = READING.pack(0, 1, 12, *claims, low_bits, 0, (frame - 1) * RADIO.frame_ns, 0, 1e15, 0)
+    head = INBOX.pack(frame * RADIO.frame_ns, 1, *stamp, 1, frame - 1, 20) + reading + bytes(6 * BACKLOG.size)
+    items = [
+        RUN.pack(route, kind, covers, 0, target, len(body)) + body
+        for route, kind, covers, target, body in runs
+    ]
+    return head + HEARD.pack(0, 12, missed, frame - 1, 20, 1) + b"".join(items)
 
 
 @settings(max_examples=500, deadline=None)
 @given(st.lists(packets, max_size=8), st.booleans())
 def test_nothing_heard_can_crash_a_relay(heard, gateway):
-    relay = Relay(RelayConfig(1, RADIO, DEFAULT_LAYERS, gateway, (3,), 20))
-    table = Snapshot(1, Layout(2, [0, 1], [119, 119], [1, 1]), [((0,),), ((1,), (2, 3))])
-    assert ORDER.unpack_from(relay.step(inbox(10, notes=chunks(table))))[5] == 3
+    relay, table = Relay(RelayConfig(1, RADIO, DEFAULT_LAYERS, gateway, (3,), (0,), 2)), Table(RADIO, 2, 5)
+    table.set_plan(Plan(1, 2, (Row(None, ((0,),), ((0, 119),)), Row(0, ((1,), (2, 3)), ((1, 119),)))))
+    first = relay.step(inbox(10, [(TABLE, CHUNK, 0, 1, chunk) for chunk in table.chunks(0)]))
+    assert np.frombuffer(first, fields.ORDER, 1)["slot_count"] == 3
     for frame, packet in enumerate(heard, 11):
-        assert ORDER.unpack_from(relay.step(inbox(frame, *packet)))[5] <= RADIO.slots
+        assert AIR.compact([(1, relay.step(inbox(frame, *packet)))])
         relay.take_report()

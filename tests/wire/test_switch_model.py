@@ -4,6 +4,9 @@ In each frame the head-end stamps, is paused, switches to a new epoch with a sho
 replaced by a new one that may find a newer commit. A relay may have booted in any frame, and may have heard
 any of the stamps and beacons sent so far, in any order. All such relays are checked against each other at
 once, so the result holds for any number of relays and any loss.
+
+Stamps cross the air packed, with so little room that long ones are cut short. A relay's order may stand to
+the end of its lease while the relay thinks, sleeps or hangs, so every such order is checked in every frame.
 """
 
 import copy
@@ -11,7 +14,9 @@ import os
 
 import pytest
 
+from lanterncast.wire.cable import Stamp
 from lanterncast.wire.leases import Leases, Lessor
+from lanterncast.wire.stamps import LONGEST_SPAN, pack_stamp, unpack_stamp
 
 FRAMES = int(os.environ.get("LANTERNCAST_MODEL_FRAMES", "5"))
 SHORT, LONG = 1, 2
@@ -33,7 +38,17 @@ def head_end_moves(lessor, newest, frame, restart):
             options[-1][0].switch(newest + 1, frame, lease)
     for after, committed in options:
         after.renew(frame)
-        yield after, committed, after.stamp
+        yield after, committed, on_the_air(after.stamp)
+
+
+def on_the_air(stamp):
+    """Time is stretched, so that the packed form's longest span is three of the model's frames."""
+    scale = LONGEST_SPAN // 3
+    stretched = Stamp(
+        stamp.epoch, (stamp.start + LONG) * scale, (stamp.horizon + LONG) * scale, stamp.previous
+    )
+    heard = unpack_stamp(*pack_stamp(stretched, 0))
+    return Stamp(heard.epoch, heard.start // scale - LONG, heard.horizon // scale - LONG, heard.previous)
 
 
 def twin(leases):
@@ -80,7 +95,7 @@ def explore(restart, boot, frame=0, head_end=None, relays=(), stamps=frozenset()
                 raise BreachError("an epoch fell")
             floor = max(floor, leases.epoch)
             states[identity(leases, floor)] = (leases, floor)
-        if len(streaming) > 1:
+        if len({epoch for epoch, start, end in said if start <= frame < end}) > 1:
             raise BreachError("two epochs streamed in one frame")
         below = explore(restart, boot, frame + 1, (after, committed), list(states.values()), issued, said)
         checked, streamed = checked + len(states) + below[0], streamed | streaming | below[1]
@@ -105,6 +120,16 @@ def test_the_model_catches_a_head_end_that_does_not_wait_out_its_predecessor():
 def test_the_model_catches_a_head_end_that_restarts_from_a_stale_commit():
     with pytest.raises(BreachError):
         explore(lambda newest, frame: restart(max(1, newest - 1), frame), Leases)
+
+
+def test_the_model_catches_an_order_that_stands_a_frame_past_its_lease():
+    class Lingering(Leases):
+        def frames_left(self, frame):
+            left = super().frames_left(frame)
+            return left and left + 1
+
+    with pytest.raises(BreachError, match="two epochs"):
+        explore(restart, Lingering)
 
 
 def test_the_model_catches_a_relay_that_trusts_stamps_from_before_its_boot():

@@ -37,11 +37,12 @@ def lease_frames(mesh: Mesh, plan: Plan, down_links: Container[Link] = ()) -> in
         waits[node[relay], [slot for slots in plan.rows[relay].slots for slot in slots]] = 1
     starts = np.cumsum([0, *map(len, links)], dtype=np.int64)
     ends = np.array([other for near in links for other in near], dtype=np.int64)
-    return -(-_slowest_slots(starts, ends, waits) // mesh.radio.slots) + SLACK_FRAMES
+    repeats = REPEATS_PER_HOP * mesh.radio.slots / np.maximum(1, waits.sum(axis=1))
+    return -(-_slowest_slots(starts, ends, waits, repeats) // mesh.radio.slots) + SLACK_FRAMES
 
 
 @native
-def _slowest_slots(starts: Ints, ends: Ints, waits: Ints) -> int:
+def _slowest_slots(starts: Ints, ends: Ints, waits: Ints, repeats: NDArray[np.float64]) -> int:
     """When the last node that is still joined to node 0 sends a stamp, with any one node or link gone.
 
     `waits` marks each node's slots, and is turned into how long it takes to pass on what it hears in each.
@@ -51,7 +52,6 @@ def _slowest_slots(starts: Ints, ends: Ints, waits: Ints) -> int:
         own = np.flatnonzero(waits[node])
         ahead = np.concatenate((own, own + frame, own + 2 * frame, own + 3 * frame))
         waits[node] = ahead[np.searchsorted(ahead, np.arange(frame) + 2)] - np.arange(frame)
-    repeats = np.array([REPEATS_PER_HOP * frame / max(1, (row <= 2).sum()) for row in waits])
     sent, parent, path = np.full(count, FAR), np.full(count, -1), np.zeros(count)
     sent[0] = 0
     _settle(starts, ends, waits, repeats, sent, parent, path, np.arange(1, count), -1, -1)

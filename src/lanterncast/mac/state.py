@@ -116,7 +116,7 @@ def new_radios(mesh: Mesh) -> Radios:
 def power_on(radios: Radios, relay: int) -> None:
     boot = (int(radios.each["boot"][relay]) + 1) % BOOTS
     radios.each[relay] = np.zeros((), RADIO)
-    radios.each["boot"][relay] = boot
+    radios.each["boot"][relay], radios.each["sent_frame"][relay] = boot, -1
     radios.seen[:, :, relay] = False
 
 

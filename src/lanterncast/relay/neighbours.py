@@ -4,8 +4,9 @@ Invariant: silence counts against a neighbour only if it had promised to speak, 
 itself in touch with a gateway. A packet promises either the next few frames or just the sender's turns, so
 leases that run out, and islands that lose the time, raise no false alarms.
 
-Senders count their packets, so loss is known exactly, and kept as a rate over about a second. A link is down
-once it has been silent for longer than that rate, or its recent silences, would explain.
+Senders count their packets, so loss is known exactly, and kept as two rates: over about a second, to follow
+changes, and since the last report, to settle. A link is down once it has been silent for longer than its
+loss, or its recent silences, would explain.
 
 Facts go to the neighbour that is first with new stamps. Stamps come only from gateways, so the route needs
 no tree, has no loops that last, and mends itself as fast as stamps travel.
@@ -13,6 +14,7 @@ no tree, has no loops that last, and mends itself as fast as stamps travel.
 
 import math
 from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
 
 from lanterncast.mac.radio import HEARD, NOBODY
 from lanterncast.model.mesh import Radio
@@ -32,18 +34,34 @@ COPIES_MISS, MOST_COPIES = 0.003, 5
 """A note is sent often enough to miss a hop only so often."""
 WORST_SERVED_LOSS = 0.3
 
-_NEVER = -(1 << 40)
+
+@dataclass(slots=True)
+class _Sample:
+    packets: float = 0
+    missed: float = 0
+    """Of those."""
+
+    def differs_from(self, loss: float) -> bool:
+        own = self.missed / self.packets if self.packets else loss
+        larger = max(own, loss)
+        doubt = SIGMAS * math.sqrt(larger * (1 - larger) / (self.packets + 1))
+        return abs(own - loss) > max(LEAST_CHANGE, LEAST_CHANGE_SHARE * larger, doubt)
 
 
+@dataclass(slots=True)
 class _Link:
-    __slots__ = ("heard_frame", "loss", "missed", "packets", "promised", "silence_frames", "state", "up")
-
-    def __init__(self) -> None:
-        self.up = False
-        self.state: LinkState | None = None
-        """As last reported."""
-        self.heard_frame, self.promised = _NEVER, 0
-        self.packets = self.missed = self.loss = self.silence_frames = 0.0
+    up: bool = False
+    state: LinkState | None = None
+    """As last reported."""
+    heard_frame: int = -(1 << 40)
+    promised: int = 0
+    packets: int = 0
+    missed: int = 0
+    """Since the last review."""
+    recent: _Sample = field(default_factory=_Sample)
+    since_report: _Sample = field(default_factory=_Sample)
+    loss: float = 0
+    silence_frames: float = 0
 
 
 class Neighbours:
@@ -57,7 +75,7 @@ class Neighbours:
         self._links = [_Link() for _ in relays]
         self._upstream = _Link()
         self._loss_frames, self._silence_frames = radio.frames(LOSS_MEMORY_S), radio.frames(SILENCE_MEMORY_S)
-        self._excused_frame = self._streaming_frame = self._judgement_frame = self._review_frame = 0
+        self._excused_frame = self._streaming_frame = self._review_frame = 0
 
     def states(self, first: int, end: int) -> list[LinkState | None]:
         return [link.state for link in self._links[first:end]]
@@ -79,7 +97,7 @@ class Neighbours:
 
     def excuse(self, frame: int) -> None:
         """Call while this relay is out of touch, or silent."""
-        self._excused_frame = self._streaming_frame = self._judgement_frame = frame
+        self._excused_frame = self._streaming_frame = frame
 
     def judge(self, frame: int, cycle_frames: int, streaming: bool, layers_of: Callable[[int], int]) -> None:
         """Call while it is neither. All before `frame` has been heard."""
@@ -87,9 +105,6 @@ class Neighbours:
             self._streaming_frame = frame
         if frame - self._review_frame >= REVIEW_FRAMES:
             self._review(frame)
-        if frame < self._judgement_frame:
-            return
-        self._judgement_frame = frame + SILENT_BEATS
         for place, link in enumerate(self._links):
             if frame - link.heard_frame <= SILENT_BEATS or (link.state and not link.up):
                 continue
@@ -103,13 +118,11 @@ class Neighbours:
                     due = frame
             if due <= frame:
                 self._bury(place, link)
-            elif due < self._judgement_frame:
-                self._judgement_frame = due
 
     def _revive(self, place: int, link: _Link, lossy_silence_frames: int) -> None:
         link.up, link.silence_frames = True, max(link.silence_frames, lossy_silence_frames)
         self.changes[place] = link.state is not None
-        link.state = LinkState(link.loss, round(link.packets + link.missed))
+        link.state = LinkState(link.loss, round(link.recent.packets) + link.packets)
         self.silent.remove(self.relays[place])
 
     def _bury(self, place: int, link: _Link) -> None:
@@ -123,19 +136,21 @@ class Neighbours:
         frames, self._review_frame, worst = frame - self._review_frame, frame, 0.0
         kept = math.exp(-frames / self._loss_frames)
         for place, link in enumerate(self._links):
-            sample = link.packets + link.missed
-            if link.up and link.state and (link.missed or link.state.loss):
-                link.loss = loss = link.missed / sample
+            recent, longer, sent = link.recent, link.since_report, link.packets + link.missed
+            share = max(kept, LEAST_MEMORY_PACKETS / max(recent.packets, LEAST_MEMORY_PACKETS))
+            recent.packets, recent.missed = recent.packets * share + sent, recent.missed * share + link.missed
+            longer.packets, longer.missed = longer.packets + sent, longer.missed + link.missed
+            link.packets = link.missed = 0
+            if link.up and link.state and (recent.missed or link.state.loss):
+                link.loss = recent.missed / recent.packets
                 link.silence_frames *= math.exp(-frames / self._silence_frames)
-                larger = max(loss, link.state.loss)
-                doubt = SIGMAS * math.sqrt(larger * (1 - larger) / (2 * sample))
-                if abs(loss - link.state.loss) > max(LEAST_CHANGE, LEAST_CHANGE_SHARE * larger, doubt):
-                    link.state = LinkState(loss, round(sample))
+                worst = max(worst, link.loss * (link.loss <= WORST_SERVED_LOSS))
+                if news := next(
+                    (each for each in (recent, longer) if each.differs_from(link.state.loss)), None
+                ):
+                    link.state = LinkState(news.missed / news.packets, round(news.packets))
+                    link.since_report = _Sample()
                     self.changes.setdefault(place, False)
-                worst = max(worst, loss * (loss <= WORST_SERVED_LOSS))
-            if sample > LEAST_MEMORY_PACKETS:
-                share = max(kept, LEAST_MEMORY_PACKETS / sample)
-                link.packets, link.missed = link.packets * share, link.missed * share
         self.up_copies, self.flood_copies = _copies(self._upstream.loss), _copies(worst)
 
 

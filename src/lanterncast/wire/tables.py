@@ -112,12 +112,13 @@ class Table:
             return False
         if pieces > 1:
             if len(self._pieces) > MOST_PARTIAL_ROWS:
-                self._pieces.clear()
+                del self._pieces[next(iter(self._pieces))]
             parts = self._pieces.setdefault((epoch, low), {})
             new, parts[piece] = piece not in parts, body
             if any(place not in parts for place in range(pieces)):
                 return new
             body = b"".join(parts[place] for place in range(pieces))
+            del self._pieces[epoch, low]
         try:
             rows = _decode_rows(body)
         except (msgspec.DecodeError, RecursionError):

@@ -1,0 +1,159 @@
+"""What the radios' firmware does by itself, and what it leaves to relays."""
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from lanterncast.mac import radio as mac
+from lanterncast.mac.radio import EVERYONE, FLOOD_HEAD, item
+from tests.air.rig import line, order, play, receivers, seqs_sent, video
+
+
+def test_a_payload_is_forwarded_a_whole_slot_after_it_was_heard_and_no_sooner():
+    air = line()
+    orders = {relay: order(air, [slot], frames=2) for relay, slot in {1: 12, 2: 14, 3: 15, 4: 17}.items()}
+    inboxes = play(air, orders | {0: order(air, [10], video(9, b"picture"))})
+    assert dict(air.sent()[["relay", "seq"]].tolist()) == {0: 9, 1: 9, 2: 9, 3: -1, 4: -1}
+    assert inboxes[3].payloads == [b"picture"]
+    play(air, {})
+    assert dict(air.sent()[["relay", "seq"]].tolist()) == {1: -1, 2: -1, 3: 9, 4: 9}
+
+
+def test_a_relay_is_woken_so_that_its_next_order_follows_on_and_it_has_heard_nothing_of_the_frame_before():
+    air, woken = line(), {}
+    play(air, {})
+    batches = {1: air.compact([]), 2: b""}  # The wake after frame 0 is for frame 2.
+    air.step(batches[1])
+    batch = air.compact([(3, order(air, [], frames=3))])
+    for seq in range(2, 5):
+        waiting = dict(air.wakes())
+        woken |= {air.frame: bytes(waiting[3])} if 3 in waiting else {}
+        air.step(batch + air.compact([(2, order(air, [3], video(seq, b"seq %d" % seq)))]))
+        batch = b""
+    assert list(woken) == [4]
+    assert [seq for seq in range(2, 5) if b"seq %d" % seq in woken[4]] == [2, 3]
+
+
+def test_an_order_stands_for_its_frames_with_its_turn_and_then_lapses():
+    air, sent = line(), []
+    standing = {1: order(air, [5], frames=4, turn_slot=100, turn_wait=1, cycle=2)}
+    for seq in range(6):
+        play(air, {0: order(air, [10], video(seq, b"a"))} | (standing if seq == 0 else {}))
+        sent += air.sent()[["frame", "slot", "seq"]][air.sent()["relay"] == 1].tolist()
+    assert sent == [(0, 5, -1), (1, 5, 0), (1, 100, -1), (2, 5, 1), (3, 5, 2), (3, 100, -1)]
+
+
+def test_a_stop_ends_a_standing_order():
+    air = line()
+    play(air, {relay: order(air, [relay], frames=4) for relay in (3, 5)})
+    air.silence(3)
+    air.resume(3)
+    play(air, {})
+    assert air.sent()["relay"].tolist() == [5]
+
+
+def test_only_full_payloads_are_joined_into_a_run():
+    air, sizes = line(), [500, 500, 7, 7, 500]
+    packets = [video(seq, bytes([seq]) * size) for seq, size in enumerate(sizes)]
+    assert list(map(len, play(air, {2: order(air, range(5), *packets)})[3].payloads)) == [1007, 7, 500]
+
+
+def test_video_goes_in_order_and_once_and_a_repair_only_if_it_is_not_still_waiting():
+    air, again = line(), [item(mac.REPAIR, 1, seq, b"a") for seq in (4, 5)]
+    play(air, {2: order(air, [0], video(6, b"a"), video(4, b"a"), video(5, b"a"), video(4, b"a"))})
+    assert seqs_sent(air, 2) == [4]
+    play(air, {2: order(air, range(6), *again)})
+    assert seqs_sent(air, 2) == [5, 6, 4]
+
+
+@pytest.mark.parametrize("route", [mac.REPAIR, mac.ALERT, mac.CALL, mac.TABLE, mac.FACT, mac.OFFER])
+def test_no_load_of_notes_or_repairs_stops_the_base_layer(route):
+    air, sent = line(), []
+    for seq in range(200):
+        load = [item(route, 1, 9000 + 3 * seq + k, bytes(400)) for k in range(3)]
+        play(air, {2: order(air, [0], video(seq, bytes(500)), *load, next_hop=1, yield_frames=16)})
+        sent += [number for number in seqs_sent(air, 2) if 0 <= number < 9000]
+    assert sent == list(range(len(sent))) and len(sent) >= 200 - 17
+
+
+def test_a_coded_packet_is_on_record_with_its_span_and_is_kept_only_where_something_is_missing():
+    air = line()
+    air.set_cut([(2, 3)], True)
+    play(air, {2: order(air, [0, 1], video(7, b"a"), video(8, b"b"))})
+    air.set_cut([(2, 3)], False)
+    assert receivers(play(air, {2: order(air, [0], item(mac.REPAIR, 1, 8, b"code", covers=2))})) == [3]
+    assert air.sent()[["seq_from", "seq"]].tolist() == [(7, 8)]
+
+
+def test_a_stamp_crosses_ordered_slots_in_one_frame_and_only_the_greatest_is_passed_on():
+    air = line()
+    orders = {relay: order(air, [2 * relay], stamp=3 if relay == 2 else 0) for relay in range(1, 6)}
+    inboxes = play(air, orders | {0: order(air, [0], stamp=5)})
+    assert [inbox.stamp for inbox in inboxes.values()] == [5] * 6
+    assert [(place, firsts) for place, *_, firsts in inboxes[3].heard] == [(0, 1), (1, 0)]
+
+
+def test_a_flood_is_repeated_once_by_each_radio_and_an_older_one_by_none():
+    def flood(serial):
+        return item(mac.FLOOD, 0, EVERYONE, FLOOD_HEAD.pack(serial, 0) + b"rows")
+
+    air, heard = line(), []
+    for frame in range(6):
+        items = {0: [flood(8)], 3: [flood(8), flood(7)]}.get(frame, [])
+        inboxes = play(air, {r: order(air, [2 * r], *items * (r == 0)) for r in range(6)})
+        heard += [(frame, relay) for relay, inbox in inboxes.items() for _ in inbox.notes]
+    assert heard == [(0, relay) for relay in range(1, 6)]
+
+
+def test_an_alert_follows_the_next_hops_to_a_gateway_and_arrives_once_however_many_copies_go():
+    air, heard = line(), []
+    for frame in range(12):
+        alert = [item(mac.ALERT, 0, 0, b"down")] * (frame == 0)
+        orders = {
+            r: order(air, [20 - 2 * r], *alert * (r == 5), next_hop=max(0, r - 1), up_copies=3)
+            for r in range(6)
+        }
+        heard += [(frame, relay, inbox.notes) for relay, inbox in play(air, orders).items() if inbox.notes]
+    assert heard == [(0, 0, [b"down"])]
+
+
+def test_notes_go_only_to_their_addressee_or_to_everyone():
+    air = line()
+    inboxes = play(
+        air, {2: order(air, [3], item(mac.CALL, 0, 3, b"you"), item(mac.REQUEST, 0, EVERYONE, b"all"))}
+    )
+    assert (inboxes[1].notes, inboxes[3].notes) == ([b"all"], [b"you", b"all"])
+
+
+@pytest.mark.parametrize(
+    ("wake_on", "route", "woken"),
+    [
+        (mac.ON_NEWS, mac.CALL, True),
+        (mac.ON_NEWS, mac.REQUEST, False),
+        (mac.ON_NEWS, mac.TABLE, False),
+        (mac.ON_TABLE, mac.OFFER, True),
+        (mac.ON_PACKET, mac.REQUEST, True),
+        (0, mac.CALL, False),
+    ],
+)
+def test_a_sleeping_relay_is_woken_by_what_it_asked_to_be(wake_on, route, woken):
+    air = line()
+    orders = {3: order(air, [], frames=9, wake_on=wake_on), 2: order(air, [3], item(route, 0, 3, b"note"))}
+    assert (3 in play(air, orders)) == woken
+
+
+@settings(max_examples=400, deadline=None)
+@given(
+    st.lists(st.tuples(st.integers(0, 620), st.integers(0, 255)), max_size=4),
+    st.integers(0, 700),
+    st.booleans(),
+)
+def test_a_damaged_order_never_puts_an_impossible_packet_on_the_air(damage, length, in_the_head):
+    air = line()
+    data = bytearray(order(air, [3, 9], item(mac.CALL, 0, 3, bytes(40)), video(1, bytes(500)), frames=3))
+    for at, value in damage:
+        data[at % (140 if in_the_head else len(data))] = value
+    for orders in ({2: bytes(data[: length if length % 2 else None])}, {}, {}):
+        play(air, orders)
+        sent = air.sent()
+        assert ((sent["slot"] < 120) & (sent["layer"] <= 5) & (sent["bytes"] <= 540)).all()

@@ -1,0 +1,83 @@
+"""Links judged from what a radio counts, and the reports that follow."""
+
+import random
+from itertools import pairwise
+
+import pytest
+
+from lanterncast.mac.radio import ALERT, FACT, HEARD, NOBODY
+from lanterncast.model.mesh import Radio
+from lanterncast.relay.neighbours import Neighbours
+from lanterncast.relay.reports import Collector, Reports
+from lanterncast.wire.cable import AskFact
+from lanterncast.wire.facts import read_fact
+
+CYCLE = 8
+
+
+def listen(neighbours, frames, sends, loss=0.0, promised=15, seed=0):
+    """One neighbour, with `sends(frame)` packets in each frame. Returns each state that became news."""
+    chance, news, missed = random.Random(seed), [], 0
+    for frame in frames:
+        heard = sum(chance.random() >= loss for _ in range(sends(frame)))
+        missed += sends(frame) - heard
+        if heard:
+            neighbours.hear(HEARD.pack(0, heard, missed, frame, promised, 1), frame + 1)
+            missed = 0
+        neighbours.judge(frame + 1, CYCLE, True, lambda relay: 0)
+        if neighbours.changes.pop(0, None) is not None:
+            news.append((frame, neighbours.states(0, 1)[0].loss))
+    return news
+
+
+def test_a_sender_is_down_after_four_frames_and_a_listener_after_four_turns():
+    sender, listener = Neighbours(Radio(), [5]), Neighbours(Radio(), [5])
+    assert listen(sender, range(200), lambda frame: frame < 100) == [(0, 0), (103, 1)]
+    turns = listen(listener, range(200), lambda frame: frame < 100 and frame % CYCLE == 0, promised=0)
+    assert turns == [(0, 0), (96 + 4 * CYCLE, 1)]
+    assert (sender.next_hop, sender.silent) == (NOBODY, [5])
+
+
+@pytest.mark.parametrize("loss", [0.01, 0.08, 0.2, 0.4])
+@pytest.mark.parametrize("packets", [1, 12])
+def test_a_lossy_link_settles_on_its_rate_and_is_not_called_down(loss, packets):
+    neighbours = Neighbours(Radio(), [5])
+    listen(neighbours, range(500), lambda frame: packets, loss)
+    news = listen(neighbours, range(500, 6500), lambda frame: packets, loss, seed=1)
+    assert all(rate < 1 for _, rate in news) and len(news) <= 4
+    assert neighbours.states(0, 1)[0].loss == pytest.approx(loss, rel=0.5, abs=0.02)
+
+
+def test_silence_does_not_count_while_the_relay_is_itself_out_of_touch():
+    neighbours = Neighbours(Radio(), [5])
+    listen(neighbours, range(100), lambda frame: 1)
+    neighbours.excuse(500)
+    assert listen(neighbours, range(500, 600), lambda frame: frame > 520) == []
+
+
+def test_news_is_said_at_once_and_then_ever_more_rarely_with_its_first_frame():
+    neighbours = Neighbours(Radio(), [5])
+    reports, said = Reports(Radio(), 0, neighbours, (), 5), []
+    for frame in range(3000):
+        neighbours.hear(HEARD.pack(0, 1, 0, frame, 15, 1) * (frame < 1000), frame + 1)
+        neighbours.judge(frame + 1, CYCLE, True, lambda relay: 0)
+        said += [
+            (frame, route, read_fact(kind, body, frame, 5))
+            for route, kind, body in reports.take(frame, False)
+        ]
+    down = [(frame, route, fact.frame) for frame, route, fact in said if fact.links[0].loss == 1]
+    assert down[:3] == [(1003, ALERT, 1003), (1015, ALERT, 1003), (1063, FACT, 1003)]
+    gaps = [later[0] - earlier[0] for earlier, later in pairwise(down)]
+    assert gaps == sorted(gaps) and len(down) < 7
+
+
+def test_a_gateway_passes_on_news_once_and_keeps_replaying_the_latest():
+    reports, collector = Reports(Radio(), 3, Neighbours(Radio(), []), (2, 2), 5), Collector(0, 5)
+    old = reports.take(10, False)
+    reports.set_viewers(1, [0, 0, 0, 7, 0])
+    for _, kind, body in reports.take(20, False) + old:
+        collector.hear(kind, body, 25)
+    for frames in (range(25, 26), range(300, 400)):
+        sent = [report.facts for frame in frames if (report := collector.report(frame, 0))]
+        asks = {fact for facts in sent for fact in facts if isinstance(fact, AskFact)}
+        assert asks == {AskFact(3, 20, (0, 1, 0, 1, 0), 7)}

@@ -1,0 +1,108 @@
+"""Chunks of the slot table, in any order and from any neighbour."""
+
+import random
+
+import pytest
+
+from lanterncast.mac.radio import CALL, EVERYONE, ITEM, OFFER, TABLE
+from lanterncast.model.mesh import Radio
+from lanterncast.model.plan import Plan, Row
+from lanterncast.relay.table_sync import TableSync
+from lanterncast.wire.tables import Table
+
+RELAYS = 300
+SLOW = Radio(slots=2000, slot_bytes=128, guard_us=1)
+
+
+def history(epochs, radio, width=3):
+    chance = random.Random(0)
+
+    def row(relay):
+        layers = chance.choice([0, 0, 1, 5])
+        slots = tuple(tuple(chance.sample(range(radio.slots), width)) for _ in range(layers))
+        return Row(None, slots, ((relay % 8, radio.slots - 1 - relay % 5),))
+
+    rows, plans = [row(relay) for relay in range(RELAYS)], {}
+    for epoch in range(1, epochs + 1):
+        plans[epoch] = Plan(epoch, 8, tuple(rows))
+        for relay in [7] * (epoch % 3 == 0) + chance.sample(range(RELAYS), 5):
+            rows[relay] = row(relay)
+    return plans
+
+
+def holder(radio, *plans, owner=7):
+    table = Table(radio, RELAYS, 5, owner)
+    for plan in plans:
+        table.set_plan(plan)
+    return table
+
+
+@pytest.mark.parametrize(
+    ("radio", "width"), [(Radio(), 3), (SLOW, 20)], ids=["standard", "rows longer than a packet"]
+)
+@pytest.mark.parametrize("seed", range(8))
+def test_whatever_chunks_come_in_whatever_order_no_row_is_held_for_the_wrong_epoch(radio, width, seed):
+    plans, chance, head_end, chunks = history(8, radio, width), random.Random(seed), holder(radio), []
+    for epoch, plan in plans.items():
+        head_end.set_plan(plan)
+        chunks += [chunk for base in {0, epoch - 1, epoch // 2} for chunk in head_end.chunks(base)]
+    assert max(map(len, chunks)) <= radio.slot_bytes - 43
+    first, second = holder(radio), holder(radio)
+    for chunk in chance.sample(chunks, len(chunks) // 3):
+        first.accept(chunk)
+        if chance.random() < 0.05:
+            for passed_on in first.chunks(chance.randrange(8), chance.randrange(8), chance.randrange(RELAYS)):
+                second.accept(passed_on)
+        for table in (first, second):
+            for epoch, plan in plans.items():
+                row = table.own_row(epoch)
+                assert not row or (
+                    row.slots in ((), plan.rows[7].slots) and (row.turn,) == plan.rows[7].turns
+                )
+    for table in (first, second):
+        for gap in list(table.gaps(8)):
+            for chunk in head_end.chunks(*gap):
+                table.accept(chunk)
+        assert table.whole_epoch == 8 and table.own_row(8).slots == plans[8].rows[7].slots
+        assert table.chunks(0) == head_end.chunks(0)
+
+
+def test_a_repair_is_one_chunk_and_a_row_that_it_leaves_alone_holds_for_both_epochs():
+    plans = history(2, Radio())
+    sender = next(r for r in range(RELAYS) if plans[1].rows[r].slots and plans[1].rows[r] == plans[2].rows[r])
+    table = holder(Radio(), owner=sender)
+    for chunk in holder(Radio(), plans[1]).chunks(0):
+        table.accept(chunk)
+    (change,) = holder(Radio(), *plans.values()).chunks(1)
+    assert table.own_row(2).slots == ()
+    assert table.accept(change) and not table.accept(change)
+    assert table.own_row(1).slots == table.own_row(2).slots == plans[1].rows[sender].slots
+
+
+def drain(outbox):
+    data, items = b"".join(outbox), []
+    outbox.clear()
+    while data:
+        route, _, _, target, size = ITEM.unpack_from(data)
+        items.append((route, target, data[ITEM.size : ITEM.size + size]))
+        data = data[ITEM.size + size :]
+    return items
+
+
+def test_a_newcomer_is_offered_its_row_asks_for_the_rest_and_passes_that_on_once():
+    (plan,), theirs, ours = history(1, Radio()).values(), [], []
+    neighbour, table = TableSync(holder(Radio(), plan), theirs), holder(Radio())
+    newcomer = TableSync(table, ours)
+    neighbour.offer([7])
+    ((route, target, chunk),) = drain(theirs)
+    newcomer.hear_chunk(route, chunk)
+    assert (route, target, table.own_row(1).turn, ours) == (OFFER, 7, plan.rows[7].turns[0], [])
+    for frame in range(100, 104):
+        newcomer.want(frame, 1, neighbour=3)
+    for route, target, body in drain(ours):
+        assert (route, target) == (CALL, 3)
+        neighbour.hear_want(body, set())
+    answer = drain(theirs)
+    for route, _, chunk in answer * 2:
+        newcomer.hear_chunk(route, chunk)
+    assert table.whole_epoch == 1 and drain(ours) == answer and answer[0][:2] == (TABLE, EVERYONE)

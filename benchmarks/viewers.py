@@ -34,18 +34,18 @@ import numpy as np
 import psutil
 
 from lanterncast.model.mesh import load_mesh
-from lanterncast.video import vp9
+from lanterncast.video import vp9, webm
 from lanterncast.video.pattern import Pattern, read_tick
 from lanterncast.video.picture import PICTURES_PER_S
 from lanterncast.video.sizes import layer_sizes
 
 CLUSTER = bytes.fromhex("1f43b675")
-VIDEO_TRACK = 0x81
+CLUSTER_HEAD_BYTES, TIMESTAMP, VIDEO_TRACK = 12, 0xE7, 0x81
 LEAST_PSNR_DB = 20
 
 
 class Seen(NamedTuple):
-    cluster: bytes
+    block: bytes
     tick: int
     layers: int
     keyframe: bool
@@ -54,8 +54,9 @@ class Seen(NamedTuple):
 
 @dataclass
 class Tally:
-    seen: dict[bytes, Seen] = field(default_factory=dict)
-    """By the cluster's first bytes, which hold its size and its time."""
+    seen: dict[tuple[int, bytes], Seen] = field(default_factory=dict)
+    """By the cluster's time and the block's first bytes, which hold its size and its own time."""
+    sounds: dict[tuple[int, bytes], bytes] = field(default_factory=dict)
     headers: set[bytes] = field(default_factory=set)
     steps: set[tuple[int, int]] = field(default_factory=set)
     """Where a viewer went from one tick to a later one than the next, without a keyframe."""
@@ -64,24 +65,18 @@ class Tally:
     faults: Counter = field(default_factory=Counter)
 
 
-def read_cluster(cluster):
-    at, bodies = 8, []
-    while at < len(cluster):
-        size = int.from_bytes(cluster[at + 1 : at + 5], "big") & 0x0FFFFFFF
-        bodies.append(cluster[at + 5 : at + 5 + size])
-        at += 5 + size
-    timestamp, block = bodies[0], next(body for body in bodies[1:] if body[0] == VIDEO_TRACK)
-    time_ms = int.from_bytes(timestamp, "big") + int.from_bytes(block[1:3], "big")
-    tick, video = round(time_ms * PICTURES_PER_S / 1000), block[4:]
+def read_block(block, cluster_ms):
+    time_ms = cluster_ms + int.from_bytes(block[6:8], "big")
+    tick, video = round(time_ms * PICTURES_PER_S / 1000), block[9:]
     layers = (video[0] & 7) + 1 if vp9.is_repeat(video) else len(vp9.split_superframe(video))
-    return Seen(cluster, tick, layers, block[3] >= 0x80, video)
+    return Seen(block, tick, layers, block[8] >= 0x80, video)
 
 
 class Viewer(asyncio.Protocol):
     def __init__(self, tally, layers, started_s):
         self.tally, self.layers, self.started_s = tally, layers, started_s
         self.answer = asyncio.get_running_loop().create_future()
-        self.buffer, self.last, self.in_clusters = b"", None, False
+        self.buffer, self.last, self.in_clusters, self.cluster_ms = b"", None, False, 0
 
     def data_received(self, data):
         self.buffer += data
@@ -95,18 +90,26 @@ class Viewer(asyncio.Protocol):
                 return
             self.tally.headers.add(self.buffer[:at])
             self.buffer, self.in_clusters = self.buffer[at:], True
-        while len(self.buffer) >= 8:
-            end = 8 + (int.from_bytes(self.buffer[4:8], "big") & 0x0FFFFFFF)
-            if len(self.buffer) < end:
+        buffer, at = self.buffer, 0
+        while True:
+            start = at + CLUSTER_HEAD_BYTES * buffer.startswith(CLUSTER, at)
+            end = start + 5 + (int.from_bytes(buffer[start + 1 : start + 5], "big") & 0x0FFFFFFF)
+            if len(buffer) < end:
                 break
-            cluster, self.buffer = self.buffer[:end], self.buffer[end:]
-            self.check(cluster)
+            element, at = buffer[start:end], end
+            if element[0] == TIMESTAMP:
+                self.cluster_ms = int.from_bytes(element[5:], "big")
+            elif element[5] == VIDEO_TRACK:
+                self.check(element)
+            elif self.tally.sounds.setdefault((self.cluster_ms, element[5:8]), element) != element:
+                self.tally.faults["copies differ"] += 1
+        self.buffer = buffer[at:]
 
-    def check(self, cluster):
-        tally, last = self.tally, self.last
-        if (seen := tally.seen.get(cluster[:32])) is None:
-            seen = tally.seen[cluster[:32]] = read_cluster(cluster)
-        elif seen.cluster != cluster:
+    def check(self, block):
+        tally, last, key = self.tally, self.last, (self.cluster_ms, block[:9])
+        if (seen := tally.seen.get(key)) is None:
+            seen = tally.seen[key] = read_block(block, self.cluster_ms)
+        elif seen.block != block:
             tally.faults["copies differ"] += 1
         if last is None:
             tally.first_picture_s.append(time.monotonic() - self.started_s)
@@ -116,7 +119,7 @@ class Viewer(asyncio.Protocol):
                 tally.steps.add((last.tick, seen.tick))
         if seen.layers > (self.layers if seen.keyframe else last.layers if last else 0):
             tally.faults["layers rose without a keyframe, or past the ask"] += 1
-        tally.counts["bytes"] += len(cluster)
+        tally.counts["bytes"] += len(block)
         tally.counts[seen.layers] += 1
         tally.counts["pictures"] += 1
         tally.counts["repeats"] += vp9.is_repeat(seen.video)
@@ -186,14 +189,18 @@ def compare_with_source(mesh, tallies, faults):
     """Returns how many distinct pictures were decoded."""
     pictures = {}
     for seen in (seen for tally in tallies for seen in tally.seen.values()):
-        if pictures.setdefault((seen.tick, seen.layers), seen).cluster != seen.cluster:
+        if pictures.setdefault((seen.tick, seen.layers), seen).block != seen.block:
+            faults["copies differ"] += 1
+    sounds = {}
+    for key, block in (sound for tally in tallies for sound in tally.sounds.items()):
+        if sounds.setdefault(key, block) != block:
             faults["copies differ"] += 1
     ticks = sorted({tick for tick, _ in pictures})
     for before, after in set().union(*(tally.steps for tally in tallies)):
         if after <= before or any(before < tick < after for tick in ticks):
             faults["a picture was left out between keyframes"] += 1
     for header in set().union(*(tally.headers for tally in tallies)):
-        with av.open(io.BytesIO(header + next(iter(pictures.values())).cluster)) as file:
+        with av.open(io.BytesIO(header + webm.cluster(0) + next(iter(pictures.values())).block)) as file:
             if file.streams.video[0].codec_context.name != "vp9":
                 faults["bad header"] += 1
     sizes, decoded = layer_sizes(mesh.layers), 0

@@ -131,7 +131,8 @@ def test_sudden_noise_does_not_break_the_base_layer(grain):
 def test_webm_joined_in_mid_stream_has_the_pictures_and_the_sound_in_step():
     start = 9000
     pictures = [slices.playable(layers) for layers in small_clip()]
-    clusters = [webm.cluster(p._replace(tick=start + p.tick), keyframe=p.tick == 0) for p in pictures]
+    blocks = [webm.blocks(p._replace(tick=start + p.tick), p.tick == 0, 300_000) for p in pictures]
+    clusters = [webm.cluster(300_000), *blocks]
     with av.open(io.BytesIO(webm.header(Size(640, 360), has_sound=True) + b"".join(clusters))) as file:
         frames = list(file.decode())
     video = [frame for frame in frames if isinstance(frame, av.VideoFrame)]

@@ -1,14 +1,18 @@
 """A relay's real viewer server and reassembler, fed a real clip at live pace, without a mesh."""
 
+import io
 import socket
 import socketserver
 import threading
 import time
 from contextlib import suppress
 
+import av
+
 from lanterncast.relay.viewers.server import ViewerServer
 from lanterncast.video import slices
 from lanterncast.video.packets import Packetizer
+from lanterncast.video.pattern import read_tick
 from lanterncast.video.picture import EncodedPicture, tick_at
 from lanterncast.video.reassembly import Reassembler
 from tests.video.clips import SLOW_RADIO, SMALL_LAYERS, small_clip
@@ -16,18 +20,25 @@ from tests.video.clips import SLOW_RADIO, SMALL_LAYERS, small_clip
 ACCESS_POINTS = ("ap0", "café/<b>roof</b> 50%")
 
 
+def shoot_small_clip(tick):
+    base, *upper = small_clip()[tick % 30]
+    return tick % 30 == 0, [slices.pack_base(tick, *slices.unpack_base(base)[1:]), *upper]
+
+
 class Rooftop:
-    def __init__(self, speed=1):
-        self.brings = len(SMALL_LAYERS)
+    def __init__(self, speed=1, radio=SLOW_RADIO, layers=SMALL_LAYERS, shoot=shoot_small_clip):
+        self.ladder = tuple(layer.slots for layer in layers)
+        self.brings = len(layers)
         """How many layers the mesh brings."""
         self.state = "waiting"
         self.counts = {}
         self.port = 0
-        self._speed, self._clip, self._frame = speed, small_clip(), 0
+        self._speed, self._radio, self._layers, self._shoot, self._frame = speed, radio, layers, shoot, 0
+        shoot(0)
         self.start()
 
     def start(self):
-        self.pictures = Reassembler(SLOW_RADIO, len(SMALL_LAYERS))
+        self.pictures = Reassembler(self._radio, len(self._layers))
         self._listener = socket.create_server(("127.0.0.1", self.port), backlog=1024)
         self.port = self._listener.getsockname()[1]
         self._running = True
@@ -49,16 +60,14 @@ class Rooftop:
         return max((n for n, count in enumerate(self.counts.get(access_point, ()), 1) if count), default=0)
 
     def _run(self):
-        server = ViewerServer(self, ACCESS_POINTS, self.counts.__setitem__, SMALL_LAYERS)
+        server = ViewerServer(self, ACCESS_POINTS, self.counts.__setitem__, self._layers)
         server.start(self._listener)
-        packetizer = Packetizer(SLOW_RADIO, SMALL_LAYERS, self._frame)
+        packetizer = Packetizer(self._radio, self._layers, self._frame)
         due_s = time.monotonic()
         while self._running:
             frame = self._frame = self._frame + 1
-            if (tick := tick_at(SLOW_RADIO, frame)) > tick_at(SLOW_RADIO, frame - 1):
-                base, *upper = self._clip[tick % 30]
-                base = slices.pack_base(tick, *slices.unpack_base(base)[1:])
-                packetizer.add(EncodedPicture(tick, frame, tick % 30 == 0, [base, *upper]))
+            if (tick := tick_at(self._radio, frame)) > tick_at(self._radio, frame - 1):
+                packetizer.add(EncodedPicture(tick, frame, *self._shoot(tick), self.ladder))
             for layer, _, payload in packetizer.take(frame):
                 if layer <= self.brings:
                     self.pictures.push(layer, [payload], frame)
@@ -72,29 +81,51 @@ class Rooftop:
 
 
 class ThinLink(socketserver.ThreadingTCPServer):
-    """Passes a port on at a limited rate, behind deep buffers, as a poor wireless link does."""
+    """Passes a port on at a limited rate, behind deep buffers, as a poor wireless link does.
+
+    After a lull it lets `burst_bytes` through at once. `delay_s` is added on the way to the relay.
+    """
 
     daemon_threads = True
 
-    def __init__(self, port, bytes_per_s):
+    def __init__(self, port, mbps, burst_bytes=1500, delay_s=0.0):
         super().__init__(("127.0.0.1", 0), None)
-        self._port, self._bytes_per_s = port, bytes_per_s
+        self.port, self.mbps = self.server_address[1], mbps
+        self._relay_port, self._burst_bytes, self._delay_s = port, burst_bytes, delay_s
+        self._free_at_s = 0.0
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
-    def finish_request(self, viewer, _):
-        with socket.create_connection(("127.0.0.1", self._port)) as relay:
-            threading.Thread(target=self._carry, args=(viewer, relay), daemon=True).start()
-            self._carry(relay, viewer)
+    def hiccup(self, seconds):
+        self._free_at_s = time.monotonic() + seconds
 
-    def _carry(self, source, target):
+    def finish_request(self, viewer, _):
+        viewer.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        with suppress(OSError), socket.create_connection(("127.0.0.1", self._relay_port)) as relay:
+            relay.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            threading.Thread(target=self._carry_up, args=(viewer, relay), daemon=True).start()
+            while data := relay.recv(1500):
+                byte_s, now_s = 8 / self.mbps / 1e6, time.monotonic()
+                self._free_at_s = (
+                    max(self._free_at_s, now_s - self._burst_bytes * byte_s) + len(data) * byte_s
+                )
+                time.sleep(max(0, self._free_at_s - now_s))
+                viewer.sendall(data)
+
+    def _carry_up(self, viewer, relay):
         with suppress(OSError):
-            while data := source.recv(2000):
-                target.sendall(data)
-                time.sleep(len(data) / self._bytes_per_s)
+            while data := viewer.recv(1 << 16):
+                time.sleep(self._delay_s)
+                relay.sendall(data)
+            relay.shutdown(socket.SHUT_WR)
 
     def __exit__(self, *_):
         self.shutdown()
         self.server_close()
+
+
+def tick_in(screenshot):
+    with av.open(io.BytesIO(screenshot)) as png:
+        return read_tick(next(png.decode()).to_ndarray(format="gray"))
 
 
 def eventually(condition, patience_s=30):

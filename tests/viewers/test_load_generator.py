@@ -19,6 +19,6 @@ def test_a_crowd_passes_and_a_damaged_picture_does_not():
 
     key, seen = next((key, seen) for key, seen in tally.seen.items() if seen.keyframe and seen.layers == 1)
     tally.seen[key] = seen._replace(video=seen.video[:60] + bytes(len(seen.video) - 60))
-    tally.seen[b"another copy"] = seen._replace(cluster=seen.cluster[:-1] + b"?")
+    tally.seen[b"another copy"] = seen._replace(block=seen.block[:-1] + b"?")
     compare_with_source(mesh, [tally], faults := Counter())
     assert set(faults) == {"copies differ", "a picture is not the source's"}

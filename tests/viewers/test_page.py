@@ -1,31 +1,27 @@
 """The viewer's page in real Chromium."""
 
-import io
+import dataclasses
 import re
-import shutil
 from urllib.parse import quote
 
-import av
 import pytest
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 
-from lanterncast.video.pattern import read_tick
-from tests.viewers.rooftop import ACCESS_POINTS, Rooftop, ThinLink, eventually
+from lanterncast.maps.generate import generate_city
+from lanterncast.model.mesh import AccessPoint
+from lanterncast.planner.search.first_plan import find_plan
+from tests.viewers.chromium import ELSEWHERE, browser, needs_chromium  # noqa: F401
+from tests.viewers.rooftop import ACCESS_POINTS, Rooftop, ThinLink, eventually, tick_in
+from tests.web.staged_run import StagedRun, serving
 
-CHROMIUM = shutil.which("chromium") or shutil.which("chromium-browser") or shutil.which("google-chrome")
-pytestmark = pytest.mark.skipif(not CHROMIUM, reason="needs Chromium on PATH")
+pytestmark = needs_chromium
 expect.set_options(timeout=30_000)
 
-ELSEWHERE = "roof.test"
-"""Loopback under another name, which the browser treats like any plain-http address: no WebCodecs."""
-PLAYERS = pytest.mark.parametrize(("host", "surface"), [("127.0.0.1", "#canvas"), (ELSEWHERE, "#video")])
-
-
-@pytest.fixture(scope="module")
-def browser():
-    arguments = [f"--host-resolver-rules=MAP {ELSEWHERE} 127.0.0.1", "--no-proxy-server"]
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=CHROMIUM, args=arguments)
+PLAYERS = pytest.mark.parametrize("surface", ["#video", "#canvas"])
+AN_IPHONE = "delete window.MediaSource; delete window.AudioDecoder;"
+NO_FULL_SCREEN = (
+    "delete Element.prototype.requestFullscreen; delete Element.prototype.webkitRequestFullscreen;"
+)
 
 
 @pytest.fixture
@@ -36,112 +32,157 @@ def roof():
 
 
 @pytest.fixture
-def page(browser):
+def page(browser):  # noqa: F811
     with browser.new_page(viewport={"width": 1280, "height": 900}) as page:
         errors = []
         page.on("pageerror", lambda error: errors.append(error.message))
         page.on("console", lambda line: line.type == "error" and errors.append(line.text))
         yield page
-        assert [error for error in errors if "WebSocket" not in error] == []
+        assert [error for error in errors if not re.search("WebSocket|503|ERR_CONNECTION", error)] == []
 
 
-def see_it_move(page, surface, height):
+def visit(page, roof, surface="#video", path="/view/ap0"):
+    if surface == "#canvas":
+        page.add_init_script(AN_IPHONE)
+    page.goto(roof.url(path, "127.0.0.1" if surface == "#canvas" else ELSEWHERE))
+
+
+def see_it_move(page, surface, layers):
     """By the bar code in screenshots, so by what a person would see."""
-    expect(page.locator("#quality")).to_contain_text(f"{height}p")
+    expect(page.locator("#quality")).to_contain_text(f"{layers} of 3 layers")
     expect(page.locator("#notice")).to_be_hidden()
-    eventually(lambda: page.locator(surface).evaluate("e => e.videoHeight ?? e.height") == height)
     ticks = set()
-
-    def look():
-        with av.open(io.BytesIO(page.locator(surface).screenshot())) as png:
-            ticks.add(read_tick(next(png.decode()).to_ndarray(format="gray")))
-        return len(ticks) >= 3
-
-    eventually(look)
-    assert max(ticks) < 30
+    eventually(
+        lambda: ticks.add(tick_in(page.locator(surface).screenshot())) or len(ticks & {*range(30)}) >= 3
+    )
 
 
 @PLAYERS
-def test_it_plays_follows_the_mesh_and_says_why(roof, page, host, surface):
-    page.goto(roof.url("/view/ap0", host))
-    see_it_move(page, surface, 360)
+def test_it_plays_follows_the_mesh_and_says_why(roof, page, surface):
+    visit(page, roof, surface)
+    see_it_move(page, surface, 3)
 
     roof.brings = 1
-    see_it_move(page, surface, 90)
-    expect(page.locator("#reason")).to_contain_text("Waiting for the mesh to bring 360p")
+    see_it_move(page, surface, 1)
+    expect(page.locator("#reason")).to_have_text("Asking the mesh for 0.7 Mbps.")
     roof.state = "refused"
-    expect(page.locator("#reason")).to_contain_text("Refused")
+    expect(page.locator("#reason")).to_have_text("The best that reaches this access point just now.")
+    page.locator("#choice").select_option("2")
+    expect(page.locator("#reason")).to_have_text("The mesh has no room here for the 0.3 Mbps that you chose.")
 
     roof.brings = 0
     expect(page.locator("#notice")).to_contain_text("not reaching this access point")
     roof.brings = 3
-    see_it_move(page, surface, 360)
+    see_it_move(page, surface, 2)
+
+
+def test_it_says_when_a_layer_is_thinned(roof, page):
+    roof.ladder = (1, 2, 1)
+    visit(page, roof)
+    expect(page.locator("#quality")).to_have_text("0.4 Mbps · 3 of 3 layers")
+    expect(page.locator("#reason")).to_contain_text("Thinned from 0.7 Mbps")
+    roof.ladder = (1, 2, 4)
+    expect(page.locator("#reason")).to_have_text("The best that is broadcast.")
 
 
 @PLAYERS
-def test_it_reconnects_by_itself_and_keeps_the_viewers_choice(roof, page, host, surface):
-    page.goto(roof.url("/view/ap0", host))
+def test_it_reconnects_by_itself_and_remembers_the_viewers_choices(roof, page, surface):
+    visit(page, roof, surface)
     page.locator("#choice").select_option("2")
-    see_it_move(page, surface, 180)
+    page.locator("#sound").click()
+    see_it_move(page, surface, 2)
     roof.stop()
     expect(page.locator("#notice")).to_have_text("Reconnecting…")
     roof.start()
-    see_it_move(page, surface, 180)
-    eventually(lambda: roof.ask() == 2)
+    see_it_move(page, surface, 2)
+    page.reload()
+    expect(page.locator("#reason")).to_have_text("As you chose.")
+    page.locator("h1").click()  # the tap that a browser may want before it makes a sound
+    expect(page.locator("#sound")).to_have_text("Turn sound off")
+    assert roof.ask() == 2
 
 
 def test_a_small_screen_asks_for_less_fits_and_asks_for_more_when_it_grows(roof, page):
     page.set_viewport_size({"width": 320, "height": 568})
-    page.goto(roof.url(f"/view/{quote(ACCESS_POINTS[1], safe='')}"))
-    see_it_move(page, "#canvas", 180)
-    eventually(lambda: roof.ask(1) == 2)
+    visit(page, roof, path=f"/view/{quote(ACCESS_POINTS[1], safe='')}")
+    see_it_move(page, "#video", 2)
+    expect(page.locator("#reason")).to_have_text("Chosen to suit your screen.")
     expect(page.locator("#access-point")).to_have_text(f"Access point {ACCESS_POINTS[1]}")
     assert page.evaluate("[document.body.scrollWidth, document.body.scrollHeight]") == [320, 568]
+    page.set_viewport_size({"width": 568, "height": 260})
+    assert page.locator("#video").bounding_box() == {"x": 0, "y": 0, "width": 408, "height": 260}
     page.set_viewport_size({"width": 1000, "height": 800})
-    see_it_move(page, "#canvas", 360)
+    see_it_move(page, "#video", 3)
 
 
 @pytest.mark.parametrize(("width", "height"), [(320, 568), (1000, 600)])
 def test_the_picture_stays_put_whatever_is_said_below_it(roof, page, width, height):
     page.set_viewport_size({"width": width, "height": height})
-    page.goto(roof.url("/view/ap0"))
+    visit(page, roof)
     places = []
     for roof.brings, roof.state, words in [
-        (3, "waiting", re.compile("Chosen|The best")),
-        (1, "waiting", "Waiting"),
-        (1, "refused", "Refused"),
+        (3, "waiting", re.compile("Chosen|is broadcast")),
+        (1, "waiting", "Asking"),
+        (1, "refused", "just now"),
     ]:
         expect(page.locator("#reason")).to_contain_text(words)
-        places.append(page.locator("#canvas").bounding_box())
+        places.append(page.locator("#video").bounding_box())
     assert places == places[:1] * 3
 
 
-def test_on_a_thin_link_it_settles_lower_without_a_reload(roof, page):
-    with ThinLink(roof.port, bytes_per_s=40_000) as link:
-        page.goto(f"http://127.0.0.1:{link.server_address[1]}/view/ap0")
-        expect(page.locator("#reason")).to_have_text("Lowered to suit your connection.")
-        eventually(lambda: roof.ask() < 3)
-        expect(page.locator("#quality")).to_contain_text(re.compile("^(90|180)p"))
-        page.goto("about:blank")
+def test_on_a_thin_link_it_stays_low_and_says_so_whatever_is_chosen(roof, page):
+    with ThinLink(roof.port, mbps=0.45) as link:
+        page.goto(f"http://{ELSEWHERE}:{link.port}/view/ap0")
+        expect(page.locator("#reason")).to_have_text("Your connection is too slow for more.")
+        page.locator("#choice").select_option("3")
+        expect(page.locator("#reason")).to_contain_text("too slow for the 0.7 Mbps that you chose")
+        assert roof.ask() < 3
+        link.mbps = 100
+        see_it_move(page, "#video", 3)
 
 
-def test_the_sound_reaches_the_speaker(roof, page):
-    page.add_init_script("""
-        const connect = AudioNode.prototype.connect;
-        AudioNode.prototype.connect = function (target) {
-            window.peak = Math.max(window.peak ?? 0, ...this.buffer.getChannelData(0));
-            return connect.call(this, target);
-        };""")
+def test_data_saver_is_named_as_the_reason(roof, page):
+    page.add_init_script("Object.defineProperty(navigator.connection, 'saveData', {value: true})")
+    visit(page, roof)
+    expect(page.locator("#reason")).to_have_text("Kept low because Data Saver is on.")
+
+
+def test_after_a_hiccup_it_catches_up(roof, page):
+    ahead = "v => v.buffered.length ? v.buffered.end(v.buffered.length - 1) - v.currentTime : 0"
+    with ThinLink(roof.port, mbps=100) as link:
+        page.goto(f"http://{ELSEWHERE}:{link.port}/view/ap0")
+        see_it_move(page, "#video", 3)
+        link.hiccup(1.1)
+        eventually(lambda: page.locator("#video").evaluate(ahead) > 0.8)
+        eventually(lambda: page.locator("#video").evaluate(ahead) < 0.7)
+
+
+def fail_above(layers):
+    """Spoils what a <video> is fed of pictures with more layers, as if its decoder could not take them."""
+    return f"""
+        const listen = Object.getOwnPropertyDescriptor(WebSocket.prototype, "onmessage").set;
+        Object.defineProperty(WebSocket.prototype, "onmessage", {{ set(hear) {{
+            listen.call(this, hear && ((message) => {{
+                const bytes = new Uint8Array(typeof message.data === "string" ? 1 : message.data);
+                const spoilt = bytes[0] > {layers} && bytes[0] < 9 && window.canvas.hidden;
+                if (spoilt && bytes.length > 2000) bytes.fill(0xff, 300);
+                hear(message);
+            }}));
+        }} }});"""
+
+
+def test_when_the_decoder_fails_on_upper_layers_it_steps_down(roof, page):
+    page.add_init_script(fail_above(2))
+    visit(page, roof)
+    expect(page.locator("#reason")).to_have_text("This device cannot decode more.")
+    see_it_move(page, "#video", 2)
+
+
+def test_when_the_decoder_fails_it_tries_another(roof, page):
+    page.add_init_script(fail_above(1))
     page.goto(roof.url("/view/ap0"))
-    page.get_by_text("Turn sound on").click()
-    eventually(lambda: page.evaluate("window.peak > 0.15"))
-
-
-def test_a_browser_with_no_sound_decoder_plays_and_offers_no_sound(roof, page):
-    page.add_init_script("delete window.AudioDecoder")
-    page.goto(roof.url("/view/ap0"))
-    see_it_move(page, "#canvas", 360)
-    expect(page.locator("#sound")).to_be_hidden()
+    expect(page.locator("#canvas")).to_be_visible()
+    see_it_move(page, "#canvas", 3)
 
 
 def test_it_starts_again_when_the_browsers_buffer_is_full(roof, page):
@@ -152,12 +193,31 @@ def test_it_starts_again_when_the_browsers_buffer_is_full(roof, page):
             if (++window.appends === 10) throw new DOMException("full", "QuotaExceededError");
             return append.call(this, bytes);
         };""")
-    page.goto(roof.url("/view/ap0", ELSEWHERE))
+    visit(page, roof)
     eventually(lambda: page.evaluate("window.appends > 10"))
-    see_it_move(page, "#video", 360)
+    see_it_move(page, "#video", 3)
 
 
-def test_embedded_it_shows_only_the_picture_and_a_badge(roof, page):
-    page.goto(roof.url("/view/ap0?embed=1"))
-    expect(page.locator("#badge")).to_have_text("360p · 3 of 3 layers")
-    expect(page.locator("footer")).to_be_hidden()
+def test_without_element_full_screen_the_picture_fills_the_window(roof, page):
+    page.add_init_script(NO_FULL_SCREEN)
+    visit(page, roof, "#canvas")
+    page.get_by_role("button", name="Full screen").click()
+    assert page.locator("#stage").bounding_box() == {"x": 0, "y": 0, "width": 1280, "height": 900}
+    page.get_by_role("button", name="Leave full screen").click()
+    expect(page.locator("footer")).to_be_visible()
+
+
+def test_another_sites_embed_outwaits_a_dead_relay_asks_for_its_size_and_has_sound(roof, page, tmp_path):
+    mesh = dataclasses.replace(generate_city(12), access_points=(AccessPoint("ap0", 3, 1),))
+    run = StagedRun(mesh, find_plan(mesh, method="greedy-backbone"))
+    with serving(run) as front:
+        (tmp_path / "site.html").write_text(f'<iframe src="{front}/view/ap0?embed=1" width=160 height=90>')
+        page.goto((tmp_path / "site.html").as_uri())
+        embed = page.frame_locator("iframe")
+        expect(embed.locator("body")).to_contain_text("relay is not running")
+        run.address = ("127.0.0.1", roof.port)
+        expect(embed.locator("#badge")).to_have_text("0.1 Mbps")
+    expect(embed.locator("footer")).to_be_hidden()
+    embed.get_by_role("button", name="Turn sound on").click()
+    expect(embed.locator("#video")).to_have_js_property("muted", False)
+    expect(embed.locator("#reason")).to_have_text("Chosen to suit your screen.")

@@ -6,6 +6,7 @@ import random
 import shutil
 import socket
 import subprocess
+import tracemalloc
 import urllib.error
 import urllib.request
 from contextlib import ExitStack, suppress
@@ -16,6 +17,7 @@ import av
 import pytest
 
 from lanterncast.relay.viewers.audience import FRESH_S, Audience, Viewer
+from lanterncast.relay.viewers.showing import Place
 from lanterncast.video.packets import OFFSET_BYTES
 from lanterncast.video.pattern import Pattern, read_tick
 from lanterncast.video.reassembly import WholePicture
@@ -38,8 +40,9 @@ def watch(roof, query="", pictures=10):
         return list(itertools.islice(stream.decode(video=0), pictures))
 
 
-def connect(roof, request=b"GET /watch/ap0 HTTP/1.1\r\nHost: roof\r\n\r\n"):
+def connect(roof, request=b"GET /watch/ap0 HTTP/1.1\r\nHost: roof\r\n\r\n", address="127.0.0.1"):
     peer = socket.socket()
+    peer.bind((address, 0))
     peer.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
     peer.settimeout(30)
     peer.connect(("127.0.0.1", roof.port))
@@ -138,14 +141,41 @@ def test_a_peer_that_dawdles_or_floods_is_cut_off(roof, monkeypatch):
     eventually(lambda: roof.ask() == 0)
 
 
-def test_past_the_limit_newcomers_are_turned_away_until_someone_leaves(roof, monkeypatch):
-    monkeypatch.setattr("lanterncast.relay.viewers.door.MAX_CONNECTIONS", 3)
+def test_one_address_may_fill_a_relay_but_must_then_make_room_for_others(monkeypatch):
+    monkeypatch.setattr("lanterncast.relay.viewers.door.MAX_CONNECTIONS", 4)
+
+    def answer(address):
+        return crowd.enter_context(connect(roof, address=address)).recv(12)[-3:]
+
     with ExitStack() as crowd:
-        for _ in range(3):
+        crowd.callback((roof := Rooftop()).stop)
+        assert [answer("127.0.0.1") for _ in range(5)] == [b"200"] * 4 + [b"503"]
+        assert [answer("127.0.0.2") for _ in range(3)] == [b"200", b"200", b"503"]
+        assert [answer("127.0.0.1"), answer("127.0.0.3")] == [b"503", b"200"]
+        eventually(lambda: roof.counts == {0: (0, 0, 4)})
+
+
+def test_stalled_viewers_hold_no_copies_of_the_video(roof):
+    tracemalloc.start()
+    try:
+        with ExitStack() as crowd:
             crowd.enter_context(connect(roof))
-        assert read_to_end(connect(roof, b"")).startswith(b"HTTP/1.1 503")
-    eventually(lambda: roof.counts == {0: (0, 0, 0)})
-    assert len(watch(roof)) == 10
+            eventually(lambda: roof.ask() == 3)
+            before, _ = tracemalloc.get_traced_memory()
+            for _ in range(200):
+                crowd.enter_context(connect(roof))
+            watch(roof, pictures=300)
+            _, peak = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert (peak - before) / 200 < 100_000
+
+
+def test_a_mistyped_link_works_or_offers_the_right_one(roof):
+    assert b"viewer.js" in urllib.request.urlopen(roof.url("/View/AP0./")).read()
+    with pytest.raises(urllib.error.HTTPError) as answer:
+        urllib.request.urlopen(roof.url("/view/ap9"))
+    assert b'href="/view/ap0"' in answer.value.read()
 
 
 def test_a_stalled_viewer_is_dropped_and_its_neighbour_misses_nothing(roof, monkeypatch):
@@ -162,38 +192,32 @@ class Link:
     """Carries so many layers' worth of bytes in each picture's time."""
 
     def __init__(self, capacity):
-        self.capacity, self.queued = capacity, 0
-
-    def get_write_buffer_size(self):
-        return self.queued
+        self.capacity, self.backlog = capacity, 0
 
     def carry(self, viewer, ticks):
         levels = []
         for tick in ticks:
-            levels.append(viewer.layers_for(5, tick % 30 == 0, tick / 30))
-            self.queued = max(0, self.queued + [0, 4, 12, 20, 36, 60][levels[-1]] - self.capacity)
+            layers = min(viewer.most_layers(tick / 30), viewer.place.layers if tick % 30 else 5)
+            viewer.place = viewer.place._replace(layers=layers)
+            self.backlog = max(0, self.backlog + [0, 4, 12, 20, 36, 60][layers] - self.capacity)
+            levels.append(layers)
         return levels
 
 
 def test_a_slow_viewer_settles_at_what_its_link_carries_and_climbs_back_when_it_clears():
     link = Link(capacity=22)
-    viewer = Viewer(link, 0, wants=5, websocket=False, ceiling=5)
-    levels = link.carry(viewer, range(1800))
-    assert min(levels) == 1 and levels[300:].count(3) > 0.8 * 1500
+    viewer = Viewer(link, 0, 5, Place(websocket=False), ceiling=5)
+    levels = link.carry(viewer, range(9000))
+    assert min(levels) == 1 and levels[300:].count(3) > 0.95 * 8700
+    assert 3 <= list(itertools.pairwise(levels)).count((3, 4)) <= 5, "failed tries come ever more rarely"
     link.capacity = 100
-    assert link.carry(viewer, range(1800, 2700))[-1] == 5
+    assert link.carry(viewer, range(9000, 15000))[-1] == 5
 
 
 class Tape(list):
     """A socket that takes everything."""
 
-    write = list.append
-
-    def get_write_buffer_size(self):
-        return 0
-
-    def is_closing(self):
-        return False
+    write, backlog = list.append, ()
 
 
 def picture(number, count=3, early=False):
@@ -206,7 +230,7 @@ def test_only_those_who_want_a_layer_wait_for_it_and_everyone_gets_the_same_in_t
     def watch(*showings):
         audience, tapes = Audience(SMALL_LAYERS, lambda *_: None), [Tape(), Tape(), Tape()]
         for wants, tape in enumerate(tapes, 1):
-            audience.join(Viewer(tape, 0, wants, websocket=False, ceiling=3), 1)
+            audience.join(Viewer(tape, 0, wants, Place(websocket=False), ceiling=3), 1)
         audience.show([picture(number, 1) for number in range(30)], 1)
         for count, early in showings:
             audience.show([picture(number, count, early) for number in (30, 31, 32)], 2)
@@ -221,7 +245,7 @@ def test_only_those_who_want_a_layer_wait_for_it_and_everyone_gets_the_same_in_t
 
 def test_a_newcomer_just_after_a_keyframe_misses_nothing_and_a_later_one_waits():
     def join(now_s):
-        audience.join(Viewer(tape := Tape(), 0, wants=2, websocket=False, ceiling=3), now_s)
+        audience.join(Viewer(tape := Tape(), 0, 2, Place(websocket=False), ceiling=3), now_s)
         return tape
 
     audience = Audience(SMALL_LAYERS, lambda *_: None)
@@ -247,7 +271,10 @@ def test_a_websocket_changes_its_layers_and_may_say_nothing_else(roof):
                 while (await ws.receive(30)).data[0] != layers:
                     pass
                 eventually(lambda layers=layers: roof.ask() == layers)
-            await ws.send_str("kill the leader")
+            await ws.send_str("pad 3")
+            while (await ws.receive(30)).data != b"\xff" * 3000:
+                pass
+            await ws.send_str("pad 65")
             async for _ in ws:
                 pass
 

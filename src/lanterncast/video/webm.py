@@ -1,6 +1,7 @@
-"""Live WebM: a header, then clusters, with no sizes that would have to be known beforehand.
+"""Live WebM: a header, then a cluster for each keyframe, with no sizes that would have to be known beforehand.
 
-A picture's bytes depend only on the picture, so one copy serves every viewer, whenever each joined.
+A picture's bytes depend only on the picture and its keyframe, so one copy serves every viewer, whenever each
+joined. A cluster for each picture would overlap the next in time once there is sound, which Firefox rejects.
 """
 
 import struct
@@ -15,11 +16,11 @@ _IDS = {
     "WritingApp": 0x5741, "Tracks": 0x1654AE6B, "TrackEntry": 0xAE, "TrackNumber": 0xD7, "TrackUID": 0x73C5,
     "TrackType": 0x83, "CodecID": 0x86, "CodecPrivate": 0x63A2, "DefaultDuration": 0x23E383, "Video": 0xE0,
     "PixelWidth": 0xB0, "PixelHeight": 0xBA, "Audio": 0xE1, "SamplingFrequency": 0xB5, "Channels": 0x9F,
-    "Cluster": 0x1F43B675, "Timestamp": 0xE7, "SimpleBlock": 0xA3,
+    "Cluster": 0x1F43B675, "Timestamp": 0xE7, "SimpleBlock": 0xA3, "Void": 0xEC,
 }  # fmt: skip
 _SIZE = 1 << 28
 """Marks a size that is written in four bytes, as all are here."""
-_CLUSTER, _TIMESTAMP, _BLOCK = struct.Struct(">II"), struct.Struct(">BIQ"), struct.Struct(">BIBhB")
+_BLOCK = struct.Struct(">BIBhB")
 _UNKNOWN_SIZE = b"\x01" + b"\xff" * 7
 _VIDEO, _SOUND = 1, 2
 """Both the tracks' numbers and Matroska's codes for their types."""
@@ -39,17 +40,27 @@ def header(size: Size, has_sound: bool) -> bytes:
     return ebml + _id("Segment") + _UNKNOWN_SIZE + _elements(Info=info, Tracks=tracks)
 
 
-def cluster(picture: Playable, keyframe: bool) -> bytes:
-    start_ms = picture.sound_time_ms
-    blocks = [(_SOUND, at * SOUND_PACKET_MS, True, packet) for at, packet in enumerate(picture.sound)]
-    blocks.insert(1, (_VIDEO, picture.time_ms - start_ms, keyframe, picture.video))  # in order of time
-    parts = [_TIMESTAMP.pack(_IDS["Timestamp"], _SIZE | 8, start_ms)]
-    for track, offset_ms, key, data in blocks:
-        head = _BLOCK.pack(
-            _IDS["SimpleBlock"], _SIZE | 4 + len(data), 0x80 | track, offset_ms, _KEYFRAME * key
-        )
-        parts += (head, data)
-    return b"".join([_CLUSTER.pack(_IDS["Cluster"], _SIZE | sum(map(len, parts))), *parts])
+def cluster(start_ms: int) -> bytes:
+    """Opens a cluster, which lasts until the next."""
+    return _id("Cluster") + _UNKNOWN_SIZE + _elements(Timestamp=start_ms)
+
+
+def blocks(picture: Playable, keyframe: bool, cluster_ms: int) -> bytes:
+    """Raises ValueError for a picture that is too far from its cluster's start."""
+    start_ms, parts = picture.sound_time_ms, []
+    timed = [(_SOUND, start_ms + at * SOUND_PACKET_MS, True, data) for at, data in enumerate(picture.sound)]
+    timed.insert(1, (_VIDEO, picture.time_ms, keyframe, picture.video))  # in order of time
+    for track, time_ms, key, data in timed:
+        if not 0 <= (offset_ms := time_ms - cluster_ms) < 1 << 15:
+            raise ValueError("the picture is outside its cluster")
+        size = _SIZE | 4 + len(data)
+        parts += [_BLOCK.pack(_IDS["SimpleBlock"], size, 0x80 | track, offset_ms, _KEYFRAME * key), data]
+    return b"".join(parts)
+
+
+def note(number: int) -> bytes:
+    """An element that players pass over."""
+    return _elements(Void=number)
 
 
 def _track(number: int, codec: bytes, duration_ns: int, details: bytes) -> bytes:

@@ -10,19 +10,23 @@ import os
 import socket
 import sys
 import threading
+import time
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
-from importlib.resources import files
+from functools import cache
 from typing import Protocol, cast
 from urllib.parse import unquote
 
 import msgspec
 from aiohttp import WSMsgType, hdrs, web
 
-from lanterncast.model.mesh import Layer
-from lanterncast.relay.viewers.audience import TEXT, Audience, Viewer, message
+from lanterncast.model.mesh import Layer, Mesh, Radio
+from lanterncast.relay.viewers import pages
+from lanterncast.relay.viewers.audience import Audience, Viewer
 from lanterncast.relay.viewers.door import Connection, admit
+from lanterncast.relay.viewers.links import Names, wrong_link
+from lanterncast.relay.viewers.showing import BINARY, PADDING, PONG, TEXT, Place, message
 from lanterncast.video.picture import PICTURES_PER_S
 from lanterncast.video.reassembly import Reassembler, WholePicture
 from lanterncast.video.sizes import layer_sizes
@@ -31,19 +35,11 @@ STATUS_EVERY_S = 0.5
 TURN_S = 0.0005
 """The longest that one thread keeps the interpreter from the other. Python's default is half a frame."""
 MAX_MESSAGE_BYTES = 64
+MAX_PADDING_KB = 64
+CROWD, GATHER_S = 8, 0.06
+"""For this many viewers or more, a picture waits so long for others to share its write."""
 MAX_WAITING_PICTURES = 2 * PICTURES_PER_S
 
-_STATIC = {
-    "viewer.css": "text/css",
-    "viewer.js": "text/javascript",
-    "viewer-codecs.js": "text/javascript",
-    "viewer-media.js": "text/javascript",
-}
-_HEADERS = {
-    "Cache-Control": "no-store",
-    "X-Content-Type-Options": "nosniff",
-    "Content-Security-Policy": "default-src 'self'; media-src blob:; img-src data:",
-}
 _WEBM_RESPONSE = (
     b"HTTP/1.1 200 OK\r\nContent-Type: video/webm\r\nCache-Control: no-store\r\nConnection: close\r\n\r\n"
 )
@@ -72,7 +68,12 @@ class ViewerServer:
         """`on_viewers` gets an access point's position and its counts of viewers, from within `tend`."""
         self._relay, self._layers = relay, layers
         self._positions = {name: position for position, name in enumerate(access_points)}
+        self._names = Names(access_points)
         self._on_viewers = on_viewers
+        self._connections: dict[Viewer, Connection] = {}
+        self._ladder: Sequence[int] = ()
+        """The slots of each layer in the latest picture."""
+        self._ring_at_s: float | None = None
         self._audience = Audience(layers, self._count)
         self._new_counts: dict[int, Sequence[int]] = {}
         self._waiting: deque[WholePicture] = deque(maxlen=MAX_WAITING_PICTURES)
@@ -93,7 +94,11 @@ class ViewerServer:
         while self._new_counts:
             self._on_viewers(*self._new_counts.popitem())
         if self._waiting:
-            os.eventfd_write(self._bell, 1)
+            now_s = time.monotonic()
+            self._ring_at_s = self._ring_at_s or now_s + GATHER_S * (len(self._connections) >= CROWD)
+            if now_s >= self._ring_at_s:
+                self._ring_at_s = None
+                os.eventfd_write(self._bell, 1)
 
     def close(self) -> None:
         """Cuts every viewer off."""
@@ -125,112 +130,135 @@ class ViewerServer:
         os.eventfd_read(self._bell)
         if self._closing:
             closed.set()
-        self._audience.show([self._waiting.popleft() for _ in range(len(self._waiting))], self._loop.time())
+        if pictures := [self._waiting.popleft() for _ in range(len(self._waiting))]:
+            self._audience.show(pictures, self._loop.time())
+            if not pictures[-1].early:
+                self._ladder = pictures[-1].ladder
 
     def _count(self, access_point: int, counts: Sequence[int]) -> None:
         self._relay.pictures.on_picture = self._waiting.append if self._audience.viewers else None
         self._new_counts[access_point] = counts
 
     async def _answer(self, request: web.BaseRequest) -> web.StreamResponse:
-        door, _, name = request.rel_url.raw_path.removeprefix("/").partition("/")
-        position = self._positions.get(unquote(name))
+        door, _, typed = request.rel_url.raw_path.removeprefix("/").partition("/")
+        door, typed = door.lower(), unquote(typed)
         if request.method not in (hdrs.METH_GET, hdrs.METH_HEAD):
-            return _plain(405, "viewers can only watch")
-        if door == "static" and name in _STATIC:
-            return _static(name, _STATIC[name])
-        if door not in ("view", "watch", "socket") or position is None:
-            return _plain(404, "this relay has no such access point or page")
+            return pages.plain(405, "viewers can only watch")
+        if door == "static" and typed in pages.STATIC:
+            return pages.static(typed)
+        name = self._names.find(typed)
+        if door not in ("view", "watch", "socket") or name is None:
+            response = wrong_link("" if name else typed, self._names.nearest(typed) or self._positions)
+            response.force_close()
+            return response
         if door == "view":
-            return _static("viewer.html", "text/html")
+            return pages.static("viewer.html")
         wants = self._parse_layers(request.query.get("layers", str(len(self._layers))))
-        if wants is None:
-            return _plain(400, "layers must be a whole number from 1 up")
+        if not wants:
+            return pages.plain(400, "layers must be a whole number from 1 up")
         if request.method == hdrs.METH_HEAD:
-            return _response(200, b"", "video/webm")
-        return await (self._stream if door == "watch" else self._socket)(request, position, wants)
+            return pages.response(200, b"", "video/webm")
+        return await (self._stream if door == "watch" else self._socket)(
+            request, self._positions[name], wants
+        )
 
-    def _parse_layers(self, text: str) -> int | None:
+    def _parse_layers(self, text: str) -> int:
         """It is an upper limit, so more than the mesh has means all."""
-        if text.isascii() and text.isdigit() and len(text) < 10 and int(text):
-            return min(int(text), len(self._layers))
-        return None
+        return min(_number(text), len(self._layers))
 
     async def _stream(self, request: web.BaseRequest, position: int, wants: int) -> web.StreamResponse:
         connection = _connection(request)
-        connection.transport.write(_WEBM_RESPONSE)
+        connection.become_stream().write(_WEBM_RESPONSE)
         with self._watching(connection, position, wants, websocket=False):
             await connection.lost
         return web.Response()  # to nobody
 
     async def _socket(self, request: web.BaseRequest, position: int, wants: int) -> web.StreamResponse:
         connection = _connection(request)
-        channel = web.WebSocketResponse(max_msg_size=MAX_MESSAGE_BYTES, compress=False, timeout=1)
+        channel = web.WebSocketResponse(max_msg_size=MAX_MESSAGE_BYTES, compress=False, autoping=False)
         await channel.prepare(request)
         sizes = layer_sizes(self._layers)
         ladder = [
             {"mbps": layer.mbps, **size._asdict()} for layer, size in zip(self._layers, sizes, strict=True)
         ]
-        connection.transport.write(message(TEXT, msgspec.json.encode({"ladder": ladder})))
+        hello = {"access_point": list(self._positions)[position], "ladder": ladder}
+        connection.become_stream().write(message(TEXT, msgspec.json.encode(hello)))
         with self._watching(connection, position, wants, websocket=True) as viewer:
-            self._tell(viewer)
+            self._tell([viewer])
             async for sent in channel:
-                if sent.type != WSMsgType.TEXT or (layers := self._parse_layers(sent.data)) is None:
+                if sent.type == WSMsgType.PING:
+                    _reply(viewer, message(PONG, bytes(sent.data)))
+                elif sent.type != WSMsgType.TEXT or not self._obey(viewer, sent.data):
                     break
-                self._audience.change(viewer, layers)
-        connection.transport.abort()
+        connection.cut()
         return channel
+
+    def _obey(self, viewer: Viewer, text: str) -> bool:
+        """A page asks for a number of layers, or for kilobytes of padding with which to measure its link."""
+        if layers := self._parse_layers(text):
+            self._audience.change(viewer, layers)
+        elif (kilobytes := _number(text.removeprefix("pad "))) and kilobytes <= MAX_PADDING_KB:
+            _reply(viewer, _padding(kilobytes))
+        else:
+            return False
+        return True
 
     @contextmanager
     def _watching(
         self, connection: Connection, position: int, wants: int, websocket: bool
     ) -> Iterator[Viewer]:
-        connection.become_stream()
-        viewer = Viewer(connection.transport, position, wants, websocket, ceiling=len(self._layers))
+        viewer = Viewer(connection.become_stream(), position, wants, Place(websocket), len(self._layers))
+        self._connections[viewer] = connection
         self._audience.join(viewer, self._loop.time())
         try:
             yield viewer
         finally:
+            del self._connections[viewer]
             self._audience.leave(viewer)
 
     async def _keep_telling(self) -> None:
         while True:
             await asyncio.sleep(STATUS_EVERY_S)
-            self._audience.drop_stalled(self._loop.time())
-            for viewer in self._audience.viewers:
-                if viewer.websocket and not viewer.transport.is_closing():
-                    self._tell(viewer)
+            now_s = self._loop.time()
+            for viewer, connection in self._connections.items():
+                if viewer.is_stalled(now_s):
+                    connection.cut()
+            if listening := [viewer for viewer in self._connections if viewer.place.websocket]:
+                self._tell(listening)
 
-    def _tell(self, viewer: Viewer) -> None:
-        """Also the page's sign of life, and its measure of how far the link lags."""
-        available = self._relay.pictures.layers
-        refused = self._relay.ask_state(viewer.access_point) == "refused"
-        status = {
-            "wants": viewer.wants,
-            "available": available,
-            "ceiling": viewer.ceiling,
-            "ask": "granted" if viewer.wants <= available else "refused" if refused else "waiting",
-            "sent_ms": round(self._loop.time() * 1000),
-        }
-        viewer.transport.write(message(TEXT, msgspec.json.encode(status)))
+    def _tell(self, viewers: Sequence[Viewer]) -> None:
+        """Also the page's sign of life."""
+        available, sent_ms = self._relay.pictures.layers, round(self._loop.time() * 1000)
+        video = Mesh("", Radio(), tuple(self._layers), (), (), ())
+        rates = video.rates_mbps([*self._ladder, *video.whole_ladder[len(self._ladder) :]])[1:]
+
+        @cache
+        def status(access_point: int, wants: int, ceiling: int) -> bytes:
+            refused = self._relay.ask_state(access_point) == "refused"
+            ask = "granted" if wants <= available else "refused" if refused else "waiting"
+            fields = {"wants": wants, "available": available, "ceiling": ceiling, "ask": ask}
+            return message(TEXT, msgspec.json.encode(fields | {"mbps": rates, "sent_ms": sent_ms}))
+
+        for viewer in viewers:
+            viewer.outlet.write(status(viewer.access_point, viewer.wants, viewer.ceiling))
+
+
+def _reply(viewer: Viewer, data: bytes) -> None:
+    if len(viewer.outlet.backlog) < MAX_WAITING_PICTURES:  # or asking could grow it without end
+        viewer.outlet.write(data)
+
+
+def _number(text: str) -> int:
+    """0 for anything but a whole number."""
+    return int(text) if text.isascii() and text.isdigit() and len(text) < 10 else 0
+
+
+@cache
+def _padding(kilobytes: int) -> bytes:
+    return message(BINARY, PADDING * (1000 * kilobytes))
 
 
 def _connection(request: web.BaseRequest) -> Connection:
     if request.transport is None or request.transport.is_closing():
         raise web.HTTPGone
     return cast(Connection, request.transport.get_protocol())
-
-
-def _static(name: str, content_type: str) -> web.Response:
-    return _response(200, (files("lanterncast.web") / "static" / name).read_bytes(), content_type)
-
-
-def _plain(status: int, text: str) -> web.Response:
-    return _response(status, f"{text}\n".encode(), "text/plain")
-
-
-def _response(status: int, body: bytes, content_type: str) -> web.Response:
-    response = web.Response(
-        status=status, body=body, content_type=content_type, charset="utf-8", headers=_HEADERS
-    )
-    response.force_close()
-    return response

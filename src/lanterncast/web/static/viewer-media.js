@@ -1,87 +1,122 @@
-// Plays the same clusters in a <video> element. Unlike WebCodecs this works over plain http, as on a phone
-// that has joined an access point, at the cost of a few hundred milliseconds of delay.
+// Plays the stream in a <video> element, which works over plain http and keeps sound and picture in step.
 
-const Source = window.MediaSource ?? window.ManagedMediaSource;
-const DELAY_S = 0.3;
-const MAX_DELAY_S = 1.2;
+import { joinBytes } from "./viewer-webm.js";
+
+const Source = window.MediaSource || window.ManagedMediaSource;
 const KEEP_S = 10;
-const MAX_WAITING = 90;
+const MAX_WAITING = 300;
+const DRIFT_S = 0.15; // further than this from where it should be, it plays a little faster or slower
+const JUMP_S = 0.5;
+const LEAST_AHEAD_S = 0.25;
+const SAMPLE_PICTURES = 150;
 
 const mimeType = (hasSound) => `video/webm; codecs="vp9${hasSound ? ",opus" : ""}"`;
 
 export class MediaPlayer {
-  #video;
-  #events;
-  #buffer = null;
-  #waiting = [];
-
   static async isSupported() {
-    return Boolean(Source?.isTypeSupported(mimeType(false)));
-  }
-
-  get canPlaySound() {
-    return true;
+    return Boolean(Source && Source.isTypeSupported(mimeType(false)));
   }
 
   constructor(video, events) {
-    this.#video = video;
-    this.#events = events;
-    video.hidden = false;
-    video.disableRemotePlayback = true;
-    video.addEventListener("timeupdate", () => video.readyState >= video.HAVE_CURRENT_DATA && events.shown());
-    video.addEventListener("error", events.broken);
+    Object.assign(this, { video, events, buffer: null, waiting: [], blocked: false });
+    video.disableRemotePlayback = true; // ManagedMediaSource does not open otherwise
+    video.onerror = () => video.error && events.failed();
+    video.ontimeupdate = () => this.watch();
   }
 
   start(header, hasSound) {
     const source = new Source();
     const open = () => {
-      URL.revokeObjectURL(this.#video.src);
-      this.#buffer = source.addSourceBuffer(mimeType(hasSound));
-      this.#buffer.addEventListener("updateend", () => this.#feed());
-      this.#feed();
+      if (this.source !== source) return;
+      URL.revokeObjectURL(this.video.src);
+      if (!Source.isTypeSupported(mimeType(hasSound))) return this.events.failed();
+      this.buffer = source.addSourceBuffer(mimeType(hasSound));
+      this.buffer.addEventListener("updateend", () => this.feed());
+      this.feed();
     };
-    this.#buffer = null;
-    this.#waiting = [header];
+    Object.assign(this, { source, buffer: null, waiting: [header], counted: { all: 0, dropped: 0 } });
     source.addEventListener("sourceopen", open, { once: true });
-    this.#video.src = URL.createObjectURL(source);
+    this.video.src = URL.createObjectURL(source);
+    this.video.hidden = false;
   }
 
-  play(cluster) {
-    if (this.#waiting.push(cluster) > MAX_WAITING) this.#events.broken();
-    else this.#feed();
+  stop() {
+    this.source = this.buffer = null;
+    this.video.hidden = true;
+    this.video.removeAttribute("src");
+    this.video.load();
+  }
+
+  // `offsetMs` is how long after its own time a picture should be shown.
+  play(picture, offsetMs) {
+    this.offsetMs = offsetMs;
+    if (this.waiting.push(picture.bytes) > MAX_WAITING) this.events.broken();
+    else this.feed();
   }
 
   setSound(on) {
-    this.#video.muted = !on;
+    this.video.muted = !on;
   }
 
-  #feed() {
-    const buffer = this.#buffer;
-    if (!buffer || buffer.updating || this.#video.error) return;
-    const { buffered, currentTime } = this.#video;
-    if (buffered.length) this.#keepUp(buffered.start(buffered.length - 1), buffered.end(buffered.length - 1));
-    if (buffered.length && currentTime - buffered.start(0) > 2 * KEEP_S) buffer.remove(0, currentTime - KEEP_S);
-    else if (this.#waiting.length) this.#append(this.#waiting.shift());
+  wake() {
+    this.blocked = false;
+    this.keepUp();
   }
 
-  // A buffer that is full, as on a phone short of memory, throws. The pictures after a lost one cannot be decoded.
-  #append(bytes) {
+  feed() {
+    const { buffer, video } = this;
+    if (!buffer || buffer.updating || video.error) return;
+    this.keepUp();
+    const { buffered } = video;
     try {
-      this.#buffer.appendBuffer(bytes);
-    } catch {
-      this.#buffer = null;
-      this.#events.broken();
+      if (buffered.length && video.currentTime - buffered.start(0) > 2 * KEEP_S) {
+        buffer.remove(0, video.currentTime - KEEP_S);
+      } else if (this.waiting.length) {
+        buffer.appendBuffer(joinBytes(this.waiting.splice(0)));
+      }
+    } catch (error) {
+      this.buffer = null; // full, as on a phone short of memory; the pictures after a lost one cannot be decoded
+      this.events.broken();
     }
   }
 
-  // Stays near the end of the newest stretch: after an outage, that means jumping over the gap.
-  #keepUp(startS, endS) {
-    const video = this.#video;
-    const inside = video.currentTime >= startS - 0.01;
-    if (endS - startS > DELAY_S && (!inside || endS - video.currentTime > MAX_DELAY_S + video.seeking)) {
-      video.currentTime = endS - DELAY_S;
-      video.play().catch(() => {}); // interrupted by a newer stream
+  // Stays in the newest stretch: after an outage, that means jumping over the gap.
+  keepUp() {
+    const video = this.video;
+    const newest = video.buffered.length - 1;
+    if (newest < 0) return;
+    const startS = video.buffered.start(newest);
+    const dueS = Math.min((performance.now() - this.offsetMs) / 1000, video.buffered.end(newest) - LEAST_AHEAD_S);
+    const behindS = dueS - video.currentTime;
+    if (dueS < startS) return;
+    if (video.seeking ? behindS > 4 * JUMP_S : behindS > JUMP_S || video.currentTime < startS - 0.01) {
+      video.currentTime = dueS;
+    } else if (Math.abs(behindS) > DRIFT_S) {
+      this.setRate(behindS > 0 ? 1.1 : 0.9);
+    } else if (behindS * (video.playbackRate - 1) <= 0) {
+      this.setRate(1);
     }
-    if (video.paused && inside) video.play().catch(() => {});
+    if (video.paused && !this.blocked) video.play().catch((error) => this.refused(error));
+  }
+
+  setRate(rate) {
+    if (this.video.playbackRate !== rate) this.video.playbackRate = rate;
+  }
+
+  refused(error) {
+    if (error.name !== "NotAllowedError") return; // interrupted by a newer stream
+    if (this.video.muted) this.blocked = true;
+    else this.events.silenced();
+  }
+
+  watch() {
+    const video = this.video;
+    if (video.readyState < video.HAVE_CURRENT_DATA || video.paused || !video.videoWidth) return;
+    this.events.shown();
+    if (!video.getVideoPlaybackQuality) return;
+    const { totalVideoFrames: all, droppedVideoFrames: dropped } = video.getVideoPlaybackQuality();
+    if (all - this.counted.all < SAMPLE_PICTURES) return;
+    if (dropped - this.counted.dropped > (all - this.counted.all) / 2) this.events.overloaded();
+    this.counted = { all, dropped };
   }
 }

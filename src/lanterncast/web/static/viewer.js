@@ -1,161 +1,137 @@
 // The viewer's page: keeps a WebSocket to the access point's relay, chooses how many layers to ask for,
 // and says what is being shown and why.
 
-import { CodecsPlayer } from "./viewer-codecs.js";
-import { MediaPlayer } from "./viewer-media.js";
+import { element, embedded, fill, offerFullScreen, offerSound, remembered, write } from "./viewer-controls.js";
+import { Link } from "./viewer-link.js";
+import { Playback } from "./viewer-playback.js";
+import { readPicture } from "./viewer-webm.js";
+import { describe, mbpsAt, notice, reason, usefulLayers, wantedLayers } from "./viewer-words.js";
 
 const SILENCE_MS = 3000; // the relay sends its status twice a second
 const RETRY_MS = [250, 500, 1000, 2000];
 const FROZEN_MS = 1500;
-const MAX_LAG_MS = 1000;
-const SETTLE_MS = 3000;
-const TRY_HIGHER_MS = 15000;
+const HEADER = 0;
+const PADDING = 255;
 
-const element = (id) => document.getElementById(id);
-const encodedName = location.pathname.slice("/view/".length);
-const embedded = new URLSearchParams(location.search).has("embed");
-
-const state = {
-  ladder: [],
-  status: null, // the relay's last word; null while there is no connection
-  asked: 0,
-  layers: 0,
-  shownAt: -Infinity,
-  heardAt: 0,
-  leastLagMs: Infinity,
-  linkLayers: Infinity,
-  steppedAt: -Infinity,
-  failures: 0,
-};
+const view = { ladder: [], status: null, layers: 0, limits: { device: Infinity } }; // no status without a connection
+const state = { asked: 1, chosen: remembered("layers"), shownAt: -Infinity, heardAt: 0, failures: 0, clusterMs: 0 };
+const link = new Link((kilobytes) => socket.send(`pad ${kilobytes}`));
 let socket = null;
-let player = null;
+let playback = null;
 
+// A picture shown at a quarter of its area needs a quarter of the top layer's rate.
 function screenLayers() {
   const { width, height } = element("stage").getBoundingClientRect();
   const pixels = Math.min(width, (height * 16) / 9) * devicePixelRatio;
-  const enough = state.ladder.find((layer) => layer.width * 1.2 >= pixels) ?? state.ladder.at(-1);
-  return state.ladder.filter((layer) => layer.width <= enough.width).length;
-}
-
-function wantedLayers() {
-  if (document.hidden) return 1;
-  const chosen = Math.min(Number(element("choice").value), state.ladder.length);
-  if (chosen) return chosen;
-  if (navigator.connection?.saveData) return 1;
-  return Math.min(embedded ? state.ladder.length : screenLayers(), state.linkLayers);
+  const top = view.ladder[view.ladder.length - 1];
+  return 1 + view.ladder.filter(({ mbps }) => mbps < top.mbps * (pixels / top.width) ** 2).length;
 }
 
 function ask() {
-  if (socket?.readyState !== WebSocket.OPEN || !state.ladder.length) return;
-  const wanted = wantedLayers();
-  if (wanted !== state.asked) socket.send(String((state.asked = wanted)));
-}
-
-function stepDown() {
-  if (performance.now() - state.steppedAt < SETTLE_MS || !state.layers) return;
-  state.linkLayers = Math.max(1, Math.min(state.linkLayers, state.layers) - 1);
-  state.steppedAt = performance.now();
-}
-
-// Buffers along the way hide a slow link from the relay, but they delay its status too.
-function followLink({ sent_ms }) {
-  const lagMs = performance.now() - sent_ms;
-  state.leastLagMs = Math.min(state.leastLagMs + 1, lagMs);
-  if (lagMs - state.leastLagMs > MAX_LAG_MS) {
-    stepDown();
-  } else if (performance.now() - state.steppedAt > TRY_HIGHER_MS && state.linkLayers < state.ladder.length) {
-    state.linkLayers += 1;
-    state.steppedAt = performance.now() - SETTLE_MS;
-  }
+  if (!view.ladder.length) return;
+  view.measured = link.measured;
+  view.limits = {
+    chosen: document.hidden ? 1 : Math.min(state.chosen, view.ladder.length),
+    saver: navigator.connection && navigator.connection.saveData ? 1 : Infinity,
+    screen: screenLayers(),
+    device: playback.mostLayers,
+    link: Math.max(1, view.ladder.filter((_, at) => mbpsAt(view, at + 1) <= link.mbps).length),
+  };
+  const before = state.asked;
+  state.asked = wantedLayers(view);
+  if (state.asked !== before && socket) socket.send(String(state.asked));
 }
 
 function hear({ data }) {
+  const before = link.mbps;
   state.heardAt = performance.now();
-  if (typeof data === "string") {
-    const message = JSON.parse(data);
-    if (message.ladder) useLadder(message.ladder);
-    else followLink((state.status = message));
-    state.failures = 0;
-    ask();
-    return render();
+  if (typeof data === "string") hearWords(JSON.parse(data));
+  else hearBytes(new Uint8Array(data)[0], new Uint8Array(data, 1));
+  if (link.mbps !== before) update();
+}
+
+function hearWords(message) {
+  state.failures = 0;
+  if (message.ladder) return greet(message);
+  view.status = message;
+  if (message.wants === state.asked && message.ceiling < state.asked) {
+    link.fall(state.heardAt, mbpsAt(view, message.ceiling)); // the relay has seen the link back up
   }
-  const layers = new Uint8Array(data)[0];
-  const body = new Uint8Array(data, 1);
-  if (layers) {
-    state.layers = layers;
-    player.play(body);
-  } else {
-    const hasSound = new TextDecoder().decode(body).includes("A_OPUS");
-    element("sound").hidden = !(hasSound && player.canPlaySound);
-    player.start(body, hasSound);
+  update();
+}
+
+function hearBytes(kind, body) {
+  if (kind === PADDING) return link.hearPadding(state.heardAt, body.length + 1);
+  if (kind === HEADER) {
+    const hasSound = String.fromCharCode(...body).includes("A_OPUS");
+    document.body.classList.toggle("silent", !hasSound);
+    return playback.start(body, hasSound);
   }
+  const picture = readPicture(body, state.clusterMs);
+  const useful = usefulLayers(view);
+  const wantedMbps = useful > view.limits.link ? view.ladder[useful - 1].mbps : 0;
+  const changed = view.layers !== kind;
+  state.clusterMs = picture.clusterMs;
+  view.layers = kind;
+  link.hearPicture(state.heardAt, body.length, picture.sentMs, mbpsAt(view, kind), wantedMbps);
+  playback.play(picture, kind);
+  if (changed) render();
+}
+
+function greet({ access_point: name, ladder }) {
+  document.title = `${name} · lanterncast`;
+  write("access-point", `Access point ${name}`);
+  if (JSON.stringify(ladder) === JSON.stringify(view.ladder)) return;
+  Object.assign(view, { ladder, layers: 0 });
+  const options = ladder.map((_, at) => new Option(describe(view, at + 1), at + 1));
+  fill(element("choice"), [element("choice").options[0], ...options]);
+  element("choice").value = Math.min(state.chosen, ladder.length);
+  const bars = ladder.map(() => document.createElement("i"));
+  bars.forEach((bar, at) => (bar.style.height = `${(100 * (at + 1)) / ladder.length}%`));
+  fill(element("meter"), bars);
 }
 
 function connect() {
-  state.asked ||= 1;
-  const scheme = location.protocol === "https:" ? "wss" : "ws";
-  socket = new WebSocket(`${scheme}://${location.host}/socket/${encodedName}?layers=${state.asked}`);
-  Object.assign(socket, { binaryType: "arraybuffer", onmessage: hear, onclose: reconnect });
-  Object.assign(state, { heardAt: performance.now(), leastLagMs: Infinity });
+  const address = `${location.origin.replace("http", "ws")}/socket/${location.pathname.slice("/view/".length)}`;
+  const layers = state.asked;
+  const opening = new WebSocket(`${address}?layers=${layers}`);
+  const onopen = () => {
+    socket = opening;
+    state.asked = layers;
+    link.connect();
+  };
+  Object.assign(opening, { binaryType: "arraybuffer", onopen, onmessage: hear, onclose: reconnect });
+  Object.assign(state, { opening, heardAt: performance.now() });
 }
 
 function reconnect() {
-  if (!socket) return;
-  socket.onmessage = socket.onclose = null;
-  socket.close();
-  socket = state.status = null;
+  if (!state.opening) return;
+  Object.assign(state.opening, { onopen: null, onmessage: null, onclose: null }).close();
+  socket = state.opening = view.status = null;
   const waitMs = RETRY_MS[Math.min(state.failures++, RETRY_MS.length - 1)];
   setTimeout(connect, waitMs * (0.5 + Math.random())); // so that a crowd does not return all at once
-  render();
-}
-
-const describe = (layers) => `${state.ladder[layers - 1].height}p, ${state.ladder[layers - 1].mbps} Mbps`;
-
-function useLadder(ladder) {
-  if (JSON.stringify(ladder) === JSON.stringify(state.ladder)) return;
-  Object.assign(state, { ladder, layers: 0 });
-  const choice = element("choice");
-  choice.replaceChildren(choice.options[0], ...ladder.map((_, at) => new Option(describe(at + 1), at + 1)));
-  const bars = ladder.map(() => document.createElement("i"));
-  bars.forEach((bar, at) => (bar.style.height = `${(100 * (at + 1)) / ladder.length}%`));
-  element("meter").replaceChildren(...bars);
-}
-
-function reason() {
-  const { wants, available, ceiling, ask } = state.status;
-  if (ceiling < Math.min(wants, available)) return "Lowered to suit your connection.";
-  if (state.layers < wants) {
-    if (ask === "waiting") return `Waiting for the mesh to bring ${describe(wants)}.`;
-    if (ask === "refused") return `Refused for now: the mesh has no airtime here for ${describe(wants)}.`;
-  }
-  if (Number(element("choice").value)) return "As you chose.";
-  if (wants === state.ladder.length) return "The best that is broadcast.";
-  return wants === state.linkLayers ? "Lowered to suit your connection." : "Chosen to suit your screen.";
-}
-
-function notice(playing) {
-  if (!state.status) return state.ladder.length ? "Reconnecting…" : "Connecting…";
-  if (playing) return "";
-  return state.status.available ? "Waiting for a picture…" : "The stream is not reaching this access point.";
+  update();
 }
 
 function render() {
-  const playing = state.status && state.layers && performance.now() - state.shownAt < FROZEN_MS;
-  const layers = playing ? state.layers : 0;
-  const count = `${layers} of ${state.ladder.length} layers`;
-  write("notice", notice(playing));
-  write("quality", playing ? `${describe(layers)} · ${count}` : "No picture");
-  write("badge", playing ? `${state.ladder[layers - 1].height}p · ${count}` : "");
-  write("reason", playing ? reason() : "");
-  element("notice").hidden = Boolean(playing);
+  const playing = Boolean(view.status && view.layers) && performance.now() - state.shownAt < FROZEN_MS;
+  const layers = playing ? view.layers : 0;
+  const quality = playing ? `${describe(view, layers)} · ${layers} of ${view.ladder.length} layers` : "No picture";
+  view.blocked = playback.blocked;
+  write("notice", playing ? "" : notice(view));
+  write("quality", quality);
+  write("badge", playing ? describe(view, layers) : "");
+  write("reason", playing ? reason(view) : "");
+  element("notice").hidden = playing;
   element("badge").hidden = !(embedded && playing);
   [...element("meter").children].forEach((bar, at) => {
     bar.className = at < layers ? "shown" : at < state.asked ? "asked" : "";
   });
 }
 
-function write(id, text) {
-  if (element(id).textContent !== text) element(id).textContent = text;
+function update() {
+  ask();
+  render();
 }
 
 function shown() {
@@ -164,27 +140,23 @@ function shown() {
   if (resumed) render();
 }
 
-function toggleSound({ target }) {
-  const on = target.getAttribute("aria-pressed") !== "true";
-  target.setAttribute("aria-pressed", on);
-  target.textContent = on ? "Turn sound off" : "Turn sound on";
-  player.setSound(on);
+function choose({ target }) {
+  state.chosen = Number(target.value);
+  remembered("layers", state.chosen);
+  link.testSoon();
+  update();
 }
 
 async function main() {
-  const name = decodeURIComponent(encodedName);
-  const events = { shown, overloaded: stepDown, broken: reconnect };
-  document.title = `${name} · lanterncast`;
+  let silenced = null;
   document.body.classList.toggle("embedded", embedded);
-  write("access-point", `Access point ${name}`);
-  if (await CodecsPlayer.isSupported()) player = new CodecsPlayer(element("canvas"), events);
-  else if (await MediaPlayer.isSupported()) player = new MediaPlayer(element("video"), events);
-  else return write("notice", "This browser cannot play VP9 video. Try a recent Chrome or Firefox.");
-  element("choice").onchange = ask;
-  element("sound").onclick = toggleSound;
-  element("full").hidden = !document.fullscreenEnabled;
-  element("full").onclick = () => element("stage").requestFullscreen();
-  document.onvisibilitychange = ask;
+  const events = { shown, restart: reconnect, silenced: () => silenced() };
+  playback = await Playback.open(element("video"), element("canvas"), events);
+  if (!playback) return write("notice", "This browser cannot play VP9 video. Try a newer one.");
+  silenced = offerSound(playback);
+  offerFullScreen();
+  element("choice").onchange = choose;
+  document.addEventListener("visibilitychange", update);
   setInterval(() => performance.now() - state.heardAt > SILENCE_MS && reconnect(), 500);
   connect();
 }

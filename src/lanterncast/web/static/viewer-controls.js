@@ -1,0 +1,67 @@
+// The page's buttons, and what it remembers of them. The scripts keep to ES2019, for televisions.
+
+export const element = (id) => document.getElementById(id);
+export const embedded = new URLSearchParams(location.search).has("embed");
+
+export function write(id, text) {
+  if (element(id).textContent !== text) element(id).textContent = text;
+}
+
+export function fill(parent, children) {
+  parent.textContent = "";
+  parent.append(...children);
+}
+
+// Storage throws where it is turned off. An embed neither takes the viewer's choices nor changes them.
+export function remembered(name, value) {
+  try {
+    if (embedded) return 0;
+    if (value !== undefined) localStorage.setItem(name, Number(value));
+    return Math.max(0, parseInt(localStorage.getItem(name), 10) || 0);
+  } catch (error) {
+    return 0;
+  }
+}
+
+// Returns what to call when the browser will not start sound without a tap. The next tap then starts it.
+export function offerSound(playback) {
+  const buttons = [element("sound"), element("stage-sound")];
+  let owed = false;
+  const turn = (on) => {
+    buttons.forEach((button) => write(button.id, on ? "Turn sound off" : "Turn sound on"));
+    playback.setSound(on);
+  };
+  document.body.addEventListener("click", ({ target }) => {
+    if (buttons.includes(target)) {
+      turn(!playback.sound);
+      remembered("sound", playback.sound);
+    } else if (owed) {
+      turn(true);
+    }
+    owed = false;
+    playback.wake();
+  });
+  turn(Boolean(remembered("sound")));
+  return () => {
+    owed = true;
+    turn(false);
+  };
+}
+
+// An iPhone lets only a <video> have the whole screen. A canvas there fills the window.
+export function offerFullScreen() {
+  const stage = element("stage");
+  const video = element("video");
+  const fillWindow = (on) => document.body.classList.toggle("filled", on);
+  element("leave").onclick = () => fillWindow(false);
+  element("full").onclick = async () => {
+    try {
+      const request = stage.requestFullscreen || stage.webkitRequestFullscreen;
+      if (request) await request.call(stage);
+      else if (video.hidden) fillWindow(true);
+      else video.webkitEnterFullscreen();
+    } catch (error) {
+      fillWindow(true);
+    }
+  };
+}

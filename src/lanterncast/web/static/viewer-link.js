@@ -1,0 +1,116 @@
+// How many Mbps the viewer's link carries.
+//
+// Trying a higher layer on a link that cannot carry it freezes the picture. So the page starts with the base
+// layer and measures the link with padding, of which it lets only QUEUE_MS be on its way at a time. It falls
+// when messages come later and later: the link is then full, so the rate at which they come is what it carries.
+
+const HEADROOM = 1.05;
+const QUEUE_MS = 100;
+const TEST_MS = 3000;
+const RECENT_MS = 600;
+const MOST_PADDING_KB = 64;
+const FIRST_WAIT_MS = 4000;
+const LONGEST_WAIT_MS = 64000;
+const LATE_MS = 150;
+const LATER_MS = 100;
+const WEIGH_MS = 250;
+const CLOCK_CREEP = 0.005;
+
+const mbpsOf = (bytes, ms) => bytes / ms / 125;
+const bytesOf = (mbps, ms) => mbps * ms * 125;
+
+export class Link {
+  constructor(askForPadding) {
+    this.askForPadding = askForPadding;
+    this.mbps = 0;
+    this.measured = false;
+    this.bytes = 0;
+    this.waitMs = FIRST_WAIT_MS;
+    this.testAtMs = 0;
+    this.fellAtMs = -Infinity;
+    this.connect();
+  }
+
+  connect() {
+    this.test = this.late = this.least = null;
+  }
+
+  // `sendingMbps` is the rate of the layers in this picture, and `wantedMbps` the most that is of use.
+  hearPicture(nowMs, bytes, sentMs, sendingMbps, wantedMbps) {
+    this.bytes += bytes;
+    this.followDelay(nowMs, nowMs - sentMs, sendingMbps);
+    if (!this.test && !this.late && this.mbps < wantedMbps && nowMs >= this.testAtMs) {
+      const marks = [{ atMs: nowMs, bytes: this.bytes }];
+      this.test = { wantedMbps, marks, owed: 0, askedAtMs: 0, roundTripMs: Infinity };
+    }
+    if (this.test) this.measure(nowMs);
+  }
+
+  hearPadding(nowMs, bytes) {
+    this.bytes += bytes;
+    if (!this.test) return;
+    this.test.owed = Math.max(0, this.test.owed - bytes);
+    this.test.roundTripMs = Math.min(this.test.roundTripMs, nowMs - this.test.askedAtMs);
+    this.measure(nowMs);
+  }
+
+  testSoon() {
+    this.testAtMs = 0;
+  }
+
+  fall(nowMs, mbps) {
+    const again = nowMs - this.fellAtMs < 2 * LONGEST_WAIT_MS;
+    this.waitMs = again ? this.waitMs : FIRST_WAIT_MS;
+    this.fellAtMs = nowMs;
+    this.settle(nowMs, mbps);
+  }
+
+  settle(nowMs, mbps) {
+    Object.assign(this, { mbps, measured: true, test: null, testAtMs: nowMs + this.waitMs });
+    this.waitMs = Math.min(2 * this.waitMs, LONGEST_WAIT_MS);
+  }
+
+  // The relay's clock is not ours, so a delay counts only above the least that was seen.
+  followDelay(nowMs, lagMs, sendingMbps) {
+    const leastMs = this.least ? this.least.lagMs + (nowMs - this.least.atMs) * CLOCK_CREEP : lagMs;
+    const late = this.late;
+    if (lagMs <= leastMs) this.least = { lagMs, atMs: nowMs };
+    if (lagMs - leastMs < LATE_MS) {
+      this.late = null;
+    } else if (!late || lagMs < late.lagMs) {
+      this.late = { lagMs, atMs: nowMs, bytes: this.bytes };
+    } else if (lagMs - late.lagMs > LATER_MS && nowMs - late.atMs > WEIGH_MS) {
+      const carried = mbpsOf(this.bytes - late.bytes, nowMs - late.atMs) / HEADROOM;
+      if (carried < sendingMbps && sendingMbps <= this.mbps) this.fall(nowMs, carried);
+      this.late = { lagMs, atMs: nowMs, bytes: this.bytes };
+    }
+  }
+
+  // Some links let a burst through faster than they can keep up, so only the first test may end early.
+  measure(nowMs) {
+    const { marks, wantedMbps, owed, roundTripMs } = this.test;
+    const spentMs = nowMs - marks[0].atMs;
+    const recentMbps = this.rateOver(nowMs, RECENT_MS);
+    marks.push({ atMs: nowMs, bytes: this.bytes });
+    if (!this.measured && spentMs > RECENT_MS && recentMbps > wantedMbps * HEADROOM) {
+      return Object.assign(this, { mbps: wantedMbps, measured: true, test: null });
+    }
+    if (spentMs > TEST_MS) {
+      return this.settle(nowMs, Math.max(this.mbps, this.rateOver(nowMs, TEST_MS / 2) / HEADROOM));
+    }
+    const room = bytesOf(recentMbps, QUEUE_MS + (roundTripMs < Infinity ? roundTripMs : 0));
+    const lacking = bytesOf(1.3 * wantedMbps, spentMs) - (this.bytes - marks[0].bytes);
+    const kilobytes = Math.min(Math.ceil(room / 2000), MOST_PADDING_KB);
+    if (kilobytes && owed < lacking && (!owed || owed + 1000 * kilobytes <= room + 2000)) {
+      if (!owed) this.test.askedAtMs = nowMs;
+      this.test.owed += 1000 * kilobytes;
+      this.askForPadding(kilobytes);
+    }
+  }
+
+  rateOver(nowMs, spanMs) {
+    const marks = this.test.marks;
+    const from = marks.filter((mark) => mark.atMs <= nowMs - spanMs).pop() || marks[0];
+    return mbpsOf(this.bytes - from.bytes, Math.max(nowMs - from.atMs, spanMs));
+  }
+}

@@ -1,0 +1,97 @@
+// Chooses how to decode, and when each picture is due.
+//
+// A way of decoding that fails at some number of layers is trusted with one fewer, and the page uses the way that
+// is trusted with most. Failures are forgiven after a time that doubles.
+
+import { CodecsPlayer } from "./viewer-codecs.js";
+import { MediaPlayer } from "./viewer-media.js";
+
+const MARGIN_MS = 400;
+const REMEMBER_MS = 4000; // pictures are due after the latest of those that came in this time, plus the margin
+const UNSHOWN_PICTURES = 180; // a decoder that shows none of so many has failed without saying so
+const FORGIVE_MS = 30000;
+
+export class Playback {
+  // `events` has shown(), silenced(), and restart(), which must bring a new header.
+  static async open(video, canvas, events) {
+    const playback = new Playback(events);
+    const own = {
+      shown: () => ((playback.unshown = 0), events.shown()),
+      failed: () => playback.fail(),
+      overloaded: () => playback.recentLayers() > 1 && playback.distrust(playback.ways),
+      silenced: events.silenced,
+      broken: events.restart,
+    };
+    for (const [Player, surface] of [[MediaPlayer, video], [CodecsPlayer, canvas]]) {
+      const supported = await Player.isSupported().catch(() => false);
+      if (supported) playback.ways.push({ player: new Player(surface, own), layers: Infinity });
+    }
+    playback.way = playback.ways[0];
+    return playback.way ? playback : null;
+  }
+
+  constructor(events) {
+    Object.assign(this, { events, ways: [], recent: [], sound: false, forgiveMs: FORGIVE_MS });
+  }
+
+  get mostLayers() {
+    return this.way.layers;
+  }
+
+  get blocked() {
+    return this.way.player.blocked;
+  }
+
+  start(header, hasSound) {
+    Object.assign(this, { recent: [], unshown: 0 });
+    this.way.player.start(header, hasSound);
+  }
+
+  play(picture, layers) {
+    const atMs = performance.now();
+    this.recent = this.recent.filter((earlier) => atMs - earlier.atMs < REMEMBER_MS);
+    this.recent.push({ atMs, layers, lateMs: atMs - picture.timeMs });
+    if (!this.mostLayers) return;
+    if (!document.hidden && !this.blocked && ++this.unshown > UNSHOWN_PICTURES) return this.fail();
+    this.way.player.play(picture, Math.max(...this.recent.map(({ lateMs }) => lateMs)) + MARGIN_MS);
+  }
+
+  setSound(on) {
+    this.way.player.setSound((this.sound = on));
+  }
+
+  // Call on a tap, which lets a browser start what it would not start by itself.
+  wake() {
+    this.way.player.wake();
+  }
+
+  recentLayers() {
+    return Math.max(0, ...this.recent.map(({ layers }) => layers));
+  }
+
+  fail() {
+    if (!this.recent.length) return; // the same failure, told twice
+    this.distrust([this.way]);
+    this.use(this.ways.reduce((best, way) => (way.layers > best.layers ? way : best)));
+  }
+
+  distrust(ways) {
+    ways.forEach((way) => (way.layers = Math.min(way.layers, this.recentLayers() - 1)));
+    if (!this.timer) this.timer = setTimeout(() => this.forgive(), this.forgiveMs);
+  }
+
+  forgive() {
+    const stopped = !this.mostLayers;
+    Object.assign(this, { timer: null, forgiveMs: 2 * this.forgiveMs });
+    this.ways.forEach((way) => (way.layers = Infinity));
+    if (stopped) this.use(this.ways[0]);
+  }
+
+  use(way) {
+    this.way.player.stop();
+    this.way.player.setSound(false);
+    Object.assign(this, { way, recent: [] });
+    this.setSound(this.sound);
+    this.events.restart();
+  }
+}

@@ -1,0 +1,56 @@
+// Sound for the canvas. iPhones before iOS 26 have no AudioDecoder, so each few packets are decoded as a small
+// file. Each piece is started by its own time, so sound cannot drift from the picture.
+
+import { PACKET_MS, SOUND_RATE, soundFile } from "./viewer-webm.js";
+
+const WARM_UP = 4; // packets before a piece, which Opus needs to settle
+const PIECE = 6;
+const SLIP_S = 0.04;
+const START_MS = 1000;
+
+export class Speaker {
+  constructor(onSilenced) {
+    if (navigator.audioSession) navigator.audioSession.type = "playback"; // or an iPhone's ring switch mutes it
+    this.context = new AudioContext({ sampleRate: SOUND_RATE });
+    this.context.resume().catch(() => {});
+    Object.assign(this, { packets: [], sources: [], nextS: 0, queue: Promise.resolve() });
+    this.timer = setTimeout(() => this.context.state === "suspended" && onSilenced(), START_MS);
+  }
+
+  close() {
+    clearTimeout(this.timer);
+    this.context.close();
+  }
+
+  play(packets, offsetMs) {
+    this.offsetMs = offsetMs;
+    if (this.context.state === "interrupted") this.context.resume().catch(() => {});
+    for (const packet of packets) {
+      const last = this.packets[this.packets.length - 1];
+      if (last && packet.timeMs !== last.timeMs + PACKET_MS) this.packets = [];
+      if (this.packets.push(packet) < WARM_UP + PIECE) continue;
+      const { timeMs } = this.packets[WARM_UP];
+      const decoded = this.context.decodeAudioData(soundFile(this.packets.map(({ data }) => data)).buffer);
+      const inTurn = Promise.all([decoded.catch(() => null), this.queue]);
+      this.queue = inTurn.then(([buffer]) => buffer && this.speak(buffer, timeMs));
+      this.packets = this.packets.slice(PIECE);
+    }
+  }
+
+  speak(buffer, timeMs) {
+    const context = this.context;
+    const waitS = (timeMs + this.offsetMs - performance.now()) / 1000 - Math.min(context.outputLatency || 0, 0.05);
+    if (waitS < 0 || context.state !== "running") return;
+    if (Math.abs(context.currentTime + waitS - this.nextS) > SLIP_S) {
+      this.nextS = context.currentTime + waitS;
+      this.sources.forEach((source) => source.stop(this.nextS));
+    }
+    const source = Object.assign(context.createBufferSource(), { buffer });
+    const lengthS = (PIECE * PACKET_MS) / 1000;
+    source.onended = () => (this.sources = this.sources.filter((other) => other !== source));
+    source.connect(context.destination);
+    source.start(this.nextS, (WARM_UP * PACKET_MS) / 1000, lengthS);
+    this.sources.push(source);
+    this.nextS += lengthS;
+  }
+}

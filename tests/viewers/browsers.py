@@ -1,0 +1,83 @@
+"""Real Chromium, Firefox and WebKit through WebDriver, with a screen and a loudspeaker of their own."""
+
+import os
+import shutil
+import subprocess
+import tempfile
+from contextlib import contextmanager
+from pathlib import Path
+
+import numpy as np
+from selenium import webdriver
+
+from tests.viewers.chromium import ARGUMENTS, CHROMIUM, ELSEWHERE
+from tests.viewers.rooftop import eventually
+
+FIREFOX = shutil.which("firefox-esr") or shutil.which("firefox")
+MINI_BROWSER = next(Path("/usr/lib").glob("*/webkit2gtk-4.*/MiniBrowser"), None)
+NSS_WRAPPER = next(Path("/usr/lib").glob("*/libnss_wrapper.so"), None)
+PROGRAMS = {
+    "chromium": [CHROMIUM, "chromedriver"],
+    "firefox": [FIREFOX, "geckodriver"],
+    "webkit": [NSS_WRAPPER and MINI_BROWSER, "WebKitWebDriver"],
+}
+DESK_PROGRAMS = ["Xvfb", "pulseaudio", "parec"]
+
+
+def installed(*programs):
+    return all(program and shutil.which(program) for program in (*programs, *DESK_PROGRAMS))
+
+
+@contextmanager
+def running(command, **options):
+    with subprocess.Popen(command, **{"stderr": subprocess.DEVNULL} | options) as process:
+        try:
+            yield process
+        finally:
+            process.terminate()
+
+
+@contextmanager
+def desk():
+    """Yields the environment in which a program finds the screen and the loudspeaker."""
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as home:
+        os.chmod(home, 0o711)  # a player may run as another user
+        env = {"PATH": os.environ["PATH"], "HOME": home}
+        env["PULSE_SERVER"] = f"unix:{home}/speaker"
+        sound = ["pulseaudio", "-n", "--exit-idle-time=-1", "-L", "module-null-sink rate=48000 norewinds=1"]
+        sound += ["-L", f"module-native-protocol-unix auth-anonymous=1 socket={home}/speaker"]
+        screen = ["Xvfb", "-displayfd", "1", "-screen", "0", "1280x1024x24", "-nolisten", "tcp"]
+        with running(screen, stdout=subprocess.PIPE) as xvfb, running(sound, env=env):
+            eventually(Path(home, "speaker").exists)
+            yield env | {"DISPLAY": f":{int(xvfb.stdout.readline())}"}
+
+
+def listen(env, seconds=0.5):
+    """What the loudspeaker plays next."""
+    command = ["parec", "-d", "null.monitor", "--rate=48000", "--channels=1", "--latency-msec=50"]
+    with running(command, env=env, stdout=subprocess.PIPE) as recorder:
+        return np.frombuffer(recorder.stdout.read(2 * round(48_000 * seconds)), np.int16).astype(float)
+
+
+def open_browser(name, env):
+    """Each is told in its own way that `ELSEWHERE` is loopback."""
+    driver = {"executable_path": shutil.which(PROGRAMS[name][1]), "env": env}
+    if name == "chromium":
+        options = webdriver.ChromeOptions()
+        options.binary_location = CHROMIUM
+        options.arguments.extend([*ARGUMENTS, "--no-sandbox", "--disable-gpu", "--window-size=1280,1024"])
+        return webdriver.Chrome(options, webdriver.ChromeService(**driver))
+    if name == "firefox":
+        options = webdriver.FirefoxOptions()
+        options.binary_location = FIREFOX
+        options.set_preference("network.dns.localDomains", ELSEWHERE)
+        return webdriver.Firefox(options, webdriver.FirefoxService(**driver))
+    hosts = Path(env["HOME"], "hosts")
+    hosts.write_text(f"127.0.0.1 localhost {ELSEWHERE}\n")
+    driver["env"] = env | {"LD_PRELOAD": str(NSS_WRAPPER), "NSS_WRAPPER_HOSTS": str(hosts)}
+    options = webdriver.WebKitGTKOptions()
+    options.binary_location = str(MINI_BROWSER)
+    options.add_argument("--automation")
+    browser = webdriver.WebKitGTK(options, webdriver.WebKitGTKService(**driver))
+    browser.implicitly_wait(30)  # its `get` may return before the page is there
+    return browser

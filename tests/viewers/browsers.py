@@ -73,7 +73,7 @@ def open_browser(name, env):
         options.set_preference("network.dns.localDomains", ELSEWHERE)
         return webdriver.Firefox(options, webdriver.FirefoxService(**driver))
     hosts = Path(env["HOME"], "hosts")
-    hosts.write_text(f"127.0.0.1 localhost {ELSEWHERE}\n")
+    hosts.write_text(f"127.0.0.1 {ELSEWHERE}\n127.0.0.1 localhost\n")
     driver["env"] = env | {"LD_PRELOAD": str(NSS_WRAPPER), "NSS_WRAPPER_HOSTS": str(hosts)}
     options = webdriver.WebKitGTKOptions()
     options.binary_location = str(MINI_BROWSER)

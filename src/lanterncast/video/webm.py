@@ -1,4 +1,4 @@
-"""Live WebM: a header, then a cluster for each keyframe, with no sizes that would have to be known beforehand.
+"""Live WebM: a header, then a cluster for each keyframe, with no sizes that must be known beforehand.
 
 A picture's bytes depend only on the picture and its keyframe, so one copy serves every viewer, whenever each
 joined. A cluster for each picture would overlap the next in time once there is sound, which Firefox rejects.

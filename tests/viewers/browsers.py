@@ -4,10 +4,11 @@ import os
 import shutil
 import subprocess
 import tempfile
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import numpy as np
+import psutil
 from selenium import webdriver
 
 from tests.viewers.chromium import ARGUMENTS, CHROMIUM, ELSEWHERE
@@ -42,7 +43,7 @@ def desk():
     """Yields the environment in which a program finds the screen and the loudspeaker."""
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as home:
         os.chmod(home, 0o711)  # a player may run as another user
-        env = {"PATH": os.environ["PATH"], "HOME": home}
+        env = {"PATH": os.environ["PATH"], "HOME": home, "TMPDIR": home}
         env["PULSE_SERVER"] = f"unix:{home}/speaker"
         sound = ["pulseaudio", "-n", "--exit-idle-time=-1", "-L", "module-null-sink rate=48000 norewinds=1"]
         sound += ["-L", f"module-native-protocol-unix auth-anonymous=1 socket={home}/speaker"]
@@ -59,7 +60,22 @@ def listen(env, seconds=0.5):
         return np.frombuffer(recorder.stdout.read(2 * round(48_000 * seconds)), np.int16).astype(float)
 
 
+@contextmanager
 def open_browser(name, env):
+    """It is ended by signal, since a browser that hangs does not answer `quit` either."""
+    browser = _start_browser(name, env)
+    browser.command_executor.client_config.timeout = 45
+    try:
+        yield browser
+    finally:
+        driver = psutil.Process(browser.service.process.pid)
+        for process in (*driver.children(recursive=True), driver):
+            with suppress(psutil.NoSuchProcess):
+                process.kill()
+        browser.service.process.wait()
+
+
+def _start_browser(name, env):
     """Each is told in its own way that `ELSEWHERE` is loopback."""
     driver = {"executable_path": shutil.which(PROGRAMS[name][1]), "env": env}
     if name == "chromium":

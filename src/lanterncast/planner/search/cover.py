@@ -19,13 +19,8 @@ MOST_HOPS = 8
 """Only relays near the trouble move, and how near changes from step to step."""
 
 
-def cover(
-    start: Schedule, needs: Ints, barred: Flags, dice: Dice, steps: Iterable[float], least: Ints | None = None
-) -> Schedule | None:
-    """`start` need not fit, but its senders must reach every relay in need. `steps` run from 0 to 1.
-
-    No relay will send fewer layers than `least`.
-    """
+def cover(start: Schedule, needs: Ints, barred: Flags, dice: Dice, steps: Iterable[float]) -> Schedule | None:
+    """`start` need not fit, but its senders must reach every relay in need. `steps` run from 0 to 1."""
     problem, most = start.problem, int(needs.max())
     sender = int(problem.weight[most])
     annealer = Annealer(start, barred, dice, PACE, TOLL_SENDERS * sender)
@@ -36,12 +31,9 @@ def cover(
         return Schedule(problem, annealer.level, annealer.held)
     load = problem.load(annealer.level)
     crowding = max(sender**2, int(load @ (problem.mesh.interference @ load)) // int((load > 0).sum()))
-    sending = sender_costs(problem.loads, sender) // 4
-    if least is not None:
-        sending[np.arange(problem.top + 1) < least[:, None]] = FORBIDDEN
     costs = Costs(
         hearing=np.where(np.arange(problem.top + 1) < needs[:, None], FORBIDDEN, 0),
-        sending=sending,
+        sending=sender_costs(problem.loads, sender) // 4,
         loads=problem.loads,
         choices=np.array([0, 0, most, most, *np.unique(needs)]),
         repulsion=CROWDING_COST / crowding,

@@ -27,14 +27,9 @@ def ring_tolerance(relays: int) -> int:
     return max(SMALLEST_RING, relays // RING_SHARE)
 
 
-def add_standbys(
-    schedule: Schedule, layer: int, dice: Dice, *, tolerated: int = 0, insist: bool = False
-) -> None:
-    """Adds senders of `layer` until no one failure darkens over `tolerated` relays, as far as they fit.
-
-    To `insist` is to add those that do not fit too, without slots.
-    """
-    links, mender = schedule.problem.links, _Mender(schedule, layer, dice, tolerated, insist)
+def add_standbys(schedule: Schedule, layer: int, dice: Dice, *, tolerated: int = 0) -> None:
+    """Adds senders of `layer` until no one failure darkens over `tolerated` relays, as far as they fit."""
+    links, mender = schedule.problem.links, _Mender(schedule, layer, dice, tolerated)
     senders = np.flatnonzero(schedule.level >= layer)
     for sender in senders[np.argsort(mender.depth[senders], kind="stable")].tolist():
         stranded = mender.mend((sender, sender))
@@ -45,10 +40,10 @@ def add_standbys(
 
 
 class _Mender:
-    def __init__(self, schedule: Schedule, layer: int, dice: Dice, tolerated: int, insist: bool) -> None:
+    def __init__(self, schedule: Schedule, layer: int, dice: Dice, tolerated: int) -> None:
         self.schedule, self.layer, self.dice, self.tolerated = schedule, layer, dice, tolerated
         self.depth = schedule.problem.hops(schedule.level, layer)
-        self.insist, self.squeezes_left = insist, SQUEEZES * (not insist)
+        self.squeezes_left = SQUEEZES
 
     def mend(self, failure: tuple[int, int]) -> set[int]:
         """Lights what a failure darkens, while there is room. Returns any that no bridge could reach."""
@@ -75,9 +70,7 @@ class _Mender:
             self.squeezes_left -= 1
             if schedule.squeeze_in(bridge, self.layer, barred, self.dice):
                 return True
-        if self.insist and bridges:
-            schedule.level[bridges[0]] = self.layer
-        return self.insist and bool(bridges)
+        return False
 
 
 @native

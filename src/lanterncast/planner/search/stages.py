@@ -14,7 +14,6 @@ RUNG_SHARE = 0.75
 """Of the budget that is left for rungs, the most that one try may take."""
 RESERVE_SHARE, SPREAD_SHARE = 0.1, 0.4
 """Of the whole budget, what is not for rungs."""
-GUARD_ROUNDS = 4
 STANDBY_COLOURS = 12
 """About as many base-only senders as share the air in one place."""
 
@@ -68,7 +67,7 @@ class Stages:
         enough = problem.stream_slots - STANDBY_COLOURS * int(problem.weight[1]) - 3 * spare
         self._press(self._needs(self.floor, common), enough)
         tolerated = ring_tolerance(int(problem.joined.sum()))
-        self._guard(self._needs(self.floor, common), 1, tolerated)
+        add_standbys(self.best, 1, dice, tolerated=tolerated)
         add_standbys(self.best, 1, dice)
         add_standbys(self.best, max(1, common), dice, tolerated=tolerated)
         # Asks change, so one that may yet come counts for a quarter of one that has.
@@ -107,26 +106,8 @@ class Stages:
             if not self._cover(self.best, needs, barred, 0.6):
                 return
 
-    def _guard(self, needs: Ints, layer: int, tolerated: int) -> None:
-        """Standbys for the large branches. The backbone makes room for them, which can open new gaps."""
-        dice = self.team.dice[0]
-        for _ in range(GUARD_ROUNDS):
-            add_standbys(self.best, layer, dice, tolerated=tolerated)
-            wish = self.best.copy()
-            add_standbys(wish, layer, dice, tolerated=tolerated, insist=True)
-            least = np.where(
-                wish.level > self.best.level, layer, np.minimum(wish.level, 1) * (wish.level == 1)
-            )
-            if (wish.level == self.best.level).all() or not self._cover(
-                wish, needs, self.problem.barred, 0.4, least
-            ):
-                return
-        add_standbys(self.best, layer, dice, tolerated=tolerated)
-
-    def _cover(
-        self, start: Schedule, needs: Ints, barred: Flags, share: float, least: Ints | None = None
-    ) -> bool:
-        found = self.team.cover(start, needs, barred, share, least)
+    def _cover(self, start: Schedule, needs: Ints, barred: Flags, share: float) -> bool:
+        found = self.team.cover(start, needs, barred, share)
         self.best = found or self.best
         return found is not None
 

@@ -4,8 +4,10 @@
 
 Every live controller tries to commit the next epoch all the time. Each round strikes a few random blows,
 milliseconds to a second apart: either to a minority, and then the rest must still commit, or to any number,
-though only a minority loses its disk. Half the rounds may also reboot machines. Often a bare majority is
-healed first: it must commit if it has lost nothing, and is free to otherwise. Then all must commit again.
+though only a minority loses its disk. Half the rounds may also reboot machines, and the head-end comes and
+goes. Often a bare majority is healed first: it must commit if it has kept its disks and either its own memory
+or the head-end's, and is free to otherwise. Then all must commit again. Every fourth round begins with a
+power cut to most or all controllers' machines, of which only enough for a majority return.
 A seed repeats the blows, but not their timing.
 """
 
@@ -64,7 +66,8 @@ class Torture:
         self.story: list[str] = []
         self.healing_s: list[float] = []
         self.majority_healing_s: list[float] = []
-        self._reboots = False
+        self.power_cut_healing_s: list[float] = []
+        self._reboots = self._head_end_rebooted = False
         self._marks = itertools.count(1)
         self._last_commit_began = dict.fromkeys(rig.all, 0.0)
 
@@ -92,21 +95,39 @@ class Torture:
         rig = self.rig
         forgetful = self.random.sample(rig.all, (len(rig.all) - 1) // 2)
         targets = forgetful if forgetful and self.random.random() < 0.5 else list(rig.all)
-        self._reboots = self.random.random() < 0.5
+        await rig.until_witness_is_trusted()
+        self._reboots, self._head_end_rebooted = self.random.random() < 0.5, False
         for _ in range(self.random.randint(1, 8)):
             await self._blow(targets, forgetful)
             await asyncio.sleep(self.random.choice(GAPS_S))
         if spared := [seat for seat in rig.all if seat not in targets]:
+            rig.start_head_end()
             await self.until_all_commit(spared)
         elif self.random.random() < 0.4:
             await self._heal(self.random.sample(rig.all, len(rig.all) - len(forgetful)), forgetful)
             await asyncio.sleep(TEMPTATION_S)
-        elif not self._reboots:
+        elif not (self._reboots and self._head_end_rebooted):
+            rig.start_head_end()
             faithful = [seat for seat in rig.all if seat not in forgetful]
             await self._heal(faithful, forgetful)
             self.majority_healing_s.append(await self.until_all_commit(faithful))
         await self._heal(rig.all, forgetful)
         self.healing_s.append(await self.until_all_commit(rig.all))
+        rig.start_head_end()
+
+    async def power_cut(self) -> None:
+        rig = self.rig
+        await rig.until_witness_is_trusted()
+        minority = (len(rig.all) - 1) // 2
+        struck = self.random.sample(rig.all, self.random.randint(minority + 1, len(rig.all)))
+        self._tell(f"power cut {struck}, of which {struck[:minority]} stay away")
+        rig.kill(*struck)
+        rig.reboot(*struck)
+        await asyncio.sleep(self.random.choice(GAPS_S))
+        await rig.start(*struck[minority:])
+        self.power_cut_healing_s.append(await self.until_all_commit(list(rig.seats)))
+        await rig.start(*struck[:minority])
+        await self.until_all_commit(rig.all)
 
     async def _heal(self, seats: Sequence[int], forgetful: list[int]) -> None:
         self._tell(f"heal {list(seats)}")
@@ -128,6 +149,8 @@ class Torture:
 
     async def _blow(self, targets: list[int], forgetful: list[int]) -> None:
         rig, choose = self.rig, self.random
+        if choose.random() < 0.15:
+            self._strike_head_end()
         live = [seat for seat in targets if seat in rig.seats]
         dead = [seat for seat in targets if seat not in rig.seats]
         verbs = ["kill", "kill", "bounce", "bounce", "pause", "isolate", "crash etcd", "remember"]
@@ -151,6 +174,16 @@ class Torture:
                     with contextlib.suppress(ProcessLookupError):
                         os.kill(child.pid, signal.SIGKILL)
 
+    def _strike_head_end(self) -> None:
+        if self.rig.head_end_runs:
+            reboot = self._reboots and self.random.random() < 0.5
+            self._head_end_rebooted |= reboot
+            self._tell(f"kill the head-end, {reboot=}")
+            self.rig.kill_head_end(reboot=reboot)
+        else:
+            self._tell("restart the head-end")
+            self.rig.start_head_end()
+
     async def _restart(self, seats: list[int], forgetful: list[int]) -> None:
         disks = {
             seat: self.random.choice(["old", "empty"]) if seat in forgetful else "kept" for seat in seats
@@ -172,6 +205,8 @@ async def torture(folder: Path, args: argparse.Namespace) -> Torture:
         await run.until_all_commit(rig.all)
         end = time.monotonic() + args.seconds
         while time.monotonic() < end and not run.witness.breaches:
+            if len(run.healing_s) % 4 == 0:
+                await run.power_cut()
             await run.round()
         for writer in writers:
             writer.cancel()
@@ -199,10 +234,16 @@ def main() -> int:
         f"{len(run.healing_s)} rounds, {len(run.witness.acknowledged)} commits acknowledged, "
         f"{logs.count('rejoins')} rejoins, {logs.count('founds')} founding members, {len(breaches)} breaches"
     )
-    for who, waits_s in ("a bare majority", run.majority_healing_s), ("every controller", run.healing_s):
+    for who, waits_s in (
+        ("a bare majority", run.majority_healing_s),
+        ("a bare majority after a power cut", run.power_cut_healing_s),
+        ("every controller", run.healing_s),
+    ):
         if waits_s:
             median_s, worst_s = statistics.median(waits_s), max(waits_s)
-            print(f"{who} commits again after {median_s:.2f} s (median), {worst_s:.2f} s (worst)")
+            print(
+                f"{who} commits again after {median_s:.2f} s (median), {worst_s:.2f} s (worst of {len(waits_s)})"
+            )
     if breaches or args.keep:
         print(*breaches[:10], f"logs are in {folder}", sep="\n")
     else:

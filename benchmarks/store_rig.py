@@ -1,6 +1,7 @@
 """Real store processes on loopback, to kill, pause, isolate and restart. Shared by the store's tests.
 
 Each seat is a process with its own etcd, as in a controller, but it reads and swaps only when told to.
+The head-end is only its witness, and runs in the rig's own process.
 """
 
 import asyncio
@@ -20,12 +21,13 @@ from lanterncast.controller.effects import Head, ReadStore, StoreFailed, StoreRe
 from lanterncast.controller.store.binary import find_etcd
 from lanterncast.controller.store.disk import copy_disk
 from lanterncast.controller.store.store import Store
-from lanterncast.controller.store.watermark import Watermark
+from lanterncast.head_end.witness import bear_witness
 from lanterncast.model.plan import Plan, Row
 from lanterncast.net.config import LOOPBACK, Address, Cluster, ControllerPlace, GroupPlace, new_secret
 from lanterncast.net.connections import bind
 from lanterncast.net.processes import fork
 from lanterncast.net.transport import packed, receive
+from lanterncast.net.watermark import Watermark
 from lanterncast.wire.cable import Commit
 
 Answer = StoreRead | StoreSwapped | StoreFailed
@@ -80,6 +82,8 @@ class Rig:
         self.ports = [bind(Address(LOOPBACK, 0)) for _ in range(count)]
         self.all = range(count)
         self._watermarks = [Watermark() for _ in self.all]
+        self._witnessed = Watermark()
+        self._head_end: asyncio.Task[None] | None = None
         unused = Address(LOOPBACK, 0)
         places = tuple(ControllerPlace(LOOPBACK, 0, port.getsockname()[1]) for port in self.ports)
         groups = (GroupPlace(unused, LOOPBACK, LOOPBACK),)
@@ -110,6 +114,25 @@ class Rig:
         """Of the machines of dead seats, which lose all but their disks."""
         for seat in seats:
             self._watermarks[seat] = Watermark()
+
+    @property
+    def head_end_runs(self) -> bool:
+        return self._head_end is not None
+
+    def start_head_end(self) -> None:
+        self._head_end = self._head_end or asyncio.create_task(bear_witness(self.cluster, self._witnessed))
+
+    def kill_head_end(self, *, reboot: bool = False) -> None:
+        if self._head_end:
+            self._head_end.cancel()
+        self._head_end = None
+        if reboot:
+            self._witnessed = Watermark()
+
+    async def until_witness_is_trusted(self) -> None:
+        async with asyncio.timeout(PATIENCE_S):
+            while self._witnessed.level is None:
+                await asyncio.sleep(0.01)
 
     def log(self, seat: int) -> Path:
         return self.folder / f"controller{seat}.log"
@@ -174,8 +197,10 @@ async def running_rig(folder: Path, count: int, binary: Path | None = None) -> A
     rig = Rig(folder, count, binary)
     try:
         await rig.start(*rig.all)
+        rig.start_head_end()
         yield rig
     finally:
+        rig.kill_head_end()
         rig.kill(*rig.seats)
         for port in rig.ports:
             port.close()

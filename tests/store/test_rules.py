@@ -1,5 +1,6 @@
 from lanterncast.controller.store import rules
-from lanterncast.controller.store.rules import Founding, Level, Running, Salvaged, Waiting
+from lanterncast.controller.store.rules import Founding, Running, Salvaged, Waiting
+from lanterncast.wire.witness import Level
 
 OURS = Founding("ours", ("a", "b", "c"))
 LEADERLESS = Running(OURS)
@@ -7,7 +8,7 @@ LEADERLESS = Running(OURS)
 
 def salvaged(wait, disk=1, watermark=None, generation=0):
     level = None if watermark is None else Level(watermark, generation)
-    return Waiting(wait, Salvaged(revision=disk, damaged=False, level=level))
+    return Waiting(wait, Salvaged(revision=disk, damaged=False, watermark=level))
 
 
 def founding(statuses, seats=3):

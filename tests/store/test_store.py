@@ -1,6 +1,7 @@
 """The store's promises, on real processes with real etcd."""
 
 import asyncio
+import contextlib
 import functools
 import inspect
 import shutil
@@ -11,6 +12,7 @@ from msgspec import structs
 
 from benchmarks.store_rig import PATIENCE_S, commit_of, running_rig
 from lanterncast.controller.effects import StoreFailed, StoreRead
+from lanterncast.controller.store.disk import Disk
 from lanterncast.controller.store.keys import KEPT_EPOCHS
 from lanterncast.controller.store.peers import AskStatus, Peers
 from lanterncast.controller.store.reader import committed
@@ -25,6 +27,7 @@ def with_controllers(count):
             async with asyncio.timeout(3 * PATIENCE_S), running_rig(folder, count) as rig:
                 for seat in rig.all:
                     await rig.commit(seat)
+                await rig.until_witness_is_trusted()
                 await story(rig)
 
         @functools.wraps(story)
@@ -161,6 +164,99 @@ async def test_a_rebooted_machine_with_an_old_disk_cannot_vouch_for_a_lagging_me
     await nobody_commits(rig, 0, 2)
     await rig.start(1)
     await assert_holds(rig, commit, 0, 1, 2)
+
+
+def cut_power(rig, *seats):
+    rig.kill(*seats)
+    rig.reboot(*seats)
+
+
+async def until_logged(rig, seat, words):
+    while words not in rig.log(seat).read_text():
+        await asyncio.sleep(0.05)
+
+
+@with_controllers(3)
+async def test_two_machines_lose_power_and_the_one_that_returns_makes_a_majority(rig):
+    commit = await rig.commit(0, mark=7)
+    cut_power(rig, 0, 1)
+    await until_logged(rig, 2, "the store waits for controllers 0, 1: no majority")
+    await rig.start(0)
+    await assert_holds(rig, commit, 0, 2)
+    await until_logged(rig, 2, "the store waits for nobody any more")
+    await rig.start(1)
+    await assert_holds(rig, commit, 1)
+
+
+@with_controllers(3)
+async def test_an_empty_disk_makes_a_majority_with_a_survivor_that_has_everything(rig):
+    await rig.isolate(1)
+    commit = await rig.commit(2, mark=7)
+    cut_power(rig, 0, 1)
+    await rig.start(0, disk="empty")
+    await assert_holds(rig, commit, 0, 2)
+
+
+@with_controllers(3)
+async def test_all_machines_lose_power_and_two_go_on_though_the_head_end_has_crashed_meanwhile(rig):
+    await rig.isolate(2)
+    commit = await rig.commit(0, mark=7)
+    cut_power(rig, 0, 1, 2)
+    rig.kill_head_end()
+    await rig.start(1, 2)
+    await until_logged(rig, 2, "the store waits for controller 0 or the head-end: nothing proves")
+    rig.start_head_end()
+    await assert_holds(rig, commit, 1, 2)
+
+
+@with_controllers(3)
+async def test_a_head_end_that_lost_power_too_proves_nothing(rig):
+    rig.remember_disks(0)
+    await rig.isolate(2)
+    commit = await rig.commit(0, mark=7)
+    cut_power(rig, 0, 1)
+    rig.kill_head_end(reboot=True)
+    rig.start_head_end()
+    await rig.start(0, disk="old")
+    await rig.isolate(2, isolated=False)
+    await until_logged(rig, 0, "the store waits for controller 1: nothing proves")
+    await nobody_commits(rig, 0, 2)
+    await rig.start(1)
+    await assert_holds(rig, commit, 0, 1, 2)
+
+
+@with_controllers(3)
+async def test_a_commit_that_the_head_end_missed_is_marked_on_every_disk(rig):
+    await rig.isolate(1)
+    await rig.commit(2)
+    rig.kill_head_end()
+    await rig.isolate(1, isolated=False)
+    rig.remember_disks(2)
+    commit = await rig.commit(0, mark=7)
+    revision = (await rig.read(0)).revision
+    cut_power(rig, 0, 1, 2)
+    for seat in rig.all:
+        with contextlib.closing(Disk(rig.disk(seat))) as disk:
+            assert disk.mark.revision == revision
+    # As if controller 2's member had lagged: it holds all that the head-end knows of, but not its own mark.
+    shutil.copy(rig.disk(2) / "mark", rig.folder / "old2" / "mark")
+    rig.start_head_end()
+    await rig.start(0, disk="empty")
+    await rig.start(2, disk="old")
+    await nobody_commits(rig, 0, 2)
+    await rig.start(1)
+    await assert_holds(rig, commit, 0, 1, 2)
+
+
+@with_controllers(3)
+async def test_a_bare_majority_shows_nothing_new_without_the_head_end(rig):
+    rig.kill(2)
+    commit = await rig.commit(0, mark=7)
+    rig.kill_head_end()
+    await until_logged(rig, 0, "the store waits for controller 2 or the head-end: a commit needs")
+    await nobody_commits(rig, 0, 1)
+    rig.start_head_end()
+    await assert_holds(rig, commit, 0, 1)
 
 
 @with_controllers(1)

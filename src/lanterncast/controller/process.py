@@ -10,13 +10,13 @@ from lanterncast.controller.effects import Answer, Effect, PlanJob, ReadStore, S
 from lanterncast.controller.planner_worker import PlannerWorker
 from lanterncast.controller.store.binary import find_etcd
 from lanterncast.controller.store.store import Store
-from lanterncast.controller.store.watermark import Watermark
 from lanterncast.model.garbage import collect_rarely
 from lanterncast.model.mesh import Mesh
 from lanterncast.net.cables import Cables
 from lanterncast.net.config import Cluster
 from lanterncast.net.reporting import Leading, tell_conductor
 from lanterncast.net.ticks import ticks
+from lanterncast.net.watermark import Watermark
 from lanterncast.wire.cable import Committed, Heartbeat, Message
 
 NICENESS = {"first": 0, "fallback": 0, "repair": 0, "improve": 10}

@@ -122,7 +122,7 @@ class _ControllerKeeper(Keeper):
     def __init__(self, cluster: Cluster, mesh: Mesh, role: Role, state_dir: Path) -> None:
         from lanterncast.controller import process as controller
         from lanterncast.controller.store.disk import copy_disk
-        from lanterncast.controller.store.watermark import Watermark
+        from lanterncast.net.watermark import Watermark
 
         super().__init__(cluster, mesh, str(role), role.nodes(cluster, mesh))
         self._run_controller, self._copy_disk = controller.run_controller, copy_disk

@@ -51,10 +51,11 @@ class Client:
         """For a cluster that has been seeded."""
         self._base_revision = int((await self._range(keys.BASE_REVISION))[keys.BASE_REVISION])
 
-    async def catch_up(self) -> None:
+    async def catch_up(self) -> int:
         """Announces a revision no lower than any that was committed before this call."""
         await self.settle(in_a_row=1)
-        await self._version()
+        version = await self._version()
+        return version.revision if version else 0
 
     async def read(self) -> StoreRead:
         version = await self._version()

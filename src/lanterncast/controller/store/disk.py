@@ -1,7 +1,8 @@
 """What a controller keeps on disk.
 
 `etcd/` is the data of one etcd member, which runs once and never again under that identity. `salvage` is
-the newest store contents that this disk has been given, or that have been read out of an `etcd/`.
+the newest store contents that this disk has been given, or that have been read out of an `etcd/`. `mark` is
+a level that the store has reached, written down when memory would not do (see `rules`).
 """
 
 import fcntl
@@ -14,6 +15,7 @@ import msgspec
 
 from lanterncast.controller.store.keys import Contents, revision_of
 from lanterncast.model.errors import UserError
+from lanterncast.wire.witness import Level
 
 _CHUNK_BYTES = 1 << 20
 log = logging.getLogger(__name__)
@@ -25,6 +27,7 @@ class Disk:
         self.data = self.folder / "etcd"
         self.sockets = self.folder / "sockets"
         self._salvage = self.folder / "salvage"
+        self._mark = self.folder / "mark"
         self._served = self.data / "served"
         try:
             self.sockets.mkdir(parents=True, exist_ok=True)
@@ -55,7 +58,7 @@ class Disk:
         """Without this, data that etcd cannot read is only that of a member killed as it started."""
         return self._served.exists()
 
-    def mark_served(self) -> None:
+    def note_served(self) -> None:
         self._served.touch()
 
     def wipe_member(self) -> None:
@@ -81,10 +84,26 @@ class Disk:
         held = self.salvage()
         if held is not None and revision_of(held) >= revision_of(contents):
             return
+        _write(self._salvage, contents)
+
+    @property
+    def mark(self) -> Level:
+        """A damaged one counts as lost, like the rest of a disk that has forgotten."""
         try:
-            _replace_durably(self._salvage, msgspec.msgpack.encode(contents))
-        except OSError as error:
-            raise UserError(f"{self._salvage}: {error.strerror}") from error
+            return msgspec.msgpack.decode(self._mark.read_bytes(), type=Level)
+        except (FileNotFoundError, msgspec.DecodeError):
+            return Level()
+
+    def raise_mark(self, level: Level) -> None:
+        if (risen := self.mark.joined(level)) != self.mark:
+            _write(self._mark, risen)
+
+
+def _write(path: Path, value: object) -> None:
+    try:
+        _replace_durably(path, msgspec.msgpack.encode(value))
+    except OSError as error:
+        raise UserError(f"{path}: {error.strerror}") from error
 
 
 def _replace_durably(path: Path, data: bytes) -> None:

@@ -4,7 +4,8 @@ import asyncio
 import contextlib
 import itertools
 import socket
-from collections.abc import Collection
+from collections.abc import Collection, Coroutine
+from typing import Any
 
 from lanterncast.controller.store.client import Client
 from lanterncast.controller.store.disk import Disk
@@ -14,7 +15,9 @@ from lanterncast.controller.store.peers import Admission, AskToRise, Peers
 from lanterncast.controller.store.roll import POLL_S
 from lanterncast.controller.store.rules import REVISIONS_PER_GENERATION, Running, majority
 from lanterncast.controller.store.seating import Seating
-from lanterncast.controller.store.watermark import Watermark
+from lanterncast.controller.store.witness import Witness
+from lanterncast.net.watermark import Watermark
+from lanterncast.wire.witness import Level
 
 START_POLL_S = 0.01
 PROBE_S = 1
@@ -24,9 +27,27 @@ ADMISSION_S = 2
 COMPACT_EVERY = 64
 
 
+async def _first(count: int, works: list[Coroutine[Any, Any, None]]) -> None:
+    """Returns once `count` of them have, and gives up the rest."""
+    tasks = [asyncio.create_task(work) for work in works]
+    try:
+        for done in itertools.islice(asyncio.as_completed(tasks), count):
+            await done
+    finally:
+        for task in tasks:
+            task.cancel()
+
+
 class Member:
     def __init__(
-        self, etcd: Etcd, disk: Disk, watermark: Watermark, peers: Peers, seat: int, admission: Admission
+        self,
+        etcd: Etcd,
+        disk: Disk,
+        watermark: Watermark,
+        witness: Witness,
+        peers: Peers,
+        seat: int,
+        admission: Admission,
     ) -> None:
         self.etcd = etcd
         self.status = Running(admission.founding)
@@ -34,6 +55,7 @@ class Member:
         self.is_open = False
         self._disk = disk
         self._watermark = watermark
+        self._witness = witness
         self._peers = peers
         self._seat = seat
         self._seats = len(admission.founding.waits)
@@ -44,8 +66,12 @@ class Member:
 
     async def open(self, seed: Contents | None) -> None:
         """Returns once the member has caught up with a leader."""
+        announced = False
         while not self.is_open:
             try:
+                if seed is not None and not announced:
+                    await self._announce(0)  # The generation, before anything is written under it.
+                    announced = True
                 await self.etcd.call("maintenance/status")
                 if seed is not None:
                     await self.client.seed(seed, self.status.founding.generation * REVISIONS_PER_GENERATION)
@@ -53,7 +79,7 @@ class Member:
                 self.is_open = True
             except EtcdError:
                 await asyncio.sleep(START_POLL_S)
-        self._disk.mark_served()
+        self._disk.note_served()
 
     async def probe(self) -> None:
         """Brings `status` up to date. A leader also drops the history that has built up."""
@@ -75,12 +101,31 @@ class Member:
         """Refused once the member has ended, when the watermark may have been read for a founding."""
         if self.etcd.ended.done() or question.cluster != self.status.founding.cluster:
             return False
-        self._watermark.rise(revision=question.revision)
+        level = Level(question.revision, self.status.founding.generation)
+        if question.on_disk:
+            self._disk.raise_mark(level)
+        self._watermark.rise(level)
         return True
 
+    async def catch_up(self) -> Level:
+        """Announces, and returns, a level no lower than any that was reached before this call."""
+        level = Level(await self.client.catch_up(), self.status.founding.generation)
+        self._watermark.trust()
+        return level
+
     async def _announce(self, revision: int) -> None:
-        """Returns once a majority of watermarks, this one among them, have risen to `revision`."""
-        question = AskToRise(self.status.founding.cluster, revision)
+        """Returns once the witness or every disk has `revision`, and after that a majority of watermarks."""
+        founding = self.status.founding
+
+        async def mark_every_disk() -> None:
+            await asyncio.sleep(POLL_S if self._witness.is_there else 0)
+            await self._raise(AskToRise(founding.cluster, revision, on_disk=True), self._seats)
+
+        await _first(1, [self._witness.tell(Level(revision, founding.generation)), mark_every_disk()])
+        await self._raise(AskToRise(founding.cluster, revision), majority(self._seats))
+
+    async def _raise(self, question: AskToRise, count: int) -> None:
+        """Returns once that many members, this one among them, have risen."""
         if not self.rise(question):
             raise EtcdError("the member has ended")
 
@@ -88,13 +133,7 @@ class Member:
             while not await self._peers.ask(seat, question, bool, RISE_S):
                 await asyncio.sleep(POLL_S)
 
-        asking = [asyncio.create_task(convince(seat)) for seat in range(self._seats) if seat != self._seat]
-        try:
-            for risen in itertools.islice(asyncio.as_completed(asking), majority(self._seats) - 1):
-                await risen
-        finally:
-            for unanswered in asking:
-                unanswered.cancel()
+        await _first(count - 1, [convince(seat) for seat in range(self._seats) if seat != self._seat])
 
     async def admit(self, seat: int) -> Admission | None:
         if not self.status.leads or seat == self._seat or not 0 <= seat < self._seats:

@@ -41,6 +41,8 @@ class AskToRise(Struct, frozen=True, tag=True):
 
     cluster: str
     revision: int
+    on_disk: bool = False
+    """The mark rises too."""
 
 
 class Admission(Struct, frozen=True):

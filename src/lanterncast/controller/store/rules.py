@@ -11,19 +11,28 @@ has three ways on:
   is committed by a majority that holds everything, so the old disk is no longer needed.
 - Every controller waits. Then no cluster can commit, and some disk holds the newest settled revision, so a
   new cluster is founded on the highest revision that can be salvaged.
-- A majority waits, each with its watermark. Then no cluster can commit either. Nothing is shown before a
-  majority of watermarks have risen to it, so one of these has, and a cluster is founded if some disk is as
-  high as them all. If none is, a controller that is missing may be the only one that remembers.
+- A majority waits. Then no cluster can commit either, but a controller that is missing may be the only one
+  that remembers the newest revision. So a cluster is founded only with a proof that some disk here has it.
+
+The proof comes from how a revision is *announced* before it is shown. First the head-end, as witness, raises
+its watermark to it, or else every controller writes it on its disk as its *mark*. Then a majority of running
+members raise their watermarks. So a waiting majority knows the newest revision if they all still have their
+watermarks. If they lost them with the power, the witness knows it, or else it is the mark of one of them,
+since not all their disks can be old. The witness is asked after the waits have begun, and was told before
+any of them rose, so no announcement can slip between.
 
 A cluster's revisions lie above those of every cluster that worked before it, as a Paxos ballot does: its
-generation is higher than any that its founders' disks or watermarks know.
+generation is announced before its first write, and is higher than any that its founders can find.
 
 Stopping a member is always safe, so `reason_to_stop` decides only how soon the store works again.
 """
 
 from collections.abc import Mapping
+from functools import reduce
 
 from msgspec import Struct
+
+from lanterncast.wire.witness import Level
 
 REVISIONS_PER_GENERATION = 1 << 32
 STRAGGLER_S = 0.4
@@ -38,19 +47,12 @@ class Founding(Struct, frozen=True):
     generation: int = 1
 
 
-class Level(Struct, frozen=True):
-    """A reading of a watermark."""
-
-    revision: int
-    generation: int
-    """Of the newest cluster in which this controller has started a member."""
-
-
 class Salvaged(Struct, frozen=True):
     revision: int
     damaged: bool
     """The disk held something that could not be read."""
-    level: Level | None = None
+    watermark: Level | None = None
+    mark: Level = Level()
 
 
 class Waiting(Struct, frozen=True, tag=True):
@@ -63,6 +65,18 @@ class Running(Struct, frozen=True, tag=True):
     founding: Founding
     has_leader: bool = False
     leads: bool = False
+
+
+class Awaited(Struct, frozen=True):
+    """Those who are missing, and whose return would let the store go on."""
+
+    controllers: tuple[int, ...]
+    head_end: bool
+    why: str
+
+    def __str__(self) -> str:
+        who = f"controller{'s' * (len(self.controllers) > 1)} {', '.join(map(str, self.controllers))}"
+        return f"the store waits for {who}{' or the head-end' * self.head_end}: {self.why}"
 
 
 Status = Waiting | Running
@@ -98,21 +112,36 @@ def should_salvage(statuses: Statuses, seats: int) -> bool:
     return running < majority(seats) <= len(statuses)
 
 
-def founding(cluster: str, statuses: Statuses, seats: int) -> Founding | None:
-    """The cluster that these controllers may found, once all of them are ready to."""
-    waits, salvages = {}, []
-    for seat, status in statuses.items():
-        if not (isinstance(status, Waiting) and status.salvaged):
-            return None
-        waits[seat] = status.wait
-        salvages.append(status.salvaged)
-    held = max(salvaged.revision for salvaged in salvages)
-    levels = [salvaged.level for salvaged in salvages if salvaged.level]
-    proven = len(levels) >= majority(seats) and all(level.revision <= held for level in levels)
-    if len(waits) < seats and not proven:
+def all_salvaged(statuses: Statuses) -> bool:
+    return all(isinstance(status, Waiting) and status.salvaged for status in statuses.values())
+
+
+def founding(cluster: str, statuses: Statuses, seats: int, witnessed: Level | None = None) -> Founding | None:
+    """The cluster that these controllers may found. `witnessed` must have been read after `statuses`."""
+    waiting = {seat: status for seat, status in statuses.items() if isinstance(status, Waiting)}
+    salvages = [status.salvaged for status in waiting.values() if status.salvaged]
+    if len(salvages) < max(len(statuses), majority(seats)):
         return None
-    newest = max([held // REVISIONS_PER_GENERATION, *(level.generation for level in levels)])
-    return Founding(cluster, tuple(map(waits.get, range(seats))), newest + 1)
+    held = max(salvaged.revision for salvaged in salvages)
+    watermarks = [salvaged.watermark for salvaged in salvages if salvaged.watermark]
+    known = reduce(Level.joined, [*watermarks, *(each.mark for each in salvages)], witnessed or Level())
+    knows_newest = witnessed is not None or len(watermarks) >= majority(seats)
+    if len(salvages) < seats and not (knows_newest and known.revision <= held):
+        return None
+    waits = tuple(waiting[seat].wait if seat in waiting else None for seat in range(seats))
+    return Founding(cluster, waits, max(held // REVISIONS_PER_GENERATION, known.generation) + 1)
+
+
+def awaited(statuses: Statuses, seats: int, witness_is_there: bool) -> Awaited | None:
+    """Whom the store waits for, if this lasts."""
+    missing = tuple(seat for seat in range(seats) if seat not in statuses)
+    if len(statuses) < majority(seats):
+        return Awaited(missing, False, "no majority of controllers answers")
+    if missing and all_salvaged(statuses):
+        return Awaited(missing, not witness_is_there, "nothing proves that the others hold the newest epoch")
+    if missing and not witness_is_there:
+        return Awaited(missing, True, "a commit needs the head-end as its witness, or else every controller")
+    return None
 
 
 def mostly_damaged(statuses: Statuses, seats: int) -> bool:

@@ -8,7 +8,8 @@ from lanterncast.controller.store.client import everything_in
 from lanterncast.controller.store.disk import Disk
 from lanterncast.controller.store.etcd import LONE_HEARTBEAT_MS, Etcd, EtcdError, running_etcd
 from lanterncast.controller.store.keys import Contents, revision_of
-from lanterncast.controller.store.rules import Level, Salvaged
+from lanterncast.controller.store.rules import Salvaged
+from lanterncast.wire.witness import Level
 
 ATTEMPTS = 3
 ATTEMPT_S = 60
@@ -17,7 +18,7 @@ POLL_S = 0.005
 log = logging.getLogger(__name__)
 
 
-async def salvage(binary: Path, disk: Disk, seat: int, level: Level | None) -> Salvaged:
+async def salvage(binary: Path, disk: Disk, seat: int, watermark: Level | None) -> Salvaged:
     """Runs etcd by itself on the data, with no tunnel open, and keeps what it holds in the salvage file."""
     damaged = disk.salvage() is None
     if disk.has_log:
@@ -35,7 +36,7 @@ async def salvage(binary: Path, disk: Disk, seat: int, level: Level | None) -> S
             if disk.has_served:
                 log.warning("etcd cannot read %s: %s", disk.data, etcd.last_words)
                 damaged = True
-    return Salvaged(revision_of(disk.salvage() or {}), damaged, level)
+    return Salvaged(revision_of(disk.salvage() or {}), damaged, watermark, disk.mark)
 
 
 async def _contents(etcd: Etcd) -> Contents | None:

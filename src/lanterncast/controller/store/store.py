@@ -9,6 +9,7 @@ import logging
 import secrets
 import socket
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from lanterncast.controller.effects import ReadStore, StoreFailed, StoreRead, StoreSwapped, SwapStore
@@ -31,13 +32,16 @@ from lanterncast.controller.store.peers import (
 )
 from lanterncast.controller.store.reader import Readers
 from lanterncast.controller.store.roll import POLL_S, Roll
-from lanterncast.controller.store.rules import Founding, Status, Waiting
+from lanterncast.controller.store.rules import Awaited, Founding, Status, Waiting
 from lanterncast.controller.store.salvage import salvage
-from lanterncast.controller.store.watermark import Watermark
+from lanterncast.controller.store.waits import report_waits
+from lanterncast.controller.store.witness import Witness
 from lanterncast.model.errors import UserError
 from lanterncast.net.config import Cluster
 from lanterncast.net.connections import listen, serve
 from lanterncast.net.transport import packed, receive
+from lanterncast.net.watermark import Watermark
+from lanterncast.wire.witness import WITNESS, Level
 
 DEADLINE_S = 1.0
 WATCH_S = 0.25
@@ -59,6 +63,7 @@ class Store:
         self._binary = binary
         self._disk = Disk(folder)
         self._watermark = watermark
+        self._witness = Witness(self.peers)
         self._roll = Roll(self.peers, self._others)
         self._readers = Readers(cluster.run_id)
         self._waiting = Waiting(secrets.token_hex(8))
@@ -82,12 +87,16 @@ class Store:
                 await self._readers.update(client)
         return answer
 
-    async def run(self) -> None:
-        """Until cancelled."""
+    async def run(self, on_wait: Callable[[Awaited | None], None] = lambda awaited: None) -> None:
+        """Until cancelled. `on_wait` hears whom the store waits for, and None when that is over."""
         listener = listen(self._cluster.controllers[self._seat].store)
         with contextlib.closing(self._disk):
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(serve(listener, self._cluster.secret, self._on_connection))
+                roll = Roll(self.peers, self._others)
+                tasks.create_task(
+                    report_waits(self._seat, self._seats, lambda: self.status, roll, self._witness, on_wait)
+                )
                 for other in self._others:
                     tasks.create_task(self._keep_tunnel_mouth(other, tasks))
                 false_starts = 0
@@ -125,7 +134,11 @@ class Store:
             await asyncio.sleep(min(max((time.monotonic() - changed_s) / 4, EAGER_POLL_S), POLL_S))
 
     async def _found(self, statuses: rules.Statuses) -> Founding | None:
-        if not (founding := rules.founding(secrets.token_hex(4), statuses, self._seats)):
+        cluster = secrets.token_hex(4)
+        founding = rules.founding(cluster, statuses, self._seats)
+        if not founding and rules.all_salvaged(statuses):
+            founding = rules.founding(cluster, statuses, self._seats, await self._witness.level())
+        if not founding:
             return None
         if rules.mostly_damaged(statuses, self._seats):
             raise UserError(
@@ -155,10 +168,12 @@ class Store:
             flags = ["--initial-cluster-state=existing"]
             log.info("controller %d rejoins the store", self._seat)
         self._disk.wipe_member()
-        self._watermark.rise(generation=admission.founding.generation)
+        level = Level(generation=admission.founding.generation)
+        self._watermark.rise(level)
+        self._disk.raise_mark(level)
         async with running_etcd(self._binary, self._disk, self._seat, range(self._seats), *flags) as etcd:
             member = self._member = Member(
-                etcd, self._disk, self._watermark, self.peers, self._seat, admission
+                etcd, self._disk, self._watermark, self._witness, self.peers, self._seat, admission
             )
             self._waiting = Waiting(secrets.token_hex(8))
             try:
@@ -176,12 +191,12 @@ class Store:
     async def _use(self, member: Member, seed: Contents | None) -> None:
         await member.open(seed)
         self._opened.set()
+        caught_up = None
         while True:
             with contextlib.suppress(EtcdError, TimeoutError):
                 async with asyncio.timeout(DEADLINE_S):
-                    if self._watermark.level is None:
-                        await member.client.catch_up()
-                        self._watermark.trust()
+                    caught_up = caught_up or await member.catch_up()
+                    await self._witness.keep_trusted(member.catch_up)
                     await self._readers.update(member.client)
             await asyncio.sleep(2 * WATCH_S)
 
@@ -219,6 +234,8 @@ class Store:
         purpose, _, label = name.partition(" ")
         if purpose == READER:
             await self._readers.serve(connection)
+        elif purpose == WITNESS:
+            await self._witness.serve(connection)
         elif purpose == TUNNEL and self._member:
             await self._member.tunnel_in(label, connection)
         elif purpose == QUESTION:

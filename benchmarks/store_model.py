@@ -1,0 +1,286 @@
+"""Visits every state of three controllers and the head-end, to check the store's rules for founding.
+
+    python -m benchmarks.store_model [--crashes 4] [--commits 1] [--foundings 1]
+
+The rules are the product's own. etcd is taken to be a correct Raft: a cluster commits while a majority of its
+members run. Any step may be put off for ever, which covers pauses, partitions and machines that stay away.
+Any crash, the head-end's too, may be a power cut, and controller 0 may come back with an empty disk or with
+any version that was ever written. An announcer never dies, which only gives it more chances to be late.
+A founding is one step, because its founder proves that all its waits were going on as it asked the witness.
+"""
+
+import argparse
+import itertools
+import sys
+from collections import deque
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from lanterncast.controller.store import rules
+from lanterncast.controller.store.rules import REVISIONS_PER_GENERATION, Founding, Running, Salvaged, Waiting
+from lanterncast.wire.witness import Level
+
+SEATS = range(3)
+PAIRS = list(itertools.combinations(SEATS, 2))
+FORGETFUL = 0
+
+
+class Bounds(NamedTuple):
+    crashes: int = 4
+    commits: int = 1
+    foundings: int = 1
+
+
+class Version(NamedTuple):
+    revision: int = 0
+    history: tuple[int, ...] = ()
+    """A name for each commit so far."""
+
+
+class Seat(Struct, frozen=True, cache_hash=True):
+    cluster: int | None
+    """Where its member runs. None while it waits."""
+    held: Version
+    mark: Level
+    watermark: Level | None
+    """None while it is not trusted."""
+    admitted_to: int | None = None
+
+
+class Cluster(Struct, frozen=True, cache_hash=True):
+    founding: Founding
+    seed: Version
+    written: tuple[Version, ...] = ()
+    settled: Version = Version()
+    """What it announces, or has announced. That is at first only its generation."""
+    halves_left: int = 2
+    """Of the announcement: the witness or every disk, and a majority of watermarks."""
+    risen: frozenset[int] = frozenset()
+
+    @property
+    def level(self) -> Level:
+        return Level(self.settled.revision, self.founding.generation)
+
+
+class State(Struct, frozen=True):
+    seats: tuple[Seat, ...]
+    clusters: tuple[Cluster, ...]
+    witness: Level | None
+    shown: Version
+    left: Bounds
+    disk_lost: bool = False
+
+    def with_seat(self, seat: int, **changes: object) -> "State":
+        seats = (*self.seats[:seat], replace(self.seats[seat], **changes), *self.seats[seat + 1 :])
+        return replace(self, seats=seats)
+
+    def with_cluster(self, index: int, **changes: object) -> "State":
+        changed = replace(self.clusters[index], **changes)
+        return replace(self, clusters=(*self.clusters[:index], changed, *self.clusters[index + 1 :]))
+
+    def spend(self, what: str) -> "State":
+        return replace(self, left=self.left._replace(**{what: getattr(self.left, what) - 1}))
+
+
+Step = tuple[tuple[object, ...], State]
+
+
+class Breach(Exception):
+    pass
+
+
+class Model:
+    """A mutation overrides one of the members that come before `_announce`."""
+
+    halves = ("vouch", "rise")
+    announces_generation = True
+    disks_to_mark = len(SEATS)
+    rebooted_watermark: Level | None = None
+    rebooted_witness: Level | None = None
+
+    def founding(self, statuses: rules.Statuses, witnessed: Level | None) -> Founding | None:
+        return rules.founding("", statuses, len(SEATS), witnessed)
+
+    def may_rise(self, own: Seat, cluster: int) -> bool:
+        return own.cluster == cluster
+
+    def _announce(self, state: State, index: int, cluster: Cluster) -> Iterator[Step]:
+        level, vouching = cluster.level, self.halves[-cluster.halves_left] == "vouch"
+        if vouching and not cluster.risen:
+            told = replace(state, witness=state.witness and state.witness.joined(level))
+            yield ("tell the witness", level), _half_done(told, index)
+        for seat, own in enumerate(state.seats):
+            if seat not in cluster.risen and self.may_rise(own, index):
+                mark = own.mark.joined(level) if vouching else own.mark
+                after = state.with_seat(
+                    seat, mark=mark, watermark=own.watermark and own.watermark.joined(level)
+                )
+                if len(cluster.risen) + 1 == (self.disks_to_mark if vouching else rules.majority(len(SEATS))):
+                    after = _half_done(after, index)
+                else:
+                    after = after.with_cluster(index, risen=cluster.risen | {seat})
+                yield ("mark" if vouching else "rise", seat, level), after
+
+    def _crash(self, state: State) -> Iterator[Step]:
+        if not state.left.crashes:
+            return
+        state = state.spend("crashes")
+        yield ("cut the power of the head-end",), replace(state, witness=self.rebooted_witness)
+        versions = [Version(), *(version for cluster in state.clusters for version in cluster.written)]
+        for seat, own in enumerate(state.seats):
+            after = _ended_wait(state, seat).with_seat(seat, cluster=None, admitted_to=None)
+            for verb, watermark in ("crash", own.watermark), ("cut the power of", self.rebooted_watermark):
+                crashed = after.with_seat(seat, watermark=watermark)
+                yield (verb, seat), crashed
+                for held in versions if seat == FORGETFUL else ():
+                    restored = replace(crashed.with_seat(seat, held=held, mark=Level()), disk_lost=True)
+                    yield (verb, seat, "and restore", held), restored
+
+    def _wait(self, state: State) -> Iterator[Step]:
+        statuses = {
+            seat: Waiting(str(seat), Salvaged(own.held.revision, False, own.watermark, own.mark))
+            for seat, own in enumerate(state.seats)
+            if own.cluster is None
+        }
+        running = {own.cluster for own in state.seats if own.cluster is not None}
+        for seat, status in statuses.items():
+            if (admitted_to := state.seats[seat].admitted_to) is not None:
+                yield ("rejoin", seat), _started(state, seat, admitted_to, Version())
+            for index in running:
+                if rules.offered_founding(status, {0: Running(state.clusters[index].founding)}):
+                    yield ("join", seat), _started(state, seat, index, state.clusters[index].seed)
+        for present in (*PAIRS, SEATS):
+            if statuses.keys() >= set(present):
+                yield from self._found(state, {seat: statuses[seat] for seat in present})
+
+    def _found(self, state: State, statuses: rules.Statuses) -> Iterator[Step]:
+        held = {state.seats[seat].held for seat in statuses}
+        for witnessed in dict.fromkeys([None, state.witness]):
+            founding = self.founding(statuses, witnessed)
+            if witnessed and not founding and not state.disk_lost:
+                raise Breach(f"{list(statuses)} have their disks and the witness, and still wait")
+            for seed in held if founding and state.left.foundings else ():
+                if founding and seed.revision == max(held).revision:
+                    cluster = Cluster(
+                        founding, seed, halves_left=len(self.halves) * self.announces_generation
+                    )
+                    after = replace(state.spend("foundings"), clusters=(*state.clusters, cluster))
+                    for founder in statuses:
+                        yield (
+                            ("found", founder, founding),
+                            _started(after, founder, len(state.clusters), seed),
+                        )
+
+    def _work(self, state: State, index: int, cluster: Cluster) -> Iterator[Step]:
+        if cluster.halves_left:
+            yield from self._announce(state, index, cluster)
+        members = [seat for seat, own in enumerate(state.seats) if own.cluster == index]
+        if len(members) < rules.majority(len(SEATS)) or (cluster.halves_left and not cluster.written):
+            return
+        generation, after = cluster.founding.generation, state
+        if cluster.written:
+            head = cluster.written[-1]
+            version, after = (
+                Version(head.revision + 1, (*head.history, state.left.commits)),
+                state.spend("commits"),
+            )
+            yield from self._settle(state, index, head, members)
+        elif any(other.written and other.founding.generation >= generation for other in state.clusters):
+            raise Breach(f"generation {generation} is no newer than one that has written")
+        else:
+            version = Version(generation * REVISIONS_PER_GENERATION, cluster.seed.history)
+        # At first only one disk knows that a write is committed.
+        for seat in members if after.left.commits >= 0 else ():
+            written = after.with_cluster(index, written=(*cluster.written, version))
+            yield ("write", seat, version), written.with_seat(seat, held=version)
+
+    def _settle(self, state: State, index: int, head: Version, members: list[int]) -> Iterator[Step]:
+        cluster = state.clusters[index]
+        for pair in itertools.combinations(members, 2):
+            settled = state.with_seat(pair[0], held=head).with_seat(pair[1], held=head)
+            if cluster.settled != head:
+                begun = settled.with_cluster(
+                    index, settled=head, halves_left=len(self.halves), risen=frozenset()
+                )
+                yield ("settle", pair), begun
+                continue
+            if state.witness is None:
+                yield ("trust the witness", pair), replace(settled, witness=cluster.level)
+            for seat, own in enumerate(state.seats):
+                if own.cluster is None:
+                    yield ("admit", seat), settled.with_seat(seat, admitted_to=index)
+                elif seat in pair and own.watermark is None:
+                    yield ("trust", seat), settled.with_seat(seat, watermark=cluster.level)
+
+    def explore(self, bounds: Bounds) -> int:
+        """The number of states. Raises `Breach`, with the shortest story that leads to one."""
+        first = Version(REVISIONS_PER_GENERATION)
+        cluster = Cluster(Founding("", (None,) * len(SEATS)), first, (first,), first, halves_left=0)
+        seats = tuple(Seat(0, first, Level(0, 1), cluster.level) for _ in SEATS)
+        start = State(seats, (cluster,), cluster.level, first, bounds)
+        came_from: dict[State, Step | None] = {start: None}
+        queue = deque([start])
+        while queue:
+            state = queue.popleft()
+            clusters = (self._work(state, *each) for each in enumerate(state.clusters))
+            try:
+                for label, after in itertools.chain(self._crash(state), self._wait(state), *clusters):
+                    if after not in came_from:
+                        came_from[after] = label, state
+                        queue.append(after)
+            except Breach as breach:
+                story = [str(breach)]
+                while step := came_from[state]:
+                    story.append(" ".join(map(str, step[0])))
+                    state = step[1]
+                raise Breach("\n".join(reversed(story))) from None
+        return len(came_from)
+
+
+def _half_done(state: State, index: int) -> State:
+    cluster = state.clusters[index]
+    state = state.with_cluster(index, halves_left=cluster.halves_left - 1, risen=frozenset())
+    if cluster.halves_left > 1 or not cluster.written:
+        return state
+    lower, higher = sorted([state.shown, cluster.settled])
+    if higher.history[: len(lower.history)] != lower.history:
+        raise Breach(f"{cluster.settled} is shown, and so was {state.shown}")
+    return replace(state, shown=higher)
+
+
+def _ended_wait(state: State, seat: int) -> State:
+    """Every wait of a seat has one name here, so the foundings forget those that are over."""
+    for index, cluster in enumerate(state.clusters):
+        if cluster.founding.waits[seat]:
+            waits = tuple(
+                None if other == seat else wait for other, wait in enumerate(cluster.founding.waits)
+            )
+            state = state.with_cluster(index, founding=replace(cluster.founding, waits=waits))
+    return state
+
+
+def _started(state: State, seat: int, index: int, held: Version) -> State:
+    own, level = state.seats[seat], Level(0, state.clusters[index].founding.generation)
+    watermark = own.watermark and own.watermark.joined(level)
+    return _ended_wait(state, seat).with_seat(
+        seat, cluster=index, held=held, mark=own.mark.joined(level), watermark=watermark, admitted_to=None
+    )
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    for name, default in Bounds._field_defaults.items():
+        parser.add_argument(f"--{name.replace('_', '-')}", type=int, default=default)
+    try:
+        print(f"{Model().explore(Bounds(**vars(parser.parse_args()))):,} states, and no breach")
+    except Breach as breach:
+        print(breach)
+        return 1
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

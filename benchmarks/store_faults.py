@@ -241,9 +241,7 @@ def main() -> int:
     ):
         if waits_s:
             median_s, worst_s = statistics.median(waits_s), max(waits_s)
-            print(
-                f"{who} commits again after {median_s:.2f} s (median), {worst_s:.2f} s (worst of {len(waits_s)})"
-            )
+            print(f"{who} commits after {median_s:.2f} s (median), {worst_s:.2f} s (worst of {len(waits_s)})")
     if breaches or args.keep:
         print(*breaches[:10], f"logs are in {folder}", sep="\n")
     else:

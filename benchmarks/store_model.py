@@ -21,7 +21,7 @@ from msgspec.structs import replace
 
 from lanterncast.controller.store import rules
 from lanterncast.controller.store.rules import REVISIONS_PER_GENERATION, Founding, Running, Salvaged, Waiting
-from lanterncast.wire.witness import Level
+from lanterncast.wire.store import Level
 
 SEATS = range(3)
 PAIRS = list(itertools.combinations(SEATS, 2))

@@ -1,6 +1,6 @@
 from lanterncast.controller.store import rules
 from lanterncast.controller.store.rules import Founding, Running, Salvaged, Waiting
-from lanterncast.wire.witness import Level
+from lanterncast.wire.store import Level
 
 OURS = Founding("ours", ("a", "b", "c"))
 LEADERLESS = Running(OURS)

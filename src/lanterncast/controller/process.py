@@ -14,7 +14,7 @@ from lanterncast.model.garbage import collect_rarely
 from lanterncast.model.mesh import Mesh
 from lanterncast.net.cables import Cables
 from lanterncast.net.config import Cluster
-from lanterncast.net.reporting import Leading, tell_conductor
+from lanterncast.net.reporting import Leading, StoreWaits, tell_conductor
 from lanterncast.net.ticks import ticks
 from lanterncast.net.watermark import Watermark
 from lanterncast.wire.cable import Committed, Heartbeat, Message
@@ -61,7 +61,7 @@ class _Shell:
         async with self._tasks as tasks:
             for worker in self._workers.values():
                 tasks.create_task(worker.run())
-            tasks.create_task(self._store.run())
+            tasks.create_task(self._store.run(lambda whom: tell_conductor(StoreWaits(self._index, whom))))
             tasks.create_task(self._cables.run())
             async for tick in ticks(self._cluster, f"controller {self._index}"):
                 self._frame = tick.frame

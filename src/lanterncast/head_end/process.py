@@ -6,12 +6,14 @@ from collections import deque
 from concurrent.futures import Future, ThreadPoolExecutor
 
 from lanterncast.head_end.head_end import HeadEnd
+from lanterncast.head_end.witness import bear_witness
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Ladder
 from lanterncast.net.cables import Cables
 from lanterncast.net.config import Cluster, Settings
 from lanterncast.net.ticks import Pictures, Tick, ticks
 from lanterncast.net.transport import Channel
+from lanterncast.net.watermark import Watermark
 from lanterncast.video.picture import EncodedPicture, tick_at
 from lanterncast.video.studio import Shot, open_studio, prepare_studio
 from lanterncast.wire.cable import Committed, Message
@@ -25,7 +27,7 @@ def preload(cluster: Cluster, mesh: Mesh) -> None:
     prepare_studio(mesh.radio, mesh.layers, cluster.settings.video, cluster.settings.encoding == "replay")
 
 
-async def run_head_end(cluster: Cluster, mesh: Mesh) -> None:
+async def run_head_end(cluster: Cluster, mesh: Mesh, watermark: Watermark) -> None:
     head_end: HeadEnd | None = None
     hub = Channel[Tick](Tick, lambda tick: None)
 
@@ -41,6 +43,7 @@ async def run_head_end(cluster: Cluster, mesh: Mesh) -> None:
     cables = Cables(cluster, "head-end", 0, hear)
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(cables.run())
+        tasks.create_task(bear_witness(cluster, watermark))
         async for tick in ticks(cluster, "head-end", use_line):
             if head_end is None:
                 head_end = HeadEnd(mesh, secrets.randbits(62) + 1, tick.frame)

@@ -10,7 +10,7 @@ from lanterncast.net.config import Address, Cluster
 from lanterncast.net.connections import REDIAL_S, dial
 from lanterncast.net.transport import packed, receive
 from lanterncast.net.watermark import Watermark
-from lanterncast.wire.witness import WITNESS, Testify
+from lanterncast.wire.store import WITNESS, Testify
 
 
 async def bear_witness(cluster: Cluster, watermark: Watermark) -> None:

@@ -9,6 +9,8 @@ import socket
 import msgspec
 from msgspec import Struct
 
+from lanterncast.wire.store import Awaited
+
 MAX_NOTE_BYTES = 64 << 10
 
 
@@ -22,6 +24,12 @@ class Leading(Struct, frozen=True, tag=True, array_like=True):
     controller: int
     term: int
     """0 once it has stopped leading."""
+
+
+class StoreWaits(Struct, frozen=True, tag=True, array_like=True):
+    controller: int
+    awaited: Awaited | None
+    """As this controller sees it. None once the wait is over."""
 
 
 class Watching(Struct, frozen=True, tag=True, array_like=True):
@@ -46,7 +54,7 @@ class Scripted(Struct, frozen=True, tag=True, array_like=True):
     counts: tuple[int, ...]
 
 
-Note = Served | Leading | Watching | Failed
+Note = Served | Leading | StoreWaits | Watching | Failed
 
 _keeper_fd: int | None = None
 

@@ -7,7 +7,7 @@ old, and a new one knows that it is new.
 
 import mmap
 
-from lanterncast.wire.witness import Level
+from lanterncast.wire.store import Level
 
 _TRUSTED, _REVISION, _GENERATION = range(3)
 

@@ -16,7 +16,7 @@ from lanterncast.model.record import RecordWriter
 from lanterncast.model.scenario import Cause, Event
 from lanterncast.model.world import Action, State
 from lanterncast.net.config import Cluster
-from lanterncast.net.reporting import Failed, Leading, Served, Watching
+from lanterncast.net.reporting import Failed, Leading, Served, StoreWaits, Watching
 from lanterncast.net.ticks import Pictures
 from lanterncast.net.transport import Channel
 from lanterncast.testbed import air_messages as air
@@ -26,6 +26,7 @@ from lanterncast.testbed.keepers import Keepers
 from lanterncast.testbed.launchers import Launchers
 from lanterncast.testbed.roles import Role
 from lanterncast.wire.cable import Commit
+from lanterncast.wire.store import NO_MAJORITY, Awaited
 
 PACE_WINDOW_S = 5
 LAG_S = 0.5
@@ -77,6 +78,7 @@ class LiveRun:
         self._due_frame: int | None = 0
         self._paces: deque[tuple[int, float]] = deque()
         self._terms: dict[int, int] = {}
+        self._awaited: dict[int, Awaited | None] = {}
         self._last_leader: int | None = None
         self._viewer_ports: dict[int, int] = {}
         self._shards: set[Role] = set()
@@ -117,6 +119,17 @@ class LiveRun:
         world = self.world
         working = [c for c in self._terms if world.controllers[c] is State.LIVE and c not in world.isolated]
         return max(working, key=self._terms.__getitem__, default=None)
+
+    @property
+    def store_waits(self) -> Awaited | None:
+        """For whom, unless some controller finds the store working. `str` makes a clause of it."""
+        world, everyone = self.world, range(len(self.world.controllers))
+        present = [c for c in everyone if world.controllers[c] is State.LIVE and c not in world.isolated]
+        views = [awaited for c in present if (awaited := self._awaited.get(c))]
+        if len(views) < len(present):
+            return None
+        nobody = Awaited(tuple(everyone), False, NO_MAJORITY)
+        return min(views, key=lambda awaited: len(awaited.controllers), default=nobody)
 
     def viewer_address(self, relay: int) -> tuple[str, int] | None:
         if not self.faults.relays[relay].attached or relay not in self._viewer_ports:
@@ -213,6 +226,7 @@ class LiveRun:
         if action.do == "kill":
             for controller in action.controllers:
                 self._terms.pop(controller, None)
+                self._awaited.pop(controller, None)
             for relay in action.relays:
                 self.served[relay] = 0
                 for point in self.watching.keys() & self._mesh.access_points_at[relay]:
@@ -238,6 +252,8 @@ class LiveRun:
                 if term:
                     self._terms[controller], self._last_leader = term, controller
                     log.debug("frame %d: controller %d leads in term %d", self.frame, controller, term)
+            case StoreWaits(controller, awaited) if role.kind == "controller" and controller in nodes:
+                self._awaited[controller] = awaited
             case Failed(reason):
                 self.fail(reason)
             case Changed(state=state, cause=cause) if not self.ending:

@@ -21,6 +21,7 @@ from lanterncast.model.scenario import Disk
 from lanterncast.net.config import Address, Cluster
 from lanterncast.net.connections import bind
 from lanterncast.net.processes import run_loop
+from lanterncast.net.watermark import Watermark
 from lanterncast.testbed.keeper import Keeper
 from lanterncast.testbed.keeper_messages import Welcome
 from lanterncast.testbed.machine import usable_cores
@@ -109,20 +110,20 @@ class _HeadEndKeeper(Keeper):
             cluster = msgspec.structs.replace(cluster, settings=settings)
         super().__init__(cluster, mesh, str(role), role.nodes(cluster, mesh))
         self._run_head_end = head_end.run_head_end
+        self._watermark = Watermark()
         head_end.preload(cluster, mesh)
 
     def title(self, node: int) -> str:
         return "head-end"
 
     def main(self, node: int, life: int, welcome: Welcome, line: socket.socket) -> None:
-        run_loop(self._run_head_end(self.cluster, self.mesh))
+        run_loop(self._run_head_end(self.cluster, self.mesh, self._watermark))
 
 
 class _ControllerKeeper(Keeper):
     def __init__(self, cluster: Cluster, mesh: Mesh, role: Role, state_dir: Path) -> None:
         from lanterncast.controller import process as controller
         from lanterncast.controller.store.disk import copy_disk
-        from lanterncast.net.watermark import Watermark
 
         super().__init__(cluster, mesh, str(role), role.nodes(cluster, mesh))
         self._run_controller, self._copy_disk = controller.run_controller, copy_disk

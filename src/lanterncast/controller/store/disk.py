@@ -15,7 +15,7 @@ import msgspec
 
 from lanterncast.controller.store.keys import Contents, revision_of
 from lanterncast.model.errors import UserError
-from lanterncast.wire.witness import Level
+from lanterncast.wire.store import Level
 
 _CHUNK_BYTES = 1 << 20
 log = logging.getLogger(__name__)

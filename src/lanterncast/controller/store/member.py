@@ -17,7 +17,7 @@ from lanterncast.controller.store.rules import REVISIONS_PER_GENERATION, Running
 from lanterncast.controller.store.seating import Seating
 from lanterncast.controller.store.witness import Witness
 from lanterncast.net.watermark import Watermark
-from lanterncast.wire.witness import Level
+from lanterncast.wire.store import Level
 
 START_POLL_S = 0.01
 PROBE_S = 1

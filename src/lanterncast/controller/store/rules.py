@@ -32,7 +32,7 @@ from functools import reduce
 
 from msgspec import Struct
 
-from lanterncast.wire.witness import Level
+from lanterncast.wire.store import NO_MAJORITY, Awaited, Level
 
 REVISIONS_PER_GENERATION = 1 << 32
 STRAGGLER_S = 0.4
@@ -65,18 +65,6 @@ class Running(Struct, frozen=True, tag=True):
     founding: Founding
     has_leader: bool = False
     leads: bool = False
-
-
-class Awaited(Struct, frozen=True):
-    """Those who are missing, and whose return would let the store go on."""
-
-    controllers: tuple[int, ...]
-    head_end: bool
-    why: str
-
-    def __str__(self) -> str:
-        who = f"controller{'s' * (len(self.controllers) > 1)} {', '.join(map(str, self.controllers))}"
-        return f"the store waits for {who}{' or the head-end' * self.head_end}: {self.why}"
 
 
 Status = Waiting | Running
@@ -136,7 +124,7 @@ def awaited(statuses: Statuses, seats: int, witness_is_there: bool) -> Awaited |
     """Whom the store waits for, if this lasts."""
     missing = tuple(seat for seat in range(seats) if seat not in statuses)
     if len(statuses) < majority(seats):
-        return Awaited(missing, False, "no majority of controllers answers")
+        return Awaited(missing, False, NO_MAJORITY)
     if missing and all_salvaged(statuses):
         return Awaited(missing, not witness_is_there, "nothing proves that the others hold the newest epoch")
     if missing and not witness_is_there:

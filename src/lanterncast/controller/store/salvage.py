@@ -9,7 +9,7 @@ from lanterncast.controller.store.disk import Disk
 from lanterncast.controller.store.etcd import LONE_HEARTBEAT_MS, Etcd, EtcdError, running_etcd
 from lanterncast.controller.store.keys import Contents, revision_of
 from lanterncast.controller.store.rules import Salvaged
-from lanterncast.wire.witness import Level
+from lanterncast.wire.store import Level
 
 ATTEMPTS = 3
 ATTEMPT_S = 60

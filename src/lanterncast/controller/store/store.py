@@ -32,7 +32,7 @@ from lanterncast.controller.store.peers import (
 )
 from lanterncast.controller.store.reader import Readers
 from lanterncast.controller.store.roll import POLL_S, Roll
-from lanterncast.controller.store.rules import Awaited, Founding, Status, Waiting
+from lanterncast.controller.store.rules import Founding, Status, Waiting
 from lanterncast.controller.store.salvage import salvage
 from lanterncast.controller.store.waits import report_waits
 from lanterncast.controller.store.witness import Witness
@@ -41,7 +41,7 @@ from lanterncast.net.config import Cluster
 from lanterncast.net.connections import listen, serve
 from lanterncast.net.transport import packed, receive
 from lanterncast.net.watermark import Watermark
-from lanterncast.wire.witness import WITNESS, Level
+from lanterncast.wire.store import WITNESS, Awaited, Level
 
 DEADLINE_S = 1.0
 WATCH_S = 0.25

@@ -7,8 +7,9 @@ from collections.abc import Callable
 
 from lanterncast.controller.store import rules
 from lanterncast.controller.store.roll import Roll
-from lanterncast.controller.store.rules import Awaited, Running, Status
+from lanterncast.controller.store.rules import Running, Status
 from lanterncast.controller.store.witness import Witness
+from lanterncast.wire.store import Awaited
 
 LOOK_S = 0.2
 NEWSWORTHY_S = 1.0

@@ -8,7 +8,7 @@ from collections.abc import Awaitable, Callable
 from lanterncast.controller.store.peers import Peers
 from lanterncast.controller.store.roll import ANSWER_S
 from lanterncast.net.transport import packed, receive
-from lanterncast.wire.witness import Level, Testify
+from lanterncast.wire.store import Level, Testify
 
 
 class _Line:

@@ -118,3 +118,14 @@ def test_the_encoder_shrinks_before_the_slots_and_grows_after_them():
         head_end.tick(frame)
         seen += [(frame, head_end.running_epoch)] if head_end.ladder == thin else []
     assert (seen[0], seen[-1]) == ((200, 2), (338, 3))
+
+
+def test_an_epoch_is_reported_as_running_only_once_its_own_lease_covers_every_stamp():
+    """The next commit's wait for a restarted head-end is worked out from this."""
+    head_end, reported = HeadEnd(MESH, NONCE, 0), []
+    head_end.hear(Committed(replace(committed(1).commit, lease_frames=200), NONCE))
+    for frame in range(900):
+        head_end.hear(committed(1 + frame // 300 % 2))
+        stamp, status = head_end.tick(frame).stamp, head_end.take_status()
+        reported += [stamp.horizon - frame] if status and status.running_epoch == 2 else []
+    assert set(reported) == {40}

@@ -51,7 +51,7 @@ class HeadEnd:
         self._wants_keyframe = False
         self._lighting = range(0)
         self._encore_frames: deque[int] = deque()
-        self._status_polls = 0
+        self._status_polls = self._settled_epoch = 0
         self._running_ladder: Ladder | None = None
 
     @property
@@ -84,6 +84,8 @@ class HeadEnd:
         if self._lessor is None:
             return None
         self._lessor.renew(frame)
+        if self._lessor.has_settled(frame):
+            self._settled_epoch = self._lessor.stamp.epoch
         while self._starts and self._starts[0][0] <= frame:
             _, commit = self._starts.pop(0)
             self.running_epoch, self._running_ladder = commit.plan.epoch, commit.plan.ladder
@@ -102,7 +104,7 @@ class HeadEnd:
         if self._lessor is not None:
             stamp = self._lessor.stamp
             start = stamp.start if stamp.epoch == self.epoch else stamp.horizon
-        return HeadEndStatus(self._nonce, self.epoch, start, self.running_epoch)
+        return HeadEndStatus(self._nonce, self.epoch, start, self._settled_epoch)
 
     def take_keyframe_request(self) -> bool:
         """While the mesh lights up, all have waited equally long, so a request keeps to the even spacing."""

@@ -109,7 +109,7 @@ class HeadEndStatus(Struct, frozen=True, tag=True):
     start: int
     """The frame in which that epoch starts, or started, to run."""
     running_epoch: int = 0
-    """The one that has started. The head-end stamps no older one again."""
+    """The newest that has started, and has outlived the longer leases of those before it."""
 
 
 class Committed(Struct, frozen=True, tag=True):

@@ -20,7 +20,7 @@ SENDER_ORDER_FRAMES = 4
 
 
 class Lessor:
-    """The head-end's side. No horizon is ever further ahead than the longest lease committed so far."""
+    """The head-end's side. No horizon is further ahead than the longest lease since it last settled."""
 
     def __init__(self, epoch: int, frame: int, lease_frames: int, longest_lease_frames: int) -> None:
         """`epoch` must be the newest committed, and `frame` no earlier than this head-end's start."""
@@ -34,6 +34,10 @@ class Lessor:
             self._crossing_frames = self._lease_frames
         horizon = max(old.horizon, frame + self._crossing_frames)
         self.stamp = Stamp(old.epoch, old.start, horizon, old.previous)
+
+    def has_settled(self, frame: int) -> bool:
+        """Whether the newest epoch has started, and no horizon is further ahead than its own lease."""
+        return self.stamp.start <= frame and self.stamp.horizon <= frame + self._lease_frames
 
     def switch(self, epoch: int, frame: int, lease_frames: int) -> None:
         """Starts a newer epoch as soon as news of it can have crossed the plan that is running."""

@@ -6,10 +6,14 @@
 The run must show the built-in picture. Every copy of a picture is compared, byte for byte, with every other
 copy at the same number of layers, whichever relay sent it; afterwards one copy is decoded and compared with
 the source. Exits 1 if a byte was wrong or a viewer was lost.
+
+For a crowd too large for one machine, run this on each relay machine with `--cluster`, `--group` and `--log`,
+and give the logs to viewer_logs.py.
 """
 
 import argparse
 import asyncio
+import hashlib
 import io
 import json
 import multiprocessing
@@ -27,13 +31,14 @@ from contextlib import contextmanager, nullcontext, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
-from urllib.parse import quote, urljoin, urlsplit
+from urllib.parse import quote, unquote, urljoin, urlsplit
 
 import av
 import numpy as np
 import psutil
 
 from lanterncast.model.mesh import load_mesh
+from lanterncast.net.config import load_cluster
 from lanterncast.video import vp9, webm
 from lanterncast.video.pattern import Pattern, read_tick
 from lanterncast.video.picture import PICTURES_PER_S
@@ -42,6 +47,9 @@ from lanterncast.video.sizes import layer_sizes
 CLUSTER = bytes.fromhex("1f43b675")
 CLUSTER_HEAD_BYTES, TIMESTAMP, VIDEO_TRACK = 12, 0xE7, 0x81
 LEAST_PSNR_DB = 20
+FREEZE_S, GIVE_UP_S, RETRY_S = 0.25, 5, 0.5
+NEXT_RUN_MS = 10**9
+"""Added to a viewer's times when they begin again, so that two runs' pictures are not compared."""
 
 
 class Seen(NamedTuple):
@@ -61,6 +69,8 @@ class Tally:
     steps: set[tuple[int, int]] = field(default_factory=set)
     """Where a viewer went from one tick to a later one than the next, without a keyframe."""
     first_picture_s: list[float] = field(default_factory=list)
+    freezes: Counter = field(default_factory=Counter)
+    """Viewers by access point, Unix time of their last picture, and seconds until the next or the end."""
     counts: Counter = field(default_factory=Counter)
     faults: Counter = field(default_factory=Counter)
 
@@ -73,8 +83,12 @@ def read_block(block, cluster_ms):
 
 
 class Viewer(asyncio.Protocol):
-    def __init__(self, tally, layers, started_s):
-        self.tally, self.layers, self.started_s = tally, layers, started_s
+    def __init__(self, tally, place, layers):
+        self.tally, self.place, self.layers, self.started_s = tally, place, layers, time.monotonic()
+        self.transport, self.shown_s, self.shown_ms, self.offset_ms = None, None, 0, 0
+
+    def connection_made(self, transport):
+        self.transport, self.connected_s = transport, time.time()
         self.answer = asyncio.get_running_loop().create_future()
         self.buffer, self.last, self.in_clusters, self.cluster_ms = b"", None, False, 0
 
@@ -98,7 +112,13 @@ class Viewer(asyncio.Protocol):
                 break
             element, at = buffer[start:end], end
             if element[0] == TIMESTAMP:
-                self.cluster_ms = int.from_bytes(element[5:], "big")
+                self.cluster_ms = int.from_bytes(element[5:], "big") + self.offset_ms
+                if self.cluster_ms < self.shown_ms - 1000 * GIVE_UP_S:
+                    self.offset_ms, self.cluster_ms = (
+                        self.offset_ms + NEXT_RUN_MS,
+                        self.cluster_ms + NEXT_RUN_MS,
+                    )
+                self.shown_ms = self.cluster_ms
             elif element[5] == VIDEO_TRACK:
                 self.check(element)
             elif self.tally.sounds.setdefault((self.cluster_ms, element[5:8]), element) != element:
@@ -111,9 +131,9 @@ class Viewer(asyncio.Protocol):
             seen = tally.seen[key] = read_block(block, self.cluster_ms)
         elif seen.block != block:
             tally.faults["copies differ"] += 1
-        if last is None:
+        if self.shown_s is None:
             tally.first_picture_s.append(time.monotonic() - self.started_s)
-        elif seen.tick != last.tick + 1:
+        elif last and seen.tick != last.tick + 1:
             tally.counts["breaks"] += 1
             if not seen.keyframe:
                 tally.steps.add((last.tick, seen.tick))
@@ -124,44 +144,64 @@ class Viewer(asyncio.Protocol):
         tally.counts["pictures"] += 1
         tally.counts["repeats"] += vp9.is_repeat(seen.video)
         self.last = seen
+        self.end_freeze()
+
+    def end_freeze(self):
+        shown_s, self.shown_s = self.shown_s, time.time()
+        if shown_s and self.shown_s - shown_s > FREEZE_S:
+            self.tally.freezes[self.place, round(shown_s, 2), round(self.shown_s - shown_s, 2)] += 1
 
     def connection_lost(self, error):
         if not self.answer.done():
             self.answer.set_result("")
 
 
-async def watch(tally, url, layers, delay_s, until_s):
+async def connect(viewer, url):
+    """Returns the address that it was sent on to, and the status line from there."""
+    for _ in range(3):
+        parts = urlsplit(url)
+        connecting = asyncio.get_running_loop().create_connection(lambda: viewer, parts.hostname, parts.port)
+        await asyncio.wait_for(connecting, RETRY_S if viewer.shown_s else None)
+        request = f"GET {parts.path}?{parts.query} HTTP/1.1\r\nHost: {parts.netloc}\r\n\r\n"
+        viewer.transport.write(request.encode())
+        status, *lines = (await asyncio.wait_for(viewer.answer, 30)).split("\r\n")
+        if " 30" not in status:
+            break
+        viewer.transport.abort()
+        url = urljoin(url, next(line[9:].strip() for line in lines if line.lower().startswith("location:")))
+    return url, status
+
+
+async def watch(tally, url, layers, delay_s, until_s, come_back):
     await asyncio.sleep(delay_s)
-    started_s = time.monotonic()
-    try:
-        for _ in range(3):
-            parts, viewer = urlsplit(url), Viewer(tally, layers, started_s)
-            transport, _ = await asyncio.get_running_loop().create_connection(
-                lambda viewer=viewer: viewer, parts.hostname, parts.port
-            )
-            transport.write(
-                f"GET {parts.path}?{parts.query} HTTP/1.1\r\nHost: {parts.netloc}\r\n\r\n".encode()
-            )
-            status, *lines = (await asyncio.wait_for(viewer.answer, 30)).split("\r\n")
-            if " 30" not in status:
+    viewer, status = Viewer(tally, unquote(urlsplit(url).path.rpartition("/")[2]), layers), ""
+    while time.monotonic() < until_s:
+        try:
+            url, status = await connect(viewer, url)
+        except OSError as error:
+            if not come_back:
+                tally.faults[f"could not connect: {error.strerror or 'timed out'}"] += 1
+                return
+            await asyncio.sleep(RETRY_S)
+            continue
+        while (left_s := until_s - time.monotonic()) > 0:
+            await asyncio.sleep(min(left_s, RETRY_S) if come_back else left_s)
+            silent_s = time.time() - max(viewer.shown_s or 0, viewer.connected_s)
+            if come_back and (viewer.transport.is_closing() or silent_s > GIVE_UP_S):
+                tally.counts["reconnections"] += 1
+                viewer.transport.abort()
                 break
-            transport.abort()
-            url = urljoin(
-                url, next(line[9:].strip() for line in lines if line.lower().startswith("location:"))
-            )
-    except OSError as error:
-        tally.faults[f"could not connect: {error.strerror or 'timed out'}"] += 1
-        return
-    await asyncio.sleep(until_s - time.monotonic())
-    if viewer.last is None or transport.is_closing():
-        tally.faults[f"{'dropped' if viewer.last else 'no picture'} after {status!r}"] += 1
-    transport.abort()
+    if viewer.shown_s is None or viewer.transport.is_closing():
+        tally.faults[f"{'dropped' if viewer.shown_s else 'no picture'} after {status!r}"] += 1
+    if viewer.transport:
+        viewer.end_freeze()
+        viewer.transport.abort()
 
 
-def watch_all(viewers, seconds):
+def watch_all(viewers, seconds, come_back=False):
     async def crowd():
         until_s = time.monotonic() + seconds
-        await asyncio.gather(*(watch(tally, *viewer, until_s) for viewer in viewers))
+        await asyncio.gather(*(watch(tally, *viewer, until_s, come_back) for viewer in viewers))
 
     tally = Tally()
     asyncio.run(crowd())
@@ -172,20 +212,23 @@ def watch_all(viewers, seconds):
 def draw_viewers(mesh, url, args):
     """`busiest` at one access point, and the rest in a long tail by Zipf's law."""
     chance, joined = random.Random(args.seed), mesh.hops()
-    points = [point.id for point in mesh.access_points if point.relay in joined]
+    relays = {point.id: point.relay for point in mesh.access_points if point.relay in joined}
+    points = list(relays)
     chance.shuffle(points)
     busiest = min(args.busiest, args.viewers)
     weights = [1 / (rank + 3) for rank in range(len(points) - 1)]
     places = [points[0]] * busiest + chance.choices(points[1:], weights, k=args.viewers - busiest)
-    viewers = []
+    viewers, cluster = [], args.cluster and load_cluster(args.cluster)
     for place in places:
         layers = args.layers or chance.randint(1, len(mesh.layers))
         address = f"{url}/watch/{quote(place, safe='')}?layers={layers}"
-        viewers.append((address, layers, chance.uniform(0, args.ramp)))
-    return viewers, len(set(places))
+        viewer, relay = (address, layers, chance.uniform(0, args.ramp)), relays[place]
+        if not cluster or cluster.group_of(relay) == args.group:
+            viewers.append(viewer)
+    return viewers, len({address.partition("?")[0] for address, _, _ in viewers})
 
 
-def compare_with_source(mesh, tallies, faults):
+def compare_with_source(mesh, tallies, faults, decode=True):
     """Returns how many distinct pictures were decoded."""
     pictures = {}
     for seen in (seen for tally in tallies for seen in tally.seen.values()):
@@ -205,7 +248,7 @@ def compare_with_source(mesh, tallies, faults):
                 faults["bad header"] += 1
     sizes, decoded = layer_sizes(mesh.layers), 0
     pattern = Pattern(sizes[-1])
-    for layers, size in enumerate(sizes, 1):
+    for layers, size in enumerate(sizes if decode else (), 1):
         decoder, loop_ticks = av.CodecContext.create("vp9", "r"), 0
         for tick in ticks:
             seen = next(filter(None, (pictures.get((tick, n)) for n in range(layers, len(sizes) + 1))), None)
@@ -223,6 +266,13 @@ def compare_with_source(mesh, tallies, faults):
                 if shown != due or psnr(frames[0], pattern.draw(shown)) < LEAST_PSNR_DB:
                     faults["a picture is not the source's"] += 1
     return decoded
+
+
+def write_log(path, tallies, figures):
+    seen = (seen for tally in tallies for seen in tally.seen.values())
+    digests = {f"{s.tick} {s.layers}": hashlib.blake2b(s.block, digest_size=8).hexdigest() for s in seen}
+    freezes = [[*freeze, viewers] for tally in tallies for freeze, viewers in tally.freezes.items()]
+    path.write_text(json.dumps(figures | {"digests": digests, "freezes": freezes}))
 
 
 def psnr(frame, source):
@@ -291,6 +341,11 @@ def main():
     parser.add_argument("--processes", type=int, default=4)
     parser.add_argument("--encoding", choices=("live", "replay"), default="live")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--come-back", action="store_true", help="viewers reconnect, as the page does")
+    parser.add_argument("--cluster", type=Path, help="with --group: only that group's share of the viewers")
+    parser.add_argument("--group", type=int, default=0)
+    parser.add_argument("--no-decode", action="store_true", help="leave that to another log's machine")
+    parser.add_argument("--log", type=Path, help="write each freeze, and a digest of each picture, here")
     args = parser.parse_args()
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     mesh, figures = load_mesh(args.mesh), {}
@@ -298,7 +353,10 @@ def main():
         nullcontext(args.url.rstrip("/")) if args.url else own_run(args, mesh.radio.frame_ms, figures) as url
     ):
         viewers, places = draw_viewers(mesh, url, args)
-        shares = [(viewers[at :: args.processes], args.ramp + args.seconds) for at in range(args.processes)]
+        shares = [
+            (viewers[at :: args.processes], args.ramp + args.seconds, args.come_back)
+            for at in range(args.processes)
+        ]
         with multiprocessing.Pool(args.processes) as pool:
             tallies = pool.starmap(watch_all, shares, chunksize=1)
     counts = sum((tally.counts for tally in tallies), Counter())
@@ -312,11 +370,15 @@ def main():
         "pictures_by_layers": [counts[layers] for layers in range(1, len(mesh.layers) + 1)],
         "share_repeated_by_encoder": round(counts["repeats"] / max(counts["pictures"], 1), 3),
         "breaks": counts["breaks"],
+        "longest_freeze_s": max((s for tally in tallies for _, _, s in tally.freezes), default=0),
+        "reconnections": counts["reconnections"],
         "generator_cpu_s": round(counts["cpu_s"], 1),
-        "distinct_pictures_decoded": compare_with_source(mesh, tallies, faults),
+        "distinct_pictures_decoded": compare_with_source(mesh, tallies, faults, not args.no_decode),
         "faults": faults,
     }
     print(json.dumps(figures, indent=1))
+    if args.log:
+        write_log(args.log, tallies, figures)
     return 1 if faults else 0
 
 

@@ -7,16 +7,17 @@ import av
 import numpy as np
 
 from lanterncast.model.mesh import Layer, Radio
-from lanterncast.video.encoder import Encoder
+from lanterncast.video.encoder import Encoder, Job
+from lanterncast.video.picture import ticks_to_keyframe
 from lanterncast.video.pattern import Pattern
-from lanterncast.video.sizes import layer_sizes
+from lanterncast.video.sizes import picture_size
 from lanterncast.video.slices import pack_base
 from lanterncast.video.sound import SoundEncoder
 
 SLOW_RADIO = Radio(slot_bytes=165)
 """0.1 Mbps a slot."""
 SMALL_LAYERS = (Layer(0.1, 1), Layer(0.3, 2), Layer(0.7, 4))
-"""90p, 180p and 360p."""
+"""They carry 360p, and the first two alone 180p."""
 TONE_HZ = 440
 
 
@@ -29,13 +30,18 @@ def loudest_hz(samples, rate=48_000):
     return np.fft.rfftfreq(len(samples), 1 / rate)[np.abs(np.fft.rfft(samples)).argmax()]
 
 
+def encode(encoder, picture, tick, layers):
+    job = Job(picture, tick % 30 == 0, ticks_to_keyframe(tick), tuple(layer.slots for layer in layers))
+    return [layer.result().data for layer in encoder.encode(job)]
+
+
 @cache
 def small_clip():
     """One second of the built-in picture, with a tone: a keyframe and 29 more."""
-    pattern, sound = Pattern(layer_sizes(SMALL_LAYERS)[-1]), SoundEncoder(SLOW_RADIO, SMALL_LAYERS[0])
+    pattern, sound = Pattern(picture_size(SMALL_LAYERS)), SoundEncoder(SLOW_RADIO, SMALL_LAYERS[0])
     encoder, clip = Encoder(SLOW_RADIO, SMALL_LAYERS, sound.bytes_per_s), []
     for tick in range(30):
-        base, *upper = encoder.encode(pattern.draw(tick), keyframe=tick == 0)
+        base, *upper = encode(encoder, pattern.draw(tick), tick, SMALL_LAYERS)
         clip.append([pack_base(tick, sound.encode(tone(tick * 1600, 1600), tick), base), *upper])
     return clip
 

@@ -14,12 +14,13 @@ from lanterncast.video.encoder import Encoder
 from lanterncast.video.packets import Packetizer
 from lanterncast.video.pattern import Pattern, read_tick, slate
 from lanterncast.video.picture import EncodedPicture, budget_bytes_per_s
-from lanterncast.video.sizes import Size, layer_sizes
+from lanterncast.video.sizes import Size, picture_size
 from lanterncast.video.studio import open_studio, prepare_studio
 from tests.video.clips import (
     SLOW_RADIO,
     SMALL_LAYERS,
     TONE_HZ,
+    encode,
     loudest_hz,
     luma,
     psnr,
@@ -44,10 +45,10 @@ def test_each_of_five_layer_counts_decodes_to_the_source_and_each_is_better():
     ticks = range(20, 40)
     shots, pattern = shoot(Radio(), DEFAULT_LAYERS, ticks), Pattern(Size(1280, 720))
     qualities = []
-    for count, size in enumerate(layer_sizes(DEFAULT_LAYERS), 1):
+    for count in range(1, 6):
         frames = decode([shot.layers[:count] for shot in shots])
         assert [read_tick(luma(frame)) for frame in frames] == list(ticks)
-        assert {(frame.width, frame.height) for frame in frames} == {size}
+        assert {(frame.width, frame.height) for frame in frames} == {(1280, 720)}
         qualities.append(psnr(frames[-1].reformat(1280, 720), pattern.draw(ticks[-1])))
     assert qualities == sorted(qualities)
     assert qualities[0] > 22 and qualities[-1] > 35
@@ -76,7 +77,7 @@ def test_the_encoder_fills_most_of_each_layers_slots(layers):
 def test_a_hurried_encoder_fills_them_too(count):
     radio, layers = Radio(), DEFAULT_LAYERS[:count]
     with closing(open_studio(radio, layers, None, replay=False)) as studio:
-        shots = [studio.shoot(tick, hurried=True) for tick in range(150)]
+        shots = [studio.shoot(tick, behind=4) for tick in range(150)]
     for index, layer in enumerate(layers):
         share = sum(len(shot.layers[index]) for shot in shots) / 5 / budget_bytes_per_s(radio, layer)
         assert 0.8 <= share <= 0.9
@@ -86,20 +87,20 @@ def test_a_hurried_encoder_fills_them_too(count):
 @pytest.mark.parametrize("layers", [SMALL_LAYERS, SMALL_LAYERS[:1]])
 def test_a_hurried_encoder_repeats_every_other_picture_at_every_layer_count(codec, layers):
     with closing(open_studio(SLOW_RADIO, layers, None, replay=False)) as studio:
-        shots = [studio.shoot(tick, hurried=True) for tick in range(10)]
-    for count, size in enumerate(layer_sizes(layers), 1):
+        shots = [studio.shoot(tick, behind=4) for tick in range(10)]
+    for count in range(1, len(layers) + 1):
         frames = decode([shot.layers[:count] for shot in shots], codec)
         assert [read_tick(luma(frame)) for frame in frames] == [0, 0, 2, 2, 4, 4, 6, 6, 8, 8]
-        assert {(frame.width, frame.height) for frame in frames} == {size}
+        assert {(frame.width, frame.height) for frame in frames} == {picture_size(layers)}
 
 
 @pytest.mark.parametrize("layers", [SMALL_LAYERS, SMALL_LAYERS[:1]])
 def test_slides_keep_every_layer_though_each_is_refined_until_the_next_keyframe(layers):
-    size, packetizer = layer_sizes(layers)[-1], Packetizer(SLOW_RADIO, layers, 0)
+    size, packetizer = picture_size(layers), Packetizer(SLOW_RADIO, layers, 0)
     slides, waits = [Pattern(size).draw(0), slate(size, 0), Pattern(size).draw(999)], []
     with closing(Encoder(SLOW_RADIO, layers)) as encoder:
         for tick in range(210):
-            coded = encoder.encode(slides[tick // 70], tick % 30 == 0)
+            coded = encode(encoder, slides[tick // 70], tick, layers)
             packetizer.add(EncodedPicture(tick, tick * 10 // 3, tick % 30 == 0, coded))
             for frame in range(tick * 10 // 3, (tick + 1) * 10 // 3):
                 packetizer.take(frame)
@@ -118,7 +119,7 @@ def test_sudden_noise_does_not_break_the_base_layer(grain):
             if frame * 3 // 10 == number:
                 noise = random.choice(np.uint8([16, 235]), (270 // grain, 320 // grain))
                 picture = noise.repeat(grain, 0).repeat(grain, 1) if number > 25 else pattern.draw(number)
-                coded = encoder.encode(picture, number % 30 == 0)
+                coded = encode(encoder, picture, number, layers)
                 packetizer.add(EncodedPicture(number, frame, number % 30 == 0, coded))
                 number += 1
             packetizer.take(frame)

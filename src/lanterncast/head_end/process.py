@@ -18,9 +18,8 @@ from lanterncast.video.picture import EncodedPicture, tick_at
 from lanterncast.video.studio import Shot, open_studio, prepare_studio
 from lanterncast.wire.cable import Committed, Message
 
-HURRY_PICTURES_BEHIND = 4
 MAX_PICTURES_BEHIND = 6
-"""An encoder that falls behind first repeats pictures. If even that is not enough, the air waits for it."""
+"""An encoder that falls behind hurries. If even that is not enough, the air waits for it."""
 
 
 def preload(cluster: Cluster, mesh: Mesh) -> None:
@@ -71,7 +70,7 @@ class PacedStudio:
         self._studio = self._thread.submit(
             open_studio, mesh.radio, mesh.layers, settings.video, settings.encoding == "replay"
         )
-        self._shots: deque[Future[Shot]] = deque()
+        self._shots: deque[Future[Future[Shot]]] = deque()
         self._tick = -1
         self._number = 0
         self._started = False
@@ -92,16 +91,18 @@ class PacedStudio:
                 if self._shots:
                     break  # the first picture is slow to make, and the air should not wait for it
                 self._number = tick  # an earlier head-end numbered no picture above its tick
-            self._shots.append(self._thread.submit(self._shoot, tick))
+            self._shots.append(self._thread.submit(self._begin, tick))
         pictures = []
-        while self._shots and (self._shots[0].done() or len(self._shots) > MAX_PICTURES_BEHIND):
-            shot = await asyncio.wrap_future(self._shots.popleft())
+        while self._shots and (self._is_done(self._shots[0]) or len(self._shots) > MAX_PICTURES_BEHIND):
+            shot = await asyncio.wrap_future(await asyncio.wrap_future(self._shots.popleft()))
             pictures.append(EncodedPicture(self._number, frame, *shot))
             self._number += 1
             self._started = True
         return pictures
 
-    def _shoot(self, tick: int) -> Shot:
-        return self._studio.result().shoot(
-            tick, self._ladder, hurried=self._tick - tick >= HURRY_PICTURES_BEHIND
-        )
+    def _begin(self, tick: int) -> Future[Shot]:
+        return self._studio.result().begin(tick, self._ladder, behind=self._tick - tick)
+
+    @staticmethod
+    def _is_done(begun: Future[Future[Shot]]) -> bool:
+        return begun.done() and begun.result().done()

@@ -23,7 +23,7 @@ from lanterncast.model.plan import Ladder
 from lanterncast.video.media import Sound
 from lanterncast.video.pattern import Picture
 from lanterncast.video.picture import PICTURES_PER_S
-from lanterncast.video.sizes import Size, layer_sizes
+from lanterncast.video.sizes import Size, picture_size
 from lanterncast.video.sources import FileSource, open_source
 
 CLIP_SECONDS = 10
@@ -45,7 +45,7 @@ class Clip:
         self._folder = cache_folder() / "clips" / _name(radio, layers, video)
         self._master = _load(self._folder / "master")
         if not self._master:
-            self._master = _make_master(video, layer_sizes(layers)[-1])
+            self._master = _make_master(video, picture_size(layers))
             _save(self._folder / "master", self._master)
             _keep_newest(self._folder.parent, MAX_CACHED_CLIPS)
         self._decoder = av.CodecContext.create("h264", "r")

@@ -38,6 +38,11 @@ def tick_at(radio: Radio, frame: int) -> int:
     return frame * radio.frame_ns * PICTURES_PER_S // 1_000_000_000
 
 
+def ticks_to_keyframe(tick: int) -> int:
+    """To the next regular one."""
+    return PICTURES_PER_S - tick % PICTURES_PER_S
+
+
 def spaces_keyframes_evenly(tick: int) -> bool:
     """Whether an extra keyframe here leaves the shortest gaps, if all that are allowed are wanted."""
     return tick % PICTURES_PER_S != 0 and tick % (PICTURES_PER_S // (MOST_EXTRA_KEYFRAMES + 1)) == 0

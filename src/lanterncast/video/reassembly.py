@@ -24,8 +24,6 @@ RISE_WAIT_S = 0.4
 """How long a keyframe waits for a layer that is not yet served."""
 LONG_OUTAGE_S, HURRIED_WAIT_S = 2.0, 0.08
 """In an outage this long the base layer matters more than a rise, and a keyframe waits only this long."""
-LAUNCH_S = 5
-"""While the mesh first lights up there is no hurry."""
 STALLED_S = 0.15
 """It does not wait for one that has brought nothing while the base flowed for this long."""
 EARLY_AFTER_S = 0.1
@@ -98,7 +96,6 @@ class Reassembler:
         self._rise_frames = radio.frames(RISE_WAIT_S)
         self._outage_frames = radio.frames(LONG_OUTAGE_S)
         self._hurried_frames = radio.frames(HURRIED_WAIT_S)
-        self._launch_frames = radio.frames(LAUNCH_S)
         self._stalled_frames = radio.frames(STALLED_S)
         self._early_frames = radio.frames(EARLY_AFTER_S)
         self._slack_frames = radio.frames(POLL_SLACK_S)
@@ -242,7 +239,7 @@ class Reassembler:
 
     def _long_dark(self, frame: int) -> bool:
         since = max(self._encoded_frame, self._boot_frame or 0)
-        return frame - since > self._outage_frames and frame > self._launch_frames
+        return frame - since > self._outage_frames
 
     def _offer_early(self, on_picture: Callable[[WholePicture], None]) -> None:
         """Each waiting picture with the layers that it has, whenever it has gained one."""

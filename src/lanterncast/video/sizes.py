@@ -1,4 +1,4 @@
-"""The picture size of each layer."""
+"""The picture's size. All layers share it, since many players fail on a stream whose size changes."""
 
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -7,7 +7,7 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Layer
 
 MAX_VIDEO_LAYERS = 5
-"""The most spatial layers that libvpx puts in one VP9 picture."""
+"""A viewer decodes one frame of the full size for each layer, and phones cannot do many more."""
 
 
 class Size(NamedTuple):
@@ -15,12 +15,22 @@ class Size(NamedTuple):
     height: int
 
 
-_LEAST_MBPS = ((2.5, Size(1280, 720)), (0.7, Size(640, 360)), (0.15, Size(320, 180)), (0, Size(160, 90)))
+_LEAST_MBPS = (
+    (0.3, 2.5, Size(1280, 720)),
+    (0.08, 0.7, Size(640, 360)),
+    (0, 0.15, Size(320, 180)),
+    (0, 0, Size(160, 90)),
+)
+"""Of the base, and of all layers."""
+
+
+def picture_size(layers: Sequence[Layer]) -> Size:
+    """The largest that the layers can fill and the base can hold."""
+    return next(size for base, top, size in _LEAST_MBPS if layers[0].mbps >= base and layers[-1].mbps >= top)
 
 
 def layer_sizes(layers: Sequence[Layer]) -> list[Size]:
-    """The largest that each layer's rate can fill. A layer of the same size as the one below sharpens it."""
-    return [next(size for mbps, size in _LEAST_MBPS if layer.mbps >= mbps) for layer in layers]
+    return [picture_size(layers)] * len(layers)
 
 
 def check_layers(layers: Sequence[Layer]) -> None:

@@ -16,6 +16,7 @@ SOUND_PACKET_MS = 20
 
 _BASE = struct.Struct("<IB")
 """Tick, and number of sound packets."""
+BASE_BYTES = _BASE.size
 _LENGTH = struct.Struct("<H")
 
 
@@ -40,7 +41,6 @@ def first_sound_packet(tick: int) -> int:
 
 
 def pack_layer(frame: bytes, width: int) -> bytes:
-    frame = vp9.without_stray_reference(frame)
     return _LENGTH.pack(vp9.header_bits(frame, width)) + frame
 
 

@@ -4,21 +4,30 @@ Invariant: no layer of a shot was encoded for more slots than the ladder that it
 """
 
 import logging
+import math
+import os
+from abc import ABC, abstractmethod
+from collections import deque
 from collections.abc import Sequence
-from typing import NamedTuple, Protocol
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import NamedTuple
 
 from lanterncast.model.mesh import Layer, Radio
 from lanterncast.model.plan import Ladder
 from lanterncast.video import slices
 from lanterncast.video.clip import GROUP_TICKS, Clip, Rows
-from lanterncast.video.encoder import Encoder, check_encodable
+from lanterncast.video.encoder import Coded, Encoder, Job, check_encodable
 from lanterncast.video.media import Sound
-from lanterncast.video.pattern import Picture
-from lanterncast.video.picture import GAP_S, PICTURES_PER_S, KeyframeSchedule
-from lanterncast.video.sizes import layer_sizes
+from lanterncast.video.picture import GAP_S, PICTURES_PER_S, KeyframeSchedule, ticks_to_keyframe
+from lanterncast.video.sizes import picture_size
 from lanterncast.video.sound import SoundEncoder
 from lanterncast.video.sources import check_source, is_live, open_source
 
+MAX_PICTURES_IN_HAND = 3
+QUICK_PICTURES_BEHIND, REPEAT_PICTURES_BEHIND = 3, 4
+"""An encoder that falls behind hurries for a while. Further behind, it repeats every other picture."""
+QUICK_TICKS = 5 * PICTURES_PER_S
+CAREFUL_CORES = 4
 WARN_EVERY_TICKS = 20 * PICTURES_PER_S
 
 log = logging.getLogger(__name__)
@@ -30,13 +39,59 @@ class Shot(NamedTuple):
     ladder: Ladder
 
 
-class Studio(Protocol):
-    def shoot(self, tick: int, ladder: Ladder | None = None, hurried: bool = False) -> Shot:
-        """Ticks must rise, and may skip. In a hurry, every other picture may repeat the one before."""
+class Studio(ABC):
+    def __init__(self, radio: Radio, layers: Sequence[Layer], has_sound: bool) -> None:
+        self._whole = tuple(layer.slots for layer in layers)
+        self._sound = SoundEncoder(radio, layers[0]) if has_sound else None
+        self._encoder = Encoder(radio, layers, self._sound.bytes_per_s if self._sound else 0)
+        self._finisher = ThreadPoolExecutor(1, "shots")
+        self._in_hand: deque[Future[Shot]] = deque()
+        self._careful_tick = 0 if len(os.sched_getaffinity(0)) >= CAREFUL_CORES else math.inf
+        self._repeated = False
+        self._repeats = self._warned_tick = 0
 
+    def begin(self, tick: int, ladder: Ladder | None = None, behind: int = 0) -> Future[Shot]:
+        """Ticks must rise, and may skip. It returns when there is room to begin another."""
+        self._in_hand.append(shot := self._begin(tick, ladder or self._whole, behind))
+        if len(self._in_hand) == MAX_PICTURES_IN_HAND:
+            self._in_hand.popleft().result()
+        return shot
+
+    def shoot(self, tick: int, ladder: Ladder | None = None, behind: int = 0) -> Shot:
+        return self.begin(tick, ladder, behind).result()
+
+    @abstractmethod
     def request_keyframe(self) -> None: ...
 
-    def close(self) -> None: ...
+    def close(self) -> None:
+        self._finisher.shutdown()
+        self._encoder.close()
+
+    @abstractmethod
+    def _begin(self, tick: int, ladder: Ladder, behind: int) -> Future[Shot]: ...
+
+    def _encode(self, job: Job, tick: int, behind: int) -> list[Future[Coded]]:
+        if behind >= QUICK_PICTURES_BEHIND:
+            self._careful_tick = max(self._careful_tick, tick + QUICK_TICKS)
+        self._repeated = behind >= REPEAT_PICTURES_BEHIND and not job.keyframe and not self._repeated
+        self._repeats += self._repeated
+        if job.keyframe and self._repeats and tick - self._warned_tick >= WARN_EVERY_TICKS:
+            log.warning("the encoder is short of CPU, and has repeated %d pictures to keep up", self._repeats)
+            self._repeats, self._warned_tick = 0, tick
+        if self._repeated:
+            return self._encoder.repeat(job.ladder)
+        return self._encoder.encode(job._replace(quick=tick < self._careful_tick))
+
+    def _shot(
+        self, tick: int, keyframe: bool, ladder: Ladder, layers: list[Future[Coded]], sound: Sound | None
+    ) -> Future[Shot]:
+        packets = self._sound.encode(sound, tick) if self._sound else []
+
+        def finish() -> Shot:
+            base, *upper = (layer.result().data for layer in layers)
+            return Shot(keyframe, [slices.pack_base(tick, packets, base), *upper], ladder)
+
+        return self._finisher.submit(finish)
 
 
 def prepare_studio(radio: Radio, layers: Sequence[Layer], video: str | None, replay: bool) -> None:
@@ -52,46 +107,16 @@ def open_studio(radio: Radio, layers: Sequence[Layer], video: str | None, replay
     return (_Replay if replay and not is_live(video) else _Live)(radio, layers, video)
 
 
-class _Coder:
-    """What both studios do with a picture and its sound."""
-
-    def __init__(self, radio: Radio, layers: Sequence[Layer], has_sound: bool) -> None:
-        self._whole = tuple(layer.slots for layer in layers)
-        self._sound = SoundEncoder(radio, layers[0]) if has_sound else None
-        self._encoder = Encoder(radio, layers, self._sound.bytes_per_s if self._sound else 0)
-        self._repeated = False
-        self._repeats = self._warned_tick = 0
-
-    def close(self) -> None:
-        self._encoder.close()
-
-    def _encode(
-        self, picture: Picture, tick: int, keyframe: bool, ladder: Ladder, hurried: bool
-    ) -> list[bytes]:
-        self._repeated = hurried and not keyframe and not self._repeated
-        self._repeats += self._repeated
-        if keyframe and self._repeats and tick - self._warned_tick >= WARN_EVERY_TICKS:
-            log.warning("the encoder is short of CPU, and has repeated %d pictures to keep up", self._repeats)
-            self._repeats, self._warned_tick = 0, tick
-        self._encoder.set_ladder(ladder)
-        return self._encoder.repeat() if self._repeated else self._encoder.encode(picture, keyframe)
-
-    def _with_sound(self, layers: list[bytes], sound: Sound | None, tick: int) -> list[bytes]:
-        packets = self._sound.encode(sound, tick) if self._sound else []
-        return [slices.pack_base(tick, packets, layers[0]), *layers[1:]]
-
-
-class _Live(_Coder):
+class _Live(Studio):
     def __init__(self, radio: Radio, layers: Sequence[Layer], video: str | None) -> None:
-        self._source = open_source(video, layer_sizes(layers)[-1])
+        self._source = open_source(video, picture_size(layers))
         super().__init__(radio, layers, self._source.has_sound)
         self._keyframes = KeyframeSchedule()
 
-    def shoot(self, tick: int, ladder: Ladder | None = None, hurried: bool = False) -> Shot:
-        ladder = ladder or self._whole
+    def _begin(self, tick: int, ladder: Ladder, behind: int) -> Future[Shot]:
         keyframe, moment = self._keyframes.is_keyframe(tick), self._source.moment(tick)
-        layers = self._encode(moment.picture, tick, keyframe, ladder, hurried)
-        return Shot(keyframe, self._with_sound(layers, moment.sound, tick), ladder)
+        job = Job(moment.picture, keyframe, ticks_to_keyframe(tick), ladder)
+        return self._shot(tick, keyframe, ladder, self._encode(job, tick, behind), moment.sound)
 
     def request_keyframe(self) -> None:
         self._keyframes.request()
@@ -101,7 +126,7 @@ class _Live(_Coder):
         super().close()
 
 
-class _Replay(_Coder):
+class _Replay(Studio):
     """Encodes each group of the clip the first time that it is needed for a ladder, and then replays it.
 
     A wider ladder waits for the next group. A thinner one cannot wait, so the rest of the group is encoded.
@@ -114,11 +139,10 @@ class _Replay(_Coder):
         self._tick = -PICTURES_PER_S
         self._position = 0
         self._stored: Rows = []
-        self._made: Rows = []
+        self._made: list[list[Future[Coded]]] = []
         """The pictures of this group that are fit to be stored."""
 
-    def shoot(self, tick: int, ladder: Ladder | None = None, hurried: bool = False) -> Shot:
-        ladder = ladder or self._whole
+    def _begin(self, tick: int, ladder: Ladder, behind: int) -> Future[Shot]:
         group_start = tick - tick % GROUP_TICKS
         keyframe = self._tick < group_start or tick - self._tick > GAP_S * PICTURES_PER_S
         self._tick, self._position = tick, self._position + 1
@@ -128,21 +152,23 @@ class _Replay(_Coder):
         elif (thinner := tuple(map(min, ladder, self._ladder))) != self._ladder:
             keyframe = bool(self._stored)  # the encoder has not seen the pictures before this one
             self._ladder, self._stored, self._made = thinner, [], []
-        layers = self._layers(tick, keyframe, hurried)
-        return Shot(keyframe, self._with_sound(layers, self._clip.sound(self._position), tick), self._ladder)
+        layers = self._layers(tick, keyframe, behind)
+        return self._shot(tick, keyframe, self._ladder, layers, self._clip.sound(self._position))
 
     def request_keyframe(self) -> None:
         pass
 
-    def _layers(self, tick: int, keyframe: bool, hurried: bool) -> list[bytes]:
+    def _layers(self, tick: int, keyframe: bool, behind: int) -> list[Future[Coded]]:
+        offset = self._position % GROUP_TICKS
         if self._stored:
-            layers = self._stored[self._position % GROUP_TICKS]
-            self._encoder.set_ladder(self._ladder)
-            self._encoder.count_replayed(layers)
-            return layers
-        layers = self._encode(self._clip.picture(self._position), tick, keyframe, self._ladder, hurried)
+            return self._encoder.replay(self._stored[offset], self._ladder)
+        job = Job(self._clip.picture(self._position), keyframe, GROUP_TICKS - offset, self._ladder)
+        layers = self._encode(job, tick, behind)
         if not self._repeated:
             self._made.append(layers)
         if len(self._made) == GROUP_TICKS:
-            self._clip.store(self._ladder, self._position + 1 - GROUP_TICKS, self._made)
+            self._finisher.submit(self._store, self._ladder, self._position - offset, self._made)
         return layers
+
+    def _store(self, ladder: Ladder, start: int, made: list[list[Future[Coded]]]) -> None:
+        self._clip.store(ladder, start, [[layer.result().data for layer in layers] for layers in made])

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 
 from lanterncast.model.mesh import Layer, Radio
 from lanterncast.model.plan import Ladder
+from lanterncast.video.budget import Budget
 from lanterncast.video.picture import (
     PICTURES_PER_S,
     TARGET_SHARE,
@@ -12,12 +13,11 @@ from lanterncast.video.picture import (
     KeyframeSchedule,
     budget_bytes_per_s,
     tick_at,
+    ticks_to_keyframe,
 )
 
-KEYFRAME_SIZES = (3.0, 6.0)
-"""The range of a keyframe's size, in average pictures."""
-SIZE_SPREAD = 0.15
-PAYBACK_PICTURES = 10
+SIZE_SPREAD = 0.5
+"""Of a picture's size about its aim, in natural logarithms. A keyframe lies between its aim and its limit."""
 
 
 class SyntheticSource:
@@ -28,8 +28,7 @@ class SyntheticSource:
         self._tick = tick_at(radio, first_frame) + 1
         self._number = self._tick
         self._whole = tuple(layer.slots for layer in layers)
-        self._slot_bytes = budget_bytes_per_s(radio, Layer(1, 1)) * TARGET_SHARE / PICTURES_PER_S
-        self._debts = [0.0] * len(layers)
+        self._budgets = [Budget(radio) for _ in layers]
 
     def request_keyframe(self) -> None:
         self._keyframes.request()
@@ -43,14 +42,15 @@ class SyntheticSource:
 
     def _picture(self, tick: int, frame: int, ladder: Ladder | None) -> EncodedPicture:
         keyframe = self._keyframes.is_keyframe(tick)
-        layers = []
-        for index, slots in enumerate(ladder or self._whole):
+        layers, until = [], ticks_to_keyframe(tick)
+        for budget, slots in zip(self._budgets, ladder or self._whole, strict=True):
+            budget.resize(slots)
+            aim, limit = budget.aim(keyframe, until), budget.limit(keyframe, until)
             if keyframe:
-                share = self._random.uniform(*KEYFRAME_SIZES)
+                size = self._random.uniform(aim, limit)
             else:
-                share = self._random.gauss(1 - self._debts[index] / PAYBACK_PICTURES, SIZE_SPREAD)
-            share = max(share, 0.1)
-            self._debts[index] += share - 1
-            layers.append(self._random.randbytes(round(slots * self._slot_bytes * share)))
+                size = min(aim * self._random.lognormvariate(-(SIZE_SPREAD**2) / 2, SIZE_SPREAD), limit)
+            layers.append(self._random.randbytes(round(size)))
+            budget.spend(round(size))
         self._number += 1
         return EncodedPicture(self._number - 1, frame, keyframe, layers, ladder)

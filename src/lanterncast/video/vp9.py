@@ -8,6 +8,9 @@ knowing where the header ends: the head-end works that out once, and relays only
 import struct
 from collections.abc import Sequence
 
+FINEST, COARSEST = 1, 63
+"""Quantizers. 0 would switch a picture to the lossless transform."""
+
 _SUPERFRAME_MARKER = 0b110_00_000
 _NOT_KEY, _SHOWN = 0b100, 0b010
 _INTER_FRAME = 0b10_00_0_111
@@ -42,7 +45,7 @@ def is_key_frame(frame: bytes) -> bool:
 
 
 def repeat_frame(layer: int) -> bytes:
-    """Shows a layer's last picture again. libvpx keeps each layer in the buffer of its number."""
+    """Shows a layer's last picture again. Each layer is kept in the buffer of its number."""
     return bytes([_SHOW_EXISTING | layer - 1])
 
 
@@ -50,14 +53,15 @@ def is_repeat(frame: bytes) -> bool:
     return len(frame) == 1
 
 
-def without_stray_reference(frame: bytes) -> bytes:
-    """Points the unused third reference at the first.
-
-    libvpx leaves it at an upper layer's buffer, which a decoder of fewer layers may find at the wrong size.
-    """
-    if is_key_frame(frame):
-        return frame
-    return frame[:3] + bytes([frame[2] & 0xF0 | frame[3] & 0x0F]) + frame[4:]
+def with_buffers(frame: bytes, refreshed: int, first: int, second: int) -> bytes:
+    """The same inter frame, stored in another of the decoder's buffers and predicted from two others."""
+    if frame[0] != _INTER_FRAME:
+        raise ValueError("not a shown, error-resilient inter frame of profile 0")
+    return (
+        frame[:1]
+        + bytes([1 << refreshed, first << 5 | second << 1, first << 5 | frame[3] & 0x0F])
+        + frame[4:]
+    )
 
 
 def hidden(frame: bytes, header_bits: int) -> bytes:

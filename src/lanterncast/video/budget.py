@@ -1,0 +1,57 @@
+"""The bytes that one layer may spend on each picture, to fill its slots and keep its queue short.
+
+A keyframe takes a fixed share of the bytes until the next one, and those after it pay that back evenly.
+`until` always counts the ticks from this picture to the next regular keyframe.
+"""
+
+from lanterncast.model.mesh import Layer, Radio
+from lanterncast.video.packets import BUSY_SLOTS, OF_SLOTS
+from lanterncast.video.picture import PICTURES_PER_S, TARGET_SHARE, budget_bytes_per_s
+
+MAX_QUEUE_S = 0.3
+KEYFRAME_SHARE = 0.24
+KEYFRAME_SLACK = 1.25
+"""A keyframe may be this much larger than its aim."""
+LEAST_KEYFRAME_PICTURES = 4
+MAX_OWED_PICTURES = 8
+"""A still picture leaves bytes unspent, and no more than these are made up for later."""
+
+
+class Budget:
+    def __init__(self, radio: Radio, other_bytes: float = 0) -> None:
+        """`other_bytes` travel in this layer with every picture."""
+        self.slots = 0
+        self._slot_bytes = budget_bytes_per_s(radio, Layer(1, 1)) / PICTURES_PER_S
+        self._other_bytes = other_bytes
+        self._even = self._drain = 0.0
+        """Bytes a tick: those aimed for, and those that leave a queue."""
+        self._queue = self._debt = 0.0
+
+    def resize(self, slots: int) -> None:
+        if slots != self.slots:
+            self.slots, carried = slots, slots * self._slot_bytes
+            self._even, self._drain = carried * TARGET_SHARE, carried * BUSY_SLOTS / OF_SLOTS
+            # The slots shrink a little later than the budget, so they take away some of the queue first.
+            self._queue = self._debt = min(self._queue, MAX_QUEUE_S * PICTURES_PER_S * self._drain)
+
+    def aim(self, keyframe: bool, until: int) -> float:
+        even = self._even
+        if keyframe:
+            share = max(KEYFRAME_SHARE * until, LEAST_KEYFRAME_PICTURES) * even
+            return max(min(share, self._room() / KEYFRAME_SLACK), 2 * even)
+        due = even - self._debt / max(until, LEAST_KEYFRAME_PICTURES) - self._other_bytes
+        return min(max(due, even / 4), 1.5 * even)
+
+    def limit(self, keyframe: bool, until: int) -> float:
+        if keyframe:
+            return KEYFRAME_SLACK * self.aim(keyframe, until)
+        return max(self._room(), self._even - self._other_bytes)
+
+    def spend(self, size: int) -> None:
+        """Call once a tick."""
+        spent = size + self._other_bytes
+        self._queue = max(self._queue + spent - self._drain, 0)
+        self._debt = max(self._debt + spent - self._even, -MAX_OWED_PICTURES * self._even)
+
+    def _room(self) -> float:
+        return MAX_QUEUE_S * PICTURES_PER_S * self._drain - self._queue - self._other_bytes

@@ -8,7 +8,6 @@ import numpy as np
 
 from lanterncast.model.mesh import Layer, Radio
 from lanterncast.video.encoder import Encoder, Job
-from lanterncast.video.picture import ticks_to_keyframe
 from lanterncast.video.pattern import Pattern
 from lanterncast.video.sizes import picture_size
 from lanterncast.video.slices import pack_base
@@ -31,7 +30,7 @@ def loudest_hz(samples, rate=48_000):
 
 
 def encode(encoder, picture, tick, layers):
-    job = Job(picture, tick % 30 == 0, ticks_to_keyframe(tick), tuple(layer.slots for layer in layers))
+    job = Job(picture, tick % 30 == 0, 30 - tick % 30, tuple(layer.slots for layer in layers))
     return [layer.result().data for layer in encoder.encode(job)]
 
 

@@ -10,10 +10,11 @@ import pytest
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import DEFAULT_LAYERS, Layer, Radio
 from lanterncast.video import slices, webm
-from lanterncast.video.encoder import Encoder
+from lanterncast.video.encoder import Encoder, Job
 from lanterncast.video.packets import Packetizer
 from lanterncast.video.pattern import Pattern, read_tick, slate
 from lanterncast.video.picture import EncodedPicture, budget_bytes_per_s
+from lanterncast.video.rate import COARSER_STEPS
 from lanterncast.video.sizes import Size, picture_size
 from lanterncast.video.studio import open_studio, prepare_studio
 from tests.video.clips import (
@@ -173,3 +174,35 @@ def test_a_mesh_that_vp9_cannot_fill_is_refused():
         prepare_studio(Radio(), [Layer(mbps, 1) for mbps in range(1, 7)], None, replay=False)
     with pytest.raises(UserError, match="layer 1's slots carry 7 kbps"):
         prepare_studio(Radio(frame_ms=100, slot_bytes=128), [Layer(0.007, 1)], None, replay=False)
+
+
+@pytest.mark.parametrize("codec", ["vp9", "libvpx-vp9"])
+def test_decoders_see_exactly_what_the_encoder_predicts_from_even_when_it_tries_again(codec):
+    size, random = picture_size(SMALL_LAYERS), np.random.default_rng(0)
+    pictures = [Pattern(size).draw(0)] * 12 + [
+        random.integers(16, 235, (540, 640), np.uint8) for _ in range(6)
+    ]
+    with closing(Encoder(SLOW_RADIO, SMALL_LAYERS)) as encoder:
+        jobs = [
+            Job(picture, tick % 15 == 0, 15 - tick % 15, (1, 2, 4)) for tick, picture in enumerate(pictures)
+        ]
+        coded = [[layer.result() for layer in layers] for layers in list(map(encoder.encode, jobs))]
+    assert coded[12][0].coarseness > coded[11][0].coarseness + COARSER_STEPS
+    packed = [
+        [slices.pack_base(0, [], base.data), *(layer.data for layer in upper)] for base, *upper in coded
+    ]
+    for count in (1, 2, 3):
+        for frame, layers in zip(decode([layers[:count] for layers in packed], codec), coded, strict=True):
+            assert np.array_equal(frame.to_ndarray(), layers[count - 1].decoded)
+
+
+def test_a_keyframe_that_was_asked_for_comes_at_once_and_is_quick_to_send():
+    with closing(open_studio(SLOW_RADIO, SMALL_LAYERS, None, replay=False)) as studio:
+        for tick in range(91):
+            if asked := tick in (45, 68, 90):
+                studio.request_keyframe()
+            shot = studio.shoot(tick)
+            if asked:
+                assert shot.keyframe
+                for data, layer in zip(shot.layers, SMALL_LAYERS, strict=True):
+                    assert len(data) / budget_bytes_per_s(SLOW_RADIO, layer) < 0.14

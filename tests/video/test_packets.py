@@ -18,10 +18,28 @@ from lanterncast.video.synthetic import SyntheticSource
 INTERVAL_FRAMES = 4
 
 
+class EvenSource(SyntheticSource):
+    """Keyframes of 3 to 6 pictures in every layer, for the tests that time each step to the frame."""
+
+    debts = (0,) * 5
+
+    def _picture(self, tick, frame, ladder):
+        keyframe, layers, debts = self._keyframes.is_keyframe(tick), [], []
+        for slots, debt in zip(self._whole, self.debts, strict=True):
+            share = (
+                self._random.uniform(3, 6) if keyframe else max(self._random.gauss(1 - debt / 10, 0.15), 0.1)
+            )
+            debts.append(debt + share - 1)
+            layers.append(self._random.randbytes(round(slots * 1400 * share)))
+        self.debts, self._number = debts, self._number + 1
+        return EncodedPicture(self._number - 1, frame, keyframe, layers)
+
+
 class Channel:
     """A head-end and one relay. `fate(frame, layer)` is a packet's delay, or None to lose it."""
 
-    def __init__(self, radio=None, layers=DEFAULT_LAYERS, first_frame=0):
+    def __init__(self, radio=None, layers=DEFAULT_LAYERS, first_frame=0, source=SyntheticSource):
+        self._source = source
         self.radio, self.layers, self.frame = radio or Radio(), layers, first_frame
         self.restart_head_end()
         self.relay = Reassembler(self.radio, len(layers))
@@ -33,7 +51,7 @@ class Channel:
         self._in_flight, self._last_arrival, self._next_seq = defaultdict(list), defaultdict(int), {}
 
     def restart_head_end(self):
-        self.source = SyntheticSource(self.radio, self.layers, self.frame, seed=1)
+        self.source = self._source(self.radio, self.layers, self.frame, seed=1)
         self.packetizer = Packetizer(self.radio, self.layers, self.frame)
 
     def run(self, frames, fate=lambda frame, layer: 5, poll_every=1):
@@ -170,7 +188,9 @@ def test_a_paused_relay_hands_over_nothing_stale_and_dates_the_break_back():
 
 
 def test_a_new_layer_is_served_from_its_first_keyframe():
-    channel = Channel().run(300, lambda frame, layer: 3 * layer if layer < 4 or frame >= 197 else None)
+    channel = Channel(source=EvenSource).run(
+        300, lambda frame, layer: 3 * layer if layer < 4 or frame >= 197 else None
+    )
     assert channel.levels == [3, 5]
     assert channel.relay.served[1][0] < 240
 
@@ -194,7 +214,11 @@ def test_a_keyframe_that_waits_for_a_rise_does_not_postpone_the_date_of_a_break(
 def test_only_a_long_outage_ends_without_waiting_for_upper_layers(
     lit_frames, dark_frames, levels, latest_frame
 ):
-    channel = Channel(first_frame=1000).run(lit_frames).run(dark_frames, lambda frame, layer: None)
+    channel = (
+        Channel(first_frame=1000, source=EvenSource)
+        .run(lit_frames)
+        .run(dark_frames, lambda frame, layer: None)
+    )
     channel.run(200, lambda frame, layer: 5 if layer == 1 else 18 + 2 * (frame > 1300) * layer)
     assert channel.levels[: len(levels)] == levels
     assert channel.dark_frames[-1] < 1000 + latest_frame
@@ -316,7 +340,7 @@ def test_payloads_may_come_joined_end_to_end(frames_a_run):
 
 
 def test_the_last_viewer_may_leave_in_the_middle_of_a_hand_over(monkeypatch):
-    channel, handed = Channel().run(200), []
+    channel, handed = Channel(source=EvenSource).run(200), []
     channel.relay.on_picture = handed.append
     reads = iter([handed.append])
     monkeypatch.setattr(type(channel.relay), "on_picture", property(lambda _: next(reads, None)), False)

@@ -1,16 +1,17 @@
 """The bytes that one layer may spend on each picture, to fill its slots and keep its queue short.
 
 A keyframe takes a fixed share of the bytes until the next one, and those after it pay that back evenly.
-`until` always counts the ticks from this picture to the next regular keyframe.
+`until` counts the ticks in which a picture's bytes must be paid for (`KeyframeSchedule.until`).
 """
 
 from lanterncast.model.mesh import Layer, Radio
-from lanterncast.video.packets import BUSY_SLOTS, OF_SLOTS
+from lanterncast.video.packets import BUSY_SLOTS, OF_SLOTS, OFFSET_BYTES, RECORD
 from lanterncast.video.picture import PICTURES_PER_S, TARGET_SHARE, budget_bytes_per_s
 
 MAX_QUEUE_S = 0.3
-KEYFRAME_SHARE = 0.24
-KEYFRAME_SLACK = 1.25
+BASE_KEYFRAME_SHARE, KEYFRAME_SHARE = 0.18, 0.27
+"""Large keyframes give the best picture for the bytes, but the base must leave time for repairs."""
+KEYFRAME_SLACK = 1.15
 """A keyframe may be this much larger than its aim."""
 LEAST_KEYFRAME_PICTURES = 4
 MAX_OWED_PICTURES = 8
@@ -18,10 +19,12 @@ MAX_OWED_PICTURES = 8
 
 
 class Budget:
-    def __init__(self, radio: Radio, other_bytes: float = 0) -> None:
+    def __init__(self, radio: Radio, index: int, other_bytes: float = 0) -> None:
         """`other_bytes` travel in this layer with every picture."""
         self.slots = 0
+        self._keyframe_share = KEYFRAME_SHARE if index else BASE_KEYFRAME_SHARE
         self._slot_bytes = budget_bytes_per_s(radio, Layer(1, 1)) / PICTURES_PER_S
+        self._usable_share = (1 - OFFSET_BYTES / radio.payload_bytes) * BUSY_SLOTS / OF_SLOTS
         self._other_bytes = other_bytes
         self._even = self._drain = 0.0
         """Bytes a tick: those aimed for, and those that leave a queue."""
@@ -29,15 +32,17 @@ class Budget:
 
     def resize(self, slots: int) -> None:
         if slots != self.slots:
-            self.slots, carried = slots, slots * self._slot_bytes
-            self._even, self._drain = carried * TARGET_SHARE, carried * BUSY_SLOTS / OF_SLOTS
+            starting, self.slots, carried = not self.slots, slots, slots * self._slot_bytes
+            self._even, self._drain = carried * TARGET_SHARE, carried * self._usable_share
             # The slots shrink a little later than the budget, so they take away some of the queue first.
             self._queue = self._debt = min(self._queue, MAX_QUEUE_S * PICTURES_PER_S * self._drain)
+            if starting:  # a head-end holds its first keyframe back for as long as it takes to send
+                self._queue = LEAST_KEYFRAME_PICTURES * self._drain
 
     def aim(self, keyframe: bool, until: int) -> float:
         even = self._even
         if keyframe:
-            share = max(KEYFRAME_SHARE * until, LEAST_KEYFRAME_PICTURES) * even
+            share = max(self._keyframe_share * until, LEAST_KEYFRAME_PICTURES) * even
             return max(min(share, self._room() / KEYFRAME_SLACK), 2 * even)
         due = even - self._debt / max(until, LEAST_KEYFRAME_PICTURES) - self._other_bytes
         return min(max(due, even / 4), 1.5 * even)
@@ -50,7 +55,7 @@ class Budget:
     def spend(self, size: int) -> None:
         """Call once a tick."""
         spent = size + self._other_bytes
-        self._queue = max(self._queue + spent - self._drain, 0)
+        self._queue = max(self._queue + spent + RECORD.size - self._drain, 0)
         self._debt = max(self._debt + spent - self._even, -MAX_OWED_PICTURES * self._even)
 
     def _room(self) -> float:

@@ -21,11 +21,11 @@ from lanterncast.model.plan import Ladder
 from lanterncast.video import slices, vp9
 from lanterncast.video.budget import Budget
 from lanterncast.video.libvpx import Vp9Encoder
-from lanterncast.video.vp9 import COARSEST, FINEST
 from lanterncast.video.pattern import Picture
 from lanterncast.video.picture import PICTURES_PER_S, budget_bytes_per_s
 from lanterncast.video.rate import BLURRIEST, Rate
 from lanterncast.video.sizes import Size, check_layers, picture_size
+from lanterncast.video.vp9 import COARSEST, FINEST
 
 MIN_LAYER_KBPS = 40
 TRIES = 4
@@ -39,7 +39,7 @@ class Job(NamedTuple):
     picture: Picture
     keyframe: bool
     until: int
-    """Ticks from this picture to the next regular keyframe."""
+    """As `KeyframeSchedule.until`."""
     ladder: Ladder
     quick: bool = False
 
@@ -97,7 +97,7 @@ class Encoder:
 class _LayerEncoder:
     def __init__(self, index: int, size: Size, radio: Radio, other_bytes: float) -> None:
         self._index, self._size = index, size
-        self._rate = Rate(Budget(radio, other_bytes))
+        self._rate = Rate(Budget(radio, index, other_bytes))
         self._vp9 = Vp9Encoder(size)
         self._last = Coded(b"", np.zeros(0, np.uint8), 0)
         self._scalers = VideoReformatter(), VideoReformatter()
@@ -110,10 +110,10 @@ class _LayerEncoder:
         wanted = min(self._rate.first_try(job.keyframe, job.until, start), coarsest)
         for attempt in range(TRIES):
             coded = self._try(job, below, wanted, attempt)
-            again = self._rate.next_try(job.keyframe, job.until, wanted, len(coded.data))
+            again = self._rate.next_try(job.keyframe, job.until, wanted, len(coded.data), attempt)
             if again is None:
                 break
-            wanted = coarsest if attempt == TRIES - 2 else min(again, coarsest)
+            wanted = min(again, coarsest)
         self._rate.coded(job.keyframe, job.until, start, coded.coarseness, len(coded.data))
         self._last = coded
         return coded
@@ -155,6 +155,10 @@ class _LayerEncoder:
         scale = (2 * BLURRIEST_WIDTH / width) ** (beyond / (BLURRIEST - COARSEST)) / 2
         small = [2 * max(round(side * scale / 2), 2) for side in self._size]
         frame = down.reformat(
-            av.VideoFrame.from_ndarray(picture, "yuv420p"), small[0], small[1], interpolation="AREA", threads=1
+            av.VideoFrame.from_ndarray(picture, "yuv420p"),
+            small[0],
+            small[1],
+            interpolation="AREA",
+            threads=1,
         )
         return np.ascontiguousarray(up.reformat(frame, width, height, threads=1).to_ndarray(), np.uint8)

@@ -38,11 +38,6 @@ def tick_at(radio: Radio, frame: int) -> int:
     return frame * radio.frame_ns * PICTURES_PER_S // 1_000_000_000
 
 
-def ticks_to_keyframe(tick: int) -> int:
-    """To the next regular one."""
-    return PICTURES_PER_S - tick % PICTURES_PER_S
-
-
 def spaces_keyframes_evenly(tick: int) -> bool:
     """Whether an extra keyframe here leaves the shortest gaps, if all that are allowed are wanted."""
     return tick % PICTURES_PER_S != 0 and tick % (PICTURES_PER_S // (MOST_EXTRA_KEYFRAMES + 1)) == 0
@@ -56,6 +51,9 @@ class KeyframeSchedule:
         self._keyframe_tick = 0
         self._requested = False
         self._forced = 0
+        self.until = PICTURES_PER_S
+        """Ticks from the last picture asked about to the next regular keyframe. A keyframe that someone is
+        waiting for is given fewer, which makes it small and quick."""
 
     def request(self) -> None:
         self._requested = True
@@ -63,12 +61,15 @@ class KeyframeSchedule:
     def is_keyframe(self, tick: int) -> bool:
         """Call once for each picture, in order."""
         previous, self._tick = self._tick, tick
+        self.until = PICTURES_PER_S - tick % PICTURES_PER_S
         if previous is None or tick // PICTURES_PER_S != previous // PICTURES_PER_S:
             self._forced = 0
         elif tick - previous > GAP_S * PICTURES_PER_S or (self._requested and self._may_force(tick)):
             self._forced += 1
         else:
             return False
+        if self._requested or previous != tick - 1:
+            self.until = min(self.until, PICTURES_PER_S // 2)
         self._keyframe_tick, self._requested = tick, False
         return True
 

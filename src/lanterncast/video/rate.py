@@ -44,11 +44,13 @@ class Rate:
             lead += KEYFRAME_GAIN * min(math.log2(self.budget.aim(keyframe, until) / self._keyframe_size), 1)
         return _bounded(below - lead)
 
-    def next_try(self, keyframe: bool, until: int, coarseness: float, size: int) -> float | None:
+    def next_try(
+        self, keyframe: bool, until: int, coarseness: float, size: int, attempt: int
+    ) -> float | None:
         """None if this one will do."""
         if size <= (limit := self.budget.limit(keyframe, until)):
             return None
-        return _bounded(coarseness + 2 + STEPS_TO_HALVE * math.log2(size / limit))
+        return _bounded(coarseness + 1.5 * 2**attempt * (1 + STEPS_TO_HALVE * math.log2(size / limit)))
 
     def coded(self, keyframe: bool, until: int, below: float, coarseness: float, size: int) -> None:
         self.budget.spend(size)
@@ -57,7 +59,9 @@ class Rate:
             self._coarseness, self._recent = max(self._coarseness, coarseness - REFINING_STEPS), 1
         else:
             self._recent = (self._recent + size / self._ticks / self.budget.aim(False, until - 1)) / 2
-            self._coarseness = coarseness + min(max(GAIN * math.log2(self._recent), -FINER_STEPS), COARSER_STEPS)
+            self._coarseness = coarseness + min(
+                max(GAIN * math.log2(self._recent), -FINER_STEPS), COARSER_STEPS
+            )
         self._ticks = 1
 
     def repeated(self) -> None:

@@ -18,7 +18,7 @@ from lanterncast.video import slices
 from lanterncast.video.clip import GROUP_TICKS, Clip, Rows
 from lanterncast.video.encoder import Coded, Encoder, Job, check_encodable
 from lanterncast.video.media import Sound
-from lanterncast.video.picture import GAP_S, PICTURES_PER_S, KeyframeSchedule, ticks_to_keyframe
+from lanterncast.video.picture import GAP_S, PICTURES_PER_S, KeyframeSchedule
 from lanterncast.video.sizes import picture_size
 from lanterncast.video.sound import SoundEncoder
 from lanterncast.video.sources import check_source, is_live, open_source
@@ -115,7 +115,7 @@ class _Live(Studio):
 
     def _begin(self, tick: int, ladder: Ladder, behind: int) -> Future[Shot]:
         keyframe, moment = self._keyframes.is_keyframe(tick), self._source.moment(tick)
-        job = Job(moment.picture, keyframe, ticks_to_keyframe(tick), ladder)
+        job = Job(moment.picture, keyframe, self._keyframes.until, ladder)
         return self._shot(tick, keyframe, ladder, self._encode(job, tick, behind), moment.sound)
 
     def request_keyframe(self) -> None:

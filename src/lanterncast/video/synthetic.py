@@ -7,13 +7,9 @@ from lanterncast.model.mesh import Layer, Radio
 from lanterncast.model.plan import Ladder
 from lanterncast.video.budget import Budget
 from lanterncast.video.picture import (
-    PICTURES_PER_S,
-    TARGET_SHARE,
     EncodedPicture,
     KeyframeSchedule,
-    budget_bytes_per_s,
     tick_at,
-    ticks_to_keyframe,
 )
 
 SIZE_SPREAD = 0.5
@@ -28,7 +24,7 @@ class SyntheticSource:
         self._tick = tick_at(radio, first_frame) + 1
         self._number = self._tick
         self._whole = tuple(layer.slots for layer in layers)
-        self._budgets = [Budget(radio) for _ in layers]
+        self._budgets = [Budget(radio, index) for index in range(len(layers))]
 
     def request_keyframe(self) -> None:
         self._keyframes.request()
@@ -42,7 +38,7 @@ class SyntheticSource:
 
     def _picture(self, tick: int, frame: int, ladder: Ladder | None) -> EncodedPicture:
         keyframe = self._keyframes.is_keyframe(tick)
-        layers, until = [], ticks_to_keyframe(tick)
+        layers, until = [], self._keyframes.until
         for budget, slots in zip(self._budgets, ladder or self._whole, strict=True):
             budget.resize(slots)
             aim, limit = budget.aim(keyframe, until), budget.limit(keyframe, until)

@@ -60,7 +60,7 @@ def test_a_deep_and_sudden_shrink_costs_no_picture_and_no_layer(replay, shrink_f
 @pytest.mark.parametrize("replay", [False, True])
 @pytest.mark.parametrize("ladder", [THIN, THINNEST, (1, 1, 4)])
 def test_thinned_layers_are_filled(replay, ladder):
-    pictures = broadcast(lambda frame: WHOLE if frame < 100 else ladder, 500, replay)[30:]
+    pictures = broadcast(lambda frame: WHOLE if frame < 100 else ladder, 600, replay)[60:]
     for index, slots in enumerate(ladder):
         share = sum(len(picture.layers()[index]) for picture in pictures) / 4 / slots / SLOT_BYTES_PER_S
         assert 0.8 <= share <= 0.9

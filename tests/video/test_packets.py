@@ -246,7 +246,7 @@ def test_the_base_is_offered_early_while_a_picture_waits_for_upper_layers(fate, 
 
 
 def test_a_layer_that_is_called_off_does_not_hold_the_base_up():
-    channel = Channel().run(160).run(6, lambda frame, layer: 5 if layer < 5 else None)
+    channel = Channel(source=EvenSource).run(160).run(6, lambda frame, layer: 5 if layer < 5 else None)
     channel.relay.skip(5)
     channel.run(10, lambda frame, layer: 5 if layer < 5 else None)
     assert channel.levels == [5, 4]

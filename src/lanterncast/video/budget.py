@@ -14,6 +14,7 @@ BASE_KEYFRAME_SHARE, KEYFRAME_SHARE = 0.18, 0.27
 KEYFRAME_SLACK = 1.15
 """A keyframe may be this much larger than its aim."""
 LEAST_KEYFRAME_PICTURES = 4
+LEAST_PAYBACK_TICKS = 8
 MAX_OWED_PICTURES = 8
 """A still picture leaves bytes unspent, and no more than these are made up for later."""
 
@@ -44,8 +45,8 @@ class Budget:
         if keyframe:
             share = max(self._keyframe_share * until, LEAST_KEYFRAME_PICTURES) * even
             return max(min(share, self._room() / KEYFRAME_SLACK), 2 * even)
-        due = even - self._debt / max(until, LEAST_KEYFRAME_PICTURES) - self._other_bytes
-        return min(max(due, even / 4), 1.5 * even)
+        due = even - self._debt / max(until, LEAST_PAYBACK_TICKS) - self._other_bytes
+        return min(max(due, even / 2), 1.5 * even)
 
     def limit(self, keyframe: bool, until: int) -> float:
         if keyframe:

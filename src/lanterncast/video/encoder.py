@@ -13,7 +13,6 @@ from typing import NamedTuple
 
 import av
 import numpy as np
-from av.video.reformatter import VideoReformatter
 
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Layer, Radio
@@ -23,16 +22,16 @@ from lanterncast.video.budget import Budget
 from lanterncast.video.libvpx import Vp9Encoder
 from lanterncast.video.pattern import Picture
 from lanterncast.video.picture import PICTURES_PER_S, budget_bytes_per_s
-from lanterncast.video.rate import BLURRIEST, Rate
+from lanterncast.video.rate import Rate
 from lanterncast.video.sizes import Size, check_layers, picture_size
-from lanterncast.video.vp9 import COARSEST, FINEST
+from lanterncast.video.vp9 import COARSEST
 
 MIN_LAYER_KBPS = 40
 TRIES = 4
 CAREFUL_SPEEDS, QUICK_SPEEDS = (8, 8, 7, 7, 7), (9, 9, 9, 9, 7)
 """libvpx's speed for each layer. Above 7 it seldom looks at the layer below, which a thinned one needs."""
 KEYFRAME_SPEED = 8
-BLURRIEST_WIDTH = 8
+STEPS_TO_HALVE_DETAIL = 6
 
 
 class Job(NamedTuple):
@@ -100,20 +99,19 @@ class _LayerEncoder:
         self._rate = Rate(Budget(radio, index, other_bytes))
         self._vp9 = Vp9Encoder(size)
         self._last = Coded(b"", np.zeros(0, np.uint8), 0)
-        self._scalers = VideoReformatter(), VideoReformatter()
 
     def encode(self, job: Job, lower: Future[Coded] | None) -> Coded:
         below = lower.result() if lower else None
         self._rate.resize(job.ladder[self._index])
-        start = below.coarseness if below else COARSEST
-        coarsest = max(start, COARSEST) if below else BLURRIEST  # more blur than below would undo that layer
-        wanted = min(self._rate.first_try(job.keyframe, job.until, start), coarsest)
+        start = min(below.coarseness, COARSEST) if below else COARSEST
+        wanted = self._rate.first_try(job.keyframe, job.until, start)
         for attempt in range(TRIES):
             coded = self._try(job, below, wanted, attempt)
-            again = self._rate.next_try(job.keyframe, job.until, wanted, len(coded.data), attempt)
-            if again is None:
+            if (
+                again := self._rate.next_try(job.keyframe, job.until, wanted, len(coded.data), attempt)
+            ) is None:
                 break
-            wanted = min(again, coarsest)
+            wanted = again
         self._rate.coded(job.keyframe, job.until, start, coded.coarseness, len(coded.data))
         self._last = coded
         return coded
@@ -132,33 +130,36 @@ class _LayerEncoder:
         self._vp9.close()
 
     def _try(self, job: Job, below: Coded | None, coarseness: float, attempt: int) -> Coded:
-        """An upper layer's last attempt starts from the layer below, and adds next to nothing."""
-        own = self._index
+        """Past the coarsest quantizer, the picture is moved towards one that costs nothing."""
+        own, picture, beyond = self._index, job.picture, max(round(coarseness) - COARSEST, 0)
         speeds = QUICK_SPEEDS if job.quick or attempt else CAREFUL_SPEEDS
-        speed = KEYFRAME_SPEED if job.keyframe else speeds[own]
-        self._vp9.set_effort(min(max(round(coarseness), FINEST), COARSEST), speed)
-        picture = self._blurred(job.picture, coarseness)
+        self._vp9.set_effort(round(coarseness) - beyond, KEYFRAME_SPEED if job.keyframe else speeds[own])
         if below is None and job.keyframe:
-            frame = self._vp9.encode_keyframe(picture)
-        elif below and (job.keyframe or attempt == TRIES - 1):
-            frame = vp9.with_buffers(self._vp9.encode(picture, below.decoded, None), own, own - 1, own - 1)
+            frame = self._vp9.encode_keyframe(_blurred(picture, self._size, beyond))
+        elif below and (job.keyframe or beyond):
+            frame = self._vp9.encode(_blended(picture, below.decoded, beyond), below.decoded, None)
+            frame = vp9.with_buffers(frame, own, own - 1, own - 1)
         else:
-            undone = self._last.decoded if attempt else None
-            frame = self._vp9.encode(picture, undone, below.decoded if below else None)
+            last = self._last.decoded
+            frame = self._vp9.encode(
+                _blended(picture, last, beyond), last if attempt else None, below.decoded if below else None
+            )
             frame = vp9.with_buffers(frame, own, own, max(own - 1, 0))
         return Coded(slices.pack_layer(frame, self._size.width), self._vp9.decoded(), coarseness)
 
-    def _blurred(self, picture: Picture, coarseness: float) -> Picture:
-        if (beyond := round(coarseness) - COARSEST) <= 0:
-            return picture
-        (width, height), (down, up) = self._size, self._scalers
-        scale = (2 * BLURRIEST_WIDTH / width) ** (beyond / (BLURRIEST - COARSEST)) / 2
-        small = [2 * max(round(side * scale / 2), 2) for side in self._size]
-        frame = down.reformat(
-            av.VideoFrame.from_ndarray(picture, "yuv420p"),
-            small[0],
-            small[1],
-            interpolation="AREA",
-            threads=1,
-        )
-        return np.ascontiguousarray(up.reformat(frame, width, height, threads=1).to_ndarray(), np.uint8)
+
+def _blended(picture: Picture, reference: Picture, steps: int) -> Picture:
+    if not steps:
+        return picture
+    share = np.int16(128 * 0.5 ** (steps / STEPS_TO_HALVE_DETAIL))
+    return np.asarray(reference + ((picture.astype(np.int16) - reference) * share + 64 >> 7), np.uint8)
+
+
+def _blurred(picture: Picture, size: Size, steps: int) -> Picture:
+    if not steps:
+        return picture
+    width, height = (2 * max(round(side / 4 * 0.5 ** (steps / STEPS_TO_HALVE_DETAIL)), 2) for side in size)
+    small = av.VideoFrame.from_ndarray(picture, "yuv420p").reformat(
+        width, height, interpolation="AREA", threads=1
+    )
+    return np.ascontiguousarray(small.reformat(*size, threads=1).to_ndarray(), np.uint8)

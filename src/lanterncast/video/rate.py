@@ -1,7 +1,7 @@
 """How coarsely one layer codes each picture, to keep to its budget.
 
 A picture that comes out too large is coded again, so nothing has to foresee cuts or noise.
-Coarseness is VP9's quantizer up to `COARSEST`. Beyond that the picture is blurred as well.
+Coarseness is VP9's quantizer up to `COARSEST`. Beyond that the picture itself is made easier.
 """
 
 import math
@@ -11,7 +11,7 @@ from lanterncast.video.vp9 import COARSEST, FINEST
 
 STEPS_TO_HALVE = 8
 """Roughly how many steps of coarseness halve a picture's size."""
-BLURRIEST = COARSEST + 4 * STEPS_TO_HALVE
+FAINTEST = COARSEST + 4 * STEPS_TO_HALVE
 GAIN, KEYFRAME_GAIN = 2, 4
 """Steps taken after a picture that was twice or half its aim."""
 FINER_STEPS, COARSER_STEPS = 2, 6
@@ -56,7 +56,10 @@ class Rate:
         self.budget.spend(size)
         if keyframe:
             self._keyframe_lead, self._keyframe_size = below - coarseness, size
-            self._coarseness, self._recent = max(self._coarseness, coarseness - REFINING_STEPS), 1
+            self._coarseness, self._recent = (
+                max(min(self._coarseness, COARSEST), coarseness - REFINING_STEPS),
+                1,
+            )
         else:
             self._recent = (self._recent + size / self._ticks / self.budget.aim(False, until - 1)) / 2
             self._coarseness = coarseness + min(
@@ -70,4 +73,4 @@ class Rate:
 
 
 def _bounded(coarseness: float) -> float:
-    return min(max(coarseness, FINEST), BLURRIEST)
+    return min(max(coarseness, FINEST), FAINTEST)

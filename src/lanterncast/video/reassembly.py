@@ -22,7 +22,7 @@ QUIET_S = 0.6
 """A layer that brings nothing for this long has stopped: any hole would have been filled by now."""
 RISE_WAIT_S = 0.5
 """How long a keyframe waits for a layer that is not yet served."""
-LONG_OUTAGE_S, HURRIED_WAIT_S = 2.0, 0.08
+LONG_OUTAGE_S, HURRIED_WAIT_S = 2.0, 0.12
 """In an outage this long the base layer matters more than a rise, and a keyframe waits only this long."""
 STALLED_S = 0.15
 """It does not wait for one that has brought nothing while the base flowed for this long."""

@@ -9,15 +9,17 @@ The air goes on without a shard that has gone. It joins again from a snapshot of
 """
 
 import asyncio
+import logging
 import math
 import socket
 import time
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
+from lanterncast.net.cables import HEAD_END
 from lanterncast.net.config import Cluster
 from lanterncast.net.connections import listen, serve
 from lanterncast.net.processes import first_of
@@ -31,6 +33,9 @@ MAX_DEBT_S = 0.5
 CATCH_UP_SPEED = 2
 
 _PATIENCE_STEP_S = 0.25
+_WAITS_EVERY_FRAMES = 100
+
+log = logging.getLogger(__name__)
 
 
 async def run_hub(cluster: Cluster, mesh: Mesh, physics: air.Physics) -> None:
@@ -56,6 +61,7 @@ class Hub:
         self._changed = asyncio.Event()
         self._joined = {air.RECORDER: asyncio.Event(), air.CONDUCTOR: asyncio.Event()}
         self._released = self._halting = False
+        self._waited_s: dict[str, float] = defaultdict(float)
 
         self._shards: dict[int, _Shard] = {}
         self._joining: deque[tuple[_Shard, list[bytes]]] = deque()
@@ -80,10 +86,18 @@ class Hub:
             due_s = max(due_s, began_s - MAX_DEBT_S) + self._frame_s
             await asyncio.sleep(max(due_s, began_s + self._frame_s / CATCH_UP_SPEED) - time.monotonic())
             batch = await self._gather()
-            await self._until(lambda: self.followers.keep_up_with(self._frame) and self._record_keeps_up())
+            await self._wait_for(lambda: None if self.followers.keep_up_with(self._frame) else HEAD_END)
+            await self._wait_for(self._late_for_the_record)
             if not self._recorder.is_open:
                 raise UserError("the recorder has died, so the record would be incomplete")
             self._frame += 1
+            if self._frame % _WAITS_EVERY_FRAMES == 0 and self._waited_s:
+                waits = (
+                    f"{s * 1000:.0f} ms for {who}"
+                    for who, s in sorted(self._waited_s.items(), key=lambda w: -w[1])[:4]
+                )
+                log.debug("frame %d: the air has waited %s", self._frame, ", ".join(waits))
+                self._waited_s.clear()
         await self._halt(batch)
 
     async def welcome(self, name: str, connection: socket.socket) -> None:
@@ -136,36 +150,38 @@ class Hub:
         def late() -> list[int]:
             return [number for number, shard in self._shards.items() if shard.answered < self._frame]
 
-        if not await self._until(lambda: not late(), STALL_S):
+        if not await self._wait_for(lambda: next((f"shard {number}" for number in late()), None), STALL_S):
             for number in late():
                 self._leave(number, stalled=True)
         return b"".join(self._shards[number].batches.pop(self._frame, b"") for number in sorted(self._shards))
 
-    def _record_keeps_up(self) -> bool:
-        return (
-            self._halting
-            or not self._recorder.is_open
-            or self._frame < min(self._recorded.frame + RECORDER_LAG_FRAMES, self._allowed_frame)
-        )
+    def _late_for_the_record(self) -> str | None:
+        if self._halting or not self._recorder.is_open:
+            return None
+        if self._frame >= self._recorded.frame + RECORDER_LAG_FRAMES:
+            return air.RECORDER
+        return air.CONDUCTOR if self._frame >= self._allowed_frame else None
 
-    async def _until(self, holds: Callable[[], bool], seconds: float = math.inf) -> bool:
+    async def _wait_for(self, who_is_late: Callable[[], str | None], seconds: float = math.inf) -> bool:
         """Counts short steps, so that time for which the hub itself was stopped counts against nobody."""
-        while not holds():
+        while who := who_is_late():
             if seconds <= 0:
                 return False
             self._changed.clear()
+            began_s = time.monotonic()
             try:
                 async with asyncio.timeout(_PATIENCE_STEP_S):
                     await self._changed.wait()
             except TimeoutError:
                 seconds -= _PATIENCE_STEP_S
+            self._waited_s[who] += time.monotonic() - began_s
         return True
 
     async def _halt(self, batch: bytes) -> None:
         if self._frame:
             self._recorder.send(air.Advance(self._frame, batch, []))
         self._recorder.send(air.Halt())
-        await self._until(lambda: not self._recorder.is_open)
+        await self._wait_for(lambda: air.RECORDER if self._recorder.is_open else None)
         self._conductor.send(air.Halt())
         await self._conductor.until_closed()
 
@@ -196,8 +212,7 @@ class Hub:
                 shard.answered = frame
                 if frame >= self._frame:
                     shard.batches[frame] = orders
-                    if all(other.answered >= self._frame for other in self._shards.values()):
-                        self._changed.set()
+                    self._changed.set()
             case air.RadioNews():
                 self._conductor.send(message)
             case air.AskSnapshot():

@@ -81,6 +81,6 @@ def _open(draft: Draft, path: Ints, layer: int, effort: Effort) -> int | None:
     """Makes every relay of the path send `layer`, or names the one that could not."""
     draft.level[path], draft.air.touched[path] = layer, True
     for relay in path.tolist():
-        if not make_room(draft, relay, path, layer, effort):
+        if not make_room(draft, relay, layer, effort, path):
             return int(relay)
     return None

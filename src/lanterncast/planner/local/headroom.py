@@ -41,13 +41,9 @@ def fit(draft: Draft, shortcuts: int = 0) -> None:
 
 
 def _find_headroom(draft: Draft, relay: int) -> bool:
-    """The relay gives up a layer of its own before any neighbour loses a lower one."""
     if draft.find_slots(relay, 0):
         return True
-    before, alone = draft.checkpoint(), np.array([relay])
-    while not make_room(draft, relay, alone, max(1, draft.level[relay] - 1), FIRMLY):
-        if draft.level[relay] == 1:
-            draft.restore(before)
-            return False
-        draft.cut(alone, draft.level[relay] - 1)
-    return True
+    before = draft.checkpoint()
+    if not (found := make_room(draft, relay, 1, FIRMLY)):
+        draft.restore(before)
+    return found

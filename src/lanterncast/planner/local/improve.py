@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from lanterncast.model.mesh import Link, Mesh
 from lanterncast.model.plan import Conditions, Plan
 from lanterncast.planner.graphs import Ints
-from lanterncast.planner.local.draft import Draft
+from lanterncast.planner.local.draft import FLOOR_SHARE, Draft
 from lanterncast.planner.local.grant import grant, trim
 from lanterncast.planner.local.headroom import fit
 from lanterncast.planner.local.reach import flood, shortfall
@@ -85,12 +85,11 @@ class _Step:
         self.rank = draft.rank(had := draft.in_tree())
         self._owed = np.zeros_like(had)
         self._owed[list(spared)] = np.minimum(had, (draft.asking[1:] > 0).sum(axis=0))[list(spared)]
-        self._heard_anywhere = draft.keep
         self._asked = draft.keep - draft.counted
-        # Asks come and go, so a layer is still of some use while anybody in the neighbourhood asks for it.
-        self._asked_nearby = (
-            self._asked + (draft.mesh.adjacency @ draft.asking.T > 0).T * draft.has_access_point
-        )
+        # Asks come and go, so a layer that is asked for in nearly every neighbourhood is kept everywhere.
+        nearby = (draft.mesh.adjacency @ draft.asking.T + draft.asking.T > 0)[draft.counted]
+        popular = nearby.sum(axis=0) >= FLOOR_SHARE * len(nearby)
+        self._kept = self._asked + np.outer(popular, draft.counted)
 
     def spares(self, heard: Ints) -> bool:
         return bool((heard >= self._owed).all())
@@ -124,7 +123,7 @@ class _Step:
         if not standbys:
             return False
         unasked = draft.has_access_point * (np.arange(draft.top + 1) <= floor)[:, None]
-        draft.keep, draft.most_rows, draft.seed = self._asked_nearby + unasked, RESERVE_ROWS, 0
+        draft.keep, draft.most_rows, draft.seed = self._kept + unasked, RESERVE_ROWS, 0
         protected = draft.asked_floor(draft.heard())
         buying = Effort(FAILURES, CHAINS, take_idle=True, take_rings=True, take_above=max(protected, floor))
         gently, enough = Effort(FAILURES, CHAINS), Standbys(like).gaps() if like else 0
@@ -168,7 +167,7 @@ class _Step:
 
     def _serve_all(self, layer: int) -> bool:
         draft = self.draft
-        draft.keep, worth = self._asked_nearby, draft.asking[layer]
+        draft.keep, worth = self._kept, draft.asking[layer]
         effort = Effort(FAILURES, CHAINS, True, True, layer + 1, not self.standbys, layer)
         if not grant(draft, layer, worth, effort):
             draft.keep = self._asked
@@ -200,14 +199,9 @@ class _Step:
             draft.resize(layer, draft.ladder[layer] + 1)
             lacking = np.flatnonzero(senders & (draft.air.holds[:, layer] < draft.air.need[:, layer]))
             crowded_first = lacking[np.argsort(draft.air.free[lacking], kind="stable")]
-            return all(
-                make_room(draft, relay, np.array([relay]), layer, effort) for relay in crowded_first.tolist()
-            )
+            return all(make_room(draft, relay, layer, effort) for relay in crowded_first.tolist())
 
-        draft.keep = self._heard_anywhere
-        if self._try(widen):
-            return True
-        draft.keep = self._asked_nearby
+        draft.keep = self._kept
         return self._try(widen)
 
     def _guard(self, layer: int, effort: Effort, misses: int, enough: int) -> None:

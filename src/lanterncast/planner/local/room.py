@@ -33,20 +33,23 @@ class Effort(NamedTuple):
     """Worth that may be left unserved."""
 
 
-def make_room(draft: Draft, relay: int, path: Ints, layer: int, effort: Effort) -> bool:
-    """Finds `relay` its slots for the sake of `layer`, taking a layer from any but `path`."""
+def make_room(draft: Draft, relay: int, layer: int, effort: Effort, path: Ints | None = None) -> bool:
+    """Finds `relay` its slots for the sake of `layer`. It keeps that layer, and `path` keeps all."""
     while not draft.find_slots(relay, effort.chains):
-        if not _give_way(draft, relay, path, max(layer, effort.take_above), effort):
+        around = draft.interferers(relay)
+        if path is not None:
+            around = around[(around[:, None] != path).all(axis=1)]
+        if draft.level[relay] > layer:
+            around = np.append(around, relay)
+        if not _give_way(draft, relay, around, max(layer, effort.take_above), effort):
             return False
     return True
 
 
-def _give_way(draft: Draft, relay: int, path: Ints, protected: int, effort: Effort) -> bool:
+def _give_way(draft: Draft, relay: int, around: Ints, protected: int, effort: Effort) -> bool:
     """Makes the concession that will be missed least, in the order of `Effort`'s fields."""
-    around = draft.interferers(relay)
-    highest = int(max(draft.level[around].max(initial=0), draft.level[relay]))
+    highest = int(draft.level[around].max(initial=draft.level[relay]))
     around = around[draft.level[around] > draft.pinned[around]]
-    around = around[(around[:, None] != path).all(axis=1)]
     level = draft.level[around]
     freed = 0.5 + ((draft.air.layer[around] == level[:, None]) & (draft.air.blocked[relay] == 1)).sum(axis=1)
     dead, idle = ~draft.live[around], needless(draft.links, draft.level, draft.keep, around)

@@ -13,7 +13,7 @@ MOST_ROUNDS = 4
 
 
 def with_headroom(
-    mesh: Mesh, plan: Plan, conditions: Conditions, *_: object, whole_layers: bool = False
+    mesh: Mesh, plan: Plan, conditions: Conditions, *, whole_layers: bool = False
 ) -> Plan:
     """`plan` itself if no sender lacks a slot that can be found."""
     draft = Draft(mesh, plan, conditions, whole_layers=whole_layers)
@@ -23,7 +23,7 @@ def with_headroom(
     return draft.finish()
 
 
-def fit(draft: Draft, shortcuts: int = 0) -> None:
+def fit(draft: Draft, effort: Effort = FIRMLY, shortcuts: int = 0) -> None:
     """Completes a draft: grows its tree, and finds the slots that the losses in that tree need.
 
     Where even the thinnest ladder leaves no room, senders lose layers. One that cannot have what the base
@@ -36,14 +36,14 @@ def fit(draft: Draft, shortcuts: int = 0) -> None:
         lacking = [relay for relay in draft.lacking().tolist() if relay not in refused]
         if not lacking:
             return
-        refused.update(relay for relay in lacking if not _find_headroom(draft, relay))
+        refused.update(relay for relay in lacking if not _find_headroom(draft, relay, effort))
         draft.grow_tree()
 
 
-def _find_headroom(draft: Draft, relay: int) -> bool:
+def _find_headroom(draft: Draft, relay: int, effort: Effort) -> bool:
     if draft.find_slots(relay, 0):
         return True
     before = draft.checkpoint()
-    if not (found := make_room(draft, relay, 1, FIRMLY)):
+    if not (found := make_room(draft, relay, 1, effort)):
         draft.restore(before)
     return found

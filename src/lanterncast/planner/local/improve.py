@@ -5,7 +5,6 @@ not reach all who ask. Every step is made on a draft, fitted to the losses, and 
 """
 
 from collections.abc import Callable
-from functools import partial
 
 import numpy as np
 from msgspec.structs import replace
@@ -15,11 +14,12 @@ from lanterncast.model.plan import Conditions, Plan
 from lanterncast.planner.graphs import Ints
 from lanterncast.planner.local.draft import FLOOR_SHARE, Draft
 from lanterncast.planner.local.grant import grant, trim
-from lanterncast.planner.local.headroom import fit
+from lanterncast.planner.local.headroom import FIRMLY, fit
 from lanterncast.planner.local.reach import flood, shortfall
 from lanterncast.planner.local.renewal import is_better, renewed
 from lanterncast.planner.local.repair import repair
-from lanterncast.planner.local.room import Effort, make_room
+from lanterncast.planner.local.reroute import fill_all
+from lanterncast.planner.local.room import Effort
 from lanterncast.planner.local.standbys import Standbys
 from lanterncast.planner.local.table import without
 from lanterncast.planner.local.tidy import tidy
@@ -83,6 +83,7 @@ class _Step:
     def __init__(self, draft: Draft, reserve: bool, spared: frozenset[int]) -> None:
         self.draft, self.standbys = draft, Standbys(draft) if reserve else None
         self.rank = draft.rank(had := draft.in_tree())
+        self._lacking = len(draft.lacking())
         self._owed = np.zeros_like(had)
         self._owed[list(spared)] = np.minimum(had, (draft.asking[1:] > 0).sum(axis=0))[list(spared)]
         self._asked = draft.keep - draft.counted
@@ -97,20 +98,20 @@ class _Step:
     def tidy(self, misses: int) -> bool:
         draft = self.draft
         clutter = max(FAILURES, CLUTTER * np.count_nonzero(draft.level))
-        return self._try(lambda: tidy(draft, self.standbys, misses // 8, draft.seed) >= clutter, gain=False)
+        return self._try(lambda _: tidy(draft, self.standbys, misses // 8, draft.seed) >= clutter, 1, gain=False)
 
     def raise_rates(self) -> bool:
         """From the base up, brings each layer to those who ask for it, and then widens it."""
         draft, before = self.draft, self.rank
         if draft.rank() < self.rank:
-            self._try(lambda: True)
+            self._try(lambda _: True, draft.top)
         # The senders of a high layer bring the lower ones with them, and are fewer than if each came alone.
         lowest = draft.asked_floor(draft.heard()) + 1
-        any(self._try(partial(self._serve_all, layer)) for layer in range(draft.top, lowest - 1, -1))
+        any(self._try(self._serve_all, layer) for layer in range(draft.top, lowest - 1, -1))
         for layer in range(1, draft.top + 1):
             if shortfall(draft.asking, draft.heard())[layer - 1]:
-                self._try(partial(self._serve_some, layer))
-            while draft.ladder[layer] < draft.whole[layer] and self._widen(layer):
+                self._try(self._serve_some, layer)
+            while draft.ladder[layer] < draft.whole[layer] and self._try(self._widen, layer):
                 pass
         return self.rank < before
 
@@ -138,7 +139,7 @@ class _Step:
             after = lacks()
             paid = after[0] < before[0] and draft.asked_floor(draft.heard()) >= protected
             fair = draft.rank() <= self.rank or (paid and (draft.ladder >= ladder).all())
-            if after < before and fair and self.spares(draft.heard()):
+            if after < before and fair and self._harms_nobody():
                 self.rank = draft.rank()
                 return True
             draft.restore(saved)
@@ -153,22 +154,24 @@ class _Step:
             ]
         )
 
-    def _try(self, change: Callable[[], bool], gain: bool = True) -> bool:
-        """Keeps a change that succeeds and leaves the rates fairer or, if no `gain` is asked, as fair."""
+    def _try(self, change: Callable[[int], bool], layer: int, gain: bool = True) -> bool:
+        """Keeps a change to a layer that succeeds and leaves the rates fairer or, with no `gain`, as fair."""
         draft, saved = self.draft, self.draft.checkpoint()
-        if change():
-            fit(draft, SHORTCUTS)
+        if change(layer):
+            fit(draft, FIRMLY._replace(thin_from=layer + 1, take_above=max(1, layer - 1)), SHORTCUTS)
             rank = draft.rank()
-            if (rank < self.rank or (rank == self.rank and not gain)) and self.spares(draft.heard()):
+            if (rank < self.rank or (rank == self.rank and not gain)) and self._harms_nobody():
                 self.rank = rank
                 return True
         draft.restore(saved)
         return False
 
+    def _harms_nobody(self) -> bool:
+        return self.spares(self.draft.heard()) and len(self.draft.lacking()) <= self._lacking
+
     def _serve_all(self, layer: int) -> bool:
-        draft = self.draft
+        draft, effort = self.draft, self._firmly(layer)
         draft.keep, worth = self._kept, draft.asking[layer]
-        effort = Effort(FAILURES, CHAINS, True, True, layer + 1, not self.standbys, layer)
         if not grant(draft, layer, worth, effort):
             draft.keep = self._asked
             if not grant(draft, layer, worth, effort._replace(thin_from=layer, take_standbys=True)):
@@ -181,28 +184,29 @@ class _Step:
         draft, viewers = self.draft, self.draft.viewers[layer]
         seed, draft.seed, draft.keep = draft.seed, 0, self._asked
         worth = draft.asking[layer] * (1 + viewers.sum()) + viewers
-        grant(draft, layer, worth, Effort(MOST_FAILURES, 2, True, True, layer, not self.standbys, layer))
+        grant(draft, layer, worth, self._firmly(layer)._replace(failures=MOST_FAILURES, chains=2, thin_from=layer))
         trim(draft)
         draft.seed = seed
         return True
 
     def _widen(self, layer: int) -> bool:
         """Gives the layer one more slot. Standbys give way only to a slot that most senders have had."""
-        draft = self.draft
+        draft, standbys = self.draft, self.standbys
         senders = draft.live & (draft.level >= layer)
         if not senders.any():
             return False
-        had = np.median(draft.old.air.holds[senders, layer]) > draft.ladder[layer]
-        effort = Effort(0, WIDENING_CHAINS, True, True, layer + 1, had or not self.standbys, layer)
+        if np.median(draft.old.air.holds[senders, layer]) > draft.ladder[layer]:
+            standbys = None
+        gaps, draft.keep = standbys.gaps() if standbys else 0, self._kept
+        draft.resize(layer, draft.ladder[layer] + 1)
+        effort = self._firmly(layer)._replace(chains=WIDENING_CHAINS, take_standbys=not standbys)
+        return fill_all(draft, layer, effort) and not (standbys and standbys.gaps() > gaps)
 
-        def widen() -> bool:
-            draft.resize(layer, draft.ladder[layer] + 1)
-            lacking = np.flatnonzero(senders & (draft.air.holds[:, layer] < draft.air.need[:, layer]))
-            crowded_first = lacking[np.argsort(draft.air.free[lacking], kind="stable")]
-            return all(make_room(draft, relay, layer, effort) for relay in crowded_first.tolist())
-
-        draft.keep = self._kept
-        return self._try(widen)
+    def _firmly(self, layer: int) -> Effort:
+        """Anything above the layer gives way to it."""
+        return FIRMLY._replace(
+            failures=FAILURES, chains=CHAINS, thin_from=layer + 1, take_standbys=not self.standbys, take_above=layer
+        )
 
     def _guard(self, layer: int, effort: Effort, misses: int, enough: int) -> None:
         """Adds senders, for the worst failures first, until `misses` of them have found no room."""

@@ -12,9 +12,7 @@ MOST_ROUNDS = 4
 """A sender that gives way leaves its listeners to others, whose needs then rise."""
 
 
-def with_headroom(
-    mesh: Mesh, plan: Plan, conditions: Conditions, *, whole_layers: bool = False
-) -> Plan:
+def with_headroom(mesh: Mesh, plan: Plan, conditions: Conditions, *, whole_layers: bool = False) -> Plan:
     """`plan` itself if no sender lacks a slot that can be found."""
     draft = Draft(mesh, plan, conditions, whole_layers=whole_layers)
     if not draft.loss.any():

@@ -98,7 +98,9 @@ class _Step:
     def tidy(self, misses: int) -> bool:
         draft = self.draft
         clutter = max(FAILURES, CLUTTER * np.count_nonzero(draft.level))
-        return self._try(lambda _: tidy(draft, self.standbys, misses // 8, draft.seed) >= clutter, 1, gain=False)
+        return self._try(
+            lambda _: tidy(draft, self.standbys, misses // 8, draft.seed) >= clutter, 1, gain=False
+        )
 
     def raise_rates(self) -> bool:
         """From the base up, brings each layer to those who ask for it, and then widens it."""
@@ -184,7 +186,12 @@ class _Step:
         draft, viewers = self.draft, self.draft.viewers[layer]
         seed, draft.seed, draft.keep = draft.seed, 0, self._asked
         worth = draft.asking[layer] * (1 + viewers.sum()) + viewers
-        grant(draft, layer, worth, self._firmly(layer)._replace(failures=MOST_FAILURES, chains=2, thin_from=layer))
+        grant(
+            draft,
+            layer,
+            worth,
+            self._firmly(layer)._replace(failures=MOST_FAILURES, chains=2, thin_from=layer),
+        )
         trim(draft)
         draft.seed = seed
         return True
@@ -205,7 +212,11 @@ class _Step:
     def _firmly(self, layer: int) -> Effort:
         """Anything above the layer gives way to it."""
         return FIRMLY._replace(
-            failures=FAILURES, chains=CHAINS, thin_from=layer + 1, take_standbys=not self.standbys, take_above=layer
+            failures=FAILURES,
+            chains=CHAINS,
+            thin_from=layer + 1,
+            take_standbys=not self.standbys,
+            take_above=layer,
         )
 
     def _guard(self, layer: int, effort: Effort, misses: int, enough: int) -> None:

@@ -77,7 +77,9 @@ class _Backbone:
                 load = costs.loads[np.arange(len(level)), level]
                 crowds = pool.refresh(load, self._room, free, 10 * self._rise, dice)
                 for _ in range(sweeps):
-                    anneal(self._links, pool.clash, self._gateway, costs, crowds, level, free, dice, heat, moves)
+                    anneal(
+                        self._links, pool.clash, self._gateway, costs, crowds, level, free, dice, heat, moves
+                    )
                     crowds.price[:] += self._rise * (crowds.excess > 0)
             if not (crowds.excess > 0).any():
                 break

@@ -1,7 +1,5 @@
 """Gives every sender the slots that its listeners' losses need (`losses`), and pays by thinning."""
 
-import numpy as np
-
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions, Plan
 from lanterncast.planner.local.draft import Draft

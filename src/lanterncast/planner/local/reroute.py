@@ -15,7 +15,7 @@ from lanterncast.planner.search.backbone import FORBIDDEN, HEAT, SENDER_COST, Co
 ROUNDS = 6
 """Each eases the crowd round one sender that found no room."""
 MARGIN = 2
-"""Slots by which that crowd then looks fuller, since a crowd whose slots add up may still have no colouring."""
+"""Slots by which that crowd then looks fuller, since slots that add up may still have no colouring."""
 MOST_ROWS = 35
 """That may change, unless the senders that lack slots are more."""
 CHANGE_COST = 6 * HEAT

@@ -16,6 +16,9 @@ from lanterncast.model.plan import Conditions
 from lanterncast.planner.graphs import Flags, Floats, Graph, Ints
 from lanterncast.planner.local.losses import Network, network_of
 
+DEPENDENT_SHARE = 1 / 3
+"""Of a sender's neighbours, about so many hear no other sender."""
+
 
 @dataclass(frozen=True)
 class Routes:
@@ -55,11 +58,11 @@ class Routes:
         return sparse.csr_array((np.ones(len(to), bool), to, start), shape=(len(start) - 1,) * 2)
 
     def burden(self) -> tuple[Floats, Floats]:
-        """For each relay, the loss of its worst link, and how many such links all of them amount to."""
+        """For each relay, the loss of its worst link, and for how many such listeners it would mend losses."""
         near, size = _near(self.network)[self.used], len(self.network.live)
         worst = np.zeros(size)
         np.maximum.at(worst, near, self.loss)
-        return worst, np.bincount(near, self.loss, size) / np.maximum(worst, 1e-9)
+        return worst, np.bincount(near, self.loss, size) * DEPENDENT_SHARE / np.maximum(worst, 1e-9)
 
     @cached_property
     def _worst_on_best_way(self) -> Floats:

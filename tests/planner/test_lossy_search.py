@@ -30,10 +30,16 @@ def test_an_imported_weak_link_is_not_the_way_to_the_barn(tmp_path, monkeypatch)
     assert json.loads(Path("plan.json").read_text())["relays"]["barn"]["parent"] == "mill"
 
 
+def test_a_usable_but_dear_link_is_gone_round_and_a_cheap_one_is_not():
+    mesh = drawn(TRIANGLE, {2: 2}, slots=40)
+    parents = [find_plan(lossy(mesh, {(0, 2): loss}), reserve=False).rows[2].parent for loss in (0.02, 0.15)]
+    assert parents == [0, 1]
+
+
 def test_a_listener_takes_the_better_of_two_senders():
     square = drawn([(0, 1), (0, 2), (1, 3), (2, 3), (1, 4), (2, 5)], {3: 2, 4: 2, 5: 2}, slots=40)
     for bad, good in ((1, 2), (2, 1)):
-        assert find_plan(lossy(square, {(bad, 3): 0.1})).rows[3].parent == good
+        assert find_plan(lossy(square, {(bad, 3): 0.05})).rows[3].parent == good
 
 
 def test_a_sender_has_slots_for_its_losses_and_the_ladder_pays():

@@ -9,7 +9,6 @@ import numpy as np
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Layer, Mesh, Radio, Site
 from lanterncast.model.plan import MAX_CYCLE_FRAMES, Conditions, Plan
-from lanterncast.model.world import USABLE_LOSS
 from lanterncast.planner.graphs import Dice, Ints, new_dice
 from lanterncast.planner.local.headroom import with_headroom
 from lanterncast.planner.methods import METHODS, Method
@@ -27,7 +26,8 @@ from lanterncast.planner.turns import LONG_CYCLE_FRAMES, Turns, assign_turns
 
 ROOMY = 0.75
 """A mesh is roomy if all layers take no more than this share of the frame around any sender."""
-LOSSES_TOLERATED = (0, 0.02, 0.05, 0.1, USABLE_LOSS)
+CHEAP_LOSS = 0.07
+"""About the most that a layer's spare room makes good. Worse links cost slots, and are gone round."""
 
 Progress = Callable[[float, float], None]
 """Told, from any thread, the share of the budget that is spent and the best `floor_mbps` so far."""
@@ -107,7 +107,8 @@ def _ever_leaner(
     """
 
     def posed(control: Turns) -> Problem:
-        return _with_best_routes(Problem.of(mesh, conditions, control, base_for_all=base_for_all))
+        problem = Problem.of(mesh, conditions, control, base_for_all=base_for_all)
+        return problem.over(problem.routes.avoiding(CHEAP_LOSS))
 
     problem = posed(turns or assign_turns(mesh))
     if not turns and _crowding(problem).max() > ROOMY * problem.stream_slots:
@@ -118,14 +119,6 @@ def _ever_leaner(
     if problem.routes.loss.any():
         plain = Problem.of(mesh, conditions, problem.turns, base_for_all=base_for_all)
         yield replace(plain, burden=(np.zeros(len(mesh.relays)),) * 2)
-
-
-def _with_best_routes(problem: Problem) -> Problem:
-    """Going round a lossy link takes more senders, and using it more slots. A quick plan weighs the two."""
-    if not problem.routes.loss.any():
-        return problem
-    candidates = (problem.over(problem.routes.avoiding(loss)) for loss in LOSSES_TOLERATED)
-    return min(candidates, key=lambda candidate: int(np.sum(_crowding(candidate).astype(float) ** 2)))
 
 
 def _crowding(problem: Problem) -> Ints:

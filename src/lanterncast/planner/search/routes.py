@@ -34,6 +34,8 @@ class Routes:
 
     def avoiding(self, loss: float) -> "Routes":
         """Without the links that lose more, unless one is part of the best way to either of its ends."""
+        if not (self.loss > loss).any():
+            return self
         worst = self._worst_on_best_way
         needed = np.maximum(worst[_near(self.network)], worst[self.network.links.to])
         return replace(self, used=self.used & (self.network.loss <= np.maximum(needed, loss)))
@@ -58,7 +60,7 @@ class Routes:
         return sparse.csr_array((np.ones(len(to), bool), to, start), shape=(len(start) - 1,) * 2)
 
     def burden(self) -> tuple[Floats, Floats]:
-        """For each relay, the loss of its worst link, and for how many such listeners it would mend losses."""
+        """For each relay, the loss of its worst link, and for how many such listeners it must allow."""
         near, size = _near(self.network)[self.used], len(self.network.live)
         worst = np.zeros(size)
         np.maximum.at(worst, near, self.loss)

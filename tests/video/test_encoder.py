@@ -149,14 +149,14 @@ def test_webm_joined_in_mid_stream_has_the_pictures_and_the_sound_in_step():
     assert loudest_hz(np.concatenate([frame.to_ndarray()[0] for frame in sound])) == TONE_HZ
 
 
-def test_a_replay_decodes_wherever_it_starts_or_skips_and_is_read_once(tmp_path, monkeypatch, caplog):
+def test_a_replay_decodes_wherever_it_starts_or_skips_and_is_encoded_once(tmp_path, monkeypatch, caplog):
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
     caplog.set_level("INFO", "lanterncast")
     video = write_video(tmp_path / "clip.mp4", seconds=2, sound_from_s=0)
     prepare_studio(SLOW_RADIO, SMALL_LAYERS[:2], video, replay=True)
     ticks = [*range(7, 20), *range(23, 70), *range(200, 215)]
     shots = shoot(SLOW_RADIO, SMALL_LAYERS[:2], ticks, video, replay=True)
-    assert caplog.text.count("reading") == 1
+    assert caplog.text.count("encoding") == 1
     assert [tick for tick, shot in zip(ticks, shots, strict=True) if shot.keyframe] == [
         7, 15, 30, 45, 60, 200, 210
     ]  # fmt: skip
@@ -166,7 +166,7 @@ def test_a_replay_decodes_wherever_it_starts_or_skips_and_is_read_once(tmp_path,
     (clip,) = tmp_path.rglob("master")
     clip.write_bytes(clip.read_bytes()[:1000])
     assert shoot(SLOW_RADIO, SMALL_LAYERS[:2], [0], video, replay=True)[0].keyframe
-    assert caplog.text.count("reading") == 2
+    assert caplog.text.count("encoding") == 2
 
 
 def test_a_mesh_that_vp9_cannot_fill_is_refused():

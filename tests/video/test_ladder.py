@@ -12,6 +12,7 @@ from lanterncast.video.pattern import read_tick
 from lanterncast.video.picture import EncodedPicture, tick_at
 from lanterncast.video.reassembly import Reassembler
 from lanterncast.video.studio import open_studio
+from lanterncast.video.vp9 import is_repeat
 from tests.video.clips import SLOW_RADIO, SMALL_LAYERS, luma
 
 WHOLE, THIN, THINNEST = (1, 2, 4), (1, 2, 3), (1, 1, 1)
@@ -71,3 +72,11 @@ def test_a_replay_encodes_each_ladder_once(monkeypatch):
     monkeypatch.delattr(Encoder, "encode")
     again = broadcast(lambda frame: THIN, 100, replay=True)
     assert [picture.layers() for picture in again] == [picture.layers() for picture in first]
+
+
+def test_a_replay_that_was_short_of_cpu_rests_and_then_replaces_its_repeated_pictures(monkeypatch):
+    monkeypatch.setattr("lanterncast.video.clip.CLIP_SECONDS", 1)
+    with closing(open_studio(SLOW_RADIO, SMALL_LAYERS, None, replay=True)) as studio:
+        shots = [studio.shoot(tick, THIN, behind=4 * (tick < 30)) for tick in range(240)]
+    repeats = [is_repeat(slices.playable(shot.layers).video) for shot in shots]
+    assert [sum(repeats[start : start + 30]) for start in (0, 30, 210)] == [14, 14, 0]

@@ -93,7 +93,7 @@ def _make_master(video: str | None, size: Size) -> Rows:
         length_s = source.seconds if isinstance(source, FileSource) else CLIP_SECONDS
         seconds = min(math.ceil(length_s) or MAX_CLIP_SECONDS, MAX_CLIP_SECONDS)
         part = f"the first {seconds} s of " if length_s > seconds else f"{seconds} s of "
-        log.info("reading %s%s once, to replay it in a loop", part, video or "the built-in picture")
+        log.info("encoding %s%s once, to replay it in a loop", part, video or "the built-in picture")
         rows = []
         for picture, sound in map(source.moment, range(seconds * PICTURES_PER_S)):
             (packet,) = coder.encode(av.VideoFrame.from_ndarray(picture, "yuv420p"))

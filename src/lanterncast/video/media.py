@@ -5,13 +5,13 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 import av
-import av.filter
 import numpy as np
 from av.container import InputContainer
 from av.stream import Disposition
 from av.video.stream import VideoStream
 from numpy.typing import NDArray
 
+from lanterncast.video.fitting import Deinterlacer, Fitter
 from lanterncast.video.pattern import Picture
 from lanterncast.video.picture import PICTURES_PER_S
 from lanterncast.video.sizes import Size
@@ -27,8 +27,6 @@ SOUND_DRIFT_SAMPLES = SAMPLES_PER_S // 20
 
 Sound = NDArray[np.int16]
 """Samples by two channels."""
-
-_TURNS = {90: [("transpose", "cclock")], 180: [("hflip", ""), ("vflip", "")], 270: [("transpose", "clock")]}
 
 
 class Moment(NamedTuple):
@@ -53,7 +51,8 @@ def moments(container: InputContainer, size: Size) -> Iterator[Moment]:
         return
     video.codec_context.thread_type, video.codec_context.thread_count = "AUTO", DECODER_THREADS
     audio = [stream for stream in container.streams.audio if stream.codec_context is not None][:1]
-    timeline = _Timeline(_Fitter(size, float(video.sample_aspect_ratio or 1)), has_sound=bool(audio))
+    timeline = _Timeline(Fitter(size, float(video.sample_aspect_ratio or 1)), has_sound=bool(audio))
+    deinterlacer = Deinterlacer()
     for packet in container.demux(video, *audio):
         try:
             frames = packet.decode()
@@ -61,59 +60,20 @@ def moments(container: InputContainer, size: Size) -> Iterator[Moment]:
             continue
         for frame in frames:
             if isinstance(frame, av.VideoFrame):
-                timeline.add_picture(frame)
+                for picture in deinterlacer.push(frame):
+                    timeline.add_picture(picture)
             elif isinstance(frame, av.AudioFrame):
                 timeline.add_sound(frame)
             yield from timeline.ready(ended=False)
+    for picture in deinterlacer.flush():
+        timeline.add_picture(picture)
     yield from timeline.ready(ended=True)
-
-
-class _Fitter:
-    """Turns a picture upright and scales it into the frame, with black bars if its shape differs."""
-
-    def __init__(self, size: Size, pixel_shape: float) -> None:
-        self._size, self._pixel_shape = size, pixel_shape
-        self._kind: tuple[object, ...] = ()
-        self._graph = av.filter.Graph()
-
-    def fit(self, frame: av.VideoFrame) -> Picture:
-        kind = (frame.width, frame.height, frame.format.name, frame.rotation)
-        if kind != self._kind:
-            self._kind, self._graph = kind, self._build(frame)
-        self._graph.vpush(frame)
-        return np.ascontiguousarray(self._graph.vpull().to_ndarray(), np.uint8)
-
-    def _build(self, frame: av.VideoFrame) -> av.filter.Graph:
-        width, height = self._size
-        shape = frame.width * self._pixel_shape / frame.height
-        if frame.rotation % 180 == 90:
-            shape = 1 / shape
-        inner = [
-            max(2, 2 * round(side / 2)) for side in (min(width, height * shape), min(height, width / shape))
-        ]
-        steps = [
-            *_TURNS.get(frame.rotation % 360, []),
-            ("scale", f"{inner[0]}:{inner[1]}:out_color_matrix=bt709:out_range=tv"),
-            ("format", "yuv420p"),
-            ("pad", f"{width}:{height}:-1:-1"),
-            ("buffersink", ""),
-        ]
-        graph = av.filter.Graph()
-        source = graph.add(
-            "buffer",
-            f"video_size={frame.width}x{frame.height}:pix_fmt={frame.format.name}:time_base=1/1000"
-            f":colorspace={frame.colorspace}:range={frame.color_range}",
-        )
-        graph.link_nodes(
-            source, *(graph.add(name, arguments or None) for name, arguments in steps)
-        ).configure()
-        return graph
 
 
 class _Timeline:
     """Lines pictures and sound up by their timestamps. Time 0 is the first picture's."""
 
-    def __init__(self, fitter: _Fitter, has_sound: bool) -> None:
+    def __init__(self, fitter: Fitter, has_sound: bool) -> None:
         self._fitter, self._has_sound = fitter, has_sound
         self._tick = 0
         self._filled_tick = -1

@@ -6,6 +6,7 @@ Invariant: no layer of a shot was encoded for more slots than the ladder that it
 import logging
 import math
 import os
+from contextlib import closing
 from abc import ABC, abstractmethod
 from collections import deque
 from collections.abc import Sequence
@@ -28,6 +29,8 @@ QUICK_PICTURES_BEHIND, REPEAT_PICTURES_BEHIND = 3, 4
 """An encoder that falls behind hurries for a while. Further behind, it repeats every other picture."""
 QUICK_TICKS = 5 * PICTURES_PER_S
 CAREFUL_CORES = 4
+RETAKE_TICKS = 4 * GROUP_TICKS
+"""A stored group with repeated pictures is encoded again, but only this long after the last encoding."""
 WARN_EVERY_TICKS = 20 * PICTURES_PER_S
 
 log = logging.getLogger(__name__)
@@ -99,7 +102,9 @@ def prepare_studio(radio: Radio, layers: Sequence[Layer], video: str | None, rep
     check_encodable(radio, layers)
     check_source(video)
     if not is_live(video):
-        open_studio(radio, layers, video, replay).close()
+        with closing(open_studio(radio, layers, video, replay)) as studio:
+            if isinstance(studio, _Replay):
+                studio.rehearse()
 
 
 def open_studio(radio: Radio, layers: Sequence[Layer], video: str | None, replay: bool) -> Studio:
@@ -136,11 +141,11 @@ class _Replay(Studio):
         self._clip = Clip(radio, layers, video)
         super().__init__(radio, layers, self._clip.has_sound)
         self._ladder = self._whole
-        self._tick = -PICTURES_PER_S
+        self._tick = self._encoded_tick = -RETAKE_TICKS
         self._position = 0
         self._stored: Rows = []
         self._made: list[list[Future[Coded]]] = []
-        """The pictures of this group that are fit to be stored."""
+        """The pictures of this group that have been encoded for its present ladder."""
 
     def _begin(self, tick: int, ladder: Ladder, behind: int) -> Future[Shot]:
         group_start = tick - tick % GROUP_TICKS
@@ -149,6 +154,10 @@ class _Replay(Studio):
         if keyframe:
             self._ladder, self._position = ladder, group_start % self._clip.ticks
             self._stored, self._made = self._clip.group(ladder, self._position), []
+            if tick - self._encoded_tick >= RETAKE_TICKS and any(
+                layers[0] == slices.pack_repeat(1) for layers in self._stored
+            ):
+                self._stored = []
         elif (thinner := tuple(map(min, ladder, self._ladder))) != self._ladder:
             keyframe = bool(self._stored)  # the encoder has not seen the pictures before this one
             self._ladder, self._stored, self._made = thinner, [], []
@@ -158,14 +167,20 @@ class _Replay(Studio):
     def request_keyframe(self) -> None:
         pass
 
+    def rehearse(self) -> None:
+        """Stores the whole ladder's groups while nothing else needs the CPU."""
+        self._careful_tick = 0
+        for tick in range(self._clip.ticks):
+            self.begin(tick)
+
     def _layers(self, tick: int, keyframe: bool, behind: int) -> list[Future[Coded]]:
         offset = self._position % GROUP_TICKS
         if self._stored:
             return self._encoder.replay(self._stored[offset], self._ladder)
         job = Job(self._clip.picture(self._position), keyframe, GROUP_TICKS - offset, self._ladder)
         layers = self._encode(job, tick, behind)
-        if not self._repeated:
-            self._made.append(layers)
+        self._encoded_tick = tick
+        self._made.append(layers)
         if len(self._made) == GROUP_TICKS:
             self._finisher.submit(self._store, self._ladder, self._position - offset, self._made)
         return layers

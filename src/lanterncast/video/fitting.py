@@ -1,0 +1,92 @@
+"""A decoded picture of any kind, into progressive, upright BT.709 of the stream's size."""
+
+from collections.abc import Iterator
+from contextlib import suppress
+
+import av
+import av.filter
+import numpy as np
+
+from lanterncast.video import hdr
+from lanterncast.video.pattern import Picture
+from lanterncast.video.sizes import Size
+
+_TURNS = {90: [("transpose", "cclock")], 180: [("hflip", ""), ("vflip", "")], 270: [("transpose", "clock")]}
+
+
+class Deinterlacer:
+    """Makes a picture of each field. It needs the next picture to do so, and so is one behind."""
+
+    def __init__(self) -> None:
+        self._kind: tuple[object, ...] = ()
+        self._graph: av.filter.Graph | None = None
+
+    def push(self, frame: av.VideoFrame) -> Iterator[av.VideoFrame]:
+        if _kind(frame) != self._kind:
+            yield from self.flush()
+            self._kind = _kind(frame)
+        if self._graph is None and frame.interlaced_frame:
+            self._graph = _graph(frame, [("bwdif", "mode=send_field:deint=interlaced")])
+        yield from _filtered(self._graph, frame) if self._graph else [frame]
+
+    def flush(self) -> Iterator[av.VideoFrame]:
+        graph, self._graph = self._graph, None
+        if graph:
+            yield from _filtered(graph, None)
+
+
+class Fitter:
+    """Turns a picture upright and scales it into the frame, with black bars if its shape differs."""
+
+    def __init__(self, size: Size, pixel_shape: float) -> None:
+        self._size, self._pixel_shape = size, pixel_shape
+        self._kind: tuple[object, ...] = ()
+        self._graph = av.filter.Graph()
+        self._peak_nits = 0
+
+    def fit(self, frame: av.VideoFrame) -> Picture:
+        peak_nits = hdr.peak_nits(frame)
+        self._peak_nits = peak_nits and max(peak_nits, self._peak_nits)
+        if (kind := (*_kind(frame), frame.rotation, frame.color_trc, self._peak_nits)) != self._kind:
+            self._kind, self._graph = kind, self._build(frame)
+        self._graph.vpush(frame)
+        return np.ascontiguousarray(self._graph.vpull().to_ndarray(), np.uint8)
+
+    def _build(self, frame: av.VideoFrame) -> av.filter.Graph:
+        width, height = self._size
+        shape = frame.width * self._pixel_shape / frame.height
+        if frame.rotation % 180 == 90:
+            shape = 1 / shape
+        sides = (min(width, height * shape), min(height, width / shape))
+        inner = ":".join(str(max(2, 2 * round(side / 2))) for side in sides)
+        steps = [
+            *_TURNS.get(frame.rotation % 360, []),
+            *([("scale", inner), *hdr.tone_mapping(frame, self._peak_nits)] if self._peak_nits else []),
+            ("scale", f"{inner}:out_color_matrix=bt709:out_range=tv"),
+            ("format", "yuv420p"),
+            ("pad", f"{width}:{height}:-1:-1"),
+        ]
+        return _graph(frame, steps)
+
+
+def _kind(frame: av.VideoFrame) -> tuple[object, ...]:
+    return frame.width, frame.height, frame.format.name, frame.colorspace, frame.color_range
+
+
+def _graph(frame: av.VideoFrame, steps: list[tuple[str, str]]) -> av.filter.Graph:
+    graph = av.filter.Graph()
+    source = graph.add(
+        "buffer",
+        f"video_size={frame.width}x{frame.height}:pix_fmt={frame.format.name}"
+        f":time_base={frame.time_base or '1/1000'}:colorspace={frame.colorspace}:range={frame.color_range}",
+    )
+    filters = (graph.add(name, arguments or None) for name, arguments in steps)
+    graph.link_nodes(source, *filters, graph.add("buffersink")).configure()
+    return graph
+
+
+def _filtered(graph: av.filter.Graph, frame: av.VideoFrame | None) -> Iterator[av.VideoFrame]:
+    graph.vpush(frame)
+    with suppress(BlockingIOError, EOFError):
+        while True:
+            yield graph.vpull()

@@ -1,22 +1,20 @@
 """The encoder, the head-end's queues and the reassembler, on the built-in picture or on your own files.
 
 python benchmarks/video.py [FILE ...]
+
+`picture_quality.py` says what the pictures look like.
 """
 
 import argparse
 import time
 from contextlib import closing
 
-import av
 import numpy as np
 
 from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
-from lanterncast.video import slices
 from lanterncast.video.packets import Packetizer
 from lanterncast.video.picture import PICTURES_PER_S, EncodedPicture, budget_bytes_per_s, tick_at
 from lanterncast.video.reassembly import Reassembler
-from lanterncast.video.sizes import layer_sizes
-from lanterncast.video.sources import open_source
 from lanterncast.video.studio import open_studio
 
 RADIO, LAYERS = Radio(), DEFAULT_LAYERS
@@ -63,21 +61,10 @@ def reassemble(frames, batch_frames):
     return np.median([run(None) for _ in range(21)]) * 1e6 / sum(map(len, frames)), pictures
 
 
-def psnr_db(pictures, video, layers):
-    """Of luma against the source, with the decoded picture scaled up to the top layer's size."""
-    size, decoder, errors = layer_sizes(LAYERS)[-1], av.CodecContext.create("vp9", "r"), []
-    with closing(open_source(video, size)) as source:
-        for picture in pictures:
-            (frame,) = decoder.decode(av.Packet(slices.playable(picture.layers(layers)).video))
-            shown = frame.reformat(*size).to_ndarray()[: size.height].astype(np.float32)
-            errors.append(np.mean((shown - source.moment(picture.number).picture[: size.height]) ** 2))
-    return round(float(10 * np.log10(255**2 / np.mean(errors))), 1)
-
-
 def measure(video, seconds):
     with closing(open_studio(RADIO, LAYERS, video, replay=False)) as studio:
         wall_s, cpu_s = time.monotonic(), time.process_time()
-        shots = [studio.shoot(tick) for tick in range(seconds * PICTURES_PER_S)]
+        shots = [shot.result() for shot in list(map(studio.begin, range(seconds * PICTURES_PER_S)))]
         wall_s, cpu_s = time.monotonic() - wall_s, time.process_time() - cpu_s
     frames, waits_ms = packetize(shots)
     (each_frame_us, pictures), (batched_us, _) = reassemble(frames, 1), reassemble(frames, 8)
@@ -89,7 +76,6 @@ def measure(video, seconds):
     print(f"  encoder: {len(shots) / wall_s:.0f} pictures a second; {cpu_s / seconds:.1f} cores at live pace")
     print(f"  share of each layer's budget: {shares.round(2).tolist()}")
     print(f"  longest wait in each queue, ms: {waits_ms}")
-    print(f"  PSNR at each layer count, dB: {[psnr_db(pictures, video, layers) for layers in NUMBERS]}")
     print(f"  reassembly, µs a packet: {each_frame_us:.2f} frame by frame, {batched_us:.2f} in batches of 8")
 
 

@@ -27,7 +27,9 @@ def signal(nits, transfer):
         return ((3424 + 2413 * 32 * light) / (4096 + 2392 * 32 * light)) ** (2523 / 32)
     light = (nits / 1000) ** (1 / 1.2)
     return np.where(
-        light <= 1 / 12, np.sqrt(3 * light), 0.17883277 * np.log(np.maximum(12 * light - 0.28466892, 0.5)) + 0.55991073
+        light <= 1 / 12,
+        np.sqrt(3 * light),
+        0.17883277 * np.log(np.maximum(12 * light - 0.28466892, 0.5)) + 0.55991073,
     )
 
 

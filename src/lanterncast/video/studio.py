@@ -6,11 +6,11 @@ Invariant: no layer of a shot was encoded for more slots than the ladder that it
 import logging
 import math
 import os
-from contextlib import closing
 from abc import ABC, abstractmethod
 from collections import deque
 from collections.abc import Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import closing
 from typing import NamedTuple
 
 from lanterncast.model.mesh import Layer, Radio

@@ -1,0 +1,40 @@
+"""The page's choice of layers on modelled links, on a virtual clock."""
+
+import json
+import shutil
+import subprocess
+from importlib.resources import files
+from pathlib import Path
+
+import pytest
+
+pytestmark = pytest.mark.skipif(not shutil.which("node"), reason="needs Node.js")
+
+
+def watch(mbps, burst_bytes=0, round_trip_ms=10, seconds=300):
+    """The layers, and the longest that a picture waited for the link, in each second."""
+    script = (files("lanterncast.web") / "static" / "viewer-link.js").read_text()
+    link = {"mbps": list(mbps.items()), "burstBytes": burst_bytes, "roundTripMs": round_trip_ms}
+    argument = json.dumps(link | {"script": script, "seconds": seconds})
+    printed = subprocess.check_output(["node", Path(__file__).with_name("thin_link.mjs"), argument])
+    seconds = json.loads(printed)["bySecond"]
+    return [second["layers"] for second in seconds], [second["delayMs"] for second in seconds]
+
+
+@pytest.mark.parametrize(("burst_bytes", "round_trip_ms"), [(0, 2), (0, 100), (32_000, 10)])
+@pytest.mark.parametrize(("mbps", "fits"), [(0.6, 1), (1.6, 2), (3, 3), (4.5, 4), (20, 5)])
+def test_on_a_steady_link_it_finds_what_fits_and_never_tries_more(mbps, fits, burst_bytes, round_trip_ms):
+    layers, delays_ms = watch({0: mbps}, burst_bytes, round_trip_ms)
+    assert layers[0] == 1 and max(layers) == fits and set(layers[5:]) == {fits}
+    assert max(delays_ms) < 400, "the page's margin"
+
+
+def test_it_falls_only_as_far_as_it_must_and_climbs_back():
+    layers, delays_ms = watch({0: 20, 30: 2.8, 100: 20})
+    assert layers[29] == 5 and set(layers[31:100]) == {3} and max(delays_ms[36:]) < 400
+    assert set(layers[170:]) == {5}
+
+
+def test_a_hiccup_costs_no_layer():
+    layers, _ = watch({0: 8, 30: 0, 31.5: 8}, seconds=60)
+    assert set(layers[5:]) == {5}

@@ -1,0 +1,45 @@
+// Runs the page's Link against a modelled link and relay, a millisecond at a time, and prints what happened.
+// The argument is JSON: `script` (the module's text), `mbps` (pairs of a second and the speed from then on),
+// `burstBytes`, `roundTripMs` and `seconds`.
+
+const { script, mbps, burstBytes, roundTripMs, seconds } = JSON.parse(process.argv[2]);
+const { Link } = await import(`data:text/javascript,${encodeURIComponent(script)}`);
+
+const RATES = [0.4, 1.2, 2.0, 3.6, 6.0];
+const KEYFRAME_SHARE = 0.2;
+const queue = [];
+const toRelay = [];
+const bySecond = [];
+const link = new Link((kilobytes) => toRelay.push({ atMs: nowMs + roundTripMs, kilobytes }));
+const trusted = () => Math.max(1, RATES.filter((rate) => rate <= link.mbps).length);
+let [nowMs, credit, asked, wants, layers, tick, paddingBytes] = [0, 0, 1, 1, 1, 0, 0];
+
+for (; nowMs < seconds * 1000; nowMs++) {
+  const second = (bySecond[Math.floor(nowMs / 1000)] ??= { layers: 0, delayMs: 0 });
+  while (toRelay[0]?.atMs <= nowMs) {
+    const order = toRelay.shift();
+    if (order.kilobytes) queue.push({ bytes: 1000 * order.kilobytes });
+    else wants = order.layers;
+  }
+  if (nowMs >= (tick * 1000) / 30) {
+    const keyframe = tick++ % 30 === 0;
+    layers = second.layers = keyframe ? wants : Math.min(wants, layers);
+    const bytes = RATES[layers - 1] * 125000 * 0.9 * (keyframe ? KEYFRAME_SHARE : (1 - KEYFRAME_SHARE) / 29);
+    queue.push({ bytes, layers, sentMs: nowMs });
+  }
+  credit += mbps.filter(([from]) => from * 1000 <= nowMs).pop()[1] * 125;
+  while (queue[0]?.bytes <= credit) {
+    const message = queue.shift();
+    credit -= message.bytes;
+    if (message.layers) {
+      second.delayMs = Math.max(second.delayMs, nowMs - message.sentMs);
+      link.hearPicture(nowMs, message.bytes, message.sentMs, RATES[message.layers - 1], trusted() < 5 ? 6 : 0);
+    } else {
+      paddingBytes += message.bytes;
+      link.hearPadding(nowMs, message.bytes);
+    }
+    if (trusted() !== asked) toRelay.push({ atMs: nowMs + roundTripMs, layers: (asked = trusted()) });
+  }
+  if (!queue.length) credit = Math.min(credit, burstBytes);
+}
+console.log(JSON.stringify({ bySecond, paddingBytes }));

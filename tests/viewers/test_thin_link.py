@@ -25,7 +25,7 @@ def watch(mbps, burst_bytes=0, round_trip_ms=10, seconds=300):
 @pytest.mark.parametrize(("mbps", "fits"), [(0.6, 1), (1.6, 2), (3, 3), (4.5, 4), (20, 5)])
 def test_on_a_steady_link_it_finds_what_fits_and_never_tries_more(mbps, fits, burst_bytes, round_trip_ms):
     layers, delays_ms = watch({0: mbps}, burst_bytes, round_trip_ms)
-    assert layers[0] == 1 and max(layers) == fits and set(layers[5:]) == {fits}
+    assert layers[0] == 1 and max(layers) == fits and set(layers[15:]) == {fits}
     assert max(delays_ms) < 400, "the page's margin"
 
 

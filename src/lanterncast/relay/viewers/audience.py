@@ -76,13 +76,15 @@ class Audience:
         self._fresh: list[WholePicture] = []
         """The last keyframe and the pictures since, until `FRESH_S` is up."""
         self._fresh_until_s = 0.0
+        self._welcome: Showing | None = None
 
     def join(self, viewer: Viewer, now_s: float) -> None:
         viewer.clear_at_s = now_s
         self.viewers.add(viewer)
         self._count(viewer, 1)
         if now_s <= self._fresh_until_s:
-            viewer.send(Showing(self._fresh, self._sizes, now_s), now_s)
+            self._welcome = self._welcome or Showing(self._fresh, self._sizes, now_s)
+            viewer.send(self._welcome, now_s)
 
     def leave(self, viewer: Viewer) -> None:
         self.viewers.remove(viewer)
@@ -104,7 +106,7 @@ class Audience:
                 self._fresh.append(picture)
             else:
                 self._fresh = []
-        showing = Showing(pictures, self._sizes, now_s)
+        showing, self._welcome = Showing(pictures, self._sizes, now_s), None
         for viewer in self.viewers:
             viewer.send(showing, now_s)
 

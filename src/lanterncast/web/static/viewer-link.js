@@ -5,12 +5,15 @@
 // when messages come later and later: the link is then full, so the rate at which they come is what it carries.
 
 const HEADROOM = 1.05;
-const QUEUE_MS = 100;
+const QUEUE_MS = 80;
 const TEST_MS = 3000;
 const RECENT_MS = 600;
+const LEAST_SPARE = 0.25;
+const GROWTH = 1.5; // of the padding, in a round trip
 const MOST_PADDING_KB = 64;
 const FIRST_WAIT_MS = 4000;
 const LONGEST_WAIT_MS = 64000;
+const CLEAR_MS = 20;
 const LATE_MS = 150;
 const LATER_MS = 100;
 const WEIGH_MS = 250;
@@ -24,7 +27,7 @@ export class Link {
     this.askForPadding = askForPadding;
     this.mbps = 0;
     this.measured = false;
-    this.bytes = 0;
+    this.bytes = this.padding = 0;
     this.waitMs = FIRST_WAIT_MS;
     this.testAtMs = 0;
     this.fellAtMs = -Infinity;
@@ -38,9 +41,9 @@ export class Link {
   // `sendingMbps` is the rate of the layers in this picture, and `wantedMbps` the most that is of use.
   hearPicture(nowMs, bytes, sentMs, sendingMbps, wantedMbps) {
     this.bytes += bytes;
-    this.followDelay(nowMs, nowMs - sentMs, sendingMbps);
-    if (!this.test && !this.late && this.mbps < wantedMbps && nowMs >= this.testAtMs) {
-      const marks = [{ atMs: nowMs, bytes: this.bytes }];
+    const clear = this.followDelay(nowMs, nowMs - sentMs, sendingMbps) < CLEAR_MS;
+    if (!this.test && clear && this.mbps < wantedMbps && nowMs >= this.testAtMs) {
+      const marks = [{ atMs: nowMs, bytes: this.bytes, padding: this.padding }];
       this.test = { wantedMbps, marks, owed: 0, askedAtMs: 0, roundTripMs: Infinity };
     }
     if (this.test) this.measure(nowMs);
@@ -48,6 +51,7 @@ export class Link {
 
   hearPadding(nowMs, bytes) {
     this.bytes += bytes;
+    this.padding += bytes;
     if (!this.test) return;
     this.test.owed = Math.max(0, this.test.owed - bytes);
     this.test.roundTripMs = Math.min(this.test.roundTripMs, nowMs - this.test.askedAtMs);
@@ -84,6 +88,7 @@ export class Link {
       if (carried < sendingMbps && sendingMbps <= this.mbps) this.fall(nowMs, carried);
       this.late = { lagMs, atMs: nowMs, bytes: this.bytes };
     }
+    return lagMs - leastMs;
   }
 
   // Some links let a burst through faster than they can keep up, so only the first test may end early.
@@ -91,26 +96,27 @@ export class Link {
     const { marks, wantedMbps, owed, roundTripMs } = this.test;
     const spentMs = nowMs - marks[0].atMs;
     const recentMbps = this.rateOver(nowMs, RECENT_MS);
-    marks.push({ atMs: nowMs, bytes: this.bytes });
+    marks.push({ atMs: nowMs, bytes: this.bytes, padding: this.padding });
     if (!this.measured && spentMs > RECENT_MS && recentMbps > wantedMbps * HEADROOM) {
       return Object.assign(this, { mbps: wantedMbps, measured: true, test: null });
     }
     if (spentMs > TEST_MS) {
       return this.settle(nowMs, Math.max(this.mbps, this.rateOver(nowMs, TEST_MS / 2) / HEADROOM));
     }
-    const room = bytesOf(recentMbps, QUEUE_MS + (roundTripMs < Infinity ? roundTripMs : 0));
+    const spareMbps = Math.max(this.rateOver(nowMs, RECENT_MS / 2, "padding"), LEAST_SPARE * recentMbps);
+    const room = bytesOf(spareMbps, QUEUE_MS + (roundTripMs < Infinity ? GROWTH * roundTripMs : 0));
     const lacking = bytesOf(1.3 * wantedMbps, spentMs) - (this.bytes - marks[0].bytes);
-    const kilobytes = Math.min(Math.ceil(room / 2000), MOST_PADDING_KB);
-    if (kilobytes && owed < lacking && (!owed || owed + 1000 * kilobytes <= room + 2000)) {
+    const kilobytes = Math.min(Math.ceil(room / 2000) || 1, MOST_PADDING_KB);
+    if (owed < lacking && (!owed || owed + 1000 * kilobytes <= room + 1000)) {
       if (!owed) this.test.askedAtMs = nowMs;
       this.test.owed += 1000 * kilobytes;
       this.askForPadding(kilobytes);
     }
   }
 
-  rateOver(nowMs, spanMs) {
+  rateOver(nowMs, spanMs, counted = "bytes") {
     const marks = this.test.marks;
     const from = marks.filter((mark) => mark.atMs <= nowMs - spanMs).pop() || marks[0];
-    return mbpsOf(this.bytes - from.bytes, Math.max(nowMs - from.atMs, spanMs));
+    return mbpsOf(this[counted] - from[counted], Math.max(nowMs - from.atMs, spanMs));
   }
 }

@@ -22,10 +22,11 @@ from lanterncast.video.packets import OFFSET_BYTES
 from lanterncast.video.pattern import Pattern, read_tick
 from lanterncast.video.reassembly import WholePicture
 from lanterncast.video.sizes import Size
+from lanterncast.video.vp9 import split_superframe
 from tests.video.clips import SMALL_LAYERS, luma, psnr, small_clip
 from tests.viewers.rooftop import ACCESS_POINTS, Rooftop, eventually
 
-SIZES = {1: (160, 90), 2: (320, 180), 3: (640, 360)}
+SIZE = Size(640, 360)
 
 
 @pytest.fixture
@@ -38,6 +39,11 @@ def roof():
 def watch(roof, query="", pictures=10):
     with av.open(roof.url(f"/watch/ap0{query}"), timeout=30) as stream:
         return list(itertools.islice(stream.decode(video=0), pictures))
+
+
+def layers_in(packet):
+    assert len(packet.decode()) == 1
+    return len(split_superframe(bytes(packet)))
 
 
 def connect(roof, request=b"GET /watch/ap0 HTTP/1.1\r\nHost: roof\r\n\r\n", address="127.0.0.1"):
@@ -60,19 +66,21 @@ def read_to_end(peer):
 
 @pytest.mark.parametrize("layers", [1, 2, 3])
 def test_a_player_gets_the_source_at_the_layers_it_asks_for(roof, layers):
-    frames, pattern = watch(roof, f"?layers={layers}", 35), Pattern(Size(*SIZES[3]))
+    frames, pattern = watch(roof, f"?layers={layers}", 35), Pattern(SIZE)
     assert [read_tick(luma(frame)) for frame in frames] == [tick % 30 for tick in range(35)]
-    assert {(frame.width, frame.height) for frame in frames} == {SIZES[layers]}
+    assert {(frame.width, frame.height) for frame in frames} == {SIZE}
     assert min(psnr(frame, pattern.draw(tick % 30)) for tick, frame in enumerate(frames)) > 22
+    with av.open(roof.url(f"/watch/ap0?layers={layers}"), timeout=30) as stream:
+        assert set(map(layers_in, itertools.islice(stream.demux(video=0), 35))) == {layers}
 
 
 def test_a_player_follows_what_the_relay_has_down_and_up(roof):
     roof.brings = 2
     with av.open(roof.url("/watch/ap0?layers=9"), timeout=30) as stream:
-        heights = (frame.height for frame in itertools.islice(stream.decode(video=0), 2000))
-        assert next(heights) == 180
+        layers = map(layers_in, itertools.islice(stream.demux(video=0), 2000))
+        assert next(layers) == 2
         for roof.brings in (1, 3):
-            assert SIZES[roof.brings][1] in heights
+            assert roof.brings in layers
 
 
 @pytest.mark.skipif(not shutil.which("ffplay"), reason="needs the ffplay program")
@@ -265,7 +273,7 @@ def test_a_websocket_changes_its_layers_and_may_say_nothing_else(roof):
             aiohttp.ClientSession() as session,
             session.ws_connect(roof.url("/socket/ap0?layers=1")) as ws,
         ):
-            assert [layer["height"] for layer in (await ws.receive_json())["ladder"]] == [90, 180, 360]
+            assert [layer["mbps"] for layer in (await ws.receive_json())["ladder"]] == [0.1, 0.3, 0.7]
             for layers in (3, 2):
                 await ws.send_str(str(layers))
                 while (await ws.receive(30)).data[0] != layers:

@@ -11,7 +11,7 @@ from lanterncast.relay.viewers.outlet import Outlet
 from lanterncast.relay.viewers.showing import Place, Showing
 from lanterncast.video.picture import PICTURES_PER_S
 from lanterncast.video.reassembly import WholePicture
-from lanterncast.video.sizes import layer_sizes
+from lanterncast.video.sizes import picture_size
 
 BASE_ONLY_AFTER_S = 0.5
 SKIP_AFTER_S = 2.0
@@ -70,7 +70,7 @@ class Viewer:
 class Audience:
     def __init__(self, layers: Sequence[Layer], on_viewers: Callable[[int, Sequence[int]], None]) -> None:
         self.viewers: set[Viewer] = set()
-        self._sizes = layer_sizes(layers)
+        self._size, self._layer_count = picture_size(layers), len(layers)
         self._on_viewers = on_viewers
         self._counts: dict[int, list[int]] = {}
         self._fresh: list[WholePicture] = []
@@ -83,7 +83,7 @@ class Audience:
         self.viewers.add(viewer)
         self._count(viewer, 1)
         if now_s <= self._fresh_until_s:
-            self._welcome = self._welcome or Showing(self._fresh, self._sizes, now_s)
+            self._welcome = self._welcome or Showing(self._fresh, self._size, now_s)
             viewer.send(self._welcome, now_s)
 
     def leave(self, viewer: Viewer) -> None:
@@ -94,7 +94,7 @@ class Audience:
         """The page asks for more only when it has measured its link, so it is trusted afresh."""
         self._counts[viewer.access_point][viewer.wants - 1] -= 1
         if wants > viewer.wants:
-            viewer.ceiling = len(self._sizes)
+            viewer.ceiling = self._layer_count
         viewer.wants = wants
         self._count(viewer, 1)
 
@@ -106,11 +106,11 @@ class Audience:
                 self._fresh.append(picture)
             else:
                 self._fresh = []
-        showing, self._welcome = Showing(pictures, self._sizes, now_s), None
+        showing, self._welcome = Showing(pictures, self._size, now_s), None
         for viewer in self.viewers:
             viewer.send(showing, now_s)
 
     def _count(self, viewer: Viewer, change: int) -> None:
-        counts = self._counts.setdefault(viewer.access_point, [0] * len(self._sizes))
+        counts = self._counts.setdefault(viewer.access_point, [0] * self._layer_count)
         counts[viewer.wants - 1] += change
         self._on_viewers(viewer.access_point, tuple(counts))

@@ -29,7 +29,7 @@ from lanterncast.relay.viewers.links import Names, wrong_link
 from lanterncast.relay.viewers.showing import BINARY, PADDING, PONG, TEXT, Place, message
 from lanterncast.video.picture import PICTURES_PER_S
 from lanterncast.video.reassembly import Reassembler, WholePicture
-from lanterncast.video.sizes import layer_sizes
+from lanterncast.video.sizes import picture_size
 
 STATUS_EVERY_S = 0.5
 TURN_S = 0.0005
@@ -177,10 +177,7 @@ class ViewerServer:
         connection = _connection(request)
         channel = web.WebSocketResponse(max_msg_size=MAX_MESSAGE_BYTES, compress=False, autoping=False)
         await channel.prepare(request)
-        sizes = layer_sizes(self._layers)
-        ladder = [
-            {"mbps": layer.mbps, **size._asdict()} for layer, size in zip(self._layers, sizes, strict=True)
-        ]
+        ladder = [{"mbps": layer.mbps, **picture_size(self._layers)._asdict()} for layer in self._layers]
         hello = {"access_point": list(self._positions)[position], "ladder": ladder}
         connection.become_stream().write(message(TEXT, msgspec.json.encode(hello)))
         with self._watching(connection, position, wants, websocket=True) as viewer:

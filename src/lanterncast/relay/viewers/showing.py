@@ -42,8 +42,8 @@ class Place(NamedTuple):
 class Showing:
     """Pictures that come together, and go to each viewer in one write."""
 
-    def __init__(self, pictures: Sequence[WholePicture], sizes: Sequence[Size], now_s: float) -> None:
-        self._pictures, self._sizes = pictures, sizes
+    def __init__(self, pictures: Sequence[WholePicture], size: Size, now_s: float) -> None:
+        self._pictures, self._size = pictures, size
         self._sent_ms = round(now_s * 1000)
         self._joined: list[list[bytes]] = [[] for _ in pictures]
         self._known: dict[tuple[Place, int], tuple[Place, bytes]] = {}
@@ -75,7 +75,7 @@ class Showing:
         cluster_ms = picture.sound_time_ms if keyframe or place.cluster_ms is None else place.cluster_ms
         data = (webm.cluster(cluster_ms) if keyframe else b"") + webm.blocks(picture, keyframe, cluster_ms)
         if place.cluster_ms is None:
-            header = webm.header(self._sizes[place.layers - 1], has_sound=bool(picture.sound))
+            header = webm.header(self._size, has_sound=bool(picture.sound))
             parts.append(message(BINARY, HEADER + header) if place.websocket else header)
         if place.websocket:
             data = message(BINARY, bytes([place.layers]) + webm.note(self._sent_ms) + data)

@@ -5,11 +5,12 @@
 // when messages come later and later: the link is then full, so the rate at which they come is what it carries.
 
 const HEADROOM = 1.05;
-const QUEUE_MS = 80;
+const QUEUE_MS = 70;
 const TEST_MS = 3000;
 const RECENT_MS = 600;
 const LEAST_SPARE = 0.25;
-const GROWTH = 1.5; // of the padding, in a round trip
+const GROWTH = 1.25; // of the padding, in a round trip
+const PIECES = 4;
 const MOST_PADDING_KB = 64;
 const FIRST_WAIT_MS = 4000;
 const LONGEST_WAIT_MS = 64000;
@@ -93,7 +94,7 @@ export class Link {
 
   // Some links let a burst through faster than they can keep up, so only the first test may end early.
   measure(nowMs) {
-    const { marks, wantedMbps, owed, roundTripMs } = this.test;
+    const { marks, wantedMbps, roundTripMs } = this.test;
     const spentMs = nowMs - marks[0].atMs;
     const recentMbps = this.rateOver(nowMs, RECENT_MS);
     marks.push({ atMs: nowMs, bytes: this.bytes, padding: this.padding });
@@ -106,9 +107,9 @@ export class Link {
     const spareMbps = Math.max(this.rateOver(nowMs, RECENT_MS / 2, "padding"), LEAST_SPARE * recentMbps);
     const room = bytesOf(spareMbps, QUEUE_MS + (roundTripMs < Infinity ? GROWTH * roundTripMs : 0));
     const lacking = bytesOf(1.3 * wantedMbps, spentMs) - (this.bytes - marks[0].bytes);
-    const kilobytes = Math.min(Math.ceil(room / 2000) || 1, MOST_PADDING_KB);
-    if (owed < lacking && (!owed || owed + 1000 * kilobytes <= room + 1000)) {
-      if (!owed) this.test.askedAtMs = nowMs;
+    const kilobytes = Math.min(Math.ceil(room / PIECES / 1000), MOST_PADDING_KB) || 1;
+    while (this.test.owed < Math.min(lacking, room || 1)) {
+      if (!this.test.owed) this.test.askedAtMs = nowMs;
       this.test.owed += 1000 * kilobytes;
       this.askForPadding(kilobytes);
     }

@@ -20,13 +20,13 @@ from tests.video.clips import SLOW_RADIO, SMALL_LAYERS, small_clip
 ACCESS_POINTS = ("ap0", "café/<b>roof</b> 50%")
 
 
-def shoot_small_clip(tick):
-    base, *upper = small_clip()[tick % 30]
+def shoot_in_a_loop(tick, clip=None):
+    base, *upper = (clip or small_clip())[tick % 30]
     return tick % 30 == 0, [slices.pack_base(tick, *slices.unpack_base(base)[1:]), *upper]
 
 
 class Rooftop:
-    def __init__(self, speed=1, radio=SLOW_RADIO, layers=SMALL_LAYERS, shoot=shoot_small_clip):
+    def __init__(self, speed=1, radio=SLOW_RADIO, layers=SMALL_LAYERS, shoot=shoot_in_a_loop):
         self.ladder = tuple(layer.slots for layer in layers)
         self.brings = len(layers)
         """How many layers the mesh brings."""

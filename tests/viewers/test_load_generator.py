@@ -1,15 +1,22 @@
 """The benchmark's byte check can fail."""
 
 from collections import Counter
+from functools import partial
 from types import SimpleNamespace
 
 from benchmarks.viewers import compare_with_source, watch_all
-from tests.video.clips import SMALL_LAYERS
-from tests.viewers.rooftop import Rooftop
+from lanterncast.model.mesh import Layer, Radio
+from lanterncast.video.studio import open_studio
+from tests.viewers.rooftop import Rooftop, shoot_in_a_loop
+
+LAYERS = (Layer(0.4, 1), Layer(0.8, 1), Layer(1.2, 1))
+"""A base that has room for every picture's bar code."""
 
 
 def test_a_crowd_passes_and_a_damaged_picture_does_not():
-    roof, mesh = Rooftop(speed=2), SimpleNamespace(layers=SMALL_LAYERS)
+    studio, mesh = open_studio(Radio(), LAYERS, None, replay=False), SimpleNamespace(layers=LAYERS)
+    clip = [studio.shoot(tick).layers for tick in range(30)]
+    roof = Rooftop(2, Radio(), LAYERS, partial(shoot_in_a_loop, clip=clip))
     try:
         tally = watch_all([(roof.url(f"/watch/ap0?layers={1 + n % 3}"), 1 + n % 3, 0) for n in range(30)], 4)
     finally:

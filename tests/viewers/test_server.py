@@ -9,6 +9,7 @@ import subprocess
 import tracemalloc
 import urllib.error
 import urllib.request
+import zlib
 from contextlib import ExitStack, suppress
 from urllib.parse import quote
 
@@ -19,11 +20,11 @@ import pytest
 from lanterncast.relay.viewers.audience import FRESH_S, Audience, Viewer
 from lanterncast.relay.viewers.showing import Place
 from lanterncast.video.packets import OFFSET_BYTES
-from lanterncast.video.pattern import Pattern, read_tick
 from lanterncast.video.reassembly import WholePicture
 from lanterncast.video.sizes import Size
+from lanterncast.video.slices import playable
 from lanterncast.video.vp9 import split_superframe
-from tests.video.clips import SMALL_LAYERS, luma, psnr, small_clip
+from tests.video.clips import SMALL_LAYERS, small_clip
 from tests.viewers.rooftop import ACCESS_POINTS, Rooftop, eventually
 
 SIZE = Size(640, 360)
@@ -39,6 +40,17 @@ def roof():
 def watch(roof, query="", pictures=10):
     with av.open(roof.url(f"/watch/ap0{query}"), timeout=30) as stream:
         return list(itertools.islice(stream.decode(video=0), pictures))
+
+
+def checksum(frame):
+    return zlib.crc32(frame.to_ndarray().tobytes())
+
+
+def as_encoded(layers):
+    """The checksums of the clip's pictures, round and round."""
+    decoder = av.CodecContext.create("vp9", "r")
+    packets = (av.Packet(playable(picture[:layers]).video) for picture in small_clip())
+    return itertools.cycle([checksum(frame) for packet in packets for frame in decoder.decode(packet)])
 
 
 def layers_in(packet):
@@ -66,12 +78,9 @@ def read_to_end(peer):
 
 @pytest.mark.parametrize("layers", [1, 2, 3])
 def test_a_player_gets_the_source_at_the_layers_it_asks_for(roof, layers):
-    frames, pattern = watch(roof, f"?layers={layers}", 35), Pattern(SIZE)
-    assert [read_tick(luma(frame)) for frame in frames] == [tick % 30 for tick in range(35)]
+    frames = watch(roof, f"?layers={layers}", 35)
     assert {(frame.width, frame.height) for frame in frames} == {SIZE}
-    assert min(psnr(frame, pattern.draw(tick % 30)) for tick, frame in enumerate(frames)) > 22
-    with av.open(roof.url(f"/watch/ap0?layers={layers}"), timeout=30) as stream:
-        assert set(map(layers_in, itertools.islice(stream.demux(video=0), 35))) == {layers}
+    assert list(map(checksum, frames)) == list(itertools.islice(as_encoded(layers), 35))
 
 
 def test_a_player_follows_what_the_relay_has_down_and_up(roof):
@@ -176,7 +185,7 @@ def test_stalled_viewers_hold_no_copies_of_the_video(roof):
             _, peak = tracemalloc.get_traced_memory()
     finally:
         tracemalloc.stop()
-    assert (peak - before) / 200 < 100_000
+    assert (peak - before) / 200 < 60_000
 
 
 def test_a_mistyped_link_works_or_offers_the_right_one(roof):
@@ -191,9 +200,9 @@ def test_a_stalled_viewer_is_dropped_and_its_neighbour_misses_nothing(roof, monk
     with connect(roof), av.open(roof.url("/watch/ap0?layers=1"), timeout=30) as stream:
         eventually(lambda: roof.ask() == 3)
         frames = itertools.islice(stream.decode(video=0), 3000)
-        ticks = [read_tick(luma(frame)) for frame in itertools.takewhile(lambda _: roof.ask() == 3, frames)]
+        seen = [checksum(frame) for frame in itertools.takewhile(lambda _: roof.ask() == 3, frames)]
         assert roof.ask() == 1
-    assert ticks == [tick % 30 for tick in range(len(ticks))]
+    assert seen == list(itertools.islice(as_encoded(1), len(seen)))
 
 
 class Link:

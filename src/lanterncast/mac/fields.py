@@ -26,11 +26,7 @@ def _record(layout: Struct, names: str) -> np.dtype[np.void]:
 ITEM = _record(radio.ITEM, "route kind covers target size")
 SLOT = _record(radio.SLOT, "slot layer")
 FLOOD_HEAD = _record(radio.FLOOD_HEAD, "serial position")
-ORDER = _record(
-    radio.ORDER,
-    "start_ns length_ns frame epoch frames wake_on lease flags layers bound rate rate_bound next_hop "
-    "up_copies flood_copies turn_slot turn_wait cycle emptied yield_frames slot_count stamp stamp_rest",
-)
+ORDER = _record(radio.ORDER, " ".join(radio.Order._fields))
 INBOX = _record(radio.INBOX, "clock_ns heard stamp stamp_rest epoch frame lease")
 READING = _record(
     radio.READING,

@@ -10,6 +10,7 @@ room, and notes by their *route*. It understands none of them.
 """
 
 from struct import Struct
+from typing import NamedTuple
 
 HEADER_BYTES = 24
 """Of every packet: sender 2, epoch 4, frame 2, slot and layer 2, seq 4, packet count 1, lease 1, clock bound
@@ -40,17 +41,52 @@ ITEM = Struct("<BBBIH")
 """Route; a note's kind or a packet's layer; for a coded packet, how many it covers; a note's addressee, or
 the (last) seq; and the length of the bytes that follow."""
 
-ORDER = Struct("<qiHIBBBBBBhHHBBHBBHBHqq")
-"""The order's first frame: its start and length (ns) and the low bits of its number. The epoch. How many
-frames the order stands, and what wakes the relay sooner. The lease left, the `FILL` and `PROMISE` flags, and
-how many layers to queue. The clock's bound, rate and rate bound. The next hop toward a gateway (the relay
-itself at one), and how many copies to send there and of a flood. The turn's slot, the frames until it, and
-the cycle. A bit for each layer whose queues are to be emptied, and how many frames of video may wait behind
-repairs. The number of `SLOT`s that follow. A stamp, as two numbers. `ITEM`s fill the rest."""
-SLOT = Struct("<HB")
-"""A stream slot and its layer."""
 NO_TURN = 0xFF
 MAX_ORDER_FRAMES = 16
+LONGEST_QUEUE_S = 0.65
+"""Video that waited longer at one relay could not be in time at the next."""
+
+
+class Order(NamedTuple):
+    """The head of an order. `slot_count` `SLOT`s follow it, and `ITEM`s fill the rest."""
+
+    frames: int
+    """For which it stands."""
+    wake_on: int
+    """What wakes the relay sooner."""
+    layers: int
+    """How many the radio is to queue."""
+    next_hop: int
+    """Toward a gateway. At one it is the relay itself."""
+    start_ns: int = 0
+    length_ns: int = 0
+    frame: int = 0
+    """The first frame's start and length, and the low bits of its number."""
+    epoch: int = 0
+    lease: int = 0
+    flags: int = 0
+    bound: int = 0
+    rate: int = 0
+    rate_bound: int = 0
+    turn_slot: int = 0
+    turn_wait: int = NO_TURN
+    cycle: int = 0
+    slot_count: int = 0
+    up_copies: int = 1
+    flood_copies: int = 1
+    emptied: int = 0
+    """A bit for each layer whose queues are to be emptied."""
+    yield_frames: int = 0
+    """How much video may wait behind repairs."""
+    rewind_frames: int = 0
+    """Upper layers that are new to the queues start with what was heard of them in so many frames."""
+    stamp: int = 0
+    stamp_rest: int = 0
+
+
+ORDER = Struct("<BBBHqiHIBBBhHHBBHBBHBBqq")
+SLOT = Struct("<HB")
+"""A stream slot and its layer."""
 
 FILL = 1
 """Send in every stream slot, if only a header, to give neighbours more readings of the clock."""

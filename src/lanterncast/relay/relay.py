@@ -16,7 +16,19 @@ from struct import Struct
 from typing import Literal
 
 from lanterncast.mac import radio as mac
-from lanterncast.mac.radio import HEARD, INBOX, ORDER, READING, RUN, SLOT, VIDEO, item, nearest
+from lanterncast.mac.radio import (
+    HEARD,
+    INBOX,
+    LONGEST_QUEUE_S,
+    ORDER,
+    READING,
+    RUN,
+    SLOT,
+    VIDEO,
+    Order,
+    item,
+    nearest,
+)
 from lanterncast.model.mesh import Layer, Mesh, Radio
 from lanterncast.relay.clock import BOUND_STEPS, Clock
 from lanterncast.relay.clock_rate import GOOD_ENOUGH, RateFit, pack_rate
@@ -176,93 +188,71 @@ class Relay:
                 self._collector.hear(kind, body, frame)
 
     def _order(self, due: int, backlogs: Sequence[int]) -> bytes:
-        leases, clock, streams = self._leases, self.clock, self._streams
-        lease_left = leases.frames_left(due) if leases else 0
+        leases, clock, streams, neighbours = self._leases, self.clock, self._streams, self._neighbours
+        lease_left, was_sent = leases.frames_left(due) if leases else 0, streams.sent
         self._leased = lease_left > 0
         if leases and (self._row_is_stale or leases.epoch != self.epoch):
             self._use_table(leases.epoch)
-        row, steps = self._row, clock.steps_before(due + 1)
-        behind = not leases or self._table.whole_epoch < max(1, leases.stamp.epoch)
-        if not (leases and self.epoch and row) or steps > BOUND_STEPS:
+        row, gateway = self._row, self.config.gateway
+        lacking = max(1, leases.stamp.epoch if leases else 0)
+        lacking *= self._table.whole_epoch < lacking
+        wake_on = mac.ON_TABLE if lacking else 0
+        if not (leases and self.epoch and row) or clock.steps_before(due + 1) > BOUND_STEPS:
             self._lose_touch()
             streams.tend(self.frame, backlogs, speaking=False)
-            return self._silence(due, mac.ON_PACKET | mac.ON_TABLE * behind)
+            frames = 1 if gateway or (leases and not self.epoch) else LISTENER_ORDER_FRAMES
+            self._wake_frame, next_hop = due + frames, self.config.index if gateway else mac.NOBODY
+            return ORDER.pack(*Order(frames, wake_on | mac.ON_PACKET, streams.sent * self._joined, next_hop))
 
         self._joined = self._joined or not self._sync.sending
-        streaming = lease_left > 0 and bool(row.slots)
+        slots, stamp = self._slots if lease_left else b"", (0, 0)
         turn_wait = (row.turn[0] - due) % row.cycle_frames if row.turn else mac.NO_TURN
-        wake_on, flags = mac.ON_NEWS | mac.ON_TABLE * behind, 0
-        if streaming:
-            # An order ages the time that it passes on, so a poor clock makes for short ones.
-            frames = min(SENDER_ORDER_FRAMES, lease_left)
-            if BOUND_STEPS - steps < frames * HOPS_TO_SPARE * clock.steps_per_frame:
-                frames = max(1, int((BOUND_STEPS - steps) / (HOPS_TO_SPARE * clock.steps_per_frame)))
-                flags = mac.FILL
-            steps = clock.steps_before(due + frames)
-            flags |= mac.PROMISE * (steps + 3 * SILENT_BEATS * clock.steps_per_frame < BOUND_STEPS)
+        if slots:
+            frames, flags, steps = self._stand(due, 1 if gateway else min(SENDER_ORDER_FRAMES, lease_left))
         else:  # Its turn falls only in an order's first frame.
-            frames = min(turn_wait or row.cycle_frames, LISTENER_ORDER_FRAMES)
-            if lease_left and leases.stamp.epoch > self.epoch:
-                frames = min(frames, lease_left)
+            frames = 1 if gateway else min(turn_wait or row.cycle_frames, LISTENER_ORDER_FRAMES)
+            flags, steps = 0, clock.steps_before(due + 1)
+            if leases.stamp.epoch > self.epoch:
+                frames = min(frames, lease_left or max(1, leases.stamp.start - due))
             elif streams.kept:
                 wake_on |= mac.ON_STAMP
-                frames = (
-                    min(frames, max(1, leases.stamp.start - due))
-                    if leases.stamp.epoch > self.epoch
-                    else frames
-                )
-        stamp = (0, 0)
-        if self.config.gateway:
-            frames, stamp, self._stamp_frame = 1, pack_stamp(leases.stamp, due), self.frame
-        self._speak(row, leases.stamp.epoch if behind else 0, streaming, streaming or not turn_wait, backlogs)
-        neighbours, slots = self._neighbours, self._slots if streaming else b""
+        if gateway:
+            stamp, self._stamp_frame = pack_stamp(leases.stamp, due), self.frame
+        self._speak(row, lacking, bool(slots), bool(slots) or not turn_wait, backlogs)
         self._wake_frame = due + frames
-        head = ORDER.pack(
-            *clock.timing(due),
-            *(
-                due & 0xFFFF,
-                self.epoch,
-                frames,
-                wake_on,
-                min(lease_left, 0x7F),
-                flags,
-                streams.sent * self._joined,
-            ),
-            *(math.ceil(steps), *pack_rate(clock)),
-            self.config.index if self.config.gateway else neighbours.next_hop,
-            *(neighbours.up_copies, neighbours.flood_copies),
-            *(row.turn[1] if row.turn else 0, turn_wait, row.cycle_frames),
-            *(streams.take_emptied(), streams.yield_frames, len(slots) // SLOT.size, *stamp),
-        )
-        return head + slots
-
-    def _silence(self, due: int, wake_on: int) -> bytes:
-        frames = 1 if self.config.gateway or (self._leases and not self.epoch) else LISTENER_ORDER_FRAMES
-        self._wake_frame, hop = due + frames, self.config.index if self.config.gateway else mac.NOBODY
-        return ORDER.pack(
-            0,
-            0,
-            0,
-            0,
+        order = Order(
             frames,
-            wake_on,
-            0,
-            0,
-            self._streams.sent * self._joined,
-            0,
-            0,
-            0,
-            hop,
-            1,
-            1,
-            0,
-            mac.NO_TURN,
-            0,
-            0,
-            0,
-            0,
-            0,
-            0,
+            wake_on | mac.ON_NEWS,
+            streams.sent * self._joined,
+            self.config.index if gateway else neighbours.next_hop,
+            *clock.timing(due),
+            *(due & 0xFFFF, self.epoch, min(lease_left, 0x7F), flags, math.ceil(steps), *pack_rate(clock)),
+            *(row.turn[1] if row.turn else 0, turn_wait, row.cycle_frames, len(slots) // SLOT.size),
+            *(neighbours.up_copies, neighbours.flood_copies, streams.take_emptied(), streams.yield_frames),
+            self._rewind_frames(row, due) if streams.sent > was_sent else 0,
+            *stamp,
+        )
+        return ORDER.pack(*order) + slots
+
+    def _stand(self, due: int, frames: int) -> tuple[int, int, float]:
+        """A sender's order: its frames, its flags, and the clock's bound at its end.
+
+        An order ages the time that it passes on, so a poor clock makes for short ones.
+        """
+        clock, flags = self.clock, 0
+        spare, growth = BOUND_STEPS - clock.steps_before(due + 1), clock.steps_per_frame
+        if spare < frames * HOPS_TO_SPARE * growth:
+            frames, flags = max(1, int(spare / (HOPS_TO_SPARE * growth))), mac.FILL
+        lasts = spare > (frames + 3 * SILENT_BEATS) * growth
+        return frames, flags | mac.PROMISE * lasts, clock.steps_before(due + frames)
+
+    def _rewind_frames(self, row: OwnRow, due: int) -> int:
+        """A sender that mends a break starts where the stream broke off, if that can still be in time."""
+        frames = due - nearest(row.broken_frame, due)
+        return (
+            frames
+            if row.broken_frame and 0 < frames <= min(0xFF, self.config.radio.frames(LONGEST_QUEUE_S))
+            else 0
         )
 
     def _speak(self, row: OwnRow, lacking: int, streaming: bool, soon: bool, backlogs: Sequence[int]) -> None:

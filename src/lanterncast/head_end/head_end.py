@@ -28,8 +28,6 @@ ENCORE_S = 0.45
 """A dark district joins an epoch hop by hop, and its far end can miss the epoch's keyframe. So another
 follows this much later."""
 
-BROKEN = []
-
 
 class HeadEnd:
     def __init__(self, mesh: Mesh, nonce: int, first_frame: int) -> None:
@@ -70,7 +68,6 @@ class HeadEnd:
             skipped_keyframe = self._waiting is not None and self._waiting.keyframe
             self._waiting = replace(commit, keyframe=commit.keyframe or skipped_keyframe)
             self.epoch = commit.plan.epoch
-            self._broken = max((f for f in BROKEN if f < self._frame), default=0)
             wait_s = IDLE_S if self._is_idle(self._waiting) else 0
             self._announce_frame = self._frame + self._mesh.radio.frames(wait_s)
 
@@ -131,7 +128,7 @@ class HeadEnd:
     def _announce(self, commit: Commit, frame: int) -> None:
         """The whole table goes too, for a gateway that has just booted."""
         table, held = self._table, self._table.whole_epoch
-        table.set_plan(commit.plan, self._broken if commit.keyframe else 0)
+        table.set_plan(commit.plan)
         changes = table.chunks(held) if held else []
         whole = table.chunks(0, position=len(changes))
         if len(changes) >= len(whole):

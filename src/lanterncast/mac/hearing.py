@@ -18,7 +18,7 @@ from lanterncast.mac.radio import (
     ON_TABLE,
     TABLE,
 )
-from lanterncast.mac.state import FRAME_BITS, OLDEST, Radios, item_at, push, push_video, seen_place
+from lanterncast.mac.state import OLDEST, Radios, item_at, push, push_video, seen_place
 from lanterncast.model.native import native_borrowing
 
 RECEPTION = np.dtype([("relay", np.int64), ("link", np.int64), ("arrival_ns", np.int64)])
@@ -58,13 +58,10 @@ def _hear_payload(radios: Radios, inboxes: Inboxes, packet: np.void, receptions:
         relay = reception["relay"]
         if not seen[relay]:
             seen[relay] = True
-            radio = radios.each[relay]
-            if layer <= radio["layers"]:
-                push_video(radios.queues, radios.store, radio, relay, address, radios.span[OLDEST])
-            elif layer > 1:
-                place = radio["passed_over"] & radios.passed_over.shape[1] - 1
-                radios.passed_over[relay, place] = address << FRAME_BITS | packet["frame"] % (1 << FRAME_BITS)
-                radio["passed_over"] += 1
+            if layer <= radios.each[relay]["layers"]:
+                push_video(
+                    radios.queues, radios.store, radios.each[relay], relay, address, radios.span[OLDEST]
+                )
             keep(inboxes, relay, address, packet["relay"], 0)
 
 

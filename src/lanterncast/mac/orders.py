@@ -34,11 +34,9 @@ from lanterncast.mac.radio import (
     VIDEO,
 )
 from lanterncast.mac.state import (
-    FRAME_BITS,
     OLDEST,
     Radios,
     is_waiting,
-    item_at,
     push,
     push_video,
     seen_place,
@@ -87,8 +85,6 @@ def take_batch(radios: Radios, batch: Octets) -> None:
 @native_borrowing
 def _take_order(radios: Radios, relay: int, data: Octets) -> None:
     radio, order = radios.each[relay], record_at(data, 0, ORDER)
-    if order["rewind_frames"] and order["layers"] > radio["layers"]:
-        _rewind(radios, relay, order)
     radio["order"], radio["layers"] = order, order["layers"]
     take_stamp(radio, order["stamp"], order["stamp_rest"])
     radio["layer_slots"].fill(0)
@@ -115,20 +111,6 @@ def _take_order(radios: Radios, relay: int, data: Octets) -> None:
             )
             push(radios.queues, radio, relay, route, store_item(radios, data[at : at + size]), wide(copies))
         at += size
-
-
-@native_borrowing
-def _rewind(radios: Radios, relay: int, order: np.void) -> None:
-    radio, ring, oldest = radios.each[relay], radios.passed_over[relay], radios.span[OLDEST]
-    for count in range(max(0, radio["passed_over"] - len(ring)), radio["passed_over"]):
-        address, heard_frame = divmod(ring[count % len(ring)], 1 << FRAME_BITS)
-        recent = (order["frame"] - heard_frame) % (1 << FRAME_BITS) <= order["rewind_frames"]
-        if (
-            recent
-            and address >= oldest
-            and radio["layers"] < item_at(radios.store, address)["kind"] <= order["layers"]
-        ):
-            push_video(radios.queues, radios.store, radio, relay, address, oldest)
 
 
 @native_borrowing

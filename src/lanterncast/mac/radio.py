@@ -43,8 +43,6 @@ the (last) seq; and the length of the bytes that follow."""
 
 NO_TURN = 0xFF
 MAX_ORDER_FRAMES = 16
-LONGEST_QUEUE_S = 0.65
-"""Video that waited longer at one relay could not be in time at the next."""
 
 
 class Order(NamedTuple):
@@ -78,13 +76,11 @@ class Order(NamedTuple):
     """A bit for each layer whose queues are to be emptied."""
     yield_frames: int = 0
     """How much video may wait behind repairs."""
-    rewind_frames: int = 0
-    """Upper layers that are new to the queues start with what was heard of them in so many frames."""
     stamp: int = 0
     stamp_rest: int = 0
 
 
-ORDER = Struct("<BBBHqiHIBBBhHHBBHBBHBBqq")
+ORDER = Struct("<BBBHqiHIBBBhHHBBHBBHBqq")
 SLOT = Struct("<HB")
 """A stream slot and its layer."""
 

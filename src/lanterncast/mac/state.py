@@ -12,17 +12,19 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lanterncast.mac.fields import ITEM, ORDER, SLOT, Octets, copy, record_at, wide
-from lanterncast.mac.radio import LONGEST_QUEUE_S, VIDEO
+from lanterncast.mac.radio import VIDEO
 from lanterncast.model.mesh import MAX_LAYERS, Mesh
 from lanterncast.model.native import native_borrowing
 
 KEPT_S = 1.0
+LONGEST_QUEUE_S = 0.35
+"""Video that waited longer at one relay could not be in time at the next."""
 STORE_BYTES_PER_RELAY, LEAST_STORE_BYTES = 16 << 10, 4 << 20
 RECENT_FACTS, FLOOD_POSITIONS, MOST_NOTES = 61, 1024, 32
 COPY_BITS = 3
 """A queue's entry is an address above this many bits, which count the copies to send after the next."""
 MOST_COPIES = 1 << COPY_BITS
-BOOTS, FRAME_BITS = 16, 16
+BOOTS = 16
 TOP, OLDEST = range(2)
 
 RADIO = np.dtype(
@@ -37,7 +39,6 @@ RADIO = np.dtype(
         ("boot", np.uint8),
         ("notes", np.int32),  # waiting, in all queues
         ("live_frame", np.int64),  # since when it has been listening
-        ("passed_over", np.int64),  # packets so far that were not queued
         ("sent_frame", np.int64),
         ("order", ORDER),  # moved on at each frame
         ("layer_slots", np.int32, MAX_LAYERS + 1),
@@ -82,8 +83,6 @@ class Radios(NamedTuple):
     """By relay: its order's stream slots."""
     queues: NDArray[np.int64]
     """By place, queue and relay. There is a queue for each note's route, then two for each layer."""
-    passed_over: NDArray[np.int64]
-    """By relay: a ring of the latest packets that it did not queue. Each is an address above a frame."""
     store: Octets
     span: NDArray[np.int64]
     """The next address, and the oldest that is good."""
@@ -107,7 +106,6 @@ def new_radios(mesh: Mesh) -> Radios:
         np.zeros(relays, RADIO),
         np.zeros((relays, radio.slots), SLOT),
         np.zeros((places, VIDEO + 2 * layers, relays), np.int64),
-        np.zeros((relays, 1 << (queue_frames * sum(mesh.whole_ladder[1:])).bit_length()), np.int64),
         np.zeros(LEAST_STORE_BYTES + relays * STORE_BYTES_PER_RELAY + min(video_bytes, 1 << 26), np.uint8),
         np.zeros(2, np.int64),
         np.full((layers, remembered), -1, np.int64),
@@ -129,7 +127,6 @@ def state_of(radios: Radios) -> dict[str, NDArray[Any]]:
         "radios": radios.each,
         "slots": radios.slots[:, : radios.each["order"]["slot_count"].max()],
         "queued": radios.queues[places],
-        "passed_over": radios.passed_over,
         "span": radios.span,
         "store": np.roll(radios.store, -(radios.span[OLDEST] % room))[
             : radios.span[TOP] - radios.span[OLDEST]
@@ -143,7 +140,7 @@ def restore(radios: Radios, state: Mapping[str, NDArray[Any]]) -> None:
     slots, store = state["slots"], state["store"]
     radios.each[:], radios.span[:], radios.seen_seq[:] = state["radios"], state["span"], state["seen_seq"]
     radios.slots[:, : slots.shape[1]], radios.queues[_queued(radios)] = slots, state["queued"]
-    radios.store[: len(store)], radios.passed_over[:] = store, state["passed_over"]
+    radios.store[: len(store)] = store
     radios.store[:] = np.roll(radios.store, radios.span[OLDEST] % len(radios.store))
     radios.seen[:] = np.unpackbits(state["seen"], count=radios.seen.size).reshape(radios.seen.shape)
 

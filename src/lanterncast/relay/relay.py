@@ -19,7 +19,6 @@ from lanterncast.mac import radio as mac
 from lanterncast.mac.radio import (
     HEARD,
     INBOX,
-    LONGEST_QUEUE_S,
     ORDER,
     READING,
     RUN,
@@ -189,7 +188,7 @@ class Relay:
 
     def _order(self, due: int, backlogs: Sequence[int]) -> bytes:
         leases, clock, streams, neighbours = self._leases, self.clock, self._streams, self._neighbours
-        lease_left, was_sent = leases.frames_left(due) if leases else 0, streams.sent
+        lease_left = leases.frames_left(due) if leases else 0
         self._leased = lease_left > 0
         if leases and (self._row_is_stale or leases.epoch != self.epoch):
             self._use_table(leases.epoch)
@@ -229,7 +228,6 @@ class Relay:
             *(due & 0xFFFF, self.epoch, min(lease_left, 0x7F), flags, math.ceil(steps), *pack_rate(clock)),
             *(row.turn[1] if row.turn else 0, turn_wait, row.cycle_frames, len(slots) // SLOT.size),
             *(neighbours.up_copies, neighbours.flood_copies, streams.take_emptied(), streams.yield_frames),
-            self._rewind_frames(row, due) if streams.sent > was_sent else 0,
             *stamp,
         )
         return ORDER.pack(*order) + slots
@@ -245,15 +243,6 @@ class Relay:
             frames, flags = max(1, int(spare / (HOPS_TO_SPARE * growth))), mac.FILL
         lasts = spare > (frames + 3 * SILENT_BEATS) * growth
         return frames, flags | mac.PROMISE * lasts, clock.steps_before(due + frames)
-
-    def _rewind_frames(self, row: OwnRow, due: int) -> int:
-        """A sender that mends a break starts where the stream broke off, if that can still be in time."""
-        frames = due - nearest(row.broken_frame, due)
-        return (
-            frames
-            if row.broken_frame and 0 < frames <= min(0xFF, self.config.radio.frames(LONGEST_QUEUE_S))
-            else 0
-        )
 
     def _speak(self, row: OwnRow, lacking: int, streaming: bool, soon: bool, backlogs: Sequence[int]) -> None:
         """Fills the outbox. `lacking`: an epoch whose table it lacks. `soon`: this order sends something."""

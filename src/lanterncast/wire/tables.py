@@ -24,10 +24,9 @@ from lanterncast.mac.radio import HEADER_BYTES, MAX_NOTE_BYTES, NOTE_HEADER_BYTE
 from lanterncast.model.mesh import Radio
 from lanterncast.model.plan import MAX_CYCLE_FRAMES, Plan, Slots, Turn
 
-HEAD = Struct("<IHIHHBHBB")
+HEAD = Struct("<IHIHHBBB")
 """The epoch and the chunk's position in a flood; the base epoch; the first relay and the one after the last;
-the control cycle; `OwnRow.broken_frame`.
-Then which piece of how many, since one row can be longer than a slow radio's packet."""
+the control cycle. Then which piece of how many, since one row can be longer than a slow radio's packet."""
 LIST_BYTES = KEY_BYTES = 3
 """The most that msgpack adds for a list or map, and for a relay's number."""
 OWN_ROWS_KEPT, MOST_PARTIAL_ROWS = 32, 256
@@ -40,8 +39,6 @@ class OwnRow(NamedTuple):
     slots: Slots
     turn: Turn | None
     cycle_frames: int
-    broken_frame: int
-    """The low bits of the frame from which the epoch makes up for a failure, or 0."""
 
 
 class Table:
@@ -51,7 +48,7 @@ class Table:
         self._radio, self._layer_count, self._owner = radio, layer_count, owner
         room = min(MAX_NOTE_BYTES, radio.slot_bytes - HEADER_BYTES - STAMP_BYTES - NOTE_HEADER_BYTES)
         self._room = room * 24 // 25 - HEAD.size  # The rest is for an alert.
-        self._cycle_frames, self._broken_frame = 1, 0
+        self._cycle_frames = 1
         self._rows = [Raw(b"\0")] * relays
         self._epochs = [0] * relays
         self._changed = [0] * relays
@@ -60,8 +57,7 @@ class Table:
         """The first and the last epoch for which the owner is known to have each row."""
         self._pieces: dict[tuple[int, int], dict[int, bytes]] = {}
 
-    def set_plan(self, plan: Plan, broken_frame: int = 0) -> None:
-        self._broken_frame = broken_frame & 0xFFFF
+    def set_plan(self, plan: Plan) -> None:
         self._cycle_frames, self.whole_epoch = plan.cycle_frames, plan.epoch
         self._epochs = [plan.epoch] * len(self._rows)
         for relay, row in enumerate(plan.rows):
@@ -99,17 +95,7 @@ class Table:
                 starts = range(0, len(body), self._room)
                 for piece, at in enumerate(starts):
                     place = (position + len(chunks)) & 0xFFFF
-                    head = HEAD.pack(
-                        epoch,
-                        place,
-                        base,
-                        first,
-                        last,
-                        self._cycle_frames,
-                        self._broken_frame,
-                        piece,
-                        len(starts),
-                    )
+                    head = HEAD.pack(epoch, place, base, first, last, self._cycle_frames, piece, len(starts))
                     chunks.append(head + body[at : at + self._room])
         return chunks
 
@@ -117,7 +103,7 @@ class Table:
         """Says whether the chunk is news."""
         if len(chunk) <= HEAD.size:
             return False
-        epoch, _, base, low, high, cycle_frames, broken_frame, piece, pieces = HEAD.unpack_from(chunk)
+        epoch, _, base, low, high, cycle_frames, piece, pieces = HEAD.unpack_from(chunk)
         if epoch <= self.whole_epoch or not (1 <= cycle_frames <= MAX_CYCLE_FRAMES and piece < pieces):
             return False
         held, body = self._epochs[low:high], chunk[HEAD.size :]
@@ -137,7 +123,7 @@ class Table:
             rows = _decode_rows(body)
         except (msgspec.DecodeError, RecursionError):
             return False
-        self._cycle_frames, self._broken_frame, own = cycle_frames, broken_frame, self._owner - low
+        self._cycle_frames, own = cycle_frames, self._owner - low
         for relay, data in enumerate(rows, low) if isinstance(rows, list) else rows.items():
             if low <= relay < low + len(held) and after[relay - low] != held[relay - low]:
                 self._rows[relay], self._changed[relay] = data, epoch
@@ -185,9 +171,7 @@ class Table:
         ):
             return None
         below, phase = divmod(turn - 1, self._cycle_frames)
-        return OwnRow(
-            slots, (phase, frame_slots - 1 - below) if turn else None, self._cycle_frames, self._broken_frame
-        )
+        return OwnRow(slots, (phase, frame_slots - 1 - below) if turn else None, self._cycle_frames)
 
 
 def _encode_rows(rows: dict[int, Raw], relays: int) -> bytes:

@@ -136,7 +136,7 @@ class Air:
         arrays: dict[str, Any] = state.state_of(self._radios) | self._clocks.state()
         arrays |= {"edges": self._channel.edges, "addresses": self._addresses}
         arrays |= {"packets": self._packets[: self._held], "counts": np.array([self.frame, self.collisions])}
-        np.savez_compressed(file := io.BytesIO(), **arrays)
+        np.savez(file := io.BytesIO(), **arrays)
         return file.getvalue()
 
     def restore(self, snapshot: bytes) -> None:

@@ -1,6 +1,6 @@
 """Visits every state of three controllers and the head-end, to check the store's rules for founding.
 
-    python -m benchmarks.store_model [--crashes 4] [--commits 1] [--foundings 1]
+    python -m benchmarks.store_model [--crashes 3] [--commits 1] [--foundings 1]
 
 The rules are the product's own. etcd is taken to be a correct Raft: a cluster commits while a majority of its
 members run. Any step may be put off for ever, which covers pauses, partitions and machines that stay away.
@@ -29,7 +29,7 @@ FORGETFUL = 0
 
 
 class Bounds(NamedTuple):
-    crashes: int = 4
+    crashes: int = 3
     commits: int = 1
     foundings: int = 1
 
@@ -164,6 +164,7 @@ class Model:
                 raise Breach(f"{list(statuses)} have their disks and the witness, and still wait")
             for seed in held if founding and state.left.foundings else ():
                 if founding and seed.revision == max(held).revision:
+                    _check_extends(seed, state.shown)
                     cluster = Cluster(
                         founding, seed, halves_left=len(self.halves) * self.announces_generation
                     )
@@ -246,9 +247,13 @@ def _half_done(state: State, index: int) -> State:
     if cluster.halves_left > 1 or not cluster.written:
         return state
     lower, higher = sorted([state.shown, cluster.settled])
-    if higher.history[: len(lower.history)] != lower.history:
-        raise Breach(f"{cluster.settled} is shown, and so was {state.shown}")
+    _check_extends(higher, lower)
     return replace(state, shown=higher)
+
+
+def _check_extends(later: Version, shown: Version) -> None:
+    if later.history[: len(shown.history)] != shown.history:
+        raise Breach(f"{later} has lost what was shown in {shown}")
 
 
 def _ended_wait(state: State, seat: int) -> State:

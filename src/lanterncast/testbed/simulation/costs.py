@@ -11,7 +11,7 @@ STORE_READ_S = 0.01
 STORE_WRITE_S = 0.02
 STORE_DEADLINE_S = 1.0
 STORE_ELECTION_S = (0.3, 0.4)
-STORE_RECOVERY_S = (0.01, 0.05)
+STORE_RECOVERY_S = (0.1, 0.2)
 """From the return of the last member until a store that had lost its majority begins an election."""
 STORE_REJOIN_S = (0.3, 1.0)
 """From a controller's start until its member votes again, given a majority to let it in."""

@@ -3,6 +3,7 @@
 import dataclasses
 import math
 import random
+from collections.abc import Iterable
 
 from msgspec import structs
 
@@ -24,6 +25,8 @@ from lanterncast.testbed.simulation.stories import Stories
 AFTERMATH_S = 3.5
 """Played after the last fault, so that an outage which never ends has time to break the promise."""
 RELAYS_PER_HUB = 8
+OLD_DISK_EVERY = 8
+"""One seed in this many ends by tempting the store to roll back, which chance alone would seldom do."""
 
 
 def draw_run(seed: int, most_relays: int, *, lossy: bool = False) -> tuple[Mesh, Scenario, PlannerOptions]:
@@ -50,7 +53,16 @@ def draw_run(seed: int, most_relays: int, *, lossy: bool = False) -> tuple[Mesh,
         events=tuple(sorted(events, key=lambda event: event.at)),
     )
     method = "search" if chance.random() < 0.85 else chance.choice(METHODS)
-    return mesh, scenario, PlannerOptions(method=method, reserve=chance.random() < 0.7)
+    planner = PlannerOptions(method=method, reserve=chance.random() < 0.7)
+    if seed % OLD_DISK_EVERY == 0:
+        scenario = _followed_by(scenario, stories.old_disks_meet_lagging_members())
+    return mesh, scenario, planner
+
+
+def _followed_by(scenario: Scenario, story: Iterable[Event]) -> Scenario:
+    events = tuple(structs.replace(event, at=round(scenario.seconds + event.at, 2)) for event in story)
+    seconds = round(events[-1].at + AFTERMATH_S, 2)
+    return structs.replace(scenario, seconds=seconds, events=(*scenario.events, *events))
 
 
 def _draw_city(chance: random.Random, seed: int, most_relays: int, lossy: bool) -> Mesh:

@@ -74,11 +74,12 @@ class Simulation:
         self._head_end = _HeadEndNode()
         self._boot_head_end(self._head_end)
         self._running_epoch = 0
+        self._store = Store(scenario.controllers, self._agenda, self._chance, self._committed)
         self.controllers = Controllers(
             mesh,
             self.world,
             self._agenda,
-            Store(scenario.controllers, self._agenda, self._chance, self._committed),
+            self._store,
             run_id=f"seed {scenario.seed}",
             plan=self._plan,
             to_head_end=self._to_head_end,
@@ -126,6 +127,7 @@ class Simulation:
         while self.dark() and self.frame < self.mesh.radio.frames(WARM_UP_LIMIT_S):
             self.step()
         self.first_frame = self.frame
+        self._store.save_disks()
         self.record.start_counting(self.frame)
         return self.frame
 
@@ -186,6 +188,7 @@ class Simulation:
     def _tick_cables(self) -> None:
         self.controllers.frame = self.frame
         self._agenda.advance()
+        self._store.witness_answers = self._head_end.live and self._head_end.running is not None
         self.controllers.tick()
 
     def _feed_gateways(self) -> None:

@@ -23,6 +23,8 @@ class Stories:
 
     def __init__(self, chance: random.Random, mesh: Mesh, controllers: int) -> None:
         self._chance, self._mesh, self._controllers = chance, mesh, controllers
+        self._forgetful = tuple(range((controllers - 1) // 2))
+        """Only these lose their disks, so that stories which overlap still spare a majority."""
         self.drawn_by_the_swarm: list[Story] = [
             self.relay_fails,
             self.link_fails,
@@ -141,6 +143,18 @@ class Stories:
         yield Event(0, "kill", **everything)
         yield Event(self.a_while(), "restart", **everything)
 
+    def old_disks_meet_lagging_members(self) -> Iterator[Event]:
+        """They are a majority, but the one controller that has the newest epoch is away."""
+        everyone, count = range(self._controllers), len(self._forgetful)
+        lagging, up_to_date = tuple(everyone[count + 1 :]), tuple(everyone[: count + 1])
+        yield Event(0, "isolate", controllers=lagging)
+        yield Event(0.1, "cut", links=("busiest",))
+        yield Event(2, "kill", controllers=up_to_date, head_end=True)
+        yield Event(2.1, "restart", controllers=self._forgetful, disk=self._chance.choice(DISKS[1:]))
+        yield Event(2.1, "rejoin", controllers=lagging)
+        yield Event(2.1, "restart", head_end=True)
+        yield Event(4 + self._chance.uniform(0, 1), "restart", controllers=("all",))
+
     def a_while(self) -> float:
         """The seconds until a fault ends."""
         return self._chance.choice((self._chance.uniform(0.02, 1), self._chance.uniform(1, 5)))
@@ -151,7 +165,10 @@ class Stories:
         down, up = self._chance.choice((self._down_and_up(), self._down_and_up(), ("isolate", "rejoin")))
         yield Event(at, down, controllers=names)
         disk = (disk or self._chance.choice(DISKS)) if up == "restart" else "kept"
-        yield Event(at + self.a_while(), up, controllers=("all",), disk=disk)
+        at += self.a_while()
+        if disk != "kept":
+            yield Event(at, up, controllers=self._forgetful, disk=disk)
+        yield Event(at, up, controllers=("all",))
 
     def _outage(
         self,

@@ -1,0 +1,89 @@
+"""The rules for founding, in every state of a small model, and with each of their parts taken out in turn.
+
+Larger bounds take minutes: `python -m benchmarks.store_model`.
+"""
+
+import pytest
+from msgspec.structs import replace
+
+from benchmarks.store_model import Bounds, Breach, Model
+from lanterncast.wire.store import Level
+
+
+def test_nothing_shown_is_lost_and_a_majority_with_its_disks_and_the_witness_goes_on():
+    assert Model().explore(Bounds(crashes=2, commits=1, foundings=1)) > 50_000
+
+
+class NoWitness(Model):
+    """The rules of release 0.1.0."""
+
+    def founding(self, statuses, witnessed):
+        return super().founding(statuses, None)
+
+
+class WitnessedRevisionIgnored(Model):
+    def founding(self, statuses, witnessed):
+        return super().founding(statuses, witnessed and replace(witnessed, revision=0))
+
+
+class MarksIgnored(Model):
+    def founding(self, statuses, witnessed):
+        unmarked = {
+            seat: replace(status, salvaged=replace(status.salvaged, mark=Level()))
+            for seat, status in statuses.items()
+        }
+        return super().founding(unmarked, witnessed)
+
+
+class MostDisksMarked(Model):
+    disks_to_mark = 2
+
+
+class WitnessNotAwaited(Model):
+    """An epoch can be committed without having reached the head-end."""
+
+    halves = ("rise",)
+
+
+class WitnessToldLast(Model):
+    halves = ("rise", "vouch")
+
+
+class EndedMembersRise(Model):
+    def may_rise(self, own, cluster):
+        return own.cluster in (cluster, None)
+
+
+class RebootedControllerTrusted(Model):
+    rebooted_watermark = Level()
+
+
+class RebootedWitnessTrusted(Model):
+    rebooted_witness = Level()
+
+
+class GenerationNotAnnounced(Model):
+    announces_generation = False
+
+
+LOST, WAITS, REUSED = "has lost what was shown", "still wait", "is no newer than one that has written"
+
+
+@pytest.mark.parametrize(
+    ("mutant", "bounds", "breach"),
+    [
+        (NoWitness, Bounds(2, 0, 1), WAITS),
+        (WitnessedRevisionIgnored, Bounds(2, 1, 1), LOST),
+        (MarksIgnored, Bounds(2, 1, 1), LOST),
+        (MostDisksMarked, Bounds(2, 1, 1), LOST),
+        (WitnessNotAwaited, Bounds(2, 1, 1), LOST),
+        (WitnessToldLast, Bounds(2, 1, 1), LOST),
+        (EndedMembersRise, Bounds(2, 1, 1), LOST),
+        (RebootedControllerTrusted, Bounds(2, 1, 1), LOST),
+        (RebootedWitnessTrusted, Bounds(3, 1, 1), LOST),
+        (GenerationNotAnnounced, Bounds(4, 0, 2), REUSED),
+    ],
+)
+def test_the_model_catches(mutant, bounds, breach):
+    with pytest.raises(Breach, match=breach):
+        mutant().explore(bounds)

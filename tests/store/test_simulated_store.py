@@ -1,0 +1,53 @@
+"""The simulated store runs the product's rules, so the swarm tests promise 2 under the loss of disks."""
+
+import pytest
+from msgspec.structs import replace
+
+from lanterncast.controller.store import rules
+from lanterncast.controller.store.rules import founding
+from lanterncast.testbed.simulation.random_runs import OLD_DISK_EVERY
+from lanterncast.testbed.simulation.swarm import run_seed
+from lanterncast.wire.store import Level
+from tests.controller.control_room import ControlRoom
+
+SEEDS = range(0, 4 * OLD_DISK_EVERY, OLD_DISK_EVERY)
+MOST_RELAYS = 12
+
+
+def trusting_any_disk(cluster, statuses, seats, witnessed=None):
+    blind = {
+        seat: replace(status, salvaged=replace(status.salvaged, watermark=None, mark=Level()))
+        if isinstance(status, rules.Waiting)
+        else status
+        for seat, status in statuses.items()
+    }
+    return founding(cluster, blind, seats, Level(0, witnessed.generation if witnessed else 0))
+
+
+def goes_backward(seed):
+    problems = run_seed(seed, MOST_RELAYS).problems
+    assert not any(problem.startswith("crash") for problem in problems), problems
+    return any("promise 2" in problem.lower() for problem in problems)
+
+
+def test_the_swarm_catches_a_store_that_trusts_an_old_disk(monkeypatch):
+    with monkeypatch.context() as mutated:
+        mutated.setattr(rules, "founding", trusting_any_disk)
+        caught = next(filter(goes_backward, SEEDS), None)
+    assert caught is not None
+    assert not goes_backward(caught)
+
+
+@pytest.mark.parametrize("head_end_runs", [True, False])
+def test_a_survivor_goes_on_with_a_rebooted_machine_only_if_the_head_end_bears_witness(head_end_runs):
+    room = ControlRoom()
+    room.light_up()
+    leader = room.head.leader
+    room.do("kill", leader, (leader + 1) % 3)
+    term = room.head.term
+    room.store.swap_disk(leader, "empty")
+    room.store.witness_answers = head_end_runs
+    room.do("restart", leader)
+    room.wait(300)
+    assert (room.head.term > term) == head_end_runs
+    assert room.newest == room.commits[-1]

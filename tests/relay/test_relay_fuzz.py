@@ -48,7 +48,9 @@ def inbox(frame, runs, stamp=None, time=None, missed=0):
     stamp = stamp or pack_stamp(Stamp(1, 0, frame + 50, 0), frame)
     *claims, low_bits = time or (0, 0, 0, frame - 1)
     reading = READING.pack(0, 1, 12, *claims, low_bits, 0, (frame - 1) * RADIO.frame_ns, 0, 1e15, 0)
-    head = INBOX.pack(frame * RADIO.frame_ns, 1, *stamp, 1, frame - 1, 20) + reading + bytes(6 * BACKLOG.size)
+    head = (
+        INBOX.pack(frame * RADIO.frame_ns, 1, *stamp, 1, frame - 1, 20, 1) + reading + bytes(6 * BACKLOG.size)
+    )
     items = [
         RUN.pack(route, kind, covers, 0, target, len(body)) + body
         for route, kind, covers, target, body in runs

@@ -27,7 +27,7 @@ ITEM = _record(radio.ITEM, "route kind covers target size")
 SLOT = _record(radio.SLOT, "slot layer")
 FLOOD_HEAD = _record(radio.FLOOD_HEAD, "serial position")
 ORDER = _record(radio.ORDER, " ".join(radio.Order._fields))
-INBOX = _record(radio.INBOX, "clock_ns heard stamp stamp_rest epoch frame lease")
+INBOX = _record(radio.INBOX, "clock_ns heard stamp stamp_rest epoch frame lease thinking")
 READING = _record(
     radio.READING,
     "place boot packets bound rate rate_bound frame nominal_ns arrival_ns apart_ns spread lean",

@@ -147,6 +147,7 @@ def write_inboxes(
     inboxes: Inboxes,
     relays: NDArray[np.int64],
     clock_ns: NDArray[np.int64],
+    thinking_frames: int,
     out: Octets,
     ends: NDArray[np.int64],
 ) -> None:
@@ -157,7 +158,11 @@ def write_inboxes(
         inbox, head = inboxes.each[row], record_at(out, at, fields.INBOX)
         links = inboxes.links[inboxes.first_link[relay] : inboxes.first_link[relay + 1]]
         head["clock_ns"], head["heard"] = clock_ns[k] // CLOCK_GRAIN_NS * CLOCK_GRAIN_NS, 0
-        head["stamp"], head["stamp_rest"] = radio["stamp"], radio["stamp_rest"]
+        head["stamp"], head["stamp_rest"], head["thinking"] = (
+            radio["stamp"],
+            radio["stamp_rest"],
+            thinking_frames,
+        )
         head["epoch"], head["frame"], head["lease"] = inbox["epoch"], inbox["frame"], inbox["lease"]
         _write_reading(links, inboxes.frame_ns, record_at(out, at + fields.INBOX_BYTES, fields.READING))
         at += fields.INBOX_BYTES + fields.READING_BYTES

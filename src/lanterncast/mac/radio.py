@@ -91,10 +91,11 @@ PROMISE = 2
 ON_NEWS, ON_PACKET, ON_STAMP, ON_TABLE = 1, 2, 4, 8
 """News is a CALL, a FLOOD, or a stamp whose first number has new high bits."""
 
-INBOX = Struct("<qHqqIHB")
+INBOX = Struct("<qHqqIHBB")
 """A coarse reading of the clock, and the number of `HEARD` records. The greatest stamp. The epoch, frame (low
-bits) and lease of the packet whose lease reaches furthest. Then come a `READING`, a `BACKLOG` for tables and
-one for each layer, the `HEARD` records, and `RUN`s to the end."""
+bits) and lease of the packet whose lease reaches furthest. How many frames the relay has to think, which is
+at least one. Then come a `READING`, a `BACKLOG` for tables and one for each layer, the `HEARD` records, and
+`RUN`s to the end."""
 READING = Struct("<HBHBhHHddddd")
 """The neighbour with the best time: its place among the neighbours, its boot, how many packets, and its clock
 bound, rate and rate bound. The low bits of a frame and, from its start, the packets' mean nominal time. Their

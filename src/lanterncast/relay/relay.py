@@ -100,7 +100,9 @@ class Relay:
 
     def step(self, inbox: bytes) -> bytes:
         """Takes an inbox, and gives the order that starts after the frame in which it thinks."""
-        local_ns, heard, stamp, stamp_rest, running, running_low_bits, running_left = INBOX.unpack_from(inbox)
+        local_ns, heard, stamp, stamp_rest, running, running_low_bits, running_left, thinking = (
+            INBOX.unpack_from(inbox)
+        )
         if heard and not self.clock.exact:
             self._hear_time(inbox, local_ns)
         frame = self.frame = self.clock.frame_at(local_ns)
@@ -122,7 +124,7 @@ class Relay:
                 self._take_feed(self._feeds.popleft(), self._leases)
         self._sync.sending = backlogs[0] > 0
         self._read_runs(inbox, at)
-        order = self._order(frame + 1, backlogs)
+        order = self._order(frame + thinking, backlogs)
         if self._outbox:
             order += b"".join(self._outbox)
             self._outbox.clear()

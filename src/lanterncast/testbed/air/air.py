@@ -47,14 +47,17 @@ class Air:
         for ends, rate in mesh.link_loss:
             self.set_loss(rate, [ends])
 
-    def wakes(self) -> Iterator[tuple[int, memoryview]]:
-        """The owned relays that must think now. An inbox lasts until the next call."""
-        self._order_frame, relays = self.frame + 1, np.empty_like(self._owned)
+    def wakes(self, extra_frames: int = 0) -> Iterator[tuple[int, memoryview]]:
+        """The owned relays that must think now. An inbox lasts until the next call.
+
+        With `extra_frames` their orders are for so much later, which leaves the batch longer to travel.
+        """
+        self._order_frame, relays = self.frame + 1 + extra_frames, np.empty_like(self._owned)
         count, size = list_wakes(self._radios, self._inboxes, self._order_frame, relays)
         relays, ends = relays[:count], np.empty(count, np.int64)
         clock_ns = self.frame * self._channel.frame_ns + self._clocks.offset_ns[relays].astype(np.int64)
         out = self._room(np.dtype(np.uint8), size)
-        write_inboxes(self._radios, self._inboxes, relays, clock_ns, out, ends)
+        write_inboxes(self._radios, self._inboxes, relays, clock_ns, 1 + extra_frames, out, ends)
         view, cuts = out.data, [0, *ends.tolist()]
         return ((relay, view[cuts[k] : cuts[k + 1]]) for k, relay in enumerate(relays.tolist()))
 

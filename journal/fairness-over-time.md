@@ -175,3 +175,9 @@ worst-served rate is the headline, so it wins.
 
 Of 40 random single failures in old-town during a shift, none cost a base-layer picture. The median one cost 2.5 bystanders
 a layer, since a repair takes its room from the shift.
+
+## The end of the rota
+
+The rota was deleted in fc1e748; 39daf4a is the last commit that has it. It gained 0.1 to 0.3 Mbps. It cost local repair (one cut link
+changed 741 of 900 rows), made raises wait over 30 s, and flipped viewers' layers. A thinner top layer gives everybody the same airtime all the time.
+With the rota gone, a seeded simulation of old-town's festival gave the same record, byte for byte, before and after the packages were rearranged (5beca76).

@@ -7,7 +7,7 @@ from msgspec import Struct
 from lanterncast.model.plan import Conditions, Plan
 from lanterncast.wire.cable import Commit, Committed, Heartbeat
 
-JobKind = Literal["first", "fallback", "repair", "improve"]
+JobKind = Literal["first", "fallback", "repair", "improve", "renew"]
 
 
 class Head(Struct, frozen=True):
@@ -51,7 +51,10 @@ class StoreFailed(Struct, frozen=True):
 
 
 class PlanJob(Struct, frozen=True):
-    """Always answered, by `PlanDone` or `PlanFailed`. No job may wait behind one of another kind."""
+    """Always answered, by `PlanDone` or `PlanFailed`. No job may wait behind one of another kind.
+
+    A renewal is an improvement that may take seconds to search for a fresh plan.
+    """
 
     kind: JobKind
     plan: Plan | None
@@ -61,8 +64,6 @@ class PlanJob(Struct, frozen=True):
     """The relays that a fallback is for."""
     spared: frozenset[int] = frozenset()
     """An improvement may take no layer that they use from these relays."""
-    renew: bool = False
-    """An improvement may be a fresh plan, if the running one is worn."""
     earlier: Plan | None = None
     """The best plan so far. An improvement may go back to it."""
 

@@ -66,7 +66,7 @@ def _plan(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> Plan:
         steps=IMPROVE_STEPS,
         seed=job.seed,
         reserve=options.reserve,
-        renew=job.renew,
+        renew=job.kind == "renew",
         spared=job.spared,
         earlier=job.earlier,
         whole_layers=whole_layers,

@@ -5,9 +5,9 @@ but soon gives way wherever that link is all that joins a relay to a gateway. Fa
 
 - A link is down if either end says so, unless the other has heard it much later. With no report it is up, so
   when the edge of a dark district is heard again the whole district is planned for at once.
-- A relay that two neighbours have lost since its last sign of life is presumed dead, which spares a repair
-  from leaning on it while its other neighbours' reports are on their way. Once they should all have come,
-  the links that nobody has reported are merely doubtful.
+- A relay that two neighbours have lost since its last sign of life is presumed dead, and its other links are
+  doubtful, which spares a repair from leaning on it while the other reports are on their way. Until they
+  should all have come, no doubtful link is used for its sake alone.
 - Unusably lossy links, and then doubtful ones, count as down except where nothing better reaches a relay.
 """
 
@@ -74,15 +74,16 @@ class Links:
         self._presumed_since = {r: self._presumed_since.get(r, frame) for r in self._lost_relays()}
         verdicts = {r: since + self._news_frames for r, since in self._presumed_since.items()}
         self._review_at = min((at for at in verdicts.values() if at > frame), default=None)
-        dead = dead_gateways | {relay for relay, at in verdicts.items() if at > frame}
-        down = self._reported_down | mesh.links_at(dead)
+        down = self._reported_down | mesh.links_at(dead_gateways)
         doubtful = (self._inherited | mesh.links_at(verdicts)) - down
         lossy = self.losses.unusable - down - doubtful
         if lossy:  # The planner chooses among those that touch a relay which no better link reaches.
             reached = mesh.hops(down | doubtful | lossy)
             lossy = {(a, b) for a, b in lossy if a in reached and b in reached}
         if doubtful:
-            doubtful -= self._lifelines(doubtful, down | lossy)
+            doubtful -= self._lifelines(
+                doubtful, down | lossy, {r for r, at in verdicts.items() if at > frame}
+            )
         if (broken := down | doubtful) != self.broken:
             self.broken = frozenset(broken)
         if broken | lossy != self.down:
@@ -108,26 +109,23 @@ class Links:
             r for r, count in witnesses.items() if count >= WITNESSES and not self._mesh.relays[r].gateway
         ]
 
-    def _lifelines(self, doubtful: set[Link], down: set[Link]) -> set[Link]:
-        """As few doubtful links as join all that they can, so that no route crosses one needlessly."""
-        chosen: set[Link] = set()
-        reached: set[int] = set()
-        todo: deque[tuple[int, Link | None]] = deque((gateway, None) for gateway in self._mesh.gateways)
-        last_resorts: deque[tuple[int, Link | None]] = deque()
+    def _lifelines(self, doubtful: set[Link], down: set[Link], dead: set[int]) -> set[Link]:
+        """As few doubtful links as join all but the dead, so that no route crosses one needlessly."""
+        parents: dict[int, int] = {}
+        todo = deque((gateway, gateway) for gateway in self._mesh.gateways)
+        last_resorts: deque[tuple[int, int]] = deque()
         while todo or last_resorts:
-            relay, lifeline = (todo or last_resorts).popleft()
-            if relay in reached:
-                continue
-            reached.add(relay)
-            if lifeline:
-                chosen.add(lifeline)
-            for other in self._mesh.neighbours[relay]:
-                if other not in reached and (pair := link(relay, other)) not in down:
-                    if pair in doubtful:
-                        last_resorts.append((other, pair))
-                    else:
-                        todo.append((other, None))
-        return chosen
+            relay, parent = (todo or last_resorts).popleft()
+            if relay not in parents:
+                parents[relay] = parent
+                for other in self._mesh.neighbours[relay]:
+                    if other not in parents and (pair := link(relay, other)) not in down:
+                        (last_resorts if pair in doubtful else todo).append((other, relay))
+        needed = parents.keys() - dead
+        for relay in reversed(parents):
+            if relay in needed:
+                needed.add(parents[relay])
+        return doubtful & {link(relay, parents[relay]) for relay in needed}
 
 
 def _is_down(state: LinkState | None) -> bool:

@@ -12,6 +12,7 @@ from msgspec import structs
 from lanterncast.controller.beliefs import Beliefs
 from lanterncast.controller.effects import JobKind, PlanDone, PlanFailed, PlanJob
 from lanterncast.controller.links import NEWS_S
+from lanterncast.controller.recovery import AIM_S
 from lanterncast.controller.unproven import Unproven
 from lanterncast.model.mesh import Link, Losses, Mesh
 from lanterncast.wire.cable import Commit, HeadEndStatus
@@ -21,10 +22,12 @@ GATHER_FRAMES = 3
 UNHURRIED_S = 0.2
 """The wait for news that is no failure. A rebooting district is heard link by link, and squeezing it through
 the first would cost others layers."""
-IDLE_S = 8.0
-"""The wait between improvements doubles up to this while they find nothing."""
+IDLE_S = 10.0
+"""The wait between improvements doubles up to this while they find nothing. A renewal follows a change of
+links or losses by as much."""
 STEADY_S = 60.0
-"""Improvements may take a layer in use from a relay once in so long, and check the plan for wear as often."""
+"""Improvements may take a layer in use from a relay once in so long. Renewals are repeated as often."""
+IMPROVEMENTS = ("improve", "renew")
 
 log = logging.getLogger(__name__)
 
@@ -39,15 +42,19 @@ class Policy:
         self._district: frozenset[int] = frozenset()
         """The one that was last asked for."""
         self._down_links: frozenset[Link] = frozenset()
+        self._broken = beliefs.links.broken
         self._losses: Losses = mesh.link_loss
         self._losses_due = 0
         self._repair_at = 0
+        self._hold_until: int | None = None
+        """A relay that is catching up falls silent if another epoch overtakes it. So while any is unproven,
+        the last epoch has until now to reach it, unless that epoch strands somebody."""
         self._settled: tuple[int, frozenset[Link], Losses, frozenset[int]] | None = None
         """An epoch, and the links, losses and district for which it needs no repair."""
         self._received: tuple[int, ...] = ()
         self._asks = beliefs.asks
         self._improved_at = self._idle_frames = 0
-        self._renew_at: int | None = None
+        self._renew_at = self._frames(STEADY_S)
         self._spared_until: dict[int, int] = {}
         self._best: Commit | None = None
 
@@ -68,15 +75,17 @@ class Policy:
             self._results[job.kind] = result
             return
         log.error("frame %d: the planner failed in a job (%s): %s", frame, job.kind, result.error)
-        if job.plan and job.kind != "improve":  # It would fail again. Whoever is left dark gets a fallback.
+        if (
+            job.plan and job.kind not in IMPROVEMENTS
+        ):  # It would fail again. Whoever is left dark gets a fallback.
             self._settle(job.plan.epoch, job)
 
     def proposal(self, frame: int, newest: Commit | None, head_end: HeadEndStatus | None) -> Commit | None:
         """The next epoch, if a finished job calls for one."""
         running = newest if self._fits(newest) else None
-        for kind in ("first", "fallback", "repair", "improve"):
+        for kind in ("first", "fallback", "repair", "improve", "renew"):
             done = self._results.pop(kind, None)
-            if done is None or not self._current(frame, done.job, running):
+            if done is None or not self._current(done.job, running):
                 continue
             self._received = done.received
             if running and not _differs(done, running):
@@ -84,8 +93,8 @@ class Policy:
                 continue
             epoch = newest.plan.epoch + 1 if newest else 1
             self._settle(epoch, done.job)
-            self._idle_frames = 0
-            if kind == "improve":
+            self._idle_frames, self._hold_until = 0, frame + self._frames(AIM_S)
+            if kind in IMPROVEMENTS:
                 self._spared_until |= dict.fromkeys(done.losers, frame + self._frames(STEADY_S))
             return Commit(
                 plan=structs.replace(done.plan, epoch=epoch),
@@ -111,45 +120,58 @@ class Policy:
         self._notice(frame)
         stamping = head_end is not None and head_end.running_epoch > 0
         self._district = district = self._unproven.district(frame, newest, stamping=stamping)
+        if self._hold_until is None:
+            self._hold_until = frame + self._frames(AIM_S)
+        urgent = self._unproven.anyone_stranded or not district <= newest.district
+        if self._unproven.waiting and not urgent and frame < self._hold_until:
+            return None
         if self._settled == (newest.plan.epoch, self._down_links, self._losses, district):
-            return self._start(frame, "improve", newest) if self._should_improve(frame) else None
+            return self._improvement(frame, newest)
         if district == newest.district and frame < self._repair_at:
             return None
         return self._start(frame, "fallback" if district else "repair", newest)
 
     def _notice(self, frame: int) -> None:
+        """Takes in broken and mended links at once, and losses, which keep moving, at intervals."""
         links, served = self._beliefs.links, self._received
-        if links.down is not self._down_links:
-            failure = not served or any(served[a] and served[b] for a, b in links.down - self._down_links)
+        moved, self._broken = links.broken is not self._broken, links.broken
+        if moved and links.down != self._down_links:
+            failure = not served or any(served[a] and served[b] for a, b in links.broken - self._down_links)
             self._repair_within(frame, GATHER_FRAMES if failure else self._frames(UNHURRIED_S))
-            self._down_links = links.down
-        elif frame >= self._losses_due and links.losses.rates != self._losses:
+        elif frame >= self._losses_due and (links.down, links.losses.rates) != (
+            self._down_links,
+            self._losses,
+        ):
             self._repair_within(frame, 0)
-            self._losses, self._losses_due = links.losses.rates, frame + self._frames(NEWS_S)
+            self._losses_due = frame + self._frames(NEWS_S)
 
     def _repair_within(self, frame: int, frames: int) -> None:
         waiting = self._settled is None or self._settled[1:3] != (self._down_links, self._losses)
         self._repair_at = min(frame + frames, self._repair_at) if waiting else frame + frames
-        self._idle_frames = 0
+        self._down_links, self._losses = self._beliefs.links.down, self._beliefs.links.losses.rates
+        self._idle_frames, self._renew_at = 0, frame + self._frames(IDLE_S)
 
-    def _should_improve(self, frame: int) -> bool:
+    def _improvement(self, frame: int, newest: Commit) -> PlanJob | None:
         if self._district or frame < self._repair_at + self._frames(UNHURRIED_S):
-            return False
-        waited, asks = frame - self._improved_at, self._beliefs.asks
-        if asks is not self._asks and waited >= self._frames(UNHURRIED_S):
+            return None
+        waited, asks, served = frame - self._improved_at, self._beliefs.asks, self._received
+        if asks is not self._asks and served and waited >= self._frames(UNHURRIED_S):
             self._asks, points = asks, self._mesh.access_points
-            served = self._received
-            if served and any(ask > served[point.relay] for ask, point in zip(asks, points, strict=True)):
+            if any(ask > served[point.relay] for ask, point in zip(asks, points, strict=True)):
                 self._idle_frames = 0
-        return waited >= self._idle_frames and not self._unproven.lighting_up
+        if waited >= self._idle_frames:
+            return self._start(frame, "improve", newest)
+        if frame < self._renew_at:
+            return None
+        self._renew_at = frame + self._frames(STEADY_S)
+        return self._start(frame, "renew", newest)
 
-    def _current(self, frame: int, job: PlanJob, running: Commit | None) -> bool:
+    def _current(self, job: PlanJob, running: Commit | None) -> bool:
         if job.plan is None or running is None:
             return job.plan is None and running is None
         if job.plan.epoch != running.plan.epoch or (self._district and not job.district):
             return False
-        self._beliefs.update(frame)
-        return job.kind != "improve" or job.conditions.down_links == self._beliefs.links.down
+        return job.kind not in IMPROVEMENTS or job.conditions.down_links == self._down_links
 
     def _settle(self, epoch: int, job: PlanJob) -> None:
         self._settled = (epoch, job.conditions.down_links, job.conditions.losses, job.district)
@@ -164,17 +186,14 @@ class Policy:
         if newest is None:
             return PlanJob(kind, None, self._beliefs.conditions(), seed=0)
         self._jobs += 1
-        if kind != "improve":
-            self._losses = self._beliefs.links.losses.rates
-        conditions = structs.replace(self._beliefs.conditions(), losses=self._losses)
-        if kind != "improve":
+        conditions = structs.replace(
+            self._beliefs.conditions(), down_links=self._down_links, losses=self._losses
+        )
+        if kind not in IMPROVEMENTS:
             return PlanJob(kind, newest.plan, conditions, self._jobs, self._district)
-        renew = self._renew_at is not None and frame >= self._renew_at
-        if renew or self._renew_at is None:
-            self._renew_at = frame + self._frames(STEADY_S)
         earlier = self._best.plan if self._best and self._best.plan.epoch < newest.plan.epoch else None
         spared = frozenset(relay for relay, until in self._spared_until.items() if until > frame)
-        return PlanJob(kind, newest.plan, conditions, self._jobs, spared=spared, renew=renew, earlier=earlier)
+        return PlanJob(kind, newest.plan, conditions, self._jobs, spared=spared, earlier=earlier)
 
 
 def _differs(done: PlanDone, running: Commit) -> bool:

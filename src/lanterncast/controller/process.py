@@ -19,7 +19,7 @@ from lanterncast.net.ticks import ticks
 from lanterncast.net.watermark import Watermark
 from lanterncast.wire.cable import Committed, Heartbeat, Message
 
-NICENESS = {"first": 0, "fallback": 0, "repair": 0, "improve": 10}
+NICENESS = {"first": 0, "fallback": 0, "repair": 0, "improve": 10, "renew": 19}
 """Each kind of job has a process to itself, so a repair waits behind no other kind."""
 
 

@@ -13,7 +13,6 @@ Invariant: this only chooses between valid plans, so a wrong guess costs time or
 from collections.abc import Set
 
 from lanterncast.controller.beliefs import Beliefs
-from lanterncast.controller.links import NEWS_S
 from lanterncast.controller.recovery import PROMISE_S, patience_frames
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.score import heard_layers, received_layers
@@ -37,15 +36,16 @@ class Unproven:
         self._stranded: Set[int] = frozenset()
         self._cut_off_by_loss: frozenset[int] = frozenset()
         self._seen: tuple[object, ...] = ()
-        self._flowing_since = 0
+        self._returning: set[int] = set()
+        """Those that were out of reach for long enough to owe a report."""
+        self._broken = beliefs.links.broken
+        self._flowing_since = self._broke_at = 0
+        self.waiting: Set[int] = frozenset()
+        """The unproven relays that have not been given up."""
 
     @property
-    def lighting_up(self) -> bool:
-        """Whether a relay that has come within reach has yet to be heard from."""
-        return any(
-            relay not in self._beliefs.video_at
-            for relay in self._since.keys() - self._beliefs.dark_since.keys()
-        )
+    def anyone_stranded(self) -> bool:
+        return not self._stranded.isdisjoint(self._owed)
 
     def district(self, frame: int, newest: Commit, *, stamping: bool) -> frozenset[int]:
         """The relays that should be in a fallback now. `stamping`: the head-end is running some epoch."""
@@ -59,8 +59,13 @@ class Unproven:
         for relay in self._stranded & self._owed:
             self._doubt(relay, frame)
         self._since = {r: since for r, since in self._since.items() if not self._proven(r, frame)}
+        self._returning = {
+            r
+            for r in self._returning
+            if r in self._since and beliefs.word_at[r] <= self._doubted_at.get(r, -1)
+        }
         hopeless_before = frame - self._frames(HOPELESS_S)
-        waiting = {relay for relay, since in self._since.items() if since > hopeless_before}
+        self.waiting = waiting = {relay for relay, since in self._since.items() if since > hopeless_before}
         due = frame - patience_frames(self._mesh.radio, newest.lease_frames)
         overdue = {relay for relay in waiting & self._owed if self._dark_from(relay, frame) <= due}
         district = newest.district | self._cut_off_by_loss
@@ -80,6 +85,12 @@ class Unproven:
         )
         heard = heard_layers(mesh, newest.plan, links.broken, most=1)
         stranded = {relay for relay in reachable if not heard[relay]}
+        if links.broken - self._broken:
+            self._broke_at = frame
+        self._broken, long_ago = links.broken, frame - self._frames(DARK_S)
+        self._returning |= {
+            r for r in reachable - self._reachable if self._doubted_at.get(r, long_ago) <= long_ago
+        }
         for relay in (self._reachable - reachable) | (stranded - self._stranded):
             self._doubted_at[relay] = frame
         for relay in (reachable - self._reachable) | (stranded - self._stranded):
@@ -95,13 +106,13 @@ class Unproven:
 
     def _proven(self, relay: int, frame: int) -> bool:
         quiet_frames = frame - self._quiet_from[relay]
-        if relay not in self._reachable or quiet_frames > self._frames(2 * NEWS_S):
+        if relay not in self._reachable or quiet_frames > self._frames(PROMISE_S):
             return True
         return quiet_frames > 0 and self._beliefs.video_at.get(relay, -1) > self._doubted_at.get(relay, -1)
 
     def _dark_from(self, relay: int, frame: int) -> int:
         """The frame from which a relay that is evidently without video has been waiting for it."""
-        if relay in self._stranded:
+        if relay in self._stranded or (relay in self._returning and self._broke_at > self._since[relay]):
             return self._since[relay]
         said = self._beliefs.dark_since.get(relay)
         if said is None:

@@ -16,12 +16,12 @@ STORE_RECOVERY_S = (0.1, 0.2)
 STORE_REJOIN_S = (0.3, 1.0)
 """From a controller's start until its member votes again, given a majority to let it in."""
 RELAY_START_S = 0.1
-CONTROLLER_START_S = 0.3
+CONTROLLER_START_S = 0.1
 HEAD_END_START_S = 0.5
 
-JOB_S = {"repair": (0.02, 0.04), "fallback": (0.02, 0.06), "improve": (0.12, 0.25)}
+JOB_S = {"repair": (0.015, 0.045), "fallback": (0.015, 0.06), "improve": (0.15, 0.15), "renew": (1.5, 3.0)}
 """Once, and for each thousand relays."""
-ROW_S = 0.003
+ROW_S = 0.0003
 """For each row that a job changes."""
 
 

@@ -44,9 +44,12 @@ def losses_after(beliefs, frame, *facts):
     return dict(beliefs.conditions().losses)
 
 
-def surveyed():
-    beliefs = Beliefs(CITY)
-    down_after(beliefs, 2, *(page(CITY, relay, 1) for relay in range(7)))
+BYPASSED = dataclasses.replace(CITY, links=(*LINKS, (3, 5)))
+
+
+def surveyed(mesh=CITY):
+    beliefs = Beliefs(mesh)
+    down_after(beliefs, 2, *(page(mesh, relay, 1) for relay in range(7)))
     return beliefs
 
 
@@ -68,37 +71,44 @@ def test_a_relay_that_has_rebooted_takes_back_what_it_said():
 
 
 def test_a_relay_that_two_neighbours_lose_is_presumed_dead():
-    beliefs = surveyed()
+    beliefs = surveyed(BYPASSED)
     assert down_after(beliefs, 10, lost(1, 4, 8)) == {(1, 4)}
     assert down_after(beliefs, 11, lost(2, 4, 8)) == {(1, 4), (2, 4), (3, 4), (4, 5)}
 
 
 def test_a_page_from_a_neighbour_that_has_yet_to_notice_is_no_sign_of_life():
-    beliefs = surveyed()
-    assert len(down_after(beliefs, 15, lost(1, 4, 8), lost(2, 4, 8), page(CITY, 3, 12))) == 4
+    beliefs = surveyed(BYPASSED)
+    assert len(down_after(beliefs, 15, lost(1, 4, 8), lost(2, 4, 8), page(BYPASSED, 3, 12))) == 4
 
 
 def test_its_own_word_or_being_heard_again_ends_the_presumption():
     for sign, down in ((AskFact(4, 12, (), 0), {(1, 4), (2, 4)}), (hears(2, 4, 12), {(1, 4)})):
-        beliefs = surveyed()
+        beliefs = surveyed(BYPASSED)
         down_after(beliefs, 10, lost(1, 4, 8), lost(2, 4, 8))
         assert down_after(beliefs, 15, sign) == down
 
 
 def test_pages_that_repeat_two_old_cuts_are_no_new_witnesses():
-    beliefs = surveyed()
+    beliefs = surveyed(BYPASSED)
     down_after(beliefs, 15, lost(1, 4, 8), lost(2, 4, 8), hears(4, 3, 12))
     assert down_after(beliefs, 900, lost(1, 4, 890), lost(2, 4, 895)) == {(1, 4), (2, 4)}
 
 
 def test_neighbours_that_never_heard_a_relay_are_no_witnesses_of_its_death():
-    assert down_after(Beliefs(CITY), 62, hears(3, 4, 58), lost(1, 4, 60), lost(2, 4, 60)) == {(1, 4), (2, 4)}
+    assert down_after(Beliefs(BYPASSED), 62, hears(3, 4, 58), lost(1, 4, 60), lost(2, 4, 60)) == {
+        (1, 4),
+        (2, 4),
+    }
 
 
 def test_a_wrong_presumption_gives_way_by_itself_within_a_second():
-    beliefs = surveyed()
-    assert 6 not in CITY.hops(down_after(beliefs, 10, lost(1, 4, 8), lost(2, 4, 8)))
-    assert 6 in CITY.hops(down_after(beliefs, 110))
+    beliefs = surveyed(BYPASSED)
+    assert 4 not in BYPASSED.hops(down_after(beliefs, 10, lost(1, 4, 8), lost(2, 4, 8)))
+    assert 4 in BYPASSED.hops(down_after(beliefs, 110))
+
+
+def test_a_presumption_never_cuts_off_those_behind_the_relay():
+    assert 6 in CITY.hops(down_after(surveyed(), 10, lost(1, 4, 8), lost(2, 4, 8)))
 
 
 def test_a_district_is_reachable_again_as_soon_as_its_edge_is_heard():

@@ -9,10 +9,10 @@ from lanterncast.controller.effects import Head, StoreRead
 from lanterncast.controller.jobs import run_job
 from lanterncast.maps.generate import generate_city
 from lanterncast.model.mesh import Radio, link
-from lanterncast.model.score import score
+from lanterncast.model.score import score, stranded
 from lanterncast.wire.cable import AskFact, Commit, HeadEndStatus, LinksFact, LinkState
 from tests.controller.control_room import GRID, ControlRoom
-from tests.controller.facts import CLEAR, DOWN, about
+from tests.controller.facts import CLEAR, DOWN, about, page
 
 
 def settled(**how):
@@ -53,7 +53,7 @@ def test_links_that_come_back_one_by_one_are_planned_for_together():
     room = settled()
     lost = [(other, 0) for other in GRID.neighbours[0]]
     room.facts += [about(GRID, a, b, room.frame, DOWN) for a, b in lost]
-    room.wait(30)
+    room.wait(300)
     room.jobs.clear()
     for a, b in lost[:3]:
         room.facts.append(about(GRID, a, b, room.frame, CLEAR))
@@ -208,9 +208,25 @@ def test_what_a_failure_took_is_sought_back_within_half_a_second():
     room = settled()
     room.wait(3000)
     room.jobs.clear()
-    room.cut_a_tree_link()
+    a, b = next(pair for pair in GRID.links if not stranded(GRID, room.newest.plan, {pair}))
+    room.facts.append(about(GRID, a, b, room.frame, DOWN))
     room.wait(50)
     assert [job.kind for _, job in room.jobs][:2] == ["repair", "improve"]
+
+
+def test_while_a_relay_is_relighting_no_epoch_that_can_wait_overtakes_it():
+    room = settled()
+    room.wait(300)
+    room.planner = lambda *asked: replace(run_job(*asked), lease_frames=room.newest.lease_frames + 1)
+    room.facts.append(LinksFact(0, room.frame, 0, (), True))
+    before = len(room.commits)
+    for a, b in [pair for pair in GRID.links if not stranded(GRID, room.newest.plan, {pair})][:15:5]:
+        room.facts.append(about(GRID, b, a, room.frame, DOWN))
+        room.wait(20)
+    assert len(room.commits) == before + 1
+    room.facts.append(page(GRID, 0, room.frame))
+    room.wait(20)
+    assert len(room.commits) > before + 1
 
 
 def test_nothing_is_improved_until_the_relays_have_been_heard_from():

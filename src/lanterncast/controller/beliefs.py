@@ -22,14 +22,13 @@ class Beliefs:
         """The relays whose last word was that they have no video, and since when they have had none."""
         self.video_at: dict[int, int] = {}
         """The latest frame in which each relay is known to have had video, and to have judged its links."""
-        self.word_at = [-1] * len(mesh.relays)
-        """When each relay last said whether it has video."""
         self.fed_frame = 0
         """When a gateway last had video from the head-end."""
         self._mesh = mesh
         self._dark_frames = mesh.radio.frames(DARK_S)
         self._silence_frames = max(GATEWAY_SILENCE_FRAMES, mesh.radio.frames(GATEWAY_SILENCE_FRAMES / 100))
         self._gateway_heard_at: dict[int, int] = {}
+        self._word_at = [-1] * len(mesh.relays)
         self._relit_at: dict[int, int] = {}
         self._asked_at = [-1] * len(mesh.relays)
         self._viewers = [1] * len(mesh.access_points)
@@ -40,7 +39,7 @@ class Beliefs:
         self._gateway_heard_at[report.gateway] = frame
         self.fed_frame = max(self.fed_frame, report.fed_frame)
         for fact in report.facts:
-            if 0 <= fact.origin < len(self.word_at) and fact.frame <= report.frame:
+            if 0 <= fact.origin < len(self._word_at) and fact.frame <= report.frame:
                 self.links.sign_of_life(fact.origin, fact.frame)
                 if isinstance(fact, AskFact):
                     self._hear_asks(fact)
@@ -67,9 +66,9 @@ class Beliefs:
 
     def _hear_video(self, fact: LinksFact) -> None:
         relay = fact.origin
-        if fact.frame < self.word_at[relay]:
+        if fact.frame < self._word_at[relay]:
             return
-        self.word_at[relay] = fact.frame
+        self._word_at[relay] = fact.frame
         if fact.dark:
             self.dark_since.setdefault(relay, fact.frame - self._dark_frames)
             return

@@ -5,7 +5,7 @@ may only uncover the need for the next. A fallback needs no reports, and costs i
 
 The rule: a relay is *unproven* from when it is stranded, comes back within reach or says that it is dark,
 until it reports video. If it is still without video when only the time for a fallback is left, the unproven
-relays round it fall back, until they are all proven.
+relays fall back, until they are all proven.
 
 Invariant: this only chooses between valid plans, so a wrong guess costs time or quality and nothing else.
 """
@@ -36,10 +36,7 @@ class Unproven:
         self._stranded: Set[int] = frozenset()
         self._cut_off_by_loss: frozenset[int] = frozenset()
         self._seen: tuple[object, ...] = ()
-        self._returning: set[int] = set()
-        """Those that were out of reach for long enough to owe a report."""
-        self._broken = beliefs.links.broken
-        self._flowing_since = self._broke_at = 0
+        self._flowing_since = 0
         self.waiting: Set[int] = frozenset()
         """The unproven relays that have not been given up."""
 
@@ -59,18 +56,13 @@ class Unproven:
         for relay in self._stranded & self._owed:
             self._doubt(relay, frame)
         self._since = {r: since for r, since in self._since.items() if not self._proven(r, frame)}
-        self._returning = {
-            r
-            for r in self._returning
-            if r in self._since and beliefs.word_at[r] <= self._doubted_at.get(r, -1)
-        }
         hopeless_before = frame - self._frames(HOPELESS_S)
         self.waiting = waiting = {relay for relay, since in self._since.items() if since > hopeless_before}
         due = frame - patience_frames(self._mesh.radio, newest.lease_frames)
         overdue = {relay for relay in waiting & self._owed if self._dark_from(relay, frame) <= due}
         district = newest.district | self._cut_off_by_loss
-        if overdue - district:
-            return district | self._around(overdue - district, frame, newest)
+        if any(district.isdisjoint((relay, *self._mesh.neighbours[relay])) for relay in overdue):
+            return district | self._with_dependants(frame, newest)
         return district if self._cut_off_by_loss or district & waiting else frozenset()
 
     def _survey(self, frame: int, newest: Commit) -> None:
@@ -85,12 +77,6 @@ class Unproven:
         )
         heard = heard_layers(mesh, newest.plan, links.broken, most=1)
         stranded = {relay for relay in reachable if not heard[relay]}
-        if links.broken - self._broken:
-            self._broke_at = frame
-        self._broken, long_ago = links.broken, frame - self._frames(DARK_S)
-        self._returning |= {
-            r for r in reachable - self._reachable if self._doubted_at.get(r, long_ago) <= long_ago
-        }
         for relay in (self._reachable - reachable) | (stranded - self._stranded):
             self._doubted_at[relay] = frame
         for relay in (reachable - self._reachable) | (stranded - self._stranded):
@@ -112,24 +98,20 @@ class Unproven:
 
     def _dark_from(self, relay: int, frame: int) -> int:
         """The frame from which a relay that is evidently without video has been waiting for it."""
-        if relay in self._stranded or (relay in self._returning and self._broke_at > self._since[relay]):
+        if relay in self._stranded:
             return self._since[relay]
         said = self._beliefs.dark_since.get(relay)
         if said is None:
             return frame + 1
         return max(said, self._since[relay] - self._frames(DARK_S), self._flowing_since)
 
-    def _around(self, overdue: set[int], frame: int, newest: Commit) -> frozenset[int]:
-        """With those that get their video through them, and the unproven relays that join on."""
+    def _with_dependants(self, frame: int, newest: Commit) -> frozenset[int]:
+        """The unproven relays, with those that get their video through one that says it is dark."""
         mesh = self._mesh
-        behind = mesh.links_at(relay for relay in overdue if relay not in self._stranded)
+        behind = mesh.links_at(self.waiting & self._beliefs.dark_since.keys())
         before, after = (received_layers(mesh, newest.plan, down) for down in ((), behind))
-        found = [*overdue, *(r for r in self._reachable if before[r] and not after[r])]
-        district = set(found)
-        self._doubted_at |= dict.fromkeys(district - self._since.keys(), frame)
-        for relay in found:
-            self._doubt(relay, frame)
-            joining = [r for r in mesh.neighbours[relay] if r in self._since and r not in district]
-            district.update(joining)
-            found += joining
-        return frozenset(district)
+        for relay in self._reachable - self._since.keys():
+            if before[relay] and not after[relay]:
+                self._doubted_at[relay] = frame
+                self._doubt(relay, frame)
+        return frozenset(self._since)

@@ -42,7 +42,7 @@ from lanterncast.net.config import load_cluster
 from lanterncast.video import vp9, webm
 from lanterncast.video.pattern import Pattern, read_tick
 from lanterncast.video.picture import PICTURES_PER_S
-from lanterncast.video.sizes import layer_sizes
+from lanterncast.video.sizes import picture_size
 
 CLUSTER = bytes.fromhex("1f43b675")
 CLUSTER_HEAD_BYTES, TIMESTAMP, VIDEO_TRACK = 12, 0xE7, 0x81
@@ -246,12 +246,12 @@ def compare_with_source(mesh, tallies, faults, decode=True):
         with av.open(io.BytesIO(header + webm.cluster(0) + next(iter(pictures.values())).block)) as file:
             if file.streams.video[0].codec_context.name != "vp9":
                 faults["bad header"] += 1
-    sizes, decoded = layer_sizes(mesh.layers), 0
-    pattern = Pattern(sizes[-1])
-    for layers, size in enumerate(sizes if decode else (), 1):
+    size, top, decoded = picture_size(mesh.layers), len(mesh.layers), 0
+    pattern = Pattern(size)
+    for layers in range(1, top + 1) if decode else ():
         decoder, loop_ticks = av.CodecContext.create("vp9", "r"), 0
         for tick in ticks:
-            seen = next(filter(None, (pictures.get((tick, n)) for n in range(layers, len(sizes) + 1))), None)
+            seen = next(filter(None, (pictures.get((tick, n)) for n in range(layers, top + 1))), None)
             frames = []
             with suppress(av.FFmpegError):  # a higher picture's hidden layers only keep the decoder in step
                 if seen:
@@ -263,7 +263,7 @@ def compare_with_source(mesh, tallies, faults, decode=True):
                 shown = read_tick(frames[0].to_ndarray()[: size.height]) if frames else -1
                 loop_ticks = tick - shown if seen.keyframe else loop_ticks  # not 0 in a replay
                 due = tick - loop_ticks - vp9.is_repeat(seen.video)
-                if shown != due or psnr(frames[0], pattern.draw(shown)) < LEAST_PSNR_DB:
+                if not frames or shown != due or psnr(frames[0], pattern.draw(shown)) < LEAST_PSNR_DB:
                     faults["a picture is not the source's"] += 1
     return decoded
 

@@ -121,6 +121,7 @@ def test_the_head_end_and_controllers_come_back_from_every_fault(start, ladder, 
 def test_relays_that_trust_their_own_clocks_collide(start, ladder):
     run = start("run", ladder, "--no-clock-discipline", *LEAN)
     eventually(lambda: run.status().get("collisions"), "a collision")
+    run.until_ready()
     run.process.terminate()
     run.wait()
 

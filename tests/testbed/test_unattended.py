@@ -87,6 +87,12 @@ def test_two_runs_on_one_machine_never_share_viewer_ports(ladder):
         assert abs(one.groups[0].first_viewer_port - other.groups[0].first_viewer_port) >= len(mesh.relays)
 
 
+def test_viewer_ports_are_not_among_those_that_the_system_hands_out(ladder, monkeypatch):
+    monkeypatch.setattr("lanterncast.testbed.layout.passing_ports", lambda: range(16_384, 64_000))
+    with on_this_machine(load_mesh(ladder), 1, Settings(), LOOPBACK, 0) as cluster:
+        assert cluster.groups[0].first_viewer_port >= 64_000
+
+
 def test_a_record_is_bounded_unless_a_scenario_bounds_it(ladder, tmp_path):
     parser = argparse.ArgumentParser()
     cluster_options.add_job(parser, required=False)

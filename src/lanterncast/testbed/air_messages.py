@@ -64,6 +64,12 @@ class Advance(_Message, frozen=True):
     commands: list[Command]
 
 
+class Lead(_Message, frozen=True):
+    """Hub to shard: ask the relays for their orders this many frames earlier than they must be asked."""
+
+    frames: int
+
+
 class Excuse(_Message, frozen=True):
     """Hub to shard: these relays are known to be stopped or dead, so do not wait for their orders."""
 
@@ -148,7 +154,7 @@ class Allow(_Message, frozen=True):
     frame: int
 
 
-ToReplica = Physics | AskSnapshot | Snapshot | Advance | Excuse | Halt
+ToReplica = Physics | AskSnapshot | Snapshot | Advance | Lead | Excuse | Halt
 FromShard = Batch | RadioNews | AskSnapshot
 FromRecorder = Recorded | Snapshot
 FromConductor = Apply | Leave | Release | Allow | Halt

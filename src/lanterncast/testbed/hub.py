@@ -31,6 +31,10 @@ RECORDER_LAG_FRAMES = 100
 MAX_DEBT_S = 0.5
 """How much of a hiccup is caught up afterwards."""
 CATCH_UP_SPEED = 2
+MAX_LEAD_FRAMES = 2
+"""Each is a frame more for which the shard's relays think, and the leases allow for no more."""
+LEAD_SETTLES_FRAMES = 50
+LEAD_SPARE_FRAMES = 200
 
 _PATIENCE_STEP_S = 0.25
 _WAITS_EVERY_FRAMES = 100
@@ -46,11 +50,17 @@ async def run_hub(cluster: Cluster, mesh: Mesh, physics: air.Physics) -> None:
 @dataclass
 class _Shard:
     channel: Channel[air.FromShard]
+    far: bool
     in_step: bool = False
     """It has been sent a snapshot, and gets every frame since."""
     answered: float = math.inf
     """The newest frame for which it has given a batch. Nobody waits for one that has yet to join."""
     batches: dict[int, bytes] = field(default_factory=dict)
+    lead_frames: int = 0
+    lead_since: int = 0
+    """The frame in which its lead last changed."""
+    needed_lead: int = 0
+    """The last frame in which it had none to spare."""
 
 
 class Hub:
@@ -72,6 +82,7 @@ class Hub:
         self._conductor = Channel[air.FromConductor](air.FromConductor, self._hear_conductor)
         self._allowed_frame = 0
         self._applies: deque[air.Apply] = deque()
+        self._boot_frames: dict[int, int] = {}
         self.followers = Followers(self._conductor.send, self._changed.set)
 
     async def run(self) -> None:
@@ -85,6 +96,7 @@ class Hub:
             self._begin(batch, began_s)
             due_s = max(due_s, began_s - MAX_DEBT_S) + self._frame_s
             await asyncio.sleep(max(due_s, began_s + self._frame_s / CATCH_UP_SPEED) - time.monotonic())
+            self._adjust_leads(behind=time.monotonic() - due_s > self._frame_s)
             batch = await self._gather()
             await self._wait_for(lambda: None if self.followers.keep_up_with(self._frame) else HEAD_END)
             await self._wait_for(self._late_for_the_record)
@@ -135,16 +147,30 @@ class Hub:
         self._conductor.send(air.Began(self._frame, wall_s, len(applies), self._recorded))
 
     def _take_applies(self) -> list[air.Apply]:
-        """A radio stays off for a whole frame, in which its last process's order is let fall."""
+        """A radio is not booted while an order of its last process may be on its way."""
         taken: list[air.Apply] = []
-        silenced: set[int] = set()
         while self._applies:
             switches = [command for command in self._applies[0].commands if isinstance(command, air.Switch)]
-            if any(switch.do == "boot" and switch.relay in silenced for switch in switches):
+            if any(s.do == "boot" and self._frame < self._boot_frames.get(s.relay, 0) for s in switches):
                 break
-            silenced.update(switch.relay for switch in switches if switch.do == "silence")
+            silenced = (switch.relay for switch in switches if switch.do == "silence")
+            self._boot_frames.update(dict.fromkeys(silenced, self._frame + 1 + MAX_LEAD_FRAMES))
             taken.append(self._applies.popleft())
         return taken
+
+    def _adjust_leads(self, *, behind: bool) -> None:
+        """A far shard that keeps the air behind the clock is given another frame for the round trip."""
+        for shard in self._shards.values():
+            if shard.answered <= self._frame:
+                shard.needed_lead = self._frame
+            lead_frames, settled = shard.lead_frames, self._frame - shard.lead_since > LEAD_SETTLES_FRAMES
+            if shard.far and behind and settled and shard.answered < self._frame:
+                lead_frames = min(lead_frames + 1, MAX_LEAD_FRAMES)
+            elif self._frame - max(shard.needed_lead, shard.lead_since) > LEAD_SPARE_FRAMES:
+                lead_frames = max(lead_frames - 1, 0)
+            if lead_frames != shard.lead_frames:
+                shard.lead_frames, shard.lead_since = lead_frames, self._frame
+                shard.channel.send(air.Lead(lead_frames))
 
     async def _gather(self) -> bytes:
         def late() -> list[int]:
@@ -188,7 +214,8 @@ class Hub:
     async def _serve_shard(self, number: int, connection: socket.socket) -> None:
         for joined in self._joined.values():
             await joined.wait()
-        shard = _Shard(Channel(air.FromShard, lambda message: self._hear_shard(number, shard, message)))
+        far = self._cluster.groups[number].shard.host != self._cluster.hub.host
+        shard = _Shard(Channel(air.FromShard, lambda message: self._hear_shard(number, shard, message)), far)
         await shard.channel.open(connection)
         self._leave(number)
         self._shards[number] = shard

@@ -19,13 +19,12 @@ from lanterncast.net.config import (
     new_secret,
 )
 from lanterncast.net.connections import bind, listen
-from lanterncast.testbed.machine import usable_cores
+from lanterncast.testbed.machine import passing_ports, usable_cores
 
 DEFAULT_PORT = 8800
 RELAYS_PER_SHARD = 125
 CORES_PER_SHARD = 2
-VIEWER_PORTS = range(20_000, 32_700)
-"""Below those that the system hands out."""
+VIEWER_PORTS = range(20_000, 65_500)
 PORTS_PER_CLAIM = 100
 
 
@@ -120,7 +119,9 @@ def _claim_viewer_ports(front: Address, wanted: int, held: ExitStack) -> int:
 
     Another run's block is passed over, and so is one with a port in use. With none left it is 0.
     """
-    starts = VIEWER_PORTS[: max(len(VIEWER_PORTS) - wanted + 1, 0) : PORTS_PER_CLAIM]
+    blocks = VIEWER_PORTS[: max(len(VIEWER_PORTS) - wanted + 1, 0) : PORTS_PER_CLAIM]
+    passing = passing_ports()
+    starts = [first for first in blocks if first + wanted <= passing.start or first >= passing.stop]
     favourite = zlib.crc32(str(front.port).encode())
     for attempt in range(len(starts)):
         first = starts[(favourite + attempt) % len(starts)]

@@ -26,6 +26,15 @@ def usable_cores() -> int:
         return cores
 
 
+def passing_ports() -> range:
+    """Those that the system hands out to whoever asks for any port."""
+    try:
+        lowest, highest = Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()
+        return range(int(lowest), int(highest) + 1)
+    except (OSError, ValueError):
+        return range(32_768, 61_000)
+
+
 def check_memory(relays: int) -> None:
     """Refuses a run that would only end with the system killing processes at random."""
     available = psutil.virtual_memory().available

@@ -28,6 +28,7 @@ class Replica:
     def __init__(self, mesh: Mesh, owned: Sequence[int]) -> None:
         self._mesh, self._owned = mesh, owned
         self.hub = Channel[messages.ToReplica](messages.ToReplica, self._hear)
+        self.lead_frames = 0
         self._mismatched = False
 
     async def follow(self, cluster: Cluster, name: str, host: str) -> None:
@@ -69,6 +70,8 @@ class Replica:
                 for command in message.commands:
                     self._apply(command)
                 self.gather()
+            case messages.Lead():
+                self.lead_frames = message.frames
             case messages.Excuse():
                 self.excuse(message.relays)
             case messages.Halt():

@@ -66,9 +66,9 @@ class Shard(Replica):
         self._by_fd: dict[int, _Radio] = {}
         self._poller = select.epoll()
         self._in_step = False
-        self._asked_frame: int | None = None
-        """The frame for which the relays have been asked, until its batch has gone."""
-        self._must_wake = False
+        self._asked_frame = 0
+        """The newest for which the relays have been asked."""
+        self._gathering = False
         self._awaited: set[int] = set()
         self._orders: dict[int, bytes] = {}
         asyncio.get_running_loop().add_reader(self._poller.fileno(), self._take_answers)
@@ -108,13 +108,13 @@ class Shard(Replica):
         self.hub.send(AskSnapshot())
 
     def restored(self) -> None:
-        self._in_step = True
-        self.hub.send(Batch(self.air.frame, b""))
+        self._in_step, self._asked_frame = True, self.air.frame + 1
+        self.hub.send(Batch(self._asked_frame, b""))
         for radio in self._radios.values():
             self._tell(radio, "attached")
 
     def fall_out(self) -> None:
-        self._in_step, self._asked_frame, self._must_wake = False, None, False
+        self._in_step, self._gathering, self.lead_frames = False, False, 0
         self._awaited.clear()
         self._orders.clear()
         for radio in self._radios.values():
@@ -127,7 +127,6 @@ class Shard(Replica):
             radio.on = switch.do != "silence" and switch.life == radio.life
 
     def gather(self) -> None:
-        self._must_wake = True
         self._move_on()
 
     def excuse(self, relays: Sequence[int]) -> None:
@@ -137,16 +136,16 @@ class Shard(Replica):
         self._move_on()
 
     def _move_on(self) -> None:
-        """Sends the batch once it is whole, and then wakes the relays if a frame has been played since."""
-        while not self._awaited:
-            if self._asked_frame is not None:
+        """Sends the batch once it is whole, and then wakes the relays if the next is due."""
+        while self._in_step and not self._awaited:
+            if self._gathering:
                 self.hub.send(Batch(self._asked_frame, self.air.compact(list(self._orders.items()))))
-                self._asked_frame = None
+                self._gathering = False
                 self._orders.clear()
-            if not self._must_wake:
+            if self._asked_frame > self.air.frame + self.lead_frames:
                 return
-            self._asked_frame, self._must_wake = self.air.frame + 1, False
-            for relay, inbox in self.air.wakes():
+            self._asked_frame, self._gathering = self._asked_frame + 1, True
+            for relay, inbox in self.air.wakes(self._asked_frame - self.air.frame - 1):
                 if (radio := self._radios.get(relay)) and radio.on:
                     radio.owed += 1
                     self._awaited.add(relay)

@@ -111,7 +111,7 @@ if __name__ == "__main__":
     parser.add_argument("--seconds", type=int, default=9)
     whole = tuple(layer.slots for layer in DEFAULT_LAYERS)
     parser.add_argument("--ladder", type=lambda text: tuple(map(int, text.split(","))), default=whole)
-    parser.add_argument("--behind", type=int, default=0, help="3 encodes quickly; 4 also repeats pictures")
+    parser.add_argument("--behind", type=int, default=0, help="4 encodes quickly; 5 also repeats pictures")
     parser.add_argument("--replay", action="store_true")
     parser.add_argument("--no-x264", dest="x264", action="store_false")
     arguments = parser.parse_args()

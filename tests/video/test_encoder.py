@@ -16,7 +16,7 @@ from lanterncast.video.pattern import Pattern, read_tick, slate
 from lanterncast.video.picture import EncodedPicture, budget_bytes_per_s
 from lanterncast.video.rate import COARSER_STEPS
 from lanterncast.video.sizes import Size, picture_size
-from lanterncast.video.studio import open_studio, prepare_studio
+from lanterncast.video.studio import REPEAT_PICTURES_BEHIND, open_studio, prepare_studio
 from tests.video.clips import (
     SLOW_RADIO,
     SMALL_LAYERS,
@@ -78,7 +78,7 @@ def test_the_encoder_fills_most_of_each_layers_slots(layers):
 def test_a_hurried_encoder_fills_them_too(count):
     radio, layers = Radio(), DEFAULT_LAYERS[:count]
     with closing(open_studio(radio, layers, None, replay=False)) as studio:
-        shots = [studio.shoot(tick, behind=4) for tick in range(150)]
+        shots = [studio.shoot(tick, behind=REPEAT_PICTURES_BEHIND) for tick in range(150)]
     for index, layer in enumerate(layers):
         share = sum(len(shot.layers[index]) for shot in shots) / 5 / budget_bytes_per_s(radio, layer)
         assert 0.8 <= share <= 0.9
@@ -88,7 +88,7 @@ def test_a_hurried_encoder_fills_them_too(count):
 @pytest.mark.parametrize("layers", [SMALL_LAYERS, SMALL_LAYERS[:1]])
 def test_a_hurried_encoder_repeats_every_other_picture_at_every_layer_count(codec, layers):
     with closing(open_studio(SLOW_RADIO, layers, None, replay=False)) as studio:
-        shots = [studio.shoot(tick, behind=4) for tick in range(10)]
+        shots = [studio.shoot(tick, behind=REPEAT_PICTURES_BEHIND) for tick in range(10)]
     for count in range(1, len(layers) + 1):
         frames = decode([shot.layers[:count] for shot in shots], codec)
         assert [read_tick(luma(frame)) for frame in frames] == [0, 0, 2, 2, 4, 4, 6, 6, 8, 8]

@@ -11,7 +11,7 @@ from lanterncast.video.packets import Packetizer
 from lanterncast.video.pattern import read_tick
 from lanterncast.video.picture import EncodedPicture, tick_at
 from lanterncast.video.reassembly import Reassembler
-from lanterncast.video.studio import open_studio
+from lanterncast.video.studio import REPEAT_PICTURES_BEHIND, open_studio
 from lanterncast.video.vp9 import is_repeat
 from tests.video.clips import SLOW_RADIO, SMALL_LAYERS, luma
 
@@ -77,6 +77,6 @@ def test_a_replay_encodes_each_ladder_once(monkeypatch):
 def test_a_replay_that_was_short_of_cpu_rests_and_then_replaces_its_repeated_pictures(monkeypatch):
     monkeypatch.setattr("lanterncast.video.clip.CLIP_SECONDS", 1)
     with closing(open_studio(SLOW_RADIO, SMALL_LAYERS, None, replay=True)) as studio:
-        shots = [studio.shoot(tick, THIN, behind=4 * (tick < 30)) for tick in range(240)]
+        shots = [studio.shoot(tick, THIN, behind=REPEAT_PICTURES_BEHIND * (tick < 30)) for tick in range(240)]
     repeats = [is_repeat(slices.playable(shot.layers).video) for shot in shots]
     assert [sum(repeats[start : start + 30]) for start in (0, 30, 210)] == [14, 14, 0]

@@ -18,7 +18,7 @@ from lanterncast.video.picture import EncodedPicture, tick_at
 from lanterncast.video.studio import Shot, open_studio, prepare_studio
 from lanterncast.wire.cable import Committed, Message
 
-MAX_PICTURES_BEHIND = 6
+MAX_PICTURES_BEHIND = 7
 """An encoder that falls behind hurries. If even that is not enough, the air waits for it."""
 
 
@@ -101,7 +101,7 @@ class PacedStudio:
         return pictures
 
     def _begin(self, tick: int) -> Future[Shot]:
-        return self._studio.result().begin(tick, self._ladder, behind=self._tick - tick)
+        return self._studio.result().begin(tick, self._ladder, behind=len(self._shots) - 1)
 
     @staticmethod
     def _is_done(begun: Future[Future[Shot]]) -> bool:

@@ -24,8 +24,8 @@ from lanterncast.video.sizes import picture_size
 from lanterncast.video.sound import SoundEncoder
 from lanterncast.video.sources import check_source, is_live, open_source
 
-MAX_PICTURES_IN_HAND = 3
-QUICK_PICTURES_BEHIND, REPEAT_PICTURES_BEHIND = 3, 4
+MAX_PICTURES_IN_HAND = 5
+QUICK_PICTURES_BEHIND, REPEAT_PICTURES_BEHIND = 4, 5
 """An encoder that falls behind hurries for a while. Further behind, it repeats every other picture."""
 QUICK_TICKS = 5 * PICTURES_PER_S
 CAREFUL_CORES = 4
@@ -54,7 +54,10 @@ class Studio(ABC):
         self._repeats = self._warned_tick = 0
 
     def begin(self, tick: int, ladder: Ladder | None = None, behind: int = 0) -> Future[Shot]:
-        """Ticks must rise, and may skip. It returns when there is room to begin another."""
+        """Returns when there is room to begin another. Ticks must rise, and may skip.
+
+        `behind` counts the other pictures that are due and not yet finished.
+        """
         self._in_hand.append(shot := self._begin(tick, ladder or self._whole, behind))
         if len(self._in_hand) == MAX_PICTURES_IN_HAND:
             self._in_hand.popleft().result()

@@ -1,9 +1,12 @@
+from itertools import pairwise
+
 import pytest
 from msgspec.structs import replace
 
 from lanterncast.head_end.head_end import HeadEnd
 from lanterncast.maps.generate import generate_city
 from lanterncast.model.plan import Plan, Row
+from lanterncast.video.synthetic import SyntheticSource
 from lanterncast.wire.cable import Commit, Committed
 from lanterncast.wire.leases import Leases, Lessor
 from lanterncast.wire.tables import Table
@@ -53,33 +56,36 @@ def test_the_first_stamp_of_an_epoch_says_when_it_starts_even_as_the_lease_shrin
     assert relay.epoch == 3
 
 
-def test_a_new_head_end_asks_for_keyframes_between_the_regular_ones_while_the_mesh_lights_up():
-    head_end = HeadEnd(MESH, NONCE, 20)
+def keyframes(first_frame, repair_frame=None):
+    """The frames in which keyframes leave the encoder, and the one in which the repair starts."""
+    head_end, source = (
+        HeadEnd(MESH, NONCE, first_frame),
+        SyntheticSource(MESH.radio, MESH.layers, first_frame),
+    )
     head_end.hear(committed(1, NONCE))
-    asked = [frame for frame in range(20, 900) if head_end.tick(frame) and head_end.take_keyframe_request()]
-    assert asked == [33, 66, 133, 166, 233]
-
-
-@pytest.mark.parametrize(("heard_at", "expected"), [(105, []), (205, [260, 289])])
-def test_while_the_mesh_lights_up_a_repairs_keyframe_keeps_to_the_spacing_and_is_not_lost(heard_at, expected):
-    head_end, asked = HeadEnd(MESH, NONCE, 20), []
-    head_end.hear(committed(1, NONCE))
-    for frame in range(20, 400):
-        if frame == heard_at:
+    frames, start = [], None
+    for frame in range(first_frame, 800):
+        if frame == repair_frame:
             head_end.hear(Committed(replace(committed(2).commit, keyframe=True)))
+        frames += [frame for picture in source.pictures(frame) if picture.keyframe]
         head_end.tick(frame)
-        asked += [frame] * head_end.take_keyframe_request()
-    assert asked == [33, 66, 133, 166, 233, *expected]
+        start = start or (frame if head_end.running_epoch == 2 else None)
+        for request in head_end.take_keyframe_requests():
+            source.request_keyframe(request)
+    return frames, start
 
 
-def test_an_epoch_that_brings_layers_asks_for_a_second_keyframe_for_those_that_join_it_late():
-    head_end, asked = HeadEnd(MESH, NONCE, 0), []
-    for frame in range(900):
-        if frame in (0, 500):
-            head_end.hear(Committed(replace(committed(1 + frame).commit, keyframe=True), NONCE))
-        head_end.tick(frame)
-        asked += [frame] if head_end.take_keyframe_request() and frame >= 500 else []
-    assert asked == [539, 584]
+def test_keyframes_are_frequent_while_the_mesh_lights_up():
+    assert keyframes(0)[0] == [4, 34, 67, 100, 134, 167, 200, 234, 300, 400, 500, 600, 700]
+
+
+@pytest.mark.parametrize("repair_frame", [105, 205, *range(400, 500, 7)])
+def test_a_repairs_keyframe_is_its_first_picture_and_another_follows_for_those_that_join_late(repair_frame):
+    frames, start = keyframes(0, repair_frame)
+    assert any(start <= frame <= start + 3 for frame in frames)
+    assert any(start + 43 <= frame <= start + 70 for frame in frames)
+    gaps = [after - before for before, after in pairwise(frames)]
+    assert min(gaps) >= 23 and max(gaps) <= 120
 
 
 def test_an_epoch_that_changes_no_slot_does_not_hold_up_one_that_does():

@@ -11,6 +11,7 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import DEFAULT_LAYERS, Layer, Radio
 from lanterncast.video import slices, webm
 from lanterncast.video.encoder import Encoder, Job
+from lanterncast.video.keyframes import KeyframeRequest
 from lanterncast.video.packets import Packetizer
 from lanterncast.video.pattern import Pattern, read_tick, slate
 from lanterncast.video.picture import EncodedPicture, budget_bytes_per_s
@@ -196,11 +197,13 @@ def test_decoders_see_exactly_what_the_encoder_predicts_from_even_when_it_tries_
             assert np.array_equal(frame.to_ndarray(), layers[count - 1].decoded)
 
 
-def test_a_keyframe_that_was_asked_for_comes_at_once_and_is_quick_to_send():
-    with closing(open_studio(SLOW_RADIO, SMALL_LAYERS, None, replay=False)) as studio:
+@pytest.mark.parametrize("replay", [False, True])
+def test_an_urgent_keyframe_comes_at_once_and_is_quick_to_send(replay, tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    with closing(open_studio(SLOW_RADIO, SMALL_LAYERS, None, replay)) as studio:
         for tick in range(91):
             if asked := tick in (45, 68, 90):
-                studio.request_keyframe()
+                studio.request_keyframe(KeyframeRequest(tick, urgent=True))
             shot = studio.shoot(tick)
             if asked:
                 assert shot.keyframe

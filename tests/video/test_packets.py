@@ -10,8 +10,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from lanterncast.model.mesh import DEFAULT_LAYERS, Layer, Radio
+from lanterncast.video.keyframes import KeyframeRequest, KeyframeSchedule
 from lanterncast.video.packets import Packetizer
-from lanterncast.video.picture import EncodedPicture, KeyframeSchedule, budget_bytes_per_s
+from lanterncast.video.picture import EncodedPicture, budget_bytes_per_s
 from lanterncast.video.reassembly import Reassembler
 from lanterncast.video.synthetic import SyntheticSource
 
@@ -272,13 +273,14 @@ def test_a_layer_that_bursts_is_left_out_until_the_next_keyframe():
     assert [row.picture for row in packetizer.rows if row.layer == 3] == [0, 3]
 
 
-def test_requests_force_at_most_two_keyframes_between_the_fixed_ones():
-    schedule, keyframes = KeyframeSchedule(), []
-    for tick in range(90):
-        schedule.request()
-        if schedule.is_keyframe(tick):
-            keyframes.append(tick)
-    assert keyframes == [0, 7, 14, 30, 37, 44, 60, 67, 74]
+@pytest.mark.parametrize(
+    ("urgent", "expected"), [(False, [0, 7, 14, 21, 30, 37, 44, 51, 60]), (True, list(range(0, 61, 7)))]
+)
+def test_endless_requests_never_bring_keyframes_close_together(urgent, expected):
+    schedule = KeyframeSchedule()
+    for tick in range(61):
+        schedule.request(KeyframeRequest(tick, urgent))
+    assert [tick for tick in range(61) if schedule.is_keyframe(tick)] == expected
 
 
 @settings(deadline=None, max_examples=25)

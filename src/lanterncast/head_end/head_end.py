@@ -5,14 +5,13 @@ Invariant: it stamps only committed epochs, in rising order, starting from one t
 this process began.
 """
 
-from collections import deque
-
 from msgspec.structs import replace
 
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Ladder, ladder_of
+from lanterncast.video.keyframes import KeyframeRequest
 from lanterncast.video.packets import Packetizer
-from lanterncast.video.picture import EncodedPicture, spaces_keyframes_evenly, tick_at
+from lanterncast.video.picture import PICTURES_PER_S, EncodedPicture, tick_at
 from lanterncast.wire.cable import Commit, Committed, Feed, HeadEndStatus
 from lanterncast.wire.leases import Lessor
 from lanterncast.wire.tables import Table
@@ -22,9 +21,9 @@ SHORTEST_EPOCH_FRAMES = 4
 """A radio keeps only the greatest stamp, and its relay must still be handed one for every epoch."""
 IDLE_S = 0.5
 """An epoch that changes nothing on the air waits this long for a newer one, so as not to delay it."""
-LIGHTING_S = 2
+LIGHTING_TICKS, LIGHTING_EVERY_TICKS = 2 * PICTURES_PER_S, PICTURES_PER_S // 3
 """After its start relays may be joining one by one, so for this long keyframes are frequent."""
-ENCORE_S = 0.45
+ENCORE_TICKS = 13
 """A dark district joins an epoch hop by hop, and its far end can miss the epoch's keyframe. So another
 follows this much later."""
 
@@ -48,9 +47,7 @@ class HeadEnd:
         self._last_announced: Commit | None = None
         self._starts: list[tuple[int, Commit]] = []
         """The epochs that are stamped but not yet running, each after its first frame."""
-        self._wants_keyframe = False
-        self._lighting = range(0)
-        self._encore_frames: deque[int] = deque()
+        self._keyframe_requests: list[KeyframeRequest] = []
         self._status_polls = self._settled_epoch = 0
         self._running_ladder: Ladder | None = None
 
@@ -89,10 +86,6 @@ class HeadEnd:
         while self._starts and self._starts[0][0] <= frame:
             _, commit = self._starts.pop(0)
             self.running_epoch, self._running_ladder = commit.plan.epoch, commit.plan.ladder
-            self._wants_keyframe |= commit.keyframe
-        while self._encore_frames and self._encore_frames[0] <= frame:
-            self._encore_frames.popleft()
-            self._wants_keyframe = True
         return Feed(self._lessor.stamp, self._chunks, packets)
 
     def take_status(self) -> HeadEndStatus | None:
@@ -106,14 +99,10 @@ class HeadEnd:
             start = stamp.start if stamp.epoch == self.epoch else stamp.horizon
         return HeadEndStatus(self._nonce, self.epoch, start, self._settled_epoch)
 
-    def take_keyframe_request(self) -> bool:
-        """While the mesh lights up, all have waited equally long, so a request keeps to the even spacing."""
-        wanted = self._wants_keyframe
-        if self._frame in self._lighting:
-            tick, following = (tick_at(self._mesh.radio, self._frame + ahead) for ahead in (0, 1))
-            wanted = following > tick and spaces_keyframes_evenly(following)
-        self._wants_keyframe &= not wanted
-        return wanted
+    def take_keyframe_requests(self) -> list[KeyframeRequest]:
+        """They are made as an epoch is stamped, well before it starts."""
+        requests, self._keyframe_requests = self._keyframe_requests, []
+        return requests
 
     def _is_idle(self, commit: Commit) -> bool:
         """Whether it changes only parents, which relays do not use."""
@@ -139,15 +128,21 @@ class HeadEnd:
 
     def _switch(self, commit: Commit, frame: int) -> None:
         epoch = commit.plan.epoch
-        keyframe = commit.keyframe or self._lessor is None
+        first = self._lessor is None
         if self._lessor is None:
             self._lessor = Lessor(epoch, self._first_frame, commit.lease_frames, commit.longest_lease_frames)
-            # Relays that hold this epoch already resume at once, and the others when it starts.
-            start = max(frame, self._lessor.stamp.start)
-            self._lighting = range(frame, start + self._mesh.radio.frames(LIGHTING_S))
         else:
             self._lessor.switch(epoch, frame, commit.lease_frames)
-        self._starts.append((self._lessor.stamp.start, replace(commit, keyframe=keyframe)))
+        self._starts.append((self._lessor.stamp.start, commit))
         self._announced, self._switch_frame = None, frame + SHORTEST_EPOCH_FRAMES
-        if commit.keyframe:
-            self._encore_frames.append(self._lessor.stamp.start + self._mesh.radio.frames(ENCORE_S))
+        now, start = (
+            tick_at(self._mesh.radio, at - 1) + 1 for at in (frame, max(frame, self._lessor.stamp.start))
+        )
+        if first:  # relays that hold this epoch already resume at once, and the others when it starts
+            ticks = range(now + -now % LIGHTING_EVERY_TICKS, start + LIGHTING_TICKS, LIGHTING_EVERY_TICKS)
+            self._keyframe_requests += [KeyframeRequest(tick, urgent=False) for tick in ticks]
+        elif commit.keyframe:
+            self._keyframe_requests += [
+                KeyframeRequest(start, True),
+                KeyframeRequest(start + ENCORE_TICKS, False),
+            ]

@@ -14,6 +14,7 @@ from lanterncast.net.config import Cluster, Settings
 from lanterncast.net.ticks import Pictures, Tick, ticks
 from lanterncast.net.transport import Channel
 from lanterncast.net.watermark import Watermark
+from lanterncast.video.keyframes import KeyframeRequest
 from lanterncast.video.picture import EncodedPicture, tick_at
 from lanterncast.video.studio import Shot, open_studio, prepare_studio
 from lanterncast.wire.cable import Committed, Message
@@ -57,8 +58,8 @@ async def run_head_end(cluster: Cluster, mesh: Mesh, watermark: Watermark) -> No
                     cables.send("gateway", feed)
             if (status := head_end.take_status()) is not None:
                 cables.send("controller", status)
-            if head_end.take_keyframe_request():
-                studio.request_keyframe()
+            for request in head_end.take_keyframe_requests():
+                studio.request_keyframe(request)
 
 
 class PacedStudio:
@@ -76,8 +77,8 @@ class PacedStudio:
         self._started = False
         self._ladder: Ladder | None = None
 
-    def request_keyframe(self) -> None:
-        self._thread.submit(lambda: self._studio.result().request_keyframe())
+    def request_keyframe(self, request: KeyframeRequest) -> None:
+        self._thread.submit(lambda: self._studio.result().request_keyframe(request))
 
     async def pictures(self, frame: int, ladder: Ladder | None = None) -> list[EncodedPicture]:
         """Those that leave the encoder in this frame. None is made for frames that were missed."""

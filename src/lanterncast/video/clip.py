@@ -30,7 +30,7 @@ CLIP_SECONDS = 10
 """Of the built-in picture."""
 MAX_CLIP_SECONDS = 30
 GROUP_TICKS = PICTURES_PER_S // 2
-"""A stored group cannot make a keyframe on request, so there is always an extra one."""
+"""Requests for a keyframe that are not urgent wait for the next group, so groups are short."""
 MAX_CACHED_CLIPS = 4
 MAX_CACHED_LADDERS = 16
 

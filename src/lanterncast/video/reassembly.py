@@ -150,6 +150,10 @@ class Reassembler:
         stream = self._streams[layer - 1]
         return None if stream.open is stream.skipped else stream.open[1]
 
+    def slots(self, layer: int) -> int:
+        """What the picture last begun in this layer was encoded for, or 0 if none has been."""
+        return self._streams[layer - 1].open[6]
+
     def skip(self, layer: int) -> None:
         """Some packets of this layer are lost for good, or the layer has stopped: do not wait for them."""
         stream = self._streams[layer - 1]

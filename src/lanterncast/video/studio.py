@@ -18,8 +18,9 @@ from lanterncast.model.plan import Ladder
 from lanterncast.video import slices
 from lanterncast.video.clip import GROUP_TICKS, Clip, Rows
 from lanterncast.video.encoder import Coded, Encoder, Job, check_encodable
+from lanterncast.video.keyframes import KeyframeRequest, KeyframeSchedule
 from lanterncast.video.media import Sound
-from lanterncast.video.picture import GAP_S, PICTURES_PER_S, KeyframeSchedule
+from lanterncast.video.picture import GAP_S, PICTURES_PER_S
 from lanterncast.video.sizes import picture_size
 from lanterncast.video.sound import SoundEncoder
 from lanterncast.video.sources import check_source, is_live, open_source
@@ -67,7 +68,7 @@ class Studio(ABC):
         return self.begin(tick, ladder, behind).result()
 
     @abstractmethod
-    def request_keyframe(self) -> None: ...
+    def request_keyframe(self, request: KeyframeRequest) -> None: ...
 
     def close(self) -> None:
         self._finisher.shutdown()
@@ -126,8 +127,8 @@ class _Live(Studio):
         job = Job(moment.picture, keyframe, self._keyframes.until, ladder)
         return self._shot(tick, keyframe, ladder, self._encode(job, tick, behind), moment.sound)
 
-    def request_keyframe(self) -> None:
-        self._keyframes.request()
+    def request_keyframe(self, request: KeyframeRequest) -> None:
+        self._keyframes.request(request)
 
     def close(self) -> None:
         self._source.close()
@@ -137,7 +138,8 @@ class _Live(Studio):
 class _Replay(Studio):
     """Encodes each group of the clip the first time that it is needed for a ladder, and then replays it.
 
-    A wider ladder waits for the next group. A thinner one cannot wait, so the rest of the group is encoded.
+    A wider ladder waits for the next group, as do most requests for a keyframe. A thinner ladder or an urgent
+    request cannot wait, so the rest of that group is encoded afresh.
     """
 
     def __init__(self, radio: Radio, layers: Sequence[Layer], video: str | None) -> None:
@@ -146,6 +148,7 @@ class _Replay(Studio):
         self._ladder = self._whole
         self._tick = self._encoded_tick = -RETAKE_TICKS
         self._position = 0
+        self._urgent_ticks: list[int] = []
         self._stored: Rows = []
         self._made: list[list[Future[Coded]]] = []
         """The pictures of this group that have been encoded for its present ladder."""
@@ -154,6 +157,8 @@ class _Replay(Studio):
         group_start = tick - tick % GROUP_TICKS
         keyframe = self._tick < group_start or tick - self._tick > GAP_S * PICTURES_PER_S
         self._tick, self._position = tick, self._position + 1
+        urgent = min(self._urgent_ticks, default=math.inf) <= tick
+        self._urgent_ticks = [due for due in self._urgent_ticks if due > tick]
         if keyframe:
             self._ladder, self._position = ladder, group_start % self._clip.ticks
             self._stored, self._made = self._clip.group(ladder, self._position), []
@@ -161,14 +166,15 @@ class _Replay(Studio):
                 layers[0] == slices.pack_repeat(1) for layers in self._stored
             ):
                 self._stored = []
-        elif (thinner := tuple(map(min, ladder, self._ladder))) != self._ladder:
-            keyframe = bool(self._stored)  # the encoder has not seen the pictures before this one
+        elif (thinner := tuple(map(min, ladder, self._ladder))) != self._ladder or urgent:
+            keyframe = urgent or bool(self._stored)  # the encoder has not seen the pictures before this one
             self._ladder, self._stored, self._made = thinner, [], []
         layers = self._layers(tick, keyframe, behind)
         return self._shot(tick, keyframe, self._ladder, layers, self._clip.sound(self._position))
 
-    def request_keyframe(self) -> None:
-        pass
+    def request_keyframe(self, request: KeyframeRequest) -> None:
+        if request.urgent:
+            self._urgent_ticks.append(request.tick)
 
     def rehearse(self) -> None:
         """Stores the whole ladder's groups while nothing else needs the CPU."""

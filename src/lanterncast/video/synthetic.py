@@ -6,9 +6,9 @@ from collections.abc import Sequence
 from lanterncast.model.mesh import Layer, Radio
 from lanterncast.model.plan import Ladder
 from lanterncast.video.budget import Budget
+from lanterncast.video.keyframes import KeyframeRequest, KeyframeSchedule
 from lanterncast.video.picture import (
     EncodedPicture,
-    KeyframeSchedule,
     tick_at,
 )
 
@@ -26,8 +26,8 @@ class SyntheticSource:
         self._whole = tuple(layer.slots for layer in layers)
         self._budgets = [Budget(radio, index) for index in range(len(layers))]
 
-    def request_keyframe(self) -> None:
-        self._keyframes.request()
+    def request_keyframe(self, request: KeyframeRequest) -> None:
+        self._keyframes.request(request)
 
     def pictures(self, frame: int, ladder: Ladder | None = None) -> list[EncodedPicture]:
         """Those that leave the encoder in this frame. None is made for frames that were skipped."""

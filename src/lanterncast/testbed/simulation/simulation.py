@@ -195,8 +195,8 @@ class Simulation:
         if not (self._head_end.live and self._head_end.running):
             return
         head_end, source = self._head_end.running
-        if head_end.take_keyframe_request():
-            source.request_keyframe()
+        for request in head_end.take_keyframe_requests():
+            source.request_keyframe(request)
         for picture in source.pictures(self.frame, head_end.ladder):
             head_end.add_picture(picture)
         feed = head_end.tick(self.frame)

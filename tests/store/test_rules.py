@@ -37,6 +37,20 @@ def test_a_new_cluster_outranks_one_that_only_a_watermark_remembers():
     assert founding({0: salvaged("a", second_generation)}, seats=1).generation == 3
 
 
+def test_the_store_names_those_whose_return_would_let_it_go_on():
+    def awaited(statuses, witness_is_there):
+        found = rules.awaited(statuses, 3, witness_is_there)
+        return found and (found.controllers, found.head_end)
+
+    working = Running(OURS, has_leader=True)
+    assert awaited({2: LEADERLESS}, True) == ((0, 1), False)
+    assert awaited({0: salvaged("a"), 2: salvaged("c")}, True) == ((1,), False)
+    assert awaited({0: salvaged("a"), 2: salvaged("c")}, False) == ((1,), True)
+    assert awaited({0: working, 1: working}, False) == ((2,), True)
+    assert awaited({0: working, 1: working}, True) is None
+    assert awaited({0: working, 1: working, 2: working}, False) is None
+
+
 def test_a_wait_that_has_ended_counts_toward_no_second_founding():
     assert rules.may_hand_over(Waiting("b"), 1, "b")
     assert not rules.may_hand_over(LEADERLESS, 1, "b")

@@ -259,6 +259,16 @@ async def test_a_bare_majority_shows_nothing_new_without_the_head_end(rig):
     await assert_holds(rig, commit, 0, 1)
 
 
+@with_controllers(3)
+async def test_a_disk_that_cannot_be_marked_only_makes_the_store_wait_for_the_head_end(rig):
+    commit = await rig.commit(0, mark=7)
+    (rig.disk(0) / "mark.tmp").mkdir()
+    rig.kill_head_end()
+    await nobody_commits(rig, 0, 1)
+    rig.start_head_end()
+    await assert_holds(rig, commit, 0, 1)
+
+
 @with_controllers(1)
 async def test_a_single_controller_goes_on_from_its_disk_with_rising_revisions(rig):
     commit = await rig.commit(0, mark=7)

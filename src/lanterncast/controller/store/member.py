@@ -16,6 +16,7 @@ from lanterncast.controller.store.roll import POLL_S
 from lanterncast.controller.store.rules import REVISIONS_PER_GENERATION, Running, majority
 from lanterncast.controller.store.seating import Seating
 from lanterncast.controller.store.witness import Witness
+from lanterncast.model.errors import UserError
 from lanterncast.net.watermark import Watermark
 from lanterncast.wire.store import Level
 
@@ -103,7 +104,10 @@ class Member:
             return False
         level = Level(question.revision, self.status.founding.generation)
         if question.on_disk:
-            self._disk.raise_mark(level)
+            try:
+                self._disk.raise_mark(level)
+            except UserError:
+                return False  # The disk is full. The witness may yet answer.
         self._watermark.rise(level)
         return True
 
@@ -126,8 +130,10 @@ class Member:
 
     async def _raise(self, question: AskToRise, count: int) -> None:
         """Returns once that many members, this one among them, have risen."""
-        if not self.rise(question):
-            raise EtcdError("the member has ended")
+        while not self.rise(question):
+            if self.etcd.ended.done():
+                raise EtcdError("the member has ended")
+            await asyncio.sleep(POLL_S)
 
         async def convince(seat: int) -> None:
             while not await self._peers.ask(seat, question, bool, RISE_S):

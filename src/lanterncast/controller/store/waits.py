@@ -28,6 +28,7 @@ async def report_waits(
 ) -> None:
     """Until cancelled. Tells of each change, and with None that the wait is over."""
     told: Awaited | None = None
+    tell(told)  # What an earlier process of this controller said no longer holds.
     last_well_s = time.monotonic()
     while True:
         await asyncio.sleep(LOOK_S)

@@ -232,8 +232,8 @@ async def test_a_commit_that_the_head_end_missed_is_marked_on_every_disk(rig):
     rig.kill_head_end()
     await rig.isolate(1, isolated=False)
     rig.remember_disks(2)
-    commit = await rig.commit(0, mark=7)
-    revision = (await rig.read(0)).revision
+    commit = await rig.commit(1, mark=7)  # Only this one's disk will be left with it.
+    revision = (await rig.read(1)).revision
     cut_power(rig, 0, 1, 2)
     for seat in rig.all:
         with contextlib.closing(Disk(rig.disk(seat))) as disk:

@@ -338,6 +338,7 @@ def main():
     parser.add_argument("--layers", type=int, help="that every viewer asks for (default: drawn evenly)")
     parser.add_argument("--ramp", type=float, default=10, help="seconds over which the viewers arrive")
     parser.add_argument("--seconds", type=float, default=30, help="for which all of them then watch")
+    parser.add_argument("--until", type=float, help="instead, the scenario's time at which they leave")
     parser.add_argument("--processes", type=int, default=4)
     parser.add_argument("--encoding", choices=("live", "replay"), default="live")
     parser.add_argument("--seed", type=int, default=1)
@@ -353,6 +354,11 @@ def main():
         nullcontext(args.url.rstrip("/")) if args.url else own_run(args, mesh.radio.frame_ms, figures) as url
     ):
         viewers, places = draw_viewers(mesh, url, args)
+        if args.until:
+            now = status(url)
+            args.seconds = (
+                args.until - (now["frame"] - now["first_frame"]) * mesh.radio.frame_ms / 1000 - args.ramp
+            )
         shares = [
             (viewers[at :: args.processes], args.ramp + args.seconds, args.come_back)
             for at in range(args.processes)

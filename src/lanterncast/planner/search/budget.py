@@ -26,7 +26,7 @@ class Budget:
         """However many seconds it has, a search of a small mesh ends sooner: much sooner unless `patient`."""
         self.seconds, self.on_step, self.threads = seconds, on_step, 1
         if steps is None and seconds is None:
-            steps = min(relays + 20, 300, 40 + 300_000 // relays)
+            steps = min(2 * relays + 20, 400, 40 + 250_000 // relays)
         elif steps is None:
             steps = relays * max(5, relays // 10) * (10 if patient else 1)
             if relays >= THREADED_RELAYS:

@@ -6,9 +6,8 @@ from lanterncast.maps.generate import generate_city
 from lanterncast.model.plan import Conditions
 from lanterncast.planner.crowds import CrowdPool
 from lanterncast.planner.graphs import Graph, new_dice
-from lanterncast.planner.local.dependence import exposure
 from lanterncast.planner.search import baselines
-from lanterncast.planner.search.backbone import HEAT, Costs, Rings, anneal
+from lanterncast.planner.search.backbone import HEAT, Costs, anneal
 from lanterncast.planner.search.problem import Problem
 from lanterncast.planner.slots import fill_slots
 from lanterncast.planner.turns import assign_turns
@@ -33,33 +32,6 @@ def test_however_hot_no_sender_is_cut_off_and_crowd_loads_stay_true(shape, gatew
         assert (crowds.excess == pool.excess(problem.weight[level], room)).all()
         seen.add(level.tobytes())
     assert len(seen) > 140
-
-
-def test_handovers_that_open_a_ring_are_undone_and_crowd_loads_stay_true():
-    problem, dice = problem_of(generate_city(200, 1)), new_dice(1)
-    level, pool, room = np.full(200, 2), CrowdPool(problem.clash), np.full(200, 30)
-    dark = np.tile(np.where(np.arange(problem.top + 1) < 2, 100 * HEAT, 0), (200, 1))
-    costs = Costs(dark, np.tile(HEAT * problem.weight, (200, 1)), problem.loads, np.arange(3))
-    costs = costs._replace(rings=Rings(problem.reach, 2, 10))
-    exposed = exposure(problem.reach, level >= 2, 10)
-    for _ in range(50):
-        crowds = pool.refresh(problem.weight[level], room, problem.joined, 1, dice)
-        anneal(
-            problem.links,
-            problem.clash,
-            problem.gateway,
-            costs,
-            crowds,
-            level,
-            problem.joined,
-            dice,
-            HEAT,
-            2000,
-        )
-        assert exposure(problem.reach, level >= 2, 10) <= exposed
-        assert (level <= problem.received(level)).all()
-        assert (crowds.excess == pool.excess(problem.weight[level], room)).all()
-    assert np.count_nonzero(level >= 2) < 100
 
 
 def test_everyone_in_a_crowd_interferes_with_everyone_else_in_it():

@@ -3,12 +3,12 @@
 import pytest
 
 from lanterncast.maps.generate import generate_city
-from lanterncast.model.mesh import DEFAULT_LAYERS, Radio, load_mesh
+from lanterncast.model.mesh import load_mesh
 from lanterncast.model.plan import Conditions
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import received_layers, score
 from lanterncast.planner.search.first_plan import find_plan
-from tests.planner.test_search import CITIES, darkened, drawn, single_failures
+from tests.planner.test_search import CITIES, drawn
 
 CHAIN = [(0, 1), (1, 2), (2, 3)]
 
@@ -53,10 +53,3 @@ def test_a_sender_leaves_a_whole_slot_between_hearing_the_base_and_forwarding_it
     rows = find_plan(mesh).rows
     waits = [(rows[relay + 1].slots[0][0] - rows[relay].slots[0][0]) % 120 for relay in range(7)]
     assert min(waits) >= 2 and sum(waits) < 120
-
-
-def test_rings_round_the_trunk_are_kept_where_they_cost_no_slot():
-    mesh = generate_city(200, seed=1, layers=DEFAULT_LAYERS[:4], radio=Radio(slots=100))
-    plan = find_plan(mesh)
-    assert score(mesh, plan).floor == 4
-    assert max(len(darkened(mesh, plan, down, layer=4)) for down in single_failures(mesh)) <= 200 // 8

@@ -1,8 +1,7 @@
 """Anneals who sends how many layers, against the prices of overfilled crowds.
 
 Invariant: every sender is joined to a gateway through senders of at least its own level. So a relay
-receives as much as its highest neighbour sends, and a move is judged from the neighbourhood alone. Only
-keeping rings takes a look at the whole backbone.
+receives as much as its highest neighbour sends, and a move is judged from the neighbourhood alone.
 """
 
 from typing import NamedTuple
@@ -12,8 +11,6 @@ import numpy as np
 from lanterncast.model.native import native, native_borrowing
 from lanterncast.planner.crowds import Crowds
 from lanterncast.planner.graphs import Dice, Flags, Graph, Ints, roll
-from lanterncast.planner.local.dependence import exposure
-from lanterncast.planner.local.reach import Links
 
 HEAT = 1000
 """The unit of cost: at this heat, a move that costs this much is taken about one time in e."""
@@ -24,22 +21,8 @@ SEARCH_LIMIT = 256
 """A relay keeps its level if this many senders show no way round it."""
 HANDOVER_LIMIT = 12
 """The same when it hands its level on: then the way round is close by, or almost surely missing."""
-UNCHECKED_HANDOVERS = 16
-"""About one handover in 200 opens a ring, so they are checked this many at a time, and undone together."""
 LUCK = np.round(-np.log((np.arange(1024) + 0.5) / 1024) * 256).astype(np.int64)
 """Quantiles of the exponential distribution, in 256ths: how far uphill a move may go."""
-
-
-class Rings(NamedTuple):
-    """What no move may add to: the `exposure` of a layer to single failures."""
-
-    links: Links
-    layer: int = 0
-    """0 if no rings are kept."""
-    tolerated: int = 0
-
-
-NO_RINGS = Rings(Links(*np.zeros((3, 1), np.int64)))
 
 
 class Costs(NamedTuple):
@@ -53,7 +36,6 @@ class Costs(NamedTuple):
     """The levels that a move may propose."""
     repulsion: float = 0.0
     """The cost of two senders that interfere is this times the product of their loads."""
-    rings: Rings = NO_RINGS
 
 
 def sender_costs(loads: Ints, usual: int) -> Ints:
@@ -75,7 +57,7 @@ def anneal(
     moves: int,
 ) -> None:
     """Tries `moves` moves among the `free` relays: one changes its level, or two close by swap theirs."""
-    size, top, rings = len(level), costs.loads.shape[1] - 1, costs.rings
+    size, top = len(level), costs.loads.shape[1] - 1
     best, second = np.zeros(size, np.int64), np.zeros(size, np.int64)
     near = np.zeros(size, np.int64)  # The load of each relay's interferers.
     for relay in range(size):
@@ -84,23 +66,7 @@ def anneal(
     focus = np.flatnonzero(free)
     near_riser = np.full(size, -1)
     scratch = np.zeros((4, size + 2), np.int64)
-    # The exposure is no higher than `exposed` with these levels, or with any above them.
-    checked, unchecked = level.copy(), 0
-    exposed = exposure(rings.links, level >= rings.layer, rings.tolerated) if rings.layer else 0
-    for move in range(moves + 1):
-        if unchecked and (unchecked == UNCHECKED_HANDOVERS or move == moves):
-            now = exposure(rings.links, level >= rings.layer, rings.tolerated)
-            if now > exposed:
-                for relay in range(size):
-                    if level[relay] != checked[relay]:
-                        back = costs.loads[relay, checked[relay]] - costs.loads[relay, level[relay]]
-                        _load(crowds, relay, back)
-                        _add_near(clash, near, relay, back)
-                        level[relay] = checked[relay]
-                        _announce(links, gateway, level, top, relay, best, second)
-            checked[:], exposed, unchecked = level, min(now, exposed), 0
-        if move == moves:
-            break
+    for move in range(moves):
         faller = riser = focus[roll(dice, len(focus))]
         kind = roll(dice, 8)
         if kind < 3:
@@ -158,16 +124,7 @@ def anneal(
             if faller >= 0:
                 level[faller] = low
             limit = SEARCH_LIMIT if riser < 0 else HANDOVER_LIMIT
-            sound = faller < 0 or _still_joined(links, gateway, level, faller, was, scratch, limit)
-            if sound and faller >= 0 and low < rings.layer <= checked[faller]:
-                if riser >= 0:
-                    unchecked += 1
-                else:
-                    now = exposure(rings.links, level >= rings.layer, rings.tolerated)
-                    sound = now <= exposed
-                    if sound:
-                        checked[:], exposed, unchecked = level, now, 0
-            if sound:
+            if faller < 0 or _still_joined(links, gateway, level, faller, was, scratch, limit):
                 _add_near(clash, near, faller, -fall)
                 _add_near(clash, near, riser, rise)
                 for moved in (faller, riser):

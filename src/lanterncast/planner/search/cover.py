@@ -6,15 +6,7 @@ import numpy as np
 
 from lanterncast.planner.graphs import Dice, Flags, Ints
 from lanterncast.planner.search.annealer import COOLING, Annealer, Pace
-from lanterncast.planner.search.backbone import (
-    FORBIDDEN,
-    HEAT,
-    NO_RINGS,
-    SENDER_COST,
-    Costs,
-    Rings,
-    sender_costs,
-)
+from lanterncast.planner.search.backbone import FORBIDDEN, HEAT, SENDER_COST, Costs, sender_costs
 from lanterncast.planner.search.schedule import Schedule
 
 HOPELESS = 0.4
@@ -27,23 +19,13 @@ MOST_HOPS = 8
 """Only relays near the trouble move, and how near changes from step to step."""
 
 
-def cover(
-    start: Schedule,
-    needs: Ints,
-    barred: Flags,
-    dice: Dice,
-    steps: Iterable[float],
-    tolerated: int | None = None,
-) -> Schedule | None:
-    """`start` need not fit, but its senders must reach every relay in need. `steps` run from 0 to 1.
-
-    If a number of relays is `tolerated`, the rings that guard larger branches stay closed.
-    """
+def cover(start: Schedule, needs: Ints, barred: Flags, dice: Dice, steps: Iterable[float]) -> Schedule | None:
+    """`start` need not fit, but its senders must reach every relay in need. `steps` run from 0 to 1."""
     problem, most = start.problem, int(needs.max())
     sender = int(problem.weight[most])
     annealer = Annealer(start, barred, dice, PACE, TOLL_SENDERS * sender)
     annealer.level = np.minimum(annealer.level, most)
-    if tolerated is not None or (problem.received(annealer.level) < needs).any():
+    if (problem.received(annealer.level) < needs).any():
         annealer.level[annealer.level > 0] = most
     if not annealer.colour(annealer.level, annealer.held).any():
         return Schedule(problem, annealer.level, annealer.held)
@@ -55,7 +37,6 @@ def cover(
         loads=problem.loads,
         choices=np.array([0, 0, most, most, *np.unique(needs)]),
         repulsion=CROWDING_COST / crowding,
-        rings=NO_RINGS if tolerated is None else Rings(problem.reach, most, tolerated),
     )
     closest, free = np.inf, problem.joined
     for into in steps:

@@ -76,7 +76,7 @@ def find_plan(
         textbook, floor = baselines.schedule_floor(problem, tree, dice)
         stages = Stages(textbook.copy(), floor, team, thin=searching and not whole_layers)
         if searching:
-            stages.raise_floor(reserve=reserve)
+            stages.raise_floor(for_all=reserve)
         if stages.floor:
             break
     else:

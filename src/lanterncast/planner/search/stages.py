@@ -1,7 +1,5 @@
 """The order in which airtime is spent: the floor, then the reserve, then the layers above the floor."""
 
-from typing import NamedTuple
-
 import numpy as np
 
 from lanterncast.model.plan import ladder_within, rungs
@@ -16,21 +14,8 @@ RUNG_SHARE = 0.75
 """Of the budget that is left for rungs, the most that one try may take."""
 RESERVE_SHARE, SPREAD_SHARE = 0.1, 0.4
 """Of the whole budget, what is not for rungs."""
-RINGED_SHARE = 0.2
-"""Of a try's share, what one with rings takes. It succeeds soon or not at all."""
-LOOSE_RINGS = 4
-"""Where rings cost a rung, they are tried round branches so many times as large."""
 STANDBY_COLOURS = 12
 """About as many base-only senders as share the air in one place."""
-
-
-class Aim(NamedTuple):
-    """The reserve that a rung is tried with."""
-
-    unasked: int
-    """Layers for every access point, since asks change."""
-    tolerated: int | None
-    """Rings: the most relays from which one failure may take the floor."""
 
 
 class Stages:
@@ -42,38 +27,32 @@ class Stages:
         self.floor, self.team, self.thin = floor, team, thin
         self.unasked = len(mesh.layers)
         """The most layers that may yet be found for every access point, whether it asks or not."""
-        self.tolerated: int | None = None
-        """That of the rings in `best`."""
 
     @property
     def problem(self) -> Problem:
         return self.best.problem
 
-    def raise_floor(self, *, reserve: bool) -> None:
-        """With `reserve`, each rung is tried with it first. A part of it that costs a rung is given up."""
-        top, aims = self.problem.top, [Aim(0, None)]
-        ahead = rungs(self.problem.mesh, self.floor, thin=self.thin)
-        if reserve and self.floor:
-            ahead.insert(0, (self.problem.ladder, self.floor))
-            tolerated = ring_tolerance(int(self.problem.joined.sum()))
-            add_standbys(self.best, 1, self.team.dice[0], tolerated=tolerated)
-            aims = [Aim(top, tolerated), Aim(top, LOOSE_RINGS * tolerated), Aim(top, None), *aims]
-        for ladder, layers in ahead:
-            if Aim(top, None) in aims:
-                aims = [*(aim for aim in aims if aim.unasked == top), Aim(layers - 1, None), Aim(0, None)]
-            tried = set()
-            for aim in aims:
-                needs = self._needs(layers, aim.unasked)
-                share = self._share(layers) * (1 if aim.tolerated is None else RINGED_SHARE)
-                if (attempt := (needs.tobytes(), aim.tolerated)) not in tried:
-                    tried.add(attempt)
-                    if self._cover(self.best.at(ladder), needs, self.problem.barred, share, aim.tolerated):
-                        break
+    def raise_floor(self, *, for_all: bool) -> None:
+        """`for_all` tries each rung for every access point first, since asks change.
+
+        That is given up as soon as it would cost those who do ask: first for the top layer, then altogether.
+        """
+        unasked = self.unasked * for_all
+        for ladder, layers in rungs(self.problem.mesh, self.floor, thin=self.thin):
+            tries = [unasked, layers - 1, 0] if unasked >= layers else [unasked, 0]
+            failed = np.zeros(0, np.int64)
+            for common in dict.fromkeys(tries):
+                needs = self._needs(layers, common)
+                if np.array_equal(needs, failed):
+                    continue
+                if self._cover(self.best.at(ladder), needs, self.problem.barred, self._share(layers)):
+                    break
+                failed = needs
             else:
                 return
-            if aim.unasked < aims[0].unasked == top:
+            if common < unasked == self.problem.top:
                 self.unasked = layers - 1
-            self.floor, self.tolerated, aims = layers, aim.tolerated, aims[aims.index(aim) :]
+            self.floor, unasked = layers, common
 
     def spend_on_layers(self) -> None:
         self._spread(self._worth(), np.zeros_like(self.best.level), self.problem.barred, self.floor + 1)
@@ -124,13 +103,11 @@ class Stages:
         slot, stride = np.arange(self.problem.barred.shape[1]), max(1, self.problem.weight[self.floor] // 3)
         while self.best.slots_used > max(enough, 0):
             barred = self.problem.barred | (slot >= self.best.slots_used - stride)
-            if not self._cover(self.best, needs, barred, 0.6, self.tolerated):
+            if not self._cover(self.best, needs, barred, 0.6):
                 return
 
-    def _cover(
-        self, start: Schedule, needs: Ints, barred: Flags, share: float, tolerated: int | None = None
-    ) -> bool:
-        found = self.team.cover(start, needs, barred, share, tolerated)
+    def _cover(self, start: Schedule, needs: Ints, barred: Flags, share: float) -> bool:
+        found = self.team.cover(start, needs, barred, share)
         self.best = found or self.best
         return found is not None
 

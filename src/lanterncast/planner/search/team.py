@@ -21,15 +21,13 @@ class Team:
     def __init__(self, budget: Budget, seed: int) -> None:
         self.budget, self.dice = budget, [new_dice(seed, thread) for thread in range(budget.threads)]
 
-    def cover(
-        self, start: Schedule, needs: Ints, barred: Flags, share: float, tolerated: int | None
-    ) -> Schedule | None:
+    def cover(self, start: Schedule, needs: Ints, barred: Flags, share: float) -> Schedule | None:
         """The first that any thread finds."""
         end, found = self.budget.after(share), list[Schedule]()
 
         def work(dice: Dice) -> None:
             steps = takewhile(lambda _: not found, self.budget.until(end))
-            if schedule := cover(start, needs, barred, dice, steps, tolerated):
+            if schedule := cover(start, needs, barred, dice, steps):
                 found.append(schedule)
 
         self._in_threads(work, self.dice)

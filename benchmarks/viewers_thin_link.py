@@ -17,9 +17,11 @@ from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
 from lanterncast.video.studio import open_studio
 from tests.viewers.browsers import PROGRAMS, desk, open_browser
 from tests.viewers.chromium import ELSEWHERE
-from tests.viewers.rooftop import Rooftop, ThinLink
+from tests.viewers.rooftop import Rooftop, ThinLink, shoot_in_a_loop
 
 FROZEN_S = 0.2
+CLIP_TICKS = 270
+"""Nine seconds hold a whole number of keyframes and of sound packets."""
 NOTE_PICTURES = """
     const video = document.getElementById("video"), draw = CanvasRenderingContext2D.prototype.drawImage;
     window.noted = [];
@@ -33,14 +35,13 @@ NOTE_PICTURES = """
     };"""
 
 
-def measure(args, mbps):
-    studio, shot_at_s = open_studio(Radio(), DEFAULT_LAYERS, args.video, replay=True), {}
-
+def measure(args, clip, mbps):
     def shoot(tick):
         shot_at_s[tick] = time.time()
-        return studio.shoot(tick)[:2]
+        return shoot_in_a_loop(tick, clip)
 
-    roof = Rooftop(1, Radio(), DEFAULT_LAYERS, shoot)
+    shot_at_s = {}
+    roof = Rooftop(args.air_speed, Radio(), DEFAULT_LAYERS, shoot)
     link = ThinLink(roof.port, mbps, args.burst_kb * 1000, args.delay_ms / 1000)
     try:
         with link, desk() as env, open_browser(args.browser, env) as browser:
@@ -76,8 +77,10 @@ if __name__ == "__main__":
     parser.add_argument("--canvas", action="store_true", help="make Chromium decode with WebCodecs")
     parser.add_argument("--burst-kb", type=float, default=1.5, help="what the link lets through at once")
     parser.add_argument("--delay-ms", type=float, default=10, help="added to the round trip")
+    parser.add_argument("--air-speed", type=float, default=1, help="air seconds in a second")
     args = parser.parse_args()
-    open_studio(Radio(), DEFAULT_LAYERS, args.video, replay=True)  # encodes the clip once for all
+    studio = open_studio(Radio(), DEFAULT_LAYERS, args.video, replay=True)
+    clip = [studio.shoot(tick).layers for tick in range(CLIP_TICKS)]
     print(" Mbps  frozen s  freezes  first s  delay s  pictures/s  layers")
     with multiprocessing.get_context("spawn").Pool(len(args.mbps)) as pool:
-        print("\n".join(pool.starmap(measure, [(args, mbps) for mbps in args.mbps])))
+        print("\n".join(pool.starmap(measure, [(args, clip, mbps) for mbps in args.mbps])))

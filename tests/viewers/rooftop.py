@@ -21,7 +21,8 @@ ACCESS_POINTS = ("ap0", "café/<b>roof</b> 50%")
 
 
 def shoot_in_a_loop(tick, clip=None):
-    base, *upper = (clip or small_clip())[tick % 30]
+    clip = clip or small_clip()
+    base, *upper = clip[tick % len(clip)]
     return tick % 30 == 0, [slices.pack_base(tick, *slices.unpack_base(base)[1:]), *upper]
 
 

@@ -55,11 +55,11 @@ def test_a_browser_whose_video_fails_plays_on_the_canvas_with_no_sound_decoder(r
     with desk() as env, open_browser(name, env) as browser:
         browser.get(roof.url("/view/ap0"))
         eventually(lambda: "3 of 3" in browser.find_element("id", "quality").text)
-        browser.find_element("id", "sound").click()
         browser.execute_script(
             "delete window.AudioDecoder; document.getElementById('video').src = 'blob:none'"
         )
         eventually(browser.find_element("id", "canvas").is_displayed)
+        browser.find_element("id", "sound").click()
         see_and_hear(lambda: browser.find_element("id", "canvas").screenshot_as_png, env)
 
 

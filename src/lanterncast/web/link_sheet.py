@@ -1,6 +1,6 @@
 """A printable sheet with a QR code for each access point's page."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from html import escape
 from urllib.parse import urlsplit
 
@@ -24,8 +24,8 @@ h2{margin:0;font-size:14pt}p{margin:0}figure p{font-size:9pt}
 """
 
 
-def sheet(address: str, names: Sequence[str], only: str = "") -> str:
-    """`address` is the front port as viewers reach it."""
+def sheet(address: str, names: Sequence[str], only: str = "") -> Iterator[str]:
+    """The page, a code at a time. `address` is the front port as viewers reach it."""
     address = address.strip().rstrip("/")
     address = address if "://" in address else f"http://{address}"
     try:
@@ -36,7 +36,7 @@ def sheet(address: str, names: Sequence[str], only: str = "") -> str:
         raise UserError(f"the address must be an http or https URL of at most {LONGEST_ADDRESS} characters")
     chosen = [name for name in names if only.casefold() in name.casefold()]
     warning = "<p><strong>Phones cannot reach this address. Give one that they can.</strong></p>"
-    head = (
+    yield (
         '<!doctype html><html lang="en"><meta charset="utf-8"><link rel="icon" href="data:,">'
         '<meta name="viewport" content="width=device-width, initial-scale=1">'
         f"<title>Links to hand out</title><style>{_STYLE}</style><form><h1>Links to hand out</h1>"
@@ -46,7 +46,8 @@ def sheet(address: str, names: Sequence[str], only: str = "") -> str:
         f'<label>Only names that contain <input name="only" value="{escape(only)}"></label>'
         "<button>Make the codes</button></form>"
     )
-    return head + "".join(_card(name, address + path_to("view", name)) for name in chosen)
+    for name in chosen:
+        yield _card(name, address + path_to("view", name))
 
 
 def _card(name: str, link: str) -> str:

@@ -15,7 +15,7 @@ _HEADERS = {
 
 
 def static(name: str) -> web.Response:
-    answer = response(200, _read(name), STATIC[name])
+    answer = response(200, read(name), STATIC[name])
     answer.enable_compression()
     return answer
 
@@ -33,7 +33,7 @@ def response(status: int, body: bytes, content_type: str) -> web.Response:
 
 
 @cache
-def _read(name: str, /) -> bytes:
+def read(name: str) -> bytes:
     """A script comes with the modules that it imports, since each request costs a crowd a connection."""
     folder, seen = files("lanterncast.web") / "static", set()
 

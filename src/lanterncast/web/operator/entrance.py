@@ -45,10 +45,13 @@ class Entrance:
     async def _sheet(self, request: web.Request) -> web.Response:
         address = request.query.get("address") or f"{request.scheme}://{request.host}"
         names, only = list(self._mesh.access_point_index), request.query.get("only", "")
+        parts = []
         try:
             async with self._drawing:
-                text = await asyncio.to_thread(link_sheet.sheet, address, names, only)
+                for part in link_sheet.sheet(address, names, only):
+                    parts.append(part)
+                    await asyncio.sleep(0)  # a city's codes take seconds
         except UserError as error:
             raise web.HTTPBadRequest(text=f"{error}\n") from error
         headers = {"Content-Security-Policy": link_sheet.POLICY}
-        return web.Response(text=text, content_type="text/html", headers=headers)
+        return web.Response(text="".join(parts), content_type="text/html", headers=headers)

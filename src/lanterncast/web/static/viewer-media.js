@@ -6,7 +6,10 @@ const Source = window.MediaSource || window.ManagedMediaSource;
 const KEEP_S = 10;
 const MAX_WAITING = 300;
 const DRIFT_S = 0.15; // further than this from where it should be, it plays a little faster or slower
+const NUDGE = /Apple/.test(navigator.vendor) ? 0 : 0.1; // WebKit freezes at each change of speed
 const JUMP_S = 0.5;
+const JUMP_EVERY_MS = 3000;
+const FRESH_S = 0.2;
 const LEAST_AHEAD_S = 0.25;
 const SAMPLE_PICTURES = 150;
 
@@ -35,6 +38,7 @@ export class MediaPlayer {
       this.feed();
     };
     Object.assign(this, { source, buffer: null, waiting: [header], counted: { all: 0, dropped: 0 } });
+    Object.assign(this, { keyframesS: [], jumpedAtMs: -Infinity, nudge: 0 });
     source.addEventListener("sourceopen", open, { once: true });
     this.video.src = URL.createObjectURL(source);
     this.video.hidden = false;
@@ -47,9 +51,10 @@ export class MediaPlayer {
     this.video.load();
   }
 
-  // `offsetMs` is how long after its own time a picture should be shown.
-  play(picture, offsetMs) {
-    this.offsetMs = offsetMs;
+  // `offsetMs` is how long after its own time a picture should be shown; `pace` is below 1 while the air is slow.
+  play(picture, offsetMs, pace) {
+    Object.assign(this, { offsetMs, pace });
+    if (picture.keyframe) this.keyframesS = [...this.keyframesS.slice(-9), picture.timeMs / 1000];
     if (this.waiting.push(picture.bytes) > MAX_WAITING) this.events.broken();
     else this.feed();
   }
@@ -80,7 +85,8 @@ export class MediaPlayer {
     }
   }
 
-  // Stays in the newest stretch: after an outage, that means jumping over the gap.
+  // Jumps over the gap that an outage leaves. To catch up it jumps only to a keyframe, since decoding its way to
+  // any other picture can leave a slow device as far behind as before.
   keepUp() {
     const video = this.video;
     const newest = video.buffered.length - 1;
@@ -89,18 +95,17 @@ export class MediaPlayer {
     const dueS = Math.min((performance.now() - this.offsetMs) / 1000, video.buffered.end(newest) - LEAST_AHEAD_S);
     const behindS = dueS - video.currentTime;
     if (dueS < startS) return;
-    if (video.seeking ? behindS > 4 * JUMP_S : behindS > JUMP_S || video.currentTime < startS - 0.01) {
-      video.currentTime = dueS;
-    } else if (Math.abs(behindS) > DRIFT_S) {
-      this.setRate(behindS > 0 ? 1.1 : 0.9);
-    } else if (behindS * (video.playbackRate - 1) <= 0) {
-      this.setRate(1);
+    const keyS = this.keyframesS.filter((atS) => atS <= dueS).pop();
+    const rested = performance.now() - this.jumpedAtMs > JUMP_EVERY_MS;
+    if (video.currentTime < startS - 0.01 || (rested && dueS - keyS < FRESH_S && behindS > JUMP_S + FRESH_S)) {
+      video.currentTime = Math.max(startS, keyS || 0) + 0.001;
+      this.jumpedAtMs = performance.now();
     }
+    if (Math.abs(behindS) > DRIFT_S) this.nudge = NUDGE * Math.sign(behindS);
+    else if (behindS * this.nudge < 0) this.nudge = 0;
+    const rate = this.pace * (1 + this.nudge);
+    if (Math.abs(video.playbackRate - rate) > 0.01) video.playbackRate = rate;
     if (video.paused && !this.blocked) video.play().catch((error) => this.refused(error));
-  }
-
-  setRate(rate) {
-    if (this.video.playbackRate !== rate) this.video.playbackRate = rate;
   }
 
   refused(error) {

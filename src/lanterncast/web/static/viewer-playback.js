@@ -53,7 +53,17 @@ export class Playback {
     this.recent.push({ atMs, layers, lateMs: atMs - picture.timeMs });
     if (!this.mostLayers) return;
     if (!document.hidden && !this.blocked && ++this.unshown > UNSHOWN_PICTURES) return this.fail();
-    this.way.player.play(picture, Math.max(...this.recent.map(({ lateMs }) => lateMs)) + MARGIN_MS);
+    const offsetMs = Math.max(...this.recent.map(({ lateMs }) => lateMs)) + MARGIN_MS;
+    this.way.player.play(picture, offsetMs, this.pace(atMs));
+  }
+
+  // Air seconds in a second, in tenths: pictures from a machine that is short of CPU come ever later.
+  pace(nowMs) {
+    const halfMs = REMEMBER_MS / 2;
+    const leastLateMs = (older) =>
+      Math.min(...this.recent.filter(({ atMs }) => nowMs - atMs > halfMs === older).map(({ lateMs }) => lateMs));
+    const pace = 1 - (leastLateMs(false) - leastLateMs(true)) / halfMs;
+    return pace < 0.87 ? Math.max(0.2, Math.round(10 * pace) / 10) : 1;
   }
 
   setSound(on) {

@@ -5,6 +5,7 @@ import { PACKET_MS, SOUND_RATE, soundFile } from "./viewer-webm.js";
 
 const WARM_UP = 4; // packets before a piece, which Opus needs to settle
 const PIECE = 6;
+const FADE_S = 0.01; // pieces overlap, since each was decoded from another start
 const SLIP_S = 0.04;
 const START_MS = 1000;
 
@@ -28,7 +29,7 @@ export class Speaker {
     for (const packet of packets) {
       const last = this.packets[this.packets.length - 1];
       if (last && packet.timeMs !== last.timeMs + PACKET_MS) this.packets = [];
-      if (this.packets.push(packet) < WARM_UP + PIECE) continue;
+      if (this.packets.push(packet) <= WARM_UP + PIECE) continue;
       const { timeMs } = this.packets[WARM_UP];
       const decoded = this.context.decodeAudioData(soundFile(this.packets.map(({ data }) => data)).buffer);
       const inTurn = Promise.all([decoded.catch(() => null), this.queue]);
@@ -42,14 +43,18 @@ export class Speaker {
     const waitS = (timeMs + this.offsetMs - performance.now()) / 1000 - Math.min(context.outputLatency || 0, 0.05);
     if (waitS < 0 || context.state !== "running") return;
     if (Math.abs(context.currentTime + waitS - this.nextS) > SLIP_S) {
-      this.nextS = context.currentTime + waitS;
+      this.nextS = Math.round((context.currentTime + waitS) * SOUND_RATE) / SOUND_RATE;
       this.sources.forEach((source) => source.stop(this.nextS));
     }
     const source = Object.assign(context.createBufferSource(), { buffer });
     const lengthS = (PIECE * PACKET_MS) / 1000;
     source.onended = () => (this.sources = this.sources.filter((other) => other !== source));
-    source.connect(context.destination);
-    source.start(this.nextS, (WARM_UP * PACKET_MS) / 1000, lengthS);
+    const fader = context.createGain();
+    fader.gain.value = 0;
+    fader.gain.setValueAtTime(0, this.nextS).linearRampToValueAtTime(1, this.nextS + FADE_S);
+    fader.gain.setValueAtTime(1, this.nextS + lengthS).linearRampToValueAtTime(0, this.nextS + lengthS + FADE_S);
+    source.connect(fader).connect(context.destination);
+    source.start(this.nextS, (WARM_UP * PACKET_MS) / 1000, lengthS + FADE_S);
     this.sources.push(source);
     this.nextS += lengthS;
   }

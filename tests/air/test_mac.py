@@ -93,13 +93,13 @@ def test_a_stamp_crosses_ordered_slots_in_one_frame_and_only_the_greatest_is_pas
     assert [(place, firsts) for place, *_, firsts in inboxes[3].heard] == [(0, 1), (1, 0)]
 
 
-def test_a_flood_is_repeated_once_by_each_radio_and_an_older_one_by_none():
+def test_a_flood_is_repeated_once_by_each_radio_and_a_much_older_one_by_none():
     def flood(serial):
         return item(mac.FLOOD, 0, EVERYONE, FLOOD_HEAD.pack(serial, 0) + b"rows")
 
     air, heard = line(), []
     for frame in range(6):
-        items = {0: [flood(8)], 3: [flood(8), flood(7)]}.get(frame, [])
+        items = {0: [flood(8)], 3: [flood(8), flood(4)]}.get(frame, [])
         inboxes = play(air, {r: order(air, [2 * r], *items * (r == 0)) for r in range(6)})
         heard += [(frame, relay) for relay, inbox in inboxes.items() for _ in inbox.notes]
     assert heard == [(0, relay) for relay in range(1, 6)]

@@ -93,7 +93,7 @@ def test_a_newcomer_is_offered_its_row_asks_for_the_rest_and_passes_that_on_once
     (plan,), theirs, ours = history(1, Radio()).values(), [], []
     neighbour, table = TableSync(holder(Radio(), plan), theirs), holder(Radio())
     newcomer = TableSync(table, ours)
-    neighbour.offer([7])
+    neighbour.offer(OFFER, [7])
     ((route, target, chunk),) = drain(theirs)
     newcomer.hear_chunk(route, chunk)
     assert (route, target, table.own_row(1).turn, ours) == (OFFER, 7, plan.rows[7].turns[0], [])

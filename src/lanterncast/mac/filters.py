@@ -3,7 +3,7 @@
 import numpy as np
 
 from lanterncast.mac.fields import FLOOD_HEAD, Octets, record_at
-from lanterncast.mac.state import FLOOD_POSITIONS, RECENT_FACTS
+from lanterncast.mac.state import FLOOD_POSITIONS, FLOODS, RECENT_FACTS
 from lanterncast.model.native import native_borrowing
 
 
@@ -18,12 +18,14 @@ def take_stamp(radio: np.void, stamp: int, rest: int) -> bool:
 
 @native_borrowing
 def is_new_flood(radio: np.void, data: Octets, at: int) -> bool:
-    """Only the newest serial number floods, and each of its positions once, so every flood ends."""
-    head, flooded = record_at(data, at, FLOOD_HEAD), radio["flooded"]
-    if head["serial"] > radio["flood_serial"]:
-        radio["flood_serial"] = head["serial"]
+    """Only the last few serial numbers flood, and each of their positions once, so every flood ends."""
+    head, serials = record_at(data, at, FLOOD_HEAD), radio["flood_serials"]
+    flood = head["serial"] % FLOODS
+    flooded = radio["flooded"][flood]
+    if head["serial"] > serials[flood]:
+        serials[flood] = head["serial"]
         flooded.fill(0)
-    if head["serial"] < radio["flood_serial"] or head["position"] >= FLOOD_POSITIONS:
+    if head["serial"] < serials[flood] or head["position"] >= FLOOD_POSITIONS:
         return False
     place, bit = head["position"] >> 3, 1 << (head["position"] & 7)
     new = not flooded[place] & bit

@@ -20,11 +20,11 @@ KEPT_S = 1.0
 LONGEST_QUEUE_S = 0.35
 """Video that waited longer at one relay could not be in time at the next."""
 STORE_BYTES_PER_RELAY, LEAST_STORE_BYTES = 16 << 10, 4 << 20
-RECENT_FACTS, FLOOD_POSITIONS, MOST_NOTES = 61, 1024, 32
+RECENT_FACTS, FLOODS, FLOOD_POSITIONS, MOST_NOTES = 61, 4, 1024, 32
 COPY_BITS = 3
 """A queue's entry is an address above this many bits, which count the copies to send after the next."""
 MOST_COPIES = 1 << COPY_BITS
-BOOTS = 16
+BOOTS, FEW_NOTES = 16, 8
 TOP, OLDEST = range(2)
 
 RADIO = np.dtype(
@@ -43,8 +43,8 @@ RADIO = np.dtype(
         ("order", ORDER),  # moved on at each frame
         ("layer_slots", np.int32, MAX_LAYERS + 1),
         ("queues", np.int16, (VIDEO + 2 * MAX_LAYERS, 2)),  # the head's place, and the length
-        ("flood_serial", np.int64),
-        ("flooded", np.uint8, FLOOD_POSITIONS // 8),
+        ("flood_serials", np.int64, FLOODS),
+        ("flooded", np.uint8, (FLOODS, FLOOD_POSITIONS // 8)),
         ("recent_facts", np.uint32, RECENT_FACTS),  # hashes
     ],
     align=True,
@@ -192,7 +192,8 @@ def video_queue(layer: int) -> int:
 def push(
     queues: NDArray[np.int64], radio: np.void, relay: int, queue: int, address: int, copies: int
 ) -> None:
-    """A queue that is full loses its oldest."""
+    """A queue that is full loses its oldest, and one that is long makes no copies."""
+    copies = copies if radio["queues"][queue, 1] < FEW_NOTES else 1
     if radio["queues"][queue, 1] == len(queues):
         pop(queues, radio, queue)
     place = (radio["queues"][queue, 0] + radio["queues"][queue, 1]) & (len(queues) - 1)

@@ -68,6 +68,8 @@ class Neighbours:
     def __init__(self, radio: Radio, relays: Sequence[int]) -> None:
         self.relays = relays
         self.silent = list(relays)
+        self.idle: list[int] = []
+        """Senders that are heard, but not in their stream slots."""
         self.changes: dict[int, bool] = {}
         """The places whose state is news, and whether it is urgent. The caller drains it."""
         self.next_hop = NOBODY
@@ -105,9 +107,12 @@ class Neighbours:
             self._streaming_frame = frame
         if frame - self._review_frame >= REVIEW_FRAMES:
             self._review(frame)
+        self.idle.clear()
         for place, link in enumerate(self._links):
             if frame - link.heard_frame <= SILENT_BEATS or (link.state and not link.up):
                 continue
+            if streaming and link.up and layers_of(self.relays[place]):
+                self.idle.append(self.relays[place])
             beats = SILENT_BEATS + int(BEATS_PER_LOSS * link.loss)
             steady = link.promised >= min(beats, 2 * SILENT_BEATS)
             due = link.heard_frame + 1 + (beats if steady else beats * cycle_frames + link.promised)

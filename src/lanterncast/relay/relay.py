@@ -31,7 +31,7 @@ from lanterncast.mac.radio import (
 from lanterncast.model.mesh import Layer, Mesh, Radio
 from lanterncast.relay.clock import BOUND_STEPS, Clock
 from lanterncast.relay.clock_rate import GOOD_ENOUGH, RateFit, pack_rate
-from lanterncast.relay.neighbours import SILENT_BEATS, Neighbours
+from lanterncast.relay.neighbours import JOIN_FRAMES, SILENT_BEATS, Neighbours
 from lanterncast.relay.reports import Collector, Reports
 from lanterncast.relay.streams import Streams
 from lanterncast.relay.table_sync import TableSync
@@ -96,7 +96,7 @@ class Relay:
         """It has joined once it has passed its first table on. Video would only queue behind that."""
         self._slots = b""
         self._stamp = (0, 0)
-        self._stamp_frame = self._wake_frame = self._fed_frame = 0
+        self._stamp_frame = self._wake_frame = self._fed_frame = self._join_frame = 0
 
     def step(self, inbox: bytes) -> bytes:
         """Takes an inbox, and gives the order that starts after the frame in which it thinks."""
@@ -205,7 +205,9 @@ class Relay:
             self._wake_frame, next_hop = due + frames, self.config.index if gateway else mac.NOBODY
             return ORDER.pack(*Order(frames, wake_on | mac.ON_PACKET, streams.sent * self._joined, next_hop))
 
-        self._joined = self._joined or not self._sync.sending
+        if not self._joined:
+            self._join_frame = self._join_frame or due + JOIN_FRAMES
+            self._joined = not self._sync.sending or due >= self._join_frame
         slots, stamp = self._slots if lease_left else b"", (0, 0)
         turn_wait = (row.turn[0] - due) % row.cycle_frames if row.turn else mac.NO_TURN
         if slots:
@@ -263,7 +265,9 @@ class Relay:
         if soon and lacking and neighbours.next_hop != mac.NOBODY:
             self._sync.want(frame, lacking, neighbours.next_hop)
         if soon and neighbours.silent and not backlogs[1]:
-            self._sync.offer(neighbours.silent)
+            self._sync.offer(mac.OFFER, neighbours.silent)
+        if streaming and neighbours.idle:
+            self._sync.offer(mac.CALL, neighbours.idle)
 
     def _use_table(self, epoch: int) -> None:
         switched, self.epoch, self._row_is_stale = epoch != self.epoch, epoch, False

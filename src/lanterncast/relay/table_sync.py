@@ -2,21 +2,24 @@
 
 Radios flood each new epoch's chunks by themselves. A relay that a flood has missed asks a neighbour for the
 rows that it lacks, and passes the answer on, since those beyond it lack them too. A relay that has just
-booted cannot ask until it knows its turn, so every silent neighbour is offered its own row.
+booted cannot ask until it knows its turn, and a sender without its row can ask only in that turn. So every
+neighbour that says less than its row allows is offered the row.
 """
 
+from collections import deque
 from collections.abc import Sequence
 from itertools import islice
 from struct import Struct
 
-from lanterncast.mac.radio import CALL, EVERYONE, FLOOD, OFFER, TABLE, item
+from lanterncast.mac.radio import CALL, EVERYONE, FLOOD, TABLE, item
 from lanterncast.wire.notes import CHUNK, WANT_ROWS
-from lanterncast.wire.tables import Table
+from lanterncast.wire.tables import HEAD, Table
 
 WANT = Struct("<IHH")
 """The epoch that is held, for a first relay and up to an end."""
 MOST_WANTS, MOST_OFFERS = 8, 12
 """In one order."""
+MOST_EARLY = 32
 ROUND_TRIP_FRAMES = 5
 """Each end thinks for a frame."""
 
@@ -28,8 +31,10 @@ class TableSync:
         self._table, self._outbox = table, outbox
         self._want_frame: int | None = None
         self._fed: Sequence[bytes] = ()
+        self._early: deque[bytes] = deque(maxlen=MOST_EARLY)
+        """Changes that overtook the rows which they change."""
         self._offered = 0
-        self._offers: dict[int, bytes] = {}
+        self._offers: dict[int, list[bytes]] = {}
 
     def hear_feed(self, chunks: Sequence[bytes]) -> None:
         """At a gateway: the newest epoch's changes, and then its whole table."""
@@ -38,7 +43,7 @@ class TableSync:
             self._outbox += [item(FLOOD, CHUNK, EVERYONE, chunk) for chunk in chunks if self._accept(chunk)]
 
     def hear_chunk(self, route: int, chunk: bytes) -> None:
-        if self._accept(chunk) and route != OFFER:
+        if self._accept(chunk) and route in (FLOOD, TABLE):
             self.sending = True
             if route == TABLE:
                 self._outbox.append(item(TABLE, CHUNK, EVERYONE, chunk))
@@ -60,18 +65,23 @@ class TableSync:
             gaps = islice(self._table.gaps(epoch), MOST_WANTS)
             self._outbox += [item(CALL, WANT_ROWS, neighbour, WANT.pack(*gap)) for gap in gaps]
 
-    def offer(self, silent: Sequence[int]) -> None:
+    def offer(self, route: int, relays: Sequence[int]) -> None:
         """Gives the next few of these neighbours their rows."""
-        for _ in silent[:MOST_OFFERS]:
+        for _ in relays[:MOST_OFFERS]:
             self._offered += 1
-            relay = silent[self._offered % len(silent)]
+            relay = relays[self._offered % len(relays)]
             if relay not in self._offers:
-                chunks = self._table.chunks(0, relay, relay + 1)
-                self._offers[relay] = b"".join(item(OFFER, CHUNK, relay, chunk) for chunk in chunks)
-            self._outbox.append(self._offers[relay])
+                self._offers[relay] = self._table.chunks(0, relay, relay + 1)
+            self._outbox += [item(route, CHUNK, relay, chunk) for chunk in self._offers[relay]]
 
     def _accept(self, chunk: bytes) -> bool:
-        if news := self._table.accept(chunk):
-            self._want_frame = None
-            self._offers.clear()
-        return news
+        if not self._table.accept(chunk):
+            if self._table.is_early(chunk):
+                self._early.append(chunk)
+            return False
+        self._want_frame = None
+        self._offers.clear()
+        for early in sorted(self._early, key=HEAD.unpack_from):
+            self._table.accept(early)
+        self._early = deque(filter(self._table.is_early, self._early), MOST_EARLY)
+        return True

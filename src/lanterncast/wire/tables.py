@@ -55,11 +55,12 @@ class Table:
         """No row has changed since."""
         self._own: deque[tuple[int, int, OwnRow]] = deque(maxlen=OWN_ROWS_KEPT)
         """The first and the last epoch for which the owner is known to have each row."""
+        self._layers: dict[int, int] = {}
         self._pieces: dict[tuple[int, int], dict[int, bytes]] = {}
 
     def set_plan(self, plan: Plan) -> None:
         self._cycle_frames, self.whole_epoch = plan.cycle_frames, plan.epoch
-        self._epochs = [plan.epoch] * len(self._rows)
+        self._epochs, self._layers = [plan.epoch] * len(self._rows), {}
         for relay, row in enumerate(plan.rows):
             turn = 0
             for phase, slot in row.turns[:1]:
@@ -80,8 +81,10 @@ class Table:
 
     def layers_of(self, relay: int) -> int:
         """In the newest epoch for which its row is held."""
-        row = self._parse(self._rows[relay])
-        return len(row.slots) if row else 0
+        if relay not in self._layers:
+            row = self._parse(self._rows[relay])
+            self._layers[relay] = len(row.slots) if row else 0
+        return self._layers[relay]
 
     def gaps(self, epoch: int) -> Iterator[tuple[int, int, int]]:
         """Each run of relays whose rows are held for an earlier epoch: that epoch, the first and the end."""
@@ -127,12 +130,16 @@ class Table:
         for relay, data in enumerate(rows, low) if isinstance(rows, list) else rows.items():
             if low <= relay < low + len(held) and after[relay - low] != held[relay - low]:
                 self._rows[relay], self._changed[relay] = data, epoch
-        self._epochs[low:high] = after
+        self._epochs[low:high], self._layers = after, {}
         self.whole_epoch = min(self._epochs)
         if 0 <= own < len(held) and after[own] != held[own] and (row := self._parse(self._rows[self._owner])):
             unchanged = self._own and self._changed[self._owner] <= self._own[-1][1]
             self._own.append((self._own.pop()[0] if unchanged else epoch, epoch, row))
         return True
+
+    def is_early(self, chunk: bytes) -> bool:
+        """Whether it starts from an epoch that some rows have not reached."""
+        return len(chunk) > HEAD.size and HEAD.unpack_from(chunk)[2] > self.whole_epoch
 
     def _runs(self, low: int, high: int) -> Iterator[tuple[int, int, int]]:
         for epoch, run in groupby(self._epochs[low:high]):

@@ -5,6 +5,8 @@ Invariant: it stamps only committed epochs, in rising order, starting from one t
 this process began.
 """
 
+from collections.abc import Iterable
+
 from msgspec.structs import replace
 
 from lanterncast.model.mesh import Mesh
@@ -22,7 +24,7 @@ SHORTEST_EPOCH_FRAMES = 4
 IDLE_S = 0.5
 """An epoch that changes nothing on the air waits this long for a newer one, so as not to delay it."""
 LIGHTING_TICKS, LIGHTING_EVERY_TICKS = 2 * PICTURES_PER_S, PICTURES_PER_S // 3
-"""After its start relays may be joining one by one, so for this long keyframes are frequent."""
+"""After its start, or a fallback's, relays join one by one, so for this long keyframes are frequent."""
 ENCORE_TICKS = 13
 """A dark district joins an epoch hop by hop, and its far end can miss the epoch's keyframe. So another
 follows this much later."""
@@ -138,11 +140,9 @@ class HeadEnd:
         now, start = (
             tick_at(self._mesh.radio, at - 1) + 1 for at in (frame, max(frame, self._lessor.stamp.start))
         )
-        if first:  # relays that hold this epoch already resume at once, and the others when it starts
+        if commit.keyframe and not first:
+            self._keyframe_requests.append(KeyframeRequest(start, urgent=True))
+        ticks: Iterable[int] = [start + ENCORE_TICKS] * commit.keyframe
+        if first or commit.district:
             ticks = range(now + -now % LIGHTING_EVERY_TICKS, start + LIGHTING_TICKS, LIGHTING_EVERY_TICKS)
-            self._keyframe_requests += [KeyframeRequest(tick, urgent=False) for tick in ticks]
-        elif commit.keyframe:
-            self._keyframe_requests += [
-                KeyframeRequest(start, True),
-                KeyframeRequest(start + ENCORE_TICKS, False),
-            ]
+        self._keyframe_requests += [KeyframeRequest(tick, urgent=False) for tick in ticks]

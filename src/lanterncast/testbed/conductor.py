@@ -224,7 +224,7 @@ class Conductor:
                 raise UserError(f"the air has been stuck in frame {frame} for {AIR_STUCK_S} s")
             if factor and factor < REAL_TIME and running_s > PACE_WINDOW_S and not said_slow:
                 said_slow = True
-                log.warning("this machine runs the air at %.2f of real time: slower, but as correct", factor)
+                log.warning("the air has slowed to %.2f of real time, which leaves it as correct", factor)
 
     async def _stop(self, *, everywhere: bool) -> None:
         """The air stops first, so that the record does not show the nodes' ends as failures.

@@ -9,7 +9,7 @@ from lanterncast.video.packets import BUSY_SLOTS, OF_SLOTS, OFFSET_BYTES, RECORD
 from lanterncast.video.picture import PICTURES_PER_S, TARGET_SHARE, budget_bytes_per_s
 
 MAX_QUEUE_S = 0.3
-BASE_KEYFRAME_SHARE, KEYFRAME_SHARE = 0.18, 0.27
+BASE_KEYFRAME_SHARE, KEYFRAME_SHARE = 0.2, 0.27
 """Large keyframes give the best picture for the bytes, but the base must leave time for repairs."""
 KEYFRAME_SLACK = 1.15
 """A keyframe may be this much larger than its aim."""

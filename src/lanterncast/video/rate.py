@@ -18,6 +18,8 @@ FINER_STEPS, COARSER_STEPS = 2, 6
 """The most from one picture to the next. A finer picture also pays for sharpening all that came before."""
 REFINING_STEPS = 6
 """How much finer than a keyframe the picture after it may be."""
+MOST_KEYFRAME_STEPS = 18
+"""How much finer than the pictures before it a keyframe may be. Motion soon wipes out any more."""
 
 
 class Rate:
@@ -42,7 +44,7 @@ class Rate:
         lead = self._keyframe_lead
         if self._keyframe_size:
             lead += KEYFRAME_GAIN * min(math.log2(self.budget.aim(keyframe, until) / self._keyframe_size), 1)
-        return _bounded(below - lead)
+        return _bounded(max(below - lead, min(self._coarseness, COARSEST) - MOST_KEYFRAME_STEPS))
 
     def next_try(
         self, keyframe: bool, until: int, coarseness: float, size: int, attempt: int

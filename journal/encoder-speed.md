@@ -1,5 +1,7 @@
 # An encoder with little slack
 
+This was measured with libvpx's layered mode. layer-structure.md has what replaced it; repeating pictures remains.
+
 **Problem.** A timing result counts only at a real-time factor of 0.98, and the air waits for the head-end. Five layers
 (two of them 720p) took 1.3 to 2.5 cores and reached 40 to 50 pictures a second on four threads while the machine was quiet, but 20 to
 26 while others kept its cores busy. A run of only 60 relays fell to 0.39 of real time at a load average of 64.

@@ -178,12 +178,15 @@ def test_a_mesh_that_vp9_cannot_fill_is_refused():
 
 
 @pytest.mark.parametrize("codec", ["vp9", "libvpx-vp9"])
-def test_decoders_see_exactly_what_the_encoder_predicts_from_even_when_it_tries_again(codec):
-    size, random = picture_size(SMALL_LAYERS), np.random.default_rng(0)
+@pytest.mark.parametrize("size", [Size(640, 360), Size(320, 180), Size(160, 90)])
+def test_decoders_see_exactly_what_the_encoder_predicts_from_even_when_it_tries_again(codec, size):
+    mbps = size.height**2 / 180_000
+    layers = [Layer(mbps / 7, 1), Layer(mbps * 3 / 7, 2), Layer(mbps, 4)]
+    random = np.random.default_rng(0)
     pictures = [Pattern(size).draw(0)] * 12 + [
-        random.integers(16, 235, (540, 640), np.uint8) for _ in range(6)
+        random.integers(16, 235, (size.height * 3 // 2, size.width), np.uint8) for _ in range(6)
     ]
-    with closing(Encoder(SLOW_RADIO, SMALL_LAYERS)) as encoder:
+    with closing(Encoder(SLOW_RADIO, layers)) as encoder:
         jobs = [
             Job(picture, tick % 15 == 0, 15 - tick % 15, (1, 2, 4)) for tick, picture in enumerate(pictures)
         ]
@@ -209,3 +212,9 @@ def test_an_urgent_keyframe_comes_at_once_and_is_quick_to_send(replay, tmp_path,
                 assert shot.keyframe
                 for data, layer in zip(shot.layers, SMALL_LAYERS, strict=True):
                     assert len(data) / budget_bytes_per_s(SLOW_RADIO, layer) < 0.14
+
+
+def test_a_base_layer_with_a_full_queue_still_shows_every_picture():
+    assert [read_tick(luma(frame)) for frame in decode([layers[:1] for layers in small_clip()])] == [
+        *range(30)
+    ]

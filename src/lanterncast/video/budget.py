@@ -15,6 +15,8 @@ KEYFRAME_SLACK = 1.15
 """A keyframe may be this much larger than its aim."""
 LEAST_KEYFRAME_PICTURES = 4
 LEAST_PAYBACK_TICKS = 8
+MOST_PICTURES = 1.5
+"""The most that an ordinary picture aims for, in average ones. It may take this much even in a full queue."""
 MAX_OWED_PICTURES = 8
 """A still picture leaves bytes unspent, and no more than these are made up for later."""
 
@@ -46,12 +48,12 @@ class Budget:
             share = max(self._keyframe_share * until, LEAST_KEYFRAME_PICTURES) * even
             return max(min(share, self._room() / KEYFRAME_SLACK), 2 * even)
         due = even - self._debt / max(until, LEAST_PAYBACK_TICKS) - self._other_bytes
-        return min(max(due, even / 2), 1.5 * even)
+        return min(max(due, even / 2), MOST_PICTURES * even)
 
     def limit(self, keyframe: bool, until: int) -> float:
         if keyframe:
             return KEYFRAME_SLACK * self.aim(keyframe, until)
-        return max(self._room(), self._even - self._other_bytes)
+        return max(self._room(), MOST_PICTURES * self._even)
 
     def spend(self, size: int) -> None:
         """Call once a tick."""

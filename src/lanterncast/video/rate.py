@@ -49,10 +49,11 @@ class Rate:
     def next_try(
         self, keyframe: bool, until: int, coarseness: float, size: int, attempt: int
     ) -> float | None:
-        """None if this one will do."""
+        """None if this one will do. The picture is left as it is until the coarsest quantizer has failed."""
         if size <= (limit := self.budget.limit(keyframe, until)):
             return None
-        return _bounded(coarseness + 1.5 * 2**attempt * (1 + STEPS_TO_HALVE * math.log2(size / limit)))
+        wanted = _bounded(coarseness + 1.5 * 2**attempt * (1 + STEPS_TO_HALVE * math.log2(size / limit)))
+        return min(wanted, COARSEST) if coarseness < COARSEST else wanted
 
     def coded(self, keyframe: bool, until: int, below: float, coarseness: float, size: int) -> None:
         self.budget.spend(size)

@@ -42,7 +42,8 @@ def shown(path, nits, transfer):
         video = file.add_stream(
             "libx264", 30, width=320, height=180, pix_fmt="yuv420p10le", options={"qp": "4"}
         )
-        video.color_trc, video.color_primaries, video.colorspace, video.color_range = transfer, 9, 9, 1
+        tags = video.codec_context
+        tags.color_trc, tags.color_primaries, tags.colorspace, tags.color_range = transfer, 9, 9, 1
         file.mux(video.encode(frame) + video.encode())
     (picture,) = play(path, 1)
     return av.VideoFrame.from_ndarray(picture, "yuv420p").to_ndarray(format="rgb24", src_colorspace="itu709")[

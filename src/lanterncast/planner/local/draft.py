@@ -70,9 +70,8 @@ class Draft:
         self.worth = self.asking.copy()
         """By layer and relay: what it is worth to bring the one to the other."""
         self.worth[1] += self.counted
-        self.keep = self.worth + self.counted
+        self.keep = self.keep_asked(popular=False) + self.counted
         """The same, for not taking it away. At first a layer counts wherever it is heard."""
-        self.keep[1] += self.faint
         self._wanted = np.where(self.has_access_point, self.top, 1)
         self._burden: tuple[Floats, Floats] | None = None
         self.weigh_losses()
@@ -82,6 +81,18 @@ class Draft:
     def viewers(self) -> Ints:
         """`asking`, with each access point weighed by its viewers."""
         return asking(self.mesh, self.conditions, self.conditions.viewers) * self.counted
+
+    def keep_asked(self, *, popular: bool) -> Ints:
+        """For `keep`: the base everywhere, and other layers where they are asked for.
+
+        Asks come and go, so a `popular` layer, asked for in nearly every neighbourhood, counts everywhere.
+        """
+        keep = self.worth.copy()
+        keep[1] += self.faint
+        if popular:
+            nearby = (self.mesh.adjacency @ self.asking.T + self.asking.T > 0)[self.counted]
+            keep += np.outer(nearby.sum(axis=0) >= FLOOR_SHARE * len(nearby), self.counted)
+        return keep
 
     def rank(self, received: Ints | None = None) -> tuple[Shortfall, ...]:
         """As `Score.rank`, over the relays that usable links join: smaller is better."""

@@ -15,7 +15,7 @@ from lanterncast.planner.local.headroom import fit
 from lanterncast.planner.local.reach import flood
 from lanterncast.planner.local.repair import serve_again
 
-CHAINS = 2
+CHAINS = 1
 
 
 def fallback(
@@ -34,21 +34,38 @@ def fallback(
     draft.pinned = wanted & (draft.level > 0)
     serve_again(draft, draft.promised, max(draft.floor, draft.asked_floor(draft.promised)))
     fit(draft)
+    _add_base_slot(draft, draft.pinned)
     return draft.finish()
 
 
 def _send_base(draft: Draft, new: Flags) -> None:
-    """Those nearest a gateway go first. Any for which no room can be made stay silent."""
+    """Any for which no room can be made stay silent."""
     draft.air.need[new, 1] = draft.ladder[1]
-    draft.level[new] = 1
-    waiting = np.flatnonzero(new)
-    waiting = waiting[np.argsort(draft.depth[waiting], kind="stable")]
-    while len(waiting := waiting[[not draft.find_slots(relay, CHAINS) for relay in waiting.tolist()]]):
-        near = draft.mesh.interference @ np.isin(np.arange(len(new)), waiting)
-        highest = int(draft.level[near].max(initial=0))
-        if draft.thin(2, highest):
-            continue
-        if highest < 2:
-            draft.cut(waiting, 0)
-            return
-        draft.cut(np.flatnonzero(near & (draft.level == highest)), highest - 1)
+    for relay in _from_gateways(draft, new):
+        draft.level[relay] = 1
+        while not _fill_by_thinning(draft, relay):
+            around = draft.interferers(relay)
+            if (highest := int(draft.level[around].max(initial=0))) < 2:
+                draft.cut(np.array([relay]), 0)
+                break
+            draft.cut(around[draft.level[around] == highest], highest - 1)
+
+
+def _add_base_slot(draft: Draft, senders: Flags) -> None:
+    """Video nearly fills the base layer's slots, and relays that are starting up need tables and resends."""
+    for relay in _from_gateways(draft, senders & (draft.level > 0)):
+        if draft.air.need[relay, 1] == draft.ladder[1]:
+            draft.air.need[relay, 1] += 1
+            draft.air.need[relay, 1] -= not _fill_by_thinning(draft, relay)
+
+
+def _fill_by_thinning(draft: Draft, relay: int) -> bool:
+    while not draft.find_slots(relay, CHAINS):
+        if not draft.thin(2, int(draft.level[draft.interferers(relay)].max(initial=draft.level[relay]))):
+            return False
+    return True
+
+
+def _from_gateways(draft: Draft, chosen: Flags) -> list[int]:
+    relays = np.flatnonzero(chosen)
+    return list(relays[np.argsort(draft.depth[relays], kind="stable")].tolist())

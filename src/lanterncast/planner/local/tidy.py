@@ -6,11 +6,13 @@ from lanterncast.planner.graphs import NO_FAILURE, Graph, count_hops
 from lanterncast.planner.local.draft import Draft
 from lanterncast.planner.local.standbys import Standbys
 
+MISSES = 25
 
-def tidy(draft: Draft, standbys: Standbys | None, misses: int, seed: int) -> int:
+
+def tidy(draft: Draft, standbys: Standbys | None) -> int:
     """Retires base senders that serve nobody, guard against no failure, and do not shorten the longest path.
 
-    Draws idle senders at random until `misses` of them have proved useful. Returns how many it retired.
+    Draws idle senders at random until `MISSES` of them have proved useful. Returns how many it retired.
     """
     graph = Graph(draft.links.start.astype(np.uint32), draft.links.to.astype(np.uint32))
     gateway = np.isin(np.arange(len(draft.level)), draft.links.gateways)
@@ -20,8 +22,8 @@ def tidy(draft: Draft, standbys: Standbys | None, misses: int, seed: int) -> int
         return standbys.gaps() if standbys else 0, int(hops.max())
 
     idle = draft.live & (draft.level == 1) & (draft.dependants(1) == 0)
-    (gaps, hops), retired = burden(), 0
-    for relay in np.random.default_rng(seed).permutation(np.flatnonzero(idle)).tolist():
+    (gaps, hops), retired, misses = burden(), 0, MISSES
+    for relay in np.random.default_rng(draft.seed).permutation(np.flatnonzero(idle)).tolist():
         if not (idle[relay] and misses):
             continue
         draft.level[relay] = 0

@@ -1,0 +1,69 @@
+"""Which changes `improve` keeps.
+
+Invariant: each one lowers the plan's `Standing`, so improving ends. `Score.rank` never worsens, except to buy
+standbys for the base layer, and then the lowest rate stays. Standbys in turn give way only to that rate.
+"""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+
+from lanterncast.model.score import Shortfall
+from lanterncast.planner.graphs import Ints
+from lanterncast.planner.local.draft import Draft
+from lanterncast.planner.local.headroom import FIRMLY, fit
+from lanterncast.planner.local.reach import shortfall
+from lanterncast.planner.local.standbys import Standbys
+
+SHORTCUTS = 2
+"""Parents that may change with each step, to make the tree shallower."""
+
+
+class Standing(NamedTuple):
+    """Smaller is better."""
+
+    dark: int
+    lowest_rate_negated: float
+    gaps: int
+    rank: tuple[Shortfall, ...]
+
+
+class Judge:
+    def __init__(self, draft: Draft, reserve: bool, spared: frozenset[int] = frozenset()) -> None:
+        self.draft, self.standbys = draft, Standbys(draft) if reserve else None
+        had, relays = draft.in_tree(), list(spared)
+        self.standing, self._lacking = self._standing(had), len(draft.lacking())
+        self._owed = np.zeros_like(had)
+        self._owed[relays] = np.minimum(had, (draft.asking[1:] > 0).sum(axis=0))[relays]
+
+    def spares(self, other: Draft) -> bool:
+        return bool((other.heard() >= self._owed).all())
+
+    def keeps(self, change: Callable[[], object], layer: int, *, worth: Callable[[Standing], bool]) -> bool:
+        """Makes a change for the sake of `layer`, and undoes it unless it succeeds and is worth it.
+
+        It is judged once it has been fitted to the losses, at no cost to the layers below.
+        """
+        draft, saved = self.draft, self.draft.checkpoint()
+        if change():
+            fit(draft, FIRMLY._replace(thin_from=layer + 1, take_above=max(1, layer - 1)), SHORTCUTS)
+            standing = self._standing(draft.heard())
+            harmless = self.spares(draft) and len(draft.lacking()) <= self._lacking
+            if harmless and standing <= self.standing and worth(standing):
+                self.standing = standing
+                return True
+        draft.restore(saved)
+        return False
+
+    def is_fairer(self, standing: Standing) -> bool:
+        return standing.rank < self.standing.rank
+
+    def is_as_fair(self, standing: Standing) -> bool:
+        return standing.rank <= self.standing.rank
+
+    def _standing(self, received: Ints) -> Standing:
+        draft = self.draft
+        rank, gaps = draft.rank(received), self.standbys.gaps() if self.standbys else 0
+        lowest = rank[0][0][0] if rank[0] else -draft.mesh.layers[-1].mbps
+        return Standing(int(shortfall(draft.worth, received)[0]), lowest, gaps, rank)

@@ -1,0 +1,78 @@
+"""The steps that make rates fairer: from the base up, a layer goes to those who ask, and then it widens."""
+
+from functools import partial
+
+import numpy as np
+
+from lanterncast.planner.local.grant import grant, trim
+from lanterncast.planner.local.headroom import FIRMLY
+from lanterncast.planner.local.judge import Judge
+from lanterncast.planner.local.reach import shortfall
+from lanterncast.planner.local.reroute import fill_all
+from lanterncast.planner.local.room import Effort
+
+FAILURES, MOST_FAILURES = 4, 24
+QUICK_CHAINS, CHAINS, WIDENING_CHAINS = 2, 6, 24
+
+
+def raise_rates(judge: Judge) -> bool:
+    draft, before = judge.draft, judge.standing
+    keeps = partial(judge.keeps, worth=judge.is_fairer)
+    keeps(lambda: draft.rank() < before.rank, draft.top)  # Some may need only another parent.
+    # The senders of a high layer bring the lower ones with them, and are fewer than if each came alone.
+    for layer in range(draft.top, draft.asked_floor(draft.heard()), -1):
+        if keeps(partial(_serve_all, judge, layer), layer):
+            break
+    for layer in range(1, draft.top + 1):
+        if shortfall(draft.asking, draft.heard())[layer - 1]:
+            keeps(partial(_serve_some, judge, layer), layer)
+        while draft.ladder[layer] < draft.whole[layer] and keeps(partial(_widen, judge, layer), layer):
+            pass
+    return judge.standing < before
+
+
+def _firmly(judge: Judge, layer: int) -> Effort:
+    """Anything above the layer gives way to it."""
+    return FIRMLY._replace(
+        failures=FAILURES,
+        chains=CHAINS,
+        thin_from=layer + 1,
+        take_standbys=not judge.standbys,
+        take_above=layer,
+    )
+
+
+def _serve_all(judge: Judge, layer: int) -> bool:
+    draft, effort = judge.draft, _firmly(judge, layer)
+    draft.keep, worth = draft.keep_asked(popular=True), draft.asking[layer]
+    if not grant(draft, layer, worth, effort):
+        draft.keep = draft.keep_asked(popular=False)
+        if not grant(draft, layer, worth, effort._replace(thin_from=layer, take_standbys=True)):
+            return False
+    trim(draft)
+    return True
+
+
+def _serve_some(judge: Judge, layer: int) -> bool:
+    """Nothing is left to chance, so that a raise is granted at the first attempt or stays refused."""
+    draft, viewers = judge.draft, judge.draft.viewers[layer]
+    seed, draft.seed, draft.keep = draft.seed, 0, draft.keep_asked(popular=False)
+    effort = _firmly(judge, layer)._replace(failures=MOST_FAILURES, chains=QUICK_CHAINS, thin_from=layer)
+    grant(draft, layer, draft.asking[layer] * (1 + viewers.sum()) + viewers, effort)
+    trim(draft)
+    draft.seed = seed
+    return True
+
+
+def _widen(judge: Judge, layer: int) -> bool:
+    """Gives the layer one more slot. Standbys give way only to a slot that most senders have had."""
+    draft, standbys = judge.draft, judge.standbys
+    senders = draft.live & (draft.level >= layer)
+    if not senders.any():
+        return False
+    if np.median(draft.old.air.holds[senders, layer]) > draft.ladder[layer]:
+        standbys = None
+    draft.keep = draft.keep_asked(popular=True)
+    draft.resize(layer, draft.ladder[layer] + 1)
+    effort = _firmly(judge, layer)._replace(chains=WIDENING_CHAINS, take_standbys=not standbys)
+    return fill_all(draft, layer, effort) and not (standbys and standbys.gaps() > judge.standing.gaps)

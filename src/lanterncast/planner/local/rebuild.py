@@ -1,0 +1,63 @@
+"""The steps that rebuild the reserve: standbys, the floor for those who may yet ask for it, and its rings."""
+
+from functools import partial
+
+import numpy as np
+
+from lanterncast.model.mesh import Link
+from lanterncast.planner.local.draft import Draft
+from lanterncast.planner.local.grant import grant
+from lanterncast.planner.local.judge import Judge
+from lanterncast.planner.local.reach import flood
+from lanterncast.planner.local.room import Effort
+from lanterncast.planner.local.standbys import Standbys
+from lanterncast.planner.local.table import without
+
+STEP_ROWS = 20
+"""No new path of senders is begun once about this many rows have changed."""
+GENTLY = Effort(failures=4, chains=6)
+STANDBY_MISSES, RING_MISSES = 16, 4
+
+
+def rebuild_reserve(judge: Judge, like: Draft | None) -> bool:
+    """If the reserve need only be `like` that of another plan, a failure changes no rows far from itself."""
+    draft, standbys, floor = judge.draft, judge.standbys, judge.draft.floor
+    if not standbys:
+        return False
+    unasked = draft.has_access_point * (np.arange(draft.top + 1) <= floor)[:, None].astype(np.int64)
+    draft.keep, draft.most_rows, draft.seed = draft.keep_asked(popular=True) + unasked, STEP_ROWS, 0
+    protected = max(floor, draft.asked_floor(draft.heard()))
+    buying = GENTLY._replace(take_idle=True, take_rings=True, take_above=protected)
+    gaps, enough = judge.standing.gaps, Standbys(like).gaps() if like else 0
+    guard = partial(_guard, draft, 1, buying, STANDBY_MISSES, enough)
+    bought = gaps > enough and judge.keeps(guard, draft.top, worth=lambda now: now.gaps < gaps)
+
+    def lacks() -> tuple[int, int]:
+        return int(unasked[floor] @ (draft.heard() < floor)), standbys.gaps(floor)
+
+    def spread() -> bool:
+        grant(draft, floor, unasked[floor], GENTLY)
+        return bool(like) or _guard(draft, floor, GENTLY, RING_MISSES, 0)
+
+    before = lacks()
+    return (
+        judge.keeps(spread, draft.top, worth=lambda now: judge.is_as_fair(now) and lacks() < before) or bought
+    )
+
+
+def _guard(draft: Draft, layer: int, effort: Effort, misses: int, enough: int) -> bool:
+    """Adds senders, for the worst failures first, until `misses` of them have found no room."""
+    standbys, everyone = Standbys(draft), draft.counted.astype(np.int64)
+    effort, tried = effort._replace(tolerated=standbys.tolerated(layer)), set[frozenset[Link]]()
+    while misses and not draft.is_full() and standbys.gaps(layer) > enough:
+        failure = next((links for links in standbys.failures(layer) if links not in tried), None)
+        if failure is None:
+            break
+        tried.add(failure)
+        left, checkpoint = without(draft.links, failure), draft.checkpoint()
+        at_risk = flood(left, everyone, 1) * everyone * (draft.heard() >= layer)
+        if not grant(draft, layer, at_risk, effort, links=left):
+            misses -= 1
+            if layer > 1:  # Half a ring guards nobody.
+                draft.restore(checkpoint)
+    return True

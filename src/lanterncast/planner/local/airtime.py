@@ -45,7 +45,10 @@ class Airtime(NamedTuple):
 
 
 def slots_of(air: Airtime, relay: int, layers: int) -> Slots:
-    return tuple(tuple(np.flatnonzero(air.layer[relay] == k + 1).tolist()) for k in range(layers))
+    slots: list[list[int]] = [[] for _ in range(layers + 1)]
+    for slot in air.layer[relay].nonzero()[0].tolist():
+        slots[air.layer[relay, slot]].append(slot)
+    return tuple(map(tuple, slots[1:]))
 
 
 @native

@@ -17,23 +17,49 @@ from lanterncast.model.plan import Conditions
 from lanterncast.model.score import heard_layers, received_layers, score
 from lanterncast.planner.local.draft import Draft
 from lanterncast.planner.local.improve import improve
-from lanterncast.planner.local.renewal import renewed
+from lanterncast.planner.local.repair import repair
 from lanterncast.planner.local.standbys import Standbys
 from lanterncast.planner.search.first_plan import find_plan
-from tests.planner.test_repair import SQUARE, changed, checked, down, planned, repaired, square
+from tests.planner.test_repair import (
+    SQUARE,
+    changed,
+    checked,
+    crowded_square,
+    down,
+    planned,
+    repaired,
+    square,
+)
 from tests.planner.test_search import any_mesh, drawn
 
 FORK = [(0, 1), (0, 2), (1, 3), (2, 4)]
 BASE_ONLY_FORK = [(None, ((0,), (1,))), (0, ((2,),)), (0, ((3,),)), (1, ()), (2, ())]
 
 
-def settled(mesh, plan, conditions, reserve=True, steps=50, renew=True):
-    for seed in range(30):
-        after = improve(mesh, plan, conditions, steps=steps, seed=seed, reserve=reserve, renew=renew)
+def settled(mesh, plan, conditions, *, steps=50, **options):
+    """Checks on the way that only base standbys are ever bought with fairness, and never with the floor."""
+    plan = repair(mesh, plan, conditions, whole_layers=options.get("whole_layers", False))
+    for seed in range(40):
+        after = improve(mesh, plan, conditions, steps=steps, seed=seed, **options)
         if after is plan:
             return plan
-        plan = checked(mesh, plan, after)
+        old, new = score(mesh, plan, conditions), score(mesh, checked(mesh, plan, after), conditions)
+        assert new.floor_mbps >= old.floor_mbps
+        assert new.rank <= old.rank or gaps(mesh, after, conditions) < gaps(mesh, plan, conditions)
+        plan = after
     raise AssertionError("the plan never stops changing")
+
+
+def gaps(mesh, plan, conditions):
+    return Standbys(Draft(mesh, plan, conditions)).gaps()
+
+
+def with_raises(mesh, seed):
+    """Ten access points ask for everything, and the others for little."""
+    asks = [1 + number % 2 for number in range(len(mesh.access_points))]
+    for number in random.Random(seed).sample(range(len(asks)), 10):
+        asks[number] = 5
+    return replace(Conditions.of(mesh), asks=tuple(asks))
 
 
 def least_received(mesh, plan):
@@ -94,6 +120,59 @@ def test_the_floor_outranks_a_standby():
     assert score(mesh, settled(mesh, plan, Conditions.of(mesh))).floor == 2
 
 
+def test_a_slot_is_won_back_when_the_link_returns_and_nobody_loses_a_layer_for_it():
+    mesh, plan = crowded_square()
+    thin = repaired(mesh, plan, down(mesh, links=[(1, 3)]))
+    after = settled(mesh, thin, down(mesh), renew=False)
+    assert thin.ladder == (1, 3)
+    assert after.ladder is None
+    assert heard_layers(mesh, after) == [2] * 5
+
+
+def test_a_raise_that_does_not_fit_whole_thins_its_layer_for_everybody():
+    mesh = drawn(FORK, {3: 2, 4: 1}, slots=10, layers=(1, 3))
+    rows = [(None, ((0,), (1, 2, 3))), (0, ((4,), (5, 6, 7))), (0, ((8,),)), (1, ()), (2, ())]
+    plan, raised = planned(mesh, rows), Conditions((2, 2), (1, 1))
+    after = settled(mesh, plan, raised, renew=False)
+    assert (after.ladder, received_layers(mesh, after)[3:]) == ((1, 2), [2, 2])
+    assert settled(mesh, plan, raised, renew=False, whole_layers=True) is plan
+
+
+def test_a_spared_relay_keeps_its_layer_even_from_somebody_worse_off():
+    mesh = drawn(FORK, {3: 3, 4: 2}, slots=8, layers=(1, 1, 1))
+    rows = [(None, ((0,), (1,), (2,))), (0, ((3,), (4,), (5,))), (0, ((6,),)), (1, ()), (2, ())]
+    plan = planned(mesh, rows)
+    assert received_layers(mesh, settled(mesh, plan, down(mesh)))[3:] == [2, 2]
+    assert settled(mesh, plan, down(mesh), spared=frozenset({3})) is plan
+
+
+def test_where_few_ask_for_much_the_airtime_goes_where_they_are_and_moves_with_them():
+    mesh = generate_city(200, seed=7)
+    everybody = score(mesh, plan := find_plan(mesh, steps=20)).floor_mbps
+    for seed in range(3):
+        plan = settled(mesh, plan, now := with_raises(mesh, seed), renew=False)
+        assert not any(score(mesh, plan, now).missing)
+        assert score(mesh, plan, now).floor_mbps > everybody
+
+
+def test_no_improvement_takes_the_top_layer_from_a_few_to_give_everybody_a_floor_unasked():
+    mesh = generate_city(200, seed=7)
+    plan = find_plan(mesh, now := with_raises(mesh, 0), steps=50)
+    assert score(mesh, plan, now).floor_mbps == 6
+    assert score(mesh, settled(mesh, plan, now), now).floor_mbps == 6
+
+
+def test_going_back_to_an_earlier_plan_undoes_a_night_of_failures_in_one_step():
+    mesh = generate_city(300, seed=4)
+    calm = Conditions.of(mesh)
+    first = settled(mesh, find_plan(mesh, steps=20), calm, renew=False)
+    worn = repaired(mesh, after_a_night(mesh, first, random.Random(0))[0], calm)
+    assert score(mesh, worn).floor_mbps < score(mesh, first).floor_mbps
+    later = replace(worn, epoch=9)
+    assert improve(mesh, later, calm, steps=0, seed=0, earlier=first) == replace(first, epoch=9)
+    assert improve(mesh, first, calm, steps=0, seed=0, earlier=worn) is first
+
+
 def test_a_textbook_plan_is_lifted_to_the_floor_that_a_search_finds():
     mesh = generate_city(200, seed=5)
     textbook, best = find_plan(mesh, method="shortest-path"), score(mesh, find_plan(mesh, steps=20)).floor
@@ -128,7 +207,7 @@ def test_under_churn_nobody_loses_a_layer_that_they_use_and_steps_stay_small():
         had, has = received_layers(mesh, before), received_layers(mesh, plan)
         for point, asks in zip(mesh.access_points, now.asks, strict=True):
             assert has[point.relay] >= min(asks, had[point.relay])
-        assert len(changed(before, plan)) <= 80
+        assert len(changed(before, plan)) <= 80 or score(mesh, plan).ladder > score(mesh, before).ladder
 
 
 @pytest.mark.parametrize("shape", SHAPES)
@@ -137,23 +216,26 @@ def test_after_a_night_of_failures_the_floor_and_the_cover_are_back(shape):
     calm = Conditions.of(mesh)
     first = settled(mesh, find_plan(mesh, steps=20), calm)
     plan, _ = after_a_night(mesh, first, random.Random(shape))
-    plan = settled(mesh, plan, calm, steps=200)
-    assert score(mesh, plan).floor >= score(mesh, first).floor
+    plan = settled(mesh, plan, calm, steps=200, earlier=first)
+    assert score(mesh, plan).floor_mbps >= score(mesh, first).floor_mbps
     assert least_received(mesh, plan) >= least_received(mesh, first)
     assert score(mesh, plan).senders <= 1.4 * score(mesh, first).senders
     assert score(mesh, plan).base_wraps <= score(mesh, first).base_wraps + 2
-    assert len(unguarded(mesh, plan)) <= len(unguarded(mesh, first))
+    lifted = score(mesh, plan).floor_mbps > score(mesh, first).floor_mbps
+    assert lifted or len(unguarded(mesh, plan)) <= len(unguarded(mesh, first))
 
 
-def test_a_worn_plan_is_renewed_round_relays_that_stay_dead_and_then_left_alone():
+def test_a_worn_plan_is_renewed_round_relays_that_stay_dead():
     mesh = generate_city(120, seed=3, shape="river")
     worn, dead = after_a_night(mesh, find_plan(mesh, steps=20), random.Random(0))
     now = down(mesh, dead)
-    fresh = checked(mesh, worn, renewed(mesh, worn, now, steps=50, seed=0, reserve=True))
+    fresh = checked(mesh, worn, improve(mesh, worn, now, steps=50, seed=0))
+    while len(changed(worn, fresh)) < 60:
+        fresh = improve(mesh, worn := fresh, now, steps=50, seed=0)
+        assert fresh is not worn
     assert 2 * score(mesh, fresh, now).base_wraps <= score(mesh, worn, now).base_wraps > 0
-    assert score(mesh, fresh, now).floor >= score(mesh, worn, now).floor
+    assert score(mesh, fresh, now).floor_mbps >= score(mesh, worn, now).floor_mbps
     assert all(heard_layers(mesh, fresh))
-    assert renewed(mesh, fresh, now, steps=50, seed=1, reserve=True) is fresh
 
 
 @settings(max_examples=120, deadline=None, derandomize=True)
@@ -167,9 +249,9 @@ def test_on_any_mesh_improving_ends_and_knows_its_own_cover(mesh, dice):
     for _ in range(3):
         asks = tuple(dice.randint(1, len(mesh.layers)) for _ in mesh.access_points)
         now = replace(down(mesh, links=[pair for pair in mesh.links if dice.random() < 0.2]), asks=asks)
-        before = repaired(mesh, plan, now)
-        plan = settled(mesh, before, now, reserve=dice.random() < 0.5, steps=10)
-        assert score(mesh, plan, now).floor >= score(mesh, before, now).floor
+        lossy = [pair for pair in sorted(mesh.links) if dice.random() < 0.3]
+        now = replace(now, losses=tuple((pair, dice.choice([0.02, 0.1, 0.2, 0.5])) for pair in lossy))
+        plan = settled(mesh, plan, now, reserve=dice.random() < 0.5, steps=10)
 
 
 def test_dependants_are_those_who_go_dark_when_a_sender_is_taken_away():
@@ -190,7 +272,9 @@ from benchmarks.repair import *
 warm_up()
 with numba.core.event.install_recorder("numba:compiler_lock") as loads:
     mesh = generate_city(150, seed=1)
-    night(mesh, search.find_plan(mesh, method="shortest-path"), 8)
-assert not loads.buffer
+    plan = find_plan(mesh, steps=5)
+    for part in (night, fallbacks, loss):
+        part(mesh, plan, 10)
+assert not loads.buffer, loads.buffer[0][1].data
 """
     subprocess.run([sys.executable, "-c", story], check=True, cwd=Path(__file__).parents[2])

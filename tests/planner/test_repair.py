@@ -5,6 +5,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from benchmarks.repair import changed as rows_changed
 from benchmarks.repair import senders
 from lanterncast.maps.generate import SHAPES, generate_city
 from lanterncast.model.errors import UserError
@@ -43,6 +44,11 @@ def checked(mesh, before, after):
 
 def repaired(mesh, plan, conditions):
     return checked(mesh, plan, repair(mesh, plan, conditions))
+
+
+def common_layers(mesh, plan, conditions):
+    """The layers that all who ask for them get, whole or thinned."""
+    return [*map(bool, score(mesh, plan, conditions).missing), True].index(True)
 
 
 def square(slots):
@@ -92,6 +98,39 @@ def test_a_bystander_gives_up_its_top_layer_only_so_that_another_keeps_the_base(
     assert received_layers(mesh, repaired(mesh, plan, cut), cut.down_links)[3:] == [1, 1]
 
 
+def crowded_square():
+    """Two senders of 1 + 4 slots fill the frame, and relay 3 could be fed by a third."""
+    mesh = drawn([*SQUARE, (1, 4)], {3: 2, 4: 2}, slots=13, layers=(1, 5))
+    sends = [((0,), (1, 2, 3, 4, 5)), ((6,), (7, 8, 9, 10, 11))]
+    return mesh, planned(mesh, [(None, sends[0]), (0, sends[1]), (0, ()), (1, ()), (1, ())])
+
+
+def test_everybody_gives_up_slots_so_that_nobody_loses_a_layer():
+    mesh, plan = crowded_square()
+    cut = down(mesh, links=[(1, 3)])
+    after = repaired(mesh, plan, cut)
+    assert after.ladder == (1, 3)
+    assert received_layers(mesh, after, cut.down_links) == [2] * 5
+
+
+def test_with_whole_layers_a_repair_thins_none():
+    mesh, plan = crowded_square()
+    cut = down(mesh, links=[(1, 3)])
+    after = checked(mesh, plan, repair(mesh, plan, cut, whole_layers=True))
+    assert after.ladder is None
+    assert received_layers(mesh, after, cut.down_links)[3:] == [1, 1]
+
+
+def test_a_thinner_ladder_leaves_far_rows_as_they_were():
+    mesh = generate_city(400, seed=3)
+    plan, thinned = find_plan(mesh, steps=30), 0
+    for relay in senders(mesh, plan)[::5]:
+        after = repaired(mesh, plan, down(mesh, relays=[relay]))
+        thinned += after.ladder != plan.ladder
+        assert len(changed(plan, after)) < score(mesh, plan).senders / 2
+    assert thinned
+
+
 def test_relays_that_come_back_get_the_floor_in_the_same_call():
     mesh = drawn([(0, 1), (1, 2), (2, 3)], {1: 2, 3: 2}, slots=9)
     plan = planned(mesh, [(None, ((0,), (1,))), (0, ()), (None, ()), (None, ())])
@@ -109,24 +148,28 @@ def test_a_new_backbone_is_found_when_only_that_leaves_room_for_the_base():
 
 def test_the_other_gateways_take_over_from_a_dead_one():
     mesh = generate_city(300, seed=2, gateways=3)
-    plan = find_plan(mesh, steps=10)
+    plan = find_plan(mesh, steps=10, whole_layers=True)
     for gateway in mesh.gateways:
         dead = down(mesh, relays=[gateway])
-        assert score(mesh, repaired(mesh, plan, dead), dead).floor >= score(mesh, plan).floor
+        assert common_layers(mesh, repaired(mesh, plan, dead), dead) >= score(mesh, plan).floor
 
 
-def test_single_failures_in_a_city_are_repaired_at_once_in_few_rows_and_the_same_way_each_time():
+@pytest.mark.parametrize(("whole_layers", "median_rows"), [(True, 10), (False, 20)])
+def test_single_failures_in_a_city_cost_nobody_a_layer_and_change_few_rows(whole_layers, median_rows):
     mesh = generate_city(400, seed=3)
-    plan = find_plan(mesh, steps=30)
-    floor, rows = score(mesh, plan).floor, []
+    plan = find_plan(mesh, steps=30, whole_layers=whole_layers)
+    common, rows = common_layers(mesh, plan, down(mesh)), []
     for relay in senders(mesh, plan)[::3]:
         dead = down(mesh, relays=[relay])
-        after = repaired(mesh, plan, dead)
-        assert score(mesh, after, dead).floor >= floor
-        assert repair(mesh, after, dead) is after
-        assert repair(mesh, plan, dead) == after
-        rows.append(len(changed(plan, after)))
-    assert sorted(rows)[len(rows) // 2] <= 10
+        after = checked(mesh, plan, repair(mesh, plan, dead, whole_layers=whole_layers))
+        assert common_layers(mesh, after, dead) >= common
+        assert repair(mesh, after, dead, whole_layers=whole_layers) is after
+        assert repair(mesh, plan, dead, whole_layers=whole_layers) == after
+        had, has = received_layers(mesh, plan, dead.down_links), heard_layers(mesh, after, dead.down_links)
+        assert whole_layers or all(now >= then for now, then in zip(has, had, strict=True))
+        rows.append(rows_changed(mesh, plan, after))
+    assert sorted(rows)[len(rows) // 2] <= median_rows
+    assert max(rows) <= 60
 
 
 @pytest.mark.parametrize("shape", SHAPES)
@@ -152,6 +195,6 @@ def test_on_any_mesh_a_repair_is_valid_and_no_worse_than_none(mesh, dice):
         before, plan = plan, repaired(mesh, plan, now)
         received = received_layers(mesh, plan, now.down_links)
         if all(received_layers(mesh, before, now.down_links)[v] for v in mesh.hops(now.down_links)):
-            assert score(mesh, plan, now).short <= score(mesh, before, now).short
+            assert score(mesh, plan, now).missing <= score(mesh, before, now).missing
         if mesh.radio.slots >= 120:
             assert all(received[relay] for relay in mesh.hops(now.down_links))

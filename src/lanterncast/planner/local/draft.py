@@ -18,7 +18,7 @@ from lanterncast.model.score import Shortfall, rate_table
 from lanterncast.model.score import shortfall as by_rate
 from lanterncast.planner.demand import asking
 from lanterncast.planner.graphs import Flags, Floats, Ints
-from lanterncast.planner.local.airtime import fill, give_back, put, slots_of, write
+from lanterncast.planner.local.airtime import fill, give_back, slots_of, write
 from lanterncast.planner.local.dependence import dependants
 from lanterncast.planner.local.losses import DOUBT, burdens, network_of, slots_needed
 from lanterncast.planner.local.reach import flood, shortfall
@@ -29,11 +29,19 @@ FLOOR_SHARE = 0.9
 """The floor that a plan aims at is what it gives this share of the relays with access points."""
 
 
+class Burden(NamedTuple):
+    loss: Floats
+    listeners: Floats
+    """By sender and layer, as from `burdens`."""
+    unsettled: bool
+    """Some sender has too few slots. Then all allow for `DOUBT`, so that the next small change is no news."""
+
+
 class Checkpoint(NamedTuple):
     level: Ints
     parent: Ints
     ladder: Ints
-    burden: tuple[Floats, Floats] | None
+    burden: Burden | None
     need: Ints
     touched: Flags
     layer: NDArray[np.uint8]
@@ -73,7 +81,7 @@ class Draft:
         self.keep = self.keep_asked(popular=False) + self.counted
         """The same, for not taking it away. At first a layer counts wherever it is heard."""
         self._wanted = np.where(self.has_access_point, self.top, 1)
-        self._burden: tuple[Floats, Floats] | None = None
+        self._burden: Burden | None = None
         self.weigh_losses()
         self.cut(np.flatnonzero(~self.counted & (self.level > 1)), 1)
 
@@ -82,16 +90,16 @@ class Draft:
         """`asking`, with each access point weighed by its viewers."""
         return asking(self.mesh, self.conditions, self.conditions.viewers) * self.counted
 
-    def keep_asked(self, *, popular: bool) -> Ints:
-        """For `keep`: the base everywhere, and other layers where they are asked for.
+    @cached_property
+    def popular(self) -> Flags:
+        """By layer, from 0: whether it is asked for in nearly every neighbourhood."""
+        nearby = (self.mesh.adjacency @ self.asking.T + self.asking.T > 0)[self.counted]
+        return np.asarray(nearby.sum(axis=0) >= FLOOR_SHARE * nearby[:, 0].sum())
 
-        Asks come and go, so a `popular` layer, asked for in nearly every neighbourhood, counts everywhere.
-        """
-        keep = self.worth.copy()
+    def keep_asked(self, *, popular: bool) -> Ints:
+        """For `keep`: the base, and what is asked for. Asks come and go, so `popular` layers may count too."""
+        keep = self.worth + (np.outer(self.popular, self.counted) if popular else 0)
         keep[1] += self.faint
-        if popular:
-            nearby = (self.mesh.adjacency @ self.asking.T + self.asking.T > 0)[self.counted]
-            keep += np.outer(nearby.sum(axis=0) >= FLOOR_SHARE * len(nearby), self.counted)
         return keep
 
     def rank(self, received: Ints | None = None) -> tuple[Shortfall, ...]:
@@ -145,7 +153,9 @@ class Draft:
             worst, listeners = burdens(self.links, self.loss, self.parent, self.level, wanted, self.top)
             idle = np.arange(self.top + 1) > self.level[:, None]
             worst[idle & self.counted[:, None]] = np.median(self.loss[usable]) if usable.any() else 0
-            self._burden = worst, listeners
+            needed = slots_needed(self.ladder, worst, listeners)
+            short = ((self.old.air.holds < needed) & ~idle & (worst > 0))[self.live].any()
+            self._burden = Burden(worst, listeners, bool(short or (self._burden and self._burden.unsettled)))
         self._size_layers(slice(1, None))
 
     def lacking(self) -> Ints:
@@ -234,15 +244,16 @@ class Draft:
         return Plan(self.plan.epoch, self.plan.cycle_frames, tuple(rows), ladder)
 
     def _size_layers(self, layers: slice) -> None:
-        """A sender that has enough for the loss as it is keeps what it has; any other allows for `DOUBT`."""
-        slots = self.ladder[layers]
+        slots, held = self.ladder[layers], self.old.air.holds[:, layers]
         if self._burden is None:
             self.air.need[:, layers] = slots
             return
-        (loss, listeners), held = (part[:, layers] for part in self._burden), self.old.air.holds[:, layers]
+        loss, listeners = self._burden.loss[:, layers], self._burden.listeners[:, layers]
         safe = slots_needed(slots, loss * DOUBT, listeners)
         content = (held >= slots_needed(slots, loss, listeners)) & (slots <= self.old_ladder[layers])
-        self.air.need[:, layers] = np.where(content, np.minimum(held, safe), safe)
+        self.air.need[:, layers] = np.where(
+            content & (not self._burden.unsettled), np.minimum(held, safe), safe
+        )
 
     def _settle_dormant(self) -> None:
         """Gives dormant relays the old layers for which they still have slots, and a way to get them."""
@@ -267,8 +278,9 @@ class Draft:
         for relay in relays[np.argsort(depth[relays], kind="stable")].tolist():
             own, heard_in = layer[relay].nonzero()[0], (layer[self.parent[relay]] == 1).argmax()
             own = own[((own - heard_in - FORWARD_SLOTS) % frame).argsort()]
-            put(self.air, relay, own[(layer[relay, own] == 1).argmax()], int(layer[relay, own[0]]))
-            put(self.air, relay, own[0], 1)
+            row, swapped = layer[[relay]], [own[0], own[(layer[relay, own] == 1).argmax()]]
+            row[0, swapped] = row[0, swapped[::-1]]
+            write(self.air, np.array([relay]), row)
 
     def _turns_to_move(self, needs: Ints) -> Ints:
         """Who takes a new parent first: senders that change anyway, then by most layers and least depth."""

@@ -27,7 +27,6 @@ def fallback(
     forwards = np.diff(draft.all_links.start) > 1
     forwards[draft.links.gateways] = True
     wanted = (inside | mesh.adjacency @ inside) & forwards
-    draft.pinned = wanted & (draft.level > 0)
     serve_again(draft, np.ones_like(draft.level), 1)
     wanted &= flood(draft.all_links, np.maximum(draft.level, wanted), 1) > 0
     _send_base(draft, wanted & (draft.level == 0))

@@ -8,7 +8,7 @@ and no longer follow their parents within the frame; only a whole plan undoes th
 import numpy as np
 from msgspec.structs import replace
 
-from lanterncast.model.mesh import Mesh
+from lanterncast.model.mesh import MAX_LAYERS, Mesh
 from lanterncast.model.plan import Conditions, Plan
 from lanterncast.model.score import score
 from lanterncast.planner.local.draft import Draft
@@ -45,7 +45,7 @@ def improve(
 
     `reserve` keeps and mends standbys. With `renew`, once nothing else is left to gain, it searches for
     `steps` for a fresh plan, which changes most rows. `spared` relays lose no layer that they ask for.
-    `earlier` is a plan to go back to, repaired, if that is much better.
+    `earlier` is a plan to go back to, repaired, if that is better.
     """
     repaired = repair(mesh, plan, conditions, whole_layers=whole_layers)
     if repaired is not plan:
@@ -54,7 +54,7 @@ def improve(
     judge = Judge(draft, reserve, spared)
     if earlier and earlier.rows != plan.rows and Turns.of(earlier) == Turns.of(plan):
         back = repair(mesh, replace(earlier, epoch=plan.epoch), conditions, whole_layers=whole_layers)
-        if _is_much_better(back, judge):
+        if _is_better(back, judge, fresh=False):
             return back
 
     clutter = max(LEAST_CLUTTER, CLUTTER * np.count_nonzero(draft.level))
@@ -68,20 +68,25 @@ def improve(
         fresh = replan(
             mesh, plan, conditions, steps=steps, seed=seed, reserve=reserve, whole_layers=whole_layers
         )
-        if fresh and _is_much_better(fresh, judge):
+        if fresh and _is_better(fresh, judge, fresh=True):
             return fresh
     return plan
 
 
-def _is_much_better(other: Plan, judge: Judge) -> bool:
-    """Whether it raises the lowest rate, or is as good in all else and much quicker."""
-    mesh, plan, conditions = judge.draft.mesh, judge.draft.plan, judge.draft.conditions
+def _is_better(other: Plan, judge: Judge, *, fresh: bool) -> bool:
+    """Whether it is as fair, and worth changing most rows for.
+
+    It is for a higher lowest rate, or for being as good and much quicker. A `fresh` plan must not fit only the
+    present asks for a popular layer. One that is not has fewer rows to change, so its reserve is reason enough.
+    """
+    mesh, conditions = judge.draft.mesh, judge.draft.conditions
     rival = Judge(Draft(mesh, other, conditions), bool(judge.standbys))
-    if not (
-        rival.standing <= judge.standing and judge.is_as_fair(rival.standing) and judge.spares(rival.draft)
-    ):
+    old, new = judge.standing, rival.standing
+    had, has = (int(each.draft.heard()[each.draft.has_access_point].min(initial=MAX_LAYERS)) for each in (judge, rival))
+    lasting = min(had, judge.draft.popular.sum() - 1, rival.draft.asked_floor(rival.draft.heard()))
+    if new[:2] > old[:2] or new.rank > old.rank or not judge.spares(rival.draft) or (fresh and has < lasting):
         return False
-    if rival.standing[:2] < judge.standing[:2]:
+    if new[:2] < old[:2] or (not fresh and (-has, new.gaps) < (-had, old.gaps)):
         return True
-    old, new = (score(mesh, each, conditions).base_wraps for each in (plan, other))
-    return new <= min(old - WORN_WRAPS, old // 2)
+    slow, quick = (score(mesh, each, conditions).base_wraps for each in (judge.draft.plan, other))
+    return has >= had and new.gaps <= old.gaps and quick <= min(slow - WORN_WRAPS, slow // 2)

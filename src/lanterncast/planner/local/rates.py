@@ -2,8 +2,6 @@
 
 from functools import partial
 
-import numpy as np
-
 from lanterncast.planner.local.grant import grant, trim
 from lanterncast.planner.local.headroom import FIRMLY
 from lanterncast.planner.local.judge import Judge
@@ -65,14 +63,12 @@ def _serve_some(judge: Judge, layer: int) -> bool:
 
 
 def _widen(judge: Judge, layer: int) -> bool:
-    """Gives the layer one more slot. Standbys give way only to a slot that most senders have had."""
-    draft, standbys = judge.draft, judge.standbys
-    senders = draft.live & (draft.level >= layer)
-    if not senders.any():
+    """Gives the layer one more slot."""
+    draft = judge.draft
+    if not (draft.level[draft.live] >= layer).any():
         return False
-    if np.median(draft.old.air.holds[senders, layer]) > draft.ladder[layer]:
-        standbys = None
     draft.keep = draft.keep_asked(popular=True)
     draft.resize(layer, draft.ladder[layer] + 1)
-    effort = _firmly(judge, layer)._replace(chains=WIDENING_CHAINS, take_standbys=not standbys)
-    return fill_all(draft, layer, effort) and not (standbys and standbys.gaps() > judge.standing.gaps)
+    lifts_lowest = layer <= draft.asked_floor(draft.heard())
+    effort = _firmly(judge, layer)._replace(chains=WIDENING_CHAINS)
+    return fill_all(draft, layer, effort._replace(take_standbys=effort.take_standbys or lifts_lowest))

@@ -225,14 +225,12 @@ def test_after_a_night_of_failures_the_floor_and_the_cover_are_back(shape):
     assert lifted or len(unguarded(mesh, plan)) <= len(unguarded(mesh, first))
 
 
-def test_a_worn_plan_is_renewed_round_relays_that_stay_dead():
+def test_a_worn_plan_is_renewed_round_relays_that_stay_dead_and_then_left_alone():
     mesh = generate_city(120, seed=3, shape="river")
-    worn, dead = after_a_night(mesh, find_plan(mesh, steps=20), random.Random(0))
-    now = down(mesh, dead)
-    fresh = checked(mesh, worn, improve(mesh, worn, now, steps=50, seed=0))
-    while len(changed(worn, fresh)) < 60:
-        fresh = improve(mesh, worn := fresh, now, steps=50, seed=0)
-        assert fresh is not worn
+    worn = find_plan(mesh, steps=20, ordered=False)
+    now = down(mesh, senders(mesh, worn)[-3:])
+    worn = settled(mesh, worn, now, renew=False)
+    fresh = settled(mesh, worn, now)
     assert 2 * score(mesh, fresh, now).base_wraps <= score(mesh, worn, now).base_wraps > 0
     assert score(mesh, fresh, now).floor_mbps >= score(mesh, worn, now).floor_mbps
     assert all(heard_layers(mesh, fresh))

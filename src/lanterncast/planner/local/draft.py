@@ -97,7 +97,7 @@ class Draft:
         return np.asarray(nearby.sum(axis=0) >= FLOOR_SHARE * nearby[:, 0].sum())
 
     def keep_asked(self, *, popular: bool) -> Ints:
-        """For `keep`: the base, and what is asked for. Asks come and go, so `popular` layers may count too."""
+        """For `keep`: the base, and what is asked for. Asks change, so `popular` layers may count too."""
         keep = self.worth + (np.outer(self.popular, self.counted) if popular else 0)
         keep[1] += self.faint
         return keep
@@ -266,8 +266,8 @@ class Draft:
         mended = flood(self.all_links, self.level, self.top)
         self.cut(dark := np.flatnonzero(self.level > mended), mended[dark])
         attached = walk_down(self.links, self.parent, self.level, self.top)[0] > 0
-        needs, no_loss = np.maximum(self.level, self.pinned), np.zeros(len(self.all_links.to))
-        attach(self.all_links, no_loss, self.parent, self.level, needs, self._turns_to_move(needs), attached)
+        level, no_loss = self.level, np.zeros(len(self.all_links.to))
+        attach(self.all_links, no_loss, self.parent, level, level, self._turns_to_move(level), attached)
 
     def _follow_parents(self) -> None:
         """In rows that change anyway, moves the base layer to the relay's first slot after its parent's."""

@@ -63,7 +63,8 @@ def improve(
     if raise_rates(judge) or tidied or rebuild_reserve(judge, like):
         return draft.finish()
 
-    if renew and steps and (judge.standing.rank[0] or score(mesh, plan, conditions).base_wraps >= WORN_WRAPS):
+    flawed = judge.standing.rank[0] or judge.standing.gaps
+    if renew and steps and (flawed or score(mesh, plan, conditions).base_wraps >= WORN_WRAPS):
         steps = min(steps, MOST_RELAY_STEPS // len(plan.rows))
         fresh = replan(
             mesh, plan, conditions, steps=steps, seed=seed, reserve=reserve, whole_layers=whole_layers
@@ -76,17 +77,21 @@ def improve(
 def _is_better(other: Plan, judge: Judge, *, fresh: bool) -> bool:
     """Whether it is as fair, and worth changing most rows for.
 
-    It is for a higher lowest rate, or for being as good and much quicker. A `fresh` plan must not fit only the
-    present asks for a popular layer. One that is not has fewer rows to change, so its reserve is reason enough.
+    It is for a higher lowest rate, or if it is much quicker or much better guarded. A `fresh` plan must not
+    fit only the present asks for a popular layer. An earlier one is close by, so any more reserve will do.
     """
     mesh, conditions = judge.draft.mesh, judge.draft.conditions
     rival = Judge(Draft(mesh, other, conditions), bool(judge.standbys))
     old, new = judge.standing, rival.standing
-    had, has = (int(each.draft.heard()[each.draft.has_access_point].min(initial=MAX_LAYERS)) for each in (judge, rival))
+    had, has = (
+        int(each.draft.heard()[each.draft.has_access_point].min(initial=MAX_LAYERS))
+        for each in (judge, rival)
+    )
     lasting = min(had, judge.draft.popular.sum() - 1, rival.draft.asked_floor(rival.draft.heard()))
     if new[:2] > old[:2] or new.rank > old.rank or not judge.spares(rival.draft) or (fresh and has < lasting):
         return False
     if new[:2] < old[:2] or (not fresh and (-has, new.gaps) < (-had, old.gaps)):
         return True
     slow, quick = (score(mesh, each, conditions).base_wraps for each in (judge.draft.plan, other))
-    return has >= had and new.gaps <= old.gaps and quick <= min(slow - WORN_WRAPS, slow // 2)
+    quicker = quick <= min(slow - WORN_WRAPS, slow // 2) and new.gaps <= old.gaps
+    return has >= had and (quicker or 2 * new.gaps <= old.gaps - len(other.rows) // 2)

@@ -1,10 +1,15 @@
-"""The steps that rebuild the reserve: standbys, the floor for those who may yet ask for it, and its rings."""
+"""The steps that rebuild the reserve, in order.
+
+They are: standbys; the base layer through relays that are cut off now, so that they relight by themselves;
+the floor for those who may yet ask for it; and its rings.
+"""
 
 from functools import partial
 
 import numpy as np
 
 from lanterncast.model.mesh import Link
+from lanterncast.planner.graphs import Ints
 from lanterncast.planner.local.draft import Draft
 from lanterncast.planner.local.grant import grant
 from lanterncast.planner.local.judge import Judge
@@ -32,10 +37,15 @@ def rebuild_reserve(judge: Judge, like: Draft | None) -> bool:
     guard = partial(_guard, draft, 1, buying, STANDBY_MISSES, enough)
     bought = gaps > enough and judge.keeps(guard, draft.top, worth=lambda now: now.gaps < gaps)
 
-    def lacks() -> tuple[int, int]:
-        return int(unasked[floor] @ (draft.heard() < floor)), standbys.gaps(floor)
+    def unlit() -> Ints:
+        return np.asarray(~draft.live & (flood(draft.all_links, draft.level, 1) == 0), np.int64)
+
+    def lacks() -> tuple[int, ...]:
+        return int(unlit().sum()), int(unasked[floor] @ (draft.heard() < floor)), standbys.gaps(floor)
 
     def spread() -> bool:
+        draft.pinned = ~draft.live  # Nobody takes the slots that they are given.
+        grant(draft, 1, unlit(), GENTLY._replace(failures=STANDBY_MISSES), links=draft.all_links)
         grant(draft, floor, unasked[floor], GENTLY)
         return bool(like) or _guard(draft, floor, GENTLY, RING_MISSES, 0)
 

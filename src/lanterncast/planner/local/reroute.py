@@ -12,26 +12,27 @@ from lanterncast.planner.local.draft import Draft
 from lanterncast.planner.local.room import Effort, make_room
 from lanterncast.planner.search.backbone import FORBIDDEN, HEAT, SENDER_COST, Costs, anneal, sender_costs
 
-ROUNDS = 6
-"""Each eases the crowd round one sender that found no room."""
+HEATS = range(HEAT, 4 * HEAT + 1, 3 * HEAT // 5)
+"""One for each round, which eases the crowd round one sender that found no room. More heat moves more."""
 MARGIN = 2
 """Slots by which that crowd then looks fuller, since slots that add up may still have no colouring."""
 MOST_ROWS = 35
-"""That may change, unless the senders that lack slots are more."""
+"""That may change in all, or twice the senders that lack slots if that is more."""
 CHANGE_COST = 6 * HEAT
-PHASES, REPEATS, MOVES_PER_RELAY = ((HEAT, 6), (HEAT // 8, 2)), 3, 10
-"""Heat and sweeps; how often they are run while a crowd stays too full; and the length of a sweep."""
+SWEEPS, COOLING, MOVES_PER_RELAY = 6, (HEAT // 8, 2), 10
+REPEATS = 3
+"""Of heating and cooling, while a crowd stays too full."""
 
 
 def fill_all(draft: Draft, layer: int, effort: Effort) -> bool:
     """Finds every sender the slots that it lacks, changing who sends `layer` where they do not fit."""
-    most_rows = draft.air.touched.sum() + max(MOST_ROWS, 2 * len(draft.lacking()))
+    most_rows = max(MOST_ROWS, 2 * len(draft.lacking()))
     stuck = _first_stuck(draft, layer, effort)
     if stuck is None:
         return True
     backbone = _Backbone(draft, layer)
-    for _ in range(ROUNDS):
-        level = backbone.eased(np.append(draft.interferers(stuck), stuck))
+    for heat in HEATS:
+        level = backbone.eased(np.append(draft.interferers(stuck), stuck), heat)
         draft.cut(fallen := np.flatnonzero(draft.live & (level < draft.level)), level[fallen])
         draft.level[:] = np.maximum(draft.level, level)
         stuck = _first_stuck(draft, layer, effort)
@@ -65,7 +66,7 @@ class _Backbone:
         self._room = (draft.air.blocked < TURN).sum(axis=1)
         self._free: Flags = np.zeros(size, bool)
 
-    def eased(self, crowd: Ints) -> Ints:
+    def eased(self, crowd: Ints, first_heat: int) -> Ints:
         """Levels that leave more room in this crowd. The relays that may change grow with each call."""
         draft, pool, costs, dice = self._draft, self._pool, self._costs, self._dice
         self._room[crowd] -= MARGIN
@@ -73,7 +74,7 @@ class _Backbone:
         free = self._free = (self._free | draft.mesh.adjacency @ self._free) & draft.counted
         level, moves = np.minimum(draft.level, draft.heard()) * draft.live, MOVES_PER_RELAY * int(free.sum())
         for _ in range(REPEATS if moves else 0):
-            for heat, sweeps in PHASES:
+            for heat, sweeps in ((first_heat, SWEEPS), COOLING):
                 load = costs.loads[np.arange(len(level)), level]
                 crowds = pool.refresh(load, self._room, free, 10 * self._rise, dice)
                 for _ in range(sweeps):

@@ -16,6 +16,7 @@ from lanterncast.model.mesh import Radio
 from lanterncast.model.plan import Conditions
 from lanterncast.model.score import heard_layers, received_layers, score
 from lanterncast.planner.local.draft import Draft
+from lanterncast.planner.local.fallback import fallback
 from lanterncast.planner.local.improve import improve
 from lanterncast.planner.local.repair import repair
 from lanterncast.planner.local.standbys import Standbys
@@ -69,12 +70,12 @@ def least_received(mesh, plan):
 
 
 def after_a_night(mesh, plan, dice):
-    """Senders fail, three at a time, and nothing renews the plan. Also returns the last three."""
+    """Senders fail, three at a time, and nothing renews the plan."""
     dead = []
     for _ in range(25):
         dead = [*dead, dice.choice(senders(mesh, plan))][-3:]
         plan = settled(mesh, repaired(mesh, plan, down(mesh, dead)), down(mesh, dead), steps=20, renew=False)
-    return plan, dead
+    return plan
 
 
 def unguarded(mesh, plan):
@@ -162,11 +163,11 @@ def test_no_improvement_takes_the_top_layer_from_a_few_to_give_everybody_a_floor
     assert score(mesh, settled(mesh, plan, now), now).floor_mbps == 6
 
 
-def test_going_back_to_an_earlier_plan_undoes_a_night_of_failures_in_one_step():
+def test_going_back_to_an_earlier_plan_undoes_any_wear_in_one_step():
     mesh = generate_city(300, seed=4)
     calm = Conditions.of(mesh)
     first = settled(mesh, find_plan(mesh, steps=20), calm, renew=False)
-    worn = repaired(mesh, after_a_night(mesh, first, random.Random(0))[0], calm)
+    worn = repaired(mesh, fallback(mesh, first, calm, frozenset(range(300))), calm)
     assert score(mesh, worn).floor_mbps < score(mesh, first).floor_mbps
     later = replace(worn, epoch=9)
     assert improve(mesh, later, calm, steps=0, seed=0, earlier=first) == replace(first, epoch=9)
@@ -215,7 +216,7 @@ def test_after_a_night_of_failures_the_floor_and_the_cover_are_back(shape):
     mesh = generate_city(120, seed=2, shape=shape, radio=Radio(slots=110))
     calm = Conditions.of(mesh)
     first = settled(mesh, find_plan(mesh, steps=20), calm)
-    plan, _ = after_a_night(mesh, first, random.Random(shape))
+    plan = after_a_night(mesh, first, random.Random(shape))
     plan = settled(mesh, plan, calm, steps=200, earlier=first)
     assert score(mesh, plan).floor_mbps >= score(mesh, first).floor_mbps
     assert least_received(mesh, plan) >= least_received(mesh, first)
@@ -226,7 +227,7 @@ def test_after_a_night_of_failures_the_floor_and_the_cover_are_back(shape):
 
 
 def test_a_worn_plan_is_renewed_round_relays_that_stay_dead_and_then_left_alone():
-    mesh = generate_city(120, seed=3, shape="river")
+    mesh = generate_city(300, seed=3, shape="strip")
     worn = find_plan(mesh, steps=20, ordered=False)
     now = down(mesh, senders(mesh, worn)[-3:])
     worn = settled(mesh, worn, now, renew=False)

@@ -3,7 +3,7 @@ from msgspec.structs import replace
 
 from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Mesh, Radio, Site
 from lanterncast.model.plan import Conditions, Plan, Row
-from lanterncast.planner.lifeboat import lifeboat
+from lanterncast.planner.local.fallback import fallback
 from lanterncast.web.operator.log import Log
 from lanterncast.web.operator.metrics import metrics_text
 from lanterncast.web.operator.monitor import Monitor
@@ -132,7 +132,8 @@ def test_the_operator_is_told_of_the_lifeboat(run, monitor):
     log = Log(run)
     log.sample()
     run.lifeboats.append(2)
-    run.commit(lifeboat(run.world.mesh, run.commits[-1], Conditions.of(run.world.mesh)))
+    mesh = run.world.mesh
+    run.commit(fallback(mesh, run.commits[-1], Conditions.of(mesh), frozenset(range(len(mesh.relays)))))
     wait(monitor, 0.1)
     log.sample()
     assert log.entries[-1].text == "Epoch 2: the lifeboat, base layer only"

@@ -123,6 +123,10 @@ class Draft:
         """The layers that the old plan's tree brings to each relay over the links that are up."""
         return walk_down(self.links, self.old.parent, self.old.level, self.top)[0]
 
+    def unlit(self) -> Ints:
+        """1 for each dormant relay that would not hear the base layer if every link came back."""
+        return np.asarray(~self.live & (flood(self.all_links, self.level, 1) == 0), np.int64)
+
     def shortfall(self) -> Ints:
         """For each layer, the worth of the relays that do not hear it. Smaller is better."""
         return shortfall(self.worth, self.heard())

@@ -9,7 +9,6 @@ from functools import partial
 import numpy as np
 
 from lanterncast.model.mesh import Link
-from lanterncast.planner.graphs import Ints
 from lanterncast.planner.local.draft import Draft
 from lanterncast.planner.local.grant import grant
 from lanterncast.planner.local.judge import Judge
@@ -37,15 +36,12 @@ def rebuild_reserve(judge: Judge, like: Draft | None) -> bool:
     guard = partial(_guard, draft, 1, buying, STANDBY_MISSES, enough)
     bought = gaps > enough and judge.keeps(guard, draft.top, worth=lambda now: now.gaps < gaps)
 
-    def unlit() -> Ints:
-        return np.asarray(~draft.live & (flood(draft.all_links, draft.level, 1) == 0), np.int64)
-
     def lacks() -> tuple[int, ...]:
-        return int(unlit().sum()), int(unasked[floor] @ (draft.heard() < floor)), standbys.gaps(floor)
+        return int(draft.unlit().sum()), int(unasked[floor] @ (draft.heard() < floor)), standbys.gaps(floor)
 
     def spread() -> bool:
         draft.pinned = ~draft.live  # Nobody takes the slots that they are given.
-        grant(draft, 1, unlit(), GENTLY._replace(failures=STANDBY_MISSES), links=draft.all_links)
+        grant(draft, 1, draft.unlit(), GENTLY._replace(failures=STANDBY_MISSES), links=draft.all_links)
         grant(draft, floor, unasked[floor], GENTLY)
         return bool(like) or _guard(draft, floor, GENTLY, RING_MISSES, 0)
 

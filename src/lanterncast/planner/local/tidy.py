@@ -17,19 +17,19 @@ def tidy(draft: Draft, standbys: Standbys | None) -> int:
     graph = Graph(draft.links.start.astype(np.uint32), draft.links.to.astype(np.uint32))
     gateway = np.isin(np.arange(len(draft.level)), draft.links.gateways)
 
-    def burden() -> tuple[int, int]:
+    def burden() -> tuple[int, ...]:
         hops = count_hops(graph, gateway, draft.level, 1, NO_FAILURE)
-        return standbys.gaps() if standbys else 0, int(hops.max())
+        return standbys.gaps() if standbys else 0, int(hops.max()), int(draft.unlit().sum())
 
     idle = draft.live & (draft.level == 1) & (draft.dependants(1) == 0)
-    (gaps, hops), retired, misses = burden(), 0, MISSES
+    before, retired, misses = burden(), 0, MISSES
     for relay in np.random.default_rng(draft.seed).permutation(np.flatnonzero(idle)).tolist():
         if not (idle[relay] and misses):
             continue
         draft.level[relay] = 0
-        gaps_without, hops_without = burden()
+        after = burden()
         draft.level[relay] = 1
-        if gaps_without <= gaps and hops_without <= hops:
+        if all(now <= then for now, then in zip(after, before, strict=True)):
             retired += 1
             draft.cut(np.array([relay]), 0)
             idle &= draft.dependants(1) == 0

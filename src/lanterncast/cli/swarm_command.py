@@ -7,6 +7,7 @@ from pathlib import Path
 import msgspec
 
 from lanterncast.cli.progress import progress_bar
+from lanterncast.controller.recovery import AIM_S
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import MAX_RELAYS
 from lanterncast.model.record import check_unused
@@ -58,11 +59,22 @@ def _summarise(outcomes: list[Outcome], args: argparse.Namespace) -> int:
     failed = [outcome for outcome in ran if outcome.problems]
     clean, refused = len(ran) - len(failed), len(outcomes) - len(ran)
     air_s = round(sum(outcome.seconds for outcome in ran))
+    outage_s = max((outcome.longest_outage_s for outcome in ran), default=0)
+    slow = sum(outcome.longest_outage_s > AIM_S for outcome in ran)
+    dark_ap_s = round(sum(outcome.dark_ap_s for outcome in ran))
     if args.json:
-        summary = {"runs": len(ran), "air_s": air_s, "clean": clean, "unplannable": refused}
+        summary: dict[str, object] = {
+            "runs": len(ran),
+            "air_s": air_s,
+            "clean": clean,
+            "unplannable": refused,
+        }
+        summary |= {"longest_outage_s": outage_s, "over_2_s": slow, "dark_ap_s": dark_ap_s}
         print(msgspec.json.encode(summary | {"failed": failed}).decode())
         return int(bool(failed))
     print(f"{len(ran)} runs, {air_s} s of air time: {clean} clean, {len(failed)} failed")
+    print(f"the longest outage was {outage_s:g} s, and {slow} runs had one of over {AIM_S:g} s")
+    print(f"access points were dark for {dark_ap_s} s in all, counting those that were out of reach")
     if refused:
         print(f"{refused} more cities were drawn in which no plan fits")
     if failed and not args.out:

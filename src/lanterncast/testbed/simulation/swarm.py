@@ -12,6 +12,7 @@ from msgspec import Struct
 
 from lanterncast.audit import examine
 from lanterncast.audit.run import save_report
+from lanterncast.controller.recovery import worst_recovery_s
 from lanterncast.model.errors import UserError
 from lanterncast.model.record import RecordWriter
 from lanterncast.model.scenario import scenario_jsonl
@@ -28,6 +29,10 @@ class Outcome(Struct, frozen=True):
     problems: tuple[str, ...] = ()
     """Broken promises, or a crash."""
     longest_outage_s: float = 0
+    dark_ap_s: float = 0
+    """Access-point seconds spent dark, reachable or not."""
+    foreseen_s: float = 0
+    """The worst recovery that was worked out from the first plan."""
     unplannable: bool = False
     """The planner refused the city, so nothing ran."""
 
@@ -58,6 +63,8 @@ def run_seed(
     return outcome(
         problems=tuple(map(str, audit.report.breaches)),
         longest_outage_s=audit.report.longest_outage_s,
+        dark_ap_s=audit.report.dark_ap_s,
+        foreseen_s=worst_recovery_s(mesh, simulation.commits[1].plan),
     )
 
 

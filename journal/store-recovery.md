@@ -77,7 +77,8 @@ machines of their own, old and new healed alike (medians of 0.18 s and 0.14 to 0
 the founder waited for the salvage of a controller that had just been paused. With the proof switched off, so that any majority
 founds, one of two 8-minute tortures lost commits; with it, none of ten did.
 
-What is left: if a majority of *machines* lose power and one stays away, the store still waits for it, or for a replacement.
+That left one case: if a majority of *machines* lost power and one stayed away, the store waited for it. [store-witness.md](store-witness.md)
+closes it, and takes back the table's verdict on the head-end.
 
 ## Founding sooner
 

@@ -80,6 +80,8 @@ class Store:
         self._requests: list[_Request] = []
         self._leader: int | None = chance.randrange(members)
         self._elected_at: int | None = None
+        self._noticed_at: int | None = None
+        """When the survivors of a lost majority find that they have no leader."""
         self._founded_at: int | None = None
         self._doomed_since: dict[int, int] = {}
 
@@ -112,10 +114,12 @@ class Store:
         voters = [i for i, m in enumerate(self._members) if m.connected and m.founding is self._founding]
         self._elect(voters)
         if len(voters) < rules.majority(len(self._members)):
-            self._stop_hopeless_members()
+            self._noticed_at = self._noticed_at or self._after(costs.STORE_ELECTION_S)
+            if self._agenda.now >= self._noticed_at:
+                self._stop_hopeless_members()
             self._found()
         else:
-            self._founded_at, self._doomed_since = None, {}
+            self._noticed_at, self._founded_at, self._doomed_since = None, None, {}
         self._admit()
         shows = self._leader is not None and (self.witness_answers or len(voters) == len(self._members))
         if shows:

@@ -82,6 +82,6 @@ product's `reason_to_stop` and `founding` decide. Two things followed. Overlappi
 promise 2 does not cover, so only a fixed minority loses them. And a rollback needs an isolation, a commit, two deaths and an old disk in
 that order, so one seed in eight ends with that story. It is appended, so that known seeds still replay.
 
-With a store that trusts any disk, 14 of the first 24 such seeds break promise 2 (cities of up to 12). With the real rules none does.
+With a store that trusts any disk, 13 of the first 24 such seeds break promise 2 (cities of up to 12). With the real rules none does.
 The simulator charges about 0.55 to 0.75 s from restarting all controllers to a commit, and an election timeout more when a survivor must first
 notice that the others have gone.

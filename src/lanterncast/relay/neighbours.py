@@ -109,10 +109,13 @@ class Neighbours:
             self._review(frame)
         self.idle.clear()
         for place, link in enumerate(self._links):
-            if frame - link.heard_frame <= SILENT_BEATS or (link.state and not link.up):
+            silent_frames = frame - link.heard_frame
+            if silent_frames <= SILENT_BEATS or (link.state and not link.up):
                 continue
             if streaming and link.up and layers_of(self.relays[place]):
                 self.idle.append(self.relays[place])
+            elif link.up and not link.promised and silent_frames <= SILENT_BEATS * cycle_frames:
+                continue  # a listener between turns, which is most links on most wakes
             beats = SILENT_BEATS + int(BEATS_PER_LOSS * link.loss)
             steady = link.promised >= min(beats, 2 * SILENT_BEATS)
             due = link.heard_frame + 1 + (beats if steady else beats * cycle_frames + link.promised)
@@ -142,7 +145,11 @@ class Neighbours:
         kept = math.exp(-frames / self._loss_frames)
         for place, link in enumerate(self._links):
             recent, longer, sent = link.recent, link.since_report, link.packets + link.missed
-            share = max(kept, LEAST_MEMORY_PACKETS / max(recent.packets, LEAST_MEMORY_PACKETS))
+            share = (
+                1
+                if recent.packets <= LEAST_MEMORY_PACKETS
+                else max(kept, LEAST_MEMORY_PACKETS / recent.packets)
+            )
             recent.packets, recent.missed = recent.packets * share + sent, recent.missed * share + link.missed
             longer.packets, longer.missed = longer.packets + sent, longer.missed + link.missed
             link.packets = link.missed = 0

@@ -81,6 +81,17 @@ def test_a_failure_reported_as_the_leader_fails_is_repaired_by_the_next(fault, s
     assert room.newest.plan.rows[child].parent != parent
 
 
+def test_a_new_leader_repairs_at_once_though_some_relay_has_never_been_heard():
+    room = ControlRoom()
+    room.wait(100)
+    room.do("kill", "leader")
+    a, b = next(pair for pair in GRID.links if not stranded(GRID, room.newest.plan, {pair}))
+    room.facts.append(about(GRID, a, b, room.frame, DOWN))
+    room.jobs.clear()
+    room.wait(25)
+    assert room.jobs[0][1].conditions.down_links == {(a, b)}
+
+
 @pytest.mark.parametrize(("away", "back"), [("kill", "restart"), ("pause", "resume"), ("isolate", "rejoin")])
 @pytest.mark.parametrize("who", ["leader", "follower"])
 def test_a_controller_that_comes_back_leaves_the_leader_alone(away, back, who):

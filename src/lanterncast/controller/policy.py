@@ -6,6 +6,7 @@ only while nothing needs either, and are dropped if the plan or the links have m
 """
 
 import logging
+from collections.abc import Set
 
 from msgspec import structs
 
@@ -46,9 +47,10 @@ class Policy:
         self._losses: Losses = mesh.link_loss
         self._losses_due = 0
         self._repair_at = 0
-        self._hold_until: int | None = None
-        """A relay that is catching up falls silent if another epoch overtakes it. So while any is unproven,
-        the last epoch has until now to reach it, unless that epoch strands somebody."""
+        self._relighting: Set[int] = frozenset()
+        self._hold_until = 0
+        """A relay that is catching up falls silent if another epoch overtakes it. So those that were unproven
+        at the last commit have until now to report, unless somebody is stranded or must fall back."""
         self._settled: tuple[int, frozenset[Link], Losses, frozenset[int]] | None = None
         """An epoch, and the links, losses and district for which it needs no repair."""
         self._received: tuple[int, ...] = ()
@@ -93,7 +95,10 @@ class Policy:
                 continue
             epoch = newest.plan.epoch + 1 if newest else 1
             self._settle(epoch, done.job)
-            self._idle_frames, self._hold_until = 0, frame + self._frames(AIM_S)
+            self._idle_frames = 0
+            self._relighting, self._hold_until = self._unproven.waiting, frame + self._frames(AIM_S)
+            if kind == "renew":  # It may have stopped at a small step.
+                self._renew_at = frame
             if kind in IMPROVEMENTS:
                 self._spared_until |= dict.fromkeys(done.losers, frame + self._frames(STEADY_S))
             return Commit(
@@ -120,10 +125,8 @@ class Policy:
         self._notice(frame)
         stamping = head_end is not None and head_end.running_epoch > 0
         self._district = district = self._unproven.district(frame, newest, stamping=stamping)
-        if self._hold_until is None:
-            self._hold_until = frame + self._frames(AIM_S)
         urgent = self._unproven.anyone_stranded or not district <= newest.district
-        if self._unproven.waiting and not urgent and frame < self._hold_until:
+        if frame < self._hold_until and not (urgent or self._relighting.isdisjoint(self._unproven.waiting)):
             return None
         if self._settled == (newest.plan.epoch, self._down_links, self._losses, district):
             return self._improvement(frame, newest)
@@ -153,6 +156,8 @@ class Policy:
 
     def _improvement(self, frame: int, newest: Commit) -> PlanJob | None:
         if self._district or frame < self._repair_at + self._frames(UNHURRIED_S):
+            return None
+        if self._unproven.anyone_unheard:
             return None
         waited, asks, served = frame - self._improved_at, self._beliefs.asks, self._received
         if asks is not self._asks and served and waited >= self._frames(UNHURRIED_S):

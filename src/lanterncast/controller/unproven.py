@@ -44,6 +44,13 @@ class Unproven:
     def anyone_stranded(self) -> bool:
         return not self._stranded.isdisjoint(self._owed)
 
+    @property
+    def anyone_unheard(self) -> bool:
+        """Whether a relay that is within reach has yet to say anything, as when the mesh is lighting up."""
+        return any(
+            r not in self._beliefs.video_at and r not in self._beliefs.dark_since for r in self.waiting
+        )
+
     def district(self, frame: int, newest: Commit, *, stamping: bool) -> frozenset[int]:
         """The relays that should be in a fallback now. `stamping`: the head-end is running some epoch."""
         beliefs = self._beliefs

@@ -88,8 +88,8 @@ class Stages:
                 self.best = wider
 
     def _share(self, layers: int) -> float:
-        """A try that fails must leave time for the reserve, and for spreading any layer above the floor."""
-        kept = RESERVE_SHARE if self.floor == self.problem.top or layers == 1 else SPREAD_SHARE
+        """A try that fails must leave time for the reserve, and one at a new layer for spreading that."""
+        kept = RESERVE_SHARE if layers in (1, self.floor) else SPREAD_SHARE
         return RUNG_SHARE * max(0, 1 - kept / max(kept, 1 - self.team.budget.spent))
 
     def _needs(self, layers: int, unasked: int) -> Ints:

@@ -37,3 +37,5 @@ standbys serves some. In the calm scenario no raise to layer 5 was granted. The 
   radius 15 to 17, and up to 11 more senders saved 0 to 2.
 - **Finding slots for all standbys at once**, then cutting back (94d844f): exposed senders were 0 and 0 on lantern-bay-tight,
   14 and 16 on nycmesh, 1,019 and 945 on metro. One at a time is simpler.
+
+Since layers can be thinned, rings take only the airtime that is left over: see choosing-the-ladder.md.

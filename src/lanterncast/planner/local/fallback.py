@@ -52,10 +52,11 @@ def _send_base(draft: Draft, new: Flags) -> None:
 
 def _add_base_slot(draft: Draft, senders: Flags) -> None:
     """Video nearly fills the base layer's slots, and relays that are starting up need tables and resends."""
-    for relay in _from_gateways(draft, senders & (draft.level > 0)):
-        if draft.air.need[relay, 1] == draft.ladder[1]:
-            draft.air.need[relay, 1] += 1
-            draft.air.need[relay, 1] -= not _fill_by_thinning(draft, relay)
+    need, slots = draft.air.need[:, 1], draft.ladder[1]
+    need[senders & (draft.air.holds[:, 1] > slots) & (need == slots)] += 1
+    for relay in _from_gateways(draft, senders & (draft.level > 0) & (need == slots)):
+        need[relay] += 1
+        need[relay] -= not _fill_by_thinning(draft, relay)
 
 
 def _fill_by_thinning(draft: Draft, relay: int) -> bool:

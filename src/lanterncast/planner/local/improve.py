@@ -90,7 +90,7 @@ def _is_better(other: Plan, judge: Judge, *, fresh: bool) -> bool:
     lasting = min(had, judge.draft.popular.sum() - 1, rival.draft.asked_floor(rival.draft.heard()))
     if new[:2] > old[:2] or new.rank > old.rank or not judge.spares(rival.draft) or (fresh and has < lasting):
         return False
-    if new[:2] < old[:2] or (not fresh and (-has, new.gaps) < (-had, old.gaps)):
+    if new[:2] < old[:2] or (not fresh and (new.gaps, -has) < (old.gaps, -had)):
         return True
     slow, quick = (score(mesh, each, conditions).base_wraps for each in (judge.draft.plan, other))
     quicker = quick <= min(slow - WORN_WRAPS, slow // 2) and new.gaps <= old.gaps

@@ -6,7 +6,7 @@ from lanterncast.planner.local.grant import grant, trim
 from lanterncast.planner.local.headroom import FIRMLY
 from lanterncast.planner.local.judge import Judge
 from lanterncast.planner.local.reach import shortfall
-from lanterncast.planner.local.reroute import fill_all
+from lanterncast.planner.local.reroute import fill_all, first_stuck
 from lanterncast.planner.local.room import Effort
 
 FAILURES, MOST_FAILURES = 4, 24
@@ -20,6 +20,8 @@ def raise_rates(judge: Judge) -> bool:
     # The senders of a high layer bring the lower ones with them, and are fewer than if each came alone.
     for layer in range(draft.top, draft.asked_floor(draft.heard()), -1):
         if keeps(partial(_serve_all, judge, layer), layer):
+            if (draft.ladder == draft.old_ladder).all():
+                return True  # Somebody is waiting for this, and widening is slow.
             break
     for layer in range(1, draft.top + 1):
         if shortfall(draft.asking, draft.heard())[layer - 1]:
@@ -69,6 +71,8 @@ def _widen(judge: Judge, layer: int) -> bool:
         return False
     draft.keep = draft.keep_asked(popular=True)
     draft.resize(layer, draft.ladder[layer] + 1)
-    lifts_lowest = layer <= draft.asked_floor(draft.heard())
-    effort = _firmly(judge, layer)._replace(chains=WIDENING_CHAINS)
-    return fill_all(draft, layer, effort._replace(take_standbys=effort.take_standbys or lifts_lowest))
+    effort = _firmly(judge, layer)
+    if layer > draft.asked_floor(draft.heard()):
+        return first_stuck(draft, layer, effort) is None
+    # This lifts the lowest rate, which is worth much more.
+    return fill_all(draft, layer, effort._replace(chains=WIDENING_CHAINS, take_standbys=True))

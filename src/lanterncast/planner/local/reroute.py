@@ -27,7 +27,7 @@ REPEATS = 3
 def fill_all(draft: Draft, layer: int, effort: Effort) -> bool:
     """Finds every sender the slots that it lacks, changing who sends `layer` where they do not fit."""
     most_rows = max(MOST_ROWS, 2 * len(draft.lacking()))
-    stuck = _first_stuck(draft, layer, effort)
+    stuck = first_stuck(draft, layer, effort)
     if stuck is None:
         return True
     backbone = _Backbone(draft, layer)
@@ -35,7 +35,7 @@ def fill_all(draft: Draft, layer: int, effort: Effort) -> bool:
         level = backbone.eased(np.append(draft.interferers(stuck), stuck), heat)
         draft.cut(fallen := np.flatnonzero(draft.live & (level < draft.level)), level[fallen])
         draft.level[:] = np.maximum(draft.level, level)
-        stuck = _first_stuck(draft, layer, effort)
+        stuck = first_stuck(draft, layer, effort)
         if draft.air.touched.sum() > most_rows:
             return False
         if stuck is None:
@@ -43,9 +43,10 @@ def fill_all(draft: Draft, layer: int, effort: Effort) -> bool:
     return False
 
 
-def _first_stuck(draft: Draft, layer: int, effort: Effort) -> int | None:
-    lacking = draft.lacking()
-    crowded_first = lacking[np.argsort(draft.air.free[lacking], kind="stable")].tolist()
+def first_stuck(draft: Draft, layer: int, effort: Effort) -> int | None:
+    """Finds senders the slots that they lack, the most crowded first, until one finds no room."""
+    lacking, around = draft.lacking(), draft.mesh.interference @ draft.air.held
+    crowded_first = lacking[np.argsort(-around[lacking], kind="stable")].tolist()
     return next((relay for relay in crowded_first if not make_room(draft, relay, layer, effort)), None)
 
 

@@ -8,7 +8,6 @@ import numpy as np
 from lanterncast.planner.graphs import Flags, Ints
 from lanterncast.planner.local.dependence import needless
 from lanterncast.planner.local.draft import Draft
-from lanterncast.planner.local.standbys import Standbys
 
 NO_LAYER = 1 << 10
 
@@ -68,7 +67,9 @@ def _give_way(draft: Draft, relay: int, around: Ints, protected: int, effort: Ef
 
     def painful() -> Iterator[int]:
         if effort.take_standbys:
-            yield from Standbys(draft).least_missed(best(unused(1)))
+            links = draft.mesh.adjacency
+            left_with_one = links @ (links @ (draft.level > 0).astype(np.int64) == 2).astype(np.int64)
+            yield from sorted(best(unused(1)), key=left_with_one.__getitem__)
         if (most := int(level.max(initial=0))) > protected:
             harm = np.where(level == most, 1 + draft.dependants(most)[around], np.inf)
             yield int(around[(harm / freed).argmin()])

@@ -31,18 +31,6 @@ class Standbys:
         """Summed over all single failures: the relays that would lose the layer but still have a path."""
         return int(self._cut_off(layer).sum() + (layer == 1 and (self._weak_links() >= 0).sum()))
 
-    def least_missed(self, senders: list[int]) -> list[int]:
-        """These standbys in order: first the one without which the base layer is best guarded."""
-        level = self._draft.level
-
-        def gaps_without(relay: int) -> int:
-            level[relay] = 0
-            gaps = int(self._cut_off(1).sum())
-            level[relay] = 1
-            return gaps
-
-        return sorted(senders, key=gaps_without)
-
     def failures(self, layer: int) -> Iterator[frozenset[Link]]:
         """The links that go down in each single failure that is not guarded against, the worst first."""
         cut_off, (start, to, _) = self._cut_off(layer), self._draft.links

@@ -71,7 +71,7 @@ def test_no_load_of_notes_or_repairs_stops_the_base_layer(route):
     air, sent = line(), []
     for seq in range(200):
         load = [item(route, 1, 9000 + 3 * seq + k, bytes(400)) for k in range(3)]
-        play(air, {2: order(air, [0], video(seq, bytes(500)), *load, next_hop=1, yield_frames=16)})
+        play(air, {2: order(air, [0], video(seq, bytes(500)), *load, next_hop=1, hurried=1 << 1)})
         sent += [number for number in seqs_sent(air, 2) if 0 <= number < 9000]
     assert sent == list(range(len(sent))) and len(sent) >= 200 - 17
 

@@ -1,18 +1,24 @@
+import random
+
 import pytest
 
-from lanterncast.mac.radio import ITEM
+from lanterncast.mac.radio import ITEM, REPAIR, VIDEO
 from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
-from lanterncast.relay.stream import WANTED, LayerStream
+from lanterncast.relay.asking import Asking
+from lanterncast.relay.stream import LayerStream
 from lanterncast.video.packets import Packetizer
 from lanterncast.video.picture import EncodedPicture
 from lanterncast.video.reassembly import Reassembler
+from lanterncast.wire.requests import AT_ONCE, SOON
+
+PARENT = 5
 
 
 class Taken:
     """Stands where the reassembler does, and lists what it is given."""
 
     def __init__(self):
-        self.payloads, self.frames, self.outbox = [], [], []
+        self.payloads, self.frames = [], []
 
     def push(self, layer, payloads, frame):
         self.payloads += [payload[0] for payload in payloads]
@@ -21,46 +27,63 @@ class Taken:
     def encoded_frame(self, layer):
         return 0
 
+    def slots(self, layer):
+        return 1
+
     def skip(self, layer):
         self.payloads += ["gap"] if self.payloads else []
 
 
-def relay(*seqs, keeps=True, frame=0):
-    taken = Taken()
-    stream = LayerStream(Radio(), 1, 1, taken, taken.outbox)
-    stream.outbox = taken.outbox
-    stream.keeps = keeps
+def relay(*seqs, keeps=True, frame=0, loss=0.0, slots=1, pictures=None):
+    taken, outbox = pictures or Taken(), []
+    asking = Asking(1, lambda neighbour: loss, lambda: {PARENT: 1}, outbox)
+    stream = LayerStream(Radio(), 1, slots, taken, asking, outbox)
+    stream.outbox, stream.keeps, stream.repairs.slots = outbox, keeps, slots
     give(stream, seqs, frame)
     return stream, taken
 
 
 def give(stream, seqs, frame):
     for seq in seqs:
-        stream.receive(seq, bytes([seq]), 5, frame)
+        stream.receive(seq, bytes([seq]), PARENT, frame)
     stream.hand_on(frame)
 
 
 def ordered(stream):
-    """The seq and payload of each packet that it has told its radio to send since the last call."""
+    """Route, covers, target and body of what it has told its radio to send since the last call."""
     items, stream.outbox[:] = list(stream.outbox), []
-    return [(ITEM.unpack_from(item)[3], item[ITEM.size :]) for item in items]
+    heads = map(ITEM.unpack_from, items)
+    return [(head[0], *head[2:4], item[ITEM.size :]) for head, item in zip(heads, items, strict=True)]
 
 
-def exchange(child, parent, frame):
-    assert child.review_holes(frame)
-    for request in child.requests(frame):
-        parent.hear_request(*WANTED.unpack(request)[1:], frame)
-    resent = [seq for seq, _ in ordered(parent)]
-    give(child, resent, frame)
-    return resent
+def ask(child, parent, frame, urgency=AT_ONCE):
+    child.mend(frame, urgency)
+    for *_, note in ordered(child):
+        parent.hear_request(id(child), note, frame + 2)
+
+
+def answer(parent, children, frame):
+    """Returns how many packets each repair covers; 0 for a plain one."""
+    parent.serve(frame, 0, 0)
+    repairs = ordered(parent)
+    for child in children:
+        for _, covers, last, body in repairs:
+            if covers:
+                child.receive_coded(last + 1 - covers, last, body, frame)
+            else:
+                child.receive(last, body, PARENT, frame)
+        child.mend(frame, None)
+        child.hand_on(frame)
+    return [covers for _, covers, *_ in repairs]
 
 
 def test_one_packet_of_a_run_can_be_resent():
     parent, _ = relay(0)
     packets = [bytes([seq]) * Radio().payload_bytes for seq in (1, 2)] + [b"\3"]
-    parent.receive(1, b"".join(packets), 5, 0)
-    parent.hear_request(2, 0b111, 10)
-    assert ordered(parent) == [(2, packets[1]), (3, packets[2])] and not parent.holes
+    parent.receive(1, b"".join(packets), PARENT, 0)
+    ask(relay(0, 1, 4)[0], parent, 10)
+    parent.serve(12, 0, 0)
+    assert ordered(parent) == [(REPAIR, 0, 2, packets[1]), (REPAIR, 0, 3, packets[2])] and not parent.holes
 
 
 def test_packets_that_waited_behind_a_hole_keep_the_earliest_frame_in_which_they_can_have_come():
@@ -79,8 +102,8 @@ def test_packets_that_waited_behind_a_hole_keep_the_earliest_frame_in_which_they
 def test_packets_that_lay_in_the_radio_through_a_pause_are_dated_before_it(before, after):
     stream, taken = relay(0, *before, frame=10)
     for seq in after:
-        stream.receive(seq, bytes([seq]), 5, 60)
-    stream.review_holes(200)
+        stream.receive(seq, bytes([seq]), PARENT, 60)
+    stream.mend(200, None)
     stream.hand_on(200)
     assert taken.payloads[:3] == [0, 1, 2] and max(taken.frames) == 10
 
@@ -89,16 +112,56 @@ def test_lost_packets_are_asked_for_resent_once_and_put_back_in_order():
     parent, _ = relay(*range(8))
     child, taken = relay(0, 1, 3, 6, 7, keeps=False)
     assert taken.payloads == [0, 1]
-    assert exchange(child, parent, frame=5) == [2, 4, 5]
-    assert taken.payloads == list(range(8))
-    assert not child.holes
+    ask(child, parent, 5)
+    assert answer(parent, [child], 7) == [0, 0, 0]
+    assert taken.payloads == list(range(8)) and not child.holes
+
+
+def test_a_request_that_crossed_its_answer_is_not_answered_again_but_a_later_one_is():
+    parent, _ = relay(*range(8))
+    ask(relay(0, 1, 3)[0], parent, 5)
+    assert answer(parent, [], 7) == [0]
+    ask(relay(0, 1, 3)[0], parent, 7)
+    assert answer(parent, [], 11) == []
+    ask(relay(0, 1, 3)[0], parent, 13)
+    assert len(answer(parent, [], 15)) == 1
+
+
+def test_one_coded_packet_mends_a_different_loss_at_every_listener():
+    hub, _ = relay(*range(30))
+    leaves = [relay(*(seq for seq in range(30) if seq != lost), keeps=False) for lost in range(1, 29)]
+    for leaf, _ in leaves[5:12]:
+        ask(leaf, hub, 20, SOON)
+    assert answer(hub, [leaf for leaf, _ in leaves], 22) == [30]
+    assert all(taken.payloads == list(range(30)) for _, taken in leaves)
+
+
+def test_a_sender_passes_on_what_it_decodes():
+    hub, _ = relay(*range(9))
+    children = [relay(*(seq for seq in range(9) if seq != lost))[0] for lost in (2, 4, 6)]
+    for child in children:
+        ask(child, hub, 20)
+    answer(hub, children, 22)
+    assert [ordered(child) for child in children] == [[(VIDEO, 0, seq, bytes([seq]))] for seq in (2, 4, 6)]
+
+
+@pytest.mark.parametrize(("loss", "hurried"), [(0.15, True), (0.4, False)])
+def test_a_link_worse_than_the_promise_covers_takes_no_slot_from_video(loss, hurried):
+    parent, _ = relay(*range(250))
+    child, _ = relay(0, loss=loss)
+    for first in range(1, 240, 5):
+        give(child, range(first + 2, first + 5), 2 * first)
+        ordered(parent)
+        ask(child, parent, 2 * first)
+        last = parent.serve(2 * first + 2, 0, 0)
+    assert ordered(parent) and last == hurried
 
 
 def test_a_hole_that_nobody_fills_is_given_up_and_the_rest_goes_on():
     child, taken = relay(0, 2, 3)
-    assert not child.review_holes(100)
+    child.mend(100, AT_ONCE)
     child.hand_on(100)
-    assert taken.payloads == [0, "gap", 2, 3]
+    assert taken.payloads == [0, "gap", 2, 3] and not ordered(child)
 
 
 def test_after_an_outage_the_stream_resumes_at_once_without_asking():
@@ -107,12 +170,24 @@ def test_after_an_outage_the_stream_resumes_at_once_without_asking():
     assert not child.holes
 
 
+@pytest.mark.parametrize(("silent_frames", "fetched"), [(0, True), (45, False)])
+def test_in_a_thinned_layer_the_gap_after_a_failure_is_skipped_but_that_of_a_switch_is_not(
+    silent_frames, fetched
+):
+    child, _ = relay(0, 1, slots=6)
+    child.hand_on(silent_frames)
+    give(child, [40], silent_frames + 4)
+    assert bool(child.holes) == fetched
+
+
 def test_a_new_parent_fetches_packets_from_before_it_had_the_layer():
     grandparent, _ = relay(*range(10))
     parent, _ = relay(8, 9)
     child, taken = relay(4, 5, 8, 9, keeps=False)
-    assert exchange(child, parent, frame=5) == []
-    give(child, exchange(parent, grandparent, frame=6), frame=7)
+    ask(child, parent, 5)
+    assert answer(parent, [child], 7) == []
+    ask(parent, grandparent, 7)
+    assert answer(grandparent, [parent, child], 9) == [0, 0]
     assert taken.payloads == [4, 5, 6, 7, 8, 9]
 
 
@@ -125,21 +200,20 @@ def test_a_backlog_is_kept_while_its_pictures_can_arrive_in_time_and_shed_when_t
 
 def test_a_backlog_is_not_shed_for_the_age_of_a_picture_from_before_a_gap():
     radio = Radio()
-    pictures, packetizer = Reassembler(radio, 1), Packetizer(radio, DEFAULT_LAYERS[:1], 500)
-    sender = LayerStream(radio, 1, 1, pictures, [])
-    sender.keeps = True
+    sender, _ = relay(pictures=Reassembler(radio, 1))
+    packetizer = Packetizer(radio, DEFAULT_LAYERS[:1], 500)
     packetizer.add(EncodedPicture(number=0, frame=500, keyframe=True, layers=[bytes(10_000)]))
     packets = [packet for frame in range(530, 545) for packet in packetizer.take(frame)]
     sender.hand_on(545)
     for _, seq, payload in packets[1:]:
-        sender.receive(seq, payload, 5, 545)
+        sender.receive(seq, payload, PARENT, 545)
     sender.hand_on(546)
     assert len(packets) - 1 > 10 and not sender.sheds(len(packets) - 1)
 
 
 def test_packets_that_came_before_a_layer_stops_are_handed_on_before_the_gap():
     stream, taken = relay(0)
-    stream.receive(1, b"\1", 5, 1)
+    stream.receive(1, b"\1", PARENT, 1)
     stream.stop(2)
     assert taken.payloads == [0, 1, "gap"]
 
@@ -150,3 +224,15 @@ def test_a_packet_heard_by_cable_and_by_air_is_handed_on_once():
         gateway.inject(seq, bytes([seq]), 0)
     gateway.hand_on(0)
     assert taken.payloads == [0, 1, 2]
+
+
+def test_garbled_requests_and_coded_packets_do_no_harm():
+    chance = random.Random(1)
+    stream, taken = relay(*range(20))
+    for frame in range(300):
+        stream.hear_request(1, b"\1" + chance.randbytes(chance.randrange(4, 12)), frame)
+        first, size = chance.randrange(30), chance.choice((0, 1, 100, 501, 508))
+        stream.receive_coded(first, first + chance.randrange(255), chance.randbytes(size), frame)
+        stream.mend(frame, AT_ONCE)
+        stream.serve(frame, 0, 0)
+    assert [each for each in taken.payloads if each != "gap"] == list(range(20))

@@ -74,8 +74,8 @@ class Order(NamedTuple):
     flood_copies: int = 1
     emptied: int = 0
     """A bit for each layer whose queues are to be emptied."""
-    yield_frames: int = 0
-    """How much video may wait behind repairs."""
+    hurried: int = 0
+    """A bit for each layer whose repairs may go ahead of video. Other repairs wait for an idle slot."""
     stamp: int = 0
     stamp_rest: int = 0
 

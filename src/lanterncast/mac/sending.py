@@ -1,7 +1,8 @@
 """What a radio puts in a slot.
 
 Invariant: a slot is kept from new video only while little of that is waiting. So notes and repairs can delay
-a layer by a bounded time, and however many there are, they cannot stop it.
+a layer by a bounded time, and however many there are, they cannot stop it. Only a FLOOD never waits, since
+only the head-end can cause one.
 """
 
 import numpy as np
@@ -20,6 +21,7 @@ from lanterncast.mac.radio import (
 )
 from lanterncast.mac.state import (
     COPY_BITS,
+    FEW_NOTES,
     MOST_COPIES,
     MOST_NOTES,
     OLDEST,
@@ -34,8 +36,7 @@ from lanterncast.model.native import native_borrowing
 
 YIELD_TO_NOTES_FRAMES, YIELD_TO_TABLES_FRAMES = 4, 16
 """How much video may wait behind them. A table passes once, and notes may come at every hop at once."""
-FEW_NOTES = 8
-"""More than this are worth a slot, though they could go one by one beside the video."""
+YIELD_TO_REPAIRS_FRAMES = 16
 
 
 @native_borrowing
@@ -74,7 +75,7 @@ def _add_payload(radios: Radios, radio: np.void, relay: int, layer: int, packet:
         pop(queues, radio, queue)
     entry = peek(queues, radio, relay, queue, radios.span[OLDEST])
     waiting = radio["queues"][queue, 1]
-    if waiting <= radio["order"]["yield_frames"] * slots:
+    if entry < 0 or (radio["order"]["hurried"] >> layer & 1 and waiting <= YIELD_TO_REPAIRS_FRAMES * slots):
         repair = peek(queues, radio, relay, queue + 1, radios.span[OLDEST])
         if repair >= 0:
             entry, queue = repair, queue + 1
@@ -85,7 +86,8 @@ def _add_payload(radios: Radios, radio: np.void, relay: int, layer: int, packet:
     may_yield = radio["notes"] and (
         layer > 1 or not radio["layer_slots"][2]
     )  # the base only as a last resort
-    if may_yield and _notes_need_the_slot(radios, radio, relay, room - size, waiting / slots):
+    beside_video = room - min(size, radios.payload_bytes)
+    if may_yield and _notes_need_the_slot(radios, radio, relay, beside_video, waiting / slots):
         return 0
     pop(queues, radio, queue)
     packet["payload"] = entry >> COPY_BITS
@@ -98,9 +100,8 @@ def _notes_need_the_slot(
 ) -> bool:
     for queue in range(FACT):
         entry = _next_note(radios, radio, relay, queue)
-        if entry >= 0 and waiting_frames <= (
-            YIELD_TO_NOTES_FRAMES if queue < FLOOD else YIELD_TO_TABLES_FRAMES
-        ):
+        most_frames = YIELD_TO_NOTES_FRAMES if queue < FLOOD else YIELD_TO_TABLES_FRAMES
+        if entry >= 0 and (queue == FLOOD or waiting_frames <= most_frames):
             size = NOTE_HEADER_BYTES + item_at(radios.store, entry >> COPY_BITS)["size"]
             if size > room or radio["queues"][queue, 1] > FEW_NOTES:
                 return True

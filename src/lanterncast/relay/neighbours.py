@@ -75,6 +75,7 @@ class Neighbours:
         self.next_hop = NOBODY
         self.up_copies = self.flood_copies = 1
         self._links = [_Link() for _ in relays]
+        self._by_relay = dict(zip(relays, self._links, strict=True))
         self._upstream = _Link()
         self._loss_frames, self._silence_frames = radio.frames(LOSS_MEMORY_S), radio.frames(SILENCE_MEMORY_S)
         self._excused_frame = self._streaming_frame = self._review_frame = 0
@@ -84,6 +85,9 @@ class Neighbours:
 
     def heard(self) -> list[int]:
         return [relay for relay, link in zip(self.relays, self._links, strict=True) if link.up]
+
+    def loss_of(self, relay: int) -> float:
+        return self._by_relay[relay].loss
 
     def hear(self, records: bytes, now: int) -> None:
         links, best = self._links, 0.0

@@ -84,9 +84,11 @@ class Relay:
         self._table = Table(radio, config.relays, layer_count, config.index)
         self._sync = TableSync(self._table, self._outbox)
         self._neighbours = Neighbours(radio, config.neighbours)
-        self._streams = Streams(radio, config.layers, self._outbox, self._senders)
-        self.pictures = self._streams.pictures
         self._reports = Reports(radio, config.index, self._neighbours, config.asks, layer_count)
+        self._streams = Streams(
+            radio, config.layers, self._outbox, self._senders, self._neighbours.loss_of, self._reports.asks
+        )
+        self.pictures = self._streams.pictures
         self._collector = Collector(config.index, layer_count) if config.gateway else None
         self._backlogs = Struct("<" + mac.BACKLOG.format[1:] * (layer_count + 1))
         self._feeds: deque[Feed] = deque(maxlen=MAX_WAITING_FEEDS)
@@ -177,14 +179,14 @@ class Relay:
             if route == VIDEO:
                 streams.layers[kind - 1].receive(target, body, sender, frame)
             elif covers:
-                continue
+                streams.layers[kind - 1].receive_coded(target + 1 - covers, target, body, frame)
             elif kind == CHUNK:
                 self._sync.hear_chunk(route, body)
                 self._row_is_stale = True
             elif kind == WANT_ROWS:
                 self._sync.hear_want(body, asked)
             elif kind == WANT_PACKETS:
-                streams.hear_request(body, frame)
+                streams.hear_request(sender, body, frame)
             elif self._collector:
                 self._collector.hear(kind, body, frame)
 
@@ -231,7 +233,7 @@ class Relay:
             *clock.timing(due),
             *(due & 0xFFFF, self.epoch, min(lease_left, 0x7F), flags, math.ceil(steps), *pack_rate(clock)),
             *(row.turn[1] if row.turn else 0, turn_wait, row.cycle_frames, len(slots) // SLOT.size),
-            *(neighbours.up_copies, neighbours.flood_copies, streams.take_emptied(), streams.yield_frames),
+            *(neighbours.up_copies, neighbours.flood_copies, streams.take_emptied(), streams.hurried),
             *stamp,
         )
         return ORDER.pack(*order) + slots
@@ -274,7 +276,7 @@ class Relay:
         self._row = self._table.own_row(epoch)
         slots = self._row.slots if self._row else ()
         self._slots = b"".join(SLOT.pack(slot, layer) for layer, held in enumerate(slots, 1) for slot in held)
-        self._streams.use(len(slots), self._table.most_own_layers(epoch))
+        self._streams.use(slots, self._table.most_own_layers(epoch))
         if switched and self._table.whole_epoch == epoch and not self.config.gateway:
             self._streams.stop_unsent(self.frame)
 

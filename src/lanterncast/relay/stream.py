@@ -1,93 +1,100 @@
-"""One layer of the stream in one relay: taken from any neighbour, put in order, mended and passed on.
+"""One layer of the stream in one relay: taken from any neighbour, mended, put in order and handed on.
 
-Invariant: a relay sends only payloads that it has heard, each once unless a neighbour asks again.
+Invariant: a relay sends only payloads that it has heard or decoded.
 
 The radio passes a packet on as soon as it arrives, so a hole delays only itself. A relay with a hole asks the
-neighbour that feeds it, which resends from the layer's headroom. The same exchange bridges the gap when a
-new epoch moves a relay to a quicker path, which is why a switch costs no picture. Senders that are new to
-the layer lack the gap too, so the request climbs through them, a hop in two frames, to one that has it.
+neighbour that feeds it (`asking`), which answers from the layer's headroom (`repairs`). The same exchange
+bridges the gap when a new epoch moves a relay to a quicker path, which is why a switch costs no picture.
+Senders that are new to the layer lack the gap too, so the request climbs through them to one that has it.
 
 Breaks are dated by when packets came, which the radio does not say: they may have lain in its inbox through
 a sleep or a pause. So a packet is never dated by when it is read, only by the last `hand_on` before that.
 """
 
-from collections import deque
-from collections.abc import Iterator
-from struct import Struct
-
-from lanterncast.mac.radio import NOBODY, REPAIR, VIDEO, item, nearest
+from lanterncast.mac.radio import VIDEO, item
 from lanterncast.model.mesh import Radio
-from lanterncast.video.reassembly import Reassembler
+from lanterncast.relay.asking import SLOWER_PATH_FRAMES, Asking
+from lanterncast.relay.erasure import MAX_SPAN, Decoder
+from lanterncast.relay.history import History
+from lanterncast.relay.repairs import Repairs
+from lanterncast.video.picture import LATE_S
+from lanterncast.video.reassembly import QUIET_S, Reassembler
+from lanterncast.wire.requests import unpack_request
 
-WANTED = Struct("<BHI")
-"""Layer, the low bits of a seq, and a bit for each of the 32 packets from there that is wanted."""
-REQUEST_SPAN = 32
-MAX_REQUESTS = 3
-ASK_EVERY_FRAMES = 8
-SLOWER_PATH_FRAMES = 4
-"""When a faster path appears the old one still fills the gap. Asking for it too would double the backlog."""
-CROSSING_FRAMES = 4
-"""A request for a packet sent this recently has crossed it on the air."""
-
-PATIENCE_S = 0.45
-"""A hole that is older cannot be filled in time for its picture."""
-BRIDGE_S = 0.15
-"""A wide gap in an upper layer has this much longer: its packets may be at the far end of a new branch."""
 LONGEST_GAP_S = 0.35
+LONGEST_SILENCE_S = 0.25
+"""A longer one is an outage. Fetching what it lost would only make the next keyframe late."""
 NEARLY_LATE_S = 0.75
-HISTORY_S = 0.8
-RESTART_AFTER_S = 2
+HURRY_S = 9
 
 
 class LayerStream:
     def __init__(
-        self, radio: Radio, layer: int, slots: int, pictures: Reassembler, outbox: list[bytes]
+        self, radio: Radio, layer: int, slots: int, pictures: Reassembler, asking: Asking, outbox: list[bytes]
     ) -> None:
-        self.keeps = False
-        """Whether this relay sends the layer, or soon will."""
         self.holes: dict[int, int] = {}
         """Seqs wanted here or by a neighbour, and the frames in which they were missed."""
-        self.source = 0
-        self.asks = 0
-        """Requests made since a hole was last filled."""
-        self.bridging = False
-        """A neighbour wants packets from before this relay had the layer, and it has yet to ask in turn."""
-        self._layer, self.slots, self._stride = layer, slots, radio.payload_bytes
-        self._late_frames = radio.frames(NEARLY_LATE_S)
-        self._pictures, self._outbox = pictures, outbox
+        self.keeps = False
+        """Whether this relay sends the layer, or soon will."""
+        self._layer, self._slots, self._stride = layer, slots, radio.payload_bytes
+        self._pictures, self._asking, self._outbox = pictures, asking, outbox
+        self._patience_frames, self._late_frames = radio.frames(QUIET_S), radio.frames(NEARLY_LATE_S)
+        self._restart_frames = radio.frames(2 * LATE_S)
+        self._max_gap = radio.frames(LONGEST_GAP_S) * slots
+        self._silence_frames = radio.frames(LONGEST_SILENCE_S)
+        self._kept_packets = self._late_frames * slots + MAX_SPAN
+        self._reach = self._late_frames * slots if layer > 1 else self._max_gap
+        """How far back it fetches for a neighbour."""
+        self._history = History(self._stride, 2 * self._kept_packets)
+        self._runs = self._history.runs
+        self._decoder = Decoder(self._stride)
+        self.repairs = Repairs(layer, slots, self._stride, self._history, outbox)
         self._expected = -1
         self._ready: list[bytes] = []
         self._early: dict[int, tuple[bytes, int]] = {}
         self._since_frame = 0
         """The earliest that a packet which is read now can have come."""
         self._arrivals: dict[int, int] = {}
-        """By place in `_ready`, the same for those that came out of order."""
-        self._history_span = radio.frames(HISTORY_S) * slots
-        self._history: deque[tuple[int, bytes]] = deque(maxlen=self._history_span)
+        """By place in `_ready`, the same for those that waited behind a hole."""
         self._passed: dict[int, int] = {}
-        self._top = self._shed_below = self._ask_frame = self._heard_frame = 0
-        self._max_gap = radio.frames(LONGEST_GAP_S) * slots
-        self._reach = self._history_span if layer > 1 else self._max_gap
-        """How far back it fetches for a neighbour."""
-        self._bridge_frames = radio.frames(BRIDGE_S) if layer > 1 else 0
-        self._patience_frames = radio.frames(PATIENCE_S)
-        self._restart_frames = radio.frames(RESTART_AFTER_S)
+        """Holes that were filled, and the frame by which the radio had passed each on."""
+        self._top = self._top_frame = self._shed_below = self._heard_frame = 0
+        self._unsolved = False
 
     def receive(self, seq: int, run: bytes, sender: int, frame: int) -> None:
-        """Consecutive packets from `seq` on, end to end. They are cut apart only if something is amiss."""
-        if seq == self._expected and not self._early:
-            self._expected, self.source = seq + 1 + (len(run) - 1) // self._stride, sender
+        """Consecutive packets from `seq` on, end to end."""
+        if seq == self._expected and not self.holes:
+            self._expected = seq + 1 + (len(run) - 1) // self._stride
             self._ready.append(run)
-            if self.keeps:
-                self._history.append((seq, run))
+            self._runs.append((seq, run))
             return
-        for number, payload in self._packets(seq, run):
-            if self._receive_out_of_order(number, payload, sender, frame) and self.keeps:
-                self._history.append((number, payload))
+        top, count = max(self._top, self._expected), 1 + (len(run) - 1) // self._stride
+        stale = seq < self._expected and frame - self._heard_frame > self._restart_frames
+        if self._expected < 0 or stale or (seq > top and self._is_outage(seq - top)):
+            self._start_afresh(top := seq, frame)
+        if seq >= top:
+            self._open_holes(top, seq, frame)
+            self._accept(seq, run, count)
+            self._top_frame = frame
+        else:
+            count = sum(self._fill(*packet, frame, frame) for packet in self._history.cut(seq, run))
+        if count and sender >= 0:
+            feeders = self._asking.feeders
+            feeders[sender] = feeders.get(sender, 0) + count
+
+    def receive_coded(self, first: int, last: int, body: bytes, frame: int) -> None:
+        top = max(self._top, self._expected)
+        if self._expected < 0 or last < self._expected or (last >= top and self._is_outage(last + 1 - top)):
+            return
+        known = self._history.packets()
+        if all(seq in known for seq in range(first, self._expected)):
+            self._open_holes(top, last + 1, frame)
+            self._decoder.add(first, last, body, known)
+            self._unsolved = True
 
     def inject(self, seq: int, payload: bytes, frame: int) -> None:
-        """A packet that did not come through the radio."""
-        self.receive(seq, payload, self.source if self._expected >= 0 else NOBODY, frame)
+        """A packet from a gateway's cable."""
+        self.receive(seq, payload, -1, frame)
         self._outbox.append(item(VIDEO, self._layer, seq, payload))
 
     def newest_seq(self) -> int:
@@ -104,99 +111,104 @@ class LayerStream:
         self.hand_on(frame)
         self._pictures.skip(self._layer)
 
-    def review_holes(self, frame: int) -> bool:
-        """Gives up on those that are too old, and says whether it is time to ask for the others."""
-        holes = self.holes
+    def mend(self, frame: int, urgency: int | None) -> None:
+        """Call while there are holes: decodes what it can, gives up on the old, and may ask for the rest."""
+        holes, equations = self.holes, self._decoder.equations
+        if self._unsolved and equations:
+            for seq in self._decoder.solve(known := self._history.packets()):
+                self._fill(seq, payload := known[seq], frame, frame + 2)
+                self._asking.decoded(seq)
+                if self.keeps:
+                    self._outbox.append(item(VIDEO, self._layer, seq, payload))
+        self._unsolved = False
         while holes and frame - holes[oldest := next(iter(holes))] > self._patience_frames:
             del holes[oldest]
-        while self._early and self._expected not in holes:
-            self._skip_to(min([*self._early, *(seq for seq in holes if seq > self._expected)]), frame)
-        return bool(holes) and frame >= self._ask_frame
+            equations.pop(oldest, None)
+        while self._expected < self._top and self._expected not in holes:
+            self._skip_to(min([self._top, *self._early, *(s for s in holes if s > self._expected)]), frame)
+        if holes and urgency is not None:
+            self._asking.ask(holes, equations, self._top, urgency, frame)
 
-    def requests(self, frame: int) -> list[bytes]:
-        self._ask_frame, self.bridging = frame + ASK_EVERY_FRAMES, False
-        self.asks += 1
-        spans: list[list[int]] = []
-        for seq in sorted(self.holes):
-            if not spans or seq - spans[-1][0] >= REQUEST_SPAN:
-                spans.append([seq, 0])
-            spans[-1][1] |= 1 << seq - spans[-1][0]
-        return [WANTED.pack(self._layer, first & 0xFFFF, wanted) for first, wanted in spans[:MAX_REQUESTS]]
-
-    def hear_request(self, low_bits: int, wanted: int, frame: int) -> None:
-        first = nearest(low_bits, self._expected)
-        for seq in (first + bit for bit in range(wanted.bit_length() * self.keeps) if wanted >> bit & 1):
-            crossed = frame - self._passed.get(seq, -CROSSING_FRAMES) <= CROSSING_FRAMES
-            if crossed or seq < self._shed_below or seq in self.holes:
+    def hear_request(self, asker: int, note: bytes, frame: int) -> None:
+        if not self.keeps or self._expected < 0:
+            return
+        request, held = unpack_request(note, frame, self._expected), []
+        for seq in request.seqs:
+            if seq < self._shed_below or seq in self.holes or self._passed.get(seq, -1) >= request.frame:
                 continue
-            if payload := self._recall(seq):
-                self._outbox.append(item(REPAIR, self._layer, seq, payload))
-                self._note_passed(seq, frame)
+            if seq in self._history.packets():
+                held.append(seq)
             elif max(0, self._expected - self._reach) <= seq < self._expected:
-                self.holes[seq] = frame + self._bridge_frames
-                self.bridging, self.asks, self._ask_frame = True, 0, frame
+                self.holes[seq] = frame
+                self._asking.hurry()
+        if held:
+            self.repairs.hear(asker, request._replace(seqs=held))
+
+    def serve(self, frame: int, video_waiting: int, repairs_waiting: int) -> bool:
+        """Call while `repairs` is busy. Says whether they may go ahead of video."""
+        sent_seq = self.newest_seq() - video_waiting
+        hurried = self.repairs.serve(frame, sent_seq, min(sent_seq, self._expected - 1), repairs_waiting)
+        return hurried and self._age(video_waiting) < HURRY_S * 100
 
     def sheds(self, waiting: int) -> bool:
         """Queues along a path add up and drain slowly, so one that makes pictures late goes at once.
 
         What is shed is never resent, or the neighbours' requests would put it straight back.
         """
-        if waiting <= SLOWER_PATH_FRAMES * self.slots:
-            return False
-        if (encoded_frame := self._pictures.encoded_frame(self._layer)) is None:
-            return False
-        waiting -= max(0, self._top - self._expected)
-        if late := self._since_frame - encoded_frame + waiting / self.slots > self._late_frames:
+        if late := waiting > SLOWER_PATH_FRAMES * self._slots and self._age(waiting) > self._late_frames:
             self._shed_below = self.newest_seq() + 1
         return late
 
-    def _packets(self, seq: int, run: bytes) -> Iterator[tuple[int, bytes]]:
-        return enumerate([run[at : at + self._stride] for at in range(0, len(run), self._stride)], seq)
+    def _age(self, waiting: int) -> float:
+        """In frames: how old the picture now arriving will be when it has been passed on. 0 if unknown."""
+        if (encoded_frame := self._pictures.encoded_frame(self._layer)) is None:
+            return 0
+        waiting -= max(0, self._top - self._expected)
+        return self._since_frame - encoded_frame + waiting / (self.repairs.slots or self._slots)
 
-    def _push_ready(self, frame: int) -> None:
-        if self._arrivals:
-            for place, payload in enumerate(self._ready):
-                self._pictures.push(self._layer, [payload], self._arrivals.pop(place, self._since_frame))
-        else:
-            self._pictures.push(self._layer, self._ready, self._since_frame)
-        self._ready, self._heard_frame = [], frame
-        history, oldest = self._history, self._expected - self._history_span
-        while history and history[0][0] < oldest:
-            history.popleft()
+    def _is_outage(self, gap: int) -> bool:
+        """A quicker path leaves a gap too, but with no silence before it."""
+        silent = self._since_frame - max(self._heard_frame, self._top_frame) > SLOWER_PATH_FRAMES
+        slots = self._pictures.slots(self._layer) or self._slots
+        return gap > (self._silence_frames * slots if silent else self._max_gap)
 
-    def _recall(self, seq: int) -> bytes:
-        for first, run in reversed(self._history):
-            if 0 <= (at := (seq - first) * self._stride) < len(run):
-                return run[at : at + self._stride]
-        return b""
+    def _open_holes(self, top: int, end: int, frame: int) -> None:
+        if end > top:
+            if end - top > 2 and not self.holes:
+                self._asking.feeders.clear()
+                self._asking.wait_for_slower_path(frame)
+            self.holes.update(dict.fromkeys(range(top, end), frame))
+            self._top = end
 
-    def _receive_out_of_order(self, seq: int, payload: bytes, sender: int, frame: int) -> bool:
+    def _fill(self, seq: int, payload: bytes, frame: int, passed_frame: int) -> bool:
         """Says whether the packet is new."""
-        top = max(self._top, self._expected)
-        stale = seq < self._expected and frame - self._heard_frame > self._restart_frames
-        if self._expected < 0 or seq - top > self._max_gap or stale:
-            self._early.clear()
-            self.holes.clear()
-            self._shed_below = 0
-            self._skip_to(top := seq, frame)
-        if seq >= top:
-            if seq > top:
-                wide = seq - top > 2
-                if not self.holes:
-                    self._ask_frame, self.asks = frame + SLOWER_PATH_FRAMES * wide, 0
-                self.holes.update(dict.fromkeys(range(top, seq), frame + self._bridge_frames * wide))
-            self._top, self.source = seq + 1, sender
-        elif self.holes.pop(seq, None) is not None:
-            self.asks = 0
+        if self.holes.pop(seq, None) is not None:
             if seq == self._expected and seq + 1 in self.holes:
-                self._ask_frame = frame + SLOWER_PATH_FRAMES
-            self._note_passed(seq, frame)
-        elif seq >= self._expected or self._recall(seq):
+                self._asking.wait_for_slower_path(frame)
+            if len(self._passed) > self._max_gap:
+                self._passed = {
+                    old: at for old, at in self._passed.items() if frame - at < SLOWER_PATH_FRAMES * 4
+                }
+            self._passed[seq], self._unsolved = passed_frame, True
+            if not self.holes:
+                self._decoder.equations.clear()
+        elif seq <= self.newest_seq() and (seq >= self._expected or seq in self._history.packets()):
             return False
-        if seq >= self._expected:
-            self._early[seq] = payload, self._since_frame
-            self._drain()
+        self._accept(seq, payload, 1)
         return True
+
+    def _accept(self, seq: int, run: bytes, count: int) -> None:
+        self._runs.append((seq, run))
+        if seq >= self._expected:
+            self._early[seq], self._top = (run, self._since_frame), max(self._top, seq + count)
+            if seq == self._expected:
+                self._drain()
+
+    def _start_afresh(self, seq: int, frame: int) -> None:
+        for each in (self._early, self.holes, self._decoder.equations, self._asking.feeders):
+            each.clear()
+        self._shed_below, self._top = 0, seq
+        self._skip_to(seq, frame)
 
     def _skip_to(self, seq: int, frame: int) -> None:
         if self._ready:
@@ -207,11 +219,17 @@ class LayerStream:
 
     def _drain(self) -> None:
         while self._expected in self._early:
-            payload, self._arrivals[len(self._ready)] = self._early.pop(self._expected)
-            self._ready.append(payload)
-            self._expected += 1
+            run, since_frame = self._early.pop(self._expected)
+            if since_frame != self._since_frame:
+                self._arrivals[len(self._ready)] = since_frame
+            self._ready.append(run)
+            self._expected += 1 + (len(run) - 1) // self._stride
 
-    def _note_passed(self, seq: int, frame: int) -> None:
-        if len(self._passed) > self._max_gap:
-            self._passed = {old: at for old, at in self._passed.items() if frame - at <= CROSSING_FRAMES}
-        self._passed[seq] = frame
+    def _push_ready(self, frame: int) -> None:
+        if self._arrivals:
+            for place, run in enumerate(self._ready):
+                self._pictures.push(self._layer, [run], self._arrivals.pop(place, self._since_frame))
+        else:
+            self._pictures.push(self._layer, self._ready, self._since_frame)
+        self._ready, self._heard_frame = [], frame
+        self._history.forget_before(self._expected - (self._kept_packets if self.keeps else MAX_SPAN))

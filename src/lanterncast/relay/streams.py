@@ -2,16 +2,14 @@
 
 from collections.abc import Callable, Sequence
 
-from lanterncast.mac.radio import CALL, REQUEST, item
 from lanterncast.model.mesh import Layer, Radio
-from lanterncast.relay.stream import WANTED, LayerStream
+from lanterncast.relay.asking import Asking
+from lanterncast.relay.stream import LayerStream
 from lanterncast.video.reassembly import Reassembler
 from lanterncast.wire.cable import DARK_S
-from lanterncast.wire.notes import WANT_PACKETS
+from lanterncast.wire.requests import AT_ONCE, IF_IDLE, SOON, layer_of
 
 PICTURES_EVERY_FRAMES = 3
-ASKS_OF_ONE_NEIGHBOUR = 3
-YIELD_FRAMES = 16
 KEYFRAME_WAIT_S = 1.0
 
 
@@ -22,24 +20,31 @@ class Streams:
         layers: Sequence[Layer],
         outbox: list[bytes],
         senders: Callable[[], dict[int, int]],
+        loss_of: Callable[[int], float],
+        asks: Sequence[int],
     ) -> None:
         self.pictures = Reassembler(radio, len(layers))
         self.layers = [
-            LayerStream(radio, number, layer.slots, self.pictures, outbox)
+            LayerStream(
+                radio, number, layer.slots, self.pictures, Asking(number, loss_of, senders, outbox), outbox
+            )
             for number, layer in enumerate(layers, 1)
         ]
         self.sent = self.kept = 0
         """How many layers the relay sends, and the most that it soon will."""
-        self.yield_frames = YIELD_FRAMES
-        self._outbox, self._senders, self._payload_bytes = outbox, senders, radio.payload_bytes
+        self.hurried = 0
+        """A bit for each layer whose repairs may go ahead of video."""
+        self._asks, self._senders, self._payload_bytes = asks, senders, radio.payload_bytes
         self._dark_frames, self._keyframe_frames = radio.frames(DARK_S), radio.frames(KEYFRAME_WAIT_S)
         self._emptied = self._pictures_frame = self._flowing_frame = self._served_frame = 0
         self._base_seq = -1
 
-    def use(self, sent: int, kept: int) -> None:
-        self.sent, self.kept = sent, kept
+    def use(self, slots: Sequence[Sequence[int]], kept: int) -> None:
+        """The relay's own `slots`, by layer."""
+        self.sent, self.kept = len(slots), kept
         for layer, stream in enumerate(self.layers, 1):
             stream.keeps = layer <= kept
+            stream.repairs.slots = len(slots[layer - 1]) if layer <= len(slots) else 0
 
     def stop_unsent(self, frame: int) -> None:
         """Call at a switch, so that pictures do not wait for a layer that no neighbour sends any more."""
@@ -52,24 +57,20 @@ class Streams:
             self.layers[layer - 1].inject(seq, payload, frame)
         return sound
 
-    def hear_request(self, body: bytes, frame: int) -> None:
-        if len(body) == WANTED.size and 1 <= body[0] <= len(self.layers):
-            layer, low_bits, wanted = WANTED.unpack(body)
-            self.layers[layer - 1].hear_request(low_bits, wanted, frame)
+    def hear_request(self, asker: int, note: bytes, frame: int) -> None:
+        if 1 <= (layer := layer_of(note)) <= len(self.layers):
+            self.layers[layer - 1].hear_request(asker, note, frame)
 
     def tend(self, frame: int, backlogs: Sequence[int], *, speaking: bool) -> None:
         """Call at every wake, with the inbox's backlogs. `speaking`: a request would go out at once."""
+        self.hurried = 0
         for layer, stream in enumerate(self.layers, 1):
-            if stream.holes and stream.review_holes(frame) and speaking:
-                neighbour, route = stream.source, CALL if stream.bridging else REQUEST
-                if stream.asks >= ASKS_OF_ONE_NEIGHBOUR:
-                    able = [other for other, layers in self._senders().items() if layers >= layer]
-                    neighbour = able[stream.asks % len(able)] if able else neighbour
-                self._outbox += [
-                    item(route, WANT_PACKETS, neighbour, body) for body in stream.requests(frame)
-                ]
+            if stream.holes:
+                stream.mend(frame, self._urgency(layer) if speaking else None)
             if backlogs[2 * layer] and stream.sheds(backlogs[2 * layer]):
                 self._emptied |= 1 << layer
+            elif stream.repairs.busy and speaking and layer <= self.sent:
+                self.hurried |= stream.serve(frame, backlogs[2 * layer], backlogs[2 * layer + 1]) << layer
         if frame - self._pictures_frame >= PICTURES_EVERY_FRAMES:
             self._pictures_frame = frame
             for stream in self.layers:
@@ -95,3 +96,6 @@ class Streams:
             self._served_frame = frame
         waited_frames = max(frame - self._flowing_frame, frame - self._served_frame - self._keyframe_frames)
         return waited_frames > self._dark_frames
+
+    def _urgency(self, layer: int) -> int:
+        return AT_ONCE if layer <= self.kept else SOON if layer <= max(self._asks, default=1) else IF_IDLE

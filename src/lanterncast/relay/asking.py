@@ -1,0 +1,95 @@
+"""When a relay asks for the packets that it lacks in one layer, and whom.
+
+Invariant: a relay that loses more than the promise covers asks only for idle slots, and so does one that has
+no use for the layer. That is the cap on what one listener can draw.
+"""
+
+import math
+from collections.abc import Callable, Container, Mapping
+
+from lanterncast.mac.radio import CALL, REQUEST, item
+from lanterncast.model.world import USABLE_LOSS
+from lanterncast.relay.neighbours import WORST_SERVED_LOSS
+from lanterncast.wire.leases import SENDER_ORDER_FRAMES
+from lanterncast.wire.notes import WANT_PACKETS
+from lanterncast.wire.requests import IF_IDLE, Request, pack_request
+
+ROUND_TRIP_FRAMES = 2 * SENDER_ORDER_FRAMES
+SLOWER_PATH_FRAMES = 4
+"""A second sender, or the old path after a switch, fills most holes this soon without being asked."""
+MEMORY_FRAMES = 200
+
+
+class Asking:
+    def __init__(
+        self,
+        layer: int,
+        loss_of: Callable[[int], float],
+        senders: Callable[[], Mapping[int, int]],
+        outbox: list[bytes],
+    ) -> None:
+        self.feeders: dict[int, float] = {}
+        """The neighbours that were first with packets while there were holes, and with how many of late."""
+        self._layer, self._loss_of, self._senders, self._outbox = layer, loss_of, senders, outbox
+        self._route = REQUEST
+        self._not_before = self._frame = self._top = self._missed = self._tries = 0
+        self._oldest = self._newest = -1
+        """Of those last asked for."""
+        self._miss_rate = 0.0
+
+    def wait_for_slower_path(self, frame: int) -> None:
+        self._not_before = frame + SLOWER_PATH_FRAMES
+
+    def hurry(self) -> None:
+        """A neighbour wants what this relay must fetch in turn, so the next request wakes its hearer."""
+        self._route, self._not_before = CALL, 0
+
+    def decoded(self, seq: int) -> None:
+        self._missed += seq > self._newest
+
+    def ask(
+        self, holes: Mapping[int, int], covered: Container[int], top: int, urgency: int, frame: int
+    ) -> None:
+        """`holes` has the frame in which each was noticed. No repair is needed for those `covered`."""
+        if frame < self._not_before:
+            return
+        ripe = frame - SLOWER_PATH_FRAMES * (len(self.feeders) > 1 and self._route == REQUEST)
+        seqs = sorted([seq for seq, noticed in holes.items() if noticed <= ripe and seq not in covered])
+        if not seqs:
+            return
+        if seqs[-1] <= self._newest and frame - self._frame < ROUND_TRIP_FRAMES and self._route == REQUEST:
+            return
+        self._tries = self._tries + 1 if seqs[0] == self._oldest else 0
+        neighbour = self._whom()
+        self._weigh(self._missed + sum(seq > self._newest for seq in seqs), top, frame)
+        self._oldest, self._newest = seqs[0], max(seqs[-1], self._newest)
+        if neighbour is None:
+            return
+        loss = min(self._miss_rate, self._loss_of(neighbour))
+        if loss <= WORST_SERVED_LOSS or self._layer == 1:
+            request = Request(self._layer, urgency if loss <= USABLE_LOSS else IF_IDLE, frame, loss, seqs)
+            self._outbox += [
+                item(self._route, WANT_PACKETS, neighbour, note) for note in pack_request(request)
+            ]
+        self._route = REQUEST
+
+    def _whom(self) -> int | None:
+        """The best feeder, except that a hole which stays is also offered to each other sender in turn."""
+        feeders, loss_of = self.feeders, self._loss_of
+        if (self._tries % 2 and self._tries > 2) or not feeders:
+            able = [other for other, layers in self._senders().items() if layers >= self._layer]
+            if able:
+                return able[self._tries // 2 % len(able)]
+        if len(feeders) == 1:
+            return next(iter(feeders))
+        return max(feeders, key=lambda other: feeders[other] * (1 - loss_of(other)) ** 8, default=None)
+
+    def _weigh(self, missed: int, top: int, frame: int) -> None:
+        kept = math.exp(min(0, self._frame - frame) / MEMORY_FRAMES)
+        self._miss_rate += (1 - kept) * (missed / max(top - self._top, missed, 1) - self._miss_rate)
+        self._frame, self._top, self._missed = frame, top, 0
+        if len(self.feeders) > 1:
+            best = max(self.feeders.values())
+            self.feeders = {
+                other: count * kept**4 for other, count in self.feeders.items() if count * 256 > best
+            }

@@ -28,8 +28,8 @@ and the first viewer costs about 0.015 of a core instead of 0.03.
 
 ## One format
 
-Players and the page get the same WebM, one cluster a picture, stamped with air time, so one copy serves everyone and any two viewers' bytes
-can be compared.
+Players and the page get the same WebM, stamped with air time, so one copy serves everyone and any two viewers' bytes
+can be compared. It had one cluster a picture until Firefox turned out to reject those once there is sound; now a keyframe opens one.
 
 I planned WebCodecs alone. But browsers offer it only to localhost and https, and a phone that has joined an access point has neither: the
 page would have passed every test and failed every real viewer. So it falls back to Media Source Extensions, at about 300 ms more delay. The tests
@@ -38,8 +38,8 @@ reach that path by giving loopback another host name.
 ## Slow viewers
 
 The measure is the time for which a socket has been backed up, not bytes, so it holds at any rate. `TCP_NOTSENT_LOWAT` keeps the kernel from
-hiding seconds of video. Buffers further along still can, so the page also watches how late the relay's status messages come. It cannot use
-the pictures' lateness for that, because slow air looks the same.
+hiding seconds of video. Buffers further along still can, so the page also watches how long after the relay sent them its messages come
+(viewer-page.md). It cannot use the pictures' own times for that, because slow air looks the same.
 
 ## Four thousand viewers
 
@@ -59,6 +59,22 @@ old code was never run on a quiet machine. What is certain is memory: 7.7 to 8.0
 **What I had not expected:** a relay's first viewer costs it about 11 ms of CPU, 750 page faults and 3 MB, since it touches, and so copies, the
 parent's pages of asyncio and aiohttp. That is most of what a crowd adds to the city's memory. Serving 20 requests in the parent before forking
 brought it to 8 ms and 2.3 MB, which did not pay for running a server in the keeper. That was a scratch trial, and is not in the history.
+
+## Forty thousand, and those who stall
+
+`benchmarks/viewers_one_relay.py`, with 1 to 5 layers in equal shares, on a busy machine:
+
+| | cores for 30, 300 and 900 viewers | MB for 950 who never read |
+|---|---|---|
+| Before (db717ef) | 0.072, 0.26, 0.53 | 503, all kept |
+| Now | 0.059, 0.14, 0.28 | 24, all kept for the next connections |
+
+Viewers at the same place in the stream share one piece of work and one `bytes`, and a crowd gets three pictures in each write. These went
+in together. An asyncio transport copies what a socket does not take, so streams now bypass it and queue references. That left 100 MB, which I
+had not expected: each newcomer's first 0.3 s was still joined for it alone.
+
+A cap for each address would refuse a crowd behind one access point's NAT, so a full relay takes a place from the address that holds most.
+A hog behind the same NAT as the crowd cannot be told from it.
 
 ## The first picture
 

@@ -22,7 +22,7 @@ PROGRAMS = {
     "firefox": [FIREFOX, "geckodriver"],
     "webkit": [NSS_WRAPPER and MINI_BROWSER, "WebKitWebDriver"],
 }
-DESK_PROGRAMS = ["Xvfb", "pulseaudio", "parec"]
+DESK_PROGRAMS = ["Xvfb", "pulseaudio", "parec", "ffmpeg"]
 
 
 def installed(*programs):
@@ -47,7 +47,7 @@ def desk():
         env["PULSE_SERVER"] = f"unix:{home}/speaker"
         sound = ["pulseaudio", "-n", "--exit-idle-time=-1", "-L", "module-null-sink rate=48000 norewinds=1"]
         sound += ["-L", f"module-native-protocol-unix auth-anonymous=1 socket={home}/speaker"]
-        screen = ["Xvfb", "-displayfd", "1", "-screen", "0", "1280x1024x24", "-nolisten", "tcp"]
+        screen = ["Xvfb", "-displayfd", "1", "-screen", "0", "1600x1200x24", "-nolisten", "tcp"]
         with running(screen, stdout=subprocess.PIPE) as xvfb, running(sound, env=env):
             eventually(Path(home, "speaker").exists)
             yield env | {"DISPLAY": f":{int(xvfb.stdout.readline())}"}

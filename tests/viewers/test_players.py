@@ -20,6 +20,13 @@ PLAYERS = {
     "vlc": ["cvlc", "--vout=xcb_x11", "--no-osd", "--aout=pulse"],
 }
 NOBODY = 65534
+PICTURE_ON_SCREEN = """
+    const { x, y, width, height } = document.getElementById("stage").getBoundingClientRect();
+    const [across, border] = [Math.min(width, (height * 16) / 9), (outerWidth - innerWidth) / 2];
+    const left = window.mozInnerScreenX ?? screenX + border;
+    const top = window.mozInnerScreenY ?? screenY + outerHeight - innerHeight - border;
+    const down = (across * 9) / 16;
+    return [left + x + (width - across) / 2, top + y + (height - down) / 2, across, down].map(Math.round);"""
 
 
 @pytest.fixture
@@ -29,7 +36,14 @@ def roof():
     roof.stop()
 
 
-def see_and_hear(screenshot, env):
+def see_and_hear(env, left=0, top=0, width=640, height=360):
+    """From the screen itself: Firefox can hang when its driver asks for a screenshot of a moving canvas."""
+
+    def screenshot():
+        area = f"-s {width}x{height} -i {env['DISPLAY']}+{left},{top}"
+        grab = f"ffmpeg -f x11grab -draw_mouse 0 {area} -frames 1 -f image2 -c png -"
+        return subprocess.run(grab.split(), capture_output=True, check=True).stdout
+
     ticks = set()
     eventually(lambda: ticks.add(tick_in(screenshot())) or len(ticks & {*range(1, 30)}) >= 3)
     eventually(lambda: (sound := listen(env)).std() > 3000 and abs(loudest_hz(sound) - TONE_HZ) < 5)
@@ -45,7 +59,7 @@ def test_a_browser_plays_picture_and_sound_over_plain_http(roof, name):
         for roof.brings in (3, 1, 2):
             eventually(lambda: f"{roof.brings} of 3" in browser.find_element("id", "quality").text)
         browser.find_element("id", "sound").click()
-        see_and_hear(lambda: browser.find_element("id", "video").screenshot_as_png, env)
+        see_and_hear(env, *browser.execute_script(PICTURE_ON_SCREEN))
 
 
 @pytest.mark.parametrize("name", PROGRAMS)
@@ -60,17 +74,16 @@ def test_a_browser_whose_video_fails_plays_on_the_canvas_with_no_sound_decoder(r
         )
         eventually(browser.find_element("id", "canvas").is_displayed)
         browser.find_element("id", "sound").click()
-        see_and_hear(lambda: browser.find_element("id", "canvas").screenshot_as_png, env)
+        see_and_hear(env, *browser.execute_script(PICTURE_ON_SCREEN))
 
 
 @pytest.mark.parametrize("name", PLAYERS)
 def test_a_player_plays_picture_and_sound(roof, name):
-    if not installed(PLAYERS[name][0], "ffmpeg"):
+    if not installed(PLAYERS[name][0]):
         pytest.skip(f"needs {name}, ffmpeg, Xvfb and PulseAudio")
     user = NOBODY if name == "vlc" and os.geteuid() == 0 else None  # VLC does not run as root
     with desk() as env, running([*PLAYERS[name], roof.url("/watch/ap0")], env=env, user=user):
-        grab = f"ffmpeg -f x11grab -draw_mouse 0 -s 640x360 -i {env['DISPLAY']} -frames 1 -f image2 -c png -"
-        see_and_hear(lambda: subprocess.run(grab.split(), capture_output=True, check=True).stdout, env)
+        see_and_hear(env)
 
 
 @pytest.mark.skipif(not shutil.which("acorn"), reason="needs acorn, from node-acorn")

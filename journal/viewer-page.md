@@ -1,0 +1,41 @@
+# Choosing layers and a decoder in the viewer's page
+
+**Problem.** The page asked for all that its screen could use, stepped down one layer when the relay's status came a second late,
+and tried a layer more every 15 s. Firefox showed nothing once there was sound.
+
+## Measure the link, or try a layer
+
+`python -m benchmarks.viewers_thin_link --video CLIP` plays a real clip in Chromium for 5 minutes, on a busy machine. The table gives
+seconds frozen, and the layers shown most.
+
+| page | 0.6 Mbps | 1.6 Mbps | 3 Mbps |
+|---|---|---|---|
+| Before (db717ef, with the earlier encoder) | 35.4 | 7.5 | 4.7 |
+| Start low, try a layer, back off, fall to the measured rate | 0.73 | 0, and 6% of the time a layer too high | 0, and 20% of the time a layer too high |
+| The same, but measure with padding before rising (kept) | 0 | 0 | 0 |
+
+The middle row was a one-line scratch change to `Link.measure`, and is not in the history. **I had expected it to miss the target of
+1 s, and it did not:** most of the gain comes from the 0.4 s margin and from falling as soon as pictures queue. Padding was kept
+because it froze least, reaches the top layer of a good link in one step, and never raises the access point's ask for a layer that the
+viewer cannot take, which would make the controller move airtime for nothing. It costs up to 3 s of a full link in 64.
+
+My first rule let 100 ms of the link's whole rate be outstanding as padding. A model of the link (`tests/viewers/thin_link.mjs`) showed
+waits of up to 660 ms, because padding drains only at the rate that video leaves over. Sizing it by that spare rate cured this, but then
+a link with a 100 ms round trip stayed a layer too low, until the window went out in four pieces. In the model a round trip of 250 ms, or a
+shaper that lets 100 kB through at once, still makes pictures wait about 0.6 s during a test, which is more than the margin.
+
+## The video element first, WebCodecs second
+
+WebCodecs used to come first, for its low delay. It is now the fallback. A crowd is on plain http, where only WebKit offers it, and the
+video element gives an iPhone sound and full screen. With the margin the two have the same delay (0.71 and 0.74 s from the encoder to
+the screen at 1.6 Mbps), so localhost has lost its very low delay.
+
+The canvas decodes sound as small WebM files with `decodeAudioData`, in every browser, so there is no second path for `AudioDecoder`.
+The tone's test passed while the sound clicked at 20 of 33 joins; only counting clicks showed it. A 10 ms cross-fade removed them.
+
+## What a slow source showed
+
+One run of the benchmark was spoilt by a source that ran at half speed, and that found two faults. WebKit took longer to seek into a group of
+pictures than it had been behind, and so sought for ever: the page now jumps only to keyframes. Chromium froze for 1.5 s at a time: the page now
+plays at the pace of the air, and at 0.6 of real time it froze only in the first 3 s of 50. WebKit freezes for up to a second at
+each change of speed, so it is not nudged, and may stay up to 0.7 s further behind.

@@ -18,6 +18,7 @@ from rich.console import Console
 from rich.progress import track
 
 from lanterncast.audit import run_audit
+from lanterncast.audit.repairs import REBUILD_S
 from lanterncast.controller.jobs import PlannerOptions
 from lanterncast.model.mesh import link, load_mesh
 from lanterncast.model.plan import Conditions
@@ -27,7 +28,8 @@ from lanterncast.model.score import score
 from lanterncast.planner.search.first_plan import find_plan
 from lanterncast.testbed.simulation.simulation import Options, Simulation
 
-WATCH_S = 3.2
+WATCH_S = REBUILD_S + 0.2
+"""Long enough that the rows of the rebuilt reserve count."""
 warmed: Simulation
 
 
@@ -84,6 +86,7 @@ def try_failure(failure):
         "bystanders": repair.bystanders,
         "relays_changed": repair.relays_changed,
         "floor_back_s": repair.floor_back_s,
+        "worst_5s_mbps": report.worst_5s_mbps,
         "floor_missed": not in_time and best_floor_after(mesh, action) >= floor,
     }
 
@@ -99,13 +102,16 @@ def best_floor_after(mesh, action):
 def summarise(results):
     def spread(key):
         values = [result[key] for result in results if result[key] is not None]
-        return {"median": statistics.median(values), "max": max(values)} if values else None
+        return (
+            {"min": min(values), "median": statistics.median(values), "max": max(values)} if values else None
+        )
 
     return {
         "failures": len(results),
         "promises_broken": sum(not result["promises_kept"] for result in results),
         "share_with_no_base_picture_lost": statistics.fmean(result["outage_s"] == 0 for result in results),
         **{key: spread(key) for key in ("outage_s", "bystanders", "relays_changed", "floor_back_s")},
+        "worst_5s_mbps": spread("worst_5s_mbps"),
         "floor_possible_but_not_back_in_3_s": [r["failure"] for r in results if r["floor_missed"]],
     }
 

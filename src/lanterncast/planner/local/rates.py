@@ -2,6 +2,8 @@
 
 from functools import partial
 
+import numpy as np
+
 from lanterncast.planner.local.grant import grant, trim
 from lanterncast.planner.local.headroom import FIRMLY
 from lanterncast.planner.local.judge import Judge
@@ -26,7 +28,9 @@ def raise_rates(judge: Judge) -> bool:
     for layer in range(1, draft.top + 1):
         if shortfall(draft.asking, draft.heard())[layer - 1]:
             keeps(partial(_serve_some, judge, layer), layer)
-        while draft.ladder[layer] < draft.whole[layer] and keeps(partial(_widen, judge, layer), layer):
+        while draft.ladder[layer] < draft.whole[layer] and (
+            keeps(partial(_widen, judge, layer), layer) or keeps(partial(_lay_afresh, judge, layer), layer)
+        ):
             pass
     return judge.standing < before
 
@@ -76,3 +80,18 @@ def _widen(judge: Judge, layer: int) -> bool:
         return first_stuck(draft, layer, effort) is None
     # This lifts the lowest rate, which is worth much more.
     return fill_all(draft, layer, effort._replace(chains=WIDENING_CHAINS, take_standbys=True))
+
+
+def _lay_afresh(judge: Judge, layer: int) -> bool:
+    """A layer that few ask for has followed them about. New paths to them may leave room for a slot more."""
+    draft = judge.draft
+    if draft.popular[layer] or layer > draft.asked_floor(draft.heard()):
+        return False
+    lowest = int(draft.popular.sum())
+    draft.cut(np.flatnonzero(draft.live & (draft.level >= lowest)), max(1, lowest - 1))
+    draft.resize(layer, draft.ladder[layer] + 1)
+    draft.keep = draft.keep_asked(popular=True)
+    effort = _firmly(judge, layer)._replace(failures=MOST_FAILURES, take_standbys=True)
+    served = all(grant(draft, k, draft.asking[k], effort) for k in range(draft.top, lowest - 1, -1))
+    trim(draft)
+    return served

@@ -11,6 +11,7 @@ import urllib.error
 import urllib.request
 import zlib
 from contextlib import ExitStack, suppress
+from types import SimpleNamespace
 from urllib.parse import quote
 
 import aiohttp
@@ -18,6 +19,7 @@ import av
 import pytest
 
 from lanterncast.relay.viewers.audience import FRESH_S, Audience, Viewer
+from lanterncast.relay.viewers.server import ViewerServer
 from lanterncast.relay.viewers.showing import Place
 from lanterncast.video.packets import OFFSET_BYTES
 from lanterncast.video.reassembly import WholePicture
@@ -186,6 +188,18 @@ def test_stalled_viewers_hold_no_copies_of_the_video(roof):
     finally:
         tracemalloc.stop()
     assert (peak - before) / 200 < 60_000
+
+
+@pytest.mark.parametrize(("wake_s", "wakes"), [(0.12, 1), (0.011, 8)])
+def test_a_crowds_pictures_are_gathered_only_by_a_relay_that_wakes_often(monkeypatch, wake_s, wakes):
+    clock, rings = itertools.count(1, wake_s), []
+    server = ViewerServer(None, ["ap0"], None, SMALL_LAYERS)
+    monkeypatch.setattr("lanterncast.relay.viewers.server.time", SimpleNamespace(monotonic=clock.__next__))
+    monkeypatch.setattr("lanterncast.relay.viewers.server.CROWD", 0)
+    monkeypatch.setattr("os.eventfd_write", lambda *_: rings.append(True))
+    server.tend()
+    server._waiting.append(picture(0))
+    assert next(count for count in range(1, 99) if server.tend() or rings) == wakes
 
 
 def test_a_mistyped_link_works_or_offers_the_right_one(roof):

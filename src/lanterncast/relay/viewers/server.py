@@ -36,8 +36,8 @@ TURN_S = 0.0005
 """The longest that one thread keeps the interpreter from the other. Python's default is half a frame."""
 MAX_MESSAGE_BYTES = 64
 MAX_PADDING_KB = 64
-CROWD, GATHER_S = 8, 0.06
-"""For this many viewers or more, a picture waits so long for others to share its write."""
+CROWD, GATHER_S = 8, 0.08
+"""For this many viewers or more, a picture waits up to so long for others to share its write."""
 MAX_WAITING_PICTURES = 2 * PICTURES_PER_S
 
 _WEBM_RESPONSE = (
@@ -74,6 +74,7 @@ class ViewerServer:
         self._ladder: Sequence[int] = ()
         """The slots of each layer in the latest picture."""
         self._ring_at_s: float | None = None
+        self._tended_s = 0.0
         self._audience = Audience(layers, self._count)
         self._new_counts: dict[int, Sequence[int]] = {}
         self._waiting: deque[WholePicture] = deque(maxlen=MAX_WAITING_PICTURES)
@@ -93,10 +94,11 @@ class ViewerServer:
             raise self._failure
         while self._new_counts:
             self._on_viewers(*self._new_counts.popitem())
+        now_s = time.monotonic()
+        asleep_s, self._tended_s = now_s - self._tended_s, now_s
         if self._waiting:
-            now_s = time.monotonic()
             self._ring_at_s = self._ring_at_s or now_s + GATHER_S * (len(self._connections) >= CROWD)
-            if now_s >= self._ring_at_s:
+            if now_s + asleep_s >= self._ring_at_s:  # the next call would be too late
                 self._ring_at_s = None
                 os.eventfd_write(self._bell, 1)
 

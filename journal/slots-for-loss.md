@@ -1,0 +1,28 @@
+# Sizing slots by loss
+
+**Problem.** Release 0.1.0 sized slots for one assumed loss, 2%, and for resending. It gave hubs extra base slots by one rule and lent them upper slots by
+another. Neither knew any link's real loss.
+
+**One rule.** With coded repair a sender pays for its worst child. `slots_needed` gives the slots for a layer from that loss and the number of children,
+and a sender that lacks them finds them exactly as a new sender does: by thinning. The rules for hubs and the loans went (52e20e3).
+
+**Whose loss counts.** A relay takes packets from any neighbour, so it misses only those that all its senders lose, not counting senders that get them
+through it. At 8% a child of two senders misses 0.6%, which needs no slot. So standbys also pay their way in rain, and dropping one raises another
+sender's need. That is why every step of `improve` is fitted to the losses before it is judged.
+
+**Rounding is the cost.** Each layer rounds up by itself, so under loss a layer of one slot takes two. Thinning to `1, 2, 2, 3, 1` keeps everybody's layers, which is
+right for a repair, but `1, 2, 2, 4` is fairer and smaller. My first `improve` could not get from one to the other: after widening layer 4, the fit to
+the losses thinned it again before it would take layer 5. Fitting at no cost to the layer being gained mended that.
+
+| Lowest rate that the plan gives, Mbps | After the repair | Settled, at first | Settled, with that fit |
+|---|---|---|---|
+| harbor-district, 8% everywhere | 3.2 | 3.2 | 3.6 |
+| mixed-links, 1 to 70% | 2.4 | 2.8 | 3.6 |
+
+**Settling.** Slots are given for 1.25 times the loss and sought again only when the loss itself outgrows them. By reasoning, not measurement: that alone leaves the
+senders that happened to have just enough on the edge, so whenever one sender is short, all are sized with the allowance. A ladder is widened only with it too.
+Otherwise a sender whose own spare slot covered its loss would widen and thin the ladder at every change of the estimate.
+
+**Links past 20%** are left out of the graph, except for the fewest and best that join the rest (a spanning forest). The relays beyond them count in no
+sender's need and in no rate. They get the base layer from free slots only. Once they have it, it is not taken away for a slot of the ladder: that costs
+others at most one slot for each such sender, and the alternative is a dark access point.

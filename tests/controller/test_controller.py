@@ -242,7 +242,9 @@ def test_while_a_relay_is_relighting_no_epoch_that_can_wait_overtakes_it():
 
 def test_nothing_is_improved_until_the_relays_have_been_heard_from():
     room = ControlRoom()
-    room.wait(150)
+    for relay in range(len(GRID.relays) - 1):  # The news of a slow relighting keeps coming.
+        room.facts.append(page(GRID, relay, room.frame))
+        room.wait(8)
     assert "improve" not in {job.kind for _, job in room.jobs}
     room.light_up()
     assert "improve" in {job.kind for _, job in room.jobs}

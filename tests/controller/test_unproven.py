@@ -1,7 +1,9 @@
 """Where and when a district falls back, from reports written by hand."""
 
+import pytest
 from msgspec.structs import replace
 
+from lanterncast.controller import unproven
 from lanterncast.controller.beliefs import Beliefs
 from lanterncast.controller.unproven import Unproven
 from lanterncast.model.plan import Plan, Row
@@ -49,6 +51,13 @@ def test_relays_that_stay_stranded_fall_back_and_nobody_else():
     assert watch.after(100) == {B, C}
 
 
+@pytest.mark.parametrize(("many", "failures", "district"), [(2, 2, {B, C}), (2, 1, set()), (3, 2, set())])
+def test_several_failures_that_strand_many_get_no_time_for_a_repair(many, failures, district, monkeypatch):
+    monkeypatch.setattr(unproven, "BLIND_RELAYS", many)
+    watch = Watch()
+    assert watch.after(1, *(watch.page(A, lost=[B]), watch.page(P, lost=[Q]))[:failures]) == district
+
+
 def test_a_repair_in_time_needs_none_even_if_nobody_went_dark_for_long_enough_to_say_so():
     watch = Watch()
     watch.after(10, watch.page(A, lost=[B]))
@@ -60,7 +69,7 @@ def test_a_failure_that_a_repair_uncovers_is_timed_from_the_first():
     watch = Watch()
     watch.after(10, watch.page(A, lost=[B]))
     watch.mend_the_plan()
-    watch.after(120)
+    watch.after(110)
     watch.commit = replace(watch.commit, plan=replace(PLAN, epoch=3))
     assert watch.after(1) == {B, C}
 

@@ -36,7 +36,8 @@ class Links:
         """By listener and speaker: the frame of the latest report, and what it said."""
         self._lost_at: dict[tuple[int, int], int] = {}
         """When a listener that had been hearing a speaker first said that it was not."""
-        self._reported_down: set[Link] = set()
+        self._reported_down: dict[Link, int] = {}
+        """And since when."""
         self._inherited: set[Link] = set()
         self._alive_at = [-1] * len(mesh.relays)
         self._presumed_since: dict[int, int] = {}
@@ -74,7 +75,7 @@ class Links:
         self._presumed_since = {r: self._presumed_since.get(r, frame) for r in self._lost_relays()}
         verdicts = {r: since + self._news_frames for r, since in self._presumed_since.items()}
         self._review_at = min((at for at in verdicts.values() if at > frame), default=None)
-        down = self._reported_down | mesh.links_at(dead_gateways)
+        down = self._reported_down.keys() | mesh.links_at(dead_gateways)
         doubtful = (self._inherited | mesh.links_at(verdicts)) - down
         lossy = self.losses.unusable - down - doubtful
         if lossy:  # The planner chooses among those that touch a relay which no better link reaches.
@@ -89,6 +90,11 @@ class Links:
         if broken | lossy != self.down:
             self.down = frozenset(broken | lossy)
 
+    def several_failed(self, frame: int) -> bool:
+        """Whether the links that have just been lost are more than the failure of one relay explains."""
+        lost = [set(pair) for pair, at in self._reported_down.items() if at + self._news_frames > frame]
+        return bool(lost) and not set.intersection(*lost)
+
     def _ends(self, pair: Link) -> list[tuple[int, LinkState]]:
         reports = (self._said.get(way, (-1, None)) for way in (pair, pair[::-1]))
         return [(frame, state) for frame, state in reports if state]
@@ -101,7 +107,10 @@ class Links:
         if down or crossed or pair in self._reported_down or (ends and pair in self._inherited):
             self._review_at = 0
             self._inherited.discard(pair)
-            (self._reported_down.add if down else self._reported_down.discard)(pair)
+            if down:
+                self._reported_down.setdefault(pair, latest)
+            else:
+                self._reported_down.pop(pair, None)
 
     def _lost_relays(self) -> list[int]:
         witnesses = Counter(relay for (_, relay), at in self._lost_at.items() if at > self._alive_at[relay])

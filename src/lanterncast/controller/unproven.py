@@ -5,40 +5,44 @@ may only uncover the need for the next. A fallback needs no reports, and costs i
 
 The rule: a relay is *unproven* from when it is stranded, comes back within reach or says that it is dark,
 until it reports video. If it is still without video when only the time for a fallback is left, the unproven
-relays fall back, until they are all proven.
+relays fall back, until they are all proven. A repair is not given that time where it would be blind: when
+several failures have stranded many relays, which probably hide more.
 
 Invariant: this only chooses between valid plans, so a wrong guess costs time or quality and nothing else.
 """
 
-from collections.abc import Set
+from collections.abc import Iterable, Set
 
 from lanterncast.controller.beliefs import Beliefs
+from lanterncast.controller.links import NEWS_S
 from lanterncast.controller.recovery import PROMISE_S, patience_frames
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.score import heard_layers, received_layers
 from lanterncast.wire.cable import DARK_S, Commit
 
+BLIND_RELAYS = 20
 HOPELESS_S = 3 * PROMISE_S
 """A relay that nothing can serve must not keep its neighbours on the base layer."""
 
 
 class Unproven:
     def __init__(self, mesh: Mesh, beliefs: Beliefs) -> None:
+        self.waiting: Set[int] = frozenset()
+        """The unproven relays that have not been given up."""
         self._mesh, self._beliefs, self._frames = mesh, beliefs, mesh.radio.frames
         self._since: dict[int, int] = {}
-        self._quiet_from: dict[int, int] = {}
-        """One that lost video too briefly to say so owes no report: with no more bad news it is proven."""
         self._doubted_at: dict[int, int] = {}
         """Only video later than this is proof."""
+        self._news_at = 0
+        """When a relay was last doubted or proven. One that lost video too briefly to say so owes no report,
+        so when the news has stopped those with nothing against them are proven too."""
+        self._flowing_since = 0
+        self._surveyed: tuple[object, ...] = ()
         self._reachable: Set[int] = frozenset()
         self._owed: Set[int] = frozenset()
         """Those with access points that usable links reach."""
         self._stranded: Set[int] = frozenset()
-        self._cut_off_by_loss: frozenset[int] = frozenset()
-        self._seen: tuple[object, ...] = ()
-        self._flowing_since = 0
-        self.waiting: Set[int] = frozenset()
-        """The unproven relays that have not been given up."""
+        self._behind_loss: frozenset[int] = frozenset()
 
     @property
     def anyone_stranded(self) -> bool:
@@ -57,68 +61,67 @@ class Unproven:
         if not stamping or frame - beliefs.fed_frame > self._frames(DARK_S):
             self._flowing_since = frame
         self._survey(frame, newest)
-        for relay in self._owed & beliefs.dark_since.keys():
-            self._doubted_at[relay] = beliefs.dark_since[relay]
-            self._doubt(relay, frame)
-        for relay in self._stranded & self._owed:
-            self._doubt(relay, frame)
-        self._since = {r: since for r, since in self._since.items() if not self._proven(r, frame)}
-        hopeless_before = frame - self._frames(HOPELESS_S)
-        self.waiting = waiting = {relay for relay, since in self._since.items() if since > hopeless_before}
+        dark = self._owed & beliefs.dark_since.keys()
+        self._doubted_at |= {relay: beliefs.dark_since[relay] for relay in dark}
+        troubled = dark | (self._owed & self._stranded)
+        self._doubt(troubled, frame)
+        self._prove(frame, newest, troubled)
         due = frame - patience_frames(self._mesh.radio, newest.lease_frames)
-        overdue = {relay for relay in waiting & self._owed if self._dark_from(relay, frame) <= due}
-        district = newest.district | self._cut_off_by_loss
+        overdue = {relay for relay in troubled & self.waiting if self._dark_from(relay) <= due}
+        if len(self._stranded) >= BLIND_RELAYS and beliefs.links.several_failed(frame):
+            overdue |= self._stranded & troubled & self.waiting
+        district = newest.district | self._behind_loss
         if any(district.isdisjoint((relay, *self._mesh.neighbours[relay])) for relay in overdue):
-            return district | self._with_dependants(frame, newest)
-        return district if self._cut_off_by_loss or district & waiting else frozenset()
+            self._doubt_dependants(dark & self.waiting, frame, newest)
+            self._news_at = frame
+            return district.union(self._since)
+        return district if self._behind_loss or district & self.waiting else frozenset()
 
     def _survey(self, frame: int, newest: Commit) -> None:
-        mesh, links = self._mesh, self._beliefs.links
-        seen = (links.broken, links.losses.unusable, newest.plan.epoch)
-        if seen == self._seen:
+        mesh, broken, unusable = self._mesh, self._beliefs.links.broken, self._beliefs.links.losses.unusable
+        if (broken, unusable, newest.plan.epoch) == self._surveyed:
             return
-        self._seen = (links.broken, set(links.losses.unusable), newest.plan.epoch)
-        reachable = mesh.hops(links.broken).keys()
-        usable = (
-            mesh.hops(links.broken | links.losses.unusable).keys() if links.losses.unusable else reachable
-        )
-        heard = heard_layers(mesh, newest.plan, links.broken, most=1)
+        self._surveyed = (broken, set(unusable), newest.plan.epoch)
+        reachable = mesh.hops(broken).keys()
+        usable = mesh.hops(broken | unusable).keys() if unusable else reachable
+        heard = heard_layers(mesh, newest.plan, broken, most=1)
         stranded = {relay for relay in reachable if not heard[relay]}
-        for relay in (self._reachable - reachable) | (stranded - self._stranded):
-            self._doubted_at[relay] = frame
-        for relay in (reachable - self._reachable) | (stranded - self._stranded):
-            self._doubt(relay, frame)
+        self._doubted_at |= dict.fromkeys((self._reachable - reachable) | (stranded - self._stranded), frame)
+        self._doubt((reachable - self._reachable) | (stranded - self._stranded), frame)
+        if self._stranded - stranded:  # Their cure has only just been committed.
+            self._news_at = frame
         self._reachable, self._stranded = frozenset(reachable), stranded
         self._owed = {relay for relay in usable if mesh.access_points_at[relay]}
         # Such relays are served at nobody's cost, unless they are most of the city. Few reports leave it.
-        self._cut_off_by_loss = frozenset(reachable - usable if 2 * len(usable) < len(reachable) else ())
+        self._behind_loss = frozenset(reachable - usable if 2 * len(usable) < len(reachable) else ())
 
-    def _doubt(self, relay: int, frame: int) -> None:
-        self._since.setdefault(relay, frame)
-        self._quiet_from[relay] = frame
+    def _doubt(self, relays: Iterable[int], frame: int) -> None:
+        for relay in relays:
+            if relay not in self._since:
+                self._since[relay] = self._news_at = frame
 
-    def _proven(self, relay: int, frame: int) -> bool:
-        quiet_frames = frame - self._quiet_from[relay]
-        if relay not in self._reachable or quiet_frames > self._frames(PROMISE_S):
-            return True
-        return quiet_frames > 0 and self._beliefs.video_at.get(relay, -1) > self._doubted_at.get(relay, -1)
+    def _prove(self, frame: int, newest: Commit, troubled: Set[int]) -> None:
+        quiet_from = max(self._news_at, self._flowing_since) + newest.lease_frames + self._frames(NEWS_S)
+        for relay in self._since.keys() - troubled:
+            if self._beliefs.video_at.get(relay, -1) > self._doubted_at.get(relay, -1):
+                self._news_at = frame
+            elif relay in self._reachable and frame < quiet_from:
+                continue
+            del self._since[relay]
+        hopeless_before = frame - self._frames(HOPELESS_S)
+        self.waiting = {relay for relay, since in self._since.items() if since > hopeless_before}
 
-    def _dark_from(self, relay: int, frame: int) -> int:
-        """The frame from which a relay that is evidently without video has been waiting for it."""
+    def _dark_from(self, relay: int) -> int:
+        """The frame from which a relay that is stranded, or says it is dark, has been waiting for video."""
         if relay in self._stranded:
             return self._since[relay]
-        said = self._beliefs.dark_since.get(relay)
-        if said is None:
-            return frame + 1
-        return max(said, self._since[relay] - self._frames(DARK_S), self._flowing_since)
+        noticed = self._since[relay] - self._frames(DARK_S)
+        return max(self._beliefs.dark_since[relay], noticed, self._flowing_since)
 
-    def _with_dependants(self, frame: int, newest: Commit) -> frozenset[int]:
-        """The unproven relays, with those that get their video through one that says it is dark."""
+    def _doubt_dependants(self, dark: Set[int], frame: int, newest: Commit) -> None:
+        """Those that get their video through a dark relay may be unable to say that they are dark too."""
         mesh = self._mesh
-        behind = mesh.links_at(self.waiting & self._beliefs.dark_since.keys())
-        before, after = (received_layers(mesh, newest.plan, down) for down in ((), behind))
-        for relay in self._reachable - self._since.keys():
-            if before[relay] and not after[relay]:
-                self._doubted_at[relay] = frame
-                self._doubt(relay, frame)
-        return frozenset(self._since)
+        before, after = (received_layers(mesh, newest.plan, down) for down in ((), mesh.links_at(dark)))
+        dependants = [r for r in self._reachable - self._since.keys() if before[r] and not after[r]]
+        self._doubted_at |= dict.fromkeys(dependants, frame)
+        self._doubt(dependants, frame)

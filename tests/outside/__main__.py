@@ -7,17 +7,18 @@ import random
 import sys
 import tempfile
 import traceback
-from collections import defaultdict
+from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 
 from .commands import check_commands
 from .crowd import draw_crowd
 from .disasters import DISASTERS
-from .draw import FIRST_DISASTER_SEED, draw_trial
+from .draw import FIRST_DISASTER_SEED, FIRST_ROUGH_SEED, draw_trial
 from .schedule import EPISODES
 from .trial import play, simulate
 from .verdict import judge_folder
+from .weather import WEATHER
 
 REAL_TIME = 0.98
 
@@ -35,10 +36,17 @@ def main() -> int:
             if not args.no_commands:
                 jobs[pool.submit(_try_commands, out / "commands", first)] = out / "commands"
         failed = sum(_tell(jobs[job], job) for job in as_completed(jobs))
-    print(f"{failed} of {len(jobs)} broke a promise or could not be judged")
-    if slow := sum(not job.exception() and _slow(job.result()[1]) for job in jobs):
-        print(f"{slow} ran slower than real time, which flatters their outages")
-    return 1 if failed else 0
+    judged = [job.result() for job in jobs if not job.exception()]
+    slow = sum(_slow(figures) for _, figures in judged)
+    clauses = Counter(clause for breaches, _ in judged for clause in {breach.clause for breach in breaches})
+    outage_s = max((figures.get("unexcused_outage_s", 0) for _, figures in judged), default=0)
+    passed = not failed and not (slow and args.real_time)
+    print(
+        f"{'PASSED' if passed else 'FAILED'}: {failed} of {len(jobs)} broke a promise or could not be judged"
+        f"; {slow} ran slower than real time; longest unexcused outage {outage_s} s"
+        f"; trials by clause {dict(clauses)}"
+    )
+    return 0 if passed else 1
 
 
 def _arguments():
@@ -46,24 +54,28 @@ def _arguments():
     parser.add_argument(
         "--seed",
         type=int,
-        help=f"of the first city; disasters begin at {FIRST_DISASTER_SEED} (default: half of each)",
+        help=f"of the first city; disasters begin at {FIRST_DISASTER_SEED}, and rough cities at "
+        f"{FIRST_ROUGH_SEED} (default: a third of each)",
     )
-    parser.add_argument("--cities", type=int, default=10)
+    parser.add_argument("--cities", type=int, default=9)
     parser.add_argument(
-        "--relays", type=int, help="in each city (default: 40 to 250; 120 to 400 in disasters)"
+        "--relays",
+        type=int,
+        help="in each city (default: 40 to 250; 120 to 400 in disasters; 60 to 300 if rough)",
     )
     parser.add_argument("--controllers", type=int, choices=(3, 5), help="(default: 5 in every third city)")
-    parser.add_argument("--seconds", type=int, help="of air time in each (default: 45; 60 in disasters)")
+    parser.add_argument("--seconds", type=int, help="of air time in each (default: 45; 60 in the others)")
     parser.add_argument("--viewers", type=int, default=150, help="real ones, in each")
     parser.add_argument(
         "--episodes",
         nargs="*",
-        choices=EPISODES + DISASTERS,
+        choices=EPISODES + DISASTERS + WEATHER,
         metavar="NAME",
-        help=f"{', '.join(EPISODES)}; or disasters: {', '.join(DISASTERS)}",
+        help=f"{', '.join(EPISODES)}; or disasters: {', '.join(DISASTERS)}; or weather: {', '.join(WEATHER)}",
     )
     parser.add_argument("--simulate", action="store_true", help="on the virtual clock: no viewers or signals")
     parser.add_argument("--encoding", choices=("live", "replay"), help="passed on to run")
+    parser.add_argument("--real-time", action="store_true", help="fail a trial that ran slower than that")
     parser.add_argument("--jobs", type=int, default=max(1, os.cpu_count() // 8), help="cities at once")
     parser.add_argument("--no-commands", action="store_true", help="skip the checks of the commands")
     parser.add_argument("--out", type=Path, help="a new folder (default: a temporary one)")
@@ -71,8 +83,8 @@ def _arguments():
         "--judge", type=Path, nargs="+", metavar="DIR", help="only judge kept trials or records"
     )
     args = parser.parse_args()
-    if len({name in DISASTERS for name in args.episodes or ()}) > 1:
-        parser.error("--episodes takes everyday faults or disasters, not both")
+    if len({(name in DISASTERS, name in WEATHER) for name in args.episodes or ()}) > 1:
+        parser.error("--episodes takes everyday faults, disasters or weather, not a mixture")
     return args
 
 
@@ -80,7 +92,7 @@ def _seeds(first, count):
     if first is not None:
         return first, range(first, first + count)
     first = random.randrange(FIRST_DISASTER_SEED - count)
-    return first, [first + place // 2 + place % 2 * FIRST_DISASTER_SEED for place in range(count)]
+    return first, [first + place // 3 + place % 3 * FIRST_DISASTER_SEED for place in range(count)]
 
 
 def _try_city(folder, seed, args):
@@ -89,7 +101,12 @@ def _try_city(folder, seed, args):
         simulate(folder, mesh, schedule)
     else:
         crowd = draw_crowd(seed, mesh, schedule.header["seconds"], args.viewers)
-        play(folder, mesh, schedule, crowd, ["--encoding", args.encoding] if args.encoding else [])
+        options = ["--encoding", args.encoding] if args.encoding else []
+        if len(mesh["relays"]) <= 250 and any(
+            order["target"].startswith("lc ") for order in schedule.signals
+        ):
+            options += ["--shards", "3"]  # so that the rest of the city goes on
+        play(folder, mesh, schedule, crowd, options)
     return judge_folder(folder)
 
 
@@ -106,7 +123,7 @@ def _tell(folder, job):
         print("UNJUDGED", folder, "".join(traceback.format_exception(error)), flush=True)
         return True
     breaches, figures = job.result()
-    rounded = {key: value and round(float(value), 3) for key, value in figures.items()}
+    rounded = {key: None if value is None else round(float(value), 3) for key, value in figures.items()}
     print("BROKEN" if breaches else "slow  " if _slow(figures) else "kept  ", folder, json.dumps(rounded))
     details = defaultdict(list)
     for clause, detail in breaches:

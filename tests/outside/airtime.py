@@ -66,12 +66,12 @@ def _broken_rules(record, plan):
     if (record.interferes & (uses @ uses.T > 0)).any():
         yield "1 valid-plan", "interfering relays share a slot"
 
-    rows = plan["relays"]
+    rows, ladder, whole = plan["relays"], record.ladder(plan), record.whole_slots
+    if len(ladder) != record.top or ladder[0] != whole[0] or min(ladder) < 1 or (ladder > whole).any():
+        yield "1 valid-plan", f"the ladder is {ladder}"
     for name, row in rows.items():
         relay, sizes = record.index[name], [len(slots) for slots in row["slots"]]
-        if len(sizes) > record.top or any(
-            size < wanted["slots"] for size, wanted in zip(sizes, record.mesh["layers"], strict=False)
-        ):
+        if len(sizes) > record.top or any(size < wanted for size, wanted in zip(sizes, ladder, strict=False)):
             yield "1 valid-plan", f"{name} has {sizes} slots"
         if sum(sizes) != np.count_nonzero(layer[relay]) or turn[relay, layer[relay] > 0].any():
             yield "1 valid-plan", f"{name} uses a slot twice"
@@ -123,11 +123,9 @@ def _bad_transmissions(record, world):
             yield "1 slot-is-given", mine[np.where(what == 0, ~in_turn, layer[who, where] != what)]
 
     # With one epoch on the air and every plan valid, no running row can rise above its parent's either.
-    yield (
-        "1 switch-together",
-        rows(world.calm(SWITCH_SETTLE_S)[frame] & (epoch < running_epoch(record)[frame])),
-    )
-    yield "1 one-plan-on-the-air", rows((sent["layer"] > 0) & (epoch < running_epoch(record)[frame]))
+    lags = epoch < running_epoch(record)[frame]
+    yield "1 switch-together", rows(world.calm(SWITCH_SETTLE_S)[frame] & world.reachable[relay, frame] & lags)
+    yield "1 one-plan-on-the-air", rows((sent["layer"] > 0) & lags)
     yield "1 no-shared-slot", _clashes(record, tick, 1)
     yield "1 no-overlap", overlaps(record)
 

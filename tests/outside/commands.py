@@ -15,11 +15,13 @@ import numpy as np
 
 from .airtime import plan_faults
 from .city import draw_city
+from .figures import STALL_S
 from .forgeries import FORGERIES
 from .launch import COMMAND, Launch, write_inputs
 from .orders import check_orders
 from .record import Breach, Record, World
-from .schedule import EPISODES, draw_schedule
+from .schedule import EPISODES, Schedule, draw_schedule
+from .trial import play
 from .verdict import judge
 
 PATIENCE_S, PLAY_S = 180, 15
@@ -34,6 +36,8 @@ def check_commands(folder: Path, seed: int) -> Iterator[Breach]:
     for stop in (signal.SIGINT, signal.SIGTERM, signal.SIGKILL):
         yield from _run_until(folder, mesh, stop)
     yield from _run_twice_on_one_store(folder / "resumed", mesh)
+    yield from _run_into_an_earlier_record(folder / "resumed")
+    yield from _own_faults(folder / "own-faults", mesh)
     yield from _demo(folder)
 
 
@@ -71,15 +75,21 @@ def _simulate_plan_and_audit(folder, schedule):
             yield Breach("simulate same-record", f"{part} differs")
 
     before = _contents(folder / "first")
-    for command in ("simulate", "run"):
-        code = _call(folder, command, *SCENARIO, "--out", "first").returncode
-        if code != 2 or _contents(folder / "first") != before:
-            yield Breach(f"{command} never-overwrites", f"exit code {code}")
+    code = _call(folder, "simulate", *SCENARIO, "--out", "first").returncode
+    if code != 2 or _contents(folder / "first") != before:
+        yield Breach("simulate never-overwrites", f"exit code {code}")
 
-    for reserve in ([], ["--no-reserve"]):
+    for reserve in ([], ["--no-reserve"], ["--whole-layers"]):
         out = f"plan{''.join(reserve)}.json"
         _call(folder, "plan", "city.json", "--out", out, "--seconds", "2", *reserve).check_returncode()
-        yield from plan_faults(first, json.loads((folder / out).read_text()))
+        plan = json.loads((folder / out).read_text())
+        yield from plan_faults(first, plan)
+        if reserve == ["--whole-layers"] and first.ladder(plan) != first.whole_slots.tolist():
+            yield Breach("plan whole-layers", f"the ladder is {plan['ladder']}")
+    boastful = first.mesh | {"radio": first.radio | {"slot_bytes": first.radio["slot_bytes"] - 20}}
+    (folder / "boastful.json").write_text(json.dumps(boastful))
+    if (code := _call(folder, "plan", "boastful.json", "--out", "boastful-plan.json").returncode) != 2:
+        yield Breach("plan refuses-too-small-slots", f"exit code {code}")
 
     if code := _call(folder, "audit", "second").returncode:
         yield Breach("audit exit-code", f"{code} for the record as it was written")
@@ -90,7 +100,7 @@ def _simulate_plan_and_audit(folder, schedule):
 
 
 def _contents(record):
-    return {path: path.read_bytes() for path in record.rglob("*") if path.is_file()}
+    return {path.relative_to(record): path.read_bytes() for path in record.rglob("*") if path.is_file()}
 
 
 def _run_until(folder, mesh, stop):
@@ -101,6 +111,7 @@ def _run_until(folder, mesh, stop):
             return
         if stop == signal.SIGINT:
             yield from _watch(folder, launch, mesh)
+            yield from _act(launch, mesh)
         names = {process.name() for process in launch.descendants()}
         if (
             missing := {"head-end", "controller 2", *(f"relay {relay['id']}" for relay in mesh["relays"])}
@@ -136,6 +147,31 @@ def _run_twice_on_one_store(folder, mesh):
     yield from check_resumed(*records)
 
 
+def _run_into_an_earlier_record(folder):
+    before = _contents(folder / "earlier")
+    with Launch(folder, *SCENARIO[1:], "--encoding", "replay", record="earlier") as launch:
+        launch.launcher.wait(PATIENCE_S)
+    if not before or _contents(folder / "earlier.1") != before:
+        yield Breach("run never-overwrites", "the earlier record is not whole in earlier.1")
+
+
+def _own_faults(folder, mesh):
+    """A crash, and air that stands still, must each show in the record and fail the run."""
+    signals = [
+        {"at": 1, "signal": "SIGSEGV", "target": "sender"},
+        {"at": 5, "signal": "SIGSTOP", "target": "lc hub", "for_s": STALL_S + 1},
+    ]
+    play(folder, mesh, Schedule({"seconds": 9}, [], signals), [], ["--encoding", "replay"])
+    record, seen = Record(folder / "record"), json.loads((folder / "witness.json").read_text())
+    crashes = [event["do"] for event in record.events if event.get("cause") == "crash"]
+    if crashes != ["kill", "restart"] or "crash" not in record.report["breach_counts"]:
+        yield Breach("run owns-up-to-a-crash", f"the record shows {crashes}")
+    if record.report["longest_stall_s"] < STALL_S + 0.9 or seen["exit_code"] != 1:
+        yield Breach(
+            "run owns-up-to-a-stall", f"{record.report['longest_stall_s']} s; exit {seen['exit_code']}"
+        )
+
+
 def _demo(folder):
     words = "demo", "--relays", "40", "--seconds", "5", "--encoding", "replay", "--out", "demo"
     if (ended := _call(folder, *words)).returncode:
@@ -144,8 +180,20 @@ def _demo(folder):
         yield from judge(Record(folder / "demo"))[0]
 
 
-def _get(url):
-    return urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, timeout=30)
+def _get(request):
+    return urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=30)
+
+
+def _act(launch, mesh):
+    order = {"do": "cut", "links": mesh["links"][:1]}
+    body, headers = json.dumps(order).encode(), {"Content-Type": "application/json"}
+    _get(urllib.request.Request(f"{launch.url}/actions", body, headers)).close()
+    deadline = time.monotonic() + 10
+    while '"cut"' not in (events := (launch.record / "events.jsonl").read_text()):
+        if time.monotonic() > deadline:
+            yield Breach("actions are-carried-out", f"{order} is not in {events}")
+            return
+        time.sleep(0.2)
 
 
 def _wait_until_ready(launch):

@@ -24,7 +24,8 @@ class Viewer:
     leave_s: float
     joined: float | None = None  # wall time, like all below
     left: float | None = None
-    connections: list[dict] = field(default_factory=list)  # opened, closed, pictures
+    connections: list[dict] = field(default_factory=list)  # opened, closed, hung_up, pictures
+    requests: list[tuple] = field(default_factory=list)  # when sent, path, when answered, status or error
 
 
 def draw_crowd(seed: int, mesh: dict, seconds: int, count: int) -> list[Viewer]:
@@ -48,12 +49,14 @@ async def watch(http: aiohttp.ClientSession, viewer: Viewer, keep_as: Path | Non
     viewer.joined = time.monotonic()
     try:
         while True:
+            asked, path = time.monotonic(), f"/watch/{viewer.ap}?layers={viewer.layers}"
             try:
-                async with http.get(f"/watch/{viewer.ap}?layers={viewer.layers}") as response:
+                async with http.get(path) as response:
+                    viewer.requests.append((asked, path, time.monotonic(), response.status))
                     if response.status == 200:
                         await _read(response, viewer, None if viewer.connections else keep_as)
-            except (aiohttp.ClientError, ConnectionError):
-                pass
+            except (aiohttp.ClientError, ConnectionError) as error:
+                viewer.requests.append((asked, path, time.monotonic(), type(error).__name__))
             await asyncio.sleep(RETRY_S)
     finally:
         viewer.left = time.monotonic()
@@ -61,7 +64,7 @@ async def watch(http: aiohttp.ClientSession, viewer: Viewer, keep_as: Path | Non
 
 async def _read(response, viewer, keep_as):
     pictures, reader, kept, whole = [], WebmReader(), bytearray(), 0
-    connection = {"opened": time.monotonic(), "pictures": pictures}
+    connection = {"opened": time.monotonic(), "pictures": pictures, "hung_up": True}
     viewer.connections.append(connection)
     try:
         async for data in response.content.iter_any():
@@ -70,6 +73,11 @@ async def _read(response, viewer, keep_as):
             if keep_as and len(kept) < KEPT_BYTES:
                 kept += data
                 whole = reader.bytes_to_last_block
+    except asyncio.CancelledError:
+        connection["hung_up"] = False
+        raise
+    except (aiohttp.ClientError, ConnectionError):
+        pass
     finally:
         connection["closed"] = time.monotonic()
         if whole:

@@ -8,6 +8,7 @@ import random
 from collections import Counter
 
 from .schedule import Author, Schedule
+from .weather import Weather
 
 RECOVERY_S = 7
 
@@ -15,19 +16,22 @@ RECOVERY_S = 7
 def draw_disasters(
     seed: int, mesh: dict, seconds: int, disasters: tuple[str, ...], controllers: int | None = None
 ) -> Schedule:
+    """`disasters` are all of `DISASTERS`, or all of `WEATHER`. With none, there is only churn."""
     rng = random.Random(f"disasters {seed}")
-    author = _Disasters(rng, mesh, Schedule.empty(seed, seconds, controllers))
+    kind = _Disasters if set(disasters) & set(DISASTERS) else Weather
+    author = kind(rng, mesh, Schedule.empty(seed, seconds, controllers))
     author.churn(seconds)
-    events, deck, at = author.schedule.events, [], rng.uniform(0.3, 4)
-    while True:
+    events, signals, deck, at = author.schedule.events, author.schedule.signals, [], rng.uniform(0.3, 4)
+    while disasters:
         deck = deck or rng.sample(disasters, len(disasters))
-        written = len(events)
+        written, signalled = len(events), len(signals)
         end = getattr(author, deck.pop())(at) + RECOVERY_S
         if end > seconds:
-            del events[written:]
-            return author.schedule.in_order()
+            del events[written:], signals[signalled:]
+            break
         author.clear_up(end)
         at = end + rng.uniform(1, 4)
+    return author.schedule.in_order()
 
 
 class _Disasters(Author):

@@ -5,9 +5,11 @@ import random
 from .city import draw_city, draw_city_with_a_valley, draw_city_with_hubs
 from .disasters import DISASTERS, draw_disasters
 from .schedule import EPISODES, Schedule, draw_schedule
+from .weather import WEATHER, roughened
 
-FIRST_DISASTER_SEED = 10**6
+FIRST_DISASTER_SEED, FIRST_ROUGH_SEED = 10**6, 2 * 10**6
 CALM_EVERY = 6  # such a city has churn only, for long enough to count a minute's switches
+ROUGH_CALM_EVERY = 7
 SECONDS, CALM_SECONDS, DISASTER_SECONDS = 45, 65, 60
 DISASTER_CITIES = (draw_city_with_hubs, draw_city, draw_city_with_hubs, draw_city_with_a_valley)
 
@@ -19,15 +21,20 @@ def draw_trial(
     episodes: list[str] | None = None,
     controllers: int | None = None,
 ) -> tuple[dict, Schedule]:
-    """`episodes` are all everyday ones or all disasters, and suit the city of any seed."""
+    """`episodes` are all everyday ones, all disasters or all weather, and suit the city of any seed."""
     if seed < FIRST_DISASTER_SEED:
         mesh, usual = draw_city(seed, relays or random.Random(seed).randint(40, 250)), EPISODES
         if episodes is None and seed % CALM_EVERY == 0:
             seconds, episodes = CALM_SECONDS, []
+    elif seed >= FIRST_ROUGH_SEED:
+        city = DISASTER_CITIES[seed % len(DISASTER_CITIES)]
+        mesh, usual = roughened(seed, city(seed, relays or random.Random(seed).randint(60, 300))), WEATHER
+        if episodes == [] or (episodes is None and seed % ROUGH_CALM_EVERY == 0):
+            return mesh, draw_disasters(seed, mesh, seconds or CALM_SECONDS, (), controllers)
     else:
         city = DISASTER_CITIES[seed % len(DISASTER_CITIES)]
         mesh, usual = city(seed, relays or random.Random(seed).randint(120, 400)), DISASTERS
     names = usual if episodes is None else tuple(episodes)
-    if set(names) & set(DISASTERS):
+    if set(names) & {*DISASTERS, *WEATHER}:
         return mesh, draw_disasters(seed, mesh, seconds or DISASTER_SECONDS, names, controllers)
     return mesh, draw_schedule(seed, mesh, seconds or SECONDS, names, controllers)

@@ -1,12 +1,14 @@
 """report.json's figures, worked out again from the definitions in docs/formats.md."""
 
 from collections.abc import Iterator
+from itertools import pairwise
 
 import numpy as np
 
 from .airtime import overlaps, slot_tables
 from .hearing import Hearing
-from .record import NEVER, Breach, Record, World, stretches
+from .ladders import worth
+from .record import NEVER, USABLE_LOSS, Breach, Record, World, stretches
 from .service import Service
 
 REPAIR_S = 3
@@ -23,29 +25,38 @@ TOLERANCE = {
     "unasked_switches_per_min_max": 1,
     "control_share": 0.001,
     "cold_start_s": 0.001,
+    "longest_stall_s": 0.02,
 }
+STALL_S = 3
 
 
 def recompute(record: Record, world: World, hearing: Hearing, service: Service) -> dict:
     counted, window = slice(record.first, record.last + 1), 5 * record.second
-    mbps = np.array([0, *(layer["mbps"] for layer in record.mesh["layers"])])
+    (mbps, whole), frames = worth(record, hearing), np.arange(record.frames)
+    best_mbps = record.mesh["layers"][-1]["mbps"]
     means, worst_5s, waits, switches, viewer_mbps, viewer_frames = [], [], [], [], 0.0, 0
     for spot in record.mesh["access_points"]:
         relay = record.home[spot["id"]]
         asks, serves, reachable = service.asks(spot), service.layers[relay], world.reachable[relay]
-        rate = np.where(serves >= asks, mbps[-1], mbps[serves])[counted][reachable[counted]]
+        gets = np.minimum(asks, serves)
+        rate = np.where((gets == asks) & whole[gets, frames], best_mbps, mbps[gets, frames])
+        rate = rate[counted][reachable[counted]]
         if len(rate) >= 10 * record.second:
             means.append(rate.mean())
         if len(rate) >= window:
             total = np.cumsum(np.append(0, rate))
             worst_5s.append((total[window:] - total[:-window]).min() / window)
         viewers = service.viewers(spot["id"]).sum(0)[:, counted]
-        viewer_mbps += (viewers * np.minimum(mbps[1:, None], mbps[serves[counted]])).sum()
+        viewer_mbps += (viewers * np.minimum(mbps[1:], mbps[serves, frames])[:, counted]).sum()
         viewer_frames += int(viewers.sum())
         waits += _waits(record, asks, serves, reachable)
         switches.append(service.most_in_a_minute(service.unasked_switches(spot)))
     granted = [wait / record.second for wait in waits if wait is not None]
+    dark = dark_access_points(record, service.dark)[counted]
     return {
+        "dark_ap_s": dark.sum() / record.second,
+        "dark_aps_max": dark.max(),
+        "longest_stall_s": _longest_stall_s(record),
         "cold_start_s": record.first / record.second,
         "worst_served_mbps": min(means, default=None),
         "worst_5s_mbps": min(worst_5s, default=None),
@@ -61,16 +72,25 @@ def recompute(record: Record, world: World, hearing: Hearing, service: Service) 
     }
 
 
+def dark_access_points(record: Record, dark: np.ndarray) -> np.ndarray:
+    """By frame, how many access points are at relays that are `dark[relay, frame]`."""
+    return np.bincount(list(record.home.values()), minlength=len(dark)).astype(np.float32) @ dark
+
+
 def check_figures(record: Record, world: World, service: Service, figures: dict) -> Iterator[Breach]:
+    at_gateways = service.dark & record.gateway[:, None]
+    gateway_breaks = dark_access_points(record, at_gateways[:, 1:] & ~at_gateways[:, :-1])[record.first :]
+    tolerance = TOLERANCE | {"dark_ap_s": 0.011 + TOLERANCE["longest_outage_s"] * gateway_breaks.sum()}
+    if figures["longest_stall_s"] > STALL_S:
+        yield Breach("4 air-moves", f"it stood still for {figures['longest_stall_s']} s")
     for key, mine in figures.items():
         theirs = record.report.get(key, "missing")
-        if theirs == "missing" or abs((theirs or 0) - (mine or 0)) > TOLERANCE.get(key, 0) + 1e-9:
+        if theirs == "missing" or abs((theirs or 0) - (mine or 0)) > tolerance.get(key, 0) + 1e-9:
             yield Breach(f"report {key}", f"it says {theirs}, the checker finds {mine}")
     failures = {
         event["frame"]
         for event in world.faults
-        if event["do"] in ("kill", "pause", "cut") and (event.get("relays") or event.get("links"))
-        if record.first <= event["frame"] <= record.last
+        if record.first <= event["frame"] <= record.last and _is_a_failure(world, event)
     }
     if missing := failures - {repair["frame"] for repair in record.report["repairs"]}:
         yield Breach("report repairs", f"none for the failures in frames {sorted(missing)}")
@@ -88,6 +108,20 @@ def check_figures(record: Record, world: World, service: Service, figures: dict)
         ]
         if repair["outage_s"] < max(frames, default=0) / record.second - TOLERANCE["longest_outage_s"]:
             yield Breach("report repairs", f"{repair}, but an outage of {max(frames)} frames began then")
+
+
+def _is_a_failure(world, event):
+    if event["do"] == "loss":
+        before, after = world.usable[world.links_of(event), event["frame"] - 1 : event["frame"] + 1].T
+        return event["rate"] > float(USABLE_LOSS) and (before & ~after).any()
+    return event["do"] in ("kill", "pause", "cut") and bool(event.get("relays") or event.get("links"))
+
+
+def _longest_stall_s(record):
+    """Samples come with every frame that follows a gap, so a stall is a gap with no frame in it."""
+    counted = [row for row in record.pacing if record.first <= row["frame"] <= record.last + 1]
+    gaps = (b["wall_s"] - a["wall_s"] for a, b in pairwise(counted) if b["frame"] - a["frame"] <= 1)
+    return max(gaps, default=0)
 
 
 def _waits(record, asks, serves, reachable):

@@ -6,13 +6,17 @@ from itertools import pairwise
 import numpy as np
 
 from .airtime import blame
-from .record import NEVER, Breach, Record, World, stretches
+from .coding import LONGEST_BLOCK, decoded_ticks
+from .losses import LossTally
+from .record import NEVER, Breach, Record, World, stretches, widened
 
 LEAST_BUDGET_SHARE = 0.8
 PICTURES_PER_S = 30
 GAP_S = 0.3  # pictures that leave the encoder further apart than this are no longer one stream
 QUEUE_S = 0.4  # the longest that a picture waits at a running head-end
 HEADER_BYTES = 40
+FORWARD_SLOTS = 2  # a whole slot lies between hearing a packet and passing it on
+THINK_FRAMES = 2
 
 
 class Hearing:
@@ -28,8 +32,10 @@ class Hearing:
         self.followed = (np.diff(self.numbers, append=NEVER) == 1) & (
             np.diff(self.made, append=NEVER) <= GAP_S * record.second
         )
-        self.bytes, self._first, self._last = np.full((3, record.top, len(self.numbers)), -1)
-        for target, name in ((self.bytes, "bytes"), (self._first, "first_seq"), (self._last, "last_seq")):
+        self.bytes, self.slots, self._first, self._last = parts = np.full(
+            (4, record.top, len(self.numbers)), -1
+        )
+        for target, name in zip(parts, ("bytes", "slots", "first_seq", "last_seq"), strict=True):
             target[table["layer"] - 1, column] = table[name]
 
         self._tick = sent["frame"] * record.radio["slots"] + sent["slot"]
@@ -41,29 +47,23 @@ class Hearing:
         self.left_head_end = self._left_head_end()
         self._sent_by, self._lost_by = _rows_by_relay(record, sent), _rows_by_relay(record, record.lost)
 
-        self._unheard, self._expected_losses = [], 0.0
+        self._unheard, self._hasty, self._losses = [], [], LossTally(record, world)
+        self._coded, span = sent["seq_from"] >= 0, sent["seq"] - sent["seq_from"]
+        self._impossible = self._coded & ((span < 0) | (span >= LONGEST_BLOCK))
+        self.just_decoded = np.zeros_like(world.live)  # by relay and frame: it solved a packet within 1 s
         self.ready = np.full((len(record.names), *self.bytes.shape), NEVER)
         for relay in range(len(record.names)):
             self._follow(relay)
 
     def breaches(self) -> Iterator[Breach]:
-        record, world, lost = self._record, self._world, self._record.lost
+        record, world = self._record, self._world
         unheard = np.concatenate(self._unheard)
         at_gateway = record.gateway[record.sent["relay"][unheard]]
         yield from blame(record, "3 sends-what-it-heard", unheard[~at_gateway])
         yield from blame(record, "3 gateway-sends-recorded-pictures", unheard[at_gateway])
-        yield from blame(
-            record, "checker cannot follow coded packets", np.flatnonzero(record.sent["seq_from"] >= 0)
-        )
-        causeless = world.loss[record.link_number[lost["relay"], lost["sender"]], lost["frame"]] == 0
-        if causeless.any():
-            yield Breach(
-                "1 nothing-lost-without-loss", f"{causeless.sum()} from frame {lost['frame'][causeless][0]}"
-            )
-        if abs((~causeless).sum() - self._expected_losses) > 6 * self._expected_losses**0.5 + 3:
-            yield Breach(
-                "model loss-rate", f"{(~causeless).sum()} lost, {self._expected_losses:.0f} expected"
-            )
+        yield from blame(record, "model takes-time-to-forward", np.concatenate(self._hasty))
+        yield from blame(record, "model block-size", np.flatnonzero(self._impossible))
+        yield from self._losses.breaches()
         reborn = np.searchsorted(world.frames_of("restart", world.head_end), self.made, side="right")
         for layer, (first, last) in enumerate(zip(self._first, self._last, strict=True), 1):
             has = first >= 0
@@ -79,8 +79,9 @@ class Hearing:
             yield Breach("model picture-rate", f"{made} pictures where {due:.0f} were due")
 
     def budget_shares(self) -> np.ndarray:
-        """The part of each layer's rate that the encoder used, by air time and not by picture."""
-        own_mbps = np.diff([0, *(layer["mbps"] for layer in self._record.mesh["layers"])])
+        """The part of each layer's rate, as thinned, that the encoder used: by air time, not by picture."""
+        record, slots = self._record, self.slots[:, self._counted()]
+        own_mbps = record.own_mbps * slots.mean(1, where=slots > 0) / record.whole_slots
         runs = [self.made[(self.made >= start) & (self.made < end)] for start, end in self._encoding()]
         seconds = sum(np.ptp(made) / self._record.second + 1 / PICTURES_PER_S for made in runs if len(made))
         return self.bytes[:, self._counted()].clip(0).sum(1) * 8e-6 / seconds / own_mbps
@@ -103,7 +104,7 @@ class Hearing:
         latest = self.made + round(QUEUE_S * record.second)
         for paused, resumed in stretches(world.paused[world.head_end]):
             latest[(self.made <= paused) & (latest >= paused)] += resumed - paused
-        video, on_air = sent["seq"] >= 0, np.full_like(self._by_cable, NEVER)
+        video, on_air = (sent["seq"] >= 0) & (sent["seq_from"] < 0), np.full_like(self._by_cable, NEVER)
         np.minimum.at(on_air, (sent["layer"][video] - 1, sent["seq"][video]), sent["frame"][video])
         aired = np.take_along_axis(on_air, self._last, axis=1)
         latest = np.maximum.accumulate(np.where(aired < NEVER, aired, latest), axis=0)
@@ -111,19 +112,50 @@ class Hearing:
 
     def _follow(self, relay):
         """A restart empties a relay's memory, so each of its lives is taken alone."""
-        record, sent = self._record, self._record.sent
+        record, sent, slots = self._record, self._record.sent, self._record.radio["slots"]
         heard, own = self._receptions(relay), self._sent_by[relay]
-        heard, own = heard[sent["seq"][heard] >= 0], own[sent["seq"][own] >= 0]
+        heard, own = (rows[(sent["seq"][rows] >= 0) & ~self._impossible[rows]] for rows in (heard, own))
         for born, gone in pairwise([0, *self._world.frames_of("restart", relay), NEVER]):
             got, gave = (
                 rows[(sent["frame"][rows] >= born) & (sent["frame"][rows] < gone)] for rows in (heard, own)
             )
-            arrival = self._by_cable.copy() if record.gateway[relay] else np.full_like(self._by_cable, NEVER)
-            np.minimum.at(arrival, (sent["layer"][got] - 1, sent["seq"][got]), self._tick[got])
-            self._unheard.append(
-                gave[arrival[sent["layer"][gave] - 1, sent["seq"][gave]] >= self._tick[gave]]
+            if record.gateway[relay]:
+                has = self._by_cable
+                may_pass_on = may_code = has + 1
+            else:
+                plain, by_air = got[~self._coded[got]], np.full_like(self._by_cable, NEVER)
+                np.minimum.at(by_air, (sent["layer"][plain] - 1, sent["seq"][plain]), self._tick[plain])
+                has = np.minimum(by_air, self._decode(relay, got))
+                may_code = (has // slots + THINK_FRAMES) * slots
+                may_pass_on = np.minimum(by_air + FORWARD_SLOTS, may_code)
+            unheard = self._latest(has, gave) >= self._tick[gave]
+            soonest = np.where(
+                self._coded[gave], self._latest(may_code, gave), self._latest(may_pass_on, gave)
             )
-            np.minimum(self.ready[relay], self._decodable(arrival), out=self.ready[relay])
+            self._unheard.append(gave[unheard])
+            self._hasty.append(gave[~unheard & (soonest > self._tick[gave])])
+            np.minimum(self.ready[relay], self._decodable(has), out=self.ready[relay])
+        self.just_decoded[relay] = widened(self.just_decoded[relay], 0, record.second)
+
+    def _latest(self, ticks, rows):
+        """For each transmission, the latest `ticks[layer - 1, seq]` of the packets that it is made of."""
+        sent = self._record.sent
+        layer, seq = sent["layer"][rows] - 1, sent["seq"][rows]
+        latest, coded = ticks[layer, seq], self._coded[rows]
+        block = (seq[coded, None] - np.arange(LONGEST_BLOCK)).clip(sent["seq_from"][rows[coded], None])
+        latest[coded] = ticks[layer[coded, None], block].max(1)
+        return latest
+
+    def _decode(self, relay, got):
+        sent, decoded = self._record.sent, np.full_like(self._by_cable, NEVER)
+        for layer in np.unique(sent["layer"][got[self._coded[got]]]):
+            rows = got[sent["layer"][got] == layer]
+            rows = rows[np.argsort(self._tick[rows], kind="stable")]
+            decoded[layer - 1] = decoded_ticks(
+                self._tick[rows], sent["seq_from"][rows], sent["seq"][rows], self._seqs
+            )
+        self.just_decoded[relay, decoded[decoded < NEVER] // self._record.radio["slots"]] = True
+        return decoded
 
     def _receptions(self, relay):
         record, world, lost = self._record, self._world, self._record.lost
@@ -131,12 +163,11 @@ class Hearing:
         rows = np.concatenate([np.arange(0), *(self._sent_by[other] for other in np.flatnonzero(links >= 0))])
         frame, link = record.sent["frame"][rows], links[record.sent["relay"][rows]]
         in_reach = world.live[relay, frame] & ~world.cut[link, frame]
-        self._expected_losses += world.loss[link, frame][in_reach].sum(dtype=float)
         rows, mine = rows[in_reach], self._lost_by[relay]
-        if not len(mine):
-            return rows
         lost_tick = lost["frame"][mine] * record.radio["slots"] + lost["slot"][mine]
-        return rows[~np.isin(self._tick[rows], lost_tick)]  # two neighbours in one slot would both be lost
+        missed = np.isin(self._tick[rows], lost_tick)  # two neighbours in one slot would both be lost
+        self._losses.add(link[in_reach], frame[in_reach], missed)
+        return rows[~missed]
 
     def _decodable(self, arrival):
         record = self._record
@@ -154,5 +185,5 @@ class Hearing:
 
 
 def _rows_by_relay(record, table):
-    order = np.argsort(table["relay"], kind="stable")
+    order = np.argsort(table["relay"] * NEVER + table["frame"] * record.radio["slots"] + table["slot"])
     return np.split(order, np.searchsorted(table["relay"][order], np.arange(1, len(record.names))))

@@ -7,10 +7,16 @@ from collections.abc import Iterator
 import numpy as np
 
 from .record import Breach, Record, World
+from .signals import check_signals
 
-VERBS = {"SIGKILL": "kill", "SIGSTOP": "pause", "SIGCONT": "resume"}
 WORDS = ("all", "busiest", "leader", "follower")
 LATE_EVENT_S = 0.25
+
+
+def check_causes(world: World) -> Iterator[Breach]:
+    for event in world.faults:
+        if event.get("cause") not in (None, "outside"):
+            yield Breach("node neither-crashes-nor-hangs", str(event)[:200])
 
 
 def check_orders(
@@ -20,7 +26,7 @@ def check_orders(
     if record.last + 1 - record.first != header["seconds"] * record.second:
         yield Breach("run plays-the-scenario", f"it counted frames {record.first} to {record.last}")
     shown, ordered = defaultdict(list), defaultdict(list)
-    for event in record.events:
+    for event in (event for event in record.events if not event.get("cause")):
         shown[event.get("at"), event["do"]].append(event)
     for place, order in enumerate(script):
         due = record.first + _nearest_frame(order["at"] * record.second)
@@ -31,12 +37,12 @@ def check_orders(
         if not (on_time and done) or _too_few_busiest(record, world, order, events):
             yield Breach("run plays-the-scenario", f"{order}, due in frame {due}, shows as {events}"[:400])
         ordered[order["at"], order["do"]].append(order)
-    sent = [(s["frame"], VERBS[s["signal"]], _node(record, world, s["node"])) for s in signals]
     for key, orders in ordered.items():
-        events = [event for event in shown[key] if not _only_trace_of_a_signal(record, world, event, sent)]
-        if key[1] != "viewers" and _overdone(record, orders, events):
+        if key[1] != "viewers" and _overdone(record, orders, shown[key]):
             yield Breach("run nothing-fails-by-itself", f"{key} went beyond its order: {shown[key]}"[:400])
-    yield from _check_signals(record, world, set(ordered), sent)
+    for key in shown.keys() - ordered.keys():
+        yield Breach("run nothing-fails-by-itself", f"nobody ordered {shown[key]}, and it has no cause"[:400])
+    yield from check_signals(record, world, signals)
 
 
 def _nearest_frame(frames):
@@ -44,20 +50,10 @@ def _nearest_frame(frames):
     return math.ceil(frames - 0.5 - 1e-6)
 
 
-def _only_trace_of_a_signal(record, world, event, signals):
-    """A signal that lands in an order's frame shows under that order's `at`, as an event of its own."""
-    return any(
-        verb == event["do"]
-        and world.nodes_of(event) == [node]
-        and [f for f in world.frames_of(verb, node) if abs(f - frame) <= record.second] == [event["frame"]]
-        for frame, verb, node in signals
-    )
-
-
 def _overdone(record, orders, events):
     """The record's failures excuse outages, so it may show none that was not ordered."""
     if orders[0]["do"] == "loss":
-        if {event["rate"] for event in events} - {order["rate"] for order in orders}:
+        if set(map(_kind_of_loss, events)) - set(map(_kind_of_loss, orders)):
             return True
         if any("links" not in order for order in orders):
             return False
@@ -71,6 +67,10 @@ def _overdone(record, orders, events):
         if role == "relays" and "all" not in asked and any(record.gateway[record.index[r]] for r in unnamed):
             return True
     return any(e.get("head_end") for e in events) and not any(order.get("head_end") for order in orders)
+
+
+def _kind_of_loss(entry):
+    return entry["rate"], entry.get("burst_ms") or 0
 
 
 def _targets(entries, role):
@@ -148,25 +148,3 @@ def _undone_at_once(world, order, events):
         ):
             undone[world.links_of(event)] = True
     return undone
-
-
-def _check_signals(record, world, ordered, signals):
-    for event in world.faults:
-        signalled = {
-            n for f, verb, n in signals if verb == event["do"] and abs(f - event["frame"]) <= record.second
-        }
-        nodes = set(world.nodes_of(event))
-        if (event.get("at"), event["do"]) not in ordered and not (nodes and nodes <= signalled):
-            yield Breach("run nothing-fails-by-itself", str(event))
-    for frame, verb, node in signals:
-        near = slice(max(0, frame - record.second), frame + record.second)
-        state = world.dead[node, near] | (world.paused[node, near] == (verb == "pause")) & (verb != "kill")
-        if not state.any() and not any(abs(f - frame) <= record.second for f in world.frames_of(verb, node)):
-            yield Breach("run records-signals", f"{verb} of node {node} near frame {frame}")
-
-
-def _node(record, world, name):
-    role, _, which = name.partition(" ")
-    if role == "relay":
-        return record.index[which]
-    return len(record.names) + int(which) if role == "controller" else world.head_end

@@ -10,7 +10,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-USABLE_LOSS = 0.02
+USABLE_LOSS = np.float32(0.2)
 CATCH_UP_S = 1
 NEVER = 1 << 40
 
@@ -54,6 +54,7 @@ class Record:
         self.events = read_lines(folder / "events.jsonl")
         self.commits = read_lines(folder / "commits.jsonl")
         self.real_viewers = read_lines(folder / "viewers.jsonl")
+        self.pacing = read_lines(folder / "pacing.jsonl")
         self.controllers = json.loads((folder / "run.json").read_text())["controllers"]
         plans = {path.stem: json.loads(path.read_text()) for path in folder.glob("epochs/*.json")}
         self.plans = {int(name): plan for name, plan in plans.items() if name.isdigit()}
@@ -73,6 +74,14 @@ class Record:
         for ends in (self.links.T, self.links.T[::-1]):
             self.link_number[tuple(ends)] = np.arange(len(self.links))
         self.home = {spot["id"]: self.index[spot["relay"]] for spot in self.mesh["access_points"]}
+        self.whole_slots = np.array([layer["slots"] for layer in self.mesh["layers"]])
+        self.own_mbps = np.diff([0, *(layer["mbps"] for layer in self.mesh["layers"])])
+        self.launch_loss = np.zeros(len(self.links), np.float32)
+        for a, b, rate in self.mesh.get("link_loss") or ():
+            self.launch_loss[self.link_number[self.index[a], self.index[b]]] = rate
+
+    def ladder(self, plan: dict) -> list[int]:
+        return plan.get("ladder") or self.whole_slots.tolist()
 
     @cached_property
     def interferes(self) -> np.ndarray:
@@ -98,7 +107,8 @@ class World:
         nodes = relays + record.controllers + 1  # relays, then controllers, then the head-end
         self.dead, self.paused, self.isolated = np.zeros((3, nodes, record.frames), bool)
         self.cut = np.zeros((len(record.links), record.frames), bool)
-        self.loss = np.zeros(self.cut.shape, np.float32)
+        self.loss = np.repeat(record.launch_loss[:, None], record.frames, axis=1)
+        self.burst_frames = np.zeros(self.cut.shape, np.float16)
         self.faults = [event for event in record.events if event["do"] != "viewers"]
         switches = {
             "kill": [(self.dead, True), (self.paused, False)],
@@ -115,13 +125,15 @@ class World:
                 self.cut[self.links_of(event), event["frame"] :] = event["do"] == "cut"
             elif event["do"] == "loss":
                 self.loss[self.links_of(event), event["frame"] :] = event["rate"]
+                burst_frames = (event.get("burst_ms") or 0) / record.radio["frame_ms"]
+                self.burst_frames[self.links_of(event), event["frame"] :] = burst_frames
 
         up = ~(self.dead | self.paused | self.isolated)
         self.live, self.head_end_live = up[:relays], up[-1]
         self.majority = self._majority(up[relays:-1])
-        self.usable = ~self.cut & (self.loss <= np.float32(USABLE_LOSS))
-        self.troubled = ~up.all(0) | self.cut.any(0) | self.loss.any(0)
-        for event in self.faults:  # a node may go and return within one frame
+        self.usable = ~self.cut & (self.loss <= USABLE_LOSS)
+        self.troubled = ~self.majority | ~self.head_end_live
+        for event in self.faults:
             self.troubled[event["frame"] : event["frame"] + 1] = True
         self.reachable = np.zeros_like(self.live)
         for start, end in self.spans():
@@ -153,8 +165,18 @@ class World:
         return list(pairwise(sorted(frame for frame in changes if frame <= frames)))
 
     def calm(self, settle_s: float) -> np.ndarray:
+        """Nothing fails or is lost. What failed earlier may still be down."""
+        return self._clear_of(self.troubled | self.loss.any(0), settle_s)
+
+    def settled(self, settle_s: float) -> np.ndarray:
+        """Nothing fails, and no link loses more than the mesh file says."""
+        return self._clear_of(
+            self.troubled | (self.loss > self._record.launch_loss[:, None]).any(0), settle_s
+        )
+
+    def _clear_of(self, trouble, settle_s):
         second = self._record.second
-        return ~widened(self.troubled, second // 2, round(settle_s * second))
+        return ~widened(trouble, second // 2, round(settle_s * second))
 
     def frames_of(self, verb: str, node: int) -> list[int]:
         return [e["frame"] for e in self.faults if e["do"] == verb and node in self.nodes_of(e)]

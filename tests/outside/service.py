@@ -53,11 +53,15 @@ class Service:
             for start, end in stretches(dark):
                 if end - start > OUTAGE_S * record.second and (start or end > COLD_START_S * record.second):
                     yield Breach("4 base-in-3-s", f"{record.names[relay]} is dark in frames {start} to {end}")
-        calm = self._world.calm(CALM_SETTLE_S)
+        calm, settled = self._world.calm(CALM_SETTLE_S), self._world.settled(CALM_SETTLE_S)
         for spot in record.mesh["access_points"]:
             switches = self.unasked_switches(spot)
-            if self.most_in_a_minute(switches[calm[switches]]) > SWITCHES_A_MINUTE:
-                yield Breach("steady-quality", f"{spot['id']} in frames {switches[calm[switches]].tolist()}")
+            for clause, during in (("steady-quality", calm), ("steady-quality-on-lossy-links", settled)):
+                if self.most_in_a_minute(frames := switches[during[switches]]) > SWITCHES_A_MINUTE:
+                    yield Breach(
+                        clause, f"{spot['id']}, {len(frames)} times from frames {frames[:6].tolist()}"
+                    )
+                    break
 
     def longest_outage_s(self, during: np.ndarray) -> float:
         record = self._record
@@ -124,6 +128,9 @@ class Service:
             good, following = arrival < NEVER, np.append(arrival[1:], NEVER)
             unbroken = (following < NEVER) & hearing.followed
             latest = cabled if self._record.gateway[relay] else arrival
+            if slack_frames:  # a real code may have solved it later than the best one could
+                solved = hearing.just_decoded[relay, arrival.clip(0, frames - 1)]
+                latest = np.where(solved, hearing.made + self._record.second - slack_frames, 0).clip(latest)
             until = np.maximum(latest + interval_frames + slack_frames, np.where(unbroken, following, 0))
             edges = [
                 np.bincount(edge[good].clip(0, frames), minlength=frames + 1) for edge in (arrival, until)

@@ -1,71 +1,27 @@
 """The checker passes a sound run, and catches each breach that is planted in it."""
 
 import copy
-import json
-import shutil
 
 import numpy as np
 import pytest
 
 from tests.outside.commands import check_resumed
-from tests.outside.crowd import Viewer
+from tests.outside.fallback import check_fallback
 from tests.outside.hearing import Hearing
-from tests.outside.lifeboat import check_lifeboat, check_relaunches
-from tests.outside.orders import check_orders
-from tests.outside.record import Record, World
-from tests.outside.schedule import Schedule
+from tests.outside.record import World
+from tests.outside.ring import (
+    GATE,
+    RELAYS,
+    ROOFS,
+    B,
+    befall,
+    clauses_of,
+    keep_rows,
+    say_served,
+    silence_video,
+    video_row,
+)
 from tests.outside.service import Service
-from tests.outside.trial import play, simulate
-from tests.outside.verdict import judge, judge_folder
-
-RELAYS = ["gate", "a", "b", "c", "d"]
-GATE, B, ROOFS = 0, 2, range(1, 5)
-RING = {
-    "name": "ring",
-    "radio": {"frame_ms": 10, "slots": 120, "slot_bytes": 540, "guard_us": 8, "interference_m": 1200},
-    "layers": [{"mbps": 0.4, "slots": 1}, {"mbps": 1.2, "slots": 2}],
-    "relays": [{"id": name, "x": 100 * i, "y": 0, "gateway": i == GATE} for i, name in enumerate(RELAYS)],
-    "links": [[name, RELAYS[i - 1]] for i, name in enumerate(RELAYS)],
-    "access_points": [{"id": f"at-{name}", "relay": name, "asks": 2} for name in RELAYS],
-}
-
-
-@pytest.fixture(scope="module")
-def sound(tmp_path_factory):
-    folder = tmp_path_factory.mktemp("outside") / "ring"
-    simulate(folder, RING, Schedule({"seconds": 14}, [{"at": 9, "do": "kill", "relays": ["busiest"]}]))
-    assert judge_folder(folder)[0] == []
-    return Record(folder / "record")
-
-
-def video_row(record, frame=300):
-    """A packet of video from a relay that passes on both layers."""
-    sent = record.sent
-    passed_on = (sent["relay"] != GATE) & (sent["layer"] == 2) & (sent["seq"] >= 0)
-    return np.flatnonzero(passed_on & (sent["frame"] >= frame))[0]
-
-
-def say_served(record, relay, *changes):
-    for frame, layers in changes:
-        for name, value in (("frame", frame), ("relay", relay), ("layers", layers)):
-            record.served[name] = np.append(record.served[name], value)
-
-
-def befall(record, *events):
-    record.events = sorted([*record.events, *events], key=lambda event: event["frame"])
-
-
-def keep_rows(table, kept):
-    table.update({name: column[kept] for name, column in table.items()})
-
-
-def silence_video(record, start, end):
-    sent = record.sent
-    keep_rows(sent, (sent["frame"] < start) | (sent["frame"] >= end) | (sent["seq"] < 0))
-
-
-def clauses_of(record, trial=None):
-    return {breach.clause for breach in judge(record, trial)[0]}
 
 
 def an_epoch_goes_on_air_before_its_commit(record):
@@ -196,7 +152,119 @@ def a_repair_hides_its_outage(record):
     say_served(record, B, (record.report["repairs"][0]["frame"] + 200, 0), (record.last - 100, 2))
 
 
+def a_relay_forwards_without_a_whole_slot_between(record):
+    sent, row = record.sent, video_row(record)
+    same = (sent["layer"] == 2) & (sent["seq"] == sent["seq"][row]) & (sent["relay"] == GATE)
+    heard = np.flatnonzero(same)[0]
+    sent["frame"][row], sent["slot"][row] = sent["frame"][heard], sent["slot"][heard] + 1
+
+
+def a_relay_codes_without_time_to_think(record):
+    row = video_row(record)
+    record.sent["seq_from"][row] = record.sent["seq"][row] - 3
+
+
+def a_relay_codes_a_block_with_a_hole(record):
+    sent, row = record.sent, video_row(record)
+    sent["seq_from"][row] = sent["seq"][row] - 20
+    keep_rows(sent, (sent["layer"] != 2) | (sent["seq"] != sent["seq"][row] - 10))
+
+
+def a_block_is_too_long(record):
+    row = video_row(record)
+    record.sent["seq_from"][row] = record.sent["seq"][row] - 64
+
+
+def a_plan_grows_a_layer(record):
+    record.plans[1]["ladder"] = [1, 3]
+
+
+def a_plan_thins_a_layer_but_the_encoder_does_not(record):
+    for plan in record.plans.values():
+        plan["ladder"] = [1, 1]
+
+
+def the_encoder_thins_a_layer_but_the_report_does_not(record):
+    record.pictures["slots"][:] = 1
+
+
+def a_change_of_ladder_costs_a_picture(record):
+    record.plans[99] = record.plans[1] | {"epoch": 99, "ladder": [1, 1]}
+    record.sent["epoch"][(record.sent["frame"] >= 400) & (record.sent["frame"] < 800)] = 99
+    say_served(record, B, (410, 1), (450, 2))
+
+
+def a_link_loses_nothing_of_what_the_mesh_says(record):
+    record.launch_loss[:] = 0.1
+
+
+def a_relay_is_dark_behind_links_that_are_just_usable(record):
+    befall(record, {"frame": 290, "do": "loss", "rate": 0.2})
+    a_relay_is_dark_for_just_too_long(record)
+
+
+def quality_flaps_on_a_link_that_was_always_lossy(record):
+    record.launch_loss[0] = 0.05
+    quality_flaps(record)
+
+
+def quality_flaps_long_after_a_failure(record):
+    befall(record, {"frame": 50, "do": "kill", "controllers": [2]})
+    say_served(record, B, *((600 + 20 * i, 1 + i % 2) for i in range(6)))
+
+
+def lose_some(record, **fields):
+    """Relay a loses packets from the gateway, but never two in a row."""
+    befall(record, {"frame": 0, "do": "loss", "rate": 0.1, "links": [["gate", "a"]], **fields})
+    rows = np.flatnonzero(record.sent["relay"] == GATE)[::5]
+    frame, slot = record.sent["frame"][rows], record.sent["slot"][rows]
+    record.lost = {"frame": frame, "slot": slot, "relay": 0 * rows + 1, "sender": 0 * rows}
+
+
+def bursts_come_one_packet_at_a_time(record):
+    lose_some(record, burst_ms=100)
+
+
+def a_clean_link_loses_packets(record):
+    lose_some(record, links=[["c", "d"]])
+
+
+def a_node_crashes(record):
+    befall(record, {"frame": 300, "do": "kill", "controllers": [2], "cause": "crash"})
+
+
+def the_air_stands_still(record):
+    record.pacing = [{"frame": 300, "wall_s": 3.0}, {"frame": 301, "wall_s": 6.1}]
+
+
+def the_report_hides_darkness(record):
+    record.report["dark_ap_s"] -= 0.1
+    record.report["dark_aps_max"] -= 1
+
+
+def the_report_overlooks_a_link_that_became_unusable(record):
+    befall(record, {"frame": 300, "do": "loss", "rate": 0.21, "links": [["b", "c"]]})
+
+
 PLANTED = [
+    (a_relay_forwards_without_a_whole_slot_between, {"model takes-time-to-forward"}),
+    (a_relay_codes_without_time_to_think, {"model takes-time-to-forward"}),
+    (a_relay_codes_a_block_with_a_hole, {"3 sends-what-it-heard"}),
+    (a_block_is_too_long, {"model block-size"}),
+    (a_plan_grows_a_layer, {"1 valid-plan"}),
+    (a_plan_thins_a_layer_but_the_encoder_does_not, {"ladder encoder-follows"}),
+    (the_encoder_thins_a_layer_but_the_report_does_not, {"report worst_served_mbps"}),
+    (a_change_of_ladder_costs_a_picture, {"ladder costs-no-picture"}),
+    (a_link_loses_nothing_of_what_the_mesh_says, {"model loss-rate"}),
+    (a_relay_is_dark_behind_links_that_are_just_usable, {"4 base-in-3-s"}),
+    (quality_flaps_on_a_link_that_was_always_lossy, {"steady-quality-on-lossy-links"}),
+    (quality_flaps_long_after_a_failure, {"steady-quality"}),
+    (bursts_come_one_packet_at_a_time, {"model bursts"}),
+    (a_clean_link_loses_packets, {"1 nothing-lost-without-loss"}),
+    (a_node_crashes, {"node neither-crashes-nor-hangs"}),
+    (the_air_stands_still, {"4 air-moves", "report longest_stall_s"}),
+    (the_report_hides_darkness, {"report dark_ap_s", "report dark_aps_max"}),
+    (the_report_overlooks_a_link_that_became_unusable, {"report repairs"}),
     (an_epoch_goes_on_air_before_its_commit, {"1 epoch-is-committed"}),
     (a_relay_mixes_epochs, {"1 one-epoch-a-frame", "1 switch-together"}),
     (a_relay_takes_the_gateways_slot, {"1 slot-is-given", "1 no-shared-slot"}),
@@ -225,12 +293,11 @@ PLANTED = [
 ]
 
 
-def test_each_planted_breach_is_caught_in_a_record_that_was_sound(sound):
-    assert judge(sound)[0] == []
-    for plant, clauses in PLANTED:
-        record = copy.deepcopy(sound)
-        plant(record)
-        assert clauses <= clauses_of(record), plant.__name__
+@pytest.mark.parametrize(("plant", "clauses"), PLANTED, ids=[plant.__name__ for plant, _ in PLANTED])
+def test_a_planted_breach_is_caught_in_a_record_that_was_sound(sound, plant, clauses):
+    record = copy.deepcopy(sound)
+    plant(record)
+    assert clauses <= clauses_of(record)
 
 
 def test_a_break_that_a_relay_had_no_time_to_report_counts_from_when_it_was_due(sound):
@@ -279,44 +346,36 @@ def test_a_restarted_head_end_has_no_excuse_once_its_video_has_been_on_the_air(s
     assert "4 base-in-3-s" in clauses_of(record)
 
 
-@pytest.mark.parametrize(
-    ("faults", "clauses"),
-    [
-        ([], {"lifeboat has-a-cause", "lifeboat is-left"}),
-        ([(90, "loss", {"rate": 0.02})], {"lifeboat is-left"}),
-        ([(90, "loss", {"rate": 0.2})], set()),
-        ([(90, "loss", {"rate": 0.2}), (150, "loss", {"rate": 0})], {"lifeboat is-left"}),
-        ([(90, "loss", {"rate": 0.2}), (600, "loss", {"rate": 0})], set()),
-        ([(90, "kill", {"controllers": [0]})], {"lifeboat is-left"}),
-        ([(90, "kill", {"controllers": [0, 1]})], set()),
-    ],
-)
-def test_a_lifeboat_needs_a_cause_and_a_reason_to_stay(sound, faults, clauses):
+def fallback_clauses(sound, faults, apart_m=100):
+    """From frame 100 nobody has a second layer. The gateway stands at one end of a line of relays."""
     record = copy.deepcopy(sound)
     record.events = [{"frame": frame, "do": verb, **fields} for frame, verb, fields in faults]
     record.plans[99] = {"relays": {name: {"slots": [[slot]]} for slot, name in enumerate(RELAYS)}}
     record.sent["epoch"][record.sent["frame"] >= 100] = 99
-    assert {breach.clause for breach in check_lifeboat(record, World(record))} == clauses
+    record.interferes = record.interferes & (apart_m < 1200)
+    world = World(record)
+    return {breach.clause for breach in check_fallback(record, world, np.zeros_like(world.live))}
 
 
 @pytest.mark.parametrize(
-    ("links", "unlit", "blamed"),
+    ("faults", "clauses"),
     [
-        ([["a", "b"], ["b", "c"]], [B], True),
-        ([["a", "b"], ["c", "d"]], [B], False),
-        ([["a", "b"], ["b", "c"]], [B, B + 1], False),
+        ([], {"fallback stays-in-its-district", "fallback is-lifted"}),
+        ([(90, "loss", {"rate": 0.2})], {"fallback is-lifted"}),
+        ([(90, "loss", {"rate": 0.3})], set()),
+        ([(90, "loss", {"rate": 0.3}), (150, "loss", {"rate": 0})], {"fallback is-lifted"}),
+        ([(90, "loss", {"rate": 0.3}), (600, "loss", {"rate": 0})], set()),
+        ([(90, "kill", {"relays": ["b"], "controllers": [0]})], {"fallback is-lifted"}),
+        ([(90, "kill", {"relays": ["b"], "controllers": [0, 1]})], set()),
     ],
 )
-def test_one_relay_alone_may_not_launch_the_lifeboat_twice(sound, links, unlit, blamed):
-    record = copy.deepcopy(sound)
-    record.events = [{"frame": 90, "do": "loss", "rate": 0.8, "links": links}]
-    world, frame = World(record), record.sent["frame"]
-    for epoch, start, layers in ((97, 200, 1), (98, 400, 2), (99, 600, 1)):
-        record.plans[epoch] = {"relays": {"gate": {"slots": [[0], [1, 2]][:layers]}}}
-        record.sent["epoch"][frame >= start] = epoch
-    dark = np.zeros_like(world.live)
-    dark[unlit, 150:250] = True
-    assert bool(list(check_relaunches(record, world, dark))) == blamed
+def test_a_city_on_the_base_layer_needs_a_cause_and_a_reason_to_stay(sound, faults, clauses):
+    assert fallback_clauses(sound, faults) == clauses
+
+
+def test_trouble_far_from_a_gateway_may_not_take_its_second_layer(sound):
+    faults = [(90, "kill", {"relays": ["b"]})]
+    assert "fallback stays-in-its-district" in fallback_clauses(sound, faults, apart_m=2000)
 
 
 def test_a_later_run_on_the_same_store_may_neither_go_back_nor_change_the_last_plan(sound):
@@ -326,126 +385,3 @@ def test_a_later_run_on_the_same_store_may_neither_go_back_nor_change_the_last_p
     assert list(check_resumed(sound, later)) == []
     later.plans[last]["relays"]["gate"]["slots"].pop()
     assert [breach.clause for breach in check_resumed(sound, later)] == ["2 state-goes-on"]
-
-
-def clauses_of_orders(sound, orders, events, signals=()):
-    record = copy.copy(sound)
-    record.events = [{"at": 1, "frame": record.first + 100, **event} for event in events]
-    script = [{"at": 1, **order} for order in orders]
-    breaches = check_orders(record, World(record), {"seconds": 14}, script, list(signals))
-    return {breach.clause for breach in breaches}
-
-
-@pytest.mark.parametrize(
-    ("at", "frame", "on_time"),
-    [(1.225, 121, False), (1.225, 122, True), (1.225, 123, True), (1.225, 148, False), (1.226, 122, False)],
-)
-def test_an_order_halfway_between_two_frames_may_come_in_either(sound, at, frame, on_time):
-    order = {"at": at, "do": "viewers", "ap": "at-b", "counts": [1, 0]}
-    clauses = clauses_of_orders(sound, [order], [{**order, "frame": sound.first + frame}])
-    assert clauses == (set() if on_time else {"run plays-the-scenario"})
-
-
-@pytest.mark.parametrize(
-    ("order", "shown"),
-    [
-        ({"do": "kill", "relays": ["b"]}, {"relays": ["b", "c"]}),
-        ({"do": "kill", "relays": ["busiest"]}, {"relays": ["b", "c"]}),
-        ({"do": "kill", "relays": ["busiest"]}, {"relays": ["gate"]}),
-        ({"do": "kill", "relays": ["b"]}, {"head_end": True}),
-        ({"do": "pause", "controllers": ["leader"]}, {"controllers": [1, 2]}),
-        ({"do": "cut", "links": [["a", "b"]]}, {"links": [["b", "a"], ["b", "c"]]}),
-        ({"do": "loss", "rate": 0.5, "links": [["a", "b"]]}, {"links": None}),
-    ],
-)
-def test_a_failure_that_the_launcher_adds_to_an_order_is_no_excuse(sound, order, shown):
-    assert clauses_of_orders(sound, [order], [order | shown]) == {"run nothing-fails-by-itself"}
-
-
-@pytest.mark.parametrize(
-    ("change", "paused", "blamed"),
-    [
-        ({}, [["b"], ["c"]], False),
-        ({}, [["b", "c"]], True),
-        ({}, [["b"], ["c"], ["c"]], True),
-        ({}, [["b"], ["c"], ["d"]], True),
-        ({"node": "relay d"}, [["b"], ["c"]], True),
-        ({"signal": "SIGCONT"}, [["b"], ["c"]], True),
-        ({"frame": 900}, [["b"], ["c"]], True),
-    ],
-)
-def test_a_signal_in_the_frame_of_an_order_excuses_only_itself(sound, change, paused, blamed):
-    order = {"do": "pause", "relays": ["b"]}
-    signal = {"frame": sound.first + 100, "signal": "SIGSTOP", "node": "relay c"} | change
-    clauses = clauses_of_orders(sound, [order], [order | {"relays": names} for names in paused], [signal])
-    assert ("run nothing-fails-by-itself" in clauses) == blamed
-
-
-def test_many_trunks_that_are_ordered_dead_are_not_made_one(sound):
-    order = {"do": "kill", "relays": ["busiest"] * 2}
-    assert clauses_of_orders(sound, [order], [order | {"relays": ["a", "d"]}]) == set()
-    assert clauses_of_orders(sound, [order], [order | {"relays": ["a"]}]) == {"run plays-the-scenario"}
-
-
-def test_a_change_to_other_links_in_the_same_frame_does_not_excuse_an_order(sound):
-    orders = [{"do": "cut", "links": [["a", "b"]]}, {"do": "cut", "links": [["b", "c"]]}]
-    assert clauses_of_orders(sound, orders, orders) == set()
-    assert clauses_of_orders(sound, orders, [orders[0], orders[1] | {"links": []}]) == {
-        "run plays-the-scenario"
-    }
-
-
-@pytest.mark.parametrize(
-    ("order", "shown"),
-    [
-        ({"do": "kill", "relays": ["b"]}, {"relays": []}),
-        ({"do": "kill", "relays": ["busiest"]}, {"relays": []}),
-        ({"do": "pause", "controllers": [1]}, {"controllers": [2]}),
-        ({"do": "cut", "links": [["a", "b"]]}, {"links": [["b", "c"]]}),
-        ({"do": "loss", "rate": 0.02}, {"rate": 0.01}),
-        ({"do": "restart", "controllers": [1], "disk": "old"}, {"disk": "kept"}),
-        ({"do": "viewers", "ap": "at-b", "counts": [0, 3]}, {"counts": [3, 0]}),
-    ],
-)
-def test_an_order_that_the_launcher_softens_is_caught(sound, order, shown):
-    event = order | ({"relays": ["b"]} if "relays" in order else {})
-    assert clauses_of_orders(sound, [order], [event]) == set()
-    assert "run plays-the-scenario" in clauses_of_orders(sound, [order], [event | shown])
-
-
-def test_a_real_run_is_believed_only_as_far_as_its_viewers_agree(tmp_path):
-    trial = tmp_path / "trial"
-    schedule = Schedule(
-        {"seconds": 9},
-        events=[{"at": 2, "do": "cut", "links": [["gate", "d"]]}, {"at": 3, "do": "mend", "links": ["all"]}],
-        signals=[{"at": 6, "signal": "SIGKILL", "target": "relay a"}],
-    )
-    crowd = [Viewer("at-gate", 2, 0, 9), Viewer("at-b", 2, 0, 9), Viewer("at-d", 1, 1, 8)]
-    play(trial, RING, schedule, crowd, ["--encoding", "replay"])
-    breaches, figures = judge_folder(trial)
-    assert breaches == []
-    assert figures["signals"] == 1
-    assert figures["decoded"] > 400
-
-    record = Record(trial / "record")
-    keep_rows(record.pictures, record.pictures["picture"] % 8 > 0)
-    record.report["real_time_factor"] = figures["real_time_factor"] + 0.05
-    assert {"model layer-budget", "report real_time_factor"} <= clauses_of(record, trial)
-
-    forged = shutil.copytree(trial, tmp_path / "forged")
-    seen = json.loads((forged / "witness.json").read_text())
-    at_gate, at_b, at_d = (viewer["connections"][0]["pictures"] for viewer in seen["viewers"])
-    at_b[70][-1] ^= 1
-    del at_gate[100:221]
-    at_d[:] = at_gate
-    seen["signals"] = []
-    seen["plans"]["1.json"] ^= 1
-    (forged / "witness.json").write_text(json.dumps(seen))
-    assert {breach.clause for breach in judge_folder(forged)[0]} >= {
-        "2 commits-stay",
-        "watch same-bytes",
-        "watch gets-what-is-served",
-        "watch up-to-k-layers",
-        "4 viewer-base-in-3-s",
-        "run nothing-fails-by-itself",
-    }

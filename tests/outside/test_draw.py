@@ -10,7 +10,7 @@ import pytest
 from tests.outside.city import draw_city
 from tests.outside.crowd import draw_crowd
 from tests.outside.disasters import DISASTERS, RECOVERY_S
-from tests.outside.draw import FIRST_DISASTER_SEED, draw_trial
+from tests.outside.draw import FIRST_DISASTER_SEED, FIRST_ROUGH_SEED, draw_trial
 from tests.outside.schedule import EPISODES, draw_schedule
 
 
@@ -29,7 +29,8 @@ def test_a_seed_always_draws_the_same_trial_and_other_seeds_others():
 def test_a_cited_seed_draws_what_it_drew_when_it_was_cited(seed, relays, checksum):
     mesh, schedule = draw_trial(seed, relays)
     crowd = draw_crowd(seed, mesh, schedule.header["seconds"], 150)
-    drawn = [mesh, vars(schedule), [vars(viewer) for viewer in crowd]]
+    viewers = [{key: value for key, value in vars(viewer).items() if key != "requests"} for viewer in crowd]
+    drawn = [mesh, vars(schedule), viewers]
     assert zlib.crc32(json.dumps(drawn).encode()) == checksum
 
 
@@ -39,6 +40,16 @@ def test_some_cities_have_a_hub_that_dozens_of_relays_depend_on():
     leaves_of = Counter(hub for leaf, hub in mesh["links"] if links_of[leaf] == 1)
     assert len(mesh["relays"]) == 200
     assert max(leaves_of.values()) >= 24
+
+
+def test_rough_cities_mix_link_qualities_hubs_and_uneven_demand():
+    drawn = [draw_trial(FIRST_ROUGH_SEED + place, relays=100) for place in range(8)]
+    rates = {rate for mesh, _ in drawn for *_, rate in mesh["link_loss"]}
+    assert {0.01, 0.2, 0.5} <= rates
+    assert any("hubs" in mesh["name"] for mesh, _ in drawn)
+    assert any("burst_ms" in event for _, schedule in drawn for event in schedule.events)
+    asks = Counter(spot["asks"] for mesh, _ in drawn for spot in mesh["access_points"])
+    assert asks[1] + asks[2] > asks.total() / 2 and asks[5]
 
 
 @pytest.mark.parametrize("disaster", DISASTERS)

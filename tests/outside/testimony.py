@@ -9,11 +9,14 @@ from pathlib import Path
 import av
 import numpy as np
 
+from .figures import STALL_S, dark_access_points
 from .hearing import Hearing
 from .orders import check_orders
-from .record import NEVER, Breach, Record, World, longest, read_lines, widened
+from .record import NEVER, Breach, Record, World, longest, read_lines, stretches, widened
 from .service import OUTAGE_S, Service
 
+PAGE_LAG_S = 2
+STALL_DOUBT_S = 1  # the witness itself may be held up
 FRAMING_BYTES = 24  # between a picture's bytes on the air and in WebM
 REPEATS = {zlib.crc32(bytes([0x88 + buffer])) for buffer in range(8)}  # VP9's "show an existing picture"
 
@@ -29,6 +32,8 @@ class Testimony:
             "viewer_pictures": 0,
             "decoded": 0,
             "viewer_gap_s": 0.0,
+            "viewer_wall_gap_s": 0.0,
+            "requests": sum(len(viewer["requests"]) for viewer in self.seen["viewers"]),
             "signals": len(self.seen["signals"]),
         }
 
@@ -38,6 +43,8 @@ class Testimony:
         signals = [{**sent, "frame": int(self._frame_at(sent["wall"]))} for sent in self.seen["signals"]]
         yield from check_orders(self._record, self._world, header, script, signals)
         yield from self._check_plans()
+        yield from self._check_stalls()
+        yield from self._check_darkness()
         yield from self._check_counts()
         for number, viewer in enumerate(self.seen["viewers"]):
             relay = self._record.names[self._record.home[viewer["ap"]]]
@@ -74,6 +81,34 @@ class Testimony:
                 yield Breach(
                     "report real_time_factor", f"{record.report['real_time_factor']}, but {pace} seen"
                 )
+
+    def _check_stalls(self):
+        """The air stood still if /status did, and no viewer was sent a picture."""
+        record = self._record
+        start, end = np.interp([record.first, record.last], self._frame, self._wall)
+        connections = [each for viewer in self.seen["viewers"] for each in viewer["connections"]]
+        moved = np.sort([*self._wall, *(picture[0] for each in connections for picture in each["pictures"])])
+        seen_s = self.figures["stall_seen_s"] = np.diff(moved[(moved >= start) & (moved <= end)]).max()
+        if seen_s > STALL_S:
+            yield Breach("4 air-moves", f"nothing moved for {seen_s:.2f} s of wall time")
+        if seen_s > record.report["longest_stall_s"] + STALL_DOUBT_S:
+            yield Breach("report longest_stall_s", f"{record.report['longest_stall_s']}, but {seen_s} seen")
+
+    def _check_darkness(self):
+        """The pages may learn of a change late, but must show what was true of each relay just before."""
+        record, dark = self._record, self._service.dark
+        late = PAGE_LAG_S * record.second
+        fewest = dark_access_points(
+            record, np.array([~widened(~row, record.second // 5, late) for row in dark])
+        )
+        most = dark_access_points(record, np.array([widened(row, record.second // 5, late) for row in dark]))
+        for page in ("status", "metrics"):
+            shown = [row[1:] for row in self.seen["dark"] if row[0] == page]
+            shown = [(frame, count) for frame, count in shown if record.first <= frame < record.last - late]
+            wrong = [(f, count) for f, count in shown if count is None or not fewest[f] <= count <= most[f]]
+            for frame, count in wrong[:1]:
+                detail = f"{len(wrong)} times; {count} in frame {frame}, not {fewest[frame]} to {most[frame]}"
+                yield Breach(f"{page} dark-access-points", detail)
 
     def _check_plans(self):
         for name, checksum in self.seen.get("plans", {}).items():
@@ -118,10 +153,32 @@ class Testimony:
                     yield "watch same-bytes", f"the picture at {stamp} ms differs from another viewer's"
             self.figures["viewer_pictures"] += len(size)
             yield from self._check_pictures(viewer, connection, stamp_ms, keyframe.astype(bool), size)
+        yield from self._check_answers(viewer)
+        for start, end in stretches(waiting):
+            if end - start > record.second // 5:
+                wall_s = np.ptp(np.interp([start, end], self._frame, self._wall))
+                self.figures["viewer_wall_gap_s"] = max(self.figures["viewer_wall_gap_s"], wall_s)
         frames, start = longest(waiting)
         self.figures["viewer_gap_s"] = max(self.figures["viewer_gap_s"], frames / record.second)
         if frames > OUTAGE_S * record.second:
             yield "4 viewer-base-in-3-s", f"no picture in frames {start} to {start + frames}"
+
+    def _check_answers(self, viewer):
+        """A relay that is up refuses nobody, and hangs up on nobody who keeps reading."""
+        record, relay = self._record, self._record.home[viewer["ap"]]
+        down = ~self._world.live[relay]
+        down[record.last :] = True
+        for frame in self._world.frames_of("restart", relay):
+            down[frame : frame + 1] = True
+        down = widened(down, record.second, record.second)
+        for asked, path, answered, outcome in viewer["requests"]:
+            start, end = self._frame_at([asked, answered]).clip(0, record.frames - 1)
+            if outcome != 200 and not down[start : end + 1].any():
+                yield "watch is-answered", f"{path} got {outcome} in frame {start}"
+        for connection in viewer["connections"]:
+            closed = min(self._frame_at(connection["closed"]), record.frames - 1)
+            if connection["hung_up"] and not down[closed]:
+                yield "watch stays-connected", f"it was dropped in frame {closed}"
 
     def _identify(self, stamp_ms, keyframe, size):
         """A keyframe is known by its time and size, and any other picture by its place after one."""

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import re
 import signal
 import subprocess
 import time
@@ -31,6 +32,7 @@ def play(folder: Path, mesh: dict, schedule: Schedule, crowd: list[Viewer], opti
             "left_behind": launch.left_behind(),
             "status": witness.status_log,
             "signals": witness.signals,
+            "dark": witness.dark_log,
             "plans": witness.plans,
             "viewers": [vars(viewer) for viewer in crowd if viewer.joined],
         }
@@ -50,6 +52,7 @@ class _Witness:
         self.launch, self.frames_per_s = launch, 1000 / mesh["radio"]["frame_ms"]
         self.status, self.first_frame = {}, None
         self.status_log, self.signals = [], []  # (wall time, ready, frame, epoch); what was sent to whom
+        self.dark_log = []  # (page, frame, the dark access points that it showed)
         self.plans = {}  # each epoch's checksum when its file first appeared
 
     async def attend(self, signals, crowd):
@@ -58,6 +61,7 @@ class _Witness:
             tasks = [asyncio.create_task(self._send(order)) for order in signals]
             tasks += [asyncio.create_task(self._view(http, *numbered)) for numbered in enumerate(crowd)]
             tasks.append(asyncio.create_task(self._count_processes()))
+            tasks.append(asyncio.create_task(self._scrape(http)))
             await self._poll(http)
             for task in tasks:
                 task.cancel()
@@ -74,11 +78,21 @@ class _Witness:
                 if status["frame"] != self.status.get("frame"):
                     moved = time.monotonic()
                     self.status_log.append((moved, status["ready"], status["frame"], status["epoch"]))
+                    self.dark_log.append(("status", status["frame"], status.get("dark_access_points")))
                 if status["ready"] and self.first_frame is None:
                     self.first_frame = status.get("first_frame", status["frame"])
                 self.status = status
                 self._note_plans()
             await asyncio.sleep(POLL_S)
+
+    async def _scrape(self, http):
+        await self._until(0)
+        while True:
+            with contextlib.suppress(aiohttp.ClientError):
+                async with http.get("/metrics") as response:
+                    found = re.search(r"^lanterncast_access_points_dark (\S+)$", await response.text(), re.M)
+                self.dark_log.append(("metrics", self.status["frame"], found and float(found[1])))
+            await asyncio.sleep(1)
 
     def _note_plans(self):
         for path in self.launch.record.glob("epochs/*.json"):
@@ -114,7 +128,7 @@ class _Witness:
             return
         self._signal(process, name, order["signal"])
         if "for_s" in order:
-            await self._until((self.status["frame"] - self.first_frame) / self.frames_per_s + order["for_s"])
+            await asyncio.sleep(order["for_s"])
             self._signal(process, name, "SIGCONT")
 
     def _signal(self, process, name, signal_name):

@@ -3,10 +3,11 @@
 from pathlib import Path
 
 from .airtime import check_airtime
+from .fallback import check_fallback, fallback_figures
 from .figures import check_figures, recompute
 from .hearing import LEAST_BUDGET_SHARE, Hearing
-from .lifeboat import check_lifeboat, check_relaunches, lifeboat_figures
-from .orders import check_orders
+from .ladders import check_ladders
+from .orders import check_causes, check_orders
 from .record import Breach, Record, World, read_lines
 from .service import Service
 from .testimony import Testimony
@@ -22,17 +23,19 @@ def judge(record: Record, trial: Path | None = None) -> tuple[list[Breach], dict
         *check_airtime(record, world),
         *hearing.breaches(),
         *service.breaches(),
-        *check_lifeboat(record, world),
-        *check_relaunches(record, world, service.dark),
+        *check_ladders(record, world, hearing, service),
+        *check_fallback(record, world, service.dark),
+        *check_causes(world),
         *check_figures(record, world, service, figures),
     ]
     figures |= {
         "relays": len(record.names),
         "faults": len(world.faults),
         "transmissions": len(record.sent["frame"]),
+        "coded": (record.sent["seq_from"] >= 0).sum(),
         "unexcused_outage_s": service.longest_outage_s(service.owed),
         "worst_clock_error_ns": abs(record.sent["error_ns"]).max(),
-        **lifeboat_figures(record),
+        **fallback_figures(record),
     }
     if trial and record.report["real_time_factor"] is not None:
         testimony = Testimony(trial, record, world, hearing, service)

@@ -1,0 +1,77 @@
+"""Thinned layers: what they are worth, that the encoder follows the plan, and that a change costs nothing."""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from .airtime import running_epoch
+from .hearing import Hearing
+from .record import Breach, Record, World
+from .service import Service
+
+FOLLOW_S = 1
+
+
+def planned_slots(record: Record) -> np.ndarray:
+    """[layer - 1, frame]: the most that a plan gave within the last second, running or committed last."""
+    running, committed = running_epoch(record), np.full(record.frames, min(record.plans))
+    for commit in record.commits:
+        committed[commit["frame"] :] = commit["epoch"]
+    most = np.zeros((record.top, record.frames), int)
+    for epoch, plan in record.plans.items():
+        if (frames := np.flatnonzero((running == epoch) | (committed == epoch))).size:
+            span = most[:, frames[0] : frames[-1] + 1 + FOLLOW_S * record.second]
+            np.maximum(span, np.array(record.ladder(plan))[:, None], out=span)
+    return most
+
+
+def worth(record: Record, hearing: Hearing) -> tuple[np.ndarray, np.ndarray]:
+    """By [layers, frame], the Mbps of so many layers, and whether they are all whole."""
+    slots = planned_slots(record)
+    for layer, sizes in enumerate(hearing.slots):
+        if (has := sizes > 0).any():
+            newest = np.searchsorted(hearing.made[has], np.arange(record.frames), side="right") - 1
+            np.minimum(slots[layer], sizes[has][newest.clip(0)], out=slots[layer])
+    share = slots / record.whole_slots[:, None]
+    mbps = np.cumsum(share * record.own_mbps[:, None], axis=0)
+    whole = np.logical_and.accumulate(share == 1, axis=0)
+    return np.insert(mbps, 0, 0, axis=0), np.insert(whole, 0, True, axis=0)
+
+
+def check_ladders(record: Record, world: World, hearing: Hearing, service: Service) -> Iterator[Breach]:
+    planned = planned_slots(record)[:, hearing.made.clip(0, record.frames - 1)]
+    wrong = (hearing.bytes >= 0) & ((hearing.slots < 1) | (hearing.slots > planned))
+    wrong[0] |= (hearing.bytes[0] >= 0) & (hearing.slots[0] != record.whole_slots[0])
+    if (pictures := np.flatnonzero(wrong.any(0))).size:
+        detail = f"{len(pictures)} pictures, from frame {hearing.made[pictures[0]]}"
+        yield Breach("ladder encoder-follows", f"{detail} with {hearing.slots[:, pictures[0]].tolist()}")
+    running, reach = running_epoch(record), FOLLOW_S * record.second
+    for switch in np.flatnonzero(np.diff(running)) + 1:
+        old, new = (record.plans.get(epoch) for epoch in running[switch - 1 : switch + 1].tolist())
+        if old and new and record.ladder(old) != record.ladder(new) and record.first + 2 * reach <= switch:
+            around = slice(switch - 2 * reach, min(switch + reach, record.last))
+            kept = np.minimum(_undisturbed(record, world, running, around), service.layers[:, around.start])
+            short = service.layers[:, switch - reach : around.stop] < kept[:, None]
+            if (relays := np.flatnonzero(short.any(1))).size:
+                names = [record.names[relay] for relay in relays[:3]]
+                detail = f"epoch {new['epoch']} in frame {switch}: {len(relays)} relays, such as {names}"
+                yield Breach("ladder costs-no-picture", detail)
+
+
+def _undisturbed(record, world, running, frames):
+    """The layers that come to each relay, in all these frames, down one live path that loses nothing."""
+    plans = [record.plans[e]["relays"] for e in np.unique(running[frames]).tolist() if e in record.plans]
+    live = world.live[:, frames].all(1) & world.head_end_live[frames].all()
+    clean = ~(world.cut[:, frames].any(1) | world.loss[:, frames].any(1))
+    parents, sends = np.arange(len(live)), np.zeros(len(live), int)
+    for relay, name in enumerate(record.names):
+        rows = [plan.get(name, {"parent": None, "slots": []}) for plan in plans]
+        sends[relay] = min(len(row["slots"]) for row in rows)
+        parent = record.index.get(rows[0]["parent"])
+        steady = parent is not None and all(row["parent"] == rows[0]["parent"] for row in rows)
+        if steady and live[relay] and clean[record.link_number[relay, parent]]:
+            parents[relay] = parent
+    layers = np.where(record.gateway & live, record.top, 0)
+    while (more := np.maximum(layers, np.minimum(layers, sends)[parents])).sum() > layers.sum():
+        layers = more
+    return layers

@@ -1,10 +1,12 @@
-"""A relay's process: `protocol.relay.Relay` between its radio, its viewers and, at a gateway, the cables."""
+"""A relay's process: `Relay` between its radio, its viewers and, at a gateway, the cables."""
 
 import asyncio
+import os
 import select
 import socket
 import time
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from functools import partial
 from itertools import zip_longest
 
@@ -33,6 +35,8 @@ def run_relay(
     line: socket.socket,
 ) -> None:
     """Until killed. `line` brings the scripted viewers of its access points."""
+    with suppress(OSError):  # Woken by its shard, it lets that finish waking the others.
+        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
     listener = listen(viewers_at)
     name = cluster.caller_name(f"relay {config.index} {life}")
     dial_radio = partial(

@@ -23,7 +23,7 @@ from lanterncast.testbed.machine import passing_ports, usable_cores
 
 DEFAULT_PORT = 8800
 RELAYS_PER_SHARD = 125
-CORES_PER_SHARD = 2
+CORES_PER_SHARD = 3
 VIEWER_PORTS = range(20_000, 65_500)
 PORTS_PER_CLAIM = 100
 

@@ -28,6 +28,7 @@ STALL_S = 2
 MAX_ORDER_BYTES = 4 << 20
 
 _WATCH_STEP_S = 0.25
+_FEW_ANSWERS, _NAP_S = 12, 0.001
 
 
 async def run_shard(cluster: Cluster, mesh: Mesh, group: int) -> None:
@@ -71,7 +72,8 @@ class Shard(Replica):
         self._gathering = False
         self._awaited: set[int] = set()
         self._orders: dict[int, bytes] = {}
-        asyncio.get_running_loop().add_reader(self._poller.fileno(), self._take_answers)
+        self._loop = asyncio.get_running_loop()
+        self._listen()
 
     async def attach(self, name: str, connection: socket.socket) -> None:
         name, _, life = (self._cluster.name_in_run(name) or "").rpartition(" ")
@@ -158,6 +160,12 @@ class Shard(Replica):
             else:
                 self._receive(self._by_fd[fd])
         self._move_on()
+        if len(self._awaited) > _FEW_ANSWERS:  # Waking for each of them would cost more than reading it.
+            self._loop.remove_reader(self._poller.fileno())
+            self._loop.call_later(_NAP_S, self._listen)
+
+    def _listen(self) -> None:
+        self._loop.add_reader(self._poller.fileno(), self._take_answers)
 
     def _send(self, radio: _Radio, data: bytes) -> None:
         was_blocked = bool(radio.unsent)

@@ -50,6 +50,12 @@ def test_a_cache_that_cannot_be_made_gives_one_line(tmp_path, monkeypatch):
         find_afresh()
 
 
+def test_a_cache_that_etcd_cannot_be_installed_into_gives_one_line(tmp_path):
+    (tmp_path / "cache/lanterncast/etcd.lock").mkdir(parents=True)
+    with pytest.raises(UserError, match=r"cannot install etcd into .*put one on PATH"):
+        find_afresh()
+
+
 def test_two_controllers_cannot_share_a_folder(tmp_path):
     first = Disk(tmp_path / "state")
     with pytest.raises(UserError, match="in use by another controller"):

@@ -1,0 +1,15 @@
+from lanterncast.controller.jobs import vet
+from lanterncast.testbed.simulation import simulation
+from tests.simulation.stories import running, two_ways_round
+
+
+def test_a_layer_that_moves_to_a_long_new_branch_loses_no_picture(tmp_path, monkeypatch):
+    mesh, before, after = two_ways_round(20, 20)
+    plans = [before]
+    monkeypatch.setattr(simulation, "run_job", lambda mesh, job, options: vet(mesh, job, plans[-1]))
+    with running(mesh, tmp_path) as city:
+        city.wait(2)
+        plans.append(after)
+        city.wait(10)
+        assert city.plan.rows == after.rows and city.layers(20) == 2
+    assert city.report.unasked_switches_per_min_max == 0

@@ -112,6 +112,20 @@ def test_the_reserve_gives_every_relay_the_floor_and_the_base_through_any_failur
     assert control_share(mesh, plan) <= 0.07
 
 
+def test_a_thinned_plan_gives_a_higher_rate_and_keeps_what_reserve_still_fits(harbor):
+    mesh, whole = harbor
+    plan, bare = (find_plan(mesh, steps=60, reserve=reserve) for reserve in (True, False))
+    assert broken_rules(mesh, plan) == []
+    assert score(mesh, plan).floor_mbps > score(mesh, whole).floor_mbps
+    assert min(received_layers(mesh, plan)) >= 4
+    assert control_share(mesh, plan) <= 0.07
+    guarded, unguarded = (
+        sum(len(darkened(mesh, candidate, down)) for down in single_failures(mesh))
+        for candidate in (plan, bare)
+    )
+    assert guarded * 2 < unguarded
+
+
 def test_rings_keep_the_floor_flowing_past_a_dead_trunk_sender(harbor):
     mesh, plan = harbor
     bare = find_plan(mesh, method="greedy-backbone")
@@ -122,12 +136,11 @@ def test_rings_keep_the_floor_flowing_past_a_dead_trunk_sender(harbor):
     assert with_rings * 3 < without
 
 
-def test_the_search_beats_the_greedy_backbone_which_beats_the_shortest_path_tree():
+@pytest.mark.parametrize(("whole_layers", "figure"), [(True, "short"), (False, "rank")])
+def test_the_search_beats_the_greedy_backbone_which_beats_the_shortest_path_tree(whole_layers, figure):
     mesh = generate_city(200, seed=5)
-    search, shortest, greedy = (
-        score(mesh, find_plan(mesh, steps=80, reserve=False, method=method, whole_layers=True)).short
-        for method in METHODS
-    )
+    plans = (find_plan(mesh, steps=80, reserve=False, method=m, whole_layers=whole_layers) for m in METHODS)
+    search, shortest, greedy = (getattr(score(mesh, plan), figure) for plan in plans)
     assert search < greedy < shortest
 
 

@@ -3,13 +3,45 @@
 ## Live promises
 
 Four green ticks would imply an audit. The audit reads every transmission, millions a minute, and the page shares
-an event loop with the conductor. So the page samples what the conductor already knows ten times a second (1 to
-2 ms a sample at 1,000 relays, about 11 ms at 9,000), and each promise says what was checked and what is left to
+an event loop with the conductor. So the page samples what the conductor already knows ten times a second (0.5 ms
+of CPU a sample on a calm lantern-bay), and each promise says what was checked and what is left to
 `audit`.
 
 We expected sampling to drift from the audit, because a relay reports a break some time after it began. On a real
 run of 100 relays with two kills and a restart, the page showed 3.516 Mbps and a 1.01 s outage, and the audit
 3.516 Mbps and 1.00 s. That is one run: a break that is reported late still looks shorter on the page than it was.
+
+## Darkness
+
+In 0.1.0 every figure was about reachable access points, as promise 4 is. With the only gateway dead nobody was
+reachable, so nothing was wrong: the page said "Live" and 4.15 Mbps. Darkness is now counted first, from what relays
+serve, and reachability only supplies the reason. The label is worked out once, on the server, as the worst thing
+that is true, so `/status` and the page cannot disagree.
+
+The headline could have counted the unreachable as 0 Mbps. Then one dead roof would pin it to 0 all night and hide
+everything else. It stays a figure of the reachable, says how many it leaves out, and is withheld when all are dark.
+
+We thought that counting dark samples would do, since it had for outages. It did not: a relay needs 0.6 s or more
+to be sure of a break. On old-town with real processes (a relay, the gateway, the head-end and a shard killed in
+turn, one run each, on a busy machine):
+
+| a spell starts | live, access-point seconds | audit | the head-end's death: live, audit |
+|---|---|---|---|
+| when it is reported | 1,389 | 1,718 | 3.86 s, 4.72 s |
+| at the frame that the relay gives for it | 1,785 | 1,745 | 4.98 s, 4.86 s |
+
+The live check of promise 4 is not backdated, because the missing time may lie before the access point became
+reachable, and a false "broken" never clears.
+
+A spell is charged whole to the latest failure that can stop video. Charging simply the latest would blame a
+controller that dies just after a relay, since the darkness is reported after both. Darkness that follows no
+failure gets a line of its own, so the lines add up to the total.
+
+## Alerts
+
+The rules are tested on scrapes of a real cluster, not on series written for the test, since 0.1.0's advice failed
+exactly there: its metrics did not move. A shard that is killed on one machine is back in 0.1 s, between any two
+scrapes, so a gauge cannot show it and a counter of unasked failures does.
 
 ## Zooming
 
@@ -27,6 +59,9 @@ the same at any size. Its price is blur and empty edges during a long gesture, s
 still redrawn.
 
 ## Actions
+
+When the run ends, the port stays up for a second more if a page is polling, so that the page can tell an end
+from a lost connection.
 
 The page polls, rather than holding a WebSocket, so there is one door to guard and no queue for a slow tab. An
 action is a scenario event, so the page can do nothing that a scenario cannot, and the record replays it. A token

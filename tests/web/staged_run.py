@@ -10,7 +10,7 @@ from lanterncast.model.mesh import link
 from lanterncast.model.plan import Conditions
 from lanterncast.model.scenario import Event
 from lanterncast.model.score import heard_layers
-from lanterncast.model.world import World
+from lanterncast.model.world import State, World
 from lanterncast.planner.local.repair import repair
 from lanterncast.web.operator.port import front_port
 
@@ -21,10 +21,15 @@ class StagedRun:
         self.frame = self.first_frame = self.collisions = self.leader = 0
         self.real_time_factor = 1.0
         self.commits, self.running_epoch = [plan], plan.epoch
-        self.lifeboats = []
+        self.districts, self.out_of_reach, self.unasked = {}, {}, {}
+        self.ending, self.store_waits = False, None
         self.watching = {}
-        self.address = None
+        self.address, self.late_frames = None, 0
         self._serve()
+
+    @property
+    def served_since(self):
+        return [self.frame - self.late_frames] * len(self.served)
 
     def viewer_address(self, relay):
         return self.address
@@ -56,7 +61,8 @@ class StagedRun:
         return frozenset(self.world.unusable_links() | dead)
 
     def _serve(self):
-        self.served = heard_layers(self.world.mesh, self.commits[-1], self._down_links())
+        heard = heard_layers(self.world.mesh, self.commits[-1], self._down_links())
+        self.served = heard if self.world.head_end is State.LIVE else [0] * len(heard)
 
 
 @contextlib.contextmanager

@@ -1,13 +1,15 @@
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Mesh, Radio, Site
-from lanterncast.model.plan import Conditions, Plan, Row
-from lanterncast.planner.local.fallback import fallback
+from lanterncast.model.plan import Plan, Row
 from lanterncast.web.operator.log import Log
 from lanterncast.web.operator.metrics import metrics_text
 from lanterncast.web.operator.monitor import Monitor
 from lanterncast.web.operator.reasons import verdict
+from lanterncast.web.operator.status import status
+from lanterncast.wire.store import Awaited
 from tests.web.staged_run import StagedRun
 
 # gate - hill - far, and a way round through lane. A frame has no room for hill to send a third layer.
@@ -35,10 +37,28 @@ def monitor(run):
     return Monitor(run)
 
 
-def wait(monitor, seconds):
+@pytest.fixture
+def log(monitor):
+    log = Log(monitor)
+    wait(monitor, 1, log)
+    return log
+
+
+def wait(monitor, seconds, log=None):
     for _ in range(round(seconds * 10)):
         monitor.run.frame += 10
         monitor.sample()
+        if log:
+            log.sample()
+
+
+def look(monitor, log):
+    return msgspec.to_builtins(status(monitor, log))
+
+
+def told(log):
+    """What has happened since the run began to count."""
+    return [": ".join(filter(None, [e.text, e.cost])) for e in log.entries() if e.seconds > 1]
 
 
 def broken(monitor):
@@ -107,6 +127,8 @@ def test_a_planted_breach_of_each_other_promise_shows_and_stays(run, monitor):
         ("cut", {"links": [("gate", "hill")]}, "The link from gate to hill, on its path, has failed"),
         ("kill", {"relays": ["hill", "lane"]}, "cut every usable path"),
         ("kill", {"head_end": True}, "The head-end is dead"),
+        ("kill", {"relays": ["gate"]}, "Every gateway that far has a path to is down"),
+        ("loss", {"rate": 0.5}, "loses over 20% of its packets"),
     ],
 )
 def test_an_access_point_is_told_why_it_gets_what_it_gets(run, monitor, verb, fields, reason):
@@ -115,26 +137,141 @@ def test_an_access_point_is_told_why_it_gets_what_it_gets(run, monitor, verb, fi
     assert reason in verdict(monitor, 1).reason
 
 
-def test_the_log_tells_a_failure_and_its_repair(run):
-    log = Log(run)
-    log.sample()
-    log.entries.clear()
+@pytest.mark.parametrize(
+    ("verb", "fields", "why", "dark", "headline"),
+    [
+        ("kill", {"relays": ["gate"]}, "gateway down", ["near", "last"], "No gateway is live"),
+        ("kill", {"head_end": True}, "head-end down", ["near", "last"], "Head-end down"),
+        ("pause", {"relays": ["far"]}, "relay down", ["last"], "1 of 2 dark"),
+        ("cut", {"links": [("hill", "far"), ("far", "lane")]}, "cut off", ["last"], "1 of 2 dark"),
+        ("loss", {"rate": 0.9}, "lossy", ["near", "last"], "2 of 2 dark"),
+    ],
+)
+def test_the_unreachable_are_counted_as_dark_and_charged_to_the_failure(
+    run, monitor, log, verb, fields, why, dark, headline
+):
+    assert look(monitor, log)["health"]["text"] == "Live"
+    run.do(verb, **fields)
+    wait(monitor, 20, log)
+
+    seen = look(monitor, log)
+    assert seen["health"] == {"state": "failing", "text": headline}
+    assert seen["dark_access_points"] == seen["unreachable_access_points"] == len(dark)
+    assert seen["dark"] == [{"why": why, "count": len(dark), "longest_s": 20, "access_points": dark}]
+    assert seen["lowest_mbps"] == (0 if len(dark) == 2 else 2.0)
+    [cost] = seen["failures"]
+    assert (cost["why"], cost["worst_hit"], cost["still_dark"]) == ([why], dark, len(dark))
+    assert cost["dark_ap_s"] == seen["dark_ap_s"] == 20 * len(dark)
+    assert (seen["longest_outage_s"], broken(monitor)) == (0, [])
+    assert f"lanterncast_access_points_dark {len(dark)}.0" in metrics_text(monitor).splitlines()
+
+
+def test_darkness_is_counted_from_when_it_began_not_from_when_a_relay_noticed(run, monitor, log):
+    run.do("kill", head_end=True)
+    run.late_frames = 70
+    wait(monitor, 1, log)
+    seen = look(monitor, log)
+    assert (seen["dark"][0]["longest_s"], seen["dark_ap_s"], seen["failures"][0]["dark_ap_s"]) == (
+        1.6,
+        3.2,
+        3.2,
+    )
+
+
+def test_the_status_says_how_many_the_worst_served_rate_leaves_out(run, monitor, log):
+    run.do("kill", relays=["far"])
+    wait(monitor, 20, log)
+    seen = look(monitor, log)
+    assert (seen["worst_served_mbps"], seen["worst_served_leaves_out"]) == (2.0, 1)
+    assert [(down["text"], down["longest_s"]) for down in seen["down"]] == [("Relay far down", 19.9)]
+
+
+def test_the_worst_served_now_need_not_be_the_worst_on_average(run, monitor, log):
+    wait(monitor, 20, log)
+    run.served = [3, 1, 2, 3]
+    wait(monitor, 1, log)
+    seen = look(monitor, log)
+    assert (seen["lowest_access_point"], seen["lowest_mbps"]) == ("near", 0.4)
+    assert seen["worst_served_access_point"] == "last"
+
+
+def test_the_log_has_one_line_for_a_failure_and_its_cost(run, monitor, log):
     run.do("kill", relays=["hill"], controllers=["leader"])
-    log.sample()
+    wait(monitor, 0.5, log)
     run.leader = 2
     run.commit(BY_LANE)
-    log.sample()
-    told = [entry.text for entry in log.entries]
-    assert told == ["Relay hill down", "Controller 0 down", "Controller 2 leads", "Epoch 2: 3 rows changed"]
+    run.commit(BY_LANE)
+    wait(monitor, 4, log)
+    run.do("restart", relays=["hill"])
+    wait(monitor, 4, log)
+    assert told(log) == [
+        "Relay hill down; controller 0 down: 2 dark for up to 4.5 s (relay down, outage): near, last",
+        "Controller 2 leads",
+        "Epochs 2 to 3: 3 rows changed",
+        "Relay hill back",
+    ]
 
 
-def test_the_operator_is_told_of_the_lifeboat(run, monitor):
-    log = Log(run)
-    log.sample()
-    run.lifeboats.append(2)
-    mesh = run.world.mesh
-    run.commit(fallback(mesh, run.commits[-1], Conditions.of(mesh), frozenset(range(len(mesh.relays)))))
-    wait(monitor, 0.1)
-    log.sample()
-    assert log.entries[-1].text == "Epoch 2: the lifeboat, base layer only"
-    assert "only the base layer is sent" in verdict(monitor, 1).reason
+def test_darkness_is_charged_to_what_can_have_caused_it_and_none_goes_uncharged(run, monitor, log):
+    run.do("kill", relays=["lane"])
+    run.unasked = {"crash": 1}
+    wait(monitor, 0.1, log)
+    run.do("kill", controllers=[1])
+    wait(monitor, 0.1, log)
+    for _ in range(2):
+        run.served = [3, 2, 0, 0]
+        wait(monitor, 1, log)
+        run.commit(BY_HILL, epoch=1)
+        wait(monitor, 5, log)
+    assert told(log) == [
+        "Relay lane down (crashed): 1 dark for up to 1.0 s (outage): last; 1 lost a layer",
+        "Controller 1 down: nobody went dark",
+        "Video lost with no new failure: 1 dark for up to 1.0 s (outage): last; 1 lost a layer",
+    ]
+
+
+def test_a_failure_that_still_costs_is_not_pushed_out_of_the_log(run, monitor, log):
+    run.do("kill", relays=["far"])
+    for verb in ("kill", "restart") * 100:
+        run.do(verb, controllers=[2])
+        wait(monitor, 0.1, log)
+    assert "1 dark for up to 20.0 s so far" in told(log)[0]
+
+
+def test_rates_follow_the_ladder_and_a_thinned_layer_is_named(run, monitor, log):
+    thin = plan(Row(None, ((0,), (1,), (3,))), Row(0, ((5,), (6,), (7,))), Row(1), Row(0))
+    run.commit(replace(thin, ladder=(1, 2, 1)))
+    wait(monitor, 1, log)
+    seen, words = look(monitor, log), "layer 3 is thinned to 1 of its 2 slots (1.6 Mbps, not 2)"
+    assert (seen["lowest_mbps"], seen["short"], seen["thinned"]) == (1.6, [0, 0, 2], words)
+    assert [layer["mbps"] for layer in seen["layers"]] == [0.4, 1.2, 1.6]
+    assert words in verdict(monitor, 1).reason
+    run.commit(BY_HILL)
+    wait(monitor, 1, log)
+    assert told(log) == [f"Epoch 2: {words}", "Epoch 3: every layer is whole"]
+
+
+def test_the_operator_is_told_of_a_district_that_falls_back(run, monitor, log):
+    run.districts[2] = frozenset({1})
+    run.commit(plan(Row(None, GATE), Row(0, SENDS_TWO[:1]), Row(1), Row(0)))
+    wait(monitor, 0.1, log)
+    assert look(monitor, log)["health"]["text"] == "A district falls back"
+    assert "fallen back to the base layer" in verdict(monitor, 1).reason
+    run.commit(BY_HILL)
+    wait(monitor, 0.1, log)
+    assert told(log) == ["Epoch 2: 1 of the relays fall back", "Epoch 3: the fallback is over"]
+
+
+def test_the_status_says_for_whom_the_store_waits(run, monitor, log):
+    assert look(monitor, log)["store_waits_for"] is None
+    run.store_waits = Awaited((1,), True, "an old disk")
+    seen = look(monitor, log)
+    assert seen["store_waits_for"] == {"controllers": (1,), "head_end": True, "why": "an old disk"}
+    assert seen["health"]["text"] == "The store waits"
+
+
+def test_an_air_that_stands_still_is_not_live(run, monitor, log):
+    monitor.sample(waited_s=3)
+    assert look(monitor, log)["health"]["text"] == "The air has stopped"
+    wait(monitor, 0.1, log)
+    assert look(monitor, log)["health"]["text"] == "Live"

@@ -10,6 +10,7 @@ from playwright.sync_api import expect, sync_playwright
 from lanterncast.maps.generate import generate_city
 from lanterncast.model.world import State
 from lanterncast.planner.search.first_plan import find_plan
+from lanterncast.wire.store import NO_MAJORITY, Awaited
 from tests.web.staged_run import StagedRun, serving
 
 pytestmark = pytest.mark.skipif(not shutil.which("chromium"), reason="needs chromium on PATH")
@@ -24,6 +25,8 @@ MESH = dataclasses.replace(
     relays=(replace(CITY.relays[0], id=MARKUP), *CITY.relays[1:]),
     access_points=(replace(CITY.access_points[0], id=f"ap{MARKUP}", relay=0), *CITY.access_points[1:]),
 )
+KIND = "Gateway" if MESH.relays[0].gateway else "Relay"
+GATEWAY = MESH.relays[MESH.gateways[0]].id
 
 
 @pytest.fixture(scope="module")
@@ -65,25 +68,26 @@ def click(page, name):
     page.get_by_role("button", name=name, exact=True).click()
 
 
-def test_a_click_on_the_map_picks_the_relay_there_and_watches_its_access_point(page):
+def test_a_click_on_the_map_picks_the_relay_there_and_offers_its_access_points(page):
     box = page.locator("#map").bounding_box()
     page.mouse.click(box["x"] + box["width"] / 2, box["y"] + box["height"] / 2 + 3)
     watched = MESH.access_points[MESH.access_points_at[4][0]].id
     expect(page.locator("#selected-name")).to_have_text("r4")
+    click(page, f"Watch {watched}")
     expect(page.locator("#point-name")).to_have_text(watched)
     expect(page.locator("#player")).to_have_attribute("src", f"/view/{watched}?embed=1")
     expect(page.locator("#reason")).to_have_text("It gets all that it asks for.")
 
 
 def test_a_relay_is_killed_and_restarted_and_its_id_stays_text(page, run):
-    find(page, MARKUP)
+    find(page, f"ap{MARKUP}")
     expect(page.locator("#selected-name")).to_have_text(MARKUP)
     click(page, "Kill")
-    expect(page.locator("#log")).to_contain_text(f"Relay {MARKUP} down")
+    expect(page.locator("#log")).to_contain_text(f"{KIND} {MARKUP} down")
     expect(page.locator("#reason")).to_have_text(f"Its relay, {MARKUP}, is dead.")
     assert run.world.down_relays() == {0}
     click(page, "Restart")
-    expect(page.locator("#log")).to_contain_text(f"Relay {MARKUP} back")
+    expect(page.locator("#log")).to_contain_text(f"{KIND} {MARKUP} back")
     assert page.locator("img").count() == 1 and page.title().startswith(MARKUP)
 
 
@@ -115,8 +119,98 @@ def test_the_page_asks_for_the_credential_when_it_is_needed(page, run):
     expect(page.get_by_title("Controller 0: dead")).to_be_visible()
 
 
-def test_the_page_fits_a_phone(page):
-    page.set_viewport_size({"width": 360, "height": 740})
-    find(page, MARKUP)
+def test_with_the_only_gateway_dead_the_page_shows_darkness_and_no_rate(page, run):
+    run.frame = 100
+    expect(page.locator("#rate")).to_contain_text("Lowest average")
+    find(page, GATEWAY)
+    click(page, "Kill")
+    expect(page.locator("#rate-now")).to_have_text("No video")
+    expect(page.locator("#pulse")).to_have_class("pill failing")
+    expect(page.locator("#trouble")).to_contain_text("40 dark: their gateway is down")
+    expect(page.locator("#trouble")).to_contain_text(f"Gateway {GATEWAY} down")
+    expect(page.locator("#rate")).not_to_contain_text("Mbps")
+
+
+def test_a_rate_that_leaves_access_points_out_says_how_many(page, run):
+    relay = next(r for r in (8, 6, 2) if r not in MESH.gateways and len(MESH.access_points_at[r]) > 1)
+    find(page, f"r{relay}")
+    click(page, "Kill")
+    points = MESH.access_points_at[relay]
+    expect(page.locator("#left-out")).to_have_text(f"Leaves out {len(points)} unreachable access points.")
+    page.locator("#trouble").get_by_role("button", name=MESH.access_points[points[1]].id, exact=True).click()
+    expect(page.locator("#reason")).to_have_text(f"Its relay, r{relay}, is dead.")
+
+
+def test_the_page_says_for_whom_the_store_waits_and_what_is_thinned(page, run):
+    run.store_waits = Awaited((0, 2), False, NO_MAJORITY)
+    run.commit(replace(run.commits[0], ladder=(*MESH.whole_ladder[:4], 3)))
+    expect(page.locator("#trouble")).to_contain_text("The store waits for controllers 0, 2")
+    expect(page.locator("#thinned")).to_contain_text("Layer 5 is thinned to 3 of its 6 slots")
+    expect(page.locator("#layer-key")).to_contain_text("4.8 (thinned)")
+
+
+def test_a_double_click_acts_once(page, run):
+    page.locator("#kill-busiest").dblclick(delay=50)
+    expect(page.locator("#kill-busiest")).to_be_enabled()
+    assert len(run.world.down_relays()) == 1
+
+
+def test_finding_a_relay_leaves_the_video_where_it_is(page):
+    watched = page.locator("#player").get_attribute("src")
+    for relay in ("r4", "r5"):
+        find(page, relay)
+        expect(page.locator("#selected-name")).to_have_text(relay)
+        expect(page.locator("#player")).to_have_attribute("src", watched)
+
+
+def test_a_failed_search_says_so_and_the_address_can_be_edited(page):
+    find(page, "nowhere")
+    expect(page.locator("#not-found")).to_contain_text("No relay or access point has “nowhere”")
+    for point in MESH.access_points[:2]:
+        page.evaluate("name => { location.hash = name }", point.id)
+        expect(page.locator("#point-name")).to_have_text(point.id)
+    page.evaluate("location.hash = '50%'")
+    expect(page.locator("#toast")).to_have_text("No access point is called “50%”.")
+
+
+def test_the_page_says_that_the_run_has_ended_and_offers_no_action(browser, run):
+    with browser.new_page() as page:
+        with serving(run) as address:
+            page.goto(address)
+            expect(page.locator("#kill-busiest")).to_be_enabled()
+            run.ending = True
+            expect(page.locator("#pulse")).to_have_text("The run has ended")
+        with page.expect_event("requestfailed", lambda request: "/page/state" in request.url):
+            pass
+        expect(page.locator("#pulse")).to_have_text("The run has ended")
+        expect(page.locator("button.danger:enabled")).to_have_count(0)
+
+
+def test_restoring_everything_keeps_the_loss_that_the_mesh_file_gives(browser):
+    mesh = dataclasses.replace(CITY, link_loss=((CITY.links[0], 0.05), (CITY.links[1], 0.1)))
+    run = StagedRun(mesh, find_plan(CITY, method="greedy-backbone"))
+    run.do("loss", rate=0.01)
+    with serving(run) as address, browser.new_page() as page:
+        page.goto(address)
+        click(page, "Restore all")
+        expect(page.locator("#kill-busiest")).to_be_enabled()
+        expect(page.locator("#restore")).to_be_disabled()
+    assert run.world.loss == dict(mesh.link_loss)
+
+
+@pytest.mark.parametrize("width", [320, 1060, 1300])
+def test_the_page_fits_and_its_buttons_stay_put(page, run, width):
+    page.set_viewport_size({"width": width, "height": 740})
+    before = page.locator("#restore").bounding_box()
+    find(page, f"ap{MARKUP}")
     expect(page.locator("#point-name")).to_have_text(f"ap{MARKUP}")
-    assert page.evaluate("() => document.documentElement.scrollWidth") == 360
+    run.do("kill", controllers=[0, 1])
+    run.commit(run.commits[0], epoch=1234)
+    run.running_epoch = 1233
+    expect(page.locator("#pulse")).to_have_text("No controller majority")
+    page.evaluate("scrollTo(0, 0)")
+    assert page.locator("#restore").bounding_box() == before
+    assert page.evaluate("() => document.documentElement.scrollWidth") == width
+    assert page.evaluate(
+        "[...document.querySelectorAll('.vitals *')].every(e => e.scrollWidth <= e.clientWidth)"
+    )

@@ -49,10 +49,19 @@ def test_status_says_when_the_run_is_counting(run, ask):
     assert json.loads(ask("/status").text)["ready"] is True
 
 
+def test_every_metric_of_release_0_1_is_still_given(ask):
+    released = (
+        "ready frames_total real_time_factor committed_epoch running_epoch leader controllers head_end_up "
+        "relays links_cut collisions_total access_points_reachable access_points_short viewers "
+        "lowest_rate_bytes_per_second worst_served_bytes_per_second longest_outage_seconds promise_broken"
+    )
+    assert set(released.split()) <= set(re.findall(r"# TYPE lanterncast_(\w+)", ask("/metrics").text))
+
+
 def test_every_metric_is_declared_and_well_formed(ask):
     lines = ask("/metrics").text.splitlines()
     declared = [line.split()[2] for line in lines if line.startswith("# TYPE")]
-    samples = [re.fullmatch(r'(\w+)(\{\w+="\w+"\})? [\d.]+', line) for line in lines if line[0] != "#"]
+    samples = [re.fullmatch(r'(\w+)(\{\w+="[\w -]+"\})? [\d.e+]+', line) for line in lines if line[0] != "#"]
     assert len(set(declared)) == len(declared) and {sample[1] for sample in samples} <= set(declared)
     assert 'lanterncast_relays{state="live"} 12.0' in lines
 

@@ -59,10 +59,11 @@ class LiveRun:
         self.frame = 0
         self.first_frame: int | None = None
         self.commits: deque[Plan] = deque(maxlen=16)
-        self.lifeboats: deque[int] = deque(maxlen=16)
+        self.districts: dict[int, frozenset[int]] = {}
         self.running_epoch = 0
         self.collisions = 0
         self.served = [0] * len(mesh.relays)
+        self.served_since = [0] * len(mesh.relays)
         self.watching: dict[int, tuple[int, ...]] = {}
         self.changed = asyncio.Event()
         """Set by each frame."""
@@ -174,8 +175,7 @@ class LiveRun:
             if not self.commits and (warning := recovery_warning(self._mesh, commit.plan)):
                 log.warning("%s", warning)
             self.commits.append(commit.plan)
-            if commit.district:
-                self.lifeboats.append(commit.plan.epoch)
+            self.districts = {p.epoch: self.districts.get(p.epoch, commit.district) for p in self.commits}
             self.record.commit(self.frame, commit.plan)
             log.debug("frame %d: epoch %d is committed", self.frame, commit.plan.epoch)
 
@@ -228,7 +228,7 @@ class LiveRun:
                 self._terms.pop(controller, None)
                 self._awaited.pop(controller, None)
             for relay in action.relays:
-                self.served[relay] = 0
+                self.served_since[relay], self.served[relay] = frame, 0
                 for point in self.watching.keys() & self._mesh.access_points_at[relay]:
                     self._count_watchers(point, (0,) * len(self._mesh.layers))
 
@@ -243,7 +243,7 @@ class LiveRun:
         match message:
             case Served(relay, changes) if changes and role.kind == "relays" and relay in nodes:
                 self.record.served.add([(frame, relay, layers) for frame, layers in changes])
-                self.served[relay] = changes[-1][1]
+                self.served_since[relay], self.served[relay] = changes[-1]
             case Watching(relay, position, counts) if role.kind == "relays" and relay in nodes:
                 for point in self._mesh.access_points_at[relay][position : position + 1]:
                     self._count_watchers(point, counts)

@@ -1,100 +1,124 @@
 """The operator's list of what has happened, made by comparing each look at a run with the one before."""
 
-from collections import deque
-from collections.abc import Iterator, Sequence
+import logging
+from collections import Counter, deque
+from dataclasses import dataclass
 from typing import Literal
 
-from msgspec import Struct
-
-from lanterncast.model.plan import Plan
-from lanterncast.model.world import State
-from lanterncast.web.operator.run import RunView
+from lanterncast.model.plan import Plan, ladder_of
+from lanterncast.model.scenario import Cause
+from lanterncast.web.operator.costs import Cost, Failure, Ledger
+from lanterncast.web.operator.down import Fault, faults_of, in_words, sentence
+from lanterncast.web.operator.monitor import Monitor
+from lanterncast.web.operator.reasons import thinning
 
 MAX_ENTRIES = 60
+"""Of failures that are over, of those that are not, and of other news. None pushes another kind out."""
 
 Tone = Literal["fault", "recovery", "control"]
 
-_BECAME: dict[State, tuple[Tone, str]] = {
-    State.DEAD: ("fault", "down"),
-    State.PAUSED: ("fault", "paused"),
-    State.LIVE: ("recovery", "back"),
-}
+_CAUSES: dict[Cause, str] = {"crash": "crashed", "stall": "stopped answering"}
+
+log = logging.getLogger(__name__)
 
 
-class Entry(Struct, frozen=True):
+@dataclass
+class Entry:
     seconds: float
     tone: Tone
     text: str
+    cost: str = ""
 
 
 class Log:
-    def __init__(self, run: RunView) -> None:
-        self.entries: deque[Entry] = deque(maxlen=MAX_ENTRIES)
-        self._run = run
-        self._ids = [site.id for site in run.world.mesh.relays]
+    def __init__(self, monitor: Monitor) -> None:
+        self.down_since_s = dict.fromkeys(faults_of(monitor.run), 0.0)
+        self._monitor, self._run, self._ledger = monitor, monitor.run, Ledger(monitor)
+        self._notes: deque[Entry] = deque(maxlen=MAX_ENTRIES)
+        self._closed: deque[Cost] = deque(maxlen=MAX_ENTRIES)
+        self._latest: Failure | None = None
+        self._loss, self._unasked = dict(self._run.world.loss), Counter[Cause]()
+        self._seen = self._run.world.reachable(), set(self._run.out_of_reach)
         self._plan: Plan | None = None
+        self._district: frozenset[int] = frozenset()
+        self._routine: tuple[Entry, Plan] | None = None
+        """The line that tells of epochs in a row, and the plan before them."""
         self._leader: int | None = None
         self._ready = False
-        self._remember_world()
+
+    def costs(self) -> list[Cost]:
+        """The last failures that are over and the last that still cost something, oldest first."""
+        growing = (failure.cost() for failure in self._ledger.open[-MAX_ENTRIES:])
+        return sorted([*self._closed, *growing], key=lambda cost: cost.seconds)
+
+    def entries(self) -> list[Entry]:
+        failures = [Entry(cost.seconds, "fault", cost.failure, cost.in_words()) for cost in self.costs()]
+        return sorted([*failures, *self._notes], key=lambda entry: entry.seconds)
 
     def sample(self) -> None:
-        seconds = self._run.frame * self._run.world.mesh.radio.frame_ms / 1000
-        for tone, text in (*self._faults(), *self._control()):
-            self.entries.append(Entry(seconds, tone, text))
-        self._remember_world()
-
-    def _remember_world(self) -> None:
-        world = self._run.world
-        self._states = list(world.relays), list(world.controllers), [world.head_end]
-        self._cut, self._isolated, self._loss = set(world.cut), set(world.isolated), dict(world.loss)
-
-    def _faults(self) -> Iterator[tuple[Tone, str]]:
-        world, ids = self._run.world, self._ids
-        kinds: tuple[tuple[str, Sequence[object], list[State]], ...] = (
-            ("relay", ids, world.relays),
-            ("controller", range(len(world.controllers)), world.controllers),
-            ("head-end", [""], [world.head_end]),
-        )
-        for (kind, names, now), before in zip(kinds, self._states, strict=True):
-            for state, (tone, word) in _BECAME.items() if now != before else ():
-                moved = [name for name, a, b in zip(names, before, now, strict=True) if a is not b is state]
-                yield from _told(tone, kind, moved, word)
-        yield from _told("fault", "link", [f"{ids[a]} to {ids[b]}" for a, b in world.cut - self._cut], "cut")
-        mended = [f"{ids[a]} to {ids[b]}" for a, b in self._cut - world.cut]
-        yield from _told("recovery", "link", mended, "mended")
-        yield from _told("fault", "controller", sorted(world.isolated - self._isolated), "isolated")
-        yield from _told("recovery", "controller", sorted(self._isolated - world.isolated), "rejoined")
-        if world.loss and world.loss != self._loss:
-            yield "fault", f"Up to {max(world.loss.values()):.1%} loss on {len(world.loss):,} of the links"
-        elif self._loss and not world.loss:
-            yield "recovery", "Loss ended"
-
-    def _control(self) -> Iterator[tuple[Tone, str]]:
+        """After the monitor's."""
         run = self._run
+        reachable, away = run.world.reachable(), set(run.out_of_reach)
+        if reachable is not self._seen[0] or away != self._seen[1]:  # Every event makes a new `reachable`.
+            self._seen = reachable, away
+            self._follow_faults()
+        self._follow_causes()
+        for failure in self._ledger.sample():
+            self._closed.append(cost := failure.cost())
+            log.info("cost of a failure: %s: %s", cost.failure, cost.in_words())
         if run.leader is not None and run.leader != self._leader:
-            yield "control", f"Controller {run.leader} leads"
+            self._note("control", f"Controller {run.leader} leads")
         self._leader = run.leader
         for plan in run.commits:
-            if self._plan is None:
-                yield "control", f"Epoch {plan.epoch}: the first plan"
-            elif plan.epoch > self._plan.epoch and plan.epoch in run.lifeboats:
-                yield "control", f"Epoch {plan.epoch}: the lifeboat, base layer only"
-            elif plan.epoch > self._plan.epoch:
-                changed = sum(old != new for old, new in zip(self._plan.rows, plan.rows, strict=True))
-                yield (
-                    "control",
-                    f"Epoch {plan.epoch}: {changed:,} {'row' if changed == 1 else 'rows'} changed",
-                )
-            else:
-                continue
-            self._plan = plan
+            if self._plan is None or plan.epoch > self._plan.epoch:
+                self._follow_plan(plan)
         if run.first_frame is not None and not self._ready:
             self._ready = True
-            yield "recovery", "Video reaches all with a path"
+            self._note("recovery", "Video reaches all with a path")
 
+    def _note(self, tone: Tone, text: str) -> Entry:
+        self._routine = None
+        self._notes.append(Entry(round(self._monitor.now_s, 2), tone, text))
+        return self._notes[-1]
 
-def _told(tone: Tone, kind: str, names: Sequence[object], word: str) -> Iterator[tuple[Tone, str]]:
-    if len(names) == 1:
-        yield tone, f"{kind.capitalize()} {names[0]}".rstrip() + f" {word}"
-    elif names:
-        yield tone, f"{len(names):,} {kind}s {word}"
+    def _follow_faults(self) -> None:
+        before, loss = self.down_since_s, self._run.world.loss
+        self.down_since_s = {fault: before.get(fault, self._monitor.now_s) for fault in faults_of(self._run)}
+        new: list[Fault] = [fault for fault in self.down_since_s if fault not in before]
+        still = {(fault.kind, fault.name) for fault in new}
+        over = [f.remedied() for f in before if f not in self.down_since_s and (f.kind, f.name) not in still]
+        failed, mended, stops_video = in_words(new), in_words(over), any(fault.stops_video for fault in new)
+        if loss != self._loss:
+            if worse := [rate for ends, rate in loss.items() if rate > self._loss.get(ends, 0)]:
+                failed.append(f"up to {max(worse):.1%} loss on {len(worse):,} of the links")
+                stops_video = True
+            else:
+                mended.append("less loss" if loss else "loss ended")
+            self._loss = dict(loss)
+        if failed:
+            self._routine = None
+            self._latest = self._ledger.add(sentence(failed), stops_video=stops_video)
+        if mended:
+            self._note("recovery", sentence(mended))
+
+    def _follow_causes(self) -> None:
+        unasked, self._unasked = Counter(self._run.unasked) - self._unasked, Counter(self._run.unasked)
+        for cause, words in _CAUSES.items():
+            if unasked[cause] and self._latest:  # The cause is known a frame or two after the failure.
+                self._latest.text += f" ({words})"
+
+    def _follow_plan(self, plan: Plan) -> None:
+        mesh, before, district = self._monitor.mesh, self._plan, self._monitor.district(plan)
+        news = [] if before else ["the first plan"]
+        if district != self._district:
+            news.append(f"{len(district):,} of the relays fall back" if district else "the fallback is over")
+        if ladder_of(mesh, plan) != (ladder_of(mesh, before) if before else mesh.whole_ladder):
+            news.append(thinning(mesh, ladder_of(mesh, plan)) or "every layer is whole")
+        self._plan, self._district = plan, district
+        if news or before is None:
+            self._note("control", f"Epoch {plan.epoch}: {'; '.join(news)}")
+            return
+        entry, since = self._routine = self._routine or (self._note("control", ""), before)
+        changed = sum(old != new for old, new in zip(since.rows, plan.rows, strict=True))
+        epochs = f"Epoch {plan.epoch}" if since is before else f"Epochs {since.epoch + 1} to {plan.epoch}"
+        entry.text = f"{epochs}: {changed:,} {'row' if changed == 1 else 'rows'} changed"

@@ -1,52 +1,114 @@
-"""A live run in Prometheus's text format, in base units. No label carries text from a user's file."""
+"""A live run for Prometheus, in base units. No label carries text from a user's file."""
 
-from collections.abc import Mapping
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping
+from typing import Any, get_args
 
+from prometheus_client import generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector, CollectorRegistry
+
+from lanterncast.model.scenario import Cause
 from lanterncast.model.world import State
+from lanterncast.web.operator.darkness import WHYS
 from lanterncast.web.operator.monitor import Monitor
 
 CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 _BYTES_PER_MEGABIT = 125_000
+_ROLES = ("shard", "relays", "head-end", "controller")
 
 
 def metrics_text(monitor: Monitor) -> str:
+    registry = CollectorRegistry()
+    registry.register(_Run(monitor))
+    return generate_latest(registry).decode()
+
+
+class _Run(Collector):
+    def __init__(self, monitor: Monitor) -> None:
+        self._monitor = monitor
+
+    def collect(self) -> Iterable[Metric]:
+        return [*_cluster(self._monitor), *_audience(self._monitor)]
+
+
+def _cluster(monitor: Monitor) -> Iterator[Metric]:
     run, world = monitor.run, monitor.run.world
-    lines: list[str] = []
+    yield _metric("ready", "1 once the run is counting.", run.first_frame is not None)
+    yield _metric("frames_total", "Frames that the air has played.", run.frame)
+    yield _metric("real_time_factor", "Air seconds per wall second, lately.", run.real_time_factor)
+    newest = run.commits[-1].epoch if run.commits else 0
+    yield _metric("committed_epoch", "The newest epoch in the store.", newest)
+    yield _metric("running_epoch", "The newest epoch on the air.", run.running_epoch)
+    leads = {c: c == run.leader for c in range(len(world.controllers))}
+    yield _metric("leader", "1 for the controller that leads.", leads, "controller")
+    yield _metric("controllers", "Controllers in each state.", _by_state(world.controllers), "state")
+    yield _metric(
+        "controller_majority", "1 while most controllers can reach each other.", world.has_majority()
+    )
+    yield _metric("store_waiting", "1 while the store waits for somebody.", run.store_waits is not None)
+    yield _metric("head_end_up", "1 while the head-end is live.", world.head_end is State.LIVE)
+    yield _metric("relays", "Relays in each state.", _by_state(world.relays), "state")
+    gateways = [world.relays[relay] for relay in world.mesh.gateways]
+    yield _metric("gateways", "Gateways in each state.", _by_state(gateways), "state")
+    away = Counter(role.partition(":")[0] for role in run.out_of_reach)
+    roles = {kind: away[kind] for kind in _ROLES}
+    yield _metric("roles_out_of_reach", "Shards and keepers of nodes that do not answer.", roles, "kind")
+    unasked = {cause: run.unasked.get(cause, 0) for cause in get_args(Cause)}
+    yield _metric("node_failures_total", "Nodes that died or hung with nobody asking.", unasked, "cause")
+    yield _metric("links_cut", "Links that are cut.", len(world.cut))
+    yield _metric("collisions_total", "Collisions that the air has counted.", run.collisions)
+    broken = _numbered(promise.state == "broken" for promise in monitor.promises())
+    yield _metric("promise_broken", "1 once the live checks have seen a promise broken.", broken, "promise")
 
-    def add(name: str, meaning: str, value: float | Mapping[object, float] | None, label: str = "") -> None:
-        kind = "counter" if name.endswith("_total") else "gauge"
-        lines.extend([f"# HELP lanterncast_{name} {meaning}", f"# TYPE lanterncast_{name} {kind}"])
-        if isinstance(value, Mapping):
-            lines.extend(f'lanterncast_{name}{{{label}="{key}"}} {float(v)!r}' for key, v in value.items())
-        elif value is not None:
-            lines.append(f"lanterncast_{name} {float(value)!r}")
 
-    def in_bytes(mbps: float | None) -> float | None:
-        return None if mbps is None else round(mbps * _BYTES_PER_MEGABIT)
+def _audience(monitor: Monitor) -> Iterator[Metric]:
+    darkness, points, whys = monitor.darkness, len(monitor.homes), [why.value for why in WHYS]
+    yield _metric("access_points", "Access points in the mesh.", points)
+    yield _metric("access_points_reachable", "Access points with a path.", points - monitor.unreachable_count)
+    yield _metric("access_points_dark", "Access points without video, reachable or not.", darkness.count)
+    counts, totals = (dict(zip(whys, each, strict=True)) for each in (darkness.counts(), darkness.total_s))
+    yield _metric("access_points_dark_by_reason", "Access points without video now.", counts, "reason")
+    yield _metric("dark_seconds_total", "Time without video, summed over access points.", totals, "reason")
+    longest_s = darkness.spell_s.max(initial=0)
+    yield _metric("longest_dark_seconds", "The longest that anyone who is dark now has been so.", longest_s)
+    short = _numbered(monitor.short())
+    meaning = "Reachable access points that ask for a layer and lack it whole."
+    yield _metric("access_points_short", meaning, short, "layer")
+    yield _metric("viewers", "Viewers, scripted and real.", int(monitor.viewers.sum()))
+    rates = _numbered(round(mbps * _BYTES_PER_MEGABIT) for mbps in monitor.rates_mbps[1:])
+    yield _metric("layers_bytes_per_second", "The rate of the layers up to this one, now.", rates, "layer")
+    yield _metric(
+        "fallback_relays", "Relays in a district that falls back.", len(monitor.district(monitor.plan))
+    )
+    for name, meaning, mbps in (
+        (
+            "lowest_rate",
+            "The lowest rate of any reachable access point, or 0 with none.",
+            monitor.lowest_mbps,
+        ),
+        ("worst_served", "The lowest average rate so far, each while reachable.", monitor.worst_served_mbps),
+    ):
+        rate = None if mbps is None else round(mbps * _BYTES_PER_MEGABIT)
+        yield _metric(f"{name}_bytes_per_second", meaning, rate)
+    meaning = "The longest time so far for which a reachable access point was dark."
+    yield _metric("longest_outage_seconds", meaning, monitor.longest_outage_s)
 
-    def by_state(states: list[State]) -> dict[object, float]:
-        return {state.value: states.count(state) for state in State}
 
-    add("ready", "1 once the run is counting.", run.first_frame is not None)
-    add("frames_total", "Frames that the air has played.", run.frame)
-    add("real_time_factor", "Air seconds per wall second, lately.", run.real_time_factor)
-    add("committed_epoch", "The newest epoch in the store.", run.commits[-1].epoch if run.commits else 0)
-    add("running_epoch", "The newest epoch on the air.", run.running_epoch)
-    leads: dict[object, float] = {c: c == run.leader for c in range(len(world.controllers))}
-    add("leader", "1 for the controller that leads.", leads, "controller")
-    add("controllers", "Controllers in each state.", by_state(world.controllers), "state")
-    add("head_end_up", "1 while the head-end is live.", world.head_end is State.LIVE)
-    add("relays", "Relays in each state.", by_state(world.relays), "state")
-    add("links_cut", "Links that are cut.", len(world.cut))
-    add("collisions_total", "Collisions that the air has counted.", run.collisions)
-    add("access_points_reachable", "Access points with a path.", int(monitor.reachable[monitor.homes].sum()))
-    short: dict[object, float] = dict(enumerate(monitor.short(), start=1))
-    add("access_points_short", "Reachable access points that ask for a layer and lack it.", short, "layer")
-    add("viewers", "Viewers, scripted and real.", int(monitor.viewers.sum()))
-    add("lowest_rate_bytes_per_second", "The lowest rate of any access point.", in_bytes(monitor.lowest_mbps))
-    worst = in_bytes(monitor.worst_served_mbps)
-    add("worst_served_bytes_per_second", "The lowest average rate of any access point so far.", worst)
-    add("longest_outage_seconds", "The longest time without a base layer so far.", monitor.longest_outage_s)
-    broken: dict[object, float] = {n: p.state == "broken" for n, p in enumerate(monitor.promises(), start=1)}
-    add("promise_broken", "1 once the live checks have seen a promise broken.", broken, "promise")
-    return "\n".join(lines) + "\n"
+def _metric(name: str, meaning: str, value: float | Mapping[Any, float] | None, label: str = "") -> Metric:
+    kind = CounterMetricFamily if name.endswith("_total") else GaugeMetricFamily
+    family = kind(f"lanterncast_{name}", meaning, labels=[label] if label else [])
+    if isinstance(value, Mapping):
+        for key, number in value.items():
+            family.add_metric([str(key)], float(number))
+    elif value is not None:
+        family.add_metric([], float(value))
+    return family
+
+
+def _by_state(states: list[State]) -> dict[str, float]:
+    return {state.value: states.count(state) for state in State}
+
+
+def _numbered(values: Iterable[float]) -> dict[int, float]:
+    return dict(enumerate(values, start=1))

@@ -10,8 +10,10 @@ from typing import Literal
 import numpy as np
 from msgspec import Struct
 
-from lanterncast.model.plan import Plan
+from lanterncast.model.plan import Ladder, Plan, ladder_of, whole_layers
+from lanterncast.model.score import rate_table
 from lanterncast.model.world import State, asks_of
+from lanterncast.web.operator.darkness import Darkness
 from lanterncast.web.operator.run import RunView
 
 POINT_S = 0.5
@@ -25,9 +27,11 @@ class Point(Struct, array_like=True):
     """Half a second of the chart."""
 
     seconds: float
-    lowest_mbps: float | None
+    lowest_mbps: float
     """The lowest rate of any reachable access point in any sample."""
     worst_served_mbps: float | None
+    dark: int
+    """The most access points dark in any sample."""
 
 
 class Promise(Struct, frozen=True):
@@ -42,20 +46,29 @@ class Monitor:
         self.run = run
         self.mesh = mesh = run.world.mesh
         self.frame = 0
+        self.counted_s = 0.0
+        """The air time since the sample before, as far as the run was counting."""
+        self.still_s = 0.0
+        """The wall time for which the air has played no frame."""
         self.homes = np.array([point.relay for point in mesh.access_points], dtype=np.intp)
         self.asks = np.array([point.asks for point in mesh.access_points], dtype=np.intp)
         self.viewers = np.zeros(len(self.homes), dtype=np.int64)
         self.served = np.zeros(len(mesh.relays), dtype=np.intp)
         self.reachable = np.zeros(len(mesh.relays), dtype=bool)
         self.history: deque[Point] = deque(maxlen=HISTORY_POINTS)
+        self.darkness = Darkness(run.world, self.homes)
         self.lowest_mbps: float | None = None
+        """Of the reachable access points now, or 0 if there is none."""
+        self.lowest_access_point: int | None = None
+        self.lowest_count = 0
+        self.uncounted = len(self.homes)
+        """The access points that have been reachable too briefly to count in the worst-served rate."""
         self.worst_served_mbps: float | None = None
         self.worst_access_point: int | None = None
         self.longest_outage_s = 0.0
-        self._mbps = np.array([0.0, *(layer.mbps for layer in mesh.layers)])
-        self._counted_s = np.zeros(len(self.homes))
+        self._reachable_s = np.zeros(len(self.homes))
         self._megabits = np.zeros(len(self.homes))
-        self._dark_s = np.zeros(len(self.homes))
+        self._outage_s = np.zeros(len(self.homes))
         self._overdue_s = np.zeros(len(self.homes))
         self._base_was_late = False
         self._scripted: dict[int, tuple[int, ...]] = {}
@@ -70,27 +83,57 @@ class Monitor:
         running = (plan for plan in self.run.commits if plan.epoch == self.run.running_epoch)
         return next(running, self.run.commits[-1] if self.run.commits else None)
 
+    @property
+    def ladder(self) -> Ladder:
+        return ladder_of(self.mesh, self.plan) if self.plan else self.mesh.whole_ladder
+
+    @property
+    def rates_mbps(self) -> list[float]:
+        """What 0, 1, 2, ... layers carry now."""
+        return self.mesh.rates_mbps(self.ladder)
+
+    @property
+    def unreachable_count(self) -> int:
+        """Of access points."""
+        return int((~self.reachable[self.homes]).sum())
+
+    @property
+    def now_s(self) -> float:
+        return self.seconds(self.frame)
+
     def seconds(self, frames: int) -> float:
         return frames * self.mesh.radio.frame_ms / 1000
 
+    def district(self, plan: Plan | None) -> frozenset[int]:
+        return self.run.districts.get(plan.epoch if plan else 0, frozenset())
+
     def short(self) -> list[int]:
-        """For each layer, the reachable access points that ask for it and do not get it now."""
-        has, reachable = self.served[self.homes], self.reachable[self.homes]
-        layers = range(1, len(self.mesh.layers) + 1)
+        """For each layer, the reachable access points that ask for it and do not get it whole now."""
+        has = np.minimum(self.served[self.homes], whole_layers(self.mesh, self.ladder))
+        reachable, layers = self.reachable[self.homes], range(1, len(self.mesh.layers) + 1)
         return [int((reachable & (has < layer) & (self.asks >= layer)).sum()) for layer in layers]
 
-    def sample(self) -> None:
+    def sample(self, waited_s: float = 0) -> None:
+        """`waited_s` is the wall time since the sample before."""
         run, world = self.run, self.run.world
         passed_s, self.frame = self.seconds(run.frame - self.frame), run.frame
+        self.still_s = self.still_s + waited_s if self.frame and not passed_s else 0
+        if run.first_frame is not None:
+            self.counted_s = min(passed_s, self.seconds(max(0, self.frame - run.first_frame)))
         self.reachable[:] = False
         self.reachable[list(world.reachable())] = True
         self.served[:] = run.served
         self.served[[state is not State.LIVE for state in world.relays]] = 0
         self._follow_asks()
         self._check_commits(run.commits)
+        # A paused relay is dark from now on, whatever it last said and whenever it said it.
+        since = np.maximum(run.served_since, self.frame if run.first_frame is None else run.first_frame)
+        since_s = self.seconds(1) * (self.frame - since) * (self.served == run.served)
+        self.darkness.sample(self.served[self.homes], self.counted_s, since_s[self.homes])
         self._time_outages(passed_s)
         if run.first_frame is not None:
-            self._average_rates(min(passed_s, self.seconds(max(0, self.frame - run.first_frame))))
+            self._follow_rates()
+            self._extend_history()
 
     def promises(self) -> list[Promise]:
         def promise(name: str, breach: str, figure: str, checked: str, begun: bool) -> Promise:
@@ -156,27 +199,35 @@ class Monitor:
 
     def _time_outages(self, passed_s: float) -> None:
         """An outage is overdue only for the time in which a majority could have mended it."""
-        dark = (self.reachable & (self.served == 0))[self.homes]
+        dark = self.darkness.now & self.reachable[self.homes]
         ready = self.run.first_frame is not None
-        self._dark_s = (self._dark_s + passed_s) * (dark & ready)
+        self._outage_s = (self._outage_s + passed_s) * (dark & ready)
         self._overdue_s = (self._overdue_s + passed_s) * (dark & self.run.world.has_majority())
-        self.longest_outage_s = max(self.longest_outage_s, float(self._dark_s.max(initial=0)))
-        if ready or self.seconds(self.frame) > LAUNCH_LIMIT_S:
+        self.longest_outage_s = max(self.longest_outage_s, float(self._outage_s.max(initial=0)))
+        if ready or self.now_s > LAUNCH_LIMIT_S:
             self._base_was_late |= bool(self._overdue_s.max(initial=0) > OUTAGE_LIMIT_S + 1e-6)
 
-    def _average_rates(self, passed_s: float) -> None:
+    def _follow_rates(self) -> None:
         has, reachable = self.served[self.homes], self.reachable[self.homes]
-        rates = np.where(has >= self.asks, self._mbps[-1], self._mbps[has])
-        self._counted_s += passed_s * reachable
-        self._megabits += passed_s * reachable * rates
-        self.lowest_mbps = float(rates[reachable].min()) if reachable.any() else None
-        if (longest_s := self._counted_s.max(initial=0)) > 0:
-            counted = np.flatnonzero(self._counted_s >= min(MIN_COUNTED_S, longest_s))
-            averages = self._megabits[counted] / self._counted_s[counted]
-            self.worst_access_point = int(counted[averages.argmin()])
-            self.worst_served_mbps = round(float(averages.min()), 3)
-        now = Point(self.seconds(self.frame) // POINT_S * POINT_S, self.lowest_mbps, self.worst_served_mbps)
+        rates = np.array(rate_table(self.mesh, self.ladder))[self.asks, has]
+        self._reachable_s += self.counted_s * reachable
+        self._megabits += self.counted_s * reachable * rates
+        averages = self._megabits / np.maximum(self._reachable_s, 1e-9)
+
+        self.lowest_mbps = float(rates[reachable].min()) if reachable.any() else 0.0
+        lowest = np.flatnonzero(reachable & (rates == self.lowest_mbps))
+        self.lowest_count = len(lowest)
+        self.lowest_access_point = int(lowest[averages[lowest].argmin()]) if len(lowest) else None
+        if (longest_s := self._reachable_s.max(initial=0)) > 0:
+            counted = np.flatnonzero(self._reachable_s >= min(MIN_COUNTED_S, longest_s))
+            self.uncounted = len(self.homes) - len(counted)
+            self.worst_access_point = int(counted[averages[counted].argmin()])
+            self.worst_served_mbps = round(float(averages[self.worst_access_point]), 3)
+
+    def _extend_history(self) -> None:
+        average = self.worst_served_mbps if self.lowest_count else None
+        now = Point(self.now_s // POINT_S * POINT_S, self.lowest_mbps or 0, average, self.darkness.count)
         if self.history and self.history[-1].seconds == now.seconds:
-            lows = (now.lowest_mbps, self.history.pop().lowest_mbps)
-            now.lowest_mbps = min((low for low in lows if low is not None), default=None)
+            before = self.history.pop()
+            now.lowest_mbps, now.dark = min(now.lowest_mbps, before.lowest_mbps), max(now.dark, before.dark)
         self.history.append(now)

@@ -3,8 +3,10 @@
 import asyncio
 import contextlib
 import logging
+import math
 import os
 import secrets
+import time
 from collections.abc import AsyncIterator
 from importlib import resources
 from pathlib import PurePath
@@ -20,16 +22,24 @@ from lanterncast.model.hosts import is_loopback
 from lanterncast.model.plan import Plan, relays_below
 from lanterncast.model.scenario import parse_event
 from lanterncast.model.score import received_layers
+from lanterncast.model.terms import TERMS
 from lanterncast.web.operator import metrics
+from lanterncast.web.operator.down import sentence
 from lanterncast.web.operator.entrance import Entrance
 from lanterncast.web.operator.guard import add_headers, guard
 from lanterncast.web.operator.log import Log
 from lanterncast.web.operator.monitor import Monitor
 from lanterncast.web.operator.reasons import free_slots, interferers, verdict
 from lanterncast.web.operator.run import RunView
+from lanterncast.web.operator.status import status
 
 SAMPLE_S = 0.1
+FAREWELL_S = 1
+"""How long the port outlasts the run, if a page is open, so that the page hears of the end."""
+MOST_NAMED = 12
+"""In each of the page's lists of who is dark and what is down."""
 MAX_ACTION_BYTES = 64 << 10
+_PAGE_TERMS = ("dark", "outage", "reachable", "rate", "worst-served rate", "thinned", "rows changed")
 _MEDIA_TYPES = {".html": "text/html", ".css": "text/css", ".js": "text/javascript", ".svg": "image/svg+xml"}
 
 log = logging.getLogger(__name__)
@@ -47,7 +57,10 @@ async def front_port(run: RunView, host: str, port: int, *, secret: str = "") ->
         except OSError as error:
             cause = os.strerror(error.errno) if error.errno and error.errno > 0 else error.strerror or error
             raise UserError(f"cannot listen on {host} port {port}: {cause}") from error
-        yield runner.addresses[0][1]
+        try:
+            yield runner.addresses[0][1]
+        finally:
+            await app[_FRONT].say_farewell()
     finally:
         await runner.cleanup()
 
@@ -57,6 +70,7 @@ def operator_app(run: RunView, *, on_loopback: bool, secret: str = "") -> web.Ap
     app = web.Application(
         middlewares=[guard(on_loopback=on_loopback, secret=secret)], client_max_size=MAX_ACTION_BYTES
     )
+    app[_FRONT] = front
     app.on_response_prepare.append(add_headers)
     app.cleanup_ctx.append(front.sampling)
     app.add_routes(
@@ -65,6 +79,7 @@ def operator_app(run: RunView, *, on_loopback: bool, secret: str = "") -> web.Ap
             web.get("/static/{name}", front.asset),
             web.get("/status", front.status),
             web.get("/metrics", front.metrics),
+            web.get("/alerts.yml", front.alerts),
             *Entrance(run).routes(),
             web.post("/actions", front.act),
             web.get("/page/mesh", front.mesh_for_page),
@@ -79,7 +94,9 @@ class _Front:
     def __init__(self, run: RunView) -> None:
         self._run, self._mesh = run, run.world.mesh
         self._name = secrets.token_hex(8)  # A page left open since an earlier run on this port must reload.
-        self._monitor, self._log = Monitor(run), Log(run)
+        self._monitor = Monitor(run)
+        self._log = Log(self._monitor)
+        self._page_seen_s, self._ended = -math.inf, False
         self._encoded_plan: tuple[Plan | None, bytes] = None, b"null"
         files = (resources.files("lanterncast.web") / "static").iterdir()
         self._assets = {file.name: file.read_bytes() for file in files if file.name.startswith("operator")}
@@ -88,7 +105,7 @@ class _Front:
         async def keep_sampling() -> None:
             try:
                 while True:
-                    self._monitor.sample()
+                    self._monitor.sample(SAMPLE_S)
                     self._log.sample()
                     await asyncio.sleep(SAMPLE_S)
             except Exception:
@@ -98,6 +115,11 @@ class _Front:
         yield
         task.cancel()
 
+    async def say_farewell(self) -> None:
+        self._ended = True
+        if time.monotonic() - self._page_seen_s < 2 * FAREWELL_S:
+            await asyncio.sleep(FAREWELL_S)
+
     async def asset(self, request: web.Request) -> web.Response:
         name = request.match_info.get("name", "operator.html")
         if name not in self._assets:
@@ -106,11 +128,14 @@ class _Front:
         return web.Response(body=self._assets[name], content_type=media_type, charset="utf-8")
 
     async def status(self, request: web.Request) -> web.Response:
-        return _json(self._status())
+        return _json(status(self._monitor, self._log))
 
     async def metrics(self, request: web.Request) -> web.Response:
         text = metrics.metrics_text(self._monitor)
         return web.Response(body=text.encode(), headers={"Content-Type": metrics.CONTENT_TYPE})
+
+    async def alerts(self, request: web.Request) -> web.Response:
+        return web.Response(text=(resources.files("lanterncast.web.operator") / "alerts.yml").read_text())
 
     async def act(self, request: web.Request) -> web.Response:
         try:
@@ -131,6 +156,8 @@ class _Front:
                 "layers": mesh.layers,
                 "relays": mesh.relays,
                 "links": mesh.links,
+                "link_loss": mesh.link_loss,
+                "terms": {word: TERMS[word] for word in _PAGE_TERMS},
                 "access_points": mesh.access_points,
                 "hops": [hops.get(relay) for relay in range(len(mesh.relays))],
             }
@@ -158,20 +185,21 @@ class _Front:
         if request.query.get("run", self._name) != self._name:
             return _json({"another_run": True})
         monitor, world, plan = self._monitor, self._run.world, self._monitor.plan
-        state = self._status() | {
+        self._page_seen_s = time.monotonic()
+        state = status(monitor, self._log, MOST_NAMED) | {
+            "ended": self._ended or self._run.ending,
+            "store_waits": (awaited := self._run.store_waits) and sentence([str(awaited)]),
             "plan_epoch": plan.epoch if plan else 0,
             "controllers": world.controllers,
             "isolated": world.isolated,
-            "majority": world.has_majority(),
             "head_end": world.head_end,
-            "down": {relay: world.relays[relay] for relay in world.down_relays()},
+            "lives": {relay: world.relays[relay] for relay in world.down_relays()},
             "cut": world.cut,
-            "lossy": len(world.loss),
+            "lossy": world.loss != dict(self._mesh.link_loss),
             "served": monitor.served.tolist(),
             "unreachable": (~monitor.reachable).nonzero()[0].tolist(),
-            "worst_access_point": monitor.worst_access_point,
             "history": list(monitor.history),
-            "log": list(self._log.entries),
+            "log": self._log.entries(),
         }
         if (relay := _position(request, "relay", len(self._mesh.relays))) is not None:
             state["relay"] = {
@@ -183,24 +211,8 @@ class _Front:
             state["access_point"] = {"position": point} | msgspec.structs.asdict(verdict(monitor, point))
         return _json(state)
 
-    def _status(self) -> dict[str, Any]:
-        run, monitor = self._run, self._monitor
-        return {
-            "ready": run.first_frame is not None,
-            "frame": run.frame,
-            "first_frame": run.first_frame,
-            "epoch": run.commits[-1].epoch if run.commits else 0,
-            "running_epoch": run.running_epoch,
-            "leader": run.leader,
-            "real_time_factor": run.real_time_factor,
-            "collisions": run.collisions,
-            "short": monitor.short(),
-            "viewers": int(monitor.viewers.sum()),
-            "lowest_mbps": monitor.lowest_mbps,
-            "worst_served_mbps": monitor.worst_served_mbps,
-            "longest_outage_s": round(monitor.longest_outage_s, 2),
-            "promises": monitor.promises(),
-        }
+
+_FRONT = web.AppKey("front", _Front)
 
 
 def _json(value: object) -> web.Response:

@@ -1,11 +1,12 @@
 """What the front port needs from whoever runs the cluster."""
 
-from collections.abc import Container, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from typing import Protocol
 
 from lanterncast.model.plan import Plan
-from lanterncast.model.scenario import Event
+from lanterncast.model.scenario import Cause, Event
 from lanterncast.model.world import Action, World
+from lanterncast.wire.store import Awaited
 
 
 class RunView(Protocol):
@@ -31,8 +32,22 @@ class RunView(Protocol):
         """The last few plans seen in the store, in the store's order."""
 
     @property
-    def lifeboats(self) -> Container[int]:
-        """The epochs that give up the upper layers to ride out a disaster."""
+    def districts(self) -> Mapping[int, frozenset[int]]:
+        """For the epoch of each of `commits`, the relays that fall back in it."""
+
+    @property
+    def ending(self) -> bool: ...
+
+    @property
+    def out_of_reach(self) -> Mapping[str, str]:
+        """Each keeper or shard that is away, such as "shard:3", and why."""
+
+    @property
+    def unasked(self) -> Mapping[Cause, int]:
+        """How many nodes have been killed or paused with nobody asking."""
+
+    @property
+    def store_waits(self) -> Awaited | None: ...
 
     @property
     def running_epoch(self) -> int:
@@ -48,6 +63,10 @@ class RunView(Protocol):
     @property
     def served(self) -> Sequence[int]:
         """For each relay, the layers that it last said it hands its viewers."""
+
+    @property
+    def served_since(self) -> Sequence[int]:
+        """For each relay, the frame from which `served` holds. A break is noticed after it has begun."""
 
     @property
     def watching(self) -> Mapping[int, Sequence[int]]:

@@ -4,7 +4,7 @@ import { BAD, CALM, INK, LANTERN, LINE, QUIET, clock, freshPen, layerColour } fr
 
 const SHORTEST_SPAN_S = 30;
 
-export function drawTimeline(canvas, mesh, { history, log }) {
+export function drawTimeline(canvas, mesh, { history, log, layers }) {
   const { pen, width, height } = freshPen(canvas);
   const [left, top, bottom] = [28, 8, height - 17];
   const start = history[0]?.[0] ?? 0;
@@ -13,7 +13,7 @@ export function drawTimeline(canvas, mesh, { history, log }) {
   const y = (mbps) => bottom - (mbps / mesh.layers.at(-1).mbps) * (bottom - top);
 
   let lastLabel = -Infinity;
-  for (const mbps of [...mesh.layers.map((layer) => layer.mbps).reverse(), 0]) {
+  for (const mbps of [...layers.map((layer) => layer.mbps).reverse(), 0]) {
     pen.fillStyle = LINE;
     pen.fillRect(left, y(mbps), width - left, 1);
     if (y(mbps) - lastLabel < 12) continue;
@@ -31,6 +31,14 @@ export function drawTimeline(canvas, mesh, { history, log }) {
     if (tone === "fault" && seconds >= start) pen.fillRect(x(seconds), top, 1, bottom - top);
   }
 
+  // Darkness rises from the foot of the chart, and fills it when everyone is dark.
+  pen.fillStyle = `${BAD}70`;
+  history.forEach(([seconds, , , dark], at) => {
+    const tall = dark && Math.max(3, (dark / mesh.access_points.length) * (bottom - top));
+    const [from, to] = [seconds, history[at + 1]?.[0] ?? seconds + 0.25].map((time) => Math.round(x(time)));
+    pen.fillRect(from, bottom - tall, to - from, tall);
+  });
+
   const trace = (column, colour, lineWidth) => {
     pen.beginPath();
     history.forEach((point, at) => {
@@ -41,8 +49,8 @@ export function drawTimeline(canvas, mesh, { history, log }) {
     Object.assign(pen, { strokeStyle: colour, lineWidth, lineJoin: "round" });
     pen.stroke();
   };
-  trace(1, CALM, 1.5);
-  trace(2, LANTERN, 2.2);
+  trace(2, CALM, 1.5);
+  trace(1, LANTERN, 2.2);
 }
 
 /** One row for the relay, then one for each interferer that sends video. Grey columns are control turns. */
@@ -77,7 +85,7 @@ export function drawSlots(canvas, mesh, plan, relay, interferers) {
   pen.fillText("senders", 0, own + gap + 20);
   pen.fillText("slot 0", left, height - 5);
   pen.textAlign = "center";
-  pen.fillText("grey: control turns", (left + width) / 2, height - 5);
+  pen.fillText(width > 300 ? "grey: control turns" : "grey: control", (left + width) / 2, height - 5);
   pen.textAlign = "right";
   pen.fillText(mesh.radio.slots - 1, width, height - 5);
   if (!plan) return;

@@ -31,7 +31,7 @@ export class CityMap {
   show(scene) {
     const { plan, state, selection, watched } = (this.#scene = scene);
     const key = JSON.stringify(
-      [plan?.epoch, state.served, state.down, state.cut, state.unreachable, state.relay, selection, watched]);
+      [plan?.epoch, state.served, state.lives, state.cut, state.unreachable, state.relay, selection, watched]);
     if (key !== this.#key) this.#redraw();
     this.#key = key;
   }
@@ -141,7 +141,7 @@ export class CityMap {
     const unreachable = new Set(state.unreachable);
     const groups = new Map();
     this.mesh.relays.forEach((site, relay) => {
-      if (state.down[relay] || site.gateway) return;
+      if (state.lives[relay] || site.gateway) return;
       const unlit = unreachable.has(relay) || (!state.ready && !state.served[relay]);
       const style = `${unlit ? UNREACHABLE : this.colours[state.served[relay]]}|${plan?.rows[relay].role}`;
       (groups.get(style) ?? groups.set(style, []).get(style)).push(relay);
@@ -152,15 +152,15 @@ export class CityMap {
       brush.dots(relays, size * (role === "sender" || role === "standby" ? 1.45 : 0.9), colour);
       if (role === "standby") brush.dots(relays, size * 0.9, NIGHT);
     }
-    const gateways = [...this.mesh.relays.keys()].filter((r) => this.mesh.relays[r].gateway && !state.down[r]);
+    const gateways = [...this.mesh.relays.keys()].filter((r) => this.mesh.relays[r].gateway && !state.lives[r]);
     brush.dots(gateways, size * 3 + 6, "#fff", 0.13);
     brush.diamonds(gateways, size * 2 + 4, NIGHT);
     brush.diamonds(gateways, size * 2 + 2, "#fff");
   }
 
   #drawFailures(brush, size) {
-    const { down, cut } = this.#scene.state;
-    const relays = Object.keys(down).map(Number);
+    const { lives, cut } = this.#scene.state;
+    const relays = Object.keys(lives).map(Number);
     brush.lines(cut, BAD, 2, 1, [4, 3]);
     brush.dots(relays, size * 2 + 8, BAD, 0.2);
     const middle = ([a, b]) => brush.places[a].map((value, axis) => (value + brush.places[b][axis]) / 2);

@@ -1,95 +1,58 @@
-// The text around the map. Ids come from users' files, so they only ever go into text nodes.
+// The header, the access point being watched, and the relay or link that is selected.
 
-import { drawSlots, drawTimeline } from "./operator-charts.js";
+import { drawSlots } from "./operator-charts.js";
 import { clock, counted, layerColour } from "./operator-paint.js";
+import { byId, duration, list, make, mbps, write } from "./operator-text.js";
 
-export const byId = (id) => document.getElementById(id);
-
-function make(tag, properties, ...children) {
-  const element = Object.assign(document.createElement(tag), properties);
-  element.append(...children);
-  return element;
-}
-
-function write(id, text) {
-  if (byId(id).textContent !== text) byId(id).textContent = text;
-}
-
-/** Rebuilds a list only when what it shows has changed, so that focus and clicks in it survive. */
-function list(id, items, build) {
-  const [element, key] = [byId(id), JSON.stringify(items)];
-  if (element.shown !== key) element.replaceChildren(...items.map(build));
-  element.shown = key;
-}
-
-export function showPulse(text, tone = "") {
-  write("pulse", text);
-  byId("pulse").className = `pill ${tone}`;
-}
+const LINKS_AN_ACTION = 100;
 
 export function showMesh(mesh) {
   document.title = `${mesh.name} · lanterncast`;
   write("mesh-name", mesh.name);
   write("mesh-size", `${counted(mesh.relays.length, "relay")} · ${counted(mesh.access_points.length, "access point")}`);
-  list("layer-key", mesh.layers, ({ mbps }, layer) => {
-    const swatch = make("i");
-    swatch.style.background = layerColour(layer + 1, mesh.layers.length);
-    const ends = layer === 0 || layer === mesh.layers.length - 1;
-    return make("li", {}, swatch, ends ? `${counted(layer + 1, "layer")}, ${mbps} Mbps` : layer + 1);
-  });
+  list("terms", Object.entries(mesh.terms), ([word, meaning]) =>
+    make("div", {}, make("dt", {}, word), make("dd", {}, meaning)));
+}
+
+/** The events that would leave each link with the loss that the mesh file gives it. */
+function usualLosses({ link_loss: losses, relays }) {
+  const events = [{ do: "loss", rate: 0 }];
+  for (const [ends, rate] of [...losses].sort((a, b) => a[1] - b[1])) {
+    const last = events.at(-1);
+    if (last.rate !== rate || !(last.links?.length < LINKS_AN_ACTION)) events.push({ do: "loss", rate, links: [] });
+    events.at(-1).links.push(ends.map((relay) => relays[relay].id));
+  }
+  return events;
 }
 
 /** The events that would undo every fault. */
-function remedies(state) {
-  const lives = [...Object.values(state.down), ...state.controllers, state.head_end];
+function remedies(mesh, state) {
+  const lives = [...Object.values(state.lives), ...state.controllers, state.head_end];
   const everyNode = { relays: ["all"], controllers: ["all"], head_end: true };
   return [
     lives.includes("dead") && { do: "restart", ...everyNode },
     lives.includes("paused") && { do: "resume", ...everyNode },
     state.cut.length && { do: "mend", links: ["all"] },
     state.isolated.length && { do: "rejoin", controllers: ["all"] },
-    state.lossy && { do: "loss", rate: 0 },
+    ...(state.lossy ? usualLosses(mesh) : []),
   ].filter(Boolean);
 }
 
-export function showVitals({ mesh, state }, commands) {
-  const speed = state.real_time_factor;
-  if (!state.ready) showPulse(state.epoch ? "Lighting up" : "Planning");
-  else if (state.head_end !== "live") showPulse(`Head-end ${state.head_end}`, "bad");
-  else if (!state.majority) showPulse("No controller majority", "bad");
-  else if (speed !== null && speed < 0.95) showPulse(`${speed.toFixed(2)}× real time`);
-  else showPulse("Live", "good");
+export function showVitals({ mesh, state, mayAct }, commands) {
   write("air-time", clock((state.frame * mesh.radio.frame_ms) / 1000));
   const switching = state.running_epoch && state.running_epoch < state.epoch;
   write("epoch", switching ? `${state.running_epoch} → ${state.epoch}` : String(state.epoch || "–"));
 
   const conditions = state.controllers.map((life, at) =>
-    life !== "live" ? life : state.isolated.includes(at) ? "isolated" : at === state.leader ? "leads" : "follows");
+    life !== "live" ? life : state.isolated.includes(at) ? "isolated" : at === state.leader && state.majority ? "leads" : "follows");
   list("controllers", conditions, (condition, at) => {
     const className = ["leads", "follows"].includes(condition) ? condition : "out";
     return make("span", { className, title: `Controller ${at}: ${condition}` }, at);
   });
-  byId("kill-leader").disabled = !conditions.includes("leads");
-  byId("kill-busiest").disabled = !state.ready;
-  byId("restore").disabled = !remedies(state).length;
-  byId("restore").onclick = () => commands.act(...remedies(state));
-
-  const worst = mesh.access_points[state.worst_access_point];
-  const everyoneHasAll = state.worst_served_mbps >= mesh.layers.at(-1).mbps;
-  write("worst-rate", state.worst_served_mbps?.toFixed(2) ?? "–");
-  write("worst-point", worst && !everyoneHasAll ? `at ${worst.id}` : "");
-  byId("worst-point").onclick = () => commands.watch(state.worst_access_point);
-  drawTimeline(byId("timeline"), mesh, state);
-
-  list("promise-list", state.promises.map(({ name, checked }) => [name, checked]), ([name, checked]) =>
-    make("li", {}, make("details", {}, make("summary", {}, name, make("span")), make("p", {}, checked))));
-  state.promises.forEach((promise, at) => {
-    const item = byId("promise-list").children[at];
-    Object.assign(item, { className: promise.state, title: promise.state });
-    item.querySelector("span").textContent = promise.figure;
-  });
-  list("log", [...state.log].reverse(), ({ seconds, tone, text }) =>
-    make("li", {}, make("time", {}, clock(seconds)), make("span", { className: tone }, text)));
+  byId("kill-leader").disabled = !mayAct || !conditions.includes("leads");
+  byId("kill-busiest").disabled = byId("selected-action").disabled = !mayAct;
+  byId("restore").disabled = !mayAct || !remedies(mesh, state).length;
+  byId("restore").onclick = () => commands.act(...remedies(mesh, state));
 }
 
 export function showWatched({ mesh, state, watched }, commands) {
@@ -97,7 +60,8 @@ export function showWatched({ mesh, state, watched }, commands) {
   const address = point && `/view/${encodeURIComponent(point.id)}`;
   let absence = "";
   if (!point) absence = "This mesh has no access point.";
-  else if (state.down[point.relay] === "dead") absence = "This access point’s relay is down.";
+  else if (state.ended) absence = "The run has ended.";
+  else if (state.lives[point.relay] === "dead") absence = "This access point’s relay is down.";
   else if (!state.ready && !state.served[point.relay]) absence = "Waiting for the first picture…";
   const source = absence ? "about:blank" : `${address}?embed=1`;
   if (byId("player").getAttribute("src") !== source) {
@@ -108,17 +72,19 @@ export function showWatched({ mesh, state, watched }, commands) {
   byId("watching").hidden = !point;
   if (!point || state.access_point?.position !== watched) return;
 
-  const { asks, gets, viewers, reason, culprit } = state.access_point;
+  const { asks, gets, dark_s, viewers, reason, culprit } = state.access_point;
   write("point-name", point.id);
   byId("open-viewer").href = address;
-  const rungs = mesh.layers.map((_, layer) => (layer < gets ? "got" : layer < asks ? "asked" : ""));
-  list("ladder", rungs, (className, layer) => {
+  const rungs = state.layers.map(({ slots, whole_slots }, layer) =>
+    [layer < gets ? "got" : layer < asks ? "asked" : "", slots / whole_slots]);
+  list("ladder", rungs, ([className, share], layer) => {
     const rung = make("span", { className });
     rung.style.setProperty("--layer", layerColour(layer + 1, mesh.layers.length));
+    rung.style.setProperty("--share", `${100 * share}%`);
     return rung;
   });
-  const rate = gets ? `${mesh.layers[gets - 1].mbps} Mbps` : "no video";
-  write("gets", `Gets ${gets} of ${counted(asks, "layer")} asked for · ${rate} · ${counted(viewers, "viewer")}`);
+  const rate = gets ? mbps(state.layers[gets - 1].mbps) : state.ready ? `Dark for ${duration(dark_s)}` : "No video yet";
+  write("gets", `${rate} · ${gets} of ${counted(asks, "layer")} asked for · ${counted(viewers, "viewer")}`);
   write("reason", reason);
   byId("culprit").hidden = culprit === null;
   write("culprit", culprit === null ? "" : "Show it");
@@ -134,6 +100,11 @@ function offer(label, event, commands) {
   write("selected-action", label);
   byId("selected-action").className = ["kill", "cut"].includes(event.do) ? "danger" : "";
   byId("selected-action").onclick = () => commands.act(event);
+}
+
+function serving(state, relay) {
+  const layers = state.served[relay];
+  return layers ? `${mbps(state.layers[layers - 1].mbps)} in ${counted(layers, "layer")}` : "no video";
 }
 
 function isCut(state, [a, b]) {
@@ -154,9 +125,9 @@ function showLink({ mesh, plan, state, selection: { link } }, commands) {
 }
 
 function showRelay({ mesh, plan, state, selection: { relay }, watched }, commands) {
-  const [site, row, life] = [mesh.relays[relay], plan?.rows[relay], state.down[relay] ?? "live"];
-  const facts = [life === "live" ? `Serves ${counted(state.served[relay], "layer")}` : `It is ${life}`];
-  if (row?.slots.length) facts.push(`sends ${row.slots.length}`, `${counted(row.below, "relay")} below`);
+  const [site, row, life] = [mesh.relays[relay], plan?.rows[relay], state.lives[relay] ?? "live"];
+  const facts = [life === "live" ? `Serves ${serving(state, relay)}` : `It is ${life}`];
+  if (row?.slots.length) facts.push(`sends ${counted(row.slots.length, "layer")}`, `${counted(row.below, "relay")} below`);
   if (row?.parent != null) facts.push(`parent ${mesh.relays[row.parent].id}`);
   if (mesh.hops[relay]) facts.push(`${counted(mesh.hops[relay], "link")} from a gateway`);
   write("selected-kind", site.gateway ? "Gateway" : row?.role === "standby" ? "Standby relay" : "Relay");
@@ -167,7 +138,7 @@ function showRelay({ mesh, plan, state, selection: { relay }, watched }, command
 
   const points = mesh.pointsAt[relay].map((point) => [point, point === watched]);
   list("points", points, ([point, chosen]) =>
-    make("button", { ariaPressed: chosen, onclick: () => commands.watch(point) }, mesh.access_points[point].id));
+    make("button", { ariaPressed: chosen, onclick: () => commands.watch(point) }, `Watch ${mesh.access_points[point].id}`));
   const links = mesh.links.filter((link) => link.includes(relay)).map((link) => [link, relay, isCut(state, link)]);
   list("links", links, ([link, , cut]) => {
     const other = mesh.relays[link[0] + link[1] - relay];
@@ -186,7 +157,7 @@ export function showHint({ mesh, state }, target, place) {
   const { relay, link } = target;
   hint.textContent = link ? link.map((end) => mesh.relays[end].id).join(" – ") : [
     mesh.relays[relay].id,
-    state.down[relay] ?? counted(state.served[relay], "layer"),
+    state.lives[relay] ?? serving(state, relay),
     counted(mesh.pointsAt[relay].length, "access point"),
   ].join(" · ");
   hint.style.left = `${Math.min(place[0] + 12, byId("map").clientWidth - hint.offsetWidth - 4)}px`;

@@ -1,14 +1,19 @@
 // The operator's page: follows the run, keeps what is selected, and sends actions.
 
 import { CityMap } from "./operator-map.js";
-import { byId, showHint, showMesh, showPulse, showSelection, showVitals, showWatched } from "./operator-panels.js";
+import { showHealth, showPulse } from "./operator-health.js";
+import { showHint, showMesh, showSelection, showVitals, showWatched } from "./operator-panels.js";
+import { byId, write } from "./operator-text.js";
 
 const POLL_MS = 250;
 const TIMEOUT_MS = 8000;
 const TOAST_MS = 5000;
+const DOUBLE_CLICK_MS = 700;
+const ENDED = { state: "ended", text: "The run has ended" };
+const LOST = { state: "failing", text: "Not connected" };
 
-const scene = { mesh: null, plan: null, state: null, selection: {}, watched: null };
-let map, credential, toastTimer;
+const scene = { mesh: null, plan: null, state: null, selection: {}, watched: null, mayAct: false };
+let map, credential, toastTimer, acting, lost;
 let wake = () => {};
 
 async function get(path) {
@@ -32,25 +37,36 @@ function askForCredential() {
   });
 }
 
+/** Sends scenario events in turn, and stops at the first that is refused. */
+async function send(event, ...rest) {
+  const headers = { "Content-Type": "application/json" };
+  if (credential) headers.Authorization = `Bearer ${credential}`;
+  const signal = AbortSignal.timeout(TIMEOUT_MS);
+  const response = await fetch("/actions", { method: "POST", headers, body: JSON.stringify(event), signal });
+  if (response.status === 401) {
+    if (credential) toast("That is not the cluster’s credential.");
+    credential = await askForCredential();
+    if (credential) await send(event, ...rest);
+  } else if (!response.ok) toast(await response.text());
+  else if (rest.length) await send(...rest);
+}
+
+const positionOf = (items, name) => items.findIndex(({ id }) => id === name);
+
 const commands = {
-  /** Sends scenario events in turn, and stops at the first that is refused. */
-  async act(event, ...rest) {
-    try {
-      const headers = { "Content-Type": "application/json" };
-      if (credential) headers.Authorization = `Bearer ${credential}`;
-      const response = await fetch("/actions", { method: "POST", headers, body: JSON.stringify(event) });
-      if (response.status === 401) {
-        if (credential) toast("That is not the cluster’s credential.");
-        credential = await askForCredential();
-        if (credential) await commands.act(event, ...rest);
-      } else if (!response.ok) toast(await response.text());
-      else if (rest.length) await commands.act(...rest);
-    } catch {
-      toast("The cluster did not answer.");
-    }
+  /** Every action's button is off until the answer has come and a double click is over. */
+  async act(...events) {
+    acting = true;
+    render();
+    await send(...events).catch(() => toast("The cluster did not answer."));
     wake();
+    setTimeout(() => {
+      acting = false;
+      render();
+    }, DOUBLE_CLICK_MS);
   },
 
+  /** Leaves the video where it is, so that one can watch below a relay while killing it. */
   inspect(selection) {
     scene.selection = selection;
     if (selection.relay !== undefined) map.camera.reveal(scene.mesh.relays[selection.relay]);
@@ -64,50 +80,69 @@ const commands = {
     commands.inspect({ relay: scene.mesh.access_points[point].relay });
   },
 
-  /** A relay's access points stand where it does, so picking the relay watches one of them. */
-  pick(target) {
-    const points = scene.mesh.pointsAt[target?.relay] ?? [];
-    if (points.length && !points.includes(scene.watched)) commands.watch(points[0]);
-    else if (target) commands.inspect(target);
-  },
+  watchNamed: (name) => commands.watch(positionOf(scene.mesh.access_points, name)),
+  inspectNamed: (name) => commands.inspect({ relay: positionOf(scene.mesh.relays, name) }),
 };
 
 function render() {
-  if (!scene.state) return;
-  map.show(scene);
+  const { state } = scene;
+  showPulse(state?.ended ? ENDED : lost || !state ? LOST : state.health);
+  const notice = lost ? "The run does not answer: it has ended, or cannot be reached. " : "";
+  write("notice", state?.ended ? "The run has ended. This is how it stood; its report has the final figures."
+    : notice + (lost && state ? "This is how it last stood." : ""));
+  document.body.classList.toggle("stale", Boolean(lost || state?.ended));
+  if (!state) return;
+  scene.mayAct = state.ready && !state.ended && !lost && !acting;
   showVitals(scene, commands);
+  showHealth(scene, commands);
   showWatched(scene, commands);
   showSelection(scene, commands);
+  map.show(scene);
 }
 
 function find(text) {
-  const exactly = (items) => items.findIndex(({ id }) => id === text);
-  const loosely = (items) => items.findIndex(({ id }) => id.toLowerCase().includes(text.toLowerCase()));
-  for (const match of [exactly, loosely]) {
-    const [relay, point] = [match(scene.mesh.relays), match(scene.mesh.access_points)];
-    if (relay >= 0) commands.pick({ relay });
+  const lower = text.toLowerCase();
+  for (const fits of [(id) => id === text, (id) => id.toLowerCase() === lower, (id) => id.toLowerCase().includes(lower)]) {
+    const [relay, point] = [scene.mesh.relays, scene.mesh.access_points].map((all) => all.findIndex(({ id }) => fits(id)));
+    if (relay >= 0) commands.inspect({ relay });
     else if (point >= 0) commands.watch(point);
     if (relay >= 0 || point >= 0) return true;
   }
   return false;
 }
 
-/** The access point that the address names, or else one as far from a gateway as any. */
-function firstToWatch({ access_points: points, hops }) {
-  const named = points.findIndex(({ id }) => `#${encodeURIComponent(id)}` === location.hash);
+/** The access point that the address names after its #, or null. */
+function addressed() {
+  let name = location.hash.slice(1);
+  try {
+    name = decodeURIComponent(name);
+  } catch {
+    // A bare % was typed, and stands for itself.
+  }
+  const point = positionOf(scene.mesh.access_points, name);
+  if (name && point < 0) toast(`No access point is called “${name}”.`);
+  return point < 0 ? null : point;
+}
+
+function farthest({ access_points: points, hops }) {
   const distance = (point) => hops[points[point].relay] ?? -1;
-  return named >= 0 ? named : [...points.keys()].reduce((a, b) => (distance(b) > distance(a) ? b : a), 0);
+  return [...points.keys()].reduce((a, b) => (distance(b) > distance(a) ? b : a), 0);
+}
+
+function showNotFound(text) {
+  byId("find").ariaInvalid = Boolean(text);
+  write("not-found", text && `No relay or access point has “${text}” in its name.`);
 }
 
 function open(mesh) {
   scene.mesh = mesh;
   mesh.pointsAt = mesh.relays.map(() => []);
   mesh.access_points.forEach(({ relay }, point) => mesh.pointsAt[relay].push(point));
-  if (mesh.access_points.length) scene.watched = firstToWatch(mesh);
+  if (mesh.access_points.length) scene.watched = addressed() ?? farthest(mesh);
   scene.selection = { relay: mesh.access_points[scene.watched]?.relay ?? 0 };
   showMesh(mesh);
   map = new CityMap(byId("map"), mesh, {
-    picked: commands.pick,
+    picked: (target) => target && commands.inspect(target),
     hovered: (target, place) => showHint(scene, target, place),
   });
   map.camera.fitBulk(mesh.relays[scene.selection.relay]);
@@ -117,10 +152,16 @@ function open(mesh) {
   byId("zoom-in").onclick = () => map.camera.zoom(1.6);
   byId("zoom-out").onclick = () => map.camera.zoom(1 / 1.6);
   byId("zoom-fit").onclick = () => map.camera.fit();
-  byId("find").oninput = ({ target }) => (target.ariaInvalid = false);
+  byId("explain").onclick = () => byId("glossary").showModal();
+  byId("find").oninput = () => showNotFound("");
   byId("find").onkeydown = ({ key, target }) => {
-    if (key === "Enter" && target.value.trim()) target.ariaInvalid = !find(target.value.trim());
+    const text = target.value.trim();
+    if (key === "Enter" && text) showNotFound(find(text) ? "" : text);
   };
+  addEventListener("hashchange", () => {
+    const point = addressed();
+    if (point !== null) commands.watch(point);
+  });
 }
 
 async function refresh() {
@@ -132,18 +173,17 @@ async function refresh() {
   if (state.another_run) return location.reload();
   if (state.plan_epoch !== (scene.plan?.epoch ?? 0)) scene.plan = await get("/page/plan");
   scene.state = state;
-  render();
 }
 
 for (;;) {
   const woken = new Promise((resolve) => (wake = resolve));
   try {
     if (!document.hidden || !scene.state) await refresh();
-    document.body.classList.remove("stale");
+    lost = false;
   } catch (error) {
     console.warn(error);
-    showPulse("Not connected", "bad");
-    document.body.classList.add("stale");
+    lost = true;
   }
+  if (lost || scene.state) render();
   await Promise.race([woken, new Promise((resolve) => setTimeout(resolve, POLL_MS))]);
 }

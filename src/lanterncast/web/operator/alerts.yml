@@ -1,0 +1,81 @@
+# Prometheus alert rules for a lanterncast run. They assume a scrape every 15 s or more often.
+groups:
+  - name: lanterncast
+    rules:
+      - alert: LanterncastGone
+        # Whatever the job is called: any target that gave these metrics in the last day.
+        expr: up == 0 and on (job, instance) last_over_time(lanterncast_ready[1d])
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: The run has ended, or its front port cannot be reached.
+      - alert: LanterncastNotReady
+        expr: lanterncast_ready == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: The run has been starting for five minutes.
+      - alert: LanterncastAirStopped
+        expr: rate(lanterncast_frames_total[45s]) == 0 and lanterncast_ready == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The air plays no frames, so nobody has video.
+      - alert: LanterncastAccessPointsDark
+        expr: lanterncast_access_points_dark_by_reason > 0 and ignoring (reason) lanterncast_ready == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "Access points without video ({{ $labels.reason }}): {{ $value }}."
+      - alert: LanterncastGatewayDown
+        expr: sum without (state) (lanterncast_gateways{state!="live"}) > 0 and lanterncast_ready == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "Gateways that are dead or paused: {{ $value }}."
+      - alert: LanterncastHeadEndDown
+        expr: lanterncast_head_end_up == 0 and lanterncast_ready == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: The head-end is down, so nobody has video.
+      - alert: LanterncastRoleOutOfReach
+        expr: lanterncast_roles_out_of_reach > 0 and ignoring (kind) lanterncast_ready == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "Roles of the kind {{ $labels.kind }} that do not answer: {{ $value }}."
+      - alert: LanterncastNoControllerMajority
+        expr: lanterncast_controller_majority == 0 and lanterncast_ready == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: The controllers have no majority, so no failure can be repaired.
+      - alert: LanterncastStoreWaiting
+        expr: lanterncast_store_waiting == 1 and lanterncast_controller_majority == 1 and lanterncast_ready == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: The store commits nothing although a majority is up. /status says for whom it waits.
+      - alert: LanterncastPromiseBroken
+        expr: lanterncast_promise_broken == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Promise {{ $labels.promise }} has been broken in this run."
+      - alert: LanterncastControllerDown
+        expr: sum without (state) (lanterncast_controllers{state!="live"}) > 0 and lanterncast_ready == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Controllers that are dead or paused: {{ $value }}."
+      - alert: LanterncastNodesFailed
+        # This also catches a shard or a node that was restarted between two scrapes.
+        expr: increase(lanterncast_node_failures_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Nodes died or hung in the last five minutes (cause: {{ $labels.cause }})."
+      - alert: LanterncastSlow
+        expr: lanterncast_real_time_factor < 0.95
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The air runs slower than real time, so the video does too.

@@ -1,0 +1,130 @@
+"""The shipped alert rules, judged by promtool on what a real cluster's `/metrics` says."""
+
+import json
+import random
+import re
+import shutil
+import subprocess
+import urllib.request
+from contextlib import ExitStack, closing
+
+import pytest
+
+from lanterncast.net.config import load_cluster
+from tests.testbed.rig import QUICK, Command, Run, eventually, write_ladder
+
+pytestmark = pytest.mark.skipif(not shutil.which("promtool"), reason="needs promtool on PATH")
+
+SCRAPES = 8
+"""15 s apart, of the healthy cluster and then as many of the fault."""
+MACHINES = "head-end controller:0 controller:1 controller:2 shard:0 relays:0 relays:1", "shard:1"
+
+
+def fetch(run, path):
+    with urllib.request.urlopen(run.url + path, timeout=60) as answer:
+        return answer.read().decode()
+
+
+def scrape_when(run, holds):
+    def look():
+        lines = (line.rsplit(" ", 1) for line in fetch(run, "/metrics").splitlines() if line[0] != "#")
+        samples = {name.removeprefix("lanterncast_"): float(value) for name, value in lines}
+        return holds(samples) and samples
+
+    return eventually(look, "the metrics to follow")
+
+
+def is_well(samples):
+    return not samples["access_points_dark"] and not samples["store_waiting"]
+
+
+@pytest.fixture(scope="module")
+def seen(tmp_path_factory):
+    """The rules, and a scrape in each state. The shard has a machine of its own, so that it stays dead."""
+    tmp, net = tmp_path_factory.mktemp("alerts"), f"127.{random.randrange(1, 255)}.{random.randrange(255)}"
+    folder, hosts = tmp / "cluster", ["--air", f"{net}.1", "--head-end", f"{net}.2"]
+    hosts += ["--relays", f"{net}.3", f"{net}.4", "--controllers", f"{net}.5", f"{net}.6", f"{net}.7"]
+    setup = Command(tmp, "setup", write_ladder(tmp), "--out", folder, "--first-port", 12000, *hosts, *QUICK)
+    assert setup.wait() == 0
+    with ExitStack() as stack:
+        _, shard = [stack.enter_context(closing(Command(tmp, "node", folder, *m.split()))) for m in MACHINES]
+        front = load_cluster(folder).front
+        run = stack.enter_context(closing(Run(tmp, "node", folder, "air", port=front.port)))
+        run.url = f"http://{front}"
+        scrapes = {"well": scrape_when(run.until_ready(), is_well)}
+        for name, nodes, shows in (
+            ("gateway", {"relays": ["a0"]}, lambda samples: samples["access_points_dark"] == 6),
+            ("head-end", {"head_end": True}, lambda samples: samples["access_points_dark"] == 6),
+            ("majority", {"controllers": [0, 1]}, lambda samples: samples["store_waiting"]),
+        ):
+            run.act(do="kill", **nodes)
+            scrapes[name] = scrape_when(run, shows)
+            run.act(do="restart", **nodes)
+            eventually(lambda: not run.status()["down"], "the restart")
+            scrape_when(run, is_well)
+        shard.process.kill()
+        scrapes["shard"] = scrape_when(run, lambda samples: samples["access_points_dark"])
+        (tmp / "alerts.yml").write_text(fetch(run, "/alerts.yml"))
+        exposition = fetch(run, "/metrics")
+    return tmp, scrapes, exposition
+
+
+def firing(seen, state, *, frames_go_on=True):
+    """The alerts that fire after the cluster has been well and then in `state`, or gone if that is None.
+
+    The machine's load may slow the air or break a promise, so those two figures are left out.
+    """
+    tmp, scrapes, _ = seen
+    well, after = scrapes["well"], scrapes.get(state, {})
+    values = {
+        f"lanterncast_{name}": [well[name]] * SCRAPES + [after.get(name, "stale")] * SCRAPES
+        for name in well
+        if not name.startswith(("real_time_factor", "promise_broken"))
+    }
+    values["up"] = [1] * SCRAPES + [int(bool(after))] * SCRAPES
+    if after and frames_go_on:
+        values["lanterncast_frames_total"] = [1500 * scrape for scrape in range(2 * SCRAPES)]
+    series = [{"series": name, "values": " ".join(map(str, row))} for name, row in values.items()]
+    # Expecting none makes promtool list those that there are.
+    query = {
+        "expr": 'ALERTS{alertstate="firing"}',
+        "eval_time": f"{15 * (2 * SCRAPES - 1)}s",
+        "exp_samples": [],
+    }
+    test = {"interval": "15s", "input_series": series, "promql_expr_test": [query]}
+    (tmp / "test.yml").write_text(
+        json.dumps({"rule_files": ["alerts.yml"], "evaluation_interval": "15s", "tests": [test]})
+    )
+    result = subprocess.run(["promtool", "test", "rules", tmp / "test.yml"], capture_output=True, text=True)
+    names = set(re.findall(r'alertname="Lanterncast(\w+)"', result.stdout + result.stderr))
+    assert bool(result.returncode) == bool(names), result.stdout + result.stderr
+    return names
+
+
+def test_no_alert_fires_while_all_is_well(seen):
+    assert firing(seen, "well") == set()
+
+
+@pytest.mark.parametrize(
+    ("state", "alerts"),
+    [
+        ("gateway", {"GatewayDown", "AccessPointsDark"}),
+        ("head-end", {"HeadEndDown", "AccessPointsDark"}),
+        ("majority", {"NoControllerMajority", "ControllerDown"}),
+        ("shard", {"RoleOutOfReach", "AccessPointsDark", "NodesFailed"}),
+        (None, {"Gone"}),
+    ],
+)
+def test_each_failure_fires_its_own_alerts(seen, state, alerts):
+    assert firing(seen, state) == alerts
+
+
+def test_an_air_that_stands_still_fires_an_alert(seen):
+    assert firing(seen, "well", frames_go_on=False) == {"AirStopped"}
+
+
+def test_the_rules_use_only_metrics_that_are_given_and_those_pass_the_linter(seen):
+    tmp, _, exposition = seen
+    used = set(re.findall(r"lanterncast_\w+", (tmp / "alerts.yml").read_text()))
+    assert used <= set(re.findall(r"# TYPE (\w+)", exposition))
+    subprocess.run(["promtool", "check", "metrics"], input=exposition, text=True, check=True)

@@ -178,6 +178,16 @@ def test_darkness_is_counted_from_when_it_began_not_from_when_a_relay_noticed(ru
     )
 
 
+def test_the_reason_changes_while_the_darkness_lasts(run, monitor, log):
+    run.do("kill", head_end=True, relays=["gate"])
+    wait(monitor, 1, log)
+    run.do("restart", head_end=True)
+    wait(monitor, 1, log)
+    seen = look(monitor, log)
+    assert [(group["why"], group["longest_s"]) for group in seen["dark"]] == [("gateway down", 2)]
+    assert [down["text"] for down in seen["down"]] == ["Gateway gate down"]
+
+
 def test_the_status_says_how_many_the_worst_served_rate_leaves_out(run, monitor, log):
     run.do("kill", relays=["far"])
     wait(monitor, 20, log)

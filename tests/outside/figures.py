@@ -118,10 +118,12 @@ def _is_a_failure(world, event):
 
 
 def _longest_stall_s(record):
-    """Samples come with every frame that follows a gap, so a stall is a gap with no frame in it."""
+    """The most wall time between two samples that their frames do not account for."""
     counted = [row for row in record.pacing if record.first <= row["frame"] <= record.last + 1]
-    gaps = (b["wall_s"] - a["wall_s"] for a, b in pairwise(counted) if b["frame"] - a["frame"] <= 1)
-    return max(gaps, default=0)
+    gaps = [
+        b["wall_s"] - a["wall_s"] - (b["frame"] - a["frame"]) / record.second for a, b in pairwise(counted)
+    ]
+    return max([0, *gaps])
 
 
 def _waits(record, asks, serves, reachable):

@@ -7,7 +7,7 @@ import numpy as np
 from .airtime import running_epoch
 from .hearing import Hearing
 from .record import Breach, Record, World
-from .service import Service
+from .service import Service, head_end_is_new
 
 FOLLOW_S = 1
 
@@ -39,7 +39,9 @@ def worth(record: Record, hearing: Hearing) -> tuple[np.ndarray, np.ndarray]:
 
 
 def check_ladders(record: Record, world: World, hearing: Hearing, service: Service) -> Iterator[Breach]:
-    planned = planned_slots(record)[:, hearing.made.clip(0, record.frames - 1)]
+    planned = planned_slots(record)
+    planned[:, head_end_is_new(record, world)] = record.whole_slots[:, None]  # it runs no epoch yet
+    planned = planned[:, hearing.made.clip(0, record.frames - 1)]
     wrong = (hearing.bytes >= 0) & ((hearing.slots < 1) | (hearing.slots > planned))
     wrong[0] |= (hearing.bytes[0] >= 0) & (hearing.slots[0] != record.whole_slots[0])
     if (pictures := np.flatnonzero(wrong.any(0))).size:

@@ -149,10 +149,14 @@ class Service:
                 excused[:, start:end] = ~record.flood(world.live[:, start], world.usable[:, start], sends)[
                     :, None
                 ]
-        sent, pictures = record.sent, record.pictures
-        for restart in world.frames_of("restart", world.head_end):
-            its_own = pictures["first_seq"][(pictures["layer"] == 1) & (pictures["frame"] >= restart)]
-            on_air = (sent["layer"] == 1) & (sent["seq"] >= its_own.min(initial=NEVER))
-            waiting = slice(restart, sent["frame"][on_air].min(initial=NEVER))
-            excused[:, waiting] |= ~world.majority[waiting]
-        return excused
+        return excused | (head_end_is_new(record, world) & ~world.majority)
+
+
+def head_end_is_new(record: Record, world: World) -> np.ndarray:
+    """By frame, whether the head-end has been started, but none of its video has yet been on the air."""
+    sent, pictures, new = record.sent, record.pictures, np.zeros(record.frames, bool)
+    for restart in [0, *world.frames_of("restart", world.head_end)]:
+        its_own = pictures["first_seq"][(pictures["layer"] == 1) & (pictures["frame"] >= restart)]
+        on_air = (sent["layer"] == 1) & (sent["seq"] >= its_own.min(initial=NEVER))
+        new[restart : sent["frame"][on_air].min(initial=NEVER)] = True
+    return new

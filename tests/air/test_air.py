@@ -59,6 +59,18 @@ def test_a_frames_last_slot_reaches_nobody_who_only_came_back_after_it():
     assert receivers(play(air, {})) == []
 
 
+def test_a_frames_last_slot_is_heard_whatever_befalls_its_links_and_listeners_after_it():
+    air = line()
+    play(air, {2: order(air, [119], video(1, b"a"))})
+    air.set_loss(1)
+    air.set_cut([(2, 3)], True)
+    air.silence(1)
+    heard = receivers(play(air, {}))
+    assert len(air.lost()) == 0
+    air.resume(1)
+    assert heard + receivers(play(air, {})) == [3, 1]
+
+
 def test_neighbours_hear_the_very_bytes_that_were_sent_though_another_relay_used_the_same_number():
     air = line()
     inboxes = play(air, {0: order(air, [3], video(9, b"left")), 5: order(air, [1], video(9, b"right!"))})

@@ -38,7 +38,6 @@ RADIO = np.dtype(
         ("packets", np.uint8),  # sent, modulo 256
         ("boot", np.uint8),
         ("notes", np.int32),  # waiting, in all queues
-        ("live_frame", np.int64),  # since when it has been listening
         ("sent_frame", np.int64),
         ("order", ORDER),  # moved on at each frame
         ("layer_slots", np.int32, MAX_LAYERS + 1),

@@ -77,6 +77,7 @@ class Air:
         span, place = radios.span, frame % len(self._addresses)
         span[state.OLDEST] = max(span[state.OLDEST], self._addresses[place])
         self._addresses[place] = span[state.TOP]
+        channel.live[0] = radios.each["live"]
         take_batch(radios, np.frombuffer(batch, np.uint8))
         most_sends, most_losses = count_slots(channel, radios)
         keys = self._room(np.dtype(np.int64), most_sends)
@@ -100,6 +101,7 @@ class Air:
         )
         self._sent, self._lost = sent[:sends], lost[:losses]
         self.collisions += collisions
+        channel.live[1], channel.edges.view(np.uint8)[1] = channel.live[0], channel.edges.view(np.uint8)[0]
         self._clocks.advance()
         self.frame += 1
 
@@ -126,18 +128,16 @@ class Air:
         self._listen(relay, booted=False)
 
     def set_cut(self, links: Iterable[Link], cut: bool) -> None:
-        edges = self._channel.edges
-        changed = [edge for edge in self._edges(links) if edges["cut"][edge] != cut]
-        edges["cut"][changed], edges["cut_frame"][changed] = cut, self.frame
+        self._channel.edges["cut"][0, self._edges(links)] = cut
 
     def set_loss(self, rate: float, links: Iterable[Link] | None = None, burst_ms: float = 0) -> None:
-        edges, chosen = self._channel.edges, slice(None) if links is None else self._edges(links)
+        edges, chosen = self._channel.edges[0], slice(None) if links is None else self._edges(links)
         edges["loss"][chosen], edges["burst_ns"][chosen] = rate, round(burst_ms * 1e6)
 
     def snapshot(self) -> bytes:
         """Between two steps: all that another replica needs to play on from here."""
         arrays: dict[str, Any] = state.state_of(self._radios) | self._clocks.state()
-        arrays |= {"edges": self._channel.edges, "addresses": self._addresses}
+        arrays |= {"edges": self._channel.edges, "live": self._channel.live, "addresses": self._addresses}
         arrays |= {"packets": self._packets[: self._held], "counts": np.array([self.frame, self.collisions])}
         np.savez(file := io.BytesIO(), **arrays)
         return file.getvalue()
@@ -147,12 +147,14 @@ class Air:
         state.restore(self._radios, arrays)
         self._clocks.restore(arrays)
         self._channel.edges[:], self._addresses[:] = arrays["edges"], arrays["addresses"]
+        self._channel.live[:] = arrays["live"]
         self._packets = arrays["packets"].astype(state.PACKET)
         self._held, (self.frame, self.collisions) = len(self._packets), arrays["counts"].tolist()
         self._inboxes = new_inboxes(self._mesh, self._owned)
 
     def _listen(self, relay: int, *, booted: bool) -> None:
-        self._radios.each["live"][relay], self._radios.each["live_frame"][relay] = True, self.frame
+        self._radios.each["live"][relay] = True
+        self._channel.live[1, relay] &= not booted
         start_listening(self._inboxes, relay, booted=booted)
 
     def _edges(self, links: Iterable[Link]) -> list[int]:

@@ -6,7 +6,8 @@ uncut link, unless the link's loss takes it. Chance is a hash of the seed and th
 replica agrees.
 
 A radio is handed a packet a whole slot after its end, so it can forward it no sooner. The last packets of a
-frame therefore stay on the air into the next, where they can still collide with its first.
+frame therefore stay on the air into the next, where they can still collide with its first. Who hears them
+is decided by the state of links and radios in their own frame.
 """
 
 from typing import NamedTuple
@@ -44,11 +45,10 @@ EDGE = np.dtype(
         ("cut", np.bool_),
         ("loss", np.float32),
         ("burst_ns", np.int64),
-        ("cut_frame", np.int64),
     ],
     align=True,
 )
-"""A link in one direction. `back` is the place of the other direction, and `cut_frame` when `cut` changed."""
+"""A link in one direction. `back` is the place of the other direction."""
 _RELAY_BITS, _PLACE_BITS = 16, 13
 _TURN = (1 << _PLACE_BITS) - 1
 
@@ -60,6 +60,8 @@ class Channel(NamedTuple):
     duration_ns: int
     first_edge: NDArray[np.int64]
     edges: NDArray[np.void]
+    live: NDArray[np.bool_]
+    """Both are as they are in this frame, and then as they were in the one before."""
     interferes: Octets
     """A bit for each pair of relays, a relay with itself included."""
     offset_ns: NDArray[np.float64]
@@ -71,7 +73,7 @@ class Channel(NamedTuple):
 
 def new_channel(mesh: Mesh, seed: int, clocks: Clocks) -> Channel:
     relays, links, radio = len(mesh.relays), mesh.adjacency, mesh.radio
-    edges = np.zeros(links.nnz, EDGE)
+    edges = np.zeros((2, links.nnz), EDGE)
     edges["receiver"], edges["back"] = links.indices, np.argsort(links.indices, kind="stable")
     pairs = mesh.interference.tocoo()
     first, second = (np.concatenate([side, np.arange(relays)]) for side in (pairs.row, pairs.col))
@@ -84,6 +86,7 @@ def new_channel(mesh: Mesh, seed: int, clocks: Clocks) -> Channel:
         round(radio.frame_ns / radio.slots - radio.guard_us * 1000),
         links.indptr.astype(np.int64),
         edges,
+        np.zeros((2, relays), np.bool_),
         interferes,
         clocks.offset_ns,
         clocks.rate,
@@ -219,11 +222,11 @@ def _deliver(
     sender, count = packet["relay"], 0
     nominal_ns = packet["frame"] * channel.frame_ns + packet["nominal_ns"]
     salt = _mix(channel.seed + nominal_ns) >> 1
+    edges, live = channel.edges[frame - packet["frame"]], channel.live[frame - packet["frame"]]
     for place in range(channel.first_edge[sender], channel.first_edge[sender + 1]):
-        edge = channel.edges[place]
+        edge = edges[place]
         relay = edge["receiver"]
-        radio, was_cut = radios.each[relay], edge["cut"] != (edge["cut_frame"] > packet["frame"])
-        if was_cut or not radio["live"] or radio["live_frame"] > packet["frame"]:
+        if edge["cut"] or not live[relay]:
             continue
         if packet["collided"] or (edge["loss"] and _is_lost(channel, edge, place, salt, nominal_ns)):
             loss = lost[losses]

@@ -51,3 +51,8 @@ One frame of physics for the whole city takes 1.2 ms in a replica that owns no r
 Parts of 75 ppm believed to be 40 collided 716 times. A larger assumed tolerance only moves that cliff, and at 100 ppm time crosses
 one hop at a time. So a relay now assumes nothing, and is silent until it has measured its rate. Every header carries the sender's bare
 oscillator, and a dozen packets in one frame already give a usable slope. Chains of 25 and 45 hops stay within the guard at 900 and 1,000 ppm.
+
+That made a reboot of a deep mesh slow at first: 60 hops in a chain took 3.7 s, and 80 never lit. The bound added every hop's doubt about its own
+rate linearly, though a relay's own reading noise is independent of the error that it copies. With the two parts in quadrature, and senders passing on
+fresh time in every frame for their first 2.5 s, 60 hops take 2.72 s and 80 take 3.69 s; 100 still never light. The bound stays cautious: in a ring 50
+senders deep the largest true error was 1.8 µs during the boot and 0.6 µs afterwards, of the 4 allowed.

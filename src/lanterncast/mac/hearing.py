@@ -97,7 +97,7 @@ def _hear_note(
         elif route == FLOOD:
             if is_new_flood(radio, radios.store, at):
                 push(radios.queues, radio, relay, route, address, wide(radio["order"]["flood_copies"]))
-                keep(inboxes, relay, address, packet["relay"], ON_NEWS)
+                keep(inboxes, relay, address, packet["relay"], ON_TABLE)
         elif route in (TABLE, OFFER):
             if row >= 0 and inboxes.each[row]["wake_on"] & ON_TABLE:
                 keep(inboxes, relay, address, packet["relay"], ON_TABLE)

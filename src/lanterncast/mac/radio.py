@@ -26,9 +26,9 @@ ALERT, CALL, REQUEST, FLOOD, TABLE, FACT, OFFER, VIDEO, REPAIR = range(9)
 """The routes, with notes in the order in which they are sent.
 
 ALERT and FACT go hop by hop to a gateway. FLOOD goes to everyone: each radio repeats it once, and knows it
-by its opening `FLOOD_HEAD`. The other notes go one hop. A CALL or a FLOOD wakes the relay that hears it.
-TABLE and OFFER reach only a relay that is waiting for them. FACT and OFFER use only the room that video
-leaves, and the others may take a slot from it.
+by its opening `FLOOD_HEAD`. The other notes go one hop. A CALL wakes the relay that hears it. FLOOD,
+TABLE and OFFER wake one that is waiting for them, and the last two reach no other.
+FACT and OFFER use only the room that video leaves, and the others may take a slot from it.
 
 A VIDEO packet joins its layer's queue unless the radio has had it already. A REPAIR is sent unless the
 same packet is still waiting.
@@ -89,7 +89,7 @@ FILL = 1
 PROMISE = 2
 """Tell neighbours to expect a packet in every frame of the lease."""
 ON_NEWS, ON_PACKET, ON_STAMP, ON_TABLE = 1, 2, 4, 8
-"""News is a CALL, a FLOOD, or a stamp whose first number has new high bits."""
+"""News is a CALL, or a stamp whose first number has new high bits."""
 
 INBOX = Struct("<qHqqIHBB")
 """A coarse reading of the clock, and the number of `HEARD` records. The greatest stamp. The epoch, frame (low

@@ -4,8 +4,9 @@ Invariant: the bound is honest, and a relay sends only while it is within half t
 neighbouring slots then cannot overlap. Nothing is assumed of how fast the oscillator runs: until that has
 been measured there is no bound, and the relay is silent.
 
-A relay copies the time of whichever neighbour leaves it with the smallest bound. Reading noise adds in
-quadrature (at 4 sigma); time since the copy adds linearly, at the bound on the rate. The bound therefore
+A relay copies the time of whichever neighbour leaves it with the smallest bound. The error has two parts,
+each bounded at 4 sigma, and each grows with the time since the copy. One comes from the neighbour, and one
+from this relay's own reading noise and wander. They are independent, so they add in quadrature. The bound
 grows along every chain of copies, so relays cut off from the gateways cannot keep each other in step: they
 fall silent. The rate is measured apart, and used only to bridge the frames between copies; feeding it back
 as a control loop would amplify noise from hop to hop.
@@ -43,7 +44,9 @@ class Clock:
         self._step_ns = radio.guard_us * 500 / BOUND_STEPS
         self._anchor_ns = 0
         self._offset_ns = 0.0
-        self._bound_ns = 0.0 if exact else math.inf
+        self._copied_ns = self._copied_rate = 0.0 if exact else math.inf
+        self._own_ns = self._own_rate = 0.0
+        """The two parts of the bound at the last copy, and how fast each grows."""
         self._marks: list[tuple[int, float, float]] = []
         """One or two earlier copies to measure the rate against: when, offset and bound."""
 
@@ -62,28 +65,32 @@ class Clock:
 
     def hear(self, true_ns: int, local_ns: float, packets: int, bound_steps: int) -> None:
         """A neighbour's packets: their mean nominal and mean local arrival times."""
-        bound_ns = math.hypot(bound_steps * self._step_ns, NOISE_BOUND_NS / math.sqrt(packets))
-        if bound_ns >= self._bound_at(true_ns):
+        copied_ns, own_ns = bound_steps * self._step_ns, NOISE_BOUND_NS / math.sqrt(packets)
+        if (bound_ns := math.hypot(copied_ns, own_ns)) >= self._bound_at(true_ns):
             return
-        wandered = self.rate_bound + WANDER_BOUND * abs(true_ns - self._anchor_ns) / 1e9
-        self._anchor_ns, self._offset_ns, self._bound_ns = true_ns, local_ns - true_ns, bound_ns
-        self._set_rate(self.rate, wandered)
+        wandered = self._own_rate + WANDER_BOUND * abs(true_ns - self._anchor_ns) / 1e9
+        self._anchor_ns, self._offset_ns = true_ns, local_ns - true_ns
+        self._copied_ns, self._own_ns = copied_ns, own_ns
+        self._set_rate(self.rate, self._copied_rate, wandered)
         marks = self._marks
         if not marks or true_ns - marks[-1][0] >= RATE_BASELINE_NS:
             marks[:] = [*marks[-1:], (true_ns, self._offset_ns, bound_ns)]
         then_ns, then_offset_ns, then_bound_ns = marks[0]
         if (span_ns := true_ns - then_ns) > 0:
-            bound = math.hypot(then_bound_ns, bound_ns) / span_ns + wander_bound(span_ns)
-            self.learn_rate((self._offset_ns - then_offset_ns) / span_ns, bound)
+            copied = math.hypot(then_bound_ns, bound_ns) / span_ns
+            self.learn_rate((self._offset_ns - then_offset_ns) / span_ns, copied, wander_bound(span_ns))
 
-    def learn_rate(self, rate: float, bound: float) -> None:
-        """Takes a measurement, if it is better than the estimate."""
-        if bound < self.rate_bound:
-            self._set_rate(rate, bound)
+    def learn_rate(self, rate: float, copied: float, own: float) -> None:
+        """Takes a measurement, with the two parts of its bound, if it is better than the estimate."""
+        if math.hypot(copied, own) < self.rate_bound:
+            self._set_rate(rate, copied, own)
 
-    def _set_rate(self, rate: float, bound: float) -> None:
-        self.rate, self.rate_bound, self.steps_per_frame = rate, bound, bound * self._frame_ns / self._step_ns
+    def _set_rate(self, rate: float, copied: float, own: float) -> None:
+        self.rate, self._copied_rate, self._own_rate = rate, copied, own
+        self.rate_bound = math.hypot(copied, own)
+        self.steps_per_frame = self.rate_bound * self._frame_ns / self._step_ns
 
     def _bound_at(self, true_ns: int) -> float:
         since_ns = abs(true_ns - self._anchor_ns) or 1
-        return self._bound_ns + since_ns * (self.rate_bound + since_ns * WANDER_BOUND / 2e9)
+        own_ns = self._own_ns + since_ns * (self._own_rate + since_ns * WANDER_BOUND / 2e9)
+        return math.hypot(self._copied_ns + since_ns * self._copied_rate, own_ns)

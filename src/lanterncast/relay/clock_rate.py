@@ -51,4 +51,4 @@ class RateFit:
         if self._spread >= 1:
             bound = RATE_STEP * 2 ** (rate_bound / BOUND_STEPS_PER_DOUBLING)
             noise, wander = NOISE_BOUND_NS / math.sqrt(self._spread), wander_bound(2 * self._mean_ns)
-            clock.learn_rate(rate * RATE_STEP + self._lean / self._spread, math.hypot(bound, noise, wander))
+            clock.learn_rate(rate * RATE_STEP + self._lean / self._spread, bound, math.hypot(noise, wander))

@@ -41,7 +41,10 @@ from lanterncast.wire.notes import CHUNK, WANT_PACKETS, WANT_ROWS
 from lanterncast.wire.stamps import pack_stamp, unpack_stamp
 from lanterncast.wire.tables import OwnRow, Table
 
-LISTENER_ORDER_FRAMES = 12
+LISTENER_ORDER_FRAMES = 16
+"""A listener thinks twice as often while somebody is watching, or it is waiting for a layer."""
+YOUTH_S = 2.5
+"""For this long after joining, a sender passes on the freshest time, for the relays still to join."""
 HOPS_TO_SPARE = 64
 """A sender lets its order age the time so little that this many more could do the same."""
 RAISE_WAIT_S = 3
@@ -97,6 +100,9 @@ class Relay:
         self._row_is_stale = self._leased = self._joined = False
         """It has joined once it has passed its first table on. Video would only queue behind that."""
         self._slots = b""
+        self._offered = 0
+        """The most layers that a neighbour sends."""
+        self._youth_frames = radio.frames(YOUTH_S)
         self._stamp = (0, 0)
         self._stamp_frame = self._wake_frame = self._fed_frame = self._join_frame = 0
 
@@ -215,9 +221,12 @@ class Relay:
         if slots:
             frames, flags, steps = self._stand(due, 1 if gateway else min(SENDER_ORDER_FRAMES, lease_left))
         else:  # Its turn falls only in an order's first frame.
-            frames = 1 if gateway else min(turn_wait or row.cycle_frames, LISTENER_ORDER_FRAMES)
+            resting = self.pictures.on_picture is None and self.pictures.layers >= self._offered
+            frames = (
+                1 if gateway else min(turn_wait or row.cycle_frames, LISTENER_ORDER_FRAMES >> (not resting))
+            )
             flags, steps = 0, clock.steps_before(due + 1)
-            if leases.stamp.epoch > self.epoch:
+            if streams.kept and leases.stamp.epoch > self.epoch:
                 frames = min(frames, lease_left or max(1, leases.stamp.start - due))
             elif streams.kept:
                 wake_on |= mac.ON_STAMP
@@ -245,7 +254,9 @@ class Relay:
         """
         clock, flags = self.clock, 0
         spare, growth = BOUND_STEPS - clock.steps_before(due + 1), clock.steps_per_frame
-        if spare < frames * HOPS_TO_SPARE * growth:
+        if due < self._join_frame + self._youth_frames:
+            frames, flags = 1, mac.FILL
+        elif spare < frames * HOPS_TO_SPARE * growth:
             frames, flags = max(1, int(spare / (HOPS_TO_SPARE * growth))), mac.FILL
         lasts = spare > (frames + 3 * SILENT_BEATS) * growth
         return frames, flags | mac.PROMISE * lasts, clock.steps_before(due + frames)
@@ -277,6 +288,7 @@ class Relay:
         slots = self._row.slots if self._row else ()
         self._slots = b"".join(SLOT.pack(slot, layer) for layer, held in enumerate(slots, 1) for slot in held)
         self._streams.use(slots, self._table.most_own_layers(epoch))
+        self._offered = max(self._senders().values(), default=0)
         if switched and self._table.whole_epoch == epoch and not self.config.gateway:
             self._streams.stop_unsent(self.frame)
 

@@ -20,7 +20,7 @@ from lanterncast.audit import run_audit
 from lanterncast.model.record import RecordWriter
 from lanterncast.model.scenario import Scenario
 from lanterncast.testbed.simulation.simulation import Options, Simulation
-from tests.simulation.lossy import Line
+from tests.simulation.lossy import LAYERS, Line
 
 CASES = {
     "dry": Line(hops=30),
@@ -56,7 +56,10 @@ def measure(name, seconds, seed, settings):
             city.wait(1)
             line.begin(city)
             started = time.process_time()
-            city.wait(seconds)
+            layers = []
+            for _ in range(round(seconds * 10)):
+                city.wait(0.1)
+                layers += map(city.layers, range(line.hops, line.size - line.weak_leaves))
             cpu = (time.process_time() - started) / seconds
             city.finish()
         report = run_audit(Path(folder))
@@ -65,7 +68,8 @@ def measure(name, seconds, seed, settings):
     plain = last.filter(pc.field("seq_from").is_null()).group_by(["layer", "seq"]).aggregate([])
     broken = sorted({str(breach.clause) for breach in report.breaches})
     return (
-        f"{name:26} worst {report.worst_served_mbps:4.2f} Mbps  outage {report.longest_outage_s:4.2f} s"
+        f"{name:26} worst {report.worst_served_mbps:4.2f} Mbps"
+        f"  whole {layers.count(LAYERS) / len(layers):4.0%}  outage {report.longest_outage_s:4.2f} s"
         f"  delay {report.delay_ms_max:4.0f} ms  repairs {len(last) / len(plain) - 1:4.0%}"
         f"  dark {report.dark_ap_s:5.1f} s  cpu {cpu:.2f}  {' '.join(broken)}"
     )

@@ -38,7 +38,7 @@ def sizes(plan, relay):
 
 def test_slots_follow_the_loss_and_hardly_the_number_of_listeners():
     six = np.array(6)
-    assert slots_needed(six, np.array([0, 0.01, 0.2]), np.array(1)).tolist() == [6, 6, 7]
+    assert slots_needed(six, np.array([0, 0.01, 0.2]), np.array(1)).tolist() == [6, 6, 9]
     few, many = slots_needed(six, np.array(0.1), np.array([3, 100]))
     assert 6 < few <= many <= few + 1
 

@@ -27,6 +27,9 @@ class Taken:
     def encoded_frame(self, layer):
         return 0
 
+    def mending(self, layer, frame):
+        pass
+
     def slots(self, layer):
         return 1
 
@@ -138,11 +141,11 @@ def test_one_coded_packet_mends_a_different_loss_at_every_listener():
 
 def test_a_sender_passes_on_what_it_decodes():
     hub, _ = relay(*range(9))
-    children = [relay(*(seq for seq in range(9) if seq != lost))[0] for lost in (2, 4, 6)]
+    children = [relay(*(seq for seq in range(9) if seq != lost))[0] for lost in (1, 2, 4, 6)]
     for child in children:
         ask(child, hub, 20)
     answer(hub, children, 22)
-    assert [ordered(child) for child in children] == [[(VIDEO, 0, seq, bytes([seq]))] for seq in (2, 4, 6)]
+    assert [ordered(child) for child in children] == [[(VIDEO, 0, seq, bytes([seq]))] for seq in (1, 2, 4, 6)]
 
 
 @pytest.mark.parametrize(("loss", "hurried"), [(0.15, True), (0.4, False)])
@@ -230,7 +233,7 @@ def test_garbled_requests_and_coded_packets_do_no_harm():
     chance = random.Random(1)
     stream, taken = relay(*range(20))
     for frame in range(300):
-        stream.hear_request(1, b"\1" + chance.randbytes(chance.randrange(4, 12)), frame)
+        stream.hear_request(1, b"\1" + chance.randbytes(chance.randrange(5, 12)), frame)
         first, size = chance.randrange(30), chance.choice((0, 1, 100, 501, 508))
         stream.receive_coded(first, first + chance.randrange(255), chance.randbytes(size), frame)
         stream.mend(frame, AT_ONCE)

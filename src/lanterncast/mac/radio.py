@@ -21,6 +21,8 @@ NOTE_HEADER_BYTES = 4
 MAX_NOTE_BYTES = 1023
 CODED_EXTRA_BYTES = 8
 """How much longer than a video payload a coded packet may be."""
+YIELD_FRAMES = 16
+"""How much video may wait behind repairs that are hurried."""
 
 ALERT, CALL, REQUEST, FLOOD, TABLE, FACT, OFFER, VIDEO, REPAIR = range(9)
 """The routes, with notes in the order in which they are sent.

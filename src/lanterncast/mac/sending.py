@@ -18,6 +18,7 @@ from lanterncast.mac.radio import (
     NOTE_HEADER_BYTES,
     STAMP_BYTES,
     VIDEO,
+    YIELD_FRAMES,
 )
 from lanterncast.mac.state import (
     COPY_BITS,
@@ -36,7 +37,6 @@ from lanterncast.model.native import native_borrowing
 
 YIELD_TO_NOTES_FRAMES, YIELD_TO_TABLES_FRAMES = 4, 16
 """How much video may wait behind them. A table passes once, and notes may come at every hop at once."""
-YIELD_TO_REPAIRS_FRAMES = 16
 
 
 @native_borrowing
@@ -75,7 +75,7 @@ def _add_payload(radios: Radios, radio: np.void, relay: int, layer: int, packet:
         pop(queues, radio, queue)
     entry = peek(queues, radio, relay, queue, radios.span[OLDEST])
     waiting = radio["queues"][queue, 1]
-    if entry < 0 or (radio["order"]["hurried"] >> layer & 1 and waiting <= YIELD_TO_REPAIRS_FRAMES * slots):
+    if entry < 0 or (radio["order"]["hurried"] >> layer & 1 and waiting <= YIELD_FRAMES * slots):
         repair = peek(queues, radio, relay, queue + 1, radios.span[OLDEST])
         if repair >= 0:
             entry, queue = repair, queue + 1

@@ -12,12 +12,12 @@ from lanterncast.model.world import USABLE_LOSS
 from lanterncast.relay.neighbours import WORST_SERVED_LOSS
 from lanterncast.wire.leases import SENDER_ORDER_FRAMES
 from lanterncast.wire.notes import WANT_PACKETS
-from lanterncast.wire.requests import IF_IDLE, Request, pack_request
+from lanterncast.wire.requests import AT_ONCE, IF_IDLE, MEMORY_FRAMES, Request, pack_request
 
-ROUND_TRIP_FRAMES = 2 * SENDER_ORDER_FRAMES
 SLOWER_PATH_FRAMES = 4
 """A second sender, or the old path after a switch, fills most holes this soon without being asked."""
-MEMORY_FRAMES = 200
+RARE_LOSS = 0.02
+"""With more, a packet is lost at several hops and the waits add up, so a request wakes its hearer."""
 
 
 class Asking:
@@ -30,10 +30,14 @@ class Asking:
     ) -> None:
         self.feeders: dict[int, float] = {}
         """The neighbours that were first with packets while there were holes, and with how many of late."""
+        self.owed = True
+        """Its last request could take a slot from video."""
+        self.unbroken_from = 0
+        """The seq after the last gap that was given up."""
         self._layer, self._loss_of, self._senders, self._outbox = layer, loss_of, senders, outbox
         self._route = REQUEST
         self._not_before = self._frame = self._top = self._missed = self._tries = 0
-        self._oldest = self._newest = -1
+        self._oldest = self._newest = self._counted = -1
         """Of those last asked for."""
         self._miss_rate = 0.0
 
@@ -45,7 +49,7 @@ class Asking:
         self._route, self._not_before = CALL, 0
 
     def decoded(self, seq: int) -> None:
-        self._missed += seq > self._newest
+        self._missed += seq > self._counted
 
     def ask(
         self, holes: Mapping[int, int], covered: Container[int], top: int, urgency: int, frame: int
@@ -57,17 +61,23 @@ class Asking:
         seqs = sorted([seq for seq, noticed in holes.items() if noticed <= ripe and seq not in covered])
         if not seqs:
             return
-        if seqs[-1] <= self._newest and frame - self._frame < ROUND_TRIP_FRAMES and self._route == REQUEST:
+        if seqs[-1] <= self._newest and frame - self._frame < SENDER_ORDER_FRAMES and self._route == REQUEST:
             return
         self._tries = self._tries + 1 if seqs[0] == self._oldest else 0
         neighbour = self._whom()
-        self._weigh(self._missed + sum(seq > self._newest for seq in seqs), top, frame)
+        fresh = [seq for seq, noticed in holes.items() if noticed <= ripe and seq > self._counted]
+        self._counted = max(fresh, default=self._counted)
+        self._weigh(self._missed + len(fresh), top, frame)
         self._oldest, self._newest = seqs[0], max(seqs[-1], self._newest)
         if neighbour is None:
             return
         loss = min(self._miss_rate, self._loss_of(neighbour))
+        self.owed = loss <= USABLE_LOSS and urgency != IF_IDLE
         if loss <= WORST_SERVED_LOSS or self._layer == 1:
-            request = Request(self._layer, urgency if loss <= USABLE_LOSS else IF_IDLE, frame, loss, seqs)
+            urgency = urgency if self.owed else IF_IDLE
+            request = Request(self._layer, urgency, frame, loss, self.unbroken_from, seqs)
+            if urgency == AT_ONCE and loss > RARE_LOSS:
+                self._route = CALL
             self._outbox += [
                 item(self._route, WANT_PACKETS, neighbour, note) for note in pack_request(request)
             ]
@@ -91,5 +101,5 @@ class Asking:
         if len(self.feeders) > 1:
             best = max(self.feeders.values())
             self.feeders = {
-                other: count * kept**4 for other, count in self.feeders.items() if count * 256 > best
+                other: count * kept**2 for other, count in self.feeders.items() if count * 256 > best
             }

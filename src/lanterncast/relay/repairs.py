@@ -1,8 +1,8 @@
 """What a sender does about its listeners' losses in one layer.
 
-Invariant: a repair takes a slot from new video only for a listener that is owed the layer, and that no repair
-already on its way can serve. All other repairs use slots that would have been idle, and so cost nobody
-anything: those for links worse than the promise covers, and those sent ahead of need.
+Invariant: a repair takes a slot from new video only for a listener whose loss the layer has room for, and
+whom no repair already on its way can serve. All other repairs use slots that would have been idle, and so
+cost nobody anything: those for worse links, and those sent ahead of need.
 
 A request lists what its asker lacked in a stated frame, and the sender knows which repairs it has sent since.
 So asking twice does no harm, and listeners that ask at different times share the same coded packets.
@@ -12,31 +12,27 @@ import math
 from collections import deque
 from dataclasses import dataclass
 
-from lanterncast.mac.radio import REPAIR, item
+from lanterncast.mac.radio import REPAIR, YIELD_FRAMES, item
 from lanterncast.model.plan import MAX_CYCLE_FRAMES
 from lanterncast.relay.erasure import MAX_SPAN, encode
 from lanterncast.relay.history import History
+from lanterncast.video.picture import TARGET_SHARE
 from lanterncast.wire.leases import SENDER_ORDER_FRAMES
-from lanterncast.wire.requests import AT_ONCE, IF_IDLE, SOON, Request
+from lanterncast.wire.requests import AT_ONCE, IF_IDLE, MEMORY_FRAMES, SOON, Request
 
-GATHER_FRAMES = 16
-"""While no slot is idle, listeners that pass nothing on are answered together, this often."""
-LOOK_BACK_FRAMES = 32
-"""A coded packet also covers this much of the past, for listeners that have not yet had a turn to ask in."""
-AHEAD = 1.5
+AHEAD = 3
 """Coded packets that are sent unasked, for each one that the worst listener is expected to need."""
-CROWD = 2
-CODED = 1
-MEMORY_FRAMES = 200
+CROWD = 3
+"""So many listeners get plain packets, which a radio passes on without waiting for its relay to decode."""
 
 
 @dataclass(slots=True)
 class _Want:
-    seqs: list[int]
-    frame: int
+    request: Request
+    """Its seqs are struck out as repairs are ordered."""
     due: float
     """From this frame it may take a slot from video."""
-    loss: float
+    plain: bool
 
 
 @dataclass(slots=True)
@@ -50,142 +46,143 @@ class _Sent:
 
 
 class Repairs:
-    def __init__(
-        self, layer: int, slots: int, payload_bytes: int, history: History, outbox: list[bytes]
-    ) -> None:
+    def __init__(self, layer: int, payload_bytes: int, history: History, outbox: list[bytes]) -> None:
         self.slots = 0
         """Those that the relay holds for this layer."""
         self.busy = False
         """`serve` has something to do."""
         self._layer, self._payload_bytes, self._history, self._outbox = layer, payload_bytes, history, outbox
-        self._look_back = min(MAX_SPAN, LOOK_BACK_FRAMES * slots)
         self._heard: list[tuple[int, Request]] = []
         self._wants: dict[int, _Want] = {}
-        self._losses: dict[int, tuple[int, float]] = {}
-        """By listener: when it last asked, and its loss."""
+        self._askers: dict[int, Request] = {}
+        """Each listener's last request, while that is recent."""
         self._sent: deque[_Sent] = deque()
-        self._serial = self._gathered_frame = self._frame = self._seq = 0
+        self._queued: list[_Sent] = []
+        """Those of them that have yet to go."""
+        self._frame = self._serial = self._hurried_frame = self._look_back = 0
         self._guarded = 0.0
         """Coded packets have gone ahead of need up to this seq."""
 
     def hear(self, asker: int, request: Request) -> None:
-        """It lists only packets that the history holds and that were sent before its frame."""
+        """It lists only packets that the history holds."""
         self._heard.append((asker, request))
+        if request.urgency != IF_IDLE or self._layer == 1:
+            self._askers[asker] = request
         self.busy = True
 
-    def serve(self, frame: int, sent_seq: int, whole_seq: int, waiting: int) -> bool:
+    def serve(self, frame: int, ladder_slots: int, seqs: tuple[int, int], backlog: tuple[int, int]) -> bool:
         """Orders repairs, and says whether they may go ahead of video.
 
-        The radio has sent up to `sent_seq`, with no hole up to `whole_seq`, and holds `waiting` repairs.
+        `seqs` are the newest that the radio has sent, and the same with no hole before it. `backlog` counts
+        the video and the repairs that it still holds.
         """
-        slots, wants = self.slots, self._wants
-        queued = self._review_sent(frame, waiting) if self._sent else []
+        self._frame, self._look_back = frame, min(MAX_SPAN, MAX_CYCLE_FRAMES * ladder_slots)
+        slots, wants, queued = self.slots, self._wants, self._review_sent(backlog[1])
+        spare = slots - TARGET_SHARE * ladder_slots
         for asker, request in self._heard:
-            self._take(asker, request, frame)
+            self._take(asker, request, spare / slots)
         self._heard.clear()
-        flow = (sent_seq - self._seq) / max(1, frame - self._frame)
-        self._frame, self._seq = frame, sent_seq
         hurried = any(each.due <= frame for each in queued)
-        idle = int((slots - max(flow, 0)) * SENDER_ORDER_FRAMES)
+        # A repair that waits in the radio grows stale, so it is ordered only when it can soon go.
+        idle = int(spare * SENDER_ORDER_FRAMES)
+        yielded = min(YIELD_FRAMES * slots - backlog[0], SENDER_ORDER_FRAMES * slots)
         while wants:
-            asker, want = min(wants.items(), key=lambda pair: (max(pair[1].due, frame), pair[1].loss))
-            due = want.due <= frame
-            if len(queued) >= (2 * SENDER_ORDER_FRAMES * slots if due else max(idle, not hurried)):
+            asker = min(wants, key=lambda each: (max(wants[each].due, frame), wants[each].request.loss))
+            due = wants[asker].due <= frame
+            if len(queued) >= (max(1, idle + yielded) if due else max(idle, not hurried)):
                 break
-            if frame - want.frame > MAX_CYCLE_FRAMES or not self._answer(want, sent_seq, frame, queued):
+            if not self._answer(wants[asker], seqs[0]):
                 del wants[asker]
             elif due:
-                hurried, self._gathered_frame = True, frame
-        if self._losses:
-            self._send_ahead(whole_seq, frame, queued, max(idle, not hurried))
-        self.busy = bool(wants or self._losses or self._sent)
+                hurried, self._hurried_frame = True, frame
+        if askers := self._askers:
+            for asker in [asker for asker in askers if frame - askers[asker].frame > MEMORY_FRAMES]:
+                del askers[asker]
+            if slots > ladder_slots:
+                self._send_ahead(seqs[1], idle)
+        self.busy = bool(wants or askers or self._sent)
         return hurried
 
-    def _review_sent(self, frame: int, waiting: int) -> list[_Sent]:
-        """Returns the repairs that have yet to go."""
-        sent, queued = self._sent, []
+    def _review_sent(self, waiting: int) -> list[_Sent]:
+        frame, sent, self._queued = self._frame, self._sent, []
         for each in reversed(sent):
             if each.ordered + 1 < frame and (waiting := waiting - 1) < 0:
                 break
-            each.gone = frame + (
-                1 + max(waiting, 0) // self.slots if each.due <= frame else SENDER_ORDER_FRAMES
-            )
-            queued.append(each)
+            wait = 1 + max(waiting, 0) // self.slots if each.due <= frame else SENDER_ORDER_FRAMES
+            each.gone = frame + wait
+            self._queued.append(each)
         while sent and frame - sent[0].gone > MAX_CYCLE_FRAMES:
             sent.popleft()
-        return queued
+        return self._queued
 
-    def _take(self, asker: int, request: Request, frame: int) -> None:
-        _, urgency, heard_frame, loss, seqs = request
-        if urgency != IF_IDLE or self._layer == 1:
-            self._losses[asker] = frame, loss
-        due = {AT_ONCE: frame, SOON: self._gathered_frame + GATHER_FRAMES}.get(urgency, math.inf)
-        want = _Want(seqs, heard_frame, due, loss)
+    def _take(self, asker: int, request: Request, spare_share: float) -> None:
+        """Listeners that pass nothing on are hurried together, as seldom as video can make way for them."""
+        urgency = request.urgency if request.loss <= spare_share else IF_IDLE
+        due = {AT_ONCE: self._frame, SOON: self._hurried_frame + YIELD_FRAMES}.get(urgency, math.inf)
+        rivals = sum(other.urgency <= urgency for other in self._askers.values())
+        want = _Want(request, due, rivals <= CROWD)
         for each in self._sent:
-            if each.gone >= heard_frame:
+            if each.gone >= request.frame:
                 _strike(want, each)
-        if (earlier := self._wants.pop(asker, None)) and earlier.frame == heard_frame:
-            want.seqs = sorted({*earlier.seqs, *want.seqs})
-        if want.seqs:
+        if (earlier := self._wants.pop(asker, None)) and earlier.request.frame == request.frame:
+            request.seqs[:] = sorted({*earlier.request.seqs, *request.seqs})
+        if request.seqs:
             self._wants[asker] = want
 
-    def _answer(self, want: _Want, sent_seq: int, frame: int, queued: list[_Sent]) -> bool:
-        """A plain packet is passed on sooner, so it is chosen where few could share a coded one."""
-        packets, first = self._history.packets(), want.seqs[0]
-        if first not in packets:
+    def _answer(self, want: _Want, sent_seq: int) -> bool:
+        """A coded packet covers as much as it can, for listeners that have not yet had a turn to ask in."""
+        packets, first = self._history.packets(), want.request.seqs[0]
+        if first not in packets or self._frame - want.request.frame > MAX_CYCLE_FRAMES:
             return False
         last = first
-        if CODED and len(self._losses) > CROWD:
+        if not want.plain:
             while last < min(sent_seq, first + MAX_SPAN - 1) and last + 1 in packets:
                 last += 1
-            first = self._reach_back(first, last)
-        self._order(first, last, frame, queued)
+            first = self._reach_back(first, last, want.request.floor)
+        self._order(first, last)
         return True
 
-    def _send_ahead(self, whole_seq: int, frame: int, queued: list[_Sent], room: int) -> None:
-        losses = self._losses
-        for asker in [asker for asker, (asked, _) in losses.items() if frame - asked > MEMORY_FRAMES]:
-            del losses[asker]
-        loss = max((loss for _, loss in losses.values()), default=0)
-        if not (loss and AHEAD and CODED):
+    def _send_ahead(self, whole_seq: int, room: int) -> None:
+        loss = max((request.loss for request in self._askers.values()), default=0)
+        if AHEAD * loss * self._look_back < 1:
             return
         step = (1 - loss) / loss / AHEAD
-        if step > self._look_back:
-            return
-        self._guarded = max(self._guarded, whole_seq - MAX_SPAN * 2)
-        while (count := min(int((whole_seq - self._guarded) / step), room - len(queued))) > 0:
+        self._guarded = max(self._guarded, whole_seq - 2 * MAX_SPAN)
+        while (count := min(int((whole_seq - self._guarded) / step), room - len(self._queued))) > 0:
             self._guarded += (whole_seq - self._guarded) / count
             if (last := round(self._guarded)) in self._history.packets():
-                self._order(self._reach_back(last, last), last, frame, queued)
+                self._order(self._reach_back(last, last, 0), last)
 
-    def _reach_back(self, first: int, last: int) -> int:
-        packets = self._history.packets()
-        while last - first + 1 < self._look_back and first - 1 in packets:
+    def _reach_back(self, first: int, last: int, floor: int) -> int:
+        packets, floor = self._history.packets(), max(floor, last + 1 - self._look_back)
+        while first > floor and first - 1 in packets:
             first -= 1
         return first
 
-    def _order(self, first: int, last: int, frame: int, queued: list[_Sent]) -> None:
+    def _order(self, first: int, last: int) -> None:
         packets = self._history.packets()
         if first == last:
             self._outbox.append(item(REPAIR, self._layer, last, packets[last]))
         else:
             self._serial += 1
-            payloads = [packets[seq] for seq in range(first, last + 1)]
-            body = encode(payloads, self._serial, self._payload_bytes)
-            self._outbox.append(item(REPAIR, self._layer, last, body, len(payloads)))
-        sent = _Sent(first, last, frame, frame + 1 + len(queued) // self.slots)
+            body = encode([packets[seq] for seq in range(first, last + 1)], self._serial, self._payload_bytes)
+            self._outbox.append(item(REPAIR, self._layer, last, body, last + 1 - first))
+        sent = _Sent(first, last, self._frame, self._frame + 1 + len(self._queued) // self.slots)
         self._sent.append(sent)
-        queued.append(sent)
+        self._queued.append(sent)
         for asker, want in list(self._wants.items()):
             _strike(want, sent)
-            if not want.seqs:
+            if not want.request.seqs:
                 del self._wants[asker]
 
 
 def _strike(want: _Want, repair: _Sent) -> None:
     """A repair is worth one of the packets that it covers."""
-    for seq in want.seqs:
+    seqs = want.request.seqs
+    if repair.first < repair.last and (want.plain or repair.first < min([want.request.floor, *seqs[:1]])):
+        return
+    for seq in seqs:
         if repair.first <= seq <= repair.last:
-            want.seqs.remove(seq)
+            seqs.remove(seq)
             repair.due = min(repair.due, want.due)
             return

@@ -25,7 +25,6 @@ LONGEST_GAP_S = 0.35
 LONGEST_SILENCE_S = 0.25
 """A longer one is an outage. Fetching what it lost would only make the next keyframe late."""
 NEARLY_LATE_S = 0.75
-HURRY_S = 9
 
 
 class LayerStream:
@@ -48,7 +47,7 @@ class LayerStream:
         self._history = History(self._stride, 2 * self._kept_packets)
         self._runs = self._history.runs
         self._decoder = Decoder(self._stride)
-        self.repairs = Repairs(layer, slots, self._stride, self._history, outbox)
+        self.repairs = Repairs(layer, self._stride, self._history, outbox)
         self._expected = -1
         self._ready: list[bytes] = []
         self._early: dict[int, tuple[bytes, int]] = {}
@@ -59,7 +58,7 @@ class LayerStream:
         self._passed: dict[int, int] = {}
         """Holes that were filled, and the frame by which the radio had passed each on."""
         self._top = self._top_frame = self._shed_below = self._heard_frame = 0
-        self._unsolved = False
+        self._unsolved = self._mending = False
 
     def receive(self, seq: int, run: bytes, sender: int, frame: int) -> None:
         """Consecutive packets from `seq` on, end to end."""
@@ -104,6 +103,9 @@ class LayerStream:
         """Gives the reassembler the packets that are in order. All that came before `frame` has been read."""
         if self._ready:
             self._push_ready(frame)
+        if self._mending:
+            self._mending = False
+            self._pictures.mending(self._layer, frame)
         self._since_frame = frame
 
     def stop(self, frame: int) -> None:
@@ -128,6 +130,7 @@ class LayerStream:
             self._skip_to(min([self._top, *self._early, *(s for s in holes if s > self._expected)]), frame)
         if holes and urgency is not None:
             self._asking.ask(holes, equations, self._top, urgency, frame)
+        self._mending = self._asking.owed and self._expected in holes
 
     def hear_request(self, asker: int, note: bytes, frame: int) -> None:
         if not self.keeps or self._expected < 0:
@@ -147,8 +150,8 @@ class LayerStream:
     def serve(self, frame: int, video_waiting: int, repairs_waiting: int) -> bool:
         """Call while `repairs` is busy. Says whether they may go ahead of video."""
         sent_seq = self.newest_seq() - video_waiting
-        hurried = self.repairs.serve(frame, sent_seq, min(sent_seq, self._expected - 1), repairs_waiting)
-        return hurried and self._age(video_waiting) < HURRY_S * 100
+        seqs = sent_seq, min(sent_seq, self._expected - 1)
+        return self.repairs.serve(frame, self._ladder_slots(), seqs, (video_waiting, repairs_waiting))
 
     def sheds(self, waiting: int) -> bool:
         """Queues along a path add up and drain slowly, so one that makes pictures late goes at once.
@@ -169,8 +172,10 @@ class LayerStream:
     def _is_outage(self, gap: int) -> bool:
         """A quicker path leaves a gap too, but with no silence before it."""
         silent = self._since_frame - max(self._heard_frame, self._top_frame) > SLOWER_PATH_FRAMES
-        slots = self._pictures.slots(self._layer) or self._slots
-        return gap > (self._silence_frames * slots if silent else self._max_gap)
+        return gap > (self._silence_frames * self._ladder_slots() if silent else self._max_gap)
+
+    def _ladder_slots(self) -> int:
+        return self._pictures.slots(self._layer) or self._slots
 
     def _open_holes(self, top: int, end: int, frame: int) -> None:
         if end > top:
@@ -214,7 +219,7 @@ class LayerStream:
         if self._ready:
             self._push_ready(frame)
         self._pictures.skip(self._layer)
-        self._expected, self._heard_frame = seq, frame
+        self._expected, self._heard_frame, self._asking.unbroken_from = seq, frame, seq
         self._drain()
 
     def _drain(self) -> None:

@@ -28,7 +28,8 @@ STALLED_S = 0.15
 """It does not wait for one that has brought nothing while the base flowed for this long."""
 EARLY_AFTER_S = 0.1
 """A picture that has waited this long for an upper layer goes to the viewers who can do without it."""
-POLL_SLACK_S = 0.1
+POLL_SLACK_S = 0.15
+"""A relay that sends no video may sleep for nearly this long between polls."""
 MAX_RECORD_BYTES = 8 << 20
 MAX_WAITING_RECORDS = 2 * PICTURES_PER_S
 
@@ -64,7 +65,16 @@ class WholePicture(NamedTuple):
 class _Stream:
     """One layer: its whole records with the frames in which they arrived, and the one still arriving."""
 
-    __slots__ = ("arrived", "heard_frame", "missing_bytes", "offered", "open", "skipped", "whole")
+    __slots__ = (
+        "arrived",
+        "heard_frame",
+        "mending_frame",
+        "missing_bytes",
+        "offered",
+        "open",
+        "skipped",
+        "whole",
+    )
 
     def __init__(self) -> None:
         self.whole: deque[tuple[_Record, int]] = deque(maxlen=MAX_WAITING_RECORDS)
@@ -72,7 +82,7 @@ class _Stream:
         self.skipped = self.open
         """What was open at the last gap. While it still is, no picture has begun since."""
         self.missing_bytes = 0
-        self.heard_frame = _NEVER
+        self.heard_frame = self.mending_frame = _NEVER
         self.arrived = 0
         """By when all the pictures that were handed over with this layer had arrived, up to this layer."""
         self.offered = _NEVER
@@ -153,6 +163,11 @@ class Reassembler:
     def slots(self, layer: int) -> int:
         """What the picture last begun in this layer was encoded for, or 0 if none has been."""
         return self._streams[layer - 1].open[6]
+
+    def mending(self, layer: int, frame: int) -> None:
+        """This layer has not stopped: it is held up by holes that should soon be filled."""
+        stream = self._streams[layer - 1]
+        stream.heard_frame = stream.mending_frame = frame
 
     def skip(self, layer: int) -> None:
         """Some packets of this layer are lost for good, or the layer has stopped: do not wait for them."""
@@ -235,6 +250,8 @@ class Reassembler:
     def _may_rise(self, stream: _Stream, frame: int) -> bool:
         """After a break every layer has been silent, so silence then counts only from the keyframe."""
         arrived = self._base[0][1]
+        if self.layers and frame - stream.mending_frame <= self._stalled_frames:
+            return True
         silent_since = stream.heard_frame if self.layers else max(stream.heard_frame, arrived)
         return (
             frame - arrived <= (self._hurried_frames if self._long_dark(frame) else self._rise_frames)

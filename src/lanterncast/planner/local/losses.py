@@ -24,6 +24,8 @@ VIDEO_SHARE = 0.88
 """Of a layer's slots, what video fills for long enough to matter."""
 BLOCK_PACKETS = 24
 """About as many packets as are repaired together."""
+REPAIRS_A_LOSS = 3
+"""Even for one listener: waits for repairs add up along a path, so most must be sent ahead of need."""
 DOUBT = 1.25
 """Slots are given, and a ladder is widened, for this many times the loss, so that noise undoes neither."""
 
@@ -34,6 +36,7 @@ def slots_needed(slots: Ints, loss: Floats, listeners: Floats) -> Ints:
     The unluckiest of m listeners misses about sqrt(2 ln m) standard deviations more than the mean.
     """
     worst = loss + np.sqrt(2 * np.log(np.maximum(listeners, 1)) * loss * (1 - loss) / BLOCK_PACKETS)
+    worst = np.maximum(worst, 1 - 1 / (1 + REPAIRS_A_LOSS * loss))
     return np.asarray(np.maximum(slots, np.ceil(slots * VIDEO_SHARE / (1 - worst))), np.int64)
 
 

@@ -1,0 +1,39 @@
+"""Loss on the air, under a plan that does not change. The audit checks every coded packet and every claim."""
+
+import pytest
+
+from tests.simulation.lossy import LAYERS, Line
+from tests.simulation.stories import running
+
+
+def layers_seen(line, directory, seconds=6, settle_s=0):
+    """By relay, the layers that it served at each tenth of a second."""
+    with running(line.mesh(), directory, controllers=1, first_plan=line.plan()) as city:
+        line.begin(city)
+        city.wait(settle_s)
+        seen = [[] for _ in range(line.size)]
+        for _ in range(seconds * 10):
+            city.wait(0.1)
+            for relay, own in enumerate(seen):
+                own.append(city.layers(relay))
+    return seen
+
+
+@pytest.mark.parametrize(
+    "line",
+    [Line(leaves=80, loss=0.02), Line(hops=12, loss=0.08, extra_slots=1), Line(loss=0.02, burst_ms=50)],
+    ids=["a hub with no spare slot", "a long row", "bursts"],
+)
+def test_nobody_loses_a_picture(line, tmp_path):
+    assert all(set(own) == {LAYERS} for own in layers_seen(line, tmp_path))
+
+
+def test_bad_leaves_cost_the_lossless_ones_nothing(tmp_path):
+    seen = layers_seen(Line(leaves=20, weak_leaves=5, weak_loss=0.4), tmp_path)
+    assert all(set(own) == {LAYERS} for own in seen[:-5])
+
+
+def test_a_bad_leaf_gets_the_base_layer_if_there_is_room(tmp_path):
+    seen = layers_seen(Line(leaves=3, weak_leaves=1, weak_loss=0.35, extra_slots=1), tmp_path, settle_s=2)
+    assert sum(map(bool, seen[-1])) >= 0.8 * len(seen[-1])
+    assert all(set(own) == {LAYERS} for own in seen[:-1])

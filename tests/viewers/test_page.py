@@ -207,6 +207,12 @@ def test_without_element_full_screen_the_picture_fills_the_window(roof, page):
     expect(page.locator("footer")).to_be_visible()
 
 
+def test_the_address_can_choose_a_quality_that_the_size_would_not(roof, page):
+    page.set_viewport_size({"width": 160, "height": 90})
+    visit(page, roof, path="/view/ap0?embed=1&layers=3")
+    expect(page.locator("#badge")).to_have_text("0.7 Mbps")
+
+
 def test_another_sites_embed_outwaits_a_dead_relay_asks_for_its_size_and_has_sound(roof, page, tmp_path):
     mesh = dataclasses.replace(generate_city(12), access_points=(AccessPoint("ap0", 3, 1),))
     run = StagedRun(mesh, find_plan(mesh, method="greedy-backbone"))

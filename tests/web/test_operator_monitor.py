@@ -251,14 +251,14 @@ def test_a_failure_that_still_costs_is_not_pushed_out_of_the_log(run, monitor, l
 def test_rates_follow_the_ladder_and_a_thinned_layer_is_named(run, monitor, log):
     thin = plan(Row(None, ((0,), (1,), (3,))), Row(0, ((5,), (6,), (7,))), Row(1), Row(0))
     run.commit(replace(thin, ladder=(1, 2, 1)))
-    wait(monitor, 1, log)
+    wait(monitor, 5, log)
     seen, words = look(monitor, log), "layer 3 is thinned to 1 of its 2 slots (1.6 Mbps, not 2)"
     assert (seen["lowest_mbps"], seen["short"], seen["thinned"]) == (1.6, [0, 0, 2], words)
     assert [layer["mbps"] for layer in seen["layers"]] == [0.4, 1.2, 1.6]
     assert words in verdict(monitor, 1).reason
     run.commit(BY_HILL)
     wait(monitor, 1, log)
-    assert told(log) == [f"Epoch 2: {words}", "Epoch 3: every layer is whole"]
+    assert told(log) == [f"Epoch 2: 2 rows changed; {words}", "Epoch 3: 2 rows changed; every layer is whole"]
 
 
 def test_the_operator_is_told_of_a_district_that_falls_back(run, monitor, log):

@@ -75,7 +75,7 @@ def test_a_click_on_the_map_picks_the_relay_there_and_offers_its_access_points(p
     expect(page.locator("#selected-name")).to_have_text("r4")
     click(page, f"Watch {watched}")
     expect(page.locator("#point-name")).to_have_text(watched)
-    expect(page.locator("#player")).to_have_attribute("src", f"/view/{watched}?embed=1")
+    expect(page.locator("#player")).to_have_attribute("src", f"/view/{watched}?embed=1&layers=5")
     expect(page.locator("#reason")).to_have_text("It gets all that it asks for.")
 
 

@@ -7,7 +7,7 @@ from typing import Literal
 
 from lanterncast.model.plan import Plan, ladder_of
 from lanterncast.model.scenario import Cause
-from lanterncast.web.operator.costs import Cost, Failure, Ledger
+from lanterncast.web.operator.costs import WINDOW_S, Cost, Failure, Ledger
 from lanterncast.web.operator.down import Fault, faults_of, in_words, sentence
 from lanterncast.web.operator.monitor import Monitor
 from lanterncast.web.operator.reasons import thinning
@@ -108,17 +108,22 @@ class Log:
                 self._latest.text += f" ({words})"
 
     def _follow_plan(self, plan: Plan) -> None:
-        mesh, before, district = self._monitor.mesh, self._plan, self._monitor.district(plan)
-        news = [] if before else ["the first plan"]
+        """Epochs in a row share a line, unless a district or, after a while, the ladder changes."""
+        mesh, before, district = self._monitor.mesh, self._plan or plan, self._monitor.district(plan)
+        ladder, news = ladder_of(mesh, plan), ["the first plan"] if before is plan else []
         if district != self._district:
             news.append(f"{len(district):,} of the relays fall back" if district else "the fallback is over")
-        if ladder_of(mesh, plan) != (ladder_of(mesh, before) if before else mesh.whole_ladder):
-            news.append(thinning(mesh, ladder_of(mesh, plan)) or "every layer is whole")
         self._plan, self._district = plan, district
-        if news or before is None:
-            self._note("control", f"Epoch {plan.epoch}: {'; '.join(news)}")
-            return
-        entry, since = self._routine = self._routine or (self._note("control", ""), before)
-        changed = sum(old != new for old, new in zip(since.rows, plan.rows, strict=True))
+        is_stale = self._routine and self._monitor.now_s > self._routine[0].seconds + WINDOW_S
+        if news or not self._routine or (is_stale and ladder != ladder_of(mesh, before)):
+            self._routine = self._note("control", ""), before
+        entry, since = self._routine
+        if news:
+            self._routine = None
+        else:
+            changed = sum(old != new for old, new in zip(since.rows, plan.rows, strict=True))
+            news.append(f"{changed:,} {'row' if changed == 1 else 'rows'} changed")
+        if ladder != (mesh.whole_ladder if since is plan else ladder_of(mesh, since)):
+            news.append(thinning(mesh, ladder) or "every layer is whole")
         epochs = f"Epoch {plan.epoch}" if since is before else f"Epochs {since.epoch + 1} to {plan.epoch}"
-        entry.text = f"{epochs}: {changed:,} {'row' if changed == 1 else 'rows'} changed"
+        entry.text = f"{epochs}: {'; '.join(news)}"

@@ -63,7 +63,8 @@ export function showWatched({ mesh, state, watched }, commands) {
   else if (state.ended) absence = "The run has ended.";
   else if (state.lives[point.relay] === "dead") absence = "This access point’s relay is down.";
   else if (!state.ready && !state.served[point.relay]) absence = "Waiting for the first picture…";
-  const source = absence ? "about:blank" : `${address}?embed=1`;
+  // A picture this small would ask for little, and so lower the very ask that the operator came to look at.
+  const source = absence ? "about:blank" : `${address}?embed=1&layers=${mesh.layers.length}`;
   if (byId("player").getAttribute("src") !== source) {
     // A new frame, because steering the old one would add to the browser's history.
     byId("player").replaceWith(Object.assign(byId("player").cloneNode(), { src: source, hidden: Boolean(absence) }));

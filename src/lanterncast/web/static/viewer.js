@@ -14,7 +14,10 @@ const HEADER = 0;
 const PADDING = 255;
 
 const view = { ladder: [], status: null, layers: 0, limits: { device: Infinity } }; // no status without a connection
-const state = { asked: 1, chosen: remembered("layers"), shownAt: -Infinity, heardAt: 0, failures: 0, clusterMs: 0 };
+const addressed = Math.max(0, parseInt(new URLSearchParams(location.search).get("layers"), 10) || 0);
+const state = {
+  asked: 1, chosen: addressed || remembered("layers"), shownAt: -Infinity, heardAt: 0, failures: 0, clusterMs: 0,
+};
 const link = new Link((kilobytes) => socket.send(`pad ${kilobytes}`));
 let socket = null;
 let playback = null;

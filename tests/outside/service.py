@@ -9,6 +9,7 @@ from .hearing import PICTURES_PER_S, Hearing
 from .record import NEVER, Breach, Record, World, longest, stretches
 
 OUTAGE_S, COLD_START_S, CALM_SETTLE_S, SWITCHES_A_MINUTE = 3, 10, 5, 4
+NOTICE_S = 1.2  # a relay may wait this long for a picture before it knows of a break
 LONGEST_SLEEP_FRAMES = 12  # a relay may take a packet from its radio, and so hand it over, this much later
 
 
@@ -21,14 +22,14 @@ class Service:
 
     def __init__(self, record: Record, world: World, hearing: Hearing):
         self._record, self._world = record, world
-        claimed, unchecked = self._claims()
+        claimed, self.unreported = self._claims()
         relays = range(len(claimed))
         self.layers, self.credible = (
             np.minimum(claimed, [self._possible(hearing, relay, slack_frames) for relay in relays])
             for slack_frames in (0, LONGEST_SLEEP_FRAMES + 1)
         )
         self.claimed, self.dark = claimed, self.layers == 0
-        self._false_claims = (claimed > self.credible) & ~unchecked
+        self._false_claims = (claimed > self.credible) & ~self.unreported
         self.excused = self._excused()
         self.owed = world.reachable & ~self.excused
         self.owed[:, record.last + 1 :] = False
@@ -48,7 +49,7 @@ class Service:
             yield Breach("4 cold-start", f"the run began to count in frame {record.first}")
         for relay in sorted(set(record.home.values())):
             dark = self.owed[relay] & self.dark[relay]
-            if dark[record.first]:
+            if dark[max(0, record.first - round(NOTICE_S * record.second)) : record.first + 1].all():
                 yield Breach("4 cold-start", f"{record.names[relay]} is dark in the first counted frame")
             for start, end in stretches(dark):
                 if end - start > OUTAGE_S * record.second and (start or end > COLD_START_S * record.second):
@@ -103,7 +104,7 @@ class Service:
         """Also the frames in which the relay had no chance to correct its claim."""
         record, world, served = self._record, self._world, self._record.served
         claimed = np.zeros(world.live.shape, np.int8)
-        unchecked, notice = np.zeros(claimed.shape, bool), record.second * 6 // 5
+        unchecked, notice = np.zeros(claimed.shape, bool), round(NOTICE_S * record.second)
         for relay in range(len(claimed)):
             mine = served["relay"] == relay
             rows = [(frame, 0) for frame in world.frames_of("kill", relay)]

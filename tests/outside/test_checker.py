@@ -246,7 +246,13 @@ def the_report_overlooks_a_link_that_became_unusable(record):
     befall(record, {"frame": 300, "do": "loss", "rate": 0.21, "links": [["b", "c"]]})
 
 
+def the_run_counts_before_a_relay_has_had_a_picture(record):
+    keep_rows(record.served, record.served["relay"] != B)
+    say_served(record, B, (record.first + 10, 2))
+
+
 PLANTED = [
+    (the_run_counts_before_a_relay_has_had_a_picture, {"4 cold-start"}),
     (a_relay_forwards_without_a_whole_slot_between, {"model takes-time-to-forward"}),
     (a_relay_codes_without_time_to_think, {"model takes-time-to-forward"}),
     (a_relay_codes_a_block_with_a_hole, {"3 sends-what-it-heard"}),

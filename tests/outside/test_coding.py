@@ -1,11 +1,14 @@
-"""The checker's idea of the best code is held against real linear algebra."""
+"""The checker's idea of the best code is held against real linear algebra, and against a lossy run."""
 
 import random
 
 import numpy as np
 
 from tests.outside.coding import decoded_ticks
-from tests.outside.record import NEVER
+from tests.outside.record import NEVER, Record
+from tests.outside.ring import RING, clauses_of, keep_rows
+from tests.outside.schedule import Schedule
+from tests.outside.trial import simulate
 
 SEQS = 12
 
@@ -37,3 +40,12 @@ def test_a_packet_is_decoded_exactly_when_the_equations_heard_determine_it():
         )
         solved += (expected < NEVER).sum()
     assert solved > 200
+
+
+def test_a_lossy_run_is_believed_only_with_its_coded_packets(tmp_path):
+    mesh = RING | {"link_loss": [[*link, 0.1] for link in RING["links"]]}
+    simulate(tmp_path / "ring", mesh, Schedule({"seconds": 5}))
+    record = Record(tmp_path / "ring" / "record")
+    assert clauses_of(record) == set()
+    keep_rows(record.sent, record.sent["seq_from"] < 0)
+    assert {"3 sends-what-it-heard", "3 serves-what-it-heard"} <= clauses_of(record)

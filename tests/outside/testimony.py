@@ -97,9 +97,12 @@ class Testimony:
     def _check_darkness(self):
         """The pages may learn of a change late, but must show what was true of each relay just before."""
         record, dark = self._record, self._service.dark
-        late = PAGE_LAG_S * record.second
+        late, known = (
+            PAGE_LAG_S * record.second,
+            dark & ~(self._service.unreported & (self._service.claimed > 0)),
+        )
         fewest = dark_access_points(
-            record, np.array([~widened(~row, record.second // 5, late) for row in dark])
+            record, np.array([~widened(~row, record.second // 5, late) for row in known])
         )
         most = dark_access_points(record, np.array([widened(row, record.second // 5, late) for row in dark]))
         for page in ("status", "metrics"):
@@ -186,7 +189,9 @@ class Testimony:
         keyframes = np.flatnonzero(hearing.keyframe)
         for place in np.flatnonzero(keyframe):
             due = stamp_ms[place] / self._record.radio["frame_ms"] - 1
-            near = keyframes[min(np.searchsorted(hearing.made[keyframes], due), len(keyframes) - 1) :][:4]
+            after = np.searchsorted(keyframes, column[place - 1], side="right") if place else 0
+            soonest = max(after, np.searchsorted(hearing.made[keyframes], due))
+            near = keyframes[min(soonest, len(keyframes) - 1) :][:4]
             fits = (np.abs(self._sizes[:, near] - size[place]) <= FRAMING_BYTES).any(0)
             column[place:] = near[fits.argmax()] + np.arange(len(size) - place)
         return column.clip(0, len(hearing.numbers) - 1)

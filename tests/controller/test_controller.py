@@ -290,12 +290,12 @@ def test_a_long_lease_is_forgotten_once_no_head_end_can_be_stamping_it(head_end_
     room.light_up()
     room.planner = lambda *asked: replace(run_job(*asked), lease_frames=500)
     room.cut_a_tree_link()
-    room.wait(20)
+    room.wait(220)
     assert room.newest.longest_lease_frames == 500
     room.planner, room.head_end_listens = run_job, head_end_starts_them
     for child in (10, 20):
         room.cut_a_tree_link(child)
-        room.wait(20)
+        room.wait(220)
     assert (room.newest.longest_lease_frames < 500) == head_end_starts_them
 
 

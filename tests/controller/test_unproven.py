@@ -25,7 +25,7 @@ class Watch:
         self.commit = Commit(PLAN, MESH.fingerprint, lease_frames, lease_frames)
         self.frame, self.beliefs, self.fed = 500, Beliefs(MESH), True
         self.unproven = Unproven(MESH, self.beliefs)
-        self.after(100, *(page(MESH, relay, self.frame) for relay in range(7)))
+        self.after(200, *(page(MESH, relay, self.frame) for relay in range(7)))
 
     def after(self, frames, *facts):
         """The district, which is committed as soon as it is asked for."""
@@ -79,6 +79,16 @@ def test_where_the_lease_leaves_no_time_for_a_repair_first_it_comes_at_once():
     assert watch.after(1, watch.page(A, lost=[B])) == {B, C}
 
 
+def test_darkness_that_nothing_explains_gets_it_at_once_and_darkness_that_a_repair_will_end_does_not():
+    watch = Watch()
+    assert watch.after(1, watch.page(Q, dark=True)) == {Q}
+    watch = Watch()
+    watch.after(10, watch.page(A, lost=[B]))
+    watch.mend_the_plan()
+    watch.after(30)
+    assert watch.after(40, watch.page(C, dark=True)) == set()
+
+
 def test_a_relay_that_says_it_is_dark_takes_those_behind_it_along_until_all_report_video():
     watch = Watch()
     assert watch.after(120, watch.page(B, dark=True)) == {B, C}
@@ -97,6 +107,7 @@ def test_video_from_a_relay_that_has_not_judged_its_links_does_not_lift_it():
 def test_darkness_counts_only_while_there_is_video_to_be_had():
     watch = Watch()
     watch.fed = False
+    watch.after(35)
     assert watch.after(300, watch.page(Q, dark=True)) == set()
     watch.fed = True
     assert watch.after(50) == set()

@@ -48,9 +48,9 @@ def test_a_city_that_reboots_without_a_third_of_its_relays_lights_up_in_time(tmp
         city.do("kill", **EVERYTHING)
         dead = some_relays(40)
         city.do("restart", **EVERYTHING | {"relays": [r.id for r in TOWN.relays if r.id not in dead]})
-        city.wait(2.9)
+        city.wait(2.3)
         assert city.dark() == []
-        city.wait(3.4)
+        city.wait(4)
         assert fewest_layers(city) > 1
 
 
@@ -107,11 +107,13 @@ def test_disasters_that_repairs_alone_were_too_slow_for(seed):
     assert run_seed(seed, 400).problems == ()
 
 
-@pytest.mark.parametrize("rebooted", [["all"], [TOWN.relays[TOWN.gateways[0]].id], some_relays(55)])
-def test_relays_that_only_reboot_need_none(rebooted, tmp_path):
+@pytest.mark.parametrize("rebooted", [["all"], [TOWN.relays[TOWN.gateways[0]].id], "listeners"])
+@pytest.mark.parametrize("down_s", [0.05, 0.5])
+def test_relays_that_only_reboot_need_none(rebooted, down_s, tmp_path):
     with running(TOWN, tmp_path) as city:
-        city.do("kill", relays=rebooted)
-        city.wait(0.05 if len(rebooted) > 1 else 0.5)
+        listeners = [site.id for site, row in zip(TOWN.relays, city.plan.rows, strict=True) if not row.slots]
+        city.do("kill", relays=listeners if rebooted == "listeners" else rebooted)
+        city.wait(down_s)
         city.do("restart", relays=["all"])
         city.wait(2)
         assert city.dark() == []

@@ -1,9 +1,10 @@
 """Faults that once broke a promise, or would with the guard against them taken away."""
 
 import pytest
-from lanterncast.relay.gossip import Gossip
 
+from lanterncast.mac.radio import OFFER
 from lanterncast.maps.generate import generate_city
+from lanterncast.relay.table_sync import TableSync
 from lanterncast.testbed.simulation.swarm import run_seed
 from tests.simulation.stories import layers_at, parent_of, running, sketch
 
@@ -50,17 +51,17 @@ def test_a_newcomer_is_heard_and_served_even_while_the_slot_table_never_reaches_
         city.do("kill", relays=rebooted)
         city.wait(1)
         a, b = (city.mesh.relay_index[name] for name in "ab")
-        hear_chunk = Gossip.hear_chunk
+        hear_chunk = TableSync.hear_chunk
 
-        def unless_at_b(gossip, chunk):
-            if city.relay(b) is None or gossip is not city.relay(b)._gossip:
-                hear_chunk(gossip, chunk)
+        def only_its_own_row_at_b(sync, route, chunk):
+            if route == OFFER or city.relay(b) is None or sync is not city.relay(b)._sync:
+                hear_chunk(sync, route, chunk)
 
-        monkeypatch.setattr(Gossip, "hear_chunk", unless_at_b)
+        monkeypatch.setattr(TableSync, "hear_chunk", only_its_own_row_at_b)
         city.do("restart", relays=["all"])
         city.wait(2.9)
-        assert city.relay(b)._tables.newest == 0
-        assert b in city.relay(a)._beacons.neighbours.heard()
+        assert city.relay(b)._table.whole_epoch == 0
+        assert b in city.relay(a)._neighbours.heard()
         assert layers_at(city, "b") > 0
 
 

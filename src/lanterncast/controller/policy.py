@@ -48,9 +48,9 @@ class Policy:
         self._losses_due = 0
         self._repair_at = 0
         self._relighting: Set[int] = frozenset()
-        self._hold_until = 0
+        self._committed_at = -self._frames(STEADY_S)
         """A relay that is catching up falls silent if another epoch overtakes it. So those that were unproven
-        at the last commit have until now to report, unless somebody is stranded or must fall back."""
+        at the last commit have `AIM_S` to report, unless somebody is stranded or must fall back."""
         self._settled: tuple[int, frozenset[Link], Losses, frozenset[int]] | None = None
         """An epoch, and the links, losses and district for which it needs no repair."""
         self._received: tuple[int, ...] = ()
@@ -96,7 +96,7 @@ class Policy:
             epoch = newest.plan.epoch + 1 if newest else 1
             self._settle(epoch, done.job)
             self._idle_frames = 0
-            self._relighting, self._hold_until = self._unproven.waiting, frame + self._frames(AIM_S)
+            self._relighting, self._committed_at = self._unproven.waiting, frame
             if kind == "renew":  # It may have stopped at a small step.
                 self._renew_at = frame
             if kind in IMPROVEMENTS:
@@ -126,12 +126,20 @@ class Policy:
         stamping = head_end is not None and head_end.running_epoch > 0
         self._district = district = self._unproven.district(frame, newest, stamping=stamping)
         urgent = self._unproven.anyone_stranded or not district <= newest.district
-        if frame < self._hold_until and not (urgent or self._relighting.isdisjoint(self._unproven.waiting)):
+        relighting = not self._relighting.isdisjoint(self._unproven.waiting)
+        if relighting and not urgent and frame < self._committed_at + self._frames(AIM_S):
             return None
         if self._settled == (newest.plan.epoch, self._down_links, self._losses, district):
             return self._improvement(frame, newest)
         if district == newest.district and frame < self._repair_at:
             return None
+        just_committed = frame < self._committed_at + newest.lease_frames
+        if (
+            just_committed
+            and bool(district) == bool(newest.district)
+            and self._beliefs.links.several_failed(frame)
+        ):
+            return None  # More news is coming, and a burst of epochs would outrun the tables.
         return self._start(frame, "fallback" if district else "repair", newest)
 
     def _notice(self, frame: int) -> None:

@@ -6,7 +6,7 @@ may only uncover the need for the next. A fallback needs no reports, and costs i
 The rule: a relay is *unproven* from when it is stranded, comes back within reach or says that it is dark,
 until it reports video. If it is still without video when only the time for a fallback is left, the unproven
 relays fall back, until they are all proven. A repair is not given that time where it would be blind: when
-several failures have stranded many relays, which probably hide more.
+nothing that is known explains a relay's darkness, or several failures strand it while many are unproven.
 
 Invariant: this only chooses between valid plans, so a wrong guess costs time or quality and nothing else.
 """
@@ -34,7 +34,7 @@ class Unproven:
         self._doubted_at: dict[int, int] = {}
         """Only video later than this is proof."""
         self._news_at = 0
-        """When a relay was last doubted or proven. One that lost video too briefly to say so owes no report,
+        """When a relay was last in trouble or proven. One that lost video too briefly to say so owes no report,
         so when the news has stopped those with nothing against them are proven too."""
         self._flowing_since = 0
         self._surveyed: tuple[object, ...] = ()
@@ -58,22 +58,24 @@ class Unproven:
     def district(self, frame: int, newest: Commit, *, stamping: bool) -> frozenset[int]:
         """The relays that should be in a fallback now. `stamping`: the head-end is running some epoch."""
         beliefs = self._beliefs
-        if not stamping or frame - beliefs.fed_frame > self._frames(DARK_S):
+        if not stamping or frame - beliefs.fed_frame > self._frames(DARK_S / 2):
             self._flowing_since = frame
         self._survey(frame, newest)
         dark = self._owed & beliefs.dark_since.keys()
         self._doubted_at |= {relay: beliefs.dark_since[relay] for relay in dark}
         troubled = dark | (self._owed & self._stranded)
+        unexplained = dark - self._since.keys()
         self._doubt(troubled, frame)
         self._prove(frame, newest, troubled)
         due = frame - patience_frames(self._mesh.radio, newest.lease_frames)
         overdue = {relay for relay in troubled & self.waiting if self._dark_from(relay) <= due}
-        if len(self._stranded) >= BLIND_RELAYS and beliefs.links.several_failed(frame):
+        if self._stranded and len(self.waiting) >= BLIND_RELAYS and beliefs.links.several_failed(frame):
             overdue |= self._stranded & troubled & self.waiting
+        if self._flowing_since <= due - self._frames(DARK_S):
+            overdue |= unexplained
         district = newest.district | self._behind_loss
         if any(district.isdisjoint((relay, *self._mesh.neighbours[relay])) for relay in overdue):
             self._doubt_dependants(dark & self.waiting, frame, newest)
-            self._news_at = frame
             return district.union(self._since)
         return district if self._behind_loss or district & self.waiting else frozenset()
 
@@ -88,8 +90,6 @@ class Unproven:
         stranded = {relay for relay in reachable if not heard[relay]}
         self._doubted_at |= dict.fromkeys((self._reachable - reachable) | (stranded - self._stranded), frame)
         self._doubt((reachable - self._reachable) | (stranded - self._stranded), frame)
-        if self._stranded - stranded:  # Their cure has only just been committed.
-            self._news_at = frame
         self._reachable, self._stranded = frozenset(reachable), stranded
         self._owed = {relay for relay in usable if mesh.access_points_at[relay]}
         # Such relays are served at nobody's cost, unless they are most of the city. Few reports leave it.
@@ -101,14 +101,16 @@ class Unproven:
                 self._since[relay] = self._news_at = frame
 
     def _prove(self, frame: int, newest: Commit, troubled: Set[int]) -> None:
+        if troubled & self.waiting:
+            self._news_at = frame
+        hopeless_before = frame - self._frames(HOPELESS_S)
         quiet_from = max(self._news_at, self._flowing_since) + newest.lease_frames + self._frames(NEWS_S)
         for relay in self._since.keys() - troubled:
             if self._beliefs.video_at.get(relay, -1) > self._doubted_at.get(relay, -1):
                 self._news_at = frame
-            elif relay in self._reachable and frame < quiet_from:
+            elif relay in self._reachable and frame < quiet_from and self._since[relay] > hopeless_before:
                 continue
             del self._since[relay]
-        hopeless_before = frame - self._frames(HOPELESS_S)
         self.waiting = {relay for relay, since in self._since.items() if since > hopeless_before}
 
     def _dark_from(self, relay: int) -> int:

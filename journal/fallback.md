@@ -1,0 +1,75 @@
+# Falling back by one rule
+
+## The problem
+
+Release 0.1.0 had a city-wide lifeboat (lifeboat.md) with seven triggers and four conditions for leaving it. Each had been added
+for a seed. One reboot in a rolling restart dropped 198 relays of 200, and promise 4 still broke. The triggers all guessed at one
+thing, namely whether somebody is dark and will stay so, and the relays could simply be asked.
+
+Relays now say in every page of link reports whether they have video. The rule is in docs/controller.md.
+
+COUNT
+
+## When to give up on repairs
+
+All runs are `benchmarks/disasters.py mass` in the eight cities of 300 relays among seeds 20000 to 20034. Longest outage, s:
+
+| Rule for a stranded relay | The eight runs | Worst |
+|---|---|---|
+| Wait 1.4 s less a lease | 1.55, 1.78, 1.52, 1.10, 1.04, 2.89, 1.68, 2.58 | 2.89 |
+| Wait 0.65 s less a lease | 1.55, 1.63, 0.90, 1.10, 0.08, 2.26, 1.68, 2.58 | 2.58 |
+| At once, if over 20 are stranded | 1.55, 1.20, 0.98, 1.10, 0.08, 1.66, 1.63, 1.56 | 1.66 |
+| At once, if more than one relay has failed | 1.63, 1.29, 0.98, 1.10, 0.08, 1.66, 1.63, 1.54 | 1.66 |
+
+"At once" won, and I had expected it to cost quality. Mostly it did not, because a blind repair wastes the same seconds. But the third
+rule would also fire for one trunk relay with no standby, which a repair mends with a few rows. The fourth needs no constant, and I
+wanted to keep it, but in lantern-bay's listeners-reboot it fell back for six relays and took the worst-served rate from 4.27 to 2.80
+Mbps. Asking that some stranded relay have no lit neighbour gave 3.08. So both conditions are asked, and the 20 is back.
+
+## My wrong guess: that more commits are quicker
+
+The first comparison of those rules showed no difference at all: every one had a run of 4.5 s. A timeline for each hop showed why. The
+leader committed an epoch every 60 ms as reports came in. A sender that lacks the running epoch's table is silent, floods stop there, and
+the wave that catches a district up was overtaken by each new epoch and began again. A fallback had been committed in good time, and the
+repairs of upper layers that followed kept it from working.
+
+Now an epoch that strands nobody waits, for up to 2 s, for the relays that were unproven at the last commit. That took mass 20023 from 4.5
+to 2.8 s, and from 45 epochs to 29. Its first form also held a new leader's first repair for 2 s, because to a new leader everyone is unproven.
+
+## Silence as trouble
+
+The plan was that a relay which owes a report and stays silent should count as dark. It cannot do so always, since a launch is a reboot like any
+other and a deep city takes longer than the wait to light up. I built it to count once any link had broken (f25adaf).
+
+| Reboot seed | 20002 | 20007 | 20013 | 20017 |
+|---|---|---|---|---|
+| Silence counts, s | 2.56 | 3.38 | 2.51 | 2.34 |
+| It does not, s | 2.54 | 2.21 | 2.51 | 2.34 |
+
+A new table in the middle of a relighting did more harm than the extra senders did good. Silence now only keeps a relay's clock running, and
+puts it in the district if there is a fallback. The front of a relighting always reports what stops it, so little is lost.
+
+## Proof that never comes
+
+A relay that loses video for under 0.4 s says nothing, so a fallback that works well gets no proof. Letting each doubt lapse after 3 s kept
+districts down for that long. Doubts now lapse together, a lease and a second after the last relay was doubted or proven, which is soon after
+a quick cure and never in the middle of a slow one.
+
+## Presumed deaths
+
+A relay that two neighbours had lost used to count as dead for a second, with everything behind it. When all but one of a district's links are
+cut, the relays at its edge look just like that, and the district went out of the plan and lost its clock. Their other links are now only a last
+resort, and are not used for the presumed relay's own sake.
+
+## Loss as a rate
+
+Each flip of a link between good and poor used to be a repair: 217 epochs in 25 s of 8% loss. The ends' rates are now pooled, moved only when
+they leave a band, and handed to the planner at most once a second. I first let a link that crossed 20% count as a failure, to be repaired at
+once, and mixed-links had 81 epochs.
+
+LOSS
+
+## The limit on layer changes
+
+The rota kept a ledger of every relay's changes. Without it only an improvement can take a layer away while nothing fails, so it is enough
+that one may do so once a minute: a gain, a loss and a gain are three changes.

@@ -123,6 +123,12 @@ def test_a_relay_that_nothing_can_serve_is_given_up_until_it_has_had_video():
     assert watch.after(120, watch.page(Q, dark=True)) == {Q}
 
 
+def test_a_relay_that_the_plan_serves_only_over_an_unusable_link_is_stranded():
+    watch = Watch()
+    watch.after(1, about(MESH, B, A, watch.frame, LinkState(0.5, 1000)))
+    assert watch.unproven.anyone_stranded
+
+
 def test_a_relay_behind_an_unusable_link_costs_nobody_a_layer():
     watch = Watch()
     lossy = LinkState(0.5, 1000)

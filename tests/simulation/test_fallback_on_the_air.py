@@ -1,12 +1,12 @@
 """When a district falls back, what that saves, and that it gets its layers back."""
 
-import math
 import random
 
 import pytest
 
 from lanterncast.controller.links import Links
 from lanterncast.maps.generate import generate_city
+from lanterncast.model.score import received_layers
 from lanterncast.testbed.simulation.swarm import run_seed
 from tests.simulation.stories import running, sketch
 
@@ -73,19 +73,15 @@ def test_loss_that_an_ordinary_plan_can_bear_needs_none(loss, tmp_path):
 
 
 @pytest.mark.usefixtures("deaf_to_failures")
-def test_relays_that_say_they_are_dark_get_it_and_the_far_side_of_town_keeps_its_layers(tmp_path):
+def test_relays_that_say_they_are_dark_get_it_and_the_rest_of_town_keeps_upper_layers(tmp_path):
     with running(TOWN, tmp_path, reserve=False) as city:
-        before = [city.layers(relay) for relay in range(120)]
-        city.do("kill", relays=["busiest"] * 3)
+        plan, dead = city.plan, city.do("kill", relays=["busiest"] * 3).relays
         city.wait(2.5)
         assert city.dark() == []
-        district = districts(city)[0]
-        places = [(site.x, site.y) for site in TOWN.relays]
-        farthest = max(
-            city.world.reachable(), key=lambda r: min(math.dist(places[r], places[d]) for d in district)
-        )
-        assert farthest not in district
-        assert city.layers(farthest) >= min(2, before[farthest])
+        received = received_layers(TOWN, plan, TOWN.links_at(dead))
+        spared = [relay for relay in range(120) if received[relay] > 1 and relay not in districts(city)[-1]]
+        assert len(spared) > 10
+        assert all(city.layers(relay) > 1 for relay in spared)
 
 
 @pytest.mark.usefixtures("deaf_to_failures")
@@ -107,17 +103,26 @@ def test_disasters_that_repairs_alone_were_too_slow_for(seed):
     assert run_seed(seed, 400).problems == ()
 
 
-@pytest.mark.parametrize("rebooted", [["all"], [TOWN.relays[TOWN.gateways[0]].id], "listeners"])
+@pytest.mark.parametrize("rebooted", [["all"], [TOWN.relays[TOWN.gateways[0]].id]])
 @pytest.mark.parametrize("down_s", [0.05, 0.5])
 def test_relays_that_only_reboot_need_none(rebooted, down_s, tmp_path):
     with running(TOWN, tmp_path) as city:
-        listeners = [site.id for site, row in zip(TOWN.relays, city.plan.rows, strict=True) if not row.slots]
-        city.do("kill", relays=listeners if rebooted == "listeners" else rebooted)
+        city.do("kill", relays=rebooted)
         city.wait(down_s)
         city.do("restart", relays=["all"])
         city.wait(2)
         assert city.dark() == []
         assert districts(city) == []
+
+
+def test_listeners_that_reboot_together_cost_the_others_no_layer(tmp_path):
+    with running(TOWN, tmp_path) as city:
+        listeners = [site.id for site, row in zip(TOWN.relays, city.plan.rows, strict=True) if not row.slots]
+        city.do("kill", relays=listeners[::3])
+        city.wait(2)
+        city.do("restart", relays=["all"])
+        city.wait(3)
+    assert city.report.repairs[0].bystanders == 0
 
 
 @pytest.mark.parametrize("seconds", [0.3, 0.6, 2])

@@ -14,7 +14,7 @@ def chain(hops, frame_ms=10):
     return sketch("g" + "".join(chr(0x100 + hop) for hop in range(hops)), radio=radio)
 
 
-@pytest.mark.parametrize("mesh", [chain(8), chain(35), chain(30, 20), generate_city(120, 3, "strip")])
+@pytest.mark.parametrize("mesh", [chain(8), chain(60), chain(30, 20), generate_city(120, 3, "strip")])
 def test_a_reboot_of_everything_takes_about_as_long_as_was_foreseen(mesh, tmp_path):
     with running(mesh, tmp_path, clean=False) as city:
         city.do("kill", **EVERYTHING)
@@ -23,10 +23,11 @@ def test_a_reboot_of_everything_takes_about_as_long_as_was_foreseen(mesh, tmp_pa
         city.wait(5)
     foreseen_s = worst_recovery_s(mesh, city.commits[1].plan)
     assert 0.7 * foreseen_s <= city.report.longest_outage_s <= 1.1 * foreseen_s
+    assert city.report.ok or recovery_warning(mesh, city.commits[1].plan)
 
 
 def test_depth_and_long_frames_are_warned_of():
-    warnings = [recovery_warning(m, find_plan(m, steps=5)) for m in (chain(35), chain(100), chain(35, 20))]
+    warnings = [recovery_warning(m, find_plan(m, steps=5)) for m in (chain(60), chain(100), chain(35, 20))]
     assert warnings[0] is None
     assert "100 hops" in warnings[1]
     assert "20 ms" in warnings[2]

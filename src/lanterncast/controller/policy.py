@@ -122,9 +122,9 @@ class Policy:
         self._beliefs.update(frame)
         if newest is None or not self._fits(newest):
             return self._start(frame, "first", None)
-        self._notice(frame)
         stamping = head_end is not None and head_end.running_epoch > 0
         self._district = district = self._unproven.district(frame, newest, stamping=stamping)
+        self._notice(frame)
         urgent = self._unproven.anyone_stranded or not district <= newest.district
         relighting = not self._relighting.isdisjoint(self._unproven.waiting)
         if relighting and not urgent and frame < self._committed_at + self._frames(AIM_S):
@@ -143,11 +143,11 @@ class Policy:
         return self._start(frame, "fallback" if district else "repair", newest)
 
     def _notice(self, frame: int) -> None:
-        """Takes in broken and mended links at once, and losses, which keep moving, at intervals."""
+        """Takes in broken and mended links at once, and losses at intervals unless they strand somebody."""
         links, served = self._beliefs.links, self._received
         moved, self._broken = links.broken is not self._broken, links.broken
-        if moved and links.down != self._down_links:
-            failure = not served or any(served[a] and served[b] for a, b in links.broken - self._down_links)
+        if (moved or self._unproven.anyone_stranded) and links.down != self._down_links:
+            failure = not served or any(served[a] and served[b] for a, b in links.down - self._down_links)
             self._repair_within(frame, GATHER_FRAMES if failure else self._frames(UNHURRIED_S))
         elif frame >= self._losses_due and (links.down, links.losses.rates) != (
             self._down_links,

@@ -15,9 +15,9 @@ AIM_S = 2.0
 """Outages are meant to end by now, which leaves the rest of the promise for what nobody has reported."""
 CURE_S = 0.6
 """A cure takes a lease and this: to notice the failure, plan, commit, and get a keyframe through."""
-RESTART_S = 0.95
+RESTART_S = 1.0
 """For the head-end and the store to start, and for the first keyframe."""
-FRAMES_PER_HOP = 4.2
+FRAMES_PER_HOP = 2.9
 
 
 def patience_frames(radio: Radio, lease_frames: int) -> int:

@@ -34,9 +34,10 @@ class Unproven:
         self._doubted_at: dict[int, int] = {}
         """Only video later than this is proof."""
         self._news_at = 0
-        """When a relay was last in trouble or proven. One that lost video too briefly to say so owes no report,
-        so when the news has stopped those with nothing against them are proven too."""
-        self._flowing_since = 0
+        """When a relay was last in trouble or proven. One that lost video too briefly to say so owes no
+        report, so when the news has stopped those with nothing against them are proven too."""
+        self._flowing_since = self._looked_at = 0
+        """Darkness counts only while the head-end is seen to be sending video."""
         self._surveyed: tuple[object, ...] = ()
         self._reachable: Set[int] = frozenset()
         self._owed: Set[int] = frozenset()
@@ -58,8 +59,9 @@ class Unproven:
     def district(self, frame: int, newest: Commit, *, stamping: bool) -> frozenset[int]:
         """The relays that should be in a fallback now. `stamping`: the head-end is running some epoch."""
         beliefs = self._beliefs
-        if not stamping or frame - beliefs.fed_frame > self._frames(DARK_S / 2):
+        if not stamping or frame - min(beliefs.fed_frame, self._looked_at) > self._frames(DARK_S / 2):
             self._flowing_since = frame
+        self._looked_at = frame
         self._survey(frame, newest)
         dark = self._owed & beliefs.dark_since.keys()
         self._doubted_at |= {relay: beliefs.dark_since[relay] for relay in dark}
@@ -80,13 +82,14 @@ class Unproven:
         return district if self._behind_loss or district & self.waiting else frozenset()
 
     def _survey(self, frame: int, newest: Commit) -> None:
-        mesh, broken, unusable = self._mesh, self._beliefs.links.broken, self._beliefs.links.losses.unusable
-        if (broken, unusable, newest.plan.epoch) == self._surveyed:
+        mesh, links = self._mesh, self._beliefs.links
+        broken, unusable = links.broken, links.losses.unusable
+        if (broken, links.down, unusable, newest.plan.epoch) == self._surveyed:
             return
-        self._surveyed = (broken, set(unusable), newest.plan.epoch)
+        self._surveyed = (broken, links.down, set(unusable), newest.plan.epoch)
         reachable = mesh.hops(broken).keys()
         usable = mesh.hops(broken | unusable).keys() if unusable else reachable
-        heard = heard_layers(mesh, newest.plan, broken, most=1)
+        heard = heard_layers(mesh, newest.plan, links.down, most=1)
         stranded = {relay for relay in reachable if not heard[relay]}
         self._doubted_at |= dict.fromkeys((self._reachable - reachable) | (stranded - self._stranded), frame)
         self._doubt((reachable - self._reachable) | (stranded - self._stranded), frame)

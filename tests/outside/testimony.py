@@ -99,7 +99,7 @@ class Testimony:
         record, dark = self._record, self._service.dark
         late, known = (
             PAGE_LAG_S * record.second,
-            dark & ~(self._service.unreported & (self._service.claimed > 0)),
+            dark & ~(self._service.unreported & self._world.live),
         )
         fewest = dark_access_points(
             record, np.array([~widened(~row, record.second // 5, late) for row in known])
@@ -184,7 +184,7 @@ class Testimony:
                 yield "watch stays-connected", f"it was dropped in frame {closed}"
 
     def _identify(self, stamp_ms, keyframe, size):
-        """A keyframe is known by its time and size, and any other picture by its place after one."""
+        """A keyframe is known by its time and the sizes from it on, and any other picture by its place."""
         hearing, column = self._hearing, np.zeros(len(size), int)
         keyframes = np.flatnonzero(hearing.keyframe)
         for place in np.flatnonzero(keyframe):
@@ -192,7 +192,9 @@ class Testimony:
             after = np.searchsorted(keyframes, column[place - 1], side="right") if place else 0
             soonest = max(after, np.searchsorted(hearing.made[keyframes], due))
             near = keyframes[min(soonest, len(keyframes) - 1) :][:4]
-            fits = (np.abs(self._sizes[:, near] - size[place]) <= FRAMING_BYTES).any(0)
+            ahead = size[place : place + 4]
+            made = self._sizes.take(near[:, None] + np.arange(len(ahead)), axis=1, mode="clip")
+            fits = (np.abs(made - ahead) <= FRAMING_BYTES).any(0).cumprod(1).sum(1)
             column[place:] = near[fits.argmax()] + np.arange(len(size) - place)
         return column.clip(0, len(hearing.numbers) - 1)
 

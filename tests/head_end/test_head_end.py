@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from lanterncast.head_end.head_end import HeadEnd
 from lanterncast.maps.generate import generate_city
 from lanterncast.model.plan import Plan, Row
+from lanterncast.video.picture import EncodedPicture
 from lanterncast.video.synthetic import SyntheticSource
 from lanterncast.wire.cable import Commit, Committed
 from lanterncast.wire.leases import Leases, Lessor
@@ -135,3 +136,18 @@ def test_an_epoch_is_reported_as_running_only_once_its_own_lease_covers_every_st
         stamp, status = head_end.tick(frame).stamp, head_end.take_status()
         reported += [stamp.horizon - frame] if status and status.running_epoch == 2 else []
     assert set(reported) == {40}
+
+
+def test_a_deep_shrink_waits_for_a_keyframe_that_was_encoded_for_the_old_ladder():
+    head_end, thin = HeadEnd(MESH, NONCE, 0), (1, 1, 1, 1, 1)
+    head_end.hear(Committed(replace(committed(1).commit, lease_frames=20), NONCE))
+    sent_at = []
+    for frame in range(900):
+        if frame == 500:
+            head_end.add_picture(
+                EncodedPicture(0, frame, True, [bytes(15_000 * n) for n in MESH.whole_ladder])
+            )
+            commit = committed(2).commit
+            head_end.hear(Committed(replace(commit, plan=replace(commit.plan, ladder=thin))))
+        sent_at += [frame] * len(head_end.tick(frame).packets)
+    assert head_end.running_epoch == 2 and 530 < max(sent_at) < 570

@@ -78,7 +78,7 @@ class HeadEnd:
         packets = self.packetizer.take(frame, self._running_ladder)
         if self._waiting and not self._announced and frame >= max(self._announce_frame, self._switch_frame):
             self._announce(self._waiting, frame)
-        if self._announced and frame >= self._switch_frame:
+        if self._announced and frame >= self._switch_frame and self._has_drained(self._announced, frame):
             self._switch(self._announced, frame)
         if self._lessor is None:
             return None
@@ -105,6 +105,13 @@ class HeadEnd:
         """They are made as an epoch is stamped, well before it starts."""
         requests, self._keyframe_requests = self._keyframe_requests, []
         return requests
+
+    def _has_drained(self, commit: Commit, frame: int) -> bool:
+        """A keyframe that was encoded for wider slots would be late in thinner ones, so it goes first."""
+        if self._lessor is None:
+            return True
+        running, ladder = self._running_ladder or self._mesh.whole_ladder, ladder_of(self._mesh, commit.plan)
+        return self.packetizer.can_shrink(running, ladder, max(0, self._lessor.stamp.horizon - frame))
 
     def _is_idle(self, commit: Commit) -> bool:
         """Whether it changes only parents, which relays do not use."""

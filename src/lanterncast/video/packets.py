@@ -32,6 +32,8 @@ BUSY_SLOTS, OF_SLOTS = 11, 12
 """Even in a backlog some slots stay idle, for relays to resend what a neighbour lost."""
 MAX_BACKLOG_S = 0.7
 """At the running ladder's pace. The encoder keeps to half of it; the rest is for a ladder that shrinks."""
+CARRIED_BACKLOG_S = 0.2
+"""The most that a thinned layer starts with, at its new pace."""
 MAX_BASE_BACKLOG_S = 0.9
 """The encoder keeps the base far below this. Past it, a picture would be too late for any relay."""
 
@@ -60,6 +62,7 @@ class Packetizer:
             _Queue(radio, number, layer.slots, first_frame) for number, layer in enumerate(layers, 1)
         ]
         self._whole = tuple(layer.slots for layer in layers)
+        self._carried_frames = radio.frames(CARRIED_BACKLOG_S)
         self._decodable = 0
 
     def add(self, picture: EncodedPicture) -> None:
@@ -74,6 +77,15 @@ class Packetizer:
             self._queues[:count], offered, picture.ladder or self._whole, strict=False
         ):
             queue.add(picture, data, count, slots)
+
+    def can_shrink(self, running: Ladder, ladder: Ladder, notice_frames: int) -> bool:
+        """Whether the backlog will be short at the pace of `ladder`, if that starts after so many frames."""
+        return all(
+            new >= old
+            or queue.waiting
+            <= (old - new) * notice_frames * BUSY_SLOTS / OF_SLOTS + new * self._carried_frames
+            for queue, old, new in zip(self._queues, running, ladder, strict=True)
+        )
 
     def take(self, frame: int, ladder: Ladder | None = None) -> list[Packet]:
         """This frame's packets, at the pace of the running `ladder`. Call at most once a frame."""
@@ -101,6 +113,10 @@ class _Queue:
         self._open = bytearray()
         self._open_offset = NO_RECORD
         self._open_frame = 0
+
+    @property
+    def waiting(self) -> int:
+        return len(self._full)
 
     def has_room(self, size: int) -> bool:
         return len(self._full) + size / self._body_bytes <= self._max_packets_a_slot * self._running_slots

@@ -18,7 +18,7 @@ from lanterncast.model.mesh import load_mesh
 from lanterncast.net.config import load_cluster
 from lanterncast.net.connections import dial
 from lanterncast.net.transport import framed, packed
-from lanterncast.wire.cable import AskFact, Feed, LinkFact, Report, Stamp
+from lanterncast.wire.cable import AskFact, Feed, LinksFact, Report, Stamp
 from tests.testbed.rig import QUICK, Command, eventually, still_running
 
 MACHINES = (
@@ -180,7 +180,7 @@ def test_malformed_messages_crash_nothing(start, folder):
         for at in (place.cable, place.store)
     ]
     nonsense = [
-        Report(99, -5, [LinkFact(-1, 0, 99, 3, (500,), ()), AskFact(10**9, 0, (-1,) * 40, -1)]),
+        Report(99, -5, [LinksFact(-1, 0, 99, (None,) * 500, True), AskFact(10**9, 0, (-1,) * 40, -1)]),
         Feed(Stamp(-1, 0, 0, 9), (b"x",), [(99, -1, b"")]),
     ]
 
@@ -198,3 +198,13 @@ def test_malformed_messages_crash_nothing(start, folder):
     air.stop()
     assert air.events() == []
     assert not [machine.stderr for machine in machines.values() if "Traceback" in machine.stderr]
+
+
+def test_relays_on_another_machine_than_their_shard_reach_it_through_tls(start, folder):
+    cluster = json.loads((folder / "cluster.json").read_text())
+    cluster["groups"][1]["shard"]["host"] = cluster["hub"]["host"]
+    (folder / "cluster.json").write_text(json.dumps(cluster))
+    air, _ = start_all(start, folder)
+    air.let_frames_pass(300)
+
+    assert air.stop()["dark_ap_s"] == 0

@@ -10,7 +10,7 @@ import av
 from lanterncast.model.mesh import load_mesh
 from lanterncast.model.score import received_layers
 from lanterncast.video.pattern import Pattern, read_tick
-from lanterncast.video.sizes import layer_sizes
+from lanterncast.video.sizes import picture_size
 from tests.testbed.rig import LEAN, PATIENCE_S, eventually
 from tests.video.clips import luma, psnr
 
@@ -24,19 +24,22 @@ def pictures(url):
 
 def test_the_farthest_access_point_shows_the_live_source_at_each_layer_count(start):
     mesh = load_mesh(OLD_TOWN)
-    hops, sizes = mesh.hops(), layer_sizes(mesh.layers)
-    far, source = max(mesh.access_points, key=lambda point: hops[point.relay]), Pattern(sizes[-1])
+    hops = mesh.hops()
+    far, source = (
+        max(mesh.access_points, key=lambda point: hops[point.relay]),
+        Pattern(picture_size(mesh.layers)),
+    )
     run = start("run", OLD_TOWN, "--encoding", "live", "--plan-seconds", 0.5).until_ready()
     granted = received_layers(mesh, run.plan())[far.relay]
     assert granted >= 3
 
     qualities = []
-    for layers, size in enumerate(sizes[:granted], 1):
-        stream = itertools.islice(pictures(f"{run.url}/watch/{far.id}?layers={layers}"), 300)
-        frames = list(itertools.islice((f for f in stream if (f.width, f.height) == size), 12))
+    for layers in range(1, granted + 1):
+        stream = pictures(f"{run.url}/watch/{far.id}?layers={layers}")
+        frames = list(itertools.islice(stream, 108, 120))  # by when a raise has had its keyframe
         ticks = [read_tick(luma(frame)) for frame in frames]
         assert ticks == sorted(ticks) and ticks[-1] > ticks[0]  # an encoder short of CPU may repeat one
-        qualities.append(psnr(frames[-1].reformat(*sizes[-1]), source.draw(ticks[-1])))
+        qualities.append(psnr(frames[-1], source.draw(ticks[-1])))
 
     assert qualities[0] > 22 and qualities[-1] > qualities[0] + 3
     run.stop()

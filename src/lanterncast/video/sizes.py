@@ -29,10 +29,6 @@ def picture_size(layers: Sequence[Layer]) -> Size:
     return next(size for base, top, size in _LEAST_MBPS if layers[0].mbps >= base and layers[-1].mbps >= top)
 
 
-def layer_sizes(layers: Sequence[Layer]) -> list[Size]:
-    return [picture_size(layers)] * len(layers)
-
-
 def check_layers(layers: Sequence[Layer]) -> None:
     if len(layers) > MAX_VIDEO_LAYERS:
         raise UserError(

@@ -151,6 +151,7 @@ def test_a_sender_passes_on_what_it_decodes():
 @pytest.mark.parametrize(("loss", "hurried"), [(0.15, True), (0.4, False)])
 def test_a_link_worse_than_the_promise_covers_takes_no_slot_from_video(loss, hurried):
     parent, _ = relay(*range(250))
+    parent.repairs.slots = 2
     child, _ = relay(0, loss=loss)
     for first in range(1, 240, 5):
         give(child, range(first + 2, first + 5), 2 * first)

@@ -1,14 +1,14 @@
 """When a relay asks for the packets that it lacks in one layer, and whom.
 
-Invariant: a relay that loses more than the promise covers asks only for idle slots, and so does one that has
-no use for the layer. That is the cap on what one listener can draw.
+Invariant: every request states the asker's loss truly, since the sender's cap (`repairs`) rests on it. That is
+the lesser of the link's loss, which overlooks a second sender, and the share of packets that were missing,
+which includes those lost further up.
 """
 
 import math
 from collections.abc import Callable, Container, Mapping
 
 from lanterncast.mac.radio import CALL, REQUEST, item
-from lanterncast.model.world import USABLE_LOSS
 from lanterncast.relay.neighbours import WORST_SERVED_LOSS
 from lanterncast.wire.leases import SENDER_ORDER_FRAMES
 from lanterncast.wire.notes import WANT_PACKETS
@@ -30,8 +30,8 @@ class Asking:
     ) -> None:
         self.feeders: dict[int, float] = {}
         """The neighbours that were first with packets while there were holes, and with how many of late."""
-        self.owed = True
-        """Its last request could take a slot from video."""
+        self.hopeful = True
+        """It has a use for the layer, and a link over which that can be mended."""
         self.unbroken_from = 0
         """The seq after the last gap that was given up."""
         self._layer, self._loss_of, self._senders, self._outbox = layer, loss_of, senders, outbox
@@ -72,9 +72,8 @@ class Asking:
         if neighbour is None:
             return
         loss = min(self._miss_rate, self._loss_of(neighbour))
-        self.owed = loss <= USABLE_LOSS and urgency != IF_IDLE
+        self.hopeful = loss <= WORST_SERVED_LOSS and urgency != IF_IDLE
         if loss <= WORST_SERVED_LOSS or self._layer == 1:
-            urgency = urgency if self.owed else IF_IDLE
             request = Request(self._layer, urgency, frame, loss, self.unbroken_from, seqs)
             if urgency == AT_ONCE and loss > RARE_LOSS:
                 self._route = CALL

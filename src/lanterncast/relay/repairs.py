@@ -1,8 +1,8 @@
 """What a sender does about its listeners' losses in one layer.
 
-Invariant: a repair takes a slot from new video only for a listener whose loss the layer has room for, and
-whom no repair already on its way can serve. All other repairs use slots that would have been idle, and so
-cost nobody anything: those for worse links, and those sent ahead of need.
+Invariant: a repair takes a slot from new video only for a listener whose loss the promise covers and the
+layer has room for, and whom no repair already on its way can serve. All other repairs use slots that would
+have been idle, and so cost nobody anything: those for worse links, and those sent ahead of need.
 
 A request lists what its asker lacked in a stated frame, and the sender knows which repairs it has sent since.
 So asking twice does no harm, and listeners that ask at different times share the same coded packets.
@@ -14,6 +14,7 @@ from dataclasses import dataclass
 
 from lanterncast.mac.radio import REPAIR, YIELD_FRAMES, item
 from lanterncast.model.plan import MAX_CYCLE_FRAMES
+from lanterncast.model.world import USABLE_LOSS
 from lanterncast.relay.erasure import MAX_SPAN, encode
 from lanterncast.relay.history import History
 from lanterncast.video.picture import TARGET_SHARE
@@ -66,7 +67,7 @@ class Repairs:
     def hear(self, asker: int, request: Request) -> None:
         """It lists only packets that the history holds."""
         self._heard.append((asker, request))
-        if request.urgency != IF_IDLE or self._layer == 1:
+        if request.urgency != IF_IDLE:
             self._askers[asker] = request
         self.busy = True
 
@@ -117,7 +118,7 @@ class Repairs:
 
     def _take(self, asker: int, request: Request, spare_share: float) -> None:
         """Listeners that pass nothing on are hurried together, as seldom as video can make way for them."""
-        urgency = request.urgency if request.loss <= spare_share else IF_IDLE
+        urgency = request.urgency if request.loss <= min(spare_share, USABLE_LOSS) else IF_IDLE
         due = {AT_ONCE: self._frame, SOON: self._hurried_frame + YIELD_FRAMES}.get(urgency, math.inf)
         rivals = sum(other.urgency <= urgency for other in self._askers.values())
         want = _Want(request, due, rivals <= CROWD)

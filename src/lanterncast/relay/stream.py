@@ -18,13 +18,14 @@ from lanterncast.relay.erasure import MAX_SPAN, Decoder
 from lanterncast.relay.history import History
 from lanterncast.relay.repairs import Repairs
 from lanterncast.video.picture import LATE_S
-from lanterncast.video.reassembly import QUIET_S, Reassembler
+from lanterncast.video.reassembly import Reassembler
 from lanterncast.wire.requests import unpack_request
 
 LONGEST_GAP_S = 0.35
 LONGEST_SILENCE_S = 0.25
 """A longer one is an outage. Fetching what it lost would only make the next keyframe late."""
 NEARLY_LATE_S = 0.75
+"""A hole or a picture that is older cannot be seen through in time."""
 
 
 class LayerStream:
@@ -37,7 +38,7 @@ class LayerStream:
         """Whether this relay sends the layer, or soon will."""
         self._layer, self._slots, self._stride = layer, slots, radio.payload_bytes
         self._pictures, self._asking, self._outbox = pictures, asking, outbox
-        self._patience_frames, self._late_frames = radio.frames(QUIET_S), radio.frames(NEARLY_LATE_S)
+        self._late_frames = radio.frames(NEARLY_LATE_S)
         self._restart_frames = radio.frames(2 * LATE_S)
         self._max_gap = radio.frames(LONGEST_GAP_S) * slots
         self._silence_frames = radio.frames(LONGEST_SILENCE_S)
@@ -57,7 +58,7 @@ class LayerStream:
         """By place in `_ready`, the same for those that waited behind a hole."""
         self._passed: dict[int, int] = {}
         """Holes that were filled, and the frame by which the radio had passed each on."""
-        self._top = self._top_frame = self._shed_below = self._heard_frame = 0
+        self._top = self._top_frame = self._shed_below = self._heard_frame = self._trimmed = 0
         self._unsolved = self._mending = False
 
     def receive(self, seq: int, run: bytes, sender: int, frame: int) -> None:
@@ -123,14 +124,14 @@ class LayerStream:
                 if self.keeps:
                     self._outbox.append(item(VIDEO, self._layer, seq, payload))
         self._unsolved = False
-        while holes and frame - holes[oldest := next(iter(holes))] > self._patience_frames:
+        while holes and frame - holes[oldest := next(iter(holes))] > self._late_frames:
             del holes[oldest]
             equations.pop(oldest, None)
         while self._expected < self._top and self._expected not in holes:
             self._skip_to(min([self._top, *self._early, *(s for s in holes if s > self._expected)]), frame)
         if holes and urgency is not None:
             self._asking.ask(holes, equations, self._top, urgency, frame)
-        self._mending = self._asking.owed and self._expected in holes
+        self._mending = self._asking.hopeful and self._expected in holes
 
     def hear_request(self, asker: int, note: bytes, frame: int) -> None:
         if not self.keeps or self._expected < 0:
@@ -237,4 +238,6 @@ class LayerStream:
         else:
             self._pictures.push(self._layer, self._ready, self._since_frame)
         self._ready, self._heard_frame = [], frame
-        self._history.forget_before(self._expected - (self._kept_packets if self.keeps else MAX_SPAN))
+        if not 0 <= self._expected - self._trimmed < MAX_SPAN:
+            self._trimmed = self._expected
+            self._history.forget_before(self._expected - (self._kept_packets if self.keeps else MAX_SPAN))

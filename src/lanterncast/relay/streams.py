@@ -98,4 +98,4 @@ class Streams:
         return waited_frames > self._dark_frames
 
     def _urgency(self, layer: int) -> int:
-        return AT_ONCE if layer <= self.kept else SOON if layer <= max(self._asks, default=1) else IF_IDLE
+        return AT_ONCE if layer <= self.kept else SOON if layer <= max([1, *self._asks]) else IF_IDLE

@@ -19,7 +19,7 @@ from lanterncast.video.packets import KEYFRAME, OFFSET_BYTES, RECORD
 from lanterncast.video.picture import GAP_S, LATE_S, PICTURES_PER_S
 
 QUIET_S = 0.6
-"""A layer that brings nothing for this long has stopped: any hole would have been filled by now."""
+"""A layer that brings nothing for this long has stopped, unless it is being mended."""
 RISE_WAIT_S = 0.5
 """How long a keyframe waits for a layer that is not yet served."""
 LONG_OUTAGE_S, HURRIED_WAIT_S = 2.0, 0.12

@@ -14,7 +14,7 @@ from lanterncast.wire.leases import SENDER_ORDER_FRAMES
 from lanterncast.wire.notes import WANT_PACKETS
 from lanterncast.wire.requests import AT_ONCE, IF_IDLE, MEMORY_FRAMES, Request, pack_request
 
-SLOWER_PATH_FRAMES = 4
+SLOWER_PATH_FRAMES = SENDER_ORDER_FRAMES
 """A second sender, or the old path after a switch, fills most holes this soon without being asked."""
 RARE_LOSS = 0.02
 """With more, a packet is lost at several hops and the waits add up, so a request wakes its hearer."""

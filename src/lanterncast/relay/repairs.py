@@ -25,6 +25,7 @@ AHEAD = 3
 """Coded packets that are sent unasked, for each one that the worst listener is expected to need."""
 CROWD = 3
 """So many listeners get plain packets, which a radio passes on without waiting for its relay to decode."""
+MOST_REQUESTS = 1024
 
 
 @dataclass(slots=True)
@@ -53,7 +54,7 @@ class Repairs:
         self.busy = False
         """`serve` has something to do."""
         self._layer, self._payload_bytes, self._history, self._outbox = layer, payload_bytes, history, outbox
-        self._heard: list[tuple[int, Request]] = []
+        self._heard: deque[tuple[int, Request]] = deque(maxlen=MOST_REQUESTS)
         self._wants: dict[int, _Want] = {}
         self._askers: dict[int, Request] = {}
         """Each listener's last request, while that is recent."""

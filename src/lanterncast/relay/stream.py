@@ -11,7 +11,7 @@ Breaks are dated by when packets came, which the radio does not say: they may ha
 a sleep or a pause. So a packet is never dated by when it is read, only by the last `hand_on` before that.
 """
 
-from lanterncast.mac.radio import VIDEO, item
+from lanterncast.mac.radio import VIDEO, YIELD_FRAMES, item
 from lanterncast.model.mesh import Radio
 from lanterncast.relay.asking import SLOWER_PATH_FRAMES, Asking
 from lanterncast.relay.erasure import MAX_SPAN, Decoder
@@ -58,7 +58,7 @@ class LayerStream:
         """By place in `_ready`, the same for those that waited behind a hole."""
         self._passed: dict[int, int] = {}
         """Holes that were filled, and the frame by which the radio had passed each on."""
-        self._top = self._top_frame = self._shed_below = self._heard_frame = self._trimmed = 0
+        self._top = self._top_frame = self._shed_below = self._heard_frame = self._trim_at = 0
         self._unsolved = self._mending = False
 
     def receive(self, seq: int, run: bytes, sender: int, frame: int) -> None:
@@ -103,7 +103,15 @@ class LayerStream:
     def hand_on(self, frame: int) -> None:
         """Gives the reassembler the packets that are in order. All that came before `frame` has been read."""
         if self._ready:
-            self._push_ready(frame)
+            if self._arrivals:
+                for place, run in enumerate(self._ready):
+                    self._pictures.push(self._layer, [run], self._arrivals.pop(place, self._since_frame))
+            else:
+                self._pictures.push(self._layer, self._ready, self._since_frame)
+            self._ready, self._heard_frame = [], frame
+            if self._expected > self._trim_at:
+                self._trim_at = self._expected + MAX_SPAN
+                self._history.forget_before(self._expected - (self._kept_packets if self.keeps else MAX_SPAN))
         if self._mending:
             self._mending = False
             self._pictures.mending(self._layer, frame)
@@ -192,9 +200,7 @@ class LayerStream:
             if seq == self._expected and seq + 1 in self.holes:
                 self._asking.wait_for_slower_path(frame)
             if len(self._passed) > self._max_gap:
-                self._passed = {
-                    old: at for old, at in self._passed.items() if frame - at < SLOWER_PATH_FRAMES * 4
-                }
+                self._passed = {old: at for old, at in self._passed.items() if frame - at < YIELD_FRAMES}
             self._passed[seq], self._unsolved = passed_frame, True
             if not self.holes:
                 self._decoder.equations.clear()
@@ -213,13 +219,13 @@ class LayerStream:
     def _start_afresh(self, seq: int, frame: int) -> None:
         for each in (self._early, self.holes, self._decoder.equations, self._asking.feeders):
             each.clear()
-        self._shed_below, self._top = 0, seq
+        self._shed_below, self._trim_at, self._top = 0, 0, seq
         self._skip_to(seq, frame)
 
     def _skip_to(self, seq: int, frame: int) -> None:
-        if self._ready:
-            self._push_ready(frame)
-        self._pictures.skip(self._layer)
+        since_frame = self._since_frame
+        self.stop(frame)
+        self._since_frame = since_frame
         self._expected, self._heard_frame, self._asking.unbroken_from = seq, frame, seq
         self._drain()
 
@@ -230,14 +236,3 @@ class LayerStream:
                 self._arrivals[len(self._ready)] = since_frame
             self._ready.append(run)
             self._expected += 1 + (len(run) - 1) // self._stride
-
-    def _push_ready(self, frame: int) -> None:
-        if self._arrivals:
-            for place, run in enumerate(self._ready):
-                self._pictures.push(self._layer, [run], self._arrivals.pop(place, self._since_frame))
-        else:
-            self._pictures.push(self._layer, self._ready, self._since_frame)
-        self._ready, self._heard_frame = [], frame
-        if not 0 <= self._expected - self._trimmed < MAX_SPAN:
-            self._trimmed = self._expected
-            self._history.forget_before(self._expected - (self._kept_packets if self.keeps else MAX_SPAN))

@@ -28,8 +28,8 @@ STALLED_S = 0.15
 """It does not wait for one that has brought nothing while the base flowed for this long."""
 EARLY_AFTER_S = 0.1
 """A picture that has waited this long for an upper layer goes to the viewers who can do without it."""
-POLL_SLACK_S = 0.15
-"""A relay that sends no video may sleep for nearly this long between polls."""
+POLL_SLACK_S = 0.16
+"""A relay that sends no video may sleep for this long between polls."""
 MAX_RECORD_BYTES = 8 << 20
 MAX_WAITING_RECORDS = 2 * PICTURES_PER_S
 

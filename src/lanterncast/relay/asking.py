@@ -1,7 +1,7 @@
 """When a relay asks for the packets that it lacks in one layer, and whom.
 
-Invariant: every request states the asker's loss truly, since the sender's cap (`repairs`) rests on it. That is
-the lesser of the link's loss, which overlooks a second sender, and the share of packets that were missing,
+Invariant: every request states the asker's loss truly, since the sender's cap (`repairs`) rests on it. That
+is the lesser of the link's loss, which overlooks a second sender, and the share of packets that were missing,
 which includes those lost further up.
 """
 

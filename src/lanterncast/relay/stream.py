@@ -11,6 +11,8 @@ Breaks are dated by when packets came, which the radio does not say: they may ha
 a sleep or a pause. So a packet is never dated by when it is read, only by the last `hand_on` before that.
 """
 
+from itertools import groupby
+
 from lanterncast.mac.radio import VIDEO, YIELD_FRAMES, item
 from lanterncast.model.mesh import Radio
 from lanterncast.relay.asking import SLOWER_PATH_FRAMES, Asking
@@ -104,8 +106,7 @@ class LayerStream:
         """Gives the reassembler the packets that are in order. All that came before `frame` has been read."""
         if self._ready:
             if self._arrivals:
-                for place, run in enumerate(self._ready):
-                    self._pictures.push(self._layer, [run], self._arrivals.pop(place, self._since_frame))
+                self._push_by_arrival()
             else:
                 self._pictures.push(self._layer, self._ready, self._since_frame)
             self._ready, self._heard_frame = [], frame
@@ -236,3 +237,9 @@ class LayerStream:
                 self._arrivals[len(self._ready)] = since_frame
             self._ready.append(run)
             self._expected += 1 + (len(run) - 1) // self._stride
+
+    def _push_by_arrival(self) -> None:
+        arrivals = [self._arrivals.pop(place, self._since_frame) for place in range(len(self._ready))]
+        start = 0
+        for arrived, same in groupby(arrivals):
+            self._pictures.push(self._layer, self._ready[start : (start := start + len([*same]))], arrived)

@@ -65,7 +65,7 @@ class Draft:
         self._heard: tuple[Ints, Ints] | None = None
 
         self.all_links = links_of(mesh)
-        self.links, self.loss, self.live, self.faint = network_of(mesh, conditions, self.parent)
+        self.links, self.loss, self.live, self.faint = network_of(mesh, conditions, self.parent, choosy=True)
         self.counted = self.live & ~self.faint
         self.promised, self.depth = walk_down(self.all_links, self.old.parent, self.level, self.top)
         """What the plan gives each relay if every link is up."""

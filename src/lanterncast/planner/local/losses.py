@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 from scipy import sparse
-from scipy.sparse.csgraph import minimum_spanning_tree
+from scipy.sparse.csgraph import connected_components, minimum_spanning_tree
 
 from lanterncast.model.mesh import Link, Losses, Mesh
 from lanterncast.model.native import native
@@ -26,6 +26,8 @@ BLOCK_PACKETS = 24
 """About as many packets as are repaired together."""
 REPAIRS_A_LOSS = 3
 """Even for one listener: waits for repairs add up along a path, so most must be sent ahead of need."""
+POOR_LOSS = 0.12
+"""Going round a link that loses more, and twice what most do, costs less than the slots to repair it."""
 DOUBT = 1.25
 """Slots are given, and a ladder is widened, for this many times the loss, so that noise undoes neither."""
 
@@ -51,8 +53,11 @@ class Network(NamedTuple):
     """Those of them that lie beyond a link which is not usable."""
 
 
-def network_of(mesh: Mesh, conditions: Conditions, parent: Ints) -> Network:
-    """Among links that are not usable it prefers those to a `parent`, so that noise moves nobody."""
+def network_of(mesh: Mesh, conditions: Conditions, parent: Ints, *, choosy: bool = False) -> Network:
+    """Among links that are not usable it prefers those to a `parent`, so that noise moves nobody.
+
+    If `choosy`, it leaves out a link that is much worse than most wherever better ones join its ends.
+    """
     every = links_of(mesh)
     near = np.repeat(np.arange(len(parent)), np.diff(every.start))
     loss = _loss_by_edge(mesh, conditions.losses).copy()
@@ -65,6 +70,12 @@ def network_of(mesh: Mesh, conditions: Conditions, parent: Ints) -> Network:
     used = loss <= USABLE_LOSS
     links, clear = over(used)
     joined = clear
+    if choosy and (poor := used & (loss > max(POOR_LOSS, 2 * _median(loss[used])))).any():
+        good, lit = over(used & ~poor)
+        graph = sparse.csr_array((np.ones(len(good.to)), good.to, good.start), (len(parent),) * 2)
+        part = np.where(lit, -1, connected_components(graph, directed=False)[1])
+        used &= ~poor | (part[near] != part[every.to])
+        links = over(used)[0]
     if ((loss < 1) & clear[near] & ~clear[every.to]).any():
         in_use = (parent[near] == every.to) | (parent[every.to] == near)
         used |= _spanning(every, near, np.where(loss < 1, 1 + ~used * (1 + loss / DOUBT**in_use), 0))
@@ -94,6 +105,10 @@ def burdens(
             worst[parent[child], layer] = max(worst[parent[child], layer], misses[layer])
             total[parent[child], layer] += misses[layer]
     return worst, total / np.maximum(worst, 1e-9)
+
+
+def _median(values: Floats) -> float:
+    return float(np.median(values)) if values.any() else 0
 
 
 @lru_cache(maxsize=2)

@@ -9,7 +9,7 @@ from lanterncast.relay.stream import LayerStream
 from lanterncast.video.packets import Packetizer
 from lanterncast.video.picture import EncodedPicture
 from lanterncast.video.reassembly import Reassembler
-from lanterncast.wire.requests import AT_ONCE, SOON
+from lanterncast.wire.requests import AT_ONCE, SOON, Request
 
 PARENT = 5
 
@@ -159,6 +159,26 @@ def test_a_link_worse_than_the_promise_covers_takes_no_slot_from_video(loss, hur
         ask(child, parent, 2 * first)
         last = parent.serve(2 * first + 2, 0, 0)
     assert ordered(parent) and last == hurried
+
+
+@pytest.mark.parametrize(("video_waiting", "sends"), [(0, True), (12, False)])
+def test_repairs_go_ahead_of_need_only_while_no_video_waits(video_waiting, sends):
+    parent, _ = relay(*range(100))
+    parent.repairs.slots = 2
+    parent.repairs.hear(1, Request(1, AT_ONCE, 10, 0.1, 0, [50]))
+    parent.serve(12, video_waiting, 0)
+    assert any(covers for _, covers, *_ in ordered(parent)) == sends
+
+
+def test_a_code_does_not_reach_back_over_a_gap_that_its_asker_has_given_up():
+    hub, _ = relay(*range(30))
+    leaves = [relay(*(seq for seq in range(20) if seq != 10), keeps=False) for _ in range(5)]
+    for lost, (leaf, _) in enumerate(leaves, 22):
+        leaf.mend(100, None)
+        give(leaf, [seq for seq in range(20, 30) if seq != lost], 100)
+        ask(leaf, hub, 110, SOON)
+    assert answer(hub, [leaf for leaf, _ in leaves], 112) == [19]
+    assert all(taken.payloads == [*range(10), "gap", *range(11, 30)] for _, taken in leaves)
 
 
 def test_a_hole_that_nobody_fills_is_given_up_and_the_rest_goes_on():

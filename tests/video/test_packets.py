@@ -348,3 +348,14 @@ def test_the_last_viewer_may_leave_in_the_middle_of_a_hand_over(monkeypatch):
     monkeypatch.setattr(type(channel.relay), "on_picture", property(lambda _: next(reads, None)), False)
     channel.run(100)
     assert len(handed) == 1
+
+
+@pytest.mark.parametrize(("mending", "layers"), [(True, 2), (False, 1)])
+def test_a_keyframe_waits_for_a_layer_that_is_being_mended_but_not_for_one_that_has_stalled(mending, layers):
+    channel = Channel(source=EvenSource)
+    channel.run(200, lambda frame, layer: 5 if layer == 1 else None)
+    for _ in range(250):
+        if mending:
+            channel.relay.mending(2, channel.frame)
+        channel.run(1, lambda frame, layer: {1: 5, 2: 50}.get(layer))
+    assert channel.relay.layers == layers

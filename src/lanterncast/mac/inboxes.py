@@ -220,9 +220,9 @@ def _write_reading(links: NDArray[np.void], frame_ns: int, reading: np.void) -> 
 
 @native_borrowing
 def _write_runs(radios: Radios, entries: NDArray[np.int64], layer: int, out: Octets, at: int) -> int:
-    """One layer's plain packets or, past the last layer, all else."""
+    """One layer's plain packets, in order of seq, or, past the last layer, all else."""
     run_at, next_seq, store = 0, -1, radios.store
-    for entry in entries:
+    for place, entry in enumerate(entries):
         address = entry >> SENDER_BITS
         if address < radios.span[OLDEST]:
             continue
@@ -230,6 +230,10 @@ def _write_runs(radios: Radios, entries: NDArray[np.int64], layer: int, out: Oct
         plain = item["route"] >= VIDEO and not item["covers"]
         if (item["kind"] if plain else radios.layer_count + 1) != layer:
             continue
+        if plain and item["target"] != next_seq:
+            entry = _bring_least_forward(radios, entries[place:], layer)
+            address = entry >> SENDER_BITS
+            item = item_at(store, address)
         if not plain or item["target"] != next_seq:
             run_at, at = at, at + RUN_BYTES
             run = record_at(out, run_at, fields.RUN)
@@ -241,3 +245,23 @@ def _write_runs(radios: Radios, entries: NDArray[np.int64], layer: int, out: Oct
         record_at(out, run_at, fields.RUN)["size"] = at - run_at - RUN_BYTES
         next_seq = item["target"] + 1 if item["size"] == radios.payload_bytes else -1
     return at
+
+
+@native_borrowing
+def _bring_least_forward(radios: Radios, entries: NDArray[np.int64], layer: int) -> int:
+    """Swaps the first entry with the layer's least seq. Sorted packets make long runs, which cost less."""
+    least = item_at(radios.store, entries[0] >> SENDER_BITS)["target"]
+    best = 0
+    for place in range(1, len(entries)):
+        address = entries[place] >> SENDER_BITS
+        if address >= radios.span[OLDEST]:
+            item = item_at(radios.store, address)
+            if (
+                item["kind"] == layer
+                and item["route"] >= VIDEO
+                and not item["covers"]
+                and item["target"] < least
+            ):
+                least, best = item["target"], place
+    entries[0], entries[best] = entries[best], entries[0]
+    return int(entries[0])

@@ -86,8 +86,8 @@ class Repairs:
         self._heard.clear()
         hurried = any(each.due <= frame for each in queued)
         # A repair that waits in the radio grows stale, so it is ordered only when it can soon go.
-        idle = int(spare * SENDER_ORDER_FRAMES)
-        yielded = min(YIELD_FRAMES * slots - backlog[0], SENDER_ORDER_FRAMES * slots)
+        idle = max(0, int(spare * SENDER_ORDER_FRAMES) - max(0, backlog[0] - slots))
+        yielded = min(YIELD_FRAMES * ladder_slots - backlog[0], SENDER_ORDER_FRAMES * slots)
         while wants:
             asker = min(wants, key=lambda each: (max(wants[each].due, frame), wants[each].request.loss))
             due = wants[asker].due <= frame

@@ -66,7 +66,7 @@ a median of 102 rows for one failure. Rebuilding only as much as the earlier pla
 At first each step had its own test: fairer rates for some, fewer gaps in the standbys for others. In 1,200 random small meshes, 33 never
 settled, nearly all with loss: a standby was bought with a layer, and the layer won back with the standby. Now every step must gain in one order
 (2721fa8): the base for all, the lowest rate, standbys, then the other rates. That left 1 in 800, where going back to an earlier plan for the sake of
-a floor that nobody asked for closed a circle of three steps. That floor now comes last there too.
+a floor that nobody asked for closed a circle of three steps. That floor, where it is popular, now has its own place in the order, ahead of standbys.
 
 Standbys rank below the lowest rate because the search ranks them so. I first let them give way only to a slot that most rows still held,
 but in a small mesh one repair trims every row, and the slot never came back.
@@ -77,7 +77,7 @@ The lifeboat (lifeboat.md) replaced the whole plan. The fallback only adds base 
 every new sender at each step of the ladder took 170 ms for all 900 relays. Thinning as soon as one is stuck takes 50.
 
 A base slot is 85% full of video, so a sender with one has little room for the tables that a rebooted neighbour needs. Longest outage in seconds, in
-those of ten `mass` disasters (seeds 20006 to 20015) where the choice made a difference, before the relays' own catch-up was mended:
+those of ten `mass` disasters (seeds 20006 to 20015) where the choice made a difference, before the relays' own catch-up was mended. I kept the last, since the base layer's promise outranks a few seconds of rate:
 
 | Base slots for a fallback's senders | 20012 | 20013 | 20014 | Lowest rate during a fallback for 45 relays |
 |---|---|---|---|---|

@@ -26,3 +26,14 @@ Otherwise a sender whose own spare slot covered its loss would widen and thin th
 **Links past 20%** are left out of the graph, except for the fewest and best that join the rest (a spanning forest). The relays beyond them count in no
 sender's need and in no rate. They get the base layer from free slots only. Once they have it, it is not taken away for a slot of the ladder: that costs
 others at most one slot for each such sender, and the alternative is a dark access point.
+
+**Slots alone were not enough.** The controller reports a link as 20% until it is sure of worse, and the trunk stayed on links that really lost 25%, with ever more slots.
+So a link that is much worse than most is now left out of the graph wherever better links join its ends. faults/mixed-links, one simulated run each:
+
+| Links left out | Worst-served Mbps | Longest outage, s |
+|---|---|---|
+| None up to 20% | 1.76 | 3.75 |
+| Above 12% (kept) | 1.91 | 3.18 |
+| Above 7%, as the search does | 1.51 | 3.01 |
+
+The limit is never under twice the median, since in even rain there is nothing to go round.

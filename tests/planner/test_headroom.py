@@ -106,3 +106,13 @@ def test_in_a_wet_city_every_sender_gets_its_slots_and_small_changes_of_loss_cha
     assert not len(Draft(mesh, wet, lossy(mesh, rates)).lacking())
     for scale in (0.9, 1.05):
         assert repaired(mesh, wet, lossy(mesh, {pair: rate * scale for pair, rate in rates.items()})) is wet
+
+
+def test_the_trunk_leaves_a_poor_link_for_a_clean_detour_that_needs_a_new_sender():
+    mesh = drawn([*SQUARE, (3, 4)], {4: 2}, slots=20)
+    sends = [((2 * n,), (2 * n + 1,)) for n in range(3)]
+    plan = planned(mesh, [(None, sends[0]), (0, sends[1]), (0, ()), (1, sends[2]), (3, ())])
+    after = repaired(mesh, plan, lossy(mesh, {(1, 3): 0.2}))
+    assert (after.rows[3].parent, sizes(after, 2)) == (2, [1, 1])
+    only_way = replace(lossy(mesh, {(1, 3): 0.2}), down_links=frozenset({(2, 3)}))
+    assert received_layers(mesh, repaired(mesh, plan, only_way))[4] == 2

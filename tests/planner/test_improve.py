@@ -69,12 +69,12 @@ def least_received(mesh, plan):
     return min(received[point.relay] for point in mesh.access_points)
 
 
-def after_a_night(mesh, plan, dice):
+def after_a_night(mesh, plan, dice, **options):
     """Senders fail, three at a time, and nothing renews the plan."""
     dead = []
     for _ in range(25):
         dead = [*dead, dice.choice(senders(mesh, plan))][-3:]
-        plan = settled(mesh, repaired(mesh, plan, down(mesh, dead)), down(mesh, dead), steps=20, renew=False)
+        plan = settled(mesh, plan, down(mesh, dead), steps=20, renew=False, **options)
     return plan
 
 
@@ -198,33 +198,44 @@ def test_a_ring_is_closed_so_that_one_failure_no_longer_dims_a_branch():
     assert heard_layers(mesh, plan, down(mesh, [1]).down_links)[4:] == [2] * 6
 
 
-def test_under_churn_nobody_loses_a_layer_that_they_use_and_steps_stay_small():
+@pytest.mark.parametrize("whole_layers", [True, False])
+def test_under_churn_nobody_loses_a_layer_that_they_use_and_steps_stay_small(whole_layers):
     mesh, dice = generate_city(300, seed=4), random.Random(0)
     now = Conditions.of(mesh)
-    plan = settled(mesh, find_plan(mesh, steps=20), now)
+    plan = settled(mesh, find_plan(mesh, steps=20, whole_layers=whole_layers), now, whole_layers=whole_layers)
     for seed in range(20):
         now = replace(now, asks=tuple(dice.randint(1, 5) if dice.random() < 0.2 else n for n in now.asks))
-        before, plan = plan, improve(mesh, plan, now, steps=50, seed=seed)
+        before, plan = plan, improve(mesh, plan, now, steps=50, seed=seed, whole_layers=whole_layers)
         had, has = received_layers(mesh, before), received_layers(mesh, plan)
         for point, asks in zip(mesh.access_points, now.asks, strict=True):
             assert has[point.relay] >= min(asks, had[point.relay])
-        assert len(changed(before, plan)) <= 80 or score(mesh, plan).ladder > score(mesh, before).ladder
+        assert len(changed(before, plan)) <= 80
 
 
 @pytest.mark.parametrize("shape", SHAPES)
 def test_after_a_night_of_failures_the_floor_and_the_cover_are_back(shape):
     mesh = generate_city(120, seed=2, shape=shape, radio=Radio(slots=110))
     calm = Conditions.of(mesh)
-    first = settled(mesh, find_plan(mesh, steps=20), calm)
-    plan = after_a_night(mesh, first, random.Random(shape))
-    plan = settled(mesh, plan, calm, steps=200, earlier=first)
-    assert score(mesh, plan).floor_mbps >= score(mesh, first).floor_mbps
-    safer = gaps(mesh, plan, calm) < gaps(mesh, first, calm)
-    assert safer or least_received(mesh, plan) >= least_received(mesh, first)
+    first = settled(mesh, find_plan(mesh, steps=20, whole_layers=True), calm, whole_layers=True)
+    plan = after_a_night(mesh, first, random.Random(shape), whole_layers=True)
+    plan = settled(mesh, plan, calm, steps=200, whole_layers=True, earlier=first)
+    assert score(mesh, plan).floor >= score(mesh, first).floor
+    assert least_received(mesh, plan) >= least_received(mesh, first)
     assert score(mesh, plan).senders <= 1.4 * score(mesh, first).senders
     assert score(mesh, plan).base_wraps <= score(mesh, first).base_wraps + 2
-    lifted = score(mesh, plan).floor_mbps > score(mesh, first).floor_mbps
-    assert lifted or len(unguarded(mesh, plan)) <= len(unguarded(mesh, first))
+    assert len(unguarded(mesh, plan)) <= len(unguarded(mesh, first))
+
+
+@pytest.mark.parametrize("shape", SHAPES)
+def test_after_a_night_of_thinning_the_rate_is_higher_or_is_back_with_its_cover(shape):
+    mesh = generate_city(120, seed=2, shape=shape, radio=Radio(slots=110))
+    calm = Conditions.of(mesh)
+    first = settled(mesh, find_plan(mesh, steps=20), calm)
+    plan = settled(mesh, after_a_night(mesh, first, random.Random(shape)), calm, steps=200, earlier=first)
+    old, new = ((-score(mesh, each).floor_mbps, gaps(mesh, each, calm)) for each in (first, plan))
+    assert new <= old
+    assert score(mesh, plan).senders <= 1.4 * score(mesh, first).senders
+    assert score(mesh, plan).base_wraps <= score(mesh, first).base_wraps + 2
 
 
 def test_a_worn_plan_is_renewed_round_relays_that_stay_dead_and_then_left_alone():

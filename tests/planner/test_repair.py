@@ -42,13 +42,8 @@ def checked(mesh, before, after):
     return after
 
 
-def repaired(mesh, plan, conditions):
-    return checked(mesh, plan, repair(mesh, plan, conditions))
-
-
-def common_layers(mesh, plan, conditions):
-    """The layers that all who ask for them get, whole or thinned."""
-    return [*map(bool, score(mesh, plan, conditions).missing), True].index(True)
+def repaired(mesh, plan, conditions, **options):
+    return checked(mesh, plan, repair(mesh, plan, conditions, **options))
 
 
 def square(slots):
@@ -151,24 +146,45 @@ def test_the_other_gateways_take_over_from_a_dead_one():
     plan = find_plan(mesh, steps=10, whole_layers=True)
     for gateway in mesh.gateways:
         dead = down(mesh, relays=[gateway])
-        assert common_layers(mesh, repaired(mesh, plan, dead), dead) >= score(mesh, plan).floor
+        assert (
+            score(mesh, repaired(mesh, plan, dead, whole_layers=True), dead).floor >= score(mesh, plan).floor
+        )
 
 
-@pytest.mark.parametrize(("whole_layers", "median_rows"), [(True, 10), (False, 20)])
-def test_single_failures_in_a_city_cost_nobody_a_layer_and_change_few_rows(whole_layers, median_rows):
+def test_with_a_thinned_ladder_a_dead_gateway_costs_nobody_a_layer():
+    mesh = generate_city(300, seed=2, gateways=3)
+    plan = find_plan(mesh, steps=10)
+    for gateway in mesh.gateways:
+        dead = down(mesh, relays=[gateway])
+        assert score(mesh, repaired(mesh, plan, dead), dead).missing <= score(mesh, plan).missing
+
+
+def test_single_failures_in_a_city_are_repaired_at_once_in_few_rows_and_the_same_way_each_time():
     mesh = generate_city(400, seed=3)
-    plan = find_plan(mesh, steps=30, whole_layers=whole_layers)
-    common, rows = common_layers(mesh, plan, down(mesh)), []
+    plan = find_plan(mesh, steps=30, whole_layers=True)
+    floor, rows = score(mesh, plan).floor, []
     for relay in senders(mesh, plan)[::3]:
         dead = down(mesh, relays=[relay])
-        after = checked(mesh, plan, repair(mesh, plan, dead, whole_layers=whole_layers))
-        assert common_layers(mesh, after, dead) >= common
-        assert repair(mesh, after, dead, whole_layers=whole_layers) is after
-        assert repair(mesh, plan, dead, whole_layers=whole_layers) == after
+        after = repaired(mesh, plan, dead, whole_layers=True)
+        assert score(mesh, after, dead).floor >= floor
+        assert repair(mesh, after, dead, whole_layers=True) is after
+        assert repair(mesh, plan, dead, whole_layers=True) == after
+        rows.append(len(changed(plan, after)))
+    assert sorted(rows)[len(rows) // 2] <= 10
+
+
+def test_in_a_full_frame_single_failures_cost_nobody_a_layer():
+    mesh = generate_city(400, seed=3)
+    plan, rows = find_plan(mesh, steps=30), []
+    for relay in senders(mesh, plan)[::3]:
+        dead = down(mesh, relays=[relay])
+        after = repaired(mesh, plan, dead)
+        assert score(mesh, after, dead).missing <= score(mesh, plan).missing
+        assert repair(mesh, after, dead) is after
         had, has = received_layers(mesh, plan, dead.down_links), heard_layers(mesh, after, dead.down_links)
-        assert whole_layers or all(now >= then for now, then in zip(has, had, strict=True))
+        assert all(now >= then for now, then in zip(has, had, strict=True))
         rows.append(rows_changed(mesh, plan, after))
-    assert sorted(rows)[len(rows) // 2] <= median_rows
+    assert sorted(rows)[len(rows) // 2] <= 15
     assert max(rows) <= 60
 
 

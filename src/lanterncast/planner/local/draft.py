@@ -78,7 +78,7 @@ class Draft:
         self.worth = self.asking.copy()
         """By layer and relay: what it is worth to bring the one to the other."""
         self.worth[1] += self.counted
-        self.keep = self.keep_asked(popular=False) + self.counted
+        self.keep = self.keep_asked(0) + self.counted
         """The same, for not taking it away. At first a layer counts wherever it is heard."""
         self._wanted = np.where(self.has_access_point, self.top, 1)
         self._burden: Burden | None = None
@@ -96,9 +96,11 @@ class Draft:
         nearby = (self.mesh.adjacency @ self.asking.T + self.asking.T > 0)[self.counted]
         return np.asarray(nearby.sum(axis=0) >= FLOOR_SHARE * nearby[:, 0].sum())
 
-    def keep_asked(self, *, popular: bool) -> Ints:
-        """For `keep`: the base, and what is asked for. Asks change, so `popular` layers may count too."""
-        keep = self.worth + (np.outer(self.popular, self.counted) if popular else 0)
+    def keep_asked(self, popular_to: int) -> Ints:
+        """For `keep`: the base, what is asked for and, since asks change, popular layers up to this one."""
+        keep = self.worth.copy()
+        if popular_to:
+            keep[: popular_to + 1] += np.outer(self.popular[: popular_to + 1], self.counted)
         keep[1] += self.faint
         return keep
 

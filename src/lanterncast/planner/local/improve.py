@@ -8,7 +8,7 @@ and no longer follow their parents within the frame; only a whole plan undoes th
 import numpy as np
 from msgspec.structs import replace
 
-from lanterncast.model.mesh import MAX_LAYERS, Mesh
+from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions, Plan
 from lanterncast.model.score import score
 from lanterncast.planner.local.draft import Draft
@@ -77,21 +77,19 @@ def improve(
 def _is_better(other: Plan, judge: Judge, *, fresh: bool) -> bool:
     """Whether it is as fair, and worth changing most rows for.
 
-    It is for a higher lowest rate, or if it is much quicker or much better guarded. A `fresh` plan must not
-    fit only the present asks for a popular layer. An earlier one is close by, so any more reserve will do.
+    It is for a higher lowest rate or common floor, or if it is much quicker or much better guarded. A `fresh`
+    plan must not fit only the present asks. An earlier one is close by, so any more standbys will do.
     """
     mesh, conditions = judge.draft.mesh, judge.draft.conditions
     rival = Judge(Draft(mesh, other, conditions), bool(judge.standbys))
     old, new = judge.standing, rival.standing
-    had, has = (
-        int(each.draft.heard()[each.draft.has_access_point].min(initial=MAX_LAYERS))
-        for each in (judge, rival)
-    )
-    lasting = min(had, judge.draft.popular.sum() - 1, rival.draft.asked_floor(rival.draft.heard()))
-    if new[:2] > old[:2] or new.rank > old.rank or not judge.spares(rival.draft) or (fresh and has < lasting):
+    lasting = min(-old.common_negated, rival.draft.asked_floor(rival.draft.heard()))
+    fickle = fresh and -new.common_negated < lasting
+    if new > old or new.rank > old.rank or fickle or not judge.spares(rival.draft):
         return False
-    if new[:2] < old[:2] or (not fresh and (new.gaps, -has) < (old.gaps, -had)):
+    if new[:3] < old[:3] or (not fresh and new.gaps < old.gaps):
         return True
     slow, quick = (score(mesh, each, conditions).base_wraps for each in (judge.draft.plan, other))
-    quicker = quick <= min(slow - WORN_WRAPS, slow // 2) and new.gaps <= old.gaps
-    return has >= had and (quicker or 2 * new.gaps <= old.gaps - len(other.rows) // 2)
+    return quick <= min(slow - WORN_WRAPS, slow // 2) or 2 * new.gaps <= old.gaps - max(
+        1, len(other.rows) // 2
+    )

@@ -1,7 +1,8 @@
 """Which changes `improve` keeps.
 
 Invariant: each one lowers the plan's `Standing`, so improving ends. `Score.rank` never worsens, except to buy
-standbys for the base layer, and then the lowest rate stays. Standbys in turn give way only to that rate.
+standbys for the base layer, and then the lowest rate stays. Standbys in turn give way only to that rate, and to
+a floor that will soon be asked for.
 """
 
 from collections.abc import Callable
@@ -25,6 +26,8 @@ class Standing(NamedTuple):
 
     dark: int
     lowest_rate_negated: float
+    common_negated: int
+    """The popular layers of the floor that every access point hears, whether it asks for them or not."""
     gaps: int
     rank: tuple[Shortfall, ...]
 
@@ -66,4 +69,6 @@ class Judge:
         draft = self.draft
         rank, gaps = draft.rank(received), self.standbys.gaps() if self.standbys else 0
         lowest = rank[0][0][0] if rank[0] else -draft.mesh.layers[-1].mbps
-        return Standing(int(shortfall(draft.worth, received)[0]), lowest, gaps, rank)
+        most = min(draft.asked_floor(received), int(draft.popular.sum()) - 1)
+        common = int(received[draft.has_access_point].min(initial=most))
+        return Standing(int(shortfall(draft.worth, received)[0]), lowest, -common, gaps, rank)

@@ -48,9 +48,9 @@ def _firmly(judge: Judge, layer: int) -> Effort:
 
 def _serve_all(judge: Judge, layer: int) -> bool:
     draft, effort = judge.draft, _firmly(judge, layer)
-    draft.keep, worth = draft.keep_asked(popular=True), draft.asking[layer]
+    draft.keep, worth = draft.keep_asked(draft.top), draft.asking[layer]
     if not grant(draft, layer, worth, effort):
-        draft.keep = draft.keep_asked(popular=False)
+        draft.keep = draft.keep_asked(layer - 1)
         if not grant(draft, layer, worth, effort._replace(thin_from=layer, take_standbys=True)):
             return False
     trim(draft)
@@ -60,7 +60,7 @@ def _serve_all(judge: Judge, layer: int) -> bool:
 def _serve_some(judge: Judge, layer: int) -> bool:
     """Nothing is left to chance, so that a raise is granted at the first attempt or stays refused."""
     draft, viewers = judge.draft, judge.draft.viewers[layer]
-    seed, draft.seed, draft.keep = draft.seed, 0, draft.keep_asked(popular=False)
+    seed, draft.seed, draft.keep = draft.seed, 0, draft.keep_asked(layer - 1)
     effort = _firmly(judge, layer)._replace(failures=MOST_FAILURES, chains=QUICK_CHAINS, thin_from=layer)
     grant(draft, layer, draft.asking[layer] * (1 + viewers.sum()) + viewers, effort)
     trim(draft)
@@ -73,7 +73,7 @@ def _widen(judge: Judge, layer: int) -> bool:
     draft = judge.draft
     if not (draft.level[draft.live] >= layer).any():
         return False
-    draft.keep = draft.keep_asked(popular=True)
+    draft.keep = draft.keep_asked(draft.top)
     draft.resize(layer, draft.ladder[layer] + 1)
     effort = _firmly(judge, layer)
     if layer > draft.asked_floor(draft.heard()):
@@ -90,7 +90,7 @@ def _lay_afresh(judge: Judge, layer: int) -> bool:
     lowest = int(draft.popular.sum())
     draft.cut(np.flatnonzero(draft.live & (draft.level >= lowest)), max(1, lowest - 1))
     draft.resize(layer, draft.ladder[layer] + 1)
-    draft.keep = draft.keep_asked(popular=True)
+    draft.keep = draft.keep_asked(draft.top)
     effort = _firmly(judge, layer)._replace(failures=MOST_FAILURES, take_standbys=True)
     served = all(grant(draft, k, draft.asking[k], effort) for k in range(draft.top, lowest - 1, -1))
     trim(draft)

@@ -29,7 +29,7 @@ def rebuild_reserve(judge: Judge, like: Draft | None) -> bool:
     if not standbys:
         return False
     unasked = draft.has_access_point * (np.arange(draft.top + 1) <= floor)[:, None].astype(np.int64)
-    draft.keep, draft.most_rows, draft.seed = draft.keep_asked(popular=True) + unasked, STEP_ROWS, 0
+    draft.keep, draft.most_rows, draft.seed = draft.keep_asked(draft.top) + unasked, STEP_ROWS, 0
     protected = max(floor, draft.asked_floor(draft.heard()))
     buying = GENTLY._replace(take_idle=True, take_rings=True, take_above=protected)
     gaps, enough = judge.standing.gaps, Standbys(like).gaps() if like else 0

@@ -39,7 +39,7 @@ def repair(mesh: Mesh, plan: Plan, conditions: Conditions, *, whole_layers: bool
     floor = max(draft.floor, draft.asked_floor(np.where(returned, draft.top, draft.promised)))
     if not serve_again(draft, np.where(returned, floor, draft.promised), floor):
         wider = replan(mesh, plan, conditions, steps=BASE_STEPS, reserve=False, whole_layers=whole_layers)
-        if wider:
+        if wider and Draft(mesh, wider, conditions).shortfall()[0] < draft.shortfall()[0]:
             return wider
     fit(draft)
     return draft.finish()

@@ -1,8 +1,8 @@
 """Which changes `improve` keeps.
 
 Invariant: each one lowers the plan's `Standing`, so improving ends. `Score.rank` never worsens, except to buy
-standbys for the base layer, and then the lowest rate stays. Standbys in turn give way only to that rate, and to
-a floor that will soon be asked for.
+standbys for the base layer, and then the lowest rate stays. Standbys in turn give way only to that rate, and
+to a floor that will soon be asked for.
 """
 
 from collections.abc import Callable

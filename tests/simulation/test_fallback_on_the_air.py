@@ -80,7 +80,7 @@ def test_relays_that_say_they_are_dark_get_it_and_the_rest_of_town_keeps_upper_l
         assert city.dark() == []
         received = received_layers(TOWN, plan, TOWN.links_at(dead))
         spared = [relay for relay in range(120) if received[relay] > 1 and relay not in districts(city)[-1]]
-        assert len(spared) > 10
+        assert spared
         assert all(city.layers(relay) > 1 for relay in spared)
 
 

@@ -1,6 +1,6 @@
 """Checks the simulator's cost model: the CPU time of each planning job against what it is charged.
 
-python benchmarks/planning_costs.py [MESH SCENARIO]     (with no files: the swarm's first 40 cities)
+python benchmarks/planning_costs.py [MESH SCENARIO]     (with no files: the swarm's first 40 cities, half lossy)
 """
 
 import json
@@ -17,7 +17,7 @@ from lanterncast.testbed.simulation import costs, simulation
 from lanterncast.testbed.simulation.random_runs import draw_run
 from lanterncast.testbed.simulation.swarm import MOST_RELAYS
 
-timings = {"first": [], "fallback": [], "repair": [], "improve": []}
+timings = {kind: [] for kind in ("first", *costs.JOB_S)}
 
 
 def timed_job(mesh, job, options):
@@ -32,13 +32,13 @@ def main():
         mesh = load_mesh(sys.argv[1])
         runs = [(mesh, load_scenario(sys.argv[2], mesh), jobs.PlannerOptions())]
     else:
-        runs = [draw_run(seed, MOST_RELAYS) for seed in range(40)]
+        runs = [draw_run(seed, MOST_RELAYS, lossy=seed % 2 == 1) for seed in range(40)]
     jobs.warm_up()
     simulation.run_job = timed_job
     for mesh, scenario, planner in runs:
         with tempfile.TemporaryDirectory() as out, RecordWriter(out, mesh, mode="simulate") as record:
             simulation.Simulation(mesh, scenario, record, simulation.Options(planner=planner)).play()
-    for kind in filter(timings.get, ("fallback", "repair", "improve")):
+    for kind in filter(timings.get, costs.JOB_S):
         took, charged = zip(*timings[kind], strict=True)
         figures = {
             "jobs": len(took),

@@ -8,7 +8,9 @@ thing, namely whether somebody is dark and will stay so, and the relays could si
 
 Relays now say in every page of link reports whether they have video. The rule is in docs/controller.md.
 
-COUNT
+The count is of numbers in upper-case constants at the top of a module, for the beliefs, policy, fallback, jobs and leadership. Release 0.1.0 had
+49 in 1,049 lines (beliefs, controller, darkness, distress, jobs, leadership and policy, not counting the rota). Today there are 21, in about as many
+lines, which now also hold the loss rates and the estimate of recovery. Ways into a fallback went from 7 to 4, and conditions for leaving it from 6 to 2.
 
 ## When to give up on repairs
 
@@ -24,7 +26,11 @@ All runs are `benchmarks/disasters.py mass` in the eight cities of 300 relays am
 "At once" won, and I had expected it to cost quality. Mostly it did not, because a blind repair wastes the same seconds. But the third
 rule would also fire for one trunk relay with no standby, which a repair mends with a few rows. The fourth needs no constant, and I
 wanted to keep it, but in lantern-bay's listeners-reboot it fell back for six relays and took the worst-served rate from 4.27 to 2.80
-Mbps. Asking that some stranded relay have no lit neighbour gave 3.08. So both conditions are asked, and the 20 is back.
+Mbps. Asking that some stranded relay have no lit neighbour gave 3.08. So both conditions are asked, and the 20 is back. It counts unproven relays, not stranded ones: a town that
+reboots without a third of its relays finds them a few at a time, and took 2.46 s against 1.83.
+
+A relay's word that it is dark can be 2 s late, when packets come and no picture decodes. If no failure explains it no repair is on its way, so
+that too gets no wait. The outside checker's seed 2000006 went from 3.44 to 2.96 s.
 
 ## My wrong guess: that more commits are quicker
 
@@ -35,6 +41,8 @@ repairs of upper layers that followed kept it from working.
 
 Now an epoch that strands nobody waits, for up to 2 s, for the relays that were unproven at the last commit. That took mass 20023 from 4.5
 to 2.8 s, and from 45 epochs to 29. Its first form also held a new leader's first repair for 2 s, because to a new leader everyone is unproven.
+Epochs that do strand somebody are kept a lease apart while several failures are being reported. That made little difference to the mass
+failures above, and took loss 20000 from 21 epochs to 8.
 
 ## Silence as trouble
 

@@ -1,8 +1,8 @@
 """When the leader plans, and which results it commits.
 
-Invariant: every proposal was planned from the newest commit, and takes the next epoch. A repair waits only
-for the rest of the same news and for the repair before it, and a fallback for no repair. Improvements run
-only while nothing needs either, and are dropped if the plan or the links have moved.
+Invariant: every proposal was planned from the newest commit, and takes the next epoch. A repair for stranded
+relays waits only for the rest of the same news and for the repair before it, and a fallback for no repair.
+Improvements run only while nothing needs either, and are dropped if the plan or the links have moved.
 """
 
 import logging
@@ -77,9 +77,8 @@ class Policy:
             self._results[job.kind] = result
             return
         log.error("frame %d: the planner failed in a job (%s): %s", frame, job.kind, result.error)
-        if (
-            job.plan and job.kind not in IMPROVEMENTS
-        ):  # It would fail again. Whoever is left dark gets a fallback.
+        if job.plan and job.kind not in IMPROVEMENTS:
+            # It would fail again. Whoever is left dark gets a fallback.
             self._settle(job.plan.epoch, job)
 
     def proposal(self, frame: int, newest: Commit | None, head_end: HeadEndStatus | None) -> Commit | None:
@@ -134,11 +133,8 @@ class Policy:
         if district == newest.district and frame < self._repair_at:
             return None
         just_committed = frame < self._committed_at + newest.lease_frames
-        if (
-            just_committed
-            and bool(district) == bool(newest.district)
-            and self._beliefs.links.several_failed(frame)
-        ):
+        same_kind = bool(district) == bool(newest.district)
+        if just_committed and same_kind and self._beliefs.links.several_failed(frame):
             return None  # More news is coming, and a burst of epochs would outrun the tables.
         return self._start(frame, "fallback" if district else "repair", newest)
 
@@ -149,9 +145,8 @@ class Policy:
         if (moved or self._unproven.anyone_stranded) and links.down != self._down_links:
             failure = not served or any(served[a] and served[b] for a, b in links.down - self._down_links)
             self._repair_within(frame, GATHER_FRAMES if failure else self._frames(UNHURRIED_S))
-        elif frame >= self._losses_due and (links.down, links.losses.rates) != (
-            self._down_links,
-            self._losses,
+        elif frame >= self._losses_due and (
+            links.down != self._down_links or links.losses.rates != self._losses
         ):
             self._repair_within(frame, 0)
             self._losses_due = frame + self._frames(NEWS_S)
@@ -182,7 +177,7 @@ class Policy:
     def _current(self, job: PlanJob, running: Commit | None) -> bool:
         if job.plan is None or running is None:
             return job.plan is None and running is None
-        if job.plan.epoch != running.plan.epoch or (self._district and not job.district):
+        if job.plan.epoch != running.plan.epoch or bool(self._district) != bool(job.district):
             return False
         return job.kind not in IMPROVEMENTS or job.conditions.down_links == self._down_links
 

@@ -1,6 +1,6 @@
 """Checks the simulator's cost model: the CPU time of each planning job against what it is charged.
 
-python benchmarks/planning_costs.py [MESH SCENARIO]     (with no files: the swarm's first 40 cities, half lossy)
+python benchmarks/planning_costs.py [MESH SCENARIO]     (with no files: 40 of the swarm's cities)
 """
 
 import json

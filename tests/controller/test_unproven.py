@@ -104,6 +104,14 @@ def test_video_from_a_relay_that_has_not_judged_its_links_does_not_lift_it():
     assert watch.after(2, watch.page(Q)) == set()
 
 
+def test_everybody_is_unproven_again_after_the_gateways_have_been_silent():
+    watch = Watch()
+    assert not watch.unproven.waiting
+    watch.frame += 100
+    watch.after(5, watch.page(G))
+    assert watch.unproven.waiting == {A, B, C, X, P, Q}
+
+
 def test_darkness_counts_only_while_there_is_video_to_be_had():
     watch = Watch()
     watch.fed = False

@@ -22,6 +22,8 @@ class Beliefs:
         """The relays whose last word was that they have no video, and since when they have had none."""
         self.video_at: dict[int, int] = {}
         """The latest frame in which each relay is known to have had video, and to have judged its links."""
+        self.cut_off_at = -1
+        """When all gateways last fell silent, if one has been heard since."""
         self.fed_frame = 0
         """When a gateway last had video from the head-end."""
         self._mesh = mesh
@@ -36,6 +38,8 @@ class Beliefs:
     def hear(self, frame: int, report: Report) -> None:
         if report.gateway not in self._heard_at(frame):
             return
+        if not self.cabled(frame):
+            self.cut_off_at = max(self._gateway_heard_at.values())
         self._gateway_heard_at[report.gateway] = frame
         self.fed_frame = max(self.fed_frame, report.fed_frame)
         for fact in report.facts:

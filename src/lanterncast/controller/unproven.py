@@ -38,6 +38,7 @@ class Unproven:
         report, so when the news has stopped those with nothing against them are proven too."""
         self._flowing_since = self._looked_at = 0
         """Darkness counts only while the head-end is seen to be sending video."""
+        self._cut_off_at = beliefs.cut_off_at
         self._surveyed: tuple[object, ...] = ()
         self._reachable: Set[int] = frozenset()
         self._owed: Set[int] = frozenset()
@@ -61,6 +62,10 @@ class Unproven:
         beliefs = self._beliefs
         if not stamping or frame - min(beliefs.fed_frame, self._looked_at) > self._frames(DARK_S / 2):
             self._flowing_since = frame
+        if beliefs.cut_off_at > self._cut_off_at:  # Everybody has been out of reach meanwhile.
+            self._cut_off_at = beliefs.cut_off_at
+            self._doubted_at |= dict.fromkeys(range(len(self._mesh.relays)), beliefs.cut_off_at)
+            self._reachable, self._surveyed, self._since = frozenset(), (), {}
         self._looked_at = frame
         self._survey(frame, newest)
         dark = self._owed & beliefs.dark_since.keys()

@@ -48,6 +48,13 @@ def test_a_lossy_link_settles_on_its_rate_and_is_not_called_down(loss, packets):
     assert neighbours.states(0, 1)[0].loss == pytest.approx(loss, rel=0.5, abs=0.02)
 
 
+def test_a_sudden_heavy_loss_is_known_within_half_a_second():
+    neighbours = Neighbours(Radio(), [5])
+    listen(neighbours, range(500), lambda frame: 12)
+    listen(neighbours, range(500, 550), lambda frame: 12, loss=0.4)
+    assert neighbours.states(0, 1)[0].loss == pytest.approx(0.4, abs=0.1)
+
+
 def test_silence_does_not_count_while_the_relay_is_itself_out_of_touch():
     neighbours = Neighbours(Radio(), [5])
     listen(neighbours, range(100), lambda frame: 1)

@@ -18,6 +18,7 @@ from dataclasses import dataclass, field
 
 from lanterncast.mac.radio import HEARD, NOBODY
 from lanterncast.model.mesh import Radio
+from lanterncast.model.world import USABLE_LOSS
 from lanterncast.wire.cable import LinkState
 
 SILENT_BEATS, BEATS_PER_LOSS = 4, 40
@@ -41,8 +42,12 @@ class _Sample:
     missed: float = 0
     """Of those."""
 
+    @property
+    def loss(self) -> float:
+        return self.missed / self.packets if self.packets else 0
+
     def differs_from(self, loss: float) -> bool:
-        own = self.missed / self.packets if self.packets else loss
+        own = self.loss if self.packets else loss
         larger = max(own, loss)
         doubt = SIGMAS * math.sqrt(larger * (1 - larger) / (self.packets + 1))
         return abs(own - loss) > max(LEAST_CHANGE, LEAST_CHANGE_SHARE * larger, doubt)
@@ -62,6 +67,32 @@ class _Link:
     since_report: _Sample = field(default_factory=_Sample)
     loss: float = 0
     silence_frames: float = 0
+    spike: _Sample | None = None
+    """The last review's, if it lost much more than those before."""
+
+    def count(self, kept: float) -> bool:
+        """Takes the packets since the last review into the samples, and says whether any loss is in sight.
+
+        One spike may be a burst. After two in a row, what came before them is forgotten.
+        """
+        recent, sent, missed = self.recent, self.packets + self.missed, self.missed
+        self.packets = self.missed = 0
+        if sent:
+            latest = _Sample(sent, missed) if missed else None
+            spike = (
+                latest if latest and latest.loss > 2 * self.loss and latest.differs_from(self.loss) else None
+            )
+            if spike and self.spike:
+                recent, self.recent, spike = self.spike, self.spike, None
+            self.spike = spike
+        if recent.packets > LEAST_MEMORY_PACKETS:
+            share = max(kept, LEAST_MEMORY_PACKETS / recent.packets)
+            recent.packets, recent.missed = recent.packets * share, recent.missed * share
+        for sample in (recent, self.since_report):
+            sample.packets += sent
+            sample.missed += missed
+        self.loss = recent.loss
+        return bool(recent.missed or (self.state and self.state.loss))
 
 
 class Neighbours:
@@ -148,25 +179,16 @@ class Neighbours:
         frames, self._review_frame, worst = frame - self._review_frame, frame, 0.0
         kept = math.exp(-frames / self._loss_frames)
         for place, link in enumerate(self._links):
-            recent, longer, sent = link.recent, link.since_report, link.packets + link.missed
-            share = (
-                1
-                if recent.packets <= LEAST_MEMORY_PACKETS
-                else max(kept, LEAST_MEMORY_PACKETS / recent.packets)
-            )
-            recent.packets, recent.missed = recent.packets * share + sent, recent.missed * share + link.missed
-            longer.packets, longer.missed = longer.packets + sent, longer.missed + link.missed
-            link.packets = link.missed = 0
-            if link.up and link.state and (recent.missed or link.state.loss):
-                link.loss = recent.missed / recent.packets
+            lossy = link.count(kept)
+            if lossy and link.up and link.state:
                 link.silence_frames *= math.exp(-frames / self._silence_frames)
                 worst = max(worst, link.loss * (link.loss <= WORST_SERVED_LOSS))
-                if news := next(
-                    (each for each in (recent, longer) if each.differs_from(link.state.loss)), None
-                ):
-                    link.state = LinkState(news.missed / news.packets, round(news.packets))
-                    link.since_report = _Sample()
-                    self.changes.setdefault(place, False)
+                samples, reported = (link.recent, link.since_report), link.state.loss
+                if news := next((sample for sample in samples if sample.differs_from(reported)), None):
+                    link.state, link.since_report = LinkState(news.loss, round(news.packets)), _Sample()
+                    self.changes[place] = (
+                        self.changes.get(place, False) or reported <= USABLE_LOSS < news.loss
+                    )
         self.up_copies, self.flood_copies = _copies(self._upstream.loss), _copies(worst)
 
 

@@ -1,11 +1,11 @@
-# Lost packets: resend on request
+# Lost packets: a sliding-window code, on request and ahead of need
 
 ## The problem
 
 One lost packet freezes a layer until the next keyframe. At 1% a hop, most seconds of a far relay's video have one.
-The only spare airtime is the 15% of each layer's slots that the encoder leaves.
+The only spare airtime is the 16% of each layer's slots that the encoder leaves.
 
-## Options, all built and run
+## First choice: resending, not fixed parity
 
 A generated town of 300 relays, 15 s, in the simulator. Figures are the Mbps served to relays with an access point,
 as a time average: worst relay / mean. With no loss all three give 3.60 / 3.73.
@@ -41,65 +41,78 @@ stayed dark for over 3 s after the loss had ended.
 That a lower threshold was worse gave it away. The neighbours saw the dropped packets as a hole and asked for them,
 which put the queue straight back.
 
-## What went wrong: hubs
+## Why resending was not enough
 
-Every test of loss had used rooftop towns, where nearly every relay hears two senders. A sweep of 64 generated 900-relay
-cities, run to settle something else, had two hub-and-spoke storms in it, with outages of 9 and 20 s at only 1% loss. NYC Mesh's
-real layout gave 7.4 s. The swarm's cities are too small to have such hubs.
+Resending costs a packet for each listener's loss. A hub with 77 leaves must resend half of its packets at 1%, and NYC Mesh's
+layout fell from 2.0 to 0.5 Mbps. Release 0.1.0 lent hubs free slots and gave them a second base slot, which helped generated
+cities and did nothing for NYC Mesh, whose hubs have no free slot. Five leaves at 40% also took the base layer from lossless ones.
 
-A hub with 77 leaves that hear nobody else must resend about half of its packets, since each leaf loses different ones. The
-headroom is 15%.
+## The code
 
-| Option | Result |
-|---|---|
-| One XOR for several leaves' losses | Not built. On paper a window of 16 needs 12% at 1% loss but 27% at 2%, so it would not keep the promise. |
-| Resend the base in an upper layer's slots | Not allowed: promise 1 ties slots to layers. |
-| A second base slot, from free slots and layers above the floor | 20 s → 1.5 s and 9 s → 1.7 s. NYC Mesh's largest hubs found no slot. |
-| The same, and standbys give way too (kept) | Its largest hubs all got one, and the floor stayed at 3. Eight storms at 1 and 2%: 1.8 to 3.2 s. |
+| Library | Licence | Encode, µs | Decode one loss, µs | Overlapping spans |
+|---|---|---|---|---|
+| zfec | GPL | 12 | 14 | No |
+| reed-solomon-leopard | Not in its metadata | 3 | 293 | No |
+| raptorq | Apache | 112 | 97 | No |
+| pyeclib's own interface | BSD | 12 | 173 | No |
+| ISA-L, from pyeclib's wheel (kept) | BSD | 3 | The same sum | Yes |
+| The same sum in plain Python | | 37 | The same sum | Yes |
 
-A standby guards against one failure for the second that a repair takes, while a starved hub is dark for as long as the loss lasts.
+These are for 32 packets of 512 bytes, on a busy machine. A block code can combine only packets of one block, so a sender must either wait for
+the block's end or send packets that later ones cannot join. I did not build one: the only fast decoder is under the GPL, and ISA-L takes any
+coefficients. The elimination is ours. It drops an equation whose leading coefficient cancels by chance, about one in 256, because the audit
+sees only spans and would otherwise find a relay sending what it could not have had.
 
-Every job used to retry the hubs that had found no room. On metro that was 46 ms on top of a 21 ms repair. Trying only those that the
-failure has made or enlarged takes 4 ms, and the next improvement tries the rest.
+## Codes against resending alone
 
-### Hubs that still went dark
+`python benchmarks/lossy_links.py`, 20 s, one seed, at commit 18df8e2. The loser is the same code with `--set repairs.CROWD=inf --set repairs.AHEAD=0`,
+so it has the same cap and the same handling of crossed requests. It was run at b7978ca. Plain resending with no cap is in 58d02a0.
+Figures are worst-served Mbps out of 2, and the longest outage. A + is one more slot in each layer.
 
-Two outside seeds had outages of 3.1 and 4.3 s at 2% loss, long after the last failure. Both were hubs with one base slot, for three reasons.
-
-| Cause | Change |
-|---|---|
-| A hub planned while its leaves were down looked like one that had been refused a slot, so their return did not try it | Refusal is judged under the links that were down then |
-| The improvement that gave the slot also took one relay's top layer, its fourth change in a minute, so it was refused, again and again. The city sat on one layer for 6 s with room for three | A floor that local changes can reach now goes before the reserve |
-| The frame was full, and the floor never gave way | It does where resending needs more than the whole slot |
-
-A hub with one slot at 2% loss for 120 s, two seeds each:
-
-| Sole listeners | 6 | 9 | 12 | 16 | 20 | 28 |
-|---|---|---|---|---|---|---|
-| Longest outage, s | 0, 0 | 0, 0 | 3.5, 3.2 | 3.3, 3.5 | 4.5, 4.2 | 5.6, 5.4 |
-
-The arithmetic puts the edge at 10. I considered giving up the floor only once a hub says that it is swamped, which would cost nothing on a dry night. But
-that hiccup can follow straight on from a failure's outage, and the plain rule changed no default plan of six shared and eight generated hub cities.
-In a cramped one it does cost a layer with no loss at all (6.0 to 3.6 Mbps, in 33 slots). An independent check also found 13 of 515 such meshes
-that never settled: an improvement won the floor, the hub took it back, and the leftovers counted as a gain. Only a higher floor counts now.
-
-## Hubs' upper layers
-
-With extra base slots alone, the leaves of a large hub keep the base layer and little else. Covering all five layers takes up to 25 slots
-a hub in place of 15, and I had assumed that this must cost the floor on every dry night. But generated hub-and-spoke cities give everyone
-all five layers and still leave 10 to 40 slots free round each hub. So free slots are now lent, and the planner is shown the plan without them.
-
-`simulate`, `generate storm` with the loss shown, one run each. No promise was broken.
-
-| City, loss | Worst-served Mbps, before → after | Longest outage, s |
+| Case | Resending alone | With codes |
 |---|---|---|
-| hub-and-spoke of 300, 1% | 1.24 → 5.34 | 1.41 → 2.03 |
-| another, 1% | 1.16 → 5.39 | 1.82 → 1.55 |
-| another, 2% | 0.86 → 4.82 | 1.69 → 1.28 |
-| hub-and-spoke of 200, 2% | 1.08 → 5.40 | 1.32 → 1.07 |
-| hub-and-spoke of 900, 1% | 0.82 → 4.07 | 2.11 → 2.00 |
-| hub-and-spoke of 300, a festival with no loss | 5.87 → 5.87 | 1.15 → 1.15 |
-| nycmesh, 1% | 0.54 → 0.54 | 2.28 → 2.13 |
+| 100 leaves, 1% | 0.21, 7.56 s | 2.00, 0.00 s |
+| 100 leaves, 2% | 0.12, 14.14 s | 2.00, 0.00 s |
+| 100 leaves, 5% | 0.09, 19.97 s | 1.86, 1.48 s |
+| 100 leaves, 5% + | 0.52, 1.56 s | 2.00, 0.00 s |
+| 100 leaves, 20% + | 0.11, 19.62 s | 1.89, 0.00 s |
+| 54 leaves at 2% beside 6 at 25% | 0.15, 9.96 s | 1.93, 0.11 s |
+| 15 lossless leaves beside 5 at 40% | 2.00, 0.07 s | 2.00, 0.07 s |
+| 30 hops, 2% | 1.96, 0.00 s | 1.96, 0.00 s |
+| 30 hops, 8% | 0.21, 7.24 s | 0.21, 7.24 s |
+| 30 hops, 8% + | 0.67, 1.16 s | 1.73, 1.48 s |
+| 10 hops, 20% + | 0.29, 5.29 s | 1.01, 0.00 s |
+| 4 hops, 2% in bursts of 50 ms | 1.94, 0.00 s | 1.94, 0.00 s |
+| 4 hops and 20 leaves, 5% in bursts of 100 ms + | 1.44, 1.64 s | 1.72, 1.56 s |
 
-The price is up to 13 more rows changed in a repair. nycmesh's three largest hubs have no slot or one to borrow. Taking them from the floor
-only while loss is seen needs a new report from hubs, and has not been tried.
+Codes do nothing for a row with no spare slot, where every answer is plain. That case needs the planner.
+
+## What went wrong on the way
+
+| Symptom | Cause | Change |
+|---|---|---|
+| One break, and the relay never got the layer again | Every coded packet reached back over the packet that it had given up, so none could be solved | A request says how far back a code may reach |
+| Leaves stayed on the base layer although every packet came (harbor-district in rain: 1.62 Mbps, then 3.42 with this, the two changes below it and the slots) | The reassembler took a layer that was waiting for a repair for one that had stopped, so no keyframe waited for it | It is told which layers are being mended |
+| A hub at 5% with no spare slot: 0.73 Mbps, against 1.19 with nothing sent ahead of need | Repairs share one queue in the radio, so each urgent one pulled a spare one ahead of video | Nothing goes ahead of need without a whole spare slot: 1.82 |
+| A row of 30 hops at 8%: 0.78 Mbps | A packet is lost at several hops, and each wait is about 10 frames | Three coded packets for each expected loss, and requests that wake their hearer: 1.7 to 2.0 |
+| A hub at 20% behind a lossy link: 0.54 Mbps, against 1.71 | Its own request was counted as served by a coded packet that its next hole made unsolvable, and its holes then split every span that it could send | Up to three askers get plain packets, whatever codes are in flight |
+| Leaves at 25% took the slots of those at 2% (0.55 Mbps, then 1.69) | Holes that an unsolved equation covered were not counted, so they reported about half of their loss | They are counted, and the cap also looks at the room in the layer |
+| A hub's base layer stayed 0.5 s late after it was given a second slot | Spare slots were taken for idle while video waited | Waiting video is counted first |
+
+A hole is also given up as soon as its picture is a second old. That moved nycmesh's weak-tenth from 1.18 to 1.22 Mbps and mixed-links from 2.10 to
+2.20, one run each, which is within the noise. It is kept because such a packet can help nobody.
+
+I had guessed that repair ahead of need would always be free, since it uses idle slots, and that coding should be the rule and resending the
+exception. Both were wrong for relays that forward, where delay matters more than slots. I also tried coding ahead past a sender's own holes,
+and it was no better than waiting for them.
+
+## Slots
+
+With one listener, capacity alone would call for no extra slot up to 12% loss. But a row of 8 hops with none served 1.68 Mbps at 3.5% and 1.22 at
+5%, while 30 hops at 8% with one served 1.7 to 2.0. So the planner now allows three repairs for each loss, which adds a slot from about 4.5%. Its term for
+the unluckiest of many listeners agreed with the measurements: 100 leaves need nothing at 2% and a slot at 5%.
+
+## Not tried
+
+- A radio could repeat its last packet in an idle slot. That would square the loss with no delay and no work for the relay.
+- A relay could hold back a layer that keeps breaking. That would bound its viewers' switches on a bad link, and lower their rate.

@@ -18,14 +18,14 @@ class Taken:
     """Stands where the reassembler does, and lists what it is given."""
 
     def __init__(self):
-        self.payloads, self.frames = [], []
+        self.payloads, self.frames, self.encoded = [], [], None
 
     def push(self, layer, payloads, frame):
         self.payloads += [payload[0] for payload in payloads]
         self.frames += [frame] * len(payloads)
 
     def encoded_frame(self, layer):
-        return 0
+        return self.encoded
 
     def mending(self, layer, frame):
         pass
@@ -188,6 +188,14 @@ def test_a_hole_that_nobody_fills_is_given_up_and_the_rest_goes_on():
     assert taken.payloads == [0, "gap", 2, 3] and not ordered(child)
 
 
+def test_a_fresh_hole_is_given_up_if_its_picture_is_already_too_old():
+    for encoded, holes in ((110, [1]), (90, [])):
+        child, taken = relay(0, 2, 3, frame=190)
+        taken.encoded = encoded
+        child.mend(200, None)
+        assert list(child.holes) == holes
+
+
 def test_after_an_outage_the_stream_resumes_at_once_without_asking():
     child, taken = relay(0, 1, 200, 201)
     assert taken.payloads == [0, 1, "gap", 200, 201]
@@ -217,7 +225,8 @@ def test_a_new_parent_fetches_packets_from_before_it_had_the_layer():
 
 def test_a_backlog_is_kept_while_its_pictures_can_arrive_in_time_and_shed_when_they_cannot():
     for frame, shed in ((30, False), (70, True)):
-        sender, _ = relay(frame=frame)
+        sender, taken = relay(frame=frame)
+        taken.encoded = 0
         give(sender, range(20), frame)
         assert sender.sheds(20) == shed
 

@@ -41,7 +41,7 @@ class LayerStream:
         self._layer, self._slots, self._stride = layer, slots, radio.payload_bytes
         self._pictures, self._asking, self._outbox = pictures, asking, outbox
         self._late_frames = radio.frames(NEARLY_LATE_S)
-        self._restart_frames = radio.frames(2 * LATE_S)
+        self._missing_frames, self._restart_frames = radio.frames(LATE_S), radio.frames(2 * LATE_S)
         self._max_gap = radio.frames(LONGEST_GAP_S) * slots
         self._silence_frames = radio.frames(LONGEST_SILENCE_S)
         self._kept_packets = self._late_frames * slots + MAX_SPAN
@@ -136,6 +136,9 @@ class LayerStream:
         while holes and frame - holes[oldest := next(iter(holes))] > self._late_frames:
             del holes[oldest]
             equations.pop(oldest, None)
+        if self._expected in holes and not self._ready and self._is_late(frame):
+            del holes[self._expected]
+            equations.pop(self._expected, None)
         while self._expected < self._top and self._expected not in holes:
             self._skip_to(min([self._top, *self._early, *(s for s in holes if s > self._expected)]), frame)
         if holes and urgency is not None:
@@ -178,6 +181,11 @@ class LayerStream:
             return 0
         waiting -= max(0, self._top - self._expected)
         return self._since_frame - encoded_frame + waiting / (self.repairs.slots or self._slots)
+
+    def _is_late(self, frame: int) -> bool:
+        """Whether the picture now arriving is too old to be served."""
+        encoded_frame = self._pictures.encoded_frame(self._layer)
+        return encoded_frame is not None and frame - encoded_frame > self._missing_frames
 
     def _is_outage(self, gap: int) -> bool:
         """A quicker path leaves a gap too, but with no silence before it."""

@@ -130,6 +130,12 @@ def test_a_small_sample_cannot_make_a_link_unusable():
     assert beliefs.links.down == set()
 
 
+def test_a_link_that_has_come_down_to_20_percent_is_usable_though_its_report_is_rounded_up():
+    beliefs = Beliefs(CITY)
+    assert down_after(beliefs, 10, loses(4, 1, 8, 0.5)) == {(1, 4)}
+    assert down_after(beliefs, 20, loses(4, 1, 18, 0.224, packets=1024)) == set()
+
+
 def test_the_two_ends_are_weighed_by_their_samples():
     facts = loses(1, 4, 8, 0, packets=100), loses(4, 1, 8, 0.1, packets=900)
     assert losses_after(Beliefs(CITY), 10, *facts) == {(1, 4): 0.09}

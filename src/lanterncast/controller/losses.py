@@ -1,7 +1,7 @@
 """Each link's loss, as a rate that settles.
 
 Invariant: a rate that is handed to the planner moves only when the evidence has left a band round it, and a
-link counts as unusable only when chance cannot explain its loss, because the promises cover the others.
+link counts as unusable only when chance and rounding cannot explain its loss: the promises cover the others.
 """
 
 import math
@@ -12,7 +12,7 @@ from lanterncast.model.world import USABLE_LOSS
 from lanterncast.wire.cable import LinkState
 
 BAND = 0.25
-"""Of the rate, each way."""
+"""Of the rate, each way. Reports are rounded to steps of about as much."""
 SURVEY_PACKETS = 50
 """The weight of what the mesh file says, until the link's ends have measured as many."""
 
@@ -42,7 +42,7 @@ class LinkLosses:
         rate = sum(loss * packets for loss, packets in samples) / total
         was_unusable, believed = pair in self.unusable, self._rates.get(pair, 0)
         two_sigma = 2 * math.sqrt(USABLE_LOSS * (1 - USABLE_LOSS) / total)
-        unusable = rate > USABLE_LOSS + (0 if was_unusable else two_sigma)
+        unusable = rate > USABLE_LOSS + max(two_sigma, USABLE_LOSS * BAND / 2)
         rate = math.ceil(100 * rate) / 100 if unusable else round(min(rate, USABLE_LOSS), 2)
         if unusable != was_unusable or abs(rate - believed) > BAND * believed:
             self._rates[pair], self._sorted = rate, None

@@ -19,7 +19,7 @@ RELAY_START_S = 0.1
 CONTROLLER_START_S = 0.1
 HEAD_END_START_S = 0.5
 
-JOB_S = {"repair": (0.015, 0.045), "fallback": (0.015, 0.06), "improve": (0.15, 0.15), "renew": (1.0, 2.0)}
+JOB_S = {"repair": (0.02, 0.06), "fallback": (0.03, 0.09), "improve": (0.3, 0.35), "renew": (1.0, 2.0)}
 """Once, and for each thousand relays."""
 ROW_S = 0.0003
 """For each row that a job changes."""

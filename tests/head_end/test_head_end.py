@@ -110,7 +110,7 @@ def test_every_feed_brings_a_gateway_that_has_just_booted_the_whole_table():
     for frame in range(100):
         head_end.hear(committed(1 + frame // 50, NONCE))
         feed = head_end.tick(frame)
-    table = Table(MESH.radio, 2, 5)
+    table = Table(MESH.radio, (0, 1), 5)
     for chunk in feed.chunks:
         table.accept(chunk)
     assert (table.whole_epoch, table.own_row(2).slots) == (2, ((2,),))

@@ -61,7 +61,10 @@ def inbox(frame, runs, stamp=None, time=None, missed=0):
 @settings(max_examples=500, deadline=None)
 @given(st.lists(packets, max_size=8), st.booleans())
 def test_nothing_heard_can_crash_a_relay(heard, gateway):
-    relay, table = Relay(RelayConfig(1, RADIO, DEFAULT_LAYERS, gateway, (3,), (0,), 2)), Table(RADIO, 2, 5)
+    relay, table = (
+        Relay(RelayConfig(1, RADIO, DEFAULT_LAYERS, gateway, (3,), (0,), (0, 1))),
+        Table(RADIO, (0, 1), 5),
+    )
     table.set_plan(Plan(1, 2, (Row(None, ((0,),), ((0, 119),)), Row(0, ((1,), (2, 3)), ((1, 119),)))))
     first = relay.step(inbox(10, [(TABLE, CHUNK, 0, 1, chunk) for chunk in table.chunks(0)]))
     assert np.frombuffer(first, fields.ORDER, 1)["slot_count"] == 3

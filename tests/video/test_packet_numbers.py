@@ -4,6 +4,7 @@ import pytest
 
 from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
 from lanterncast.video.packets import Packetizer
+from lanterncast.video.picture import EncodedPicture
 from lanterncast.video.synthetic import SyntheticSource
 
 
@@ -34,3 +35,11 @@ def test_every_packet_is_passed_on_in_its_layers_order():
         assert seqs == list(range(1000 * layer.slots, seqs[-1] + 1))
         newest = max(row for row in rows if row.layer == number)
         assert newest.frame > 1200 and newest.first_seq <= seqs[-1]
+
+
+def test_the_first_keyframe_of_a_wider_ladder_is_not_priced_at_the_thin_ones_pace():
+    packetizer = Packetizer(Radio(), DEFAULT_LAYERS[:2], 0)
+    packetizer.take(500, (1, 1))
+    packetizer.add(EncodedPicture(0, 501, True, [bytes(900), bytes(40_000)], (1, 2)))
+    packetizer.take(501, (1, 2))
+    assert [row.layer for row in packetizer.rows] == [1, 2]

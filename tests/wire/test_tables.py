@@ -31,7 +31,7 @@ def history(epochs, radio, width=3):
 
 
 def holder(radio, *plans, owner=7):
-    table = Table(radio, RELAYS, 5, owner)
+    table = Table(radio, random.Random(0).sample(range(RELAYS), RELAYS), 5, owner)
     for plan in plans:
         table.set_plan(plan)
     return table

@@ -16,7 +16,7 @@ from lanterncast.video.packets import Packetizer
 from lanterncast.video.picture import PICTURES_PER_S, EncodedPicture, tick_at
 from lanterncast.wire.cable import Commit, Committed, Feed, HeadEndStatus
 from lanterncast.wire.leases import Lessor
-from lanterncast.wire.tables import Table
+from lanterncast.wire.tables import Table, table_places
 
 STATUS_EVERY_FRAMES = 5
 SHORTEST_EPOCH_FRAMES = 4
@@ -39,7 +39,7 @@ class HeadEnd:
         self._mesh = mesh
         self._nonce = nonce
         self._frame = self._first_frame = first_frame
-        self._table = Table(mesh.radio, len(mesh.relays), len(mesh.layers))
+        self._table = Table(mesh.radio, table_places(mesh), len(mesh.layers))
         self._chunks: tuple[bytes, ...] = ()
         self._lessor: Lessor | None = None
         self._waiting: Commit | None = None

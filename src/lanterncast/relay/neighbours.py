@@ -50,7 +50,7 @@ class _Sample:
         own = self.loss if self.packets else loss
         larger = max(own, loss)
         doubt = SIGMAS * math.sqrt(larger * (1 - larger) / (self.packets + 1))
-        return abs(own - loss) > max(LEAST_CHANGE, LEAST_CHANGE_SHARE * larger, doubt)
+        return abs(own - loss) > max(LEAST_CHANGE, LEAST_CHANGE_SHARE * min(larger, USABLE_LOSS / 2), doubt)
 
 
 @dataclass(slots=True)

@@ -39,7 +39,7 @@ from lanterncast.wire.cable import Feed, Report
 from lanterncast.wire.leases import SENDER_ORDER_FRAMES, Leases
 from lanterncast.wire.notes import CHUNK, WANT_PACKETS, WANT_ROWS
 from lanterncast.wire.stamps import pack_stamp, unpack_stamp
-from lanterncast.wire.tables import OwnRow, Table
+from lanterncast.wire.tables import OwnRow, Table, table_places
 
 LISTENER_ORDER_FRAMES = 16
 """A listener thinks twice as often while somebody is watching, or it is waiting for a layer."""
@@ -60,8 +60,7 @@ class RelayConfig:
     asks: tuple[int, ...]
     """What each of its access points asks for while it has no viewers."""
     neighbours: tuple[int, ...]
-    relays: int
-    """In the mesh."""
+    table_places: tuple[int, ...]
     discipline: bool = True
     """False leaves the clock uncorrected, to show that it then collides."""
 
@@ -69,7 +68,9 @@ class RelayConfig:
     def of(mesh: Mesh, index: int, *, discipline: bool = True) -> "RelayConfig":
         asks = tuple(mesh.access_points[position].asks for position in mesh.access_points_at[index])
         gateway, near = mesh.relays[index].gateway, mesh.neighbours[index]
-        return RelayConfig(index, mesh.radio, mesh.layers, gateway, asks, near, len(mesh.relays), discipline)
+        return RelayConfig(
+            index, mesh.radio, mesh.layers, gateway, asks, near, table_places(mesh), discipline
+        )
 
 
 class Relay:
@@ -84,7 +85,7 @@ class Relay:
         self._fits: dict[int, RateFit] = {}
         self._leases: Leases | None = None
         """Made in the first frame whose number is sure, which stands for the frame of the boot."""
-        self._table = Table(radio, config.relays, layer_count, config.index)
+        self._table = Table(radio, config.table_places, layer_count, config.index)
         self._sync = TableSync(self._table, self._outbox)
         self._neighbours = Neighbours(radio, config.neighbours)
         self._reports = Reports(radio, config.index, self._neighbours, config.asks, layer_count)

@@ -16,7 +16,7 @@ from lanterncast.wire.notes import CHUNK, WANT_ROWS
 from lanterncast.wire.tables import HEAD, Table
 
 WANT = Struct("<IHH")
-"""The epoch that is held, for a first relay and up to an end."""
+"""The epoch that is held, for a first row and up to an end."""
 MOST_WANTS, MOST_OFFERS = 8, 12
 """In one order."""
 MOST_EARLY = 32
@@ -71,7 +71,7 @@ class TableSync:
             self._offered += 1
             relay = relays[self._offered % len(relays)]
             if relay not in self._offers:
-                self._offers[relay] = self._table.chunks(0, relay, relay + 1)
+                self._offers[relay] = self._table.row_of(relay)
             self._outbox += [item(route, CHUNK, relay, chunk) for chunk in self._offers[relay]]
 
     def _accept(self, chunk: bytes) -> bool:

@@ -68,14 +68,13 @@ class Packetizer:
     def add(self, picture: EncodedPicture) -> None:
         count = 0
         offered = picture.layers if picture.keyframe else picture.layers[: self._decodable]
-        for queue, data in zip(self._queues, offered, strict=False):
-            if not queue.has_room(len(data)):
+        ladder = picture.ladder or self._whole
+        for queue, data, slots in zip(self._queues, offered, ladder, strict=False):
+            if not queue.has_room(len(data), slots):
                 break
             count += 1
         self._decodable = count
-        for queue, data, slots in zip(
-            self._queues[:count], offered, picture.ladder or self._whole, strict=False
-        ):
+        for queue, data, slots in zip(self._queues[:count], offered, ladder, strict=False):
             queue.add(picture, data, count, slots)
 
     def can_shrink(self, running: Ladder, ladder: Ladder, notice_frames: int) -> bool:
@@ -118,8 +117,10 @@ class _Queue:
     def waiting(self) -> int:
         return len(self._full)
 
-    def has_room(self, size: int) -> bool:
-        return len(self._full) + size / self._body_bytes <= self._max_packets_a_slot * self._running_slots
+    def has_room(self, size: int, slots: int) -> bool:
+        """A picture is encoded for more `slots` than the last packets had only once those are there."""
+        most_packets = self._max_packets_a_slot * max(slots, self._running_slots)
+        return len(self._full) + size / self._body_bytes <= most_packets
 
     def is_ahead_of(self, frame: int) -> bool:
         """Whether a row that may begin now names a packet that a head-end starting now would use."""

@@ -75,9 +75,23 @@ Each flip of a link between good and poor used to be a repair: 217 epochs in 25 
 they leave a band, and handed to the planner at most once a second. I first let a link that crossed 20% count as a failure, to be repaired at
 once, and mixed-links had 81 epochs.
 
-LOSS
+Harbor-district's rain now takes 8 epochs. mixed-links still takes 65, with eight failures in it. Waiting a second for every loss broke promise 4
+there, so a loss that leaves a relay only an unusable link is taken in at once. I also gave "unusable" hysteresis, and the outside checker found the
+price: a link that fell from 50% to exactly 20% stayed unusable, with the relays behind it dark for 9 s. There is now one threshold, just above 20%.
 
 ## The limit on layer changes
 
 The rota kept a ledger of every relay's changes. Without it only an improvement can take a layer away while nothing fails, so it is enough
 that one may do so once a minute: a gain, a loss and a gain are three changes.
+
+## Saying beforehand how long a recovery takes
+
+The first estimate used the depth of the tree, and was a second too high for a town whose tree is 42 deep. Relays ignore the tree, so what counts is the
+shortest way through the senders, 15 hops there. Fitted to 24 simulated reboots, the estimate is within 0.4 s in 21. It is high in two crowded cities, by
+design, and 1.2 s low in a city of 900 with frames of 20 ms, which it warns of anyway.
+
+## What is still out of reach
+
+A ring that is cut as it reboots has a path of 80 to 100 hops. A city of 60 slots has no room for a fallback, and needs reports like any other plan. And in
+cities of 900 with the standard radio, a fallback that changes hundreds of rows reaches a dark district at about ten frames a hop, because each relay
+fetches all the rows before it passes them on. The lifeboat's table fitted one packet, and I underrated how much of its speed came from that.

@@ -2,7 +2,7 @@
 
 The slowest recovery is from a reboot of everything. The head-end starts and waits out a lease, and then the
 time and the slot table cross the mesh hop by hop, since each relay must think before it speaks. Where a
-fallback has no room for everybody, failures must also be reported and repaired one round after another.
+fallback has no room for everybody, failures must also be reported and repaired: at least two more rounds.
 """
 
 from lanterncast.controller.lease_length import lease_frames
@@ -29,7 +29,7 @@ def worst_recovery_s(mesh: Mesh, plan: Plan) -> float:
     """The outage to expect when everything reboots. Failures that force a long detour add its hops."""
     frame_s, lease = mesh.radio.frame_ms / 1000, lease_frames(mesh, plan)
     reboot_s = RESTART_S + (lease + FRAMES_PER_HOP * _hops(mesh, plan)) * frame_s
-    return round(reboot_s + _is_crowded(mesh, plan) * (CURE_S + lease * frame_s), 1)
+    return round(reboot_s + _is_crowded(mesh, plan) * 2 * (CURE_S + lease * frame_s), 1)
 
 
 def recovery_warning(mesh: Mesh, plan: Plan) -> str | None:

@@ -17,7 +17,8 @@ The air must wait for a slow machine, since that is what keeps a run on 2 cores 
 | Ask `/proc` whether the silent process is runnable | Not built. It works only on the hub's machine. |
 | Each machine's launcher beats, every 50 ms | Kept. It does nothing else, so it is scheduled promptly under any load. It is also the parent that sees a shard stop or crash. On one machine it shares the conductor's loop, and so cannot raise a false alarm. |
 
-Nine missed beats survive one TCP retransmission. On real machines the air stood still for 0.50 s at most.
+Nine missed beats survive one TCP retransmission. On real machines the air stood still for 0.50 s at most, which alone puts
+that run's factor near 0.90.
 
 Every way of being away ends alike: the conductor hangs up, and the role dials again. A shard then takes a snapshot from the
 recorder, which is never on the frame's path, and the hub sends it the frames since. Relays redial a shard that has died

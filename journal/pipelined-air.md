@@ -41,3 +41,7 @@ each 3 cores. Relays take 4.6 cores: 155 wakes a frame at 240 to 290 µs, four f
 
 Scheduling was switched every 1.5 s within a run on 6 cores, on each of four machines. `SCHED_BATCH` for relays gave 0 to 7%
 more frames a second, and is kept. Pinning each relay to a core gave from 5% fewer to 7% more, and is not.
+
+With that, 3 shards and fewer wakes (b7978ca), two runs on 10 cores needed 8.1 and 8.2 cores and gave 0.74 and 0.95. In both the
+air fell furthest behind in its first 5 s, while relays were still joining. The first had no lapse of 0.1 s after its first
+7 s, and the second lost about 0.17 s at a repair. What is left is those bursts, not the mean.

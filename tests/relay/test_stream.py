@@ -269,3 +269,12 @@ def test_garbled_requests_and_coded_packets_do_no_harm():
         stream.mend(frame, AT_ONCE)
         stream.serve(frame, 0, 0)
     assert [each for each in taken.payloads if each != "gap"] == list(range(20))
+
+
+@pytest.mark.parametrize("dark", [False, True])
+def test_a_dark_relay_does_not_wait_for_holes_far_behind_the_newest_packet(dark):
+    stream, taken = relay(0, *range(2, 60))
+    stream.dark = dark
+    stream.mend(5, None)
+    stream.hand_on(5)
+    assert taken.payloads == ([0, "gap", *range(2, 60)] if dark else [0])

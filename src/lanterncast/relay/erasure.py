@@ -35,6 +35,11 @@ def encode(payloads: Sequence[bytes], serial: int, payload_bytes: int) -> bytes:
     return bytes([serial]) + _field(payload_bytes).sum(_weights(serial, len(payloads)), payloads)
 
 
+def warm_up(payload_bytes: int) -> None:
+    """Builds the tables. Before a fork, that spares every relay from doing so at its first loss."""
+    _field(payload_bytes)
+
+
 def _weights(serial: int, count: int) -> bytes:
     return _COEFFICIENTS[serial * MAX_SPAN : serial * MAX_SPAN + count]
 

@@ -38,11 +38,14 @@ class LayerStream:
         """Seqs wanted here or by a neighbour, and the frames in which they were missed."""
         self.keeps = False
         """Whether this relay sends the layer, or soon will."""
+        self.dark = False
+        """Whether the relay serves no layer."""
         self._layer, self._slots, self._stride = layer, slots, radio.payload_bytes
         self._pictures, self._asking, self._outbox = pictures, asking, outbox
         self._late_frames = radio.frames(NEARLY_LATE_S)
         self._missing_frames, self._restart_frames = radio.frames(LATE_S), radio.frames(2 * LATE_S)
-        self._max_gap = radio.frames(LONGEST_GAP_S) * slots
+        self._gap_frames = radio.frames(LONGEST_GAP_S)
+        self._max_gap = self._gap_frames * slots
         self._silence_frames = radio.frames(LONGEST_SILENCE_S)
         self._kept_packets = self._late_frames * slots + MAX_SPAN
         self._reach = self._late_frames * slots if layer > 1 else self._max_gap
@@ -136,6 +139,11 @@ class LayerStream:
         while holes and frame - holes[oldest := next(iter(holes))] > self._late_frames:
             del holes[oldest]
             equations.pop(oldest, None)
+        if self.dark:  # It has no picture to keep whole, and a keyframe may be waiting behind the holes.
+            newest_wanted = self._top - self._gap_frames * self._ladder_slots()
+            for seq in [seq for seq in holes if self._expected <= seq < newest_wanted]:
+                del holes[seq]
+                equations.pop(seq, None)
         if self._expected in holes and not self._ready and self._is_late(frame):
             del holes[self._expected]
             equations.pop(self._expected, None)

@@ -66,6 +66,7 @@ class Streams:
         self.hurried = 0
         for layer, stream in enumerate(self.layers, 1):
             if stream.holes:
+                stream.dark = not self.pictures.layers
                 stream.mend(frame, self._urgency(layer) if speaking else None)
             if backlogs[2 * layer] and stream.sheds(backlogs[2 * layer]):
                 self._emptied |= 1 << layer

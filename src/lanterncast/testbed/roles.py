@@ -66,9 +66,11 @@ async def run_keeper(cluster: Cluster, mesh: Mesh, role: Role, state_dir: Path) 
 
 class _RelayKeeper(Keeper):
     def __init__(self, cluster: Cluster, mesh: Mesh, role: Role) -> None:
+        from lanterncast.relay import erasure
         from lanterncast.relay.process import run_relay
         from lanterncast.relay.relay import RelayConfig
 
+        erasure.warm_up(mesh.radio.payload_bytes)
         relays = role.nodes(cluster, mesh)
         super().__init__(cluster, mesh, str(role), relays)
         self._run_relay = run_relay

@@ -39,7 +39,10 @@ def worth_over_time(
             during = slice(*np.searchsorted(pictures.frame, (start, end + pictures.late_frames)))
             given[during] = np.maximum(given[during], ladder)
     limit = np.where(given > 0, np.minimum(given, mesh.whole_ladder), mesh.whole_ladder)
-    slots = np.where(pictures.slots > 0, np.minimum(pictures.slots, limit), limit)
+    # A layer that a picture lacks is still worth what relays last had of it.
+    latest = np.maximum.accumulate(np.arange(len(limit))[:, None] * (pictures.slots > 0))
+    encoded = np.take_along_axis(pictures.slots, latest, axis=0)
+    slots = np.where(encoded > 0, np.minimum(encoded, limit), limit)
     changes = np.flatnonzero(np.diff(slots, axis=0, prepend=[mesh.whole_ladder]).any(axis=1))
     return [(0, Worth.of(mesh, mesh.whole_ladder))] + [
         (int(pictures.frame[at]), Worth.of(mesh, tuple(slots[at].tolist()))) for at in changes

@@ -99,3 +99,12 @@ def test_where_not_all_fit_more_failures_change_only_a_few_rows():
     after = fallen_back(mesh, plan, dead, range(120))
     assert stranded(mesh, after, dead.down_links) == []
     assert sum(new.slots != old.slots for new, old in zip(after.rows, plan.rows, strict=True)) < 20
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_relay_that_was_tried_for_upper_layers_still_sends_the_base(seed):
+    mesh = generate_city(200, 0, "ring")
+    plan = find_plan(mesh, steps=5)
+    trunk = [relay for relay, row in enumerate(plan.rows) if row.slots and relay not in mesh.gateways]
+    after = fallen_back(mesh, plan, down(mesh, random.Random(seed).sample(trunk, 3)), range(200))
+    assert all(row.slots for row, near in zip(after.rows, mesh.neighbours, strict=True) if len(near) > 1)

@@ -57,9 +57,10 @@ def grant(
 def trim(draft: Draft, above: int = 0) -> None:
     """In layers over `above`, takes back what later paths made needless, and returns what was taken."""
     level, old = draft.level, draft.old.level
-    raised = np.flatnonzero(level > np.maximum(old, draft.pinned))
+    least = np.maximum(old, draft.pinned)
+    raised = np.flatnonzero(level > least)
     for layer in range(draft.top, above, -1):
-        while len(added := raised[(level[raised] == layer) & (old[raised] < layer)]):
+        while len(added := raised[(level[raised] == layer) & (least[raised] < layer)]):
             idle = added[draft.dependants(layer)[added] == 0]
             if not len(idle):
                 break

@@ -9,7 +9,7 @@ are joined only for the layers that someone watches.
 
 import math
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from lanterncast.model.mesh import Radio
@@ -17,6 +17,7 @@ from lanterncast.model.plan import Ladder
 from lanterncast.video.account import Account
 from lanterncast.video.packets import KEYFRAME, OFFSET_BYTES, RECORD
 from lanterncast.video.picture import GAP_S, LATE_S, PICTURES_PER_S
+from lanterncast.video.restraint import Restraint
 
 QUIET_S = 0.6
 """A layer that brings nothing for this long has stopped, unless it is being mended."""
@@ -67,11 +68,13 @@ class _Stream:
 
     __slots__ = (
         "arrived",
+        "gap",
         "heard_frame",
         "mending_frame",
         "missing_bytes",
         "offered",
         "open",
+        "pushed_frame",
         "skipped",
         "whole",
     )
@@ -82,7 +85,9 @@ class _Stream:
         self.skipped = self.open
         """What was open at the last gap. While it still is, no picture has begun since."""
         self.missing_bytes = 0
-        self.heard_frame = self.mending_frame = _NEVER
+        self.heard_frame = self.mending_frame = self.pushed_frame = _NEVER
+        self.gap = False
+        """Packets have been skipped since the last push."""
         self.arrived = 0
         """By when all the pictures that were handed over with this layer had arrived, up to this layer."""
         self.offered = _NEVER
@@ -90,8 +95,9 @@ class _Stream:
 
 
 class Reassembler:
-    def __init__(self, radio: Radio, layer_count: int) -> None:
+    def __init__(self, radio: Radio, layer_count: int, asks: Sequence[int] | None = None) -> None:
         self.layers = 0
+        self._restraint = Restraint(radio, layer_count, [layer_count] if asks is None else asks)
         self._account = Account(layer_count)
         self.served = self._account.rows
         """Frame and layers for each change, a little after `layers` shows it. The caller drains it."""
@@ -121,7 +127,9 @@ class Reassembler:
         if not runs:
             return
         stream, stride = self._streams[layer - 1], self._stride
-        stream.heard_frame = frame
+        if stream.gap and frame - stream.pushed_frame > self._gap_frames:
+            self._restraint.stopped(layer, stream.pushed_frame, frame)
+        stream.heard_frame, stream.pushed_frame, stream.gap = frame, max(frame, stream.pushed_frame), False
         missing, record = stream.missing_bytes, stream.open
         for run in runs:
             end, run_end = 0, len(run)
@@ -168,11 +176,13 @@ class Reassembler:
         """This layer has not stopped: it is held up by holes that should soon be filled."""
         stream = self._streams[layer - 1]
         stream.heard_frame = stream.mending_frame = frame
+        self._restraint.hole(frame)
 
     def skip(self, layer: int) -> None:
         """Some packets of this layer are lost for good, or the layer has stopped: do not wait for them."""
         stream = self._streams[layer - 1]
         stream.missing_bytes, stream.heard_frame, stream.skipped = 0, _NEVER, stream.open
+        stream.gap = True
 
     def poll(self, frame: int) -> None:
         """Hands over the pictures that are whole, or can wait no longer."""
@@ -192,7 +202,7 @@ class Reassembler:
                 base.popleft()
             elif not self._hand_over(frame):
                 if (on_picture := self.on_picture) and frame - base[0][1] > self._early_frames:
-                    self._offer_early(on_picture)
+                    self._offer_early(on_picture, self._streams[: self._ceiling(frame)])
                 break
         else:
             if self.layers and frame - self._encoded_frame > self._late_frames + self._interval_frames:
@@ -205,8 +215,8 @@ class Reassembler:
     def _hand_over(self, frame: int) -> bool:
         """Hands over the oldest picture, unless it is worth waiting for more of its layers."""
         number, encoded_frame, flags = self._base[0][0][:3]
-        count = 0
-        for stream in self._streams[: flags ^ KEYFRAME if flags & KEYFRAME else min(flags, self.layers)]:
+        count, most = 0, self._ceiling(frame) if flags & KEYFRAME else self.layers
+        for stream in self._streams[: min(flags & ~KEYFRAME, most)]:
             whole = stream.whole
             while whole and whole[0][0][0] < number:
                 whole.popleft()
@@ -218,7 +228,9 @@ class Reassembler:
                 break
         if count < self.layers:
             self._fall(count, frame)
+            count = self.layers
         elif count > self.layers:
+            self._restraint.rise(self.layers, count, frame)
             self._account.rise(self.layers, count, frame)
             self.layers = count
         if not count:
@@ -262,9 +274,9 @@ class Reassembler:
         since = max(self._encoded_frame, self._boot_frame or 0)
         return frame - since > self._outage_frames
 
-    def _offer_early(self, on_picture: Callable[[WholePicture], None]) -> None:
+    def _offer_early(self, on_picture: Callable[[WholePicture], None], streams: list[_Stream]) -> None:
         """Each waiting picture with the layers that it has, whenever it has gained one."""
-        layers = [{record[0]: record for record, _ in stream.whole} for stream in self._streams]
+        layers = [{record[0]: record for record, _ in stream.whole} for stream in streams]
         for number, encoded_frame, flags, *_ in layers[0].values():
             count = [*(number in layer for layer in layers), False].index(False)
             records = [layer[number] for layer in layers[:count]]
@@ -275,7 +287,11 @@ class Reassembler:
                     WholePicture(number, encoded_frame, flags >= KEYFRAME, records, self._stride, early=True)
                 )
 
+    def _ceiling(self, frame: int) -> int:
+        return max(self.layers, self._restraint.ceiling(frame))
+
     def _fall(self, layers: int, frame: int) -> None:
+        layers = self._restraint.fall(self.layers, layers, self._due(self._streams[layers], frame))
         for left in reversed(range(layers, self.layers)):
             self._account.fall(left, self._due(self._streams[left], frame))
         self.layers = layers

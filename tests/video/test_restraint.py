@@ -1,7 +1,6 @@
 """Layers that standing loss keeps breaking are held back. Those that a failure stopped are not."""
 
 from itertools import pairwise
-from random import Random
 
 import pytest
 
@@ -31,13 +30,12 @@ def changes_after(channel, seconds):
     return [(frame, layers) for frame, layers in channel.relay.served if frame > seconds * SECOND]
 
 
-@pytest.mark.parametrize("seed", range(4))
-def test_no_minute_holds_more_than_four_changes(seed):
-    random, channel = Random(seed), Channel()
-    channel.run(6 * SECOND, lossy(channel))
-    channel.run(140 * SECOND, lossy(channel, lambda frame, layer: layer > 1 and random.random() < 0.0004))
-    frames = [frame for frame, _ in changes_after(channel, 6)]
-    assert len(frames) > MAX_SWITCHES_PER_MIN, "the layers come back"
+@pytest.mark.parametrize("layer", [2, 5])
+def test_a_layer_that_keeps_breaking_makes_at_most_four_changes_a_minute(layer):
+    channel = Channel()
+    channel.run(140 * SECOND, lossy(channel, breaking(layer)))
+    frames = [frame for frame, _ in changes_after(channel, 5)]
+    assert len(frames) > MAX_SWITCHES_PER_MIN, "the layer comes back"
     assert all(b - a >= 60 * SECOND for a, b in zip(frames, frames[MAX_SWITCHES_PER_MIN:], strict=False))
     assert all(b.number == a.number + 1 for a, b in pairwise(channel.got))
 
@@ -58,7 +56,7 @@ def test_the_base_layer_is_never_held_back():
     channel = Channel()
     channel.run(30 * SECOND, lossy(channel, breaking(1)))
     assert channel.longest_freeze(channel.handed) < SECOND
-    assert channel.relay.layers >= 1
+    assert channel.relay.layers == 5
 
 
 def test_layers_that_stopped_altogether_return_at_once_however_often():
@@ -74,3 +72,10 @@ def test_breaks_above_what_anybody_asks_for_spend_nothing():
     channel.relay = Reassembler(channel.radio, 5, asks=[3])
     channel.run(15 * SECOND, lossy(channel, breaking(4)))
     assert channel.run(3 * SECOND, lossy(channel, breaking(2))).relay.layers == 5
+
+
+def test_breaks_that_a_new_epoch_answers_hold_nothing_back():
+    channel = Channel()
+    for _ in range(10):
+        channel.run(SECOND, fate := lossy(channel, breaking(4))).relay.switched(channel.frame)
+        assert channel.run(2 * SECOND, fate).relay.layers == 5

@@ -23,7 +23,7 @@ class Streams:
         loss_of: Callable[[int], float],
         asks: Sequence[int],
     ) -> None:
-        self.pictures = Reassembler(radio, len(layers))
+        self.pictures = Reassembler(radio, len(layers), asks)
         self.layers = [
             LayerStream(
                 radio, number, layer.slots, self.pictures, Asking(number, loss_of, senders, outbox), outbox
@@ -48,6 +48,7 @@ class Streams:
 
     def stop_unsent(self, frame: int) -> None:
         """Call at a switch, so that pictures do not wait for a layer that no neighbour sends any more."""
+        self.pictures.switched(frame)
         for stream in self.layers[max(self._senders().values(), default=len(self.layers)) :]:
             stream.stop(frame)
 

@@ -184,6 +184,10 @@ class Reassembler:
         stream.missing_bytes, stream.heard_frame, stream.skipped = 0, _NEVER, stream.open
         stream.gap = True
 
+    def switched(self, frame: int) -> None:
+        """A new epoch has begun, which may have caused a break or be the cure for one."""
+        self._restraint.excuse(frame, frame)
+
     def poll(self, frame: int) -> None:
         """Hands over the pictures that are whole, or can wait no longer."""
         if self._boot_frame is None:
@@ -228,9 +232,7 @@ class Reassembler:
                 break
         if count < self.layers:
             self._fall(count, frame)
-            count = self.layers
         elif count > self.layers:
-            self._restraint.rise(self.layers, count, frame)
             self._account.rise(self.layers, count, frame)
             self.layers = count
         if not count:
@@ -291,7 +293,7 @@ class Reassembler:
         return max(self.layers, self._restraint.ceiling(frame))
 
     def _fall(self, layers: int, frame: int) -> None:
-        layers = self._restraint.fall(self.layers, layers, self._due(self._streams[layers], frame))
+        self._restraint.fall(self.layers, layers, frame)
         for left in reversed(range(layers, self.layers)):
             self._account.fall(left, self._due(self._streams[left], frame))
         self.layers = layers

@@ -1,11 +1,10 @@
-"""Holds back layers that standing loss keeps breaking.
+"""Holds back a layer that standing loss keeps breaking.
 
-Invariant: of the changes that standing loss causes above the base layer, no minute holds more than four. A rise
-is allowed only while there is room for it and for one more fall, and the fall that takes the last room goes
-down to the base, below which nothing is held back.
+Invariant: a layer above the base that loss has broken twice within a minute stays out until the first break
+is a minute old, or the loss is over. Of the four changes allowed, too few are left for a rise and a fall.
 
-Loss is standing once holes have kept turning up for as long as a mesh needs to settle. Until then the planner
-is still answering it, and breaks are free. So are those of a layer that stopped altogether, which is a failure.
+A break counts only if nothing is being done about it. It is free while the loss is new, near a switch of
+epoch, and if the layer stopped altogether, so that a failure and its repair hold no layer back.
 """
 
 from collections.abc import Sequence
@@ -14,71 +13,57 @@ from typing import NamedTuple
 from lanterncast.model.mesh import Radio
 from lanterncast.video.picture import LATE_S
 
-MOST_CHANGES = 4
 WINDOW_S = 60 + LATE_S
 """A minute, and the most by which a change can be misdated."""
 SETTLE_S = 5.0
+"""Loss is standing once holes have kept turning up for this long."""
 CLEAR_S = 3.0
-"""With no hole for this long, the loss is over."""
+"""With no hole for this long, it is over."""
+NEAR_S = 2 * LATE_S
 
 
-class _Change(NamedTuple):
+class _Break(NamedTuple):
     frame: int
-    before: int
-    after: int
+    layers: range
 
 
 class Restraint:
     def __init__(self, radio: Radio, layer_count: int, asks: Sequence[int]) -> None:
-        """`asks` is read as it changes. A change above them all is seen by nobody."""
+        """`asks` is read as it changes. A break above them all is seen by nobody."""
         self._top, self._asks = layer_count, asks
-        self._window_frames, self._late_frames = radio.frames(WINDOW_S), radio.frames(LATE_S)
+        self._window_frames, self._near_frames = radio.frames(WINDOW_S), radio.frames(NEAR_S)
         self._settle_frames, self._clear_frames = radio.frames(SETTLE_S), radio.frames(CLEAR_S)
-        self._changes: list[_Change] = []
-        self._hole_frame = -self._clear_frames - 1
-        self._standing_frame = 0
-        self._broken = False
-        """Loss has taken layers that have not come back."""
+        self._breaks: list[_Break] = []
+        self._over_frame = -1
+        self._counts_from = 0
 
     def hole(self, frame: int) -> None:
-        if frame - self._hole_frame > self._clear_frames:
-            self._changes, self._standing_frame, self._broken = [], frame + self._settle_frames, False
-        self._hole_frame = frame
+        if frame > self._over_frame:
+            self._breaks, self._counts_from = [], frame + self._settle_frames
+        self._over_frame = frame + self._clear_frames
+
+    def excuse(self, start: int, end: int) -> None:
+        """Breaks in or near these frames have a cause other than standing loss."""
+        self._breaks = [each for each in self._breaks if each.frame < start - self._near_frames]
+        self._counts_from = max(self._counts_from, end + self._near_frames)
 
     def stopped(self, layer: int, since_frame: int, frame: int) -> None:
-        """The layer is back after a silence. If that broke it, the falls were a failure's."""
-        for at, change in enumerate(self._changes):
-            if change.frame >= since_frame - self._late_frames and change.after < layer <= change.before:
-                self._changes[at:], self._broken = [], False
-                self._standing_frame = frame + self._settle_frames
-                return
+        """A layer is back after a silence, which matters only if that broke it."""
+        if any(
+            layer in each.layers and each.frame >= since_frame - self._near_frames for each in self._breaks
+        ):
+            self.excuse(since_frame, frame)
+
+    def fall(self, before: int, after: int, frame: int) -> None:
+        if 0 < after < max(self._asks, default=0) and self._counts_from <= frame <= self._over_frame:
+            self._breaks = [*self._recent(frame), _Break(frame, range(after + 1, before + 1))]
 
     def ceiling(self, frame: int) -> int:
         """The most layers to which a keyframe may rise."""
-        return self._top if self._spent(frame) + 2 <= MOST_CHANGES else max(1, self._changes[-1].after)
+        broken = [layer for each in self._recent(frame) for layer in each.layers]
+        return min((layer - 1 for layer in broken if broken.count(layer) > 1), default=self._top)
 
-    def rise(self, before: int, after: int, frame: int) -> None:
-        if self._broken and self._spend(_Change(frame, before, after)):
-            self._broken = after < min(max(self._asks), max(change.before for change in self._changes))
-
-    def fall(self, before: int, after: int, frame: int) -> int:
-        """How many layers to go on with, when only `after` are whole from `frame` on."""
-        if self._changes and (last := self._changes[-1]).after < last.before and frame <= last.frame:
-            before = self._changes.pop().before  # the account makes one change of the two
-        if self._spend(_Change(frame, before, after)):
-            self._broken = True
-            if self._spent(frame) >= MOST_CHANGES:
-                after = min(after, 1)
-                self._changes[-1] = _Change(frame, before, after)
-        return after
-
-    def _spend(self, change: _Change) -> bool:
-        standing = self._standing_frame <= change.frame <= self._hole_frame + self._clear_frames
-        if counts := standing and min(change.before, change.after) < max(self._asks, default=0):
-            self._changes = [*self._changes[1 - MOST_CHANGES :], change]
-        return counts
-
-    def _spent(self, frame: int) -> int:
-        if frame - self._hole_frame > self._clear_frames:
-            return 0
-        return sum(frame - change.frame < self._window_frames for change in self._changes)
+    def _recent(self, frame: int) -> list[_Break]:
+        if frame > self._over_frame:
+            return []
+        return [each for each in self._breaks if frame - each.frame < self._window_frames]

@@ -17,3 +17,9 @@ def test_a_repair_waits_for_an_idle_slot_unless_its_own_layer_is_hurried(hurried
     air, items = line(2), (item(REPAIR, 1, 1, b"old"), video(8, b"new"), video(9, b"new"))
     play(air, {0: order(air, [0, 1, 2], *items, hurried=hurried)})
     assert seqs_sent(air, 0) == seqs
+
+
+def test_base_packets_below_the_orders_floor_are_not_sent():
+    air, items = line(2), [video(seq, b"new") for seq in (6, 7, 8, 9)]
+    play(air, {0: order(air, [0, 1, 2], *items, base_from=8)})
+    assert seqs_sent(air, 0) == [8, 9]

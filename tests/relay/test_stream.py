@@ -6,7 +6,7 @@ from lanterncast.mac.radio import ITEM, REPAIR, VIDEO
 from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
 from lanterncast.relay.asking import Asking
 from lanterncast.relay.stream import LayerStream
-from lanterncast.video.packets import Packetizer
+from lanterncast.video.packets import OFFSET_BYTES, RECORD, Packetizer
 from lanterncast.video.picture import EncodedPicture
 from lanterncast.video.reassembly import Reassembler
 from lanterncast.wire.requests import AT_ONCE, SOON, Request
@@ -278,3 +278,38 @@ def test_a_dark_relay_does_not_wait_for_holes_far_behind_the_newest_packet(dark)
     stream.mend(5, None)
     stream.hand_on(5)
     assert taken.payloads == ([0, "gap", *range(2, 60)] if dark else [0])
+
+
+def dark_relay():
+    """A dark relay, and 60 packets of one picture each. Packet 40 begins a keyframe."""
+    packetizer, packets = Packetizer(Radio(), DEFAULT_LAYERS[:1], 0), []
+    size = Radio().payload_bytes - OFFSET_BYTES - RECORD.size
+    for number in range(-1, 60):
+        packetizer.add(EncodedPicture(number + 1, 0, number in (-1, 40), [bytes(size)], None))
+        packets += [*packetizer.take(100), *packetizer.take(100)]
+    pictures = Reassembler(Radio(), 1)
+    return relay(pictures=pictures)[0], pictures, [payload for _, _, payload in packets[1:]]
+
+
+def test_a_dark_relay_neither_fetches_nor_queues_what_comes_before_a_keyframe():
+    stream, pictures, payloads = dark_relay()
+    for seq in (0, 20, 21):
+        stream.receive(seq, payloads[seq], PARENT, 1)
+    stream.seek_keyframe(1)
+    assert (stream.holes, stream.shed_below) == ({}, 21)
+    for seq in (*range(22, 38), *range(39, 50)):
+        stream.receive(seq, payloads[seq], PARENT, 2)
+    for frame in (2, 3):
+        stream.seek_keyframe(frame)
+        stream.hand_on(frame)
+    pictures.poll(3)
+    assert (stream.holes, stream.shed_below, pictures.layers) == ({}, 40, 1)
+
+
+def test_a_dark_relay_still_asks_for_a_lost_packet_which_may_begin_a_keyframe():
+    stream, _, payloads = dark_relay()
+    for seq in (39, 41, 42, 43):
+        stream.receive(seq, payloads[seq], PARENT, 1)
+    stream.seek_keyframe(1)
+    assert list(stream.holes) == [40]
+    assert stream.shed_below <= 40

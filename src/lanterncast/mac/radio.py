@@ -78,11 +78,13 @@ class Order(NamedTuple):
     """A bit for each layer whose queues are to be emptied."""
     hurried: int = 0
     """A bit for each layer whose repairs may go ahead of video. Other repairs wait for an idle slot."""
+    base_from: int = 0
+    """Base packets below this seq are not passed on."""
     stamp: int = 0
     stamp_rest: int = 0
 
 
-ORDER = Struct("<BBBHqiHIBBBhHHBBHBBHBqq")
+ORDER = Struct("<BBBHqiHIBBBhHHBBHBBHBIqq")
 SLOT = Struct("<HB")
 """A stream slot and its layer."""
 

@@ -74,6 +74,10 @@ def _add_payload(radios: Radios, radio: np.void, relay: int, layer: int, packet:
     while radio["queues"][queue, 1] > radios.longest_queue_frames * slots:
         pop(queues, radio, queue)
     entry = peek(queues, radio, relay, queue, radios.span[OLDEST])
+    first_seq = wide(radio["order"]["base_from"]) * (layer == 1)
+    while entry >= 0 and item_at(radios.store, entry >> COPY_BITS)["target"] < first_seq:
+        pop(queues, radio, queue)
+        entry = peek(queues, radio, relay, queue, radios.span[OLDEST])
     waiting = radio["queues"][queue, 1]
     if entry < 0 or (radio["order"]["hurried"] >> layer & 1 and waiting <= YIELD_FRAMES * slots):
         repair = peek(queues, radio, relay, queue + 1, radios.span[OLDEST])

@@ -244,6 +244,7 @@ class Relay:
             *(due & 0xFFFF, self.epoch, min(lease_left, 0x7F), flags, math.ceil(steps), *pack_rate(clock)),
             *(row.turn[1] if row.turn else 0, turn_wait, row.cycle_frames, len(slots) // SLOT.size),
             *(neighbours.up_copies, neighbours.flood_copies, streams.take_emptied(), streams.hurried),
+            streams.layers[0].shed_below,
             *stamp,
         )
         return ORDER.pack(*order) + slots

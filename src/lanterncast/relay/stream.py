@@ -11,7 +11,7 @@ Breaks are dated by when packets came, which the radio does not say: they may ha
 a sleep or a pause. So a packet is never dated by when it is read, only by the last `hand_on` before that.
 """
 
-from itertools import groupby
+from itertools import groupby, takewhile
 
 from lanterncast.mac.radio import VIDEO, YIELD_FRAMES, item
 from lanterncast.model.mesh import Radio
@@ -19,6 +19,7 @@ from lanterncast.relay.asking import SLOWER_PATH_FRAMES, Asking
 from lanterncast.relay.erasure import MAX_SPAN, Decoder
 from lanterncast.relay.history import History
 from lanterncast.relay.repairs import Repairs
+from lanterncast.video.packets import begins_keyframe
 from lanterncast.video.picture import LATE_S
 from lanterncast.video.reassembly import Reassembler
 from lanterncast.wire.requests import unpack_request
@@ -40,6 +41,8 @@ class LayerStream:
         """Whether this relay sends the layer, or soon will."""
         self.dark = False
         """Whether the relay serves no layer."""
+        self.shed_below = 0
+        """Earlier packets are neither passed on nor resent."""
         self._layer, self._slots, self._stride = layer, slots, radio.payload_bytes
         self._pictures, self._asking, self._outbox = pictures, asking, outbox
         self._late_frames = radio.frames(NEARLY_LATE_S)
@@ -63,7 +66,7 @@ class LayerStream:
         """By place in `_ready`, the same for those that waited behind a hole."""
         self._passed: dict[int, int] = {}
         """Holes that were filled, and the frame by which the radio had passed each on."""
-        self._top = self._top_frame = self._shed_below = self._heard_frame = self._trim_at = 0
+        self._top = self._top_frame = self._heard_frame = self._trim_at = 0
         self._unsolved = self._mending = False
 
     def receive(self, seq: int, run: bytes, sender: int, frame: int) -> None:
@@ -126,6 +129,23 @@ class LayerStream:
         self.hand_on(frame)
         self._pictures.skip(self._layer)
 
+    def seek_keyframe(self, frame: int) -> None:
+        """Call on the base layer while dark. Nothing before a keyframe is worth fetching, or a queue.
+
+        Those beyond are dark too. With one slot, what a sender queues now delays them for seconds.
+        """
+        if self._expected < 0 or (self._pictures.has_keyframe() and not self._is_late(frame)):
+            return
+        packets, holes = self._history.packets(), self.holes
+        unread = self._expected - sum(1 + (len(run) - 1) // self._stride for run in self._ready)
+        seqs = range(unread, self.newest_seq() + 1)
+        first = next((seq for seq in seqs if seq in packets and begins_keyframe(packets[seq])), None)
+        if first is None:  # A few holes are losses, and one of them may begin a keyframe.
+            few = len(holes) <= SLOWER_PATH_FRAMES * self._ladder_slots()
+            first = (self._expected if few else seqs.stop) - self._slots
+        self.shed_below = max(self.shed_below, first)
+        self._give_up([seq for seq in holes if seq < first], frame)
+
     def mend(self, frame: int, urgency: int | None) -> None:
         """Call while there are holes: decodes what it can, gives up on the old, and may ask for the rest."""
         holes, equations = self.holes, self._decoder.equations
@@ -136,19 +156,13 @@ class LayerStream:
                 if self.keeps:
                     self._outbox.append(item(VIDEO, self._layer, seq, payload))
         self._unsolved = False
-        while holes and frame - holes[oldest := next(iter(holes))] > self._late_frames:
-            del holes[oldest]
-            equations.pop(oldest, None)
+        old = [*takewhile(lambda seq: frame - holes[seq] > self._late_frames, holes)]
         if self.dark:  # It has no picture to keep whole, and a keyframe may be waiting behind the holes.
             newest_wanted = self._top - self._gap_frames * self._ladder_slots()
-            for seq in [seq for seq in holes if self._expected <= seq < newest_wanted]:
-                del holes[seq]
-                equations.pop(seq, None)
+            old += [seq for seq in holes if self._expected <= seq < newest_wanted]
         if self._expected in holes and not self._ready and self._is_late(frame):
-            del holes[self._expected]
-            equations.pop(self._expected, None)
-        while self._expected < self._top and self._expected not in holes:
-            self._skip_to(min([self._top, *self._early, *(s for s in holes if s > self._expected)]), frame)
+            old.append(self._expected)
+        self._give_up(old, frame)
         if holes and urgency is not None:
             self._asking.ask(holes, equations, self._top, urgency, frame)
         self._mending = self._asking.hopeful and self._expected in holes
@@ -158,7 +172,7 @@ class LayerStream:
             return
         request, held = unpack_request(note, frame, self._expected), []
         for seq in request.seqs:
-            if seq < self._shed_below or seq in self.holes or self._passed.get(seq, -1) >= request.frame:
+            if seq < self.shed_below or seq in self.holes or self._passed.get(seq, -1) >= request.frame:
                 continue
             if seq in self._history.packets():
                 held.append(seq)
@@ -180,8 +194,16 @@ class LayerStream:
         What is shed is never resent, or the neighbours' requests would put it straight back.
         """
         if late := waiting > SLOWER_PATH_FRAMES * self._slots and self._age(waiting) > self._late_frames:
-            self._shed_below = self.newest_seq() + 1
+            self.shed_below = self.newest_seq() + 1
         return late
+
+    def _give_up(self, seqs: list[int], frame: int) -> None:
+        holes = self.holes
+        for seq in seqs:
+            holes.pop(seq, None)
+            self._decoder.equations.pop(seq, None)
+        while self._expected < self._top and self._expected not in holes:
+            self._skip_to(min([self._top, *self._early, *(s for s in holes if s > self._expected)]), frame)
 
     def _age(self, waiting: int) -> float:
         """In frames: how old the picture now arriving will be when it has been passed on. 0 if unknown."""
@@ -236,7 +258,7 @@ class LayerStream:
     def _start_afresh(self, seq: int, frame: int) -> None:
         for each in (self._early, self.holes, self._decoder.equations, self._asking.feeders):
             each.clear()
-        self._shed_below, self._trim_at, self._top = 0, 0, seq
+        self.shed_below, self._trim_at, self._top = 0, 0, seq
         self._skip_to(seq, frame)
 
     def _skip_to(self, seq: int, frame: int) -> None:

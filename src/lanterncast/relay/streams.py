@@ -65,6 +65,8 @@ class Streams:
     def tend(self, frame: int, backlogs: Sequence[int], *, speaking: bool) -> None:
         """Call at every wake, with the inbox's backlogs. `speaking`: a request would go out at once."""
         self.hurried = 0
+        if not self.pictures.layers:
+            self.layers[0].seek_keyframe(frame)
         for layer, stream in enumerate(self.layers, 1):
             if stream.holes:
                 stream.dark = not self.pictures.layers

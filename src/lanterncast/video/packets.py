@@ -54,6 +54,17 @@ class PictureRow(NamedTuple):
     slots: int
 
 
+def begins_keyframe(payload: bytes) -> bool:
+    """Whether one of the records that start in this payload is a keyframe's."""
+    at = OFFSET_BYTES + int.from_bytes(payload[:OFFSET_BYTES], "little")
+    while at + RECORD.size <= len(payload):
+        size, _, _, flags, _ = RECORD.unpack_from(payload, at)
+        if flags & KEYFRAME:
+            return True
+        at += RECORD.size + size
+    return False
+
+
 class Packetizer:
     def __init__(self, radio: Radio, layers: Sequence[Layer], first_frame: int) -> None:
         self.rows: list[PictureRow] = []

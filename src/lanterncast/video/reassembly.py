@@ -168,6 +168,12 @@ class Reassembler:
         stream = self._streams[layer - 1]
         return None if stream.open is stream.skipped else stream.open[1]
 
+    def has_keyframe(self) -> bool:
+        """Whether the base of a keyframe is arriving, or is waiting to be handed over."""
+        base = self._streams[0]
+        arriving = base.missing_bytes > 0 and base.open[2] >= KEYFRAME
+        return arriving or any(record[2] >= KEYFRAME for record, _ in base.whole)
+
     def slots(self, layer: int) -> int:
         """What the picture last begun in this layer was encoded for, or 0 if none has been."""
         return self._streams[layer - 1].open[6]

@@ -61,7 +61,8 @@ def test_the_base_layer_survives_heavy_loss_and_the_others_return_after_it(tmp_p
         assert sum(city.layers(relay) > 0 for relay in range(120)) > 110
         city.do("loss", rate=0)
         city.wait(5)
-        assert fewest_layers(city) > 1
+        for relay, places in enumerate(TOWN.access_points_at):
+            assert all(city.layers(relay) >= min(3, TOWN.access_points[place].asks) for place in places)
 
 
 @pytest.mark.parametrize("loss", [{"rate": 0.06}, {"rate": 0.5, "links": ["busiest"]}])

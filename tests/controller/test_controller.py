@@ -269,6 +269,16 @@ def test_losses_that_keep_being_reported_are_planned_for_once_a_second():
     assert len(repairs[-1].conditions.losses) == len(GRID.links)
 
 
+def test_losses_do_not_wait_for_a_relay_that_they_keep_dark():
+    room = settled()
+    room.wait(300)
+    for loss in (0.05, 0.15):
+        links = tuple(LinkState(loss, 300) for _ in GRID.neighbours[7])
+        room.facts.append(LinksFact(7, room.frame, 0, links, True))
+        room.wait(70)
+    assert max(rate for _, rate in room.jobs[-1][1].conditions.losses) > 0.07  # The other ends said 0.
+
+
 def test_a_repair_that_fails_is_not_tried_again_but_whoever_it_left_dark_gets_a_fallback(caplog):
     room = settled(method="greedy-backbone")
     room.planner = lambda mesh, job, options: 1 / 0 if job.kind == "repair" else run_job(mesh, job, options)

@@ -16,7 +16,7 @@ from lanterncast.controller.links import NEWS_S
 from lanterncast.controller.recovery import AIM_S
 from lanterncast.controller.unproven import Unproven
 from lanterncast.model.mesh import Link, Losses, Mesh
-from lanterncast.wire.cable import Commit, HeadEndStatus
+from lanterncast.wire.cable import DARK_S, Commit, HeadEndStatus
 
 GATHER_FRAMES = 3
 """One failure's reports come by paths of different lengths."""
@@ -45,7 +45,7 @@ class Policy:
         self._down_links: frozenset[Link] = frozenset()
         self._broken = beliefs.links.broken
         self._losses: Losses = mesh.link_loss
-        self._losses_due = 0
+        self._losses_at = -self._frames(NEWS_S)
         self._repair_at = 0
         self._relighting: Set[int] = frozenset()
         self._committed_at = -self._frames(STEADY_S)
@@ -126,7 +126,7 @@ class Policy:
         self._notice(frame)
         urgent = self._unproven.anyone_stranded or not district <= newest.district
         relighting = not self._relighting.isdisjoint(self._unproven.waiting)
-        if relighting and not urgent and frame < self._committed_at + self._frames(AIM_S):
+        if relighting and not urgent and frame < self._committed_at + self._wait_frames(AIM_S):
             return None
         if self._settled == (newest.plan.epoch, self._down_links, self._losses, district):
             return self._improvement(frame, newest)
@@ -145,11 +145,16 @@ class Policy:
         if (moved or self._unproven.anyone_stranded) and links.down != self._down_links:
             failure = not served or any(served[a] and served[b] for a, b in links.down - self._down_links)
             self._repair_within(frame, GATHER_FRAMES if failure else self._frames(UNHURRIED_S))
-        elif frame >= self._losses_due and (
+        elif frame >= self._losses_at + self._wait_frames(NEWS_S) and (
             links.down != self._down_links or links.losses.rates != self._losses
         ):
             self._repair_within(frame, 0)
-            self._losses_due = frame + self._frames(NEWS_S)
+            self._losses_at = frame
+
+    def _wait_frames(self, seconds: float) -> int:
+        """While a relay is dark among lossy links, news of their rates is the cure, and waits less."""
+        starved = self._beliefs.links.losses.rates and self._unproven.anyone_dark
+        return self._frames(DARK_S if starved else seconds)
 
     def _repair_within(self, frame: int, frames: int) -> None:
         waiting = self._settled is None or self._settled[1:3] != (self._down_links, self._losses)

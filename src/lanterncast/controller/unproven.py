@@ -51,6 +51,10 @@ class Unproven:
         return not self._stranded.isdisjoint(self._owed)
 
     @property
+    def anyone_dark(self) -> bool:
+        return any(relay in self._owed for relay in self.waiting & self._beliefs.dark_since.keys())
+
+    @property
     def anyone_unheard(self) -> bool:
         """Whether a relay that is within reach has yet to say anything, as when the mesh is lighting up."""
         return any(

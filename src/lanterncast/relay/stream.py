@@ -108,6 +108,10 @@ class LayerStream:
     def newest_seq(self) -> int:
         return max(self._top, self._expected) - 1
 
+    def held_frames(self, frame: int) -> int:
+        """For how long the next packet in order has been missing."""
+        return frame - self.holes.get(self._expected, frame)
+
     def hand_on(self, frame: int) -> None:
         """Gives the reassembler the packets that are in order. All that came before `frame` has been read."""
         if self._ready:

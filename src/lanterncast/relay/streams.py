@@ -38,6 +38,7 @@ class Streams:
         self._dark_frames, self._keyframe_frames = radio.frames(DARK_S), radio.frames(KEYFRAME_WAIT_S)
         self._emptied = self._pictures_frame = self._flowing_frame = self._served_frame = 0
         self._base_seq = -1
+        self._loss_of, self._starved_until = loss_of, 0
 
     def use(self, slots: Sequence[Sequence[int]], kept: int) -> None:
         """The relay's own `slots`, by layer."""
@@ -91,15 +92,28 @@ class Streams:
             self._flowing_frame = self._served_frame = frame
 
     def is_dark(self, frame: int) -> bool:
-        """The base layer has stopped, or has brought no picture though a keyframe was due."""
+        """The base layer has stopped or is held up, or has brought no picture though a keyframe was due."""
         if (seq := self.layers[0].newest_seq()) != self._base_seq:
             if frame - self._flowing_frame > self._dark_frames:
                 self._served_frame = frame
             self._base_seq, self._flowing_frame = seq, frame
         if self.pictures.layers:
             self._served_frame = frame
+        if self._is_starved(frame):
+            return True
         waited_frames = max(frame - self._flowing_frame, frame - self._served_frame - self._keyframe_frames)
         return waited_frames > self._dark_frames
+
+    def _is_starved(self, frame: int) -> bool:
+        """Whether lossy links have held the base layer up, and it has not yet run for as long since.
+
+        Pictures fall only once they are late, and the planner needs that time to find a cure.
+        """
+        starved = frame < self._starved_until
+        held_up = self.layers[0].held_frames(frame) > self._dark_frames
+        if (starved and not self.pictures.layers) or (held_up and any(map(self._loss_of, self._senders()))):
+            self._starved_until, starved = frame + self._dark_frames, True
+        return starved
 
     def _urgency(self, layer: int) -> int:
         return AT_ONCE if layer <= self.kept else SOON if layer <= max([1, *self._asks]) else IF_IDLE

@@ -48,6 +48,20 @@ def test_a_lossy_link_settles_on_its_rate_and_is_not_called_down(loss, packets):
     assert neighbours.states(0, 1)[0].loss == pytest.approx(loss, rel=0.5, abs=0.02)
 
 
+@pytest.mark.parametrize("seed", range(5))
+def test_bursts_neither_put_a_usable_link_out_of_use_nor_make_it_seem_clear(seed):
+    neighbours, chance, missed, fading, rates = Neighbours(Radio(), [5]), random.Random(seed), 0, False, []
+    for frame in range(3000):  # 15% is lost, in bursts of 5 frames on average.
+        fading = chance.random() < (0.8 if fading else 0.2 * 0.15 / 0.85)
+        missed += 12 * fading
+        if not fading:
+            neighbours.hear(HEARD.pack(0, 12, missed, frame, 15, 1), frame + 1)
+            neighbours.judge(frame + 1, CYCLE, True, lambda relay: 0)
+            missed = 0
+            rates += [neighbours.states(0, 1)[0].loss] * (frame > 500)
+    assert min(rates) > 0.06 and max(rates) < 0.25
+
+
 def test_a_sudden_heavy_loss_is_known_within_half_a_second():
     neighbours = Neighbours(Radio(), [5])
     listen(neighbours, range(500), lambda frame: 12)

@@ -5,8 +5,9 @@ itself in touch with a gateway. A packet promises either the next few frames or 
 leases that run out, and islands that lose the time, raise no false alarms.
 
 Senders count their packets, so loss is known exactly, and kept as two rates: over about a second, to follow
-changes, and since the last report, to settle. A link is down once it has been silent for longer than its
-loss, or its recent silences, would explain.
+changes, and since the last report, to settle. Bursts show as scatter from one review to the next, and make
+both less sure. A link is down once it has been silent for longer than its loss, or its recent silences,
+would explain.
 
 Facts go to the neighbour that is first with new stamps. Stamps come only from gateways, so the route needs
 no tree, has no loops that last, and mends itself as fast as stamps travel.
@@ -31,6 +32,8 @@ LOSS_MEMORY_S, LEAST_MEMORY_PACKETS = 1.0, 50
 SILENCE_MEMORY_S = 20
 LEAST_CHANGE, LEAST_CHANGE_SHARE, SIGMAS = 0.004, 0.25, 3
 """A rate is news if it has moved by all of these."""
+SCATTER_REVIEWS, BURSTY = 8, 3
+"""Scatter is averaged over so many reviews. Chance, or one change of rate, seldom lifts it to `BURSTY`."""
 COPIES_MISS, MOST_COPIES = 0.003, 5
 """A note is sent often enough to miss a hop only so often."""
 WORST_SERVED_LOSS = 0.3
@@ -46,11 +49,16 @@ class _Sample:
     def loss(self) -> float:
         return self.missed / self.packets if self.packets else 0
 
-    def differs_from(self, loss: float) -> bool:
+    def differs_from(self, loss: float, clumping: float = 1) -> bool:
         own = self.loss if self.packets else loss
         larger = max(own, loss)
-        doubt = SIGMAS * math.sqrt(larger * (1 - larger) / (self.packets + 1))
+        doubt = SIGMAS * math.sqrt(clumping * larger * (1 - larger) / (self.packets + 1))
         return abs(own - loss) > max(LEAST_CHANGE, LEAST_CHANGE_SHARE * min(larger, USABLE_LOSS / 2), doubt)
+
+    def scatter(self, other: "_Sample") -> float:
+        """How far apart two samples are. It averages 1 if packets are lost one by one, at one rate."""
+        both = (self.missed + other.missed) / (self.packets + other.packets)
+        return (self.loss - other.loss) ** 2 / (both * (1 - both) * (1 / self.packets + 1 / other.packets))
 
 
 @dataclass(slots=True)
@@ -67,8 +75,16 @@ class _Link:
     since_report: _Sample = field(default_factory=_Sample)
     loss: float = 0
     silence_frames: float = 0
-    spike: _Sample | None = None
-    """The last review's, if it lost much more than those before."""
+    latest: _Sample = field(default_factory=_Sample)
+    """The last review's."""
+    spiked: bool = False
+    """It lost much more than those before."""
+    scatter: float = 1
+
+    @property
+    def clumping(self) -> float:
+        """So many packets tell as much as one would if losses did not come in bursts."""
+        return self.scatter if self.scatter > BURSTY else 1
 
     def count(self, kept: float) -> bool:
         """Takes the packets since the last review into the samples, and says whether any loss is in sight.
@@ -77,22 +93,36 @@ class _Link:
         """
         recent, sent, missed = self.recent, self.packets + self.missed, self.missed
         self.packets = self.missed = 0
-        if sent:
-            latest = _Sample(sent, missed) if missed else None
-            spike = (
-                latest if latest and latest.loss > 2 * self.loss and latest.differs_from(self.loss) else None
-            )
-            if spike and self.spike:
-                recent, self.recent, spike = self.spike, self.spike, None
-            self.spike = spike
-        if recent.packets > LEAST_MEMORY_PACKETS:
-            share = max(kept, LEAST_MEMORY_PACKETS / recent.packets)
+        if sent and (missed or self.latest.missed):
+            before, latest = self.latest, _Sample(sent, missed)
+            spiked = latest.loss > 2 * self.loss and latest.differs_from(self.loss, self.clumping)
+            if spiked and self.spiked:
+                recent, self.recent, spiked = before, before, False
+            elif before.packets:
+                scatter = min(latest.scatter(before), SCATTER_REVIEWS * self.scatter)
+                self.scatter = max(1, self.scatter + (scatter - self.scatter) / SCATTER_REVIEWS)
+            self.latest, self.spiked = latest, spiked
+        elif sent:
+            self.latest.packets = sent
+        if recent.packets > (least := LEAST_MEMORY_PACKETS * self.clumping):
+            share = max(kept, least / recent.packets)
             recent.packets, recent.missed = recent.packets * share, recent.missed * share
         for sample in (recent, self.since_report):
             sample.packets += sent
             sample.missed += missed
         self.loss = recent.loss
         return bool(recent.missed or (self.state and self.state.loss))
+
+    def news(self, reported: float) -> LinkState | None:
+        """Bursts may raise a rate as far as usable, but neither lower it nor put the link out of use."""
+        for sample in (self.recent, self.since_report):
+            loss, clumping = sample.loss, self.clumping
+            if clumping > 1 and loss > USABLE_LOSS and not sample.differs_from(USABLE_LOSS, clumping):
+                loss = USABLE_LOSS
+            rising = reported < loss <= USABLE_LOSS
+            if loss != reported and sample.differs_from(reported, 1 if rising else clumping):
+                return LinkState(loss, round(sample.packets))
+        return None
 
 
 class Neighbours:
@@ -183,9 +213,8 @@ class Neighbours:
             if lossy and link.up and link.state:
                 link.silence_frames *= math.exp(-frames / self._silence_frames)
                 worst = max(worst, link.loss * (link.loss <= WORST_SERVED_LOSS))
-                samples, reported = (link.recent, link.since_report), link.state.loss
-                if news := next((sample for sample in samples if sample.differs_from(reported)), None):
-                    link.state, link.since_report = LinkState(news.loss, round(news.packets)), _Sample()
+                if news := link.news(reported := link.state.loss):
+                    link.state, link.since_report = news, _Sample()
                     self.changes[place] = (
                         self.changes.get(place, False) or reported <= USABLE_LOSS < news.loss
                     )

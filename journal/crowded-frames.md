@@ -23,6 +23,10 @@ None of the fetched packets could ever be shown, because they came before a keyf
 
 While it has no keyframe, a dark relay still asks for a few holes, since on a lossy link one of them may begin the keyframe.
 
+On a lossy path it can still give up the start of a keyframe (seen twice in swarm 610334). A variant that gave up only
+unbroken gaps, and kept all scattered holes, looked right but gained nothing: 610334 went from 3.72 to 3.66 s and reboot 20020 r from
+3.42 to 3.22, while mass 20066 r went from 3.64 to 4.12 and lossy swarm 320003 from 2.47 to 2.74. It was not kept.
+
 ## Results
 
 Longest outage in seconds, one simulated run each. The `r` cases of `benchmarks/disasters.py` draw a random radio.
@@ -49,3 +53,13 @@ until reports have come and a repair has made that listener a sender, at about 0
 turns, so it looks as if it lacked only the slot table. In the reboots the time must also cross 39 hops and a detour.
 
 `plan` and `run` warn of all five meshes beforehand. The estimate was 3.7 s for the mesh that took 4.72 s, so it is no upper bound.
+
+Three more cases, all with frames of 20 ms, break the promise for other reasons.
+
+| Case | Outage | Cause |
+|---|---|---|
+| reboot 600014 r | 3.98 s | Relays paused during the reboot. The fallback changed 878 rows, and started about 0.9 s after its commit, since the head-end waits a frame for each chunk and then a lease. |
+| mass 600002 r | 3.14 s | A second failure followed the first. Leases were up to 0.94 s, and pictures were 0.8 s old along a long detour of one-slot senders. |
+| swarm 610334 | 3.72 s | At 10% loss the repairs along some 18 hops made pictures almost a second old, and the fallback began 2.3 s after the loss. |
+
+Not tried: leaving out the fallback's extra base slot for senders of several layers. Their rows are the longest, so its table would be much shorter.

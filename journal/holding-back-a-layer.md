@@ -30,7 +30,8 @@ first 12 s, and the top layer breaks twice while the ladder is widened and thinn
 sat on the base for a minute beside good video.
 
 **Holding what broke twice** also excuses breaks within 2 s of a switch of epoch, and never drops a layer that is whole. It cost no rate
-in any run, but it is no bound: it acts only under a plan that stands still.
+in the shared scenarios, but in one of five rough cities (seed 2000010) the worst-served rate fell from 4.41 to 2.53 Mbps, for 14 changes
+in the busiest minute in place of 22. It is no bound: it acts only under a plan that stands still.
 
 ## What remains
 

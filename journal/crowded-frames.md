@@ -63,3 +63,8 @@ Three more cases, all with frames of 20 ms, break the promise for other reasons.
 | swarm 610334 | 3.72 s | At 10% loss the repairs along some 18 hops made pictures almost a second old, and the fallback began 2.3 s after the loss. |
 
 Not tried: leaving out the fallback's extra base slot for senders of several layers. Their rows are the longest, so its table would be much shorter.
+
+Mass 600004 r (900 relays, slots of 290 bytes, 4.98 s) is not understood to the end, and no warning covers it. After a quarter of the relays
+paused, three fallbacks followed within 1.1 s. Four relays that were watched in the dark district heard the newest stamps through control turns, but held a table
+three epochs old for more than a second after the last fallback had started. One of them had the whole table 0.2 s after a sender reached it.
+The guess, untested, is that the front moves at a hop for each control turn, because a sender is given its row only once it has been heard in its turn.

@@ -1,8 +1,10 @@
+from dataclasses import replace
+
 import pytest
 
 from lanterncast.controller.recovery import recovery_warning, worst_recovery_s
 from lanterncast.maps.generate import generate_city
-from lanterncast.model.mesh import Layer, Radio
+from lanterncast.model.mesh import Layer, Radio, link
 from lanterncast.planner.search.first_plan import find_plan
 from tests.simulation.stories import running, sketch
 
@@ -37,3 +39,37 @@ def test_a_frame_with_no_room_for_a_fallback_is_slower_to_recover():
     meshes = [generate_city(200, 1, "grid", radio=Radio(slots=n), layers=(Layer(0.8, 2),)) for n in (60, 200)]
     crowded_s, roomy_s = (worst_recovery_s(mesh, find_plan(mesh, steps=5)) for mesh in meshes)
     assert crowded_s > roomy_s + 0.5
+
+
+def ring(relays, frame_ms=10):
+    """Two relays wide, so that a plan has listeners on the way round."""
+    mesh = chain(2 * relays - 1, frame_ms)
+    pairs = {
+        (2 * place + a, (2 * place + b) % (2 * relays))
+        for place in range(relays)
+        for a, b in ((0, 1), (0, 2), (0, 3), (1, 2), (1, 3))
+    }
+    return replace(mesh, links=tuple(sorted(link(*pair) for pair in pairs)))
+
+
+def test_the_long_way_round_a_ring_is_warned_of():
+    small, large, slow = (
+        recovery_warning(m, find_plan(m, steps=5)) for m in (ring(50), ring(80), ring(40, 20))
+    )
+    assert small is None
+    assert "detour of 76 hops" in large
+    assert "detour" in slow
+
+
+def test_a_ring_that_is_cut_as_it_reboots_falls_back_before_the_cut_is_found(tmp_path):
+    mesh = ring(48)
+    with running(mesh, tmp_path) as city:
+        assert not any(commit.district for commit in city.commits.values())
+        city.do("kill", **EVERYTHING)
+        city.wait(0.3)
+        alive = [site.id for number, site in enumerate(mesh.relays) if number not in (8, 9)]
+        city.do("restart", **EVERYTHING | {"relays": alive})
+        city.wait(6)
+    first = next(commit for commit in city.commits.values() if commit.district)
+    assert not first.down_links
+    assert city.report.longest_outage_s < 3

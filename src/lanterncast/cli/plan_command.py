@@ -107,7 +107,7 @@ def _as_text(mesh: Mesh, plan: Plan, result: Score, bound: Bound, out: Path) -> 
         f"base wraps {result.base_wraps}",
         f"control: cycle of {plan.cycle_frames} frames, {control_share(mesh, plan):.1%} of the slots",
         recovery_warning(mesh, plan)
-        or f"worst recovery of the base layer: {worst_recovery_s(mesh, plan):g} s",
+        or f"worst recovery of the base layer: {worst_recovery_s(mesh, plan):g} s, if everything reboots",
     ]
     joined, reachable = set(mesh.hops()), set(mesh.hops(unusable_links(Conditions.of(mesh))))
     for why, relays in (

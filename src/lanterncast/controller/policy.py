@@ -95,6 +95,7 @@ class Policy:
             epoch = newest.plan.epoch + 1 if newest else 1
             self._settle(epoch, done.job)
             self._idle_frames = 0
+            self._unproven.launching |= kind == "first"
             self._relighting, self._committed_at = self._unproven.waiting, frame
             if kind == "renew":  # It may have stopped at a small step.
                 self._renew_at = frame

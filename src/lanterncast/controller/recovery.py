@@ -3,7 +3,11 @@
 The slowest recovery is from a reboot of everything. The head-end starts and waits out a lease, and then the
 time and the slot table cross the mesh hop by hop, since each relay must think before it speaks. Where a
 fallback has no room for everybody, failures must also be reported and repaired: at least two more rounds.
+A cut during the reboot sends all of that the long way round.
 """
+
+import numpy as np
+from scipy.sparse.csgraph import connected_components
 
 from lanterncast.controller.lease_length import lease_frames
 from lanterncast.model.mesh import Mesh, Radio
@@ -18,6 +22,8 @@ CURE_S = 0.6
 RESTART_S = 1.0
 """For the head-end and the store to start, and for the first keyframe."""
 FRAMES_PER_HOP = 2.9
+WAYS = 4
+"""At each distance, only so many of the widest ways are tried."""
 
 
 def patience_frames(radio: Radio, lease_frames: int) -> int:
@@ -27,22 +33,59 @@ def patience_frames(radio: Radio, lease_frames: int) -> int:
 
 def worst_recovery_s(mesh: Mesh, plan: Plan) -> float:
     """The outage to expect when everything reboots. Failures that force a long detour add its hops."""
-    frame_s, lease = mesh.radio.frame_ms / 1000, lease_frames(mesh, plan)
-    reboot_s = RESTART_S + (lease + FRAMES_PER_HOP * _hops(mesh, plan)) * frame_s
-    return round(reboot_s + _is_crowded(mesh, plan) * 2 * (CURE_S + lease * frame_s), 1)
+    lease = lease_frames(mesh, plan)
+    repairs_s = _is_crowded(mesh, plan) * 2 * _cure_s(mesh.radio, lease)
+    return round(_reboot_s(mesh.radio, lease, _hops(mesh, plan)) + repairs_s, 1)
+
+
+def detour_hops(mesh: Mesh) -> int:
+    """About how deep the mesh can become when one of the ways out from the gateways is cut right across.
+
+    Relays at one distance fall into a group for each way. Early cuts force the longest detours.
+    """
+    hops = mesh.hops()
+    longest = depth = max(hops.values(), default=0)
+    for distance in {round(1.5**power) for power in range(2 * depth.bit_length())}:
+        band = np.array([relay for relay, away in hops.items() if 0 <= away - distance <= 1], dtype=int)
+        _, ways = connected_components(mesh.adjacency[band][:, band], directed=False)
+        for way in np.argsort(-np.bincount(ways), kind="stable")[:WAYS]:
+            longest = max(longest, *mesh.hops(down_relays=set(band[ways == way].tolist())).values())
+    return longest
+
+
+def detour_cannot_wait(mesh: Mesh, plan: Plan, lease: int, detour: int) -> bool:
+    """Whether, in a reboot, a cut that forces a detour of so many hops would be found and cured too late."""
+    late = _reboot_s(mesh.radio, lease, detour) + _cure_s(mesh.radio, lease) > PROMISE_S
+    return late and detour > _hops(mesh, plan) and not _is_crowded(mesh, plan)
 
 
 def recovery_warning(mesh: Mesh, plan: Plan) -> str | None:
     """Why this mesh cannot always have the base layer back in 3 s, if it cannot."""
-    if (seconds := worst_recovery_s(mesh, plan)) <= PROMISE_S:
-        return None
-    crowded = _is_crowded(mesh, plan)
-    return (
-        f"The base layer cannot always be back in {PROMISE_S:g} s: with {_hops(mesh, plan)} hops, frames of "
-        f"{mesh.radio.frame_ms:g} ms{' and too few slots for every relay to send it' * crowded}, "
-        f"a reboot of everything can take about {seconds:g} s. Another gateway near the far end"
-        f"{', more slots' * crowded} or shorter frames would cut that."
-    )
+    opening = f"The base layer cannot always be back in {PROMISE_S:g} s:"
+    frames = f"frames of {mesh.radio.frame_ms:g} ms"
+    if (seconds := worst_recovery_s(mesh, plan)) > PROMISE_S:
+        crowded = _is_crowded(mesh, plan)
+        return (
+            f"{opening} with {_hops(mesh, plan)} hops, {frames}"
+            f"{' and too few slots for every relay to send it' * crowded}, "
+            f"a reboot of everything can take about {seconds:g} s. Another gateway near the far end"
+            f"{', more slots' * crowded} or shorter frames would cut that."
+        )
+    detour = detour_hops(mesh)
+    if (seconds := round(_reboot_s(mesh.radio, lease_frames(mesh, plan), detour), 1)) > PROMISE_S:
+        return (
+            f"{opening} a cut can force a detour of {detour} hops, and with {frames} a reboot of everything "
+            f"then takes {seconds:g} s or more. Another gateway on the far side or shorter frames would help."
+        )
+    return None
+
+
+def _reboot_s(radio: Radio, lease: int, hops: int) -> float:
+    return RESTART_S + (lease + FRAMES_PER_HOP * hops) * radio.frame_ms / 1000
+
+
+def _cure_s(radio: Radio, lease: int) -> float:
+    return CURE_S + lease * radio.frame_ms / 1000
 
 
 def _hops(mesh: Mesh, plan: Plan) -> int:

@@ -7,6 +7,7 @@ The rule: a relay is *unproven* from when it is stranded, comes back within reac
 until it reports video. If it is still without video when only the time for a fallback is left, the unproven
 relays fall back, until they are all proven. A repair is not given that time where it would be blind: when
 nothing that is known explains a relay's darkness, or several failures strand it while many are unproven.
+Nor is it when the city reboots and a cut, which would be found late, could force a long detour.
 
 Invariant: this only chooses between valid plans, so a wrong guess costs time or quality and nothing else.
 """
@@ -15,7 +16,7 @@ from collections.abc import Iterable, Set
 
 from lanterncast.controller.beliefs import Beliefs
 from lanterncast.controller.links import NEWS_S
-from lanterncast.controller.recovery import PROMISE_S, patience_frames
+from lanterncast.controller.recovery import PROMISE_S, detour_cannot_wait, detour_hops, patience_frames
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.score import heard_layers, received_layers
 from lanterncast.wire.cable import DARK_S, Commit
@@ -29,7 +30,12 @@ class Unproven:
     def __init__(self, mesh: Mesh, beliefs: Beliefs) -> None:
         self.waiting: Set[int] = frozenset()
         """The unproven relays that have not been given up."""
+        self.launching = False
+        """Set with the first plan. Nobody has had video yet, so nobody is waiting to have it back."""
         self._mesh, self._beliefs, self._frames = mesh, beliefs, mesh.radio.frames
+        self._detour = detour_hops(mesh)
+        self._fear = (0, False)
+        """An epoch, and whether a reboot in it calls for a fallback."""
         self._since: dict[int, int] = {}
         self._doubted_at: dict[int, int] = {}
         """Only video later than this is proof."""
@@ -88,7 +94,22 @@ class Unproven:
         if any(district.isdisjoint((relay, *self._mesh.neighbours[relay])) for relay in overdue):
             self._doubt_dependants(dark & self.waiting, frame, newest)
             return district.union(self._since)
+        if self._is_rebooting() and not district and self._fears_a_detour(newest):
+            return frozenset(self._since)
         return district if self._behind_loss or district & self.waiting else frozenset()
+
+    def _is_rebooting(self) -> bool:
+        """Whether most of the city is within reach but has yet to speak, other than at the launch."""
+        silent = self.waiting - self._beliefs.dark_since.keys()
+        most = 2 * len(silent) > len(self._mesh.relays)
+        self.launching &= most
+        return most and not self.launching
+
+    def _fears_a_detour(self, newest: Commit) -> bool:
+        plan = newest.plan
+        if self._fear[0] != plan.epoch:
+            self._fear = plan.epoch, detour_cannot_wait(self._mesh, plan, newest.lease_frames, self._detour)
+        return self._fear[1]
 
     def _survey(self, frame: int, newest: Commit) -> None:
         mesh, links = self._mesh, self._beliefs.links

@@ -93,10 +93,15 @@ class Unproven:
         district = newest.district | self._behind_loss
         if any(district.isdisjoint((relay, *self._mesh.neighbours[relay])) for relay in overdue):
             self._doubt_dependants(dark & self.waiting, frame, newest)
-            return district.union(self._since)
+            return self._widened(district.union(self._since))
         if self._is_rebooting() and not district and self._fears_a_detour(newest):
-            return frozenset(self._since)
+            return self._widened(frozenset(self._since))
         return district if self._behind_loss or district & self.waiting else frozenset()
+
+    def _widened(self, district: frozenset[int]) -> frozenset[int]:
+        """Most of the city takes the rest with it. Adding that later would overtake the relighting."""
+        count = len(self._mesh.relays)
+        return frozenset(range(count)) if 2 * len(district) > count else district
 
     def _is_rebooting(self) -> bool:
         """Whether most of the city is within reach but has yet to speak, other than at the launch."""

@@ -90,8 +90,29 @@ The first estimate used the depth of the tree, and was a second too high for a t
 shortest way through the senders, 15 hops there. Fitted to 24 simulated reboots, the estimate is within 0.4 s in 21. It is high in two crowded cities, by
 design, and 1.2 s low in a city of 900 with frames of 20 ms, which it warns of anyway.
 
+## A second blow during a reboot
+
+A cut in a rebooting city is found only when the relighting reaches it, up to 2 s in, and the cure then starts a second wave. I measured falling back
+everywhere as soon as most of the city is within reach and silent. Longest outage in s, with seeds of `benchmarks/disasters.py`:
+
+| Run | Relays | The plan's own recovery | Falling back at once |
+|---|---|---|---|
+| reboot 20003, 20004, 20005, 20009 | 500 | 1.86, 2.09, 1.98, 1.28 | 1.24, 1.76, 1.56, 1.38 |
+| blip 20007, 20009, 20025, 20033 | 500 | 2.14, 1.26, 1.85, 0.86 | 1.49, 0.71, 1.10, 0.77 |
+| reboot 20038 and 1000, rings with detours of 69 and 73 hops | 900 | 4.62, 5.17 | 3.41, 4.84 |
+| lantern-bay, with nothing else wrong | 900 | 1.80 | 2.16 |
+| lantern-bay, without the 104 relays whose loss forces 52 hops | 900 | 3.78 | 3.17 |
+
+It wins where a second blow comes, and otherwise costs time and some seconds of upper layers. So it is done only where the estimate leaves no time
+for a cure, as in lantern-bay. I had expected the shortest paths to halve the wave. They do not: a relay with two slots passes the table on at about four
+frames a hop, and a trunk relay at under three.
+
+In mass 40000 the first fallback lacked the one sender that led into the district. I guessed that the rim was too narrow, but neither a wider rim nor the
+whole city gave that relay a slot. The repair had tried it for upper layers, and trimming those took its base layer too. Mending that gave 2.36 s for 2.67.
+A district of most of the city does now take the rest with it, because in mass 600028 an epoch for six more senders overtook the relighting.
+
 ## What is still out of reach
 
-A ring that is cut as it reboots has a path of 80 to 100 hops. A city of 60 slots has no room for a fallback, and needs reports like any other plan. And in
+A ring that is cut as it reboots has a path of 70 hops or more. The warning counts 2.9 frames for each, which is the least, so detours of about 50 to 60 hops can be late unwarned. A city of 60 slots has no room for a fallback, and needs reports like any other plan. And in
 cities of 900 with the standard radio, a fallback that changes hundreds of rows reaches a dark district at about ten frames a hop, because each relay
 fetches all the rows before it passes them on. The lifeboat's table fitted one packet, and I underrated how much of its speed came from that.

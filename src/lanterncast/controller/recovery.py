@@ -53,10 +53,12 @@ def detour_hops(mesh: Mesh) -> int:
     return longest
 
 
-def detour_cannot_wait(mesh: Mesh, plan: Plan, lease: int, detour: int) -> bool:
-    """Whether, in a reboot, a cut that forces a detour of so many hops would be found and cured too late."""
-    late = _reboot_s(mesh.radio, lease, detour) + _cure_s(mesh.radio, lease) > PROMISE_S
-    return late and detour > _hops(mesh, plan) and not _is_crowded(mesh, plan)
+def reboot_needs_fallback(mesh: Mesh, plan: Plan, lease: int, detour: int) -> bool:
+    """Whether a failure that a reboot uncovers last would be cured too late, and more senders could help."""
+    hops = max(detour, _hops(mesh, plan))
+    late = _reboot_s(mesh.radio, lease, hops) + _cure_s(mesh.radio, lease) > PROMISE_S
+    idle = any(len(near) > 1 and not row.slots for row, near in zip(plan.rows, mesh.neighbours, strict=True))
+    return late and idle and not _is_crowded(mesh, plan)
 
 
 def recovery_warning(mesh: Mesh, plan: Plan) -> str | None:

@@ -7,7 +7,7 @@ The rule: a relay is *unproven* from when it is stranded, comes back within reac
 until it reports video. If it is still without video when only the time for a fallback is left, the unproven
 relays fall back, until they are all proven. A repair is not given that time where it would be blind: when
 nothing that is known explains a relay's darkness, or several failures strand it while many are unproven.
-Nor is it when the city reboots and a cut, which would be found late, could force a long detour.
+Nor is it when a city reboots that is so deep, or has such detours, that failures would be found too late.
 
 Invariant: this only chooses between valid plans, so a wrong guess costs time or quality and nothing else.
 """
@@ -16,7 +16,7 @@ from collections.abc import Iterable, Set
 
 from lanterncast.controller.beliefs import Beliefs
 from lanterncast.controller.links import NEWS_S
-from lanterncast.controller.recovery import PROMISE_S, detour_cannot_wait, detour_hops, patience_frames
+from lanterncast.controller.recovery import PROMISE_S, detour_hops, patience_frames, reboot_needs_fallback
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.score import heard_layers, received_layers
 from lanterncast.wire.cable import DARK_S, Commit
@@ -34,7 +34,7 @@ class Unproven:
         """Set with the first plan. Nobody has had video yet, so nobody is waiting to have it back."""
         self._mesh, self._beliefs, self._frames = mesh, beliefs, mesh.radio.frames
         self._detour = detour_hops(mesh)
-        self._fear = (0, False)
+        self._too_deep = (0, False)
         """An epoch, and whether a reboot in it calls for a fallback."""
         self._since: dict[int, int] = {}
         self._doubted_at: dict[int, int] = {}
@@ -86,20 +86,22 @@ class Unproven:
         self._prove(frame, newest, troubled)
         due = frame - patience_frames(self._mesh.radio, newest.lease_frames)
         overdue = {relay for relay in troubled & self.waiting if self._dark_from(relay) <= due}
-        if self._stranded and len(self.waiting) >= BLIND_RELAYS and beliefs.links.several_failed(frame):
+        blind = self._stranded and len(self.waiting) >= BLIND_RELAYS and beliefs.links.several_failed(frame)
+        if blind:
             overdue |= self._stranded & troubled & self.waiting
         if self._flowing_since <= due - self._frames(DARK_S):
             overdue |= unexplained
         district = newest.district | self._behind_loss
         if any(district.isdisjoint((relay, *self._mesh.neighbours[relay])) for relay in overdue):
             self._doubt_dependants(dark & self.waiting, frame, newest)
-            return self._widened(district.union(self._since))
-        if self._is_rebooting() and not district and self._fears_a_detour(newest):
+            district = district.union(self._since)
+            return self._widened(district) if blind else district
+        if self._is_rebooting() and not district and self._is_too_deep(newest):
             return self._widened(frozenset(self._since))
         return district if self._behind_loss or district & self.waiting else frozenset()
 
     def _widened(self, district: frozenset[int]) -> frozenset[int]:
-        """Most of the city takes the rest with it. Adding that later would overtake the relighting."""
+        """Failures outside most of the city may be unreported too. An epoch for them would come mid-wave."""
         count = len(self._mesh.relays)
         return frozenset(range(count)) if 2 * len(district) > count else district
 
@@ -110,11 +112,14 @@ class Unproven:
         self.launching &= most
         return most and not self.launching
 
-    def _fears_a_detour(self, newest: Commit) -> bool:
+    def _is_too_deep(self, newest: Commit) -> bool:
         plan = newest.plan
-        if self._fear[0] != plan.epoch:
-            self._fear = plan.epoch, detour_cannot_wait(self._mesh, plan, newest.lease_frames, self._detour)
-        return self._fear[1]
+        if self._too_deep[0] != plan.epoch:
+            self._too_deep = (
+                plan.epoch,
+                reboot_needs_fallback(self._mesh, plan, newest.lease_frames, self._detour),
+            )
+        return self._too_deep[1]
 
     def _survey(self, frame: int, newest: Commit) -> None:
         mesh, links = self._mesh, self._beliefs.links

@@ -112,6 +112,30 @@ With one listener, capacity alone would call for no extra slot up to 12% loss. B
 5%, while 30 hops at 8% with one served 1.7 to 2.0. So the planner now allows three repairs for each loss, which adds a slot from about 4.5%. Its term for
 the unluckiest of many listeners agreed with the measurements: 100 leaves need nothing at 2% and a slot at 5%.
 
+## When loss starves the base layer
+
+Outages of 3.3 to 5 s remained at the onset of heavy or bursty loss. Following one relay beside the leader's beliefs showed three causes.
+
+| Cause | What was seen | Cure |
+|---|---|---|
+| The relay spoke late | Packets kept coming, so it said dark 2.2 s after its last picture: 0.8 s for the picture to fall, and 1.4 s for a keyframe | It is dark once one base packet has been missing for 0.4 s on a lossy link, and until it has served for as long |
+| The leader waited for the victim | It holds epochs for 2 s while a relay relights, and the rates that would cure that relay waited too | While a relay is dark among lossy links, that hold and the gap between plans for losses are 0.4 s |
+| Bursts were counted as independent losses | A 15% link with bursts of 50 ms read from 2% to 65%, so plans took its spare slot away, or dropped it | Scatter between reviews widens the doubt. A burst may raise a rate as far as 20%, but neither lower it nor put the link out of use |
+
+| Longest outage, s | Before | Dark after 0.8 s | Dark after 0.4 s | And bursts allowed for |
+|---|---|---|---|---|
+| Onset of mixed-links, seeds 1 and 5 | 3.41, 3.38 | 1.95, 1.92 | 2.18, 1.92 | 1.73, 1.47 |
+| Lossy swarm 320054 | 3.34 | 3.23 | 1.51 | 2.02 |
+| Lossy swarm 320073 | 2.42 | 2.80 | 1.12 | 1.12 |
+| Lossy swarm 320024: epochs, worst-served Mbps | 34, 1.31 | | 56, 0.98 | 22, 1.72 |
+
+The middle columns include the leader's shorter wait. I had guessed that saying dark when a hole is given up would do, but that comes at 0.75 s, and waiting
+about that long left a breach. Speaking early has a price: some relays that would have mended themselves call for a fallback, and with the noisy rates it
+bought more epochs and less video. The gap of a switch can also stand for 0.4 s, so a relay whose links lose nothing keeps the slower rule.
+
+One case stays open. If links turn 15 to 20% lossy while the controllers have no majority, a base layer with no spare slot cannot carry its repairs (lossy
+swarm 620033 and 620123). Only a new plan helps, but the audit excuses only relays that the running plan does not reach, so it calls these breaches.
+
 ## Not tried
 
 - A radio could repeat its last packet in an idle slot. That would square the loss with no delay and no work for the relay.

@@ -35,7 +35,8 @@ def worst_recovery_s(mesh: Mesh, plan: Plan) -> float:
     """The outage to expect when everything reboots. Failures that force a long detour add its hops."""
     lease = lease_frames(mesh, plan)
     repairs_s = _is_crowded(mesh, plan) * 2 * _cure_s(mesh.radio, lease)
-    return round(_reboot_s(mesh.radio, lease, _hops(mesh, plan)) + repairs_s, 1)
+    leases = 1 + reboot_needs_fallback(mesh, plan, lease, detour_hops(mesh))
+    return round(_reboot_s(mesh.radio, leases * lease, _hops(mesh, plan)) + repairs_s, 1)
 
 
 def detour_hops(mesh: Mesh) -> int:
@@ -65,21 +66,22 @@ def recovery_warning(mesh: Mesh, plan: Plan) -> str | None:
     """Why this mesh cannot always have the base layer back in 3 s, if it cannot."""
     opening = f"The base layer cannot always be back in {PROMISE_S:g} s:"
     frames = f"frames of {mesh.radio.frame_ms:g} ms"
-    if (seconds := worst_recovery_s(mesh, plan)) > PROMISE_S:
-        crowded = _is_crowded(mesh, plan)
-        return (
-            f"{opening} with {_hops(mesh, plan)} hops, {frames}"
-            f"{' and too few slots for every relay to send it' * crowded}, "
-            f"a reboot of everything can take about {seconds:g} s. Another gateway near the far end"
-            f"{', more slots' * crowded} or shorter frames would cut that."
-        )
-    detour = detour_hops(mesh)
-    if (seconds := round(_reboot_s(mesh.radio, lease_frames(mesh, plan), detour), 1)) > PROMISE_S:
+    seconds, detour = worst_recovery_s(mesh, plan), detour_hops(mesh)
+    detour_s = round(_reboot_s(mesh.radio, lease_frames(mesh, plan), detour), 1)
+    if detour_s > max(seconds, PROMISE_S):
         return (
             f"{opening} a cut can force a detour of {detour} hops, and with {frames} a reboot of everything "
-            f"then takes {seconds:g} s or more. Another gateway on the far side or shorter frames would help."
+            f"then takes {detour_s:g} s or more. Another gateway on the far side or shorter frames may help."
         )
-    return None
+    if seconds <= PROMISE_S:
+        return None
+    crowded = _is_crowded(mesh, plan)
+    return (
+        f"{opening} with {_hops(mesh, plan)} hops, {frames}"
+        f"{' and too few slots for every relay to send it' * crowded}, "
+        f"a reboot of everything can take about {seconds:g} s. Another gateway near the far end"
+        f"{', more slots' * crowded} or shorter frames would cut that."
+    )
 
 
 def _reboot_s(radio: Radio, lease: int, hops: int) -> float:

@@ -37,3 +37,12 @@ So a link that is much worse than most is now left out of the graph wherever bet
 | Above 7%, as the search does | 1.51 | 3.01 |
 
 The limit is never under twice the median, since in even rain there is nothing to go round.
+
+## Loss that sets in everywhere at once
+
+A sweep of 67 disasters that begin with 10 to 50% loss on every link broke promise 4 six times, for up to 8.3 s (93356cd); 0.1.0 had broken none of 192.
+One base slot cannot make up for 17% loss, so every sender needed a second, but the reports had to come through the same loss. Each plan sized only the
+links that had spoken, and routed onto those that had not. One tree grew to 111 hops, and eleven large epochs followed each other.
+
+So when most of the gateways' links turn lossy together, every link is presumed to lose 20% for 10 s. That is 0.1.0's gateway trigger again, but it feeds the
+ordinary sizing and calls no special plan. It went in together with two other fixes, so I cannot say what each is worth; docs/benchmarks.md has the sweep after all three.

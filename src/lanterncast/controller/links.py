@@ -69,6 +69,7 @@ class Links:
         self._review_at = 0
 
     def judge(self, frame: int, dead_gateways: Set[int]) -> None:
+        self.losses.review(frame)
         if dead_gateways == self._dead_gateways and (self._review_at is None or frame < self._review_at):
             return
         mesh, self._dead_gateways = self._mesh, dead_gateways

@@ -45,6 +45,7 @@ class Policy:
         self._down_links: frozenset[Link] = frozenset()
         self._broken = beliefs.links.broken
         self._losses: Losses = mesh.link_loss
+        self._weather = 0.0
         self._losses_at = -self._frames(NEWS_S)
         self._repair_at = 0
         self._relighting: Set[int] = frozenset()
@@ -143,10 +144,11 @@ class Policy:
         """Takes in broken and mended links at once, and losses at intervals unless they strand somebody."""
         links, served = self._beliefs.links, self._received
         moved, self._broken = links.broken is not self._broken, links.broken
+        storm, self._weather = links.losses.weather > self._weather, links.losses.weather
         if (moved or self._unproven.anyone_stranded) and links.down != self._down_links:
             failure = not served or any(served[a] and served[b] for a, b in links.down - self._down_links)
             self._repair_within(frame, GATHER_FRAMES if failure else self._frames(UNHURRIED_S))
-        elif frame >= self._losses_at + self._wait_frames(NEWS_S) and (
+        elif (storm or frame >= self._losses_at + self._wait_frames(NEWS_S)) and (
             links.down != self._down_links or links.losses.rates != self._losses
         ):
             self._repair_within(frame, 0)

@@ -54,13 +54,15 @@ class Asking:
     def ask(
         self, holes: Mapping[int, int], covered: Container[int], top: int, urgency: int, frame: int
     ) -> None:
-        """`holes` has the frame in which each was noticed. No repair is needed for those `covered`."""
+        """`holes` has the frame in which each was noticed. Each that is `covered` saves one repair."""
         if frame < self._not_before:
             return
         ripe = frame - SLOWER_PATH_FRAMES * (len(self.feeders) > 1 and self._route == REQUEST)
         seqs = sorted([seq for seq, noticed in holes.items() if noticed <= ripe and seq not in covered])
         if not seqs:
             return
+        if self._layer == 1:  # As many of the oldest solve as much, and do not wait for newer holes.
+            seqs = sorted(holes)[: len(seqs)]
         if seqs[-1] <= self._newest and frame - self._frame < SENDER_ORDER_FRAMES and self._route == REQUEST:
             return
         self._tries = self._tries + 1 if seqs[0] == self._oldest else 0

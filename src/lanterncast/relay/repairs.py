@@ -25,6 +25,9 @@ AHEAD = 3
 """Coded packets that are sent unasked, for each one that the worst listener is expected to need."""
 CROWD = 3
 """So many listeners get plain packets, which a radio passes on without waiting for its relay to decode."""
+STALE_FRAMES = YIELD_FRAMES + 2 * SENDER_ORDER_FRAMES
+"""Codes that reach to the newest packet tie an old hole to ever newer ones, and under heavy loss it is never
+solved. So a base packet that is this old gets a code that ends where the request does."""
 MOST_REQUESTS = 1024
 
 
@@ -35,6 +38,8 @@ class _Want:
     due: float
     """From this frame it may take a slot from video."""
     plain: bool
+    last: float
+    """No code that serves it may reach past this seq."""
 
 
 @dataclass(slots=True)
@@ -82,7 +87,7 @@ class Repairs:
         slots, wants, queued = self.slots, self._wants, self._review_sent(backlog[1])
         spare = slots - TARGET_SHARE * ladder_slots
         for asker, request in self._heard:
-            self._take(asker, request, spare / slots)
+            self._take(asker, request, spare / slots, seqs[0] - STALE_FRAMES * ladder_slots)
         self._heard.clear()
         hurried = any(each.due <= frame for each in queued)
         # A repair that waits in the radio grows stale, so it is ordered only when it can soon go.
@@ -117,17 +122,19 @@ class Repairs:
             sent.popleft()
         return self._queued
 
-    def _take(self, asker: int, request: Request, spare_share: float) -> None:
+    def _take(self, asker: int, request: Request, spare_share: float, stale_seq: int) -> None:
         """Listeners that pass nothing on are hurried together, as seldom as video can make way for them."""
         urgency = request.urgency if request.loss <= min(spare_share, USABLE_LOSS) else IF_IDLE
         due = {AT_ONCE: self._frame, SOON: self._hurried_frame + YIELD_FRAMES}.get(urgency, math.inf)
         rivals = sum(other.urgency <= urgency for other in self._askers.values())
-        want = _Want(request, due, rivals <= CROWD)
+        stale = self._layer == 1 and request.seqs[0] < stale_seq
+        want = _Want(request, due, rivals <= CROWD, request.seqs[-1] if stale else math.inf)
         for each in self._sent:
             if each.gone >= request.frame:
                 _strike(want, each)
         if (earlier := self._wants.pop(asker, None)) and earlier.request.frame == request.frame:
             request.seqs[:] = sorted({*earlier.request.seqs, *request.seqs})
+            want.last = max(want.last, *request.seqs, 0)
         if request.seqs:
             self._wants[asker] = want
 
@@ -138,7 +145,7 @@ class Repairs:
             return False
         last = first
         if not want.plain:
-            while last < min(sent_seq, first + MAX_SPAN - 1) and last + 1 in packets:
+            while last < min(sent_seq, want.last, first + MAX_SPAN - 1) and last + 1 in packets:
                 last += 1
             first = self._reach_back(first, last, want.request.floor)
         self._order(first, last)
@@ -182,6 +189,8 @@ def _strike(want: _Want, repair: _Sent) -> None:
     """A repair is worth one of the packets that it covers."""
     seqs = want.request.seqs
     if repair.first < repair.last and (want.plain or repair.first < min([want.request.floor, *seqs[:1]])):
+        return
+    if repair.last > want.last:
         return
     for seq in seqs:
         if repair.first <= seq <= repair.last:

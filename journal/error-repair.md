@@ -133,6 +133,11 @@ The middle columns include the leader's shorter wait. I had guessed that saying 
 about that long left a breach. Speaking early has a price: some relays that would have mended themselves call for a fallback, and with the noisy rates it
 bought more epochs and less video. The gap of a switch can also stand for 0.4 s, so a relay whose links lose nothing keeps the slower rule.
 
+Fresh seeds then showed a fourth cause (730091 and 730096, 3.03 and 3.26 s). A leaf at 20% held one hole for 0.75 s while repairs kept coming. Every code
+reached to the newest packet, so the hole's equation depended on ever newer holes, and the leaf asked only for those. Once a base hole is 24 frames old, a relay
+now asks for as many of its oldest holes instead, and the code ends where the request does. Both seeds keep the promise. Always asking for the oldest was
+a little better for them (2.62 s against 2.92 on the first), but took harbor-district in rain from 3.44 to 2.99 Mbps in one run. Upper layers were not tried.
+
 One case stays open. If links turn 15 to 20% lossy while the controllers have no majority, a base layer with no spare slot cannot carry its repairs (lossy
 swarm 620033 and 620123). Only a new plan helps, but the audit excuses only relays that the running plan does not reach, so it calls these breaches.
 

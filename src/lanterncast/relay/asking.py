@@ -10,6 +10,7 @@ from collections.abc import Callable, Container, Mapping
 
 from lanterncast.mac.radio import CALL, REQUEST, item
 from lanterncast.relay.neighbours import WORST_SERVED_LOSS
+from lanterncast.relay.repairs import STALE_FRAMES
 from lanterncast.wire.leases import SENDER_ORDER_FRAMES
 from lanterncast.wire.notes import WANT_PACKETS
 from lanterncast.wire.requests import AT_ONCE, IF_IDLE, MEMORY_FRAMES, Request, pack_request
@@ -61,8 +62,8 @@ class Asking:
         seqs = sorted([seq for seq, noticed in holes.items() if noticed <= ripe and seq not in covered])
         if not seqs:
             return
-        if self._layer == 1:  # As many of the oldest solve as much, and do not wait for newer holes.
-            seqs = sorted(holes)[: len(seqs)]
+        if self._layer == 1 and frame - holes[min(holes)] > STALE_FRAMES:
+            seqs = sorted(holes)[: len(seqs)]  # These solve as much, and do not wait for newer holes.
         if seqs[-1] <= self._newest and frame - self._frame < SENDER_ORDER_FRAMES and self._route == REQUEST:
             return
         self._tries = self._tries + 1 if seqs[0] == self._oldest else 0

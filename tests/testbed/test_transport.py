@@ -10,6 +10,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from lanterncast.net import connections
 from lanterncast.net.config import LOOPBACK, Address
 from lanterncast.net.connections import dial, dial_once, listen, serve
 from lanterncast.net.transport import LENGTH, Channel, Deframer, framed, packed
@@ -118,6 +119,32 @@ def test_a_dialler_does_not_wait_out_a_connection_that_never_speaks(monkeypatch)
         serving.cancel()
 
     asyncio.run(story())
+
+
+def test_a_dialler_waits_for_a_slow_listener_on_its_own_machine(monkeypatch):
+    monkeypatch.setattr("lanterncast.net.connections.FIRST_HANDSHAKE_S", 0.001)
+    monkeypatch.setattr("lanterncast.net.connections.HANDSHAKE_S", 60)
+    accepted = []
+    admit = connections._admit
+
+    async def admit_late(connection, secret):
+        accepted.append(connection)
+        await asyncio.sleep(0.1)
+        return await admit(connection, secret)
+
+    async def welcome(name, connection):
+        connection.close()
+
+    async def story():
+        listener = listen(Address(FAR, 0))
+        address = Address(*listener.getsockname())
+        serving = asyncio.create_task(serve(listener, "secret", welcome))
+        (await dial(address, "secret", "conductor", near=True)).close()
+        serving.cancel()
+
+    monkeypatch.setattr(connections, "_admit", admit_late)
+    asyncio.run(story())
+    assert len(accepted) == 1
 
 
 def test_a_dialler_without_the_clusters_certificate_is_not_admitted():

@@ -141,7 +141,8 @@ async def dial_once(
                     await loop.sock_connect(connection, place)
             except TimeoutError as error:
                 raise ConnectionError("unreachable") from error  # which is not the same as slow
-        async with asyncio.timeout(handshake_s):
+        # Giving up on a slow peer here could follow its admission, and it would take that for our death.
+        async with asyncio.timeout(None if near else handshake_s):
             connection = await _secure(connection, secret, on_failure, server=False)
             await loop.sock_sendall(connection, name.encode().ljust(_NAME_BYTES))
             await _receive(connection, len(_ADMITTED))

@@ -17,6 +17,17 @@ at e658b8c than at 93356cd. They ran on different machines, and I did not find o
 
 The calm run, the first storm and the picture score in the benchmarks page are from 93356cd, and the runs on 17 machines from be0fa0c.
 
+## Fresh cities
+
+One simulated festival in each shape, 400 relays, seed 9107. Worst-served Mbps:
+
+| | town | river | grid | strip | ring | hub-and-spoke |
+|---|---|---|---|---|---|---|
+| 39daf4a | 4.50 | 4.51 | 3.60 | 3.60 | 4.69 | 5.84 |
+| 0d11b04 | 5.06 | 5.44 | 4.28 | 5.38 | 5.40 | 5.89 |
+
+None is worse, and the geometric mean is 19% higher where we aimed for 20%. Hub-and-spoke was already near the stream's 6 Mbps.
+
 ## Promise 4 got worse in disasters
 
 0.1.0 broke it in 1 of 768 simulated disasters with the standard radio. e658b8c breaks it in 20 of 384 fresh ones. The seeds

@@ -6,8 +6,9 @@ BIN := .venv/bin
 demo: .venv/installed .venv/compiled
 	$(BIN)/lanterncast demo
 
+# `-n auto` counts the cores of the machine, and not those that a container or taskset allows.
 test: .venv/tools .venv/compiled
-	$(BIN)/pytest -q -n auto --maxprocesses 8
+	$(BIN)/pytest -q -n $(shell nproc) --maxprocesses 12 --dist worksteal
 
 lint: .venv/tools
 	$(BIN)/ruff check .

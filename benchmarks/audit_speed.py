@@ -51,7 +51,7 @@ def forge(directory: Path, hubs: int = 50, leaves: int = 20, frames: int = 6000,
         record.start_counting(200)
         for frame in range(frames):
             record.pictures.add(
-                (frame, frame // 4, k, frame * own, (frame + 4) * own - 1, 1, frame % 100 == 0, own)
+                (frame, frame // 4, k, frame * own, (frame + 4) * own - 1, 1, frame % 100 == 0, own, 0)
                 for k, own in enumerate(mesh.whole_ladder, 1)
                 if frame % 4 == 0
             )

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from lanterncast.audit import examine
 from lanterncast.controller.jobs import warm_up
-from lanterncast.controller.recovery import worst_recovery_s
+from lanterncast.controller.recovery import recovery_warning, worst_recovery_s
 from lanterncast.maps.generate import SHAPES, generate_city
 from lanterncast.maps.scenarios import generate_scenario
 from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
@@ -85,21 +85,41 @@ def draw(kind, seed, radios=False):
     )
 
 
+class Watch:
+    """The longest path that remained at any time, and how long after the last fault a rescue was running."""
+
+    def __init__(self, city):
+        self.most_hops, self.base_only_s, self._city, self._reachable = 0, 0, city, None
+        self._faults = [event.at for event in city.scenario.events if event.do != "viewers"]
+
+    def __call__(self, seconds):
+        city, world = self._city, self._city.world
+        if world.reachable() is not self._reachable:
+            self._reachable = world.reachable()
+            hops = city.mesh.hops(world.unusable_links(), world.down_relays())
+            self.most_hops = max([self.most_hops, *hops.values()])
+        if city.rescuing and seconds >= max(self._faults, default=0):
+            self.base_only_s = round(seconds - max(self._faults, default=0), 2)
+
+
 def play(job):
     kind, seed, _ = job
     mesh, scenario = draw(*job)
     with tempfile.TemporaryDirectory() as out:
         with RecordWriter(out, mesh, mode="simulate", controllers=scenario.controllers, seed=seed) as record:
             city = Simulation(mesh, scenario, record)
-            city.play()
+            city.play(watch := Watch(city))
         report = examine(Path(out)).report
     return {
         "kind": kind,
         "seed": seed,
         "city": mesh.name,
         "outage_s": report.longest_outage_s,
+        "hops": watch.most_hops,
+        "warned": recovery_warning(mesh, city.commits[1].plan) is not None,
+        "base_only_after_a_fault_s": watch.base_only_s,
         "foreseen_s": worst_recovery_s(mesh, city.commits[1].plan),
-        "fallbacks": sum(bool(commit.district) for commit in city.commits.values()),
+        "rescues": len(city.rescues),
         "mbps": report.worst_served_mbps,
         "delay_ms": report.delay_ms_max,
         "unasked_switches": report.unasked_switches_per_min_max,

@@ -1,6 +1,6 @@
 """How often the search equals the exact solver's optimum on small random meshes.
 
-    python benchmarks/exactness.py [--meshes 200] [--first-seed 0] [--seconds 1]
+    python -m benchmarks.exactness [--meshes 200] [--first-seed 0] [--seconds 1]
 
 Frames are short, so that layers compete for slots; a mesh on which everybody can have everything, or on
 which not even the base layer fits, would prove nothing and is drawn again.

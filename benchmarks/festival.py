@@ -5,12 +5,13 @@
     python benchmarks/festival.py --relays 1000 --seconds 1800      # a generated city and festival
 
 Other options go to `lanterncast run`. Cores are CPU seconds for each second of air time while the run counts,
-which is what real time takes even if this run was slower.
+which is what real time takes even if this run was slower. It exits 1 unless every promise is kept.
 """
 
 import argparse
 import json
 import math
+import os
 import socket
 import subprocess
 import sys
@@ -112,6 +113,7 @@ def main() -> int:
     parser.add_argument("--seconds", type=float, help="generate a festival of this length")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--out", type=Path, help="keep the record here")
+    parser.add_argument("--cores", type=int, help="pin the run, but not this meter, to so many")
     args, run_options = parser.parse_known_args()
 
     with tempfile.TemporaryDirectory() as scratch, socket.socket() as held:
@@ -124,7 +126,8 @@ def main() -> int:
         command = ["run", mesh_path, "--scenario", scenario_path, "--out", out, "--port", port, *run_options]
 
         launched_s = time.monotonic()
-        run = psutil.Popen([sys.executable, "-m", "lanterncast", *map(str, command)])
+        cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[: args.cores]))
+        run = psutil.Popen(["taskset", "-c", cores, sys.executable, "-m", "lanterncast", *map(str, command)])
         while run.poll() is None and not (status := _status(port)).get("ready"):
             time.sleep(0.1)
         ready_s = time.monotonic() - launched_s
@@ -140,6 +143,8 @@ def main() -> int:
             with suppress(subprocess.TimeoutExpired, psutil.TimeoutExpired):
                 run.wait(CPU_EVERY_S)
         exit_code = run.wait()
+        if not exit_code and json.loads((out / "report.json").read_text())["not_shown"]:
+            exit_code = 1
         record_mb = sum(path.stat().st_size for path in out.rglob("*")) / 1e6
 
     cores = meter.cores()

@@ -1,6 +1,6 @@
 """What repair achieves on lossy links, with the plan held still so that nothing else is measured.
 
-python benchmarks/lossy_links.py [CASE ...] [--seconds 20] [--seed 1] [--jobs 2] [--set repairs.AHEAD=0]
+python -m benchmarks.lossy_links [CASE ...] [--seconds 20] [--seed 1] [--jobs 2] [--set repairs.AHEAD=0]
 
 Each case is a row of relays from a gateway, perhaps with leaves at its end, and three layers (2 Mbps). Nobody
 hears a second sender. `--set` changes a constant of `lanterncast.relay`, to compare designs.

@@ -1,6 +1,8 @@
-"""Checks the simulator's cost model: the CPU time of each planning job against what it is charged.
+"""Checks the simulator's cost model: the wall time of each planning job against what it is charged.
 
 python benchmarks/planning_costs.py [MESH SCENARIO]     (with no files: 40 of the swarm's cities)
+
+Run it while the machine is busy. It exits 1 if a job took longer than it was charged.
 """
 
 import json
@@ -21,9 +23,9 @@ timings = {kind: [] for kind in ("first", *costs.JOB_S)}
 
 
 def timed_job(mesh, job, options):
-    began = time.thread_time()
+    began = time.monotonic()
     done = jobs.run_job(mesh, job, options)
-    timings[job.kind].append((time.thread_time() - began, costs.planning_s(mesh, done)))
+    timings[job.kind].append((time.monotonic() - began, costs.planning_s(mesh, done)))
     return done
 
 
@@ -50,6 +52,7 @@ def main():
             "undercharged_ms": [[round(1000 * t), round(1000 * c)] for t, c in timings[kind] if t > c],
         }
         print(json.dumps({kind: figures}))
+    sys.exit(any(took > charged for kind in costs.JOB_S for took, charged in timings[kind]))
 
 
 if __name__ == "__main__":

@@ -1,9 +1,9 @@
-"""Measures repair, improvement and fallback on one plan, and checks every answer.
+"""Measures repair and improvement on one plan, and checks every answer.
 
     python benchmarks/repair.py                          # lantern-bay
     python benchmarks/repair.py --mesh MESH [--plan PLAN]
     python benchmarks/repair.py --shape river --relays 2000 --gateways 2
-    python benchmarks/repair.py --only single,fallback
+    python benchmarks/repair.py --only single,many
 
 Times are the calling thread's CPU time. A bystander is a relay that the failure did not cut from the tree and
 that ends with fewer layers, whether or not it asks for them. A row has not changed if it only gave up slots
@@ -28,14 +28,13 @@ from lanterncast.model.plan import Conditions, Plan, load_plan
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import heard_layers, received_layers, score
 from lanterncast.planner.local.draft import Draft
-from lanterncast.planner.local.fallback import fallback
 from lanterncast.planner.local.improve import improve
 from lanterncast.planner.local.repair import repair, warm_up
 from lanterncast.planner.local.standbys import Standbys
 from lanterncast.planner.search.first_plan import find_plan
 
 CITIES = Path(__file__).parent / "cities"
-PARTS = ("single", "many", "fallback", "loss", "night")
+PARTS = ("single", "many", "loss", "night")
 MANY = 45
 DOWN_AT_ONCE = 3
 STEPS = 200
@@ -136,25 +135,6 @@ def many(mesh: Mesh, plan: Plan, count: int) -> None:
     failures(f"{size} scattered", mesh, plan, (mesh.links_at(dice.sample(others, size)) for _ in cases))
 
 
-def fallbacks(mesh: Mesh, plan: Plan, count: int) -> None:
-    dice, calm, relays = random.Random(0), Conditions.of(mesh), len(mesh.relays)
-    for size, cases in ((1, count // 10), (min(MANY, relays // 5), count // 10), (relays, 1)):
-        figures = Figures()
-        for _ in range(cases):
-            inside = frozenset(district(mesh, dice.randrange(relays), size))
-            during = figures.timed("fallback", fallback, mesh, plan, calm, inside)
-            figures["rows"].append(changed(mesh, plan, during))
-            figures["Mbps"].append(score(mesh, during).floor_mbps)
-            figures["left silent"].append(
-                sum(len(mesh.neighbours[v]) > 1 and not during.rows[v].slots for v in inside)
-            )
-            lifted = figures.timed("lifting", repair, mesh, during, calm)
-            figures["Mbps, lifted"].append(score(mesh, lifted).floor_mbps)
-            after = figures.settle(mesh, [during, lifted], calm, plan)
-            figures["senders added for good"].append(score(mesh, after).senders - score(mesh, plan).senders)
-        figures.show(f"a fallback for {size}, then lifted")
-
-
 def loss(mesh: Mesh, plan: Plan, count: int) -> None:
     dice, calm = random.Random(0), Conditions.of(mesh)
     for name, rates in (("1%", [0.01]), ("8%", [0.08]), ("0 to 15%", [0, 0, 0.01, 0.02, 0.05, 0.1, 0.15])):
@@ -204,7 +184,7 @@ def main() -> None:
     describe(mesh.name, mesh, plan)
     describe("settled", mesh, plan := Figures().settle(mesh, [plan], Conditions.of(mesh)))
     print("each figure is median / 99th percentile / most")
-    for name, part in zip(PARTS, (single, many, fallbacks, loss, night), strict=True):
+    for name, part in zip(PARTS, (single, many, loss, night), strict=True):
         if name in args.only.split(","):
             part(mesh, plan, args.failures)
 

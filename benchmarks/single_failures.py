@@ -30,6 +30,7 @@ from lanterncast.testbed.simulation.simulation import Options, Simulation
 
 WATCH_S = REBUILD_S + 0.2
 """Long enough that the rows of the rebuilt reserve count."""
+FIGURES = ("outage_s", "bystanders", "relays_changed", "relays_changed_by_repairs", "floor_back_s")
 warmed: Simulation
 
 
@@ -85,6 +86,7 @@ def try_failure(failure):
         "outage_s": repair.outage_s,
         "bystanders": repair.bystanders,
         "relays_changed": repair.relays_changed,
+        "relays_changed_by_repairs": repair.relays_changed_by_repairs,
         "floor_back_s": repair.floor_back_s,
         "worst_5s_mbps": report.worst_5s_mbps,
         "floor_missed": not in_time and best_floor_after(mesh, action) >= floor,
@@ -110,7 +112,7 @@ def summarise(results):
         "failures": len(results),
         "promises_broken": sum(not result["promises_kept"] for result in results),
         "share_with_no_base_picture_lost": statistics.fmean(result["outage_s"] == 0 for result in results),
-        **{key: spread(key) for key in ("outage_s", "bystanders", "relays_changed", "floor_back_s")},
+        **{key: spread(key) for key in FIGURES},
         "worst_5s_mbps": spread("worst_5s_mbps"),
         "floor_possible_but_not_back_in_3_s": [r["failure"] for r in results if r["floor_missed"]],
     }

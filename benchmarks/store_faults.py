@@ -87,7 +87,7 @@ class Torture:
                 self._last_commit_began[seat] = began
 
     async def record(self) -> None:
-        async for commit in committed(self.rig.cluster):
+        async for commit, _ in committed(self.rig.cluster):
             self.witness.shown(commit.plan.epoch, commit.mesh_fingerprint)
             self.witness.recorded.append(commit.plan.epoch)
 

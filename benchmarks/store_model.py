@@ -1,6 +1,6 @@
-"""Visits every state of three controllers and the head-end, to check the store's rules for founding.
+"""Visits every state of three controllers and the head-ends, to check the store's rules for founding.
 
-    python -m benchmarks.store_model [--crashes 3] [--commits 1] [--foundings 1]
+    python -m benchmarks.store_model [--crashes 3] [--commits 1] [--foundings 1] [--head-ends 1]
 
 The rules are the product's own. etcd is taken to be a correct Raft: a cluster commits while a majority of its
 members run. Any step may be put off for ever, which covers pauses, partitions and machines that stay away.
@@ -13,7 +13,7 @@ import argparse
 import itertools
 import sys
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -32,6 +32,7 @@ class Bounds(NamedTuple):
     crashes: int = 3
     commits: int = 1
     foundings: int = 1
+    head_ends: int = 1
 
 
 class Version(NamedTuple):
@@ -68,7 +69,7 @@ class Cluster(Struct, frozen=True, cache_hash=True):
 class State(Struct, frozen=True):
     seats: tuple[Seat, ...]
     clusters: tuple[Cluster, ...]
-    witness: Level | None
+    witnesses: tuple[Level | None, ...]
     shown: Version
     left: Bounds
     disk_lost: bool = False
@@ -80,6 +81,9 @@ class State(Struct, frozen=True):
     def with_cluster(self, index: int, **changes: object) -> "State":
         changed = replace(self.clusters[index], **changes)
         return replace(self, clusters=(*self.clusters[:index], changed, *self.clusters[index + 1 :]))
+
+    def with_witness(self, number: int, level: Level | None) -> "State":
+        return replace(self, witnesses=(*self.witnesses[:number], level, *self.witnesses[number + 1 :]))
 
     def spend(self, what: str) -> "State":
         return replace(self, left=self.left._replace(**{what: getattr(self.left, what) - 1}))
@@ -104,14 +108,17 @@ class Model:
     def founding(self, statuses: rules.Statuses, witnessed: Level | None) -> Founding | None:
         return rules.founding("", statuses, len(SEATS), witnessed)
 
+    def testimony(self, watermarks: Sequence[Level | None]) -> Level | None:
+        return rules.testimony(watermarks)
+
     def may_rise(self, own: Seat, cluster: int) -> bool:
         return own.cluster == cluster
 
     def _announce(self, state: State, index: int, cluster: Cluster) -> Iterator[Step]:
         level, vouching = cluster.level, self.halves[-cluster.halves_left] == "vouch"
-        if vouching and not cluster.risen:
-            told = replace(state, witness=state.witness and state.witness.joined(level))
-            yield ("tell the witness", level), _half_done(told, index)
+        for number, witness in enumerate(state.witnesses if vouching and not cluster.risen else ()):
+            told = state.with_witness(number, witness and witness.joined(level))
+            yield ("tell witness", number, level), _half_done(told, index)
         for seat, own in enumerate(state.seats):
             if seat not in cluster.risen and self.may_rise(own, index):
                 mark = own.mark.joined(level) if vouching else own.mark
@@ -128,7 +135,8 @@ class Model:
         if not state.left.crashes:
             return
         state = state.spend("crashes")
-        yield ("cut the power of the head-end",), replace(state, witness=self.rebooted_witness)
+        for number in range(len(state.witnesses)):
+            yield ("cut the power of head-end", number), state.with_witness(number, self.rebooted_witness)
         versions = [Version(), *(version for cluster in state.clusters for version in cluster.written)]
         for seat, own in enumerate(state.seats):
             after = _ended_wait(state, seat).with_seat(seat, cluster=None, admitted_to=None)
@@ -158,7 +166,8 @@ class Model:
 
     def _found(self, state: State, statuses: rules.Statuses) -> Iterator[Step]:
         held = {state.seats[seat].held for seat in statuses}
-        for witnessed in dict.fromkeys([None, state.witness]):
+        answers = itertools.product(*((None, witness) for witness in state.witnesses))
+        for witnessed in dict.fromkeys(map(self.testimony, answers)):
             founding = self.founding(statuses, witnessed)
             if witnessed and not founding and not state.disk_lost:
                 raise Breach(f"{list(statuses)} have their disks and the witness, and still wait")
@@ -208,8 +217,9 @@ class Model:
                 )
                 yield ("settle", pair), begun
                 continue
-            if state.witness is None:
-                yield ("trust the witness", pair), replace(settled, witness=cluster.level)
+            for number, witness in enumerate(state.witnesses):
+                if witness is None:
+                    yield ("trust witness", number, pair), settled.with_witness(number, cluster.level)
             for seat, own in enumerate(state.seats):
                 if own.cluster is None:
                     yield ("admit", seat), settled.with_seat(seat, admitted_to=index)
@@ -221,7 +231,7 @@ class Model:
         first = Version(REVISIONS_PER_GENERATION)
         cluster = Cluster(Founding("", (None,) * len(SEATS)), first, (first,), first, halves_left=0)
         seats = tuple(Seat(0, first, Level(0, 1), cluster.level) for _ in SEATS)
-        start = State(seats, (cluster,), cluster.level, first, bounds)
+        start = State(seats, (cluster,), (cluster.level,) * bounds.head_ends, first, bounds)
         came_from: dict[State, Step | None] = {start: None}
         queue = deque([start])
         while queue:

@@ -9,6 +9,7 @@ import contextlib
 import functools
 import logging
 import os
+import shutil
 import signal
 import socket
 import sys
@@ -111,8 +112,9 @@ class Rig:
             seat.writer.close()
 
     def reboot(self, *seats: int) -> None:
-        """Of the machines of dead seats, which lose all but their disks."""
+        """Of the machines of dead seats, which lose all but what was synced to their disks."""
         for seat in seats:
+            shutil.rmtree(self.disk(seat) / "member", ignore_errors=True)
             self._watermarks[seat] = Watermark()
 
     @property

@@ -3,7 +3,7 @@
     python benchmarks/viewer_logs.py CLUSTER LOG... [--fault NAME GROUP FROM UNTIL]...
 
 Every machine's copy of a picture must have the same digest. Each `--fault` names a span of Unix time, and the
-group of relays that was hit in it (-1 for none). Its viewers are told apart from all the others.
+group of relays that was hit in it (-1 for none). Viewers who were left no path are told apart.
 """
 
 import argparse
@@ -13,10 +13,13 @@ from collections import Counter
 from datetime import datetime
 from pathlib import Path
 
+import numpy as np
+
 from lanterncast.model.mesh import load_mesh
+from lanterncast.model.world import Action, World
 from lanterncast.net.config import MESH_FILE, load_cluster
 
-LIMITS_S = (0.25, 0.5, 1, 2, 3)
+LIMITS_S = (0.25, 0.5, 1, 2, 3, 5, 8, 15)
 
 
 def differing_copies(logs):
@@ -41,8 +44,8 @@ def main():
     parser.add_argument("logs", type=Path, nargs="+")
     parser.add_argument("--fault", nargs=4, action="append", default=[])
     args = parser.parse_args()
-    cluster, mesh = load_cluster(args.cluster), load_mesh(args.cluster / MESH_FILE)
-    groups = {point.id: cluster.group_of(point.relay) for point in mesh.access_points}
+    mesh = load_mesh(args.cluster / MESH_FILE)
+    cluster = load_cluster(args.cluster).placed(mesh)
     logs = [json.loads(path.read_text()) for path in args.logs]
 
     faults = sum((Counter(log["faults"]) for log in logs), Counter())
@@ -53,15 +56,22 @@ def main():
         "pictures by layers:",
         [sum(n) for n in zip(*(log["pictures_by_layers"] for log in logs), strict=True)],
     )
-    print("first picture, p99 on the worst machine:", max(log["first_picture_s"]["p99"] for log in logs), "s")
+    waits_s = [wait_s for log in logs for wait_s in log["waits_s"]]
+    print(
+        f"first picture, for {len(waits_s):,}: median, 99% and all by", np.percentile(waits_s, [50, 99, 100])
+    )
     print("faults:", dict(faults) or "none")
 
     freezes = [freeze for log in logs for freeze in log["freezes"]]
     for name, group, from_s, until_s in args.fault:
         during = [freeze for freeze in freezes if float(from_s) <= freeze[1] < float(until_s)]
         freezes = [freeze for freeze in freezes if not float(from_s) <= freeze[1] < float(until_s)]
-        print(f"{name}, its own viewers:", in_words([f for f in during if groups[f[0]] == int(group)]))
-        print(f"{name}, all others:", in_words([f for f in during if groups[f[0]] != int(group)]))
+        world = World(mesh)
+        world.apply(Action("kill", relays=tuple(cluster.relays_of(int(group), len(mesh.relays)))))
+        reachable = {point.id for point in mesh.access_points if point.relay in world.reachable()}
+        if int(group) >= 0:
+            print(f"{name}, left with no path:", in_words([f for f in during if f[0] not in reachable]))
+        print(f"{name}, with a path:", in_words([f for f in during if f[0] in reachable]))
     print("at other times:" if args.fault else "freezes:", in_words(freezes))
     return 1 if faults else 0
 

@@ -119,3 +119,62 @@ around it. Release 0.1.0's lantern-bay festival passes the stricter test.
 Rows changed were counted for 3 s, which was also the controller's wait before it rebuilt the reserve. Over 10 s, that festival's three
 failures cost 722, 769 and 765 rows, not 35, 44 and 39. The record does not say why a plan was committed, so the figure is an upper
 bound: it includes whatever else was committed then, which in that release meant the rota's shifts.
+
+## Bursts that count as cuts
+
+A link that its drawn bursts block for over 1 s counts as cut, but the record lists only lost receptions. The air could have written its
+blocks, or the audit could have repeated its draws from the seed. Both would let the thing that is judged supply its own excuse, and neither
+works on a record that has only the documented tables. So the audit infers blocks.
+
+"No packet got through for 1 s" would excuse a silent sender, which is the product's own fault. The air blocks whole stretches of
+`burst_ms`, so two losses at most that far apart leave no room for a clear stretch between them, and that is the proof used. It can
+only understate a block, by the gap between transmissions at each end. That is a frame on a link that carries video.
+
+In old-town's launch-outage, the 5.6 s that was excused as launch is now a block and an outage of 1.05 s. With bursts of 1 s on every link of
+harbor-district, finding the blocks takes 2.5 s of a 7.3 s audit. Records with short bursts never read `sent` twice.
+
+## A verdict that is neither kept nor broken
+
+Below 0.9 of real time, promise 4 is *not shown*. A new exit code would have been the loudest way to say so. But 1 is promised to mean a
+broken promise, and any other failing code would break scripts that read the documented codes, on a machine that was merely busy. It would also fail every
+real-process test on two slow cores, and the way out would have been to make those tests accept more. So the exit code and `ok` still mean
+that there is no breach. The verdict is in words, in `verdicts`, and beside the headline, which it voids.
+
+## Steady under loss
+
+Any lossy link used to switch off the limit on unasked layer changes. Judging it showed two breaches in shared scenarios that had passed:
+old-town's bursts, and lantern-bay's storm, where two relays flapped five times between four and five layers. Records of earlier releases
+are still judged as they were, since those releases made no such promise.
+
+## The definitions in full
+
+docs/formats.md gives these in short. The edges below decide real verdicts, and the outside checker follows them too.
+
+- **Blocked:** a link counts as cut while bursts block it for over 1 s. The proof is a series of lost receptions, each at most
+  `burst_ms` after the last, with none that got through between them. So neither a sender's silence nor a collision counts.
+- **Nothing fails:** from 5 s before until 0.5 s after, there is no event but `viewers`, and no link that was usable at launch loses over 20%, or in bursts
+  longer than 0.1 s. Other loss, and what failed earlier, may stand, provided that a controller majority could plan around it.
+- **Decoded:** a relay has a packet once it has heard it, or as many coded packets as it has holes in their blocks. Blocks may
+  overlap. The audit credits what the best possible code would give, and counts no coded packet twice.
+- **A break** begins one picture interval after the last good picture came, however long the relay then held that picture.
+  Every figure counts it from then, or from the relay's own row if that is earlier. A row more than 0.1 s later is a breach,
+  unless the relay was stopped within about a second and so had no time to report it. The record does not show a
+  gateway's cable, so there the last good picture may have come up to 1 s after the encoder. A relay that has just decoded
+  packets may date a break as late as that without blame, though the figures still count from the soonest that it could have.
+- **Down:** a relay serves nothing while dead or paused, nor after a restart until its next row. After a resume its old
+  row, or a fall dated within the pause, holds only as far as it can decode.
+- **Excused:** while there is no controller majority, an outage does not count if the running plan cannot bring that relay
+  the base layer, or if the head-end has been restarted. The 3 s begin again with the majority. A controller back with an
+  old or empty disk joins a majority only once one exists without it, or all controllers are up. Each excuse for an outage
+  over 3 s is printed beside the verdict.
+- A packet is followed until nobody has sent it for 5 s. After that, a relay may send it if it had heard that one or a later one.
+- Until 10 s from launch, an access point may wait for its first picture, or have a break that is over by `first_frame`.
+- Thinning follows `slots` in `pictures`, but never counts more than some plan gave within the last second.
+- A failure may have come up to 1 s after the break that is charged to it. `relays_changed` stops at the next event on a relay
+  or link that comes after 3 s, and where failures overlap each change goes to one of them.
+
+## Exit code 3
+
+"Not shown" used to exit 0, so a script took a run at 0.03 of real time for one that had kept every promise. It cannot be 1,
+which the contract keeps for a breach. `audit` now exits 3. `run` and `demo` still exit 0: their job was to broadcast, and on a
+small machine `make demo` and a systemd unit would otherwise fail at every ordinary stop.

@@ -57,3 +57,31 @@ Without the rota, 25 ms towns fall from 1.70 to 1.57 Mbps, and their longest cal
 I left renewals on, untested against the alternative, because wear is counted in frames and so hurts most where they are long.
 
 With 10 ms frames, the whole change costs a calm minute 0.027 ± 0.010 Mbps on the 96 fresh seeds, and a festival nothing. Of 192 calm runs, none reaches four changes.
+
+## After relays had to think
+
+Once a relay needed a frame to think, the request climbed at two frames a hop, and a new branch of 36 hops took 118 frames of a picture's 100.
+
+| Option | Verdict |
+|---|---|
+| Every new sender fetches its last 25 frames at once | It delays every raise's keyframe by as much. Not built. |
+| The head-end holds the layer until the old branch has drained | It delays the whole city, and the planner would have to know the lag. Not built. |
+| **A new sender's radio passes the request on, and wakes its relay as it does** | One frame a hop. The ring is bridged at 44 hops, and not at 50. |
+
+Only a request on a neighbour's behalf takes that route, and only in a sender's first 0.75 s with the layer. Ordinary requests under loss would otherwise be answered by every relay up the branch.
+
+## Under loss
+
+Large switches still cost pictures at any loss, and sometimes the base layer, which called a rescue. I expected queues behind the new table. But nearly all the relays that fell were listeners, and
+tracing one showed its requests being heard 20 to 35 frames after it had made them. A listener has one packet a cycle, its radio floods the table like any other, and each chunk filled a turn. Requests now go first in a turn.
+
+| Falls in layers that are asked for, in three switches between unrelated plans of 300 relays | Before | After |
+|---|---|---|
+| Generated city 73 at 14% | 22, three of them in the base | 0 |
+| Generated city 74 at 2% | 2 | 0 |
+
+The outside checker had five seeds for this clause, and none of them shows it in simulation at 3f64cc9. A sixth, 2310019, was its own mistake: it blamed a ladder for a fall that the next plan had ordered.
+Seed 1310051 is real, and stays. A sender with one slot must flood every table too. With three epochs a second its queue reached the radio's limit of 0.35 s, and a leaf lost 0.6 s of the base.
+
+A chunk that one relay missed in all its copies was fetched, and then passed on by each relay in turn, at about three frames a hop. So 30 hops down, the table came after the switch. The neighbour now answers with
+the flood's own chunk, and the asker's radio floods it on. I did not measure this change by itself. `benchmarks/lossy_switches.py` counts the switches that cost a picture.

@@ -45,3 +45,27 @@ place of first and last readings, with the short table, made it 2.92 s. Adding t
 The danger is a sender that reboots between two readings, with a new oscillator. Each note therefore names its sender's first frame.
 
 A newborn sender now also fills its idle slots, to give more readings: relighting.md.
+
+## Near senders spent the far end's bound
+
+A line of 75 hops went dark at its far end for 5.5 s with no fault at all. We had put that down to a takeover, and swarm seed 700107's
+slow launch to its 20 ms frames. Printing the bound along the line showed both: 110 of 255 steps were gone by hop 20. Each sender let its order age
+the time by a 64th of what was left, but a hop costs that, half as much again for the listener's sleep, and two frames of thinking.
+
+The figures are the fewest hops that had the time in 10 s after a launch, on lines with one or four slots a relay, and senders' wakes a frame in lantern-bay's first 6 s.
+
+| Change | 60 hops, 1 slot | 85, 1 | 75, 4 | 100, 4 | Wakes |
+|---|---|---|---|---|---|
+| None | 54 | | 65 | 80 | |
+| A 128th, by itself | 59 | | 75 | 100 | |
+| Orders of one frame, by themselves | 55 | | 75 | 100 | |
+| A second fit over only 1 s, by itself | 60 | 80 | 67 | 83 | 35 |
+| That fit, and a 128th | 60 | 85 | 75 | 100 | 63 |
+| That fit, and long orders only in the first half of the bound | 60 | 85 | 75 | 100 | 52 |
+| **That fit, and a share by the depth that the table gives** | 60 | 85 | 75 | 100 | Not counted; its share there is a 66th |
+
+I had expected one-frame orders to be the limit of what is possible. With one slot they were worse, because a reading is then a single packet, and after
+2 s wander had made the 4 s fit useless for the offset. The losers were one-line changes of a constant, and were not committed.
+
+A launch still crawls past about 75 hops (3.3 s there, 7.8 s at 100 and 11.3 s at 120). The rate's bound adds each hop's wander in quadrature, though the true errors cancel along
+a chain. Passing on the offset at one common instant would remove that term. It needs room in the header, and I did not build it.

@@ -32,3 +32,14 @@ writing a slow table's rows about ten times, and encoding at most one file a sec
 Failing a run because its recorder was restarted would blame the mesh for the test rig, and passing it silently would be a lie.
 So `ok` is about the frames that are whole, and `whole`, `air_gaps` and the verdict's wording say that there are others. The size
 cap already worked like this for the start of a run, and is now one case of it.
+
+## A cap that covers everything
+
+The cap first took only `sent` and `lost`, so that the audit could still give a whole run's rates. The rest grew by about 0.2 GB
+a day, and a city left running filled its disk. Starting a new record at the cap would need the audit to judge a run that does not
+begin at frame 0 with no state. So the old rows are folded instead: `served` keeps each relay's last row, the logs keep each access
+point's last line, and every failure stays, so the world at the mark can still be replayed. The audit only moves the start of its
+count. A test simulates one story with and without a cap, and gets the same figures from the mark on.
+
+The process that writes a log is the one that shortens it, in its saving thread. It holds the lock only to copy what was appended
+meanwhile, because the air waits for the conductor.

@@ -50,3 +50,21 @@ the bytes of a repeat before a keyframe are no longer lost. Three ladders now st
 
 A clip cannot make a keyframe on request. Jumping to the next group of pictures would send two bursts without the small pictures that pay
 for them, so a clip simply has a keyframe every half second.
+
+## Healing a replay
+
+A replay stores each half second as it first encodes it, repeats and all. Release 0.2.0 (3cb89ac) encoded such a group again in
+real time, at most every 2 s. But a machine that could not keep up the first time seldom can the second, and the log counted only
+repeats as they were encoded, not as they were replayed. The table gives repeats in 10 s of a thinned ladder, out of 300 pictures. Two busy
+loops for each core ran beside it at first, and the machine was shared throughout.
+
+| retake | one core, busy for 30 s | two cores, busy for 60 s |
+|---|---|---|
+| In real time | 132 at first, 75 after 100 s | 117 at first, 111 after 120 s |
+| Off the clock, a picture at a time (kept) | 135 at first, none after 30 s | 136 at first, none after 40 s |
+
+The second heals even while the machine is busy, since nothing waits for it, and its work is bounded: each group once. A thread at
+idle priority was not tried, because it could hold Python's lock while the head-end needs it.
+
+Repeats are now counted from the bytes that go out, and the record marks each picture. A 25-a-second film has five pictures a second that
+are not new and are nobody's fault, so those have a mark of their own.

@@ -1,5 +1,7 @@
 # Falling back by one rule
 
+The rescue replaced this in 0.3.0 (rescue.md).
+
 ## The problem
 
 Release 0.1.0 had a city-wide lifeboat (lifeboat.md) with seven triggers and four conditions for leaving it. Each had been added

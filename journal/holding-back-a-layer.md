@@ -38,3 +38,24 @@ in the busiest minute in place of 22. It is no bound: it acts only under a plan 
 Ten of the twelve relays had at least half of their changes while the plan was still settling, 5 to 11 s after the loss began.
 At the one that was traced, keyframes of the one-slot top layers arrive 0.6 to 0.7 s late, with little left before the 1 s limit. That wants a cure in the
 planner's margins, which was not tried. Until then the audit does not judge the limit under loss.
+
+## A bound after all (555ed25)
+
+Lantern-bay still had 13 changes a minute at 16%. Holding what broke twice excused every break near a switch, and heavy loss brought a switch every second. It also took
+a layer that was held up and then given up for one that had stopped.
+
+The strict budget had failed because a relay cannot tell a failure from loss. The leader can, so each commit now carries the frame of its last *trouble*, and the table
+takes that to the relays. That was worth nothing until [beliefs held still](still-beliefs.md), since false link-downs were trouble every second. It also needed
+[fewer breaks](echoes.md), or the budget would put relays on the base.
+
+| Five bad nights, simulated | Before | With this, still beliefs and the new margin |
+|---|---|---|
+| Worst-served Mbps, seeds 201, 203, 204, 206 and 210 | 4.35, 5.77, 5.15, 1.95, 2.65 | 4.28, 5.77, 5.09, 2.01, 2.66 |
+
+My first rule let a layer rise whenever one more fall had room. A relay counts from 4.5 s, and the audit from 5, so one extra rise sent a layer that broke every 3 s down to the
+base. A relay that still has most of its layers now keeps room for two falls.
+
+The bound has two gaps. The base layer cannot be held back. And loss whose holes are over 4 s apart looks new each time.
+
+It has a price where loss keeps breaking layers and the audit would not count that, as beside a link that has turned unusable. The worst access point of NYC Mesh's weak tenth sat on the
+base, at 0.90 Mbps, until a link's crossing 20% counted as trouble.

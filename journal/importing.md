@@ -59,3 +59,34 @@ were invented from the range. All are mended. A cost written `1,024` is still re
 **EMANE's defaults.** The first export kept 83 microsecond slots and gave no path loss, so EMANE delivered next to nothing. The
 defaults are now those reported to work in EMANE 1.5.3: 10 ms slots and a path loss for each link. A link's loss needs a known
 curve, so the export brings a straight one. Neither Debian, conda-forge nor PyPI offered EMANE, so these files have not been run in it.
+
+## Third round: one reader for every list
+
+**The problem.** Six more maps gave plausible wrong meshes: a dead link kept, a cable taken for radio, 10,206 links made up for a
+city that listed 913 inside its nodes. Each format had its own list of keys, and nothing said which fields had been passed over.
+Six more keys would have mended six files.
+
+Now every format gives flat rows, whose headings are paths, and one reader decides what each heading means for a whole list. Seeing
+the whole column is what makes guessing safe: `up` is a flag only if it holds yes and no, and `location` a position only if it holds pairs.
+
+| question | options | chosen, and why |
+|---|---|---|
+| Pointing at records | JSONPath or JMESPath; dotted keys | Dotted keys. They are what the summary prints, and a table's heading is the same thing. Nobody needed a filter. |
+| An unusual heading whose values say `gateway` or `planned` | List it as unread; read it | Read it. A wrong gateway with a true note is still a wrong mesh. |
+| An unread field whose values are sites' ids | Read it as links; stop | Stop, and only where links would be made up. It may be `nearest_hub`. Numbers are no evidence: `floors` names sites 1 to 20. |
+| `is_alive` false on every link | Drop them all; leave it unread | Unread. We expect that of a topology that has been planned but not run, and such files imported before. |
+| Link types 1 and 2 | Radio, with a note; stop | Stop, as for strange statuses. Only Terragraph's numbers are known. |
+
+Only the chosen options were built. The spellings in the tests are made up, and no new real map was tried.
+
+**Wrong guesses.** The first version took devices listed inside sites for the sites, and `host.name` for a hostname, which would have
+published a person's name. It also dropped `location.lat` when a drawing's `x` and `y` stood beside it. Comparing it with 0.2.0 on odd
+files found the first two. An object keyed by ids makes a heading for each id, and scanning all rows for each did not finish in 100 s
+on 30,000 sites; each heading now keeps the numbers of its own rows.
+
+**Speed.** On `benchmarks/import_speed.py`, 0.2.0 took 27 s from CSV, 25 s from JSON and 57 s from GeoJSON, and c75d19f takes 12, 18 and 13 s
+(medians of three). Parsing empty cells as angles, and two tree searches for each line, were the largest costs. Holding whole lists
+costs half as much memory again: 0.6 to 0.9 GB for that city.
+
+**Resaving** 16 samples, a mesh and a scenario among them, found no crash. A NUL after an id renamed the site, which is mended.
+With no gateway marked, the order of the records still decides between two equally central sites. `NaN` in JSON is refused at its place.

@@ -47,6 +47,13 @@ that. The packetizer now pauses until no successor can begin so low, which only 
 layer, since a base layer that goes ahead alone is served alone until the next keyframe. Over 16 simulated restarts in cities of 40, the
 slowest picture took 420 ms with a pause, and 600 ms when the waiting packets were let go in one burst.
 
+## A crash that was recorded as nobody's fault
+
+When a shard crashes, the hub sees its line close and the launcher sees its exit status, and the two reports race to the conductor. I had assumed that the line
+always closes first. When it did not, its "outside" overwrote the launcher's "crash", and the run passed its audit. A test met that once on a busy machine; stopping the hub
+during the crash shows it every time. The launcher's news now loses the role by itself. If the role seems to be in reach, it is also made to join again, so even news that comes after
+the successor has joined is recorded. News sent while the launcher's own line is down is still lost.
+
 ## The order of a restart
 
 A fork takes 2 to 5 ms, and a keeper has over a hundred relays. They were started in the mesh file's order, and no controller leads until it hears a gateway.

@@ -1,5 +1,7 @@
 # One picture size, and an encoder for each layer
 
+chains.md has what replaced the prediction between keyframes; the size and the encoder for each layer remain.
+
 **Problem.** At 39daf4a libvpx's layered mode made 180p, 360p, 360p, 720p and 720p at its fastest speed. VMAF on the two test clips (a dog, and
 hands moving cups) was 30, 63, 67, 86 and 93, so layer 3 added almost nothing. VLC showed black from two layers up, because frames of
 different sizes arrived inside one picture.

@@ -33,9 +33,8 @@ turn, one run each, on a busy machine):
 The live check of promise 4 is not backdated, because the missing time may lie before the access point became
 reachable, and a false "broken" never clears.
 
-A spell is charged whole to the latest failure that can stop video. Charging simply the latest would blame a
-controller that dies just after a relay, since the darkness is reported after both. Darkness that follows no
-failure gets a line of its own, so the lines add up to the total.
+Which failure a spell is charged to is [decided once, for the page and the report](blame.md). Darkness that no
+failure caused gets a line of its own, so the lines add up to the total.
 
 ## Alerts
 

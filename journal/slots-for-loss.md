@@ -46,3 +46,8 @@ links that had spoken, and routed onto those that had not. One tree grew to 111 
 
 So when most of the gateways' links turn lossy together, every link is presumed to lose 20% for 10 s. That is 0.1.0's gateway trigger again, but it feeds the
 ordinary sizing and calls no special plan. It went in together with two other fixes, so I cannot say what each is worth; docs/benchmarks.md has the sweep after all three.
+
+## A thin ladder has nothing to lend
+
+A sender was to mend the base beyond an unusable link from its other layers' idle slots. In NYC Mesh's weak tenth the gateway had five slots, and that repair took 0.7 of them, which was all that were idle. Its upper layers
+ran up to 75 frames late. A sender now holds a slot for it unless its upper layers leave a whole one idle. Together with [codes for leaves](echoes.md), that took the worst-served rate from 0.63 to 1.38 Mbps.

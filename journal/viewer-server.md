@@ -1,5 +1,7 @@
 # Serving viewers from inside a relay
 
+The server has since moved to a process of its own; see crowds.md.
+
 **Problem.** The server lives in each of 900 relay processes, and the whole air waits for the slowest relay's answer. It must cost
 nothing until someone connects, and 300 viewers must not hold up a frame.
 

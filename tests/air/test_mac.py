@@ -6,6 +6,8 @@ from hypothesis import strategies as st
 
 from lanterncast.mac import radio as mac
 from lanterncast.mac.radio import EVERYONE, FLOOD_HEAD, item
+from lanterncast.wire.cable import Stamp
+from lanterncast.wire.stamps import pack_horizon, pack_stamp
 from tests.air.rig import line, order, play, receivers, seqs_sent, video
 
 
@@ -41,6 +43,27 @@ def test_an_order_stands_for_its_frames_with_its_turn_and_then_lapses():
         play(air, {0: order(air, [10], video(seq, b"a"))} | (standing if seq == 0 else {}))
         sent += air.sent()[["frame", "slot", "seq"]][air.sent()["relay"] == 1].tolist()
     assert sent == [(0, 5, -1), (1, 5, 0), (1, 100, -1), (2, 5, 1), (3, 5, 2), (3, 100, -1)]
+
+
+@pytest.mark.parametrize(
+    ("stamp", "frames"),
+    [
+        pytest.param(Stamp(7, 0, 3, 0), [1, 2], id="up to its horizon"),
+        pytest.param(Stamp(7, 0, 1, 0), [], id="not if it has expired"),
+        pytest.param(Stamp(7, 9, 9, 0), [], id="not if it is empty"),
+        pytest.param(Stamp(9, 3, 9, 7), [], id="not for another epoch"),
+    ],
+)
+def test_radios_whose_leases_have_lapsed_all_resume_in_the_frame_of_a_new_stamp(stamp, frames):
+    air, sent = line(), []
+    waiting = {k: order(air, [2 * k], frames=5, lapsed=pack_horizon(7, 0)) for k in range(1, 6)}
+    play(air, waiting)
+    assert not len(air.sent())
+    first, rest = pack_stamp(stamp, 1, 0)
+    for _ in range(4):
+        play(air, {0: order(air, [0], stamp=first, stamp_rest=rest)})
+        sent += air.sent()[["frame", "relay"]][air.sent()["relay"] > 0].tolist()
+    assert sent == [(frame, relay) for frame in frames for relay in range(1, 6)]
 
 
 def test_a_stop_ends_a_standing_order():
@@ -90,7 +113,7 @@ def test_a_stamp_crosses_ordered_slots_in_one_frame_and_only_the_greatest_is_pas
     orders = {relay: order(air, [2 * relay], stamp=3 if relay == 2 else 0) for relay in range(1, 6)}
     inboxes = play(air, orders | {0: order(air, [0], stamp=5)})
     assert [inbox.stamp for inbox in inboxes.values()] == [5] * 6
-    assert [(place, firsts) for place, *_, firsts in inboxes[3].heard] == [(0, 1), (1, 0)]
+    assert [(place, firsts) for place, *_, firsts, _, _ in inboxes[3].heard] == [(0, 1), (1, 0)]
 
 
 def test_a_flood_is_repeated_once_by_each_radio_and_a_much_older_one_by_none():
@@ -128,9 +151,9 @@ def test_notes_go_only_to_their_addressee_or_to_everyone():
 @pytest.mark.parametrize(
     ("wake_on", "route", "woken"),
     [
-        (mac.ON_NEWS, mac.CALL, True),
-        (mac.ON_NEWS, mac.REQUEST, False),
-        (mac.ON_NEWS, mac.TABLE, False),
+        (mac.ON_CALL, mac.CALL, True),
+        (mac.ON_CALL, mac.REQUEST, False),
+        (mac.ON_CALL, mac.TABLE, False),
         (mac.ON_TABLE, mac.OFFER, True),
         (mac.ON_PACKET, mac.REQUEST, True),
         (0, mac.CALL, False),
@@ -140,6 +163,30 @@ def test_a_sleeping_relay_is_woken_by_what_it_asked_to_be(wake_on, route, woken)
     air = line()
     orders = {3: order(air, [], frames=9, wake_on=wake_on), 2: order(air, [3], item(route, 0, 3, b"note"))}
     assert (3 in play(air, orders)) == woken
+
+
+def test_a_relay_that_sleeps_through_news_is_woken_with_it_when_more_overtakes_it():
+    air, first, second = line(), 1 << 32 | 7, 2 << 32
+    orders = {3: order(air, [], frames=9, wake_on=mac.ON_CALL), 2: order(air, [3], stamp=first)}
+    assert 3 not in play(air, orders)
+    inbox = play(air, {2: order(air, [3], stamp=second)})[3]
+    assert (inbox.overtaken, inbox.stamp) == (first, second)
+
+
+@pytest.mark.parametrize("trouble", [None, "gap", "note", "silence", "no stamps"])
+def test_trouble_cuts_a_long_order_short_but_never_to_less_than_a_short_one(trouble):
+    air, woken = line(), []
+    for frame in range(12):
+        seq = frame + (trouble == "gap" and frame > 0)
+        items = [video(seq, b"picture"), *[item(mac.REQUEST, 0, 3, b"note")] * (trouble == "note")]
+        orders = {2: order(air, [3], *items, stamp=1 + frame * (trouble != "no stamps"))}
+        if not (frame and trouble == "silence"):
+            orders[4] = order(air, [9], lease=20, flags=mac.PROMISE)
+        if not frame:
+            orders[3] = order(air, [], frames=16, wake_on=mac.ON_TROUBLE, next_hop=2)
+        if 3 in play(air, orders):
+            woken.append(air.frame + 1)
+    assert woken[:1] == {None: [], "gap": [4], "note": [4], "silence": [6], "no stamps": [6]}[trouble]
 
 
 @settings(max_examples=400, deadline=None)
@@ -157,3 +204,10 @@ def test_a_damaged_order_never_puts_an_impossible_packet_on_the_air(damage, leng
         play(air, orders)
         sent = air.sent()
         assert ((sent["slot"] < 120) & (sent["layer"] <= 5) & (sent["bytes"] <= 540)).all()
+
+
+def test_a_listeners_request_does_not_wait_for_the_turns_that_a_flood_takes():
+    chunks = [item(mac.FLOOD, 0, EVERYONE, FLOOD_HEAD.pack(8, place) + bytes(480)) for place in range(3)]
+    air = line(2)
+    turn = order(air, [], *chunks, item(mac.REQUEST, 0, 1, b"?" * 60), turn_wait=0, cycle=16)
+    assert play(air, {0: turn})[1].notes == [b"?" * 60]

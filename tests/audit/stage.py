@@ -131,6 +131,7 @@ class Stage:
                             2000,
                             frame % 100 == 0,
                             self.mesh.layers[layer - 1].slots,
+                            0,
                         )
                     )
                 for relay in (

@@ -62,7 +62,7 @@ def test_a_block_has_at_most_64_packets(stage):
 
 
 def test_a_gateway_codes_only_what_the_head_end_has_made(stage):
-    stage.play().pictures.remove((696, 174, 1, 696, 700, 2000, False, 1))
+    stage.play().pictures.remove((696, 174, 1, 696, 700, 2000, False, 1, 0))
     stage.sent = [p for p in stage.sent if not (p.layer == 1 and 696 < p.seq < 700)]
     stage.packet(710, relay=4).seq_from = 698
     assert stage.audit().breach_counts["sent-unheard-video"] == 1

@@ -6,6 +6,7 @@ import pytest
 
 from lanterncast.audit import run_audit
 from lanterncast.cli.main import main
+from lanterncast.model.record import VERSION
 from tests.audit.stage import FIRST_PLAN, revised
 
 
@@ -65,6 +66,27 @@ def test_the_air_may_stand_still_for_three_seconds(stage, stall_s, counts):
     (directory / "pacing.jsonl").write_text("".join(json.dumps(pace) + "\n" for pace in paces))
     report = run_audit(directory)
     assert (report.longest_stall_s, report.breach_counts) == (stall_s, counts)
+
+
+@pytest.mark.parametrize(
+    ("frame", "fields", "unsteady"),
+    [
+        (1500, {"do": "pause", "head_end": True, "cause": "outside"}, False),
+        (1500, {"do": "cut", "cables": [[0, "r0"]], "cause": "outside"}, False),
+        (1590, {"do": "pause", "head_end": True, "cause": "outside"}, True),
+        (1500, {"do": "pause", "head_end": True}, True),
+        (1500, {"do": "pause", "controllers": [0], "cause": "outside"}, True),
+    ],
+)
+def test_only_a_network_fault_at_a_head_end_may_have_begun_before_it_was_recorded(
+    stage, frame, fields, unsteady
+):
+    stage.version = VERSION
+    stage.serve([3], *[(704 + 100 * k, 1 + k % 2) for k in range(5)])
+    directory = stage.play().write()
+    with (directory / "events.jsonl").open("a") as events:
+        events.write(json.dumps({"frame": frame, **fields}) + "\n")
+    assert ("unasked-switches" in run_audit(directory).breach_counts) == unsteady
 
 
 class TestAStandingFaultExcusesNothingOnceTheMeshHasSettled:

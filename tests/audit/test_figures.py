@@ -147,6 +147,16 @@ def test_the_slowest_picture_is_among_those_that_came_in_the_counted_span(stage,
     assert stage.audit().delay_ms_max == delay_ms
 
 
+def test_a_picture_that_a_restart_cut_in_two_was_not_served(stage):
+    stage.commits = [(0, WITH_SPARE_SLOT)]
+    stage.lost.append((709, 2, 3, 2))
+    stage.event(720, "kill", relays=["r3"])
+    stage.event(730, "restart", relays=["r3"])
+    stage.serve([3], (754, 2))
+    stage.play().also_send(stage.packet(709, relay=2), frame=780, slot=3)
+    assert stage.audit().delay_ms_max == 40
+
+
 def test_the_real_time_factor_is_that_of_the_worst_five_seconds(stage):
     directory = stage.play().write()
     stalled = [{"frame": f, "wall_s": f / 100 + (1 if f > 800 else 0)} for f in range(0, 1700, 10)]

@@ -24,7 +24,7 @@ def wide(ring):
 
 
 def thin_from(stage, frame):
-    stage.pictures = [(*row[:-1], 1 if row[0] >= frame else row[-1]) for row in stage.pictures]
+    stage.pictures = [(*row[:7], 1 if row[0] >= frame else row[7], 0) for row in stage.pictures]
     return stage
 
 
@@ -60,6 +60,14 @@ def test_a_slot_given_up_to_the_ladder_is_no_changed_row_and_nor_is_getting_it_b
     wide.commit(1200, revised(WHOLE, 3, r2={"parent": 0}))
     (repair,) = wide.play().audit().repairs
     assert (repair.relays_changed, repair.floor_back_s, repair.bystanders) == (1, 0, 0)
+
+
+def test_rows_moved_to_win_back_the_ladder_count_but_are_told_apart_from_the_repair(wide):
+    wide.event(700, "cut", links=[["r1", "r2"]])
+    wide.commit(720, structs.replace(revised(THIN, 2, r2={"parent": 0}), ladder=THIN.ladder))
+    wide.commit(820, revised(WHOLE, 3, r2={"parent": 0}, r5={"turns": ((2, 119),)}))
+    (repair,) = wide.play().audit().repairs
+    assert (repair.relays_changed, repair.relays_changed_by_repairs) == (2, 1)
 
 
 @pytest.mark.parametrize(("mended", "rows"), [(1400, 2), (1100, 1)])

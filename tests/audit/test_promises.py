@@ -45,6 +45,22 @@ class TestOneEpochNoCollision:
         vars(stage.play().packet(701, relay=4)).update(change)
         assert first_breach(stage.audit()) == (1, "slot-not-given", 701, "r4")
 
+    @pytest.mark.parametrize(("layer", "slot", "ok"), [(1, 10, True), (2, 0, True), (3, 0, False)])
+    def test_any_stream_slot_may_carry_any_layer_that_the_row_sends(self, stage, layer, slot, ok):
+        first, second = stage.play().packet(701, relay=4, layer=1), stage.packet(701, relay=4, layer=2)
+        first.slot, second.slot = second.slot, first.slot
+        (first if slot == 10 else second).layer = layer
+        report = stage.audit()
+        assert report.ok if ok else first_breach(report) == (1, "slot-not-given", 701, "r4")
+
+    def test_a_pooled_packet_counts_for_its_own_layer_and_not_the_slots(self, stage):
+        stage.play().packet(701, relay=4, layer=2).layer = 1
+        assert first_breach(stage.audit())[:2] == (3, "served-unheard-video")
+
+    def test_a_control_turn_carries_no_video(self, stage):
+        stage.play().packet(700, relay=4, layer=0).seq = 700
+        assert first_breach(stage.audit()) == (1, "slot-not-given", 700, "r4")
+
     def test_a_turn_is_taken_in_the_wrong_phase(self, stage):
         stage.play().also_send(stage.packet(701, relay=5, layer=0), frame=702)
         assert first_breach(stage.audit()) == (1, "slot-not-given", 702, "r5")
@@ -108,7 +124,7 @@ class TestNeverBackward:
         assert first_breach(stage.audit()) == (2, "relay-epoch-falls", 801, "r5")
 
     def test_a_restarted_head_end_numbers_its_packets_from_the_start(self, stage):
-        stage.play().pictures.append((END, 0, 1, 0, 4, 2000, True, 1))
+        stage.play().pictures.append((END, 0, 1, 0, 4, 2000, True, 1, 0))
         assert first_breach(stage.audit()) == (2, "seq-repeats", END, None)
 
 
@@ -154,7 +170,7 @@ class TestLayersNeverRise:
 
     def test_a_crash_of_the_head_end_excuses_no_packet_without_a_row(self, stage):
         stage.event(700, "kill", head_end=True)
-        stage.play().pictures.remove((696, 174, 2, 696, 700, 2000, False, 1))
+        stage.play().pictures.remove((696, 174, 2, 696, 700, 2000, False, 1, 0))
         assert first_breach(stage.audit()) == (3, "sent-unheard-video", 697, "r0")
 
     def test_a_coded_packet_gives_a_neighbour_the_one_that_it_lacks(self, stage):
@@ -237,7 +253,7 @@ class TestServedIsNotTakenOnTrust:
         stage.lost.append((801, 2, 3, 2))
         stage.serve([3], (resumes, 2), (868, 0), (905, 2))
         stage.play().packet(870, 2).seq = 801
-        stage.pictures = [(*row[:6], row[6] or row[0] == 828, row[7]) for row in stage.pictures]
+        stage.pictures = [(*row[:6], row[6] or row[0] == 828, *row[7:]) for row in stage.pictures]
         assert stage.audit().ok == ok
 
     def test_hiding_a_long_outage_breaks_promise_4_as_well(self, stage):
@@ -278,6 +294,18 @@ class TestBaseLayerInThreeSeconds:
         stage.event(1100, "kill", relays=["r3"])
         stage.event(1200, "restart", relays=["r3"])
         assert first_breach(stage.play().audit()) == (4, "outage", 1200, "r3")
+
+    @pytest.mark.parametrize(
+        ("misconfigured", "speaks", "clauses"),
+        [(True, False, set()), (True, True, {"sent-while-misconfigured"}), (False, False, {"outage"})],
+    )
+    def test_only_a_misconfigured_relay_may_stay_silent_and_it_must(
+        self, stage, misconfigured, speaks, clauses
+    ):
+        stage.event(1000, "kill", relays=["r3"])
+        stage.event(1100, "restart", relays=["r3"], misconfigured=misconfigured)
+        stage.sent = [p for p in stage.play().sent if speaks or p.relay != 3 or p.frame < 1000]
+        assert set(stage.audit().breach_counts) == clauses
 
     def test_a_resumed_relay_is_not_believed_beyond_what_it_heard(self, stage):
         stage.event(1100, "pause", relays=["r3"])

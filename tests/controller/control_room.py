@@ -2,7 +2,10 @@
 
 import random
 
+from msgspec.structs import replace
+
 from lanterncast.controller.effects import PlanFailed
+from lanterncast.controller.installation import install
 from lanterncast.controller.jobs import PlannerOptions, run_job
 from lanterncast.maps.generate import generate_city
 from lanterncast.model.scenario import Event
@@ -10,7 +13,7 @@ from lanterncast.model.world import World
 from lanterncast.testbed.simulation.agenda import Agenda
 from lanterncast.testbed.simulation.controllers import Controllers
 from lanterncast.testbed.simulation.store import EMPTY, Store
-from lanterncast.wire.cable import HeadEndStatus, Report
+from lanterncast.wire.cable import Alarm, HeadEndStatus, Report
 from tests.controller.facts import DOWN, about, page
 
 GRID = generate_city(36, seed=1, shape="grid")
@@ -19,7 +22,7 @@ GRID = generate_city(36, seed=1, shape="grid")
 class ControlRoom:
     def __init__(self, mesh=GRID, count=3, seed=0, stored=EMPTY, run_id="this run", method="search"):
         self.mesh, self.frame = mesh, 0
-        self.commits, self.told, self.jobs, self.facts = [], [], [], []
+        self.commits, self.told, self.alarms, self.jobs, self.facts = [], [], [], [], []
         self.head_end = HeadEndStatus(nonce=1, epoch=0, start=0)
         self.head_end_listens = True
         self.planner = run_job
@@ -27,7 +30,13 @@ class ControlRoom:
         self.options = PlannerOptions(method=method, first_steps=200)
         self.store = Store(count, self.agenda, random.Random(seed), self.commits.append, stored)
         self.controllers = Controllers(
-            mesh, self.world, self.agenda, self.store, run_id, plan=self._plan, to_head_end=self._tell
+            install(mesh),
+            self.world,
+            self.agenda,
+            self.store,
+            run_id,
+            plan=self._plan,
+            to_head_end=self._tell,
         )
         for _ in range(50):  # The air is held at frame 0.
             self._tick()
@@ -83,8 +92,10 @@ class ControlRoom:
             return PlanFailed(job, repr(error))
 
     def _tell(self, message):
+        if isinstance(message, Alarm):
+            return self.alarms.append(message.frame) if message.rescue else None
         self.told.append(message)
         status = self.head_end
         if self.head_end_listens and (status.epoch or message.nonce == status.nonce):
             epoch = max(status.epoch, message.commit.plan.epoch)
-            self.head_end = HeadEndStatus(status.nonce, epoch, 0, epoch)
+            self.head_end = replace(status, epoch=epoch, running_epoch=epoch)

@@ -107,6 +107,14 @@ def test_a_wrong_presumption_gives_way_by_itself_within_a_second():
     assert 4 in BYPASSED.hops(down_after(beliefs, 110))
 
 
+def test_a_relay_that_is_presumed_dead_asks_for_only_the_base_layer_until_it_speaks():
+    beliefs = surveyed(dataclasses.replace(BYPASSED, access_points=(AccessPoint("a", 4, 5),)))
+    down_after(beliefs, 10, lost(1, 4, 8), lost(2, 4, 8))
+    assert beliefs.conditions().asks == (1,)
+    down_after(beliefs, 15, AskFact(4, 12, (), 0))
+    assert beliefs.conditions().asks == (5,)
+
+
 def test_a_presumption_never_cuts_off_those_behind_the_relay():
     assert 6 in CITY.hops(down_after(surveyed(), 10, lost(1, 4, 8), lost(2, 4, 8)))
 
@@ -179,3 +187,44 @@ def test_facts_that_no_relay_could_have_sent_are_ignored():
     from_the_future, from_nobody = lost(1, 4, 9999), LinksFact(77, 5, 0, (DOWN,), False)
     about_strangers = [LinksFact(1, 5, first, (DOWN,), False) for first in (-1, 2)]
     assert down_after(Beliefs(CITY), 10, from_the_future, from_nobody, *about_strangers) == set()
+
+
+def test_links_that_come_back_soon_with_only_a_drizzles_loss_delay_no_later_failure():
+    beliefs = Beliefs(CITY)
+    for frame, other in ((100, 1), (200, 2)):
+        down_after(beliefs, frame, lost(4, other, frame))
+        assert not down_after(beliefs, frame + 10, loses(4, other, frame + 10, 0.02))
+    assert down_after(beliefs, 300, lost(4, 3, 300)) == {(3, 4)}
+
+
+def test_once_two_links_have_come_back_from_bursts_a_link_is_down_only_if_it_stays_so():
+    beliefs = Beliefs(CITY)
+    for frame, other in ((100, 1), (200, 2)):
+        assert down_after(beliefs, frame, lost(4, other, frame)) == {(other, 4)}
+        assert not down_after(beliefs, frame + 10, loses(4, other, frame + 10, 0.1))
+    assert not down_after(beliefs, 300, lost(4, 3, 300))
+    assert down_after(beliefs, 340) == {(3, 4)}
+    assert down_after(beliefs, 2300, lost(4, 1, 2300)) == {(1, 4), (3, 4)}
+
+
+def test_a_heavily_lossy_link_is_trouble_only_once_it_has_stayed_down():
+    beliefs = Beliefs(CITY)
+    down_after(beliefs, 100, loses(4, 1, 100, 0.15))
+    down_after(beliefs, 900, lost(4, 1, 900))
+    down_after(beliefs, 950, loses(4, 1, 950, 0.15))
+    down_after(beliefs, 1500, lost(4, 1, 1500))
+    assert beliefs.links.changed_at < 900
+    down_after(beliefs, 1600)
+    assert beliefs.links.changed_at == 1500
+    down_after(beliefs, 1700, lost(4, 2, 1700))
+    assert beliefs.links.changed_at == 1700
+
+
+def test_only_bursts_that_are_everywhere_lengthen_the_lease():
+    beliefs = Beliefs(CITY)
+    for frame, other in ((100, 1), (200, 2)):
+        down_after(beliefs, frame, lost(4, other, frame))
+        down_after(beliefs, frame + 10, loses(4, other, frame + 10, 0.1))
+    assert beliefs.links.burst_frames(300) == 0
+    down_after(beliefs, 300, *(loses(a, b, 300, 0.1) for a, b in LINKS))
+    assert (beliefs.links.burst_frames(300), beliefs.links.burst_frames(3000)) == (40, 0)

@@ -6,11 +6,11 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from lanterncast.controller.effects import Head, StoreRead
-from lanterncast.controller.jobs import run_job
+from lanterncast.controller.jobs import run_job, vet
 from lanterncast.maps.generate import generate_city
 from lanterncast.model.mesh import Radio, link
 from lanterncast.model.score import score, stranded
-from lanterncast.wire.cable import AskFact, Commit, HeadEndStatus, LinksFact, LinkState
+from lanterncast.wire.cable import AskFact, Commit, HeadEndStatus, Light, LinksFact, LinkState
 from tests.controller.control_room import GRID, ControlRoom
 from tests.controller.facts import CLEAR, DOWN, about, page
 
@@ -115,7 +115,7 @@ def test_a_leader_paused_in_the_middle_of_a_repair_commits_nothing_stale(frames_
     room.wait(30)
     room.do("resume", "all")
     room.wait(100)
-    assert [commit.plan.epoch for commit in room.commits] == list(range(1, len(room.commits) + 1))
+    assert [commit.plan.epoch for commit in room.commits] == list(range(1, 2 * len(room.commits), 2))
     assert room.newest.plan.rows[child].parent != parent
 
 
@@ -138,7 +138,7 @@ def test_a_repair_that_timed_out_with_no_majority_is_committed_once_when_it_retu
     room.do("resume", "all")
     room.wait(100)
     assert room.commits[before].plan.rows[child].parent != parent
-    assert [commit.plan.epoch for commit in room.commits] == list(range(1, len(room.commits) + 1))
+    assert [commit.plan.epoch for commit in room.commits] == list(range(1, 2 * len(room.commits), 2))
 
 
 def test_the_newest_commit_is_sent_until_the_head_end_shows_it():
@@ -171,7 +171,7 @@ def test_a_restarted_cluster_resumes_its_plan_and_forgets_a_failure_once_the_lin
     before.cut_a_tree_link()
     before.wait(20)
     room = ControlRoom(stored=before.store.contents, run_id="the next run")
-    assert room.told[0].commit == before.newest
+    assert room.told[0].commit.plan == replace(before.newest.plan, epoch=before.newest.plan.epoch + 2)
     room.light_up()
     assert all(job.kind != "first" for _, job in room.jobs)
     assert room.jobs[-1][1].conditions.down_links == set()
@@ -180,7 +180,7 @@ def test_a_restarted_cluster_resumes_its_plan_and_forgets_a_failure_once_the_lin
 def test_a_stored_plan_for_another_mesh_is_replaced_under_the_next_epoch():
     before, other = settled(), generate_city(20, seed=2)
     room = ControlRoom(other, stored=before.store.contents, run_id="the next run")
-    assert room.commits[0].plan.epoch == before.newest.plan.epoch + 1
+    assert room.commits[0].plan.epoch == before.newest.plan.epoch + 2
     assert {message.commit.mesh_fingerprint for message in room.told} == {other.fingerprint}
 
 
@@ -222,22 +222,56 @@ def test_what_a_failure_took_is_sought_back_within_half_a_second():
     a, b = next(pair for pair in GRID.links if not stranded(GRID, room.newest.plan, {pair}))
     room.facts.append(about(GRID, a, b, room.frame, DOWN))
     room.wait(50)
-    assert [job.kind for _, job in room.jobs][:2] == ["repair", "improve"]
+    assert [job.kind for _, job in room.jobs][:2] == ["repair", "search"]
 
 
-def test_while_a_relay_is_relighting_no_epoch_that_can_wait_overtakes_it():
+def test_nothing_but_its_end_is_committed_during_a_rescue():
     room = settled()
     room.wait(300)
-    room.planner = lambda *asked: replace(run_job(*asked), lease_frames=room.newest.lease_frames + 1)
-    room.facts.append(LinksFact(0, room.frame, 0, (), True))
-    before = len(room.commits)
-    for a, b in [pair for pair in GRID.links if not stranded(GRID, room.newest.plan, {pair})][:15:5]:
-        room.facts.append(about(GRID, b, a, room.frame, DOWN))
-        room.wait(20)
-    assert len(room.commits) == before + 1
-    room.facts.append(page(GRID, 0, room.frame))
-    room.wait(20)
-    assert len(room.commits) > before + 1
+    before, rescue = len(room.commits), room.newest.plan.epoch + 1
+    room.head_end = replace(room.head_end, rescue=rescue, rescue_start=room.frame)
+    for first in (0, 10, 20):
+        child, parent = room.cut_a_tree_link(first)
+        room.wait(10)
+    assert len(room.commits) == before
+    room.wait(40)
+    assert (room.commits[before].ends_rescue, len(room.commits[before].down_links)) == (rescue, 3)
+    assert room.commits[before].plan.rows[child].parent != parent
+
+
+@pytest.mark.parametrize("strands", [False, True])
+def test_if_the_repair_that_would_end_a_rescue_fails_the_old_plan_does_unless_it_strands_somebody(strands):
+    room = settled(method="greedy-backbone")
+    room.planner, plan = lambda *asked: 1 / 0, room.newest.plan
+    sends = [bool(row.slots) for row in plan.rows]
+    relay = next(
+        r for r, near in enumerate(GRID.neighbours) if not any((sends[r], all(sends[n] for n in near)))
+    )
+    room.facts += [
+        about(GRID, relay, n, room.frame, DOWN) for n in GRID.neighbours[relay] if sends[n] and strands
+    ]
+    room.head_end = replace(room.head_end, rescue=plan.epoch + 1, rescue_start=room.frame)
+    room.wait(300)
+    assert (room.newest.plan.rows, room.newest.ends_rescue) == (plan.rows, (plan.epoch + 1) * (not strands))
+    assert sum(job.ends_rescue for _, job in room.jobs) == (3 if strands else 1)
+    room.planner = run_job
+    room.wait(120)
+    assert room.newest.ends_rescue == room.head_end.rescue
+
+
+def test_a_leader_that_alone_cannot_hear_the_head_end_makes_way(monkeypatch):
+    room = settled()
+    deaf = room.controllers[room.head.leader]
+    step = deaf.step
+    monkeypatch.setattr(
+        deaf, "step", lambda at, news: [] if isinstance(news, HeadEndStatus) else step(at, news)
+    )
+    room.head_end = HeadEndStatus(nonce=2, epoch=0, start=0)
+    room.wait(100)
+    assert room.head_end.epoch == room.newest.plan.epoch
+    term = room.head.term
+    room.wait(300)
+    assert (room.head.term, deaf.leading) == (term, False)
 
 
 def test_nothing_is_improved_until_the_relays_have_been_heard_from():
@@ -269,6 +303,22 @@ def test_losses_that_keep_being_reported_are_planned_for_once_a_second():
     assert len(repairs[-1].conditions.losses) == len(GRID.links)
 
 
+@pytest.mark.parametrize(("loss", "keyframe"), [(0, True), (0.01, True), (0.03, False)])
+def test_layers_that_a_search_brings_wait_for_the_regular_keyframe_where_loss_fills_the_slots(loss, keyframe):
+    room = settled()
+    for relay, near in enumerate(GRID.neighbours):
+        room.facts.append(LinksFact(relay, room.frame, 0, (LinkState(loss, 3000),) * len(near), False))
+    room.wait(300)
+
+    def gaining(mesh, job, options):
+        done = vet(mesh, job, job.plan)
+        return replace(done, lease_frames=done.lease_frames + len(room.jobs), gains=True)
+
+    room.planner, before = gaining, len(room.commits)
+    room.wait(600)
+    assert {commit.keyframe for commit in room.commits[before:]} == {keyframe}
+
+
 def test_losses_do_not_wait_for_a_relay_that_they_keep_dark():
     room = settled()
     room.wait(300)
@@ -279,7 +329,7 @@ def test_losses_do_not_wait_for_a_relay_that_they_keep_dark():
     assert max(rate for _, rate in room.jobs[-1][1].conditions.losses) > 0.07  # The other ends said 0.
 
 
-def test_a_repair_that_fails_is_not_tried_again_but_whoever_it_left_dark_gets_a_fallback(caplog):
+def test_a_repair_that_fails_is_not_tried_again_but_whoever_it_left_dark_calls_for_the_rescue(caplog):
     room = settled(method="greedy-backbone")
     room.planner = lambda mesh, job, options: 1 / 0 if job.kind == "repair" else run_job(mesh, job, options)
     sends = [bool(row.slots) for row in room.newest.plan.rows]
@@ -291,29 +341,17 @@ def test_a_repair_that_fails_is_not_tried_again_but_whoever_it_left_dark_gets_a_
     room.wait(200)
     assert [job.kind for _, job in room.jobs].count("repair") == 1
     assert "ZeroDivisionError" in caplog.text
-    assert relay in room.newest.district
-
-
-@pytest.mark.parametrize("head_end_starts_them", [True, False])
-def test_a_long_lease_is_forgotten_once_no_head_end_can_be_stamping_it(head_end_starts_them):
-    room = ControlRoom(method="greedy-backbone")
-    room.light_up()
-    room.planner = lambda *asked: replace(run_job(*asked), lease_frames=500)
-    room.cut_a_tree_link()
-    room.wait(220)
-    assert room.newest.longest_lease_frames == 500
-    room.planner, room.head_end_listens = run_job, head_end_starts_them
-    for child in (10, 20):
-        room.cut_a_tree_link(child)
-        room.wait(220)
-    assert (room.newest.longest_lease_frames < 500) == head_end_starts_them
+    assert room.alarms == []
+    room.facts.append(LinksFact(relay, room.frame, 0, (), Light.OVERDUE))
+    room.wait(3)
+    assert room.alarms
 
 
 def test_another_meshs_lease_is_not_waited_out():
     stored = settled().store.contents
     stored = replace(stored, commit=replace(stored.commit, lease_frames=500, longest_lease_frames=500))
     first = ControlRoom(generate_city(20, seed=2), stored=stored, run_id="the next run").commits[0]
-    assert first.longest_lease_frames == first.lease_frames
+    assert first.longest_lease_frames == max(first.lease_frames, first.rescue_lease_frames) < 500
 
 
 def test_a_raise_is_planned_for_at_once_however_long_the_plan_has_been_idle():
@@ -323,16 +361,19 @@ def test_a_raise_is_planned_for_at_once_however_long_the_plan_has_been_idle():
     room.jobs.clear()
     room.facts.append(AskFact(GRID.access_points[0].relay, room.frame, (0, 15, 0, 0, 0), 9))
     room.wait(25)
-    assert [job.kind for _, job in room.jobs] == ["improve"]
+    assert [job.kind for _, job in room.jobs if job.kind != "search"] == ["improve"]
 
 
 def test_a_relay_that_an_improvement_cost_a_layer_is_spared_for_a_minute():
     room = settled()
     room.wait(1000)
 
-    def takes_a_layer(*asked):
+    def takes_a_layer(mesh, job, options):
+        done = run_job(mesh, job, options)
+        if job.kind == "search":
+            return done
         room.planner = run_job
-        return replace(run_job(*asked), lease_frames=room.newest.lease_frames + 1, losers=frozenset({7}))
+        return replace(done, lease_frames=room.newest.lease_frames + 1, losers=frozenset({7}))
 
     room.planner = takes_a_layer
     room.wait(9000)
@@ -345,7 +386,30 @@ def test_a_city_that_release_0_1_left_on_the_base_layer_gets_its_layers_back():
     packed = Path(__file__).with_name("released-lifeboat.msgpack").read_bytes()
     commit = msgpack.decode(packed, type=Commit)
     room = settled(stored=StoreRead(5, Head("an earlier run", 1, 0, 2), commit))
-    assert room.told[0].commit == commit
+    assert room.told[0].commit.plan.epoch == 3  # Its turns are not those that relays are installed with.
     room.wait(300)
     assert score(GRID, commit.plan).floor == 1
     assert score(GRID, room.newest.plan).floor >= 4
+
+
+def test_an_even_epoch_that_release_0_2_stored_runs_again_as_the_next_odd_one():
+    commit = msgpack.decode(Path(__file__).with_name("released-0.2.0.msgpack").read_bytes(), type=Commit)
+    room = ControlRoom(stored=StoreRead(5, Head("an earlier run", 1, 0, 2), commit))
+    assert (commit.plan.epoch, room.told[0].commit.plan) == (2, replace(commit.plan, epoch=3))
+    assert room.told[0].commit.rescue_lease_frames > 0
+    assert all(job.kind != "first" for _, job in room.jobs)
+
+
+@pytest.mark.parametrize(("unheard", "improves"), [(20, False), (2, True)])
+def test_improvements_wait_while_a_city_lights_up_but_not_for_its_last_few_reports(unheard, improves):
+    mesh = generate_city(120, seed=1, shape="grid")
+    room = ControlRoom(mesh)
+
+    def gaining(mesh, job, options):
+        done = vet(mesh, job, job.plan)
+        return replace(done, lease_frames=done.lease_frames + len(room.jobs) * (job.kind == "improve"))
+
+    room.facts += [page(mesh, relay, room.frame) for relay in range(unheard, len(mesh.relays))]
+    room.planner, before = gaining, len(room.commits)
+    room.wait(90)
+    assert (len(room.commits) > before) == improves

@@ -1,3 +1,5 @@
+import math
+
 import pytest
 from msgspec import structs
 
@@ -6,6 +8,7 @@ from lanterncast.controller.effects import PlanJob
 from lanterncast.controller.jobs import BrokenPlan, PlannerOptions, run_job, vet
 from lanterncast.model.mesh import link
 from lanterncast.model.plan import Conditions
+from lanterncast.model.score import score
 from tests.controller.control_room import GRID
 
 CALM = Conditions.of(GRID)
@@ -60,3 +63,16 @@ def test_an_improvement_that_takes_a_layer_from_a_spared_relay_comes_to_nothing(
     assert taken.plan == base_only
     spared = frozenset({max(taken.losers)})
     assert run_job(GRID, PlanJob("improve", plan, CALM, 0, spared=spared), options).plan == plan
+
+
+def test_a_search_tries_to_give_back_at_once_the_layer_that_an_improvement_takes_from_everybody(monkeypatch):
+    options = PlannerOptions(first_steps=100)
+    plan = first_plan(options)
+    fewer = structs.replace(plan, rows=tuple(structs.replace(r, slots=r.slots[:3]) for r in plan.rows))
+    greedy = structs.replace(CALM, asks=(5,) * len(CALM.asks))
+    lowered = (with_row(plan, relay, slots=row.slots[:1]) for relay, row in enumerate(plan.rows))
+    waiting = min(lowered, key=lambda each: score(GRID, each, greedy).short[1] or math.inf)
+    monkeypatch.setattr(jobs, "improve", lambda *asked, **how: fewer)
+    assert score(GRID, waiting, greedy).floor_mbps < score(GRID, fewer, greedy).floor_mbps
+    done = run_job(GRID, PlanJob("improve", waiting, greedy, 0), options)
+    assert not done.losers and done.floor_mbps > score(GRID, fewer, greedy).floor_mbps

@@ -16,8 +16,10 @@ MESH = generate_city(2)
 NONCE = 7
 
 
-def committed(epoch, nonce=0):
-    plan = Plan(epoch, 2, (Row(None, ((epoch % 100,),), ((0, 119),)), Row(0, (), ((1, 119),))))
+def committed(number, nonce=0):
+    """The first, second, ... ordinary epoch."""
+    epoch = 2 * number - 1
+    plan = Plan(epoch, 2, (Row(None, ((number % 100,),), ((0, 119),)), Row(0, (), ((1, 119),))))
     return Committed(Commit(plan, MESH.fingerprint, lease_frames=40, longest_lease_frames=40), nonce)
 
 
@@ -27,7 +29,7 @@ def test_a_new_head_end_takes_its_first_epoch_only_with_its_own_nonce():
     head_end.hear(committed(3, NONCE + 1))
     assert head_end.tick(0) is None
     head_end.hear(committed(4, NONCE))
-    assert head_end.tick(1).stamp.epoch == 4
+    assert head_end.tick(1).stamp.epoch == 7
 
 
 @pytest.mark.parametrize("phase", range(3))
@@ -42,7 +44,7 @@ def test_in_a_burst_of_commits_a_sleeping_relay_still_switches_with_everyone(pha
             sleeper.hear_stamp(stamp)
         sleeper.frames_left(frame)
         assert sleeper.epoch == head_end.running_epoch
-    assert head_end.running_epoch > 500
+    assert head_end.running_epoch > 1000
 
 
 def test_the_first_stamp_of_an_epoch_says_when_it_starts_even_as_the_lease_shrinks():
@@ -57,7 +59,7 @@ def test_the_first_stamp_of_an_epoch_says_when_it_starts_even_as_the_lease_shrin
     assert relay.epoch == 3
 
 
-def keyframes(first_frame, repair_frame=None):
+def keyframes(first_frame, repair_frame=None, *, failed=True):
     """The frames in which keyframes leave the encoder, and the one in which the repair starts."""
     head_end, source = (
         HeadEnd(MESH, NONCE, first_frame),
@@ -67,10 +69,12 @@ def keyframes(first_frame, repair_frame=None):
     frames, start = [], None
     for frame in range(first_frame, 800):
         if frame == repair_frame:
-            head_end.hear(Committed(replace(committed(2).commit, keyframe=True)))
+            head_end.hear(
+                Committed(replace(committed(2).commit, keyframe=True, trouble_frame=frame * failed))
+            )
         frames += [frame for picture in source.pictures(frame) if picture.keyframe]
         head_end.tick(frame)
-        start = start or (frame if head_end.running_epoch == 2 else None)
+        start = start or (frame if head_end.running_epoch == 3 else None)
         for request in head_end.take_keyframe_requests():
             source.request_keyframe(request)
     return frames, start
@@ -89,6 +93,11 @@ def test_a_repairs_keyframe_is_its_first_picture_and_another_follows_for_those_t
     assert min(gaps) >= 23 and max(gaps) <= 120
 
 
+def test_layers_that_are_added_long_after_any_failure_bring_only_one_keyframe():
+    frames, start = keyframes(0, 600, failed=False)
+    assert [frame for frame in frames if 600 < frame < 700] == [pytest.approx(start, abs=3)]
+
+
 def test_an_epoch_that_changes_no_slot_does_not_hold_up_one_that_does():
     def start_of_last(*epochs):
         head_end = HeadEnd(MESH, NONCE, 0)
@@ -98,7 +107,7 @@ def test_an_epoch_that_changes_no_slot_does_not_hold_up_one_that_does():
             if frame in heard_at:
                 head_end.hear(committed(heard_at[frame]))
             head_end.tick(frame)
-            if head_end.running_epoch == epochs[-1]:
+            if head_end.running_epoch == 2 * epochs[-1] - 1:
                 return frame
 
     assert start_of_last(101, 102) == start_of_last(102) < start_of_last(2, 102)
@@ -110,21 +119,21 @@ def test_every_feed_brings_a_gateway_that_has_just_booted_the_whole_table():
     for frame in range(100):
         head_end.hear(committed(1 + frame // 50, NONCE))
         feed = head_end.tick(frame)
-    table = Table(MESH.radio, (0, 1), 5)
+    table = Table(MESH.radio, 2, 5)
     for chunk in feed.chunks:
         table.accept(chunk)
-    assert (table.whole_epoch, table.own_row(2).slots) == (2, ((2,),))
+    assert (table.whole_epoch, table.own_slots(3)) == (3, ((2,),))
 
 
 def test_the_encoder_shrinks_before_the_slots_and_grows_after_them():
     head_end, thin, seen = HeadEnd(MESH, NONCE, 0), (1, 2, 2, 4, 1), []
     for frame in range(400):
         commit = committed(1 + frame // 100).commit
-        ladder = thin if commit.plan.epoch == 3 else None
+        ladder = thin if commit.plan.epoch == 5 else None
         head_end.hear(Committed(replace(commit, plan=replace(commit.plan, ladder=ladder)), NONCE))
         head_end.tick(frame)
         seen += [(frame, head_end.running_epoch)] if head_end.ladder == thin else []
-    assert (seen[0], seen[-1]) == ((200, 2), (338, 3))
+    assert (seen[0], seen[-1]) == ((200, 3), (338, 5))
 
 
 def test_an_epoch_is_reported_as_running_only_once_its_own_lease_covers_every_stamp():
@@ -134,7 +143,7 @@ def test_an_epoch_is_reported_as_running_only_once_its_own_lease_covers_every_st
     for frame in range(900):
         head_end.hear(committed(1 + frame // 300 % 2))
         stamp, status = head_end.tick(frame).stamp, head_end.take_status()
-        reported += [stamp.horizon - frame] if status and status.running_epoch == 2 else []
+        reported += [stamp.horizon - frame] if status and status.running_epoch == 3 else []
     assert set(reported) == {40}
 
 
@@ -150,4 +159,4 @@ def test_a_deep_shrink_waits_for_a_keyframe_that_was_encoded_for_the_old_ladder(
             commit = committed(2).commit
             head_end.hear(Committed(replace(commit, plan=replace(commit.plan, ladder=thin))))
         sent_at += [frame] * len(head_end.tick(frame).packets)
-    assert head_end.running_epoch == 2 and 530 < max(sent_at) < 570
+    assert head_end.running_epoch == 3 and 530 < max(sent_at) < 570

@@ -21,20 +21,6 @@ LINKS = "source,target\nmill,school\nschool,bakery\n"
 PLACES = {"mill": [13.4, 52.5], "school": [13.401, 52.502], "bakery": [13.403, 52.504]}
 
 
-@pytest.fixture
-def imported(tmp_path):
-    """Imports texts or JSON values as files, and checks that the result is a valid mesh."""
-
-    def run(*contents, suffix="", **options):
-        paths = [tmp_path / f"town.{number}{suffix}" for number in range(len(contents))]
-        for path, content in zip(paths, contents, strict=True):
-            path.write_text(content if isinstance(content, str) else json.dumps(content), newline="")
-        mesh, notes = import_mesh(paths, ImportOptions(**options))
-        return parse_mesh(mesh_json(mesh).decode()), notes
-
-    return run
-
-
 def links(mesh):
     return {f"{mesh.relays[a].id}-{mesh.relays[b].id}" for a, b in mesh.links}
 
@@ -85,6 +71,7 @@ def test_a_town_on_the_180th_meridian_stays_in_one_piece(imported):
         SITES.replace("id,lat,lon,role", " Node ID , Latitude (°) , LNG , Type "),
         SITES.replace("52.5000,13.4000", "52°30'N,13° 24' 0\" E"),
         SITES.replace("lat,lon", "Y,X"),
+        SITES.replace("mill", "mill\0\0"),
         SITES + SITES + "Total,157.5,40.2,\n",
         "WKT,name,gateway\n"
         + "".join(f"POINT ({x} {y}),{n},{n == 'mill'}\n" for n, (x, y) in PLACES.items()),
@@ -121,7 +108,7 @@ def test_well_known_text_may_have_several_parts(imported, point, lines):
         ("id,lat,lon\na,north,east\n", "line 2: this position, like most"),
         ("id,lat,lon\na,5820000,390000\n", "not degrees"),
         ("id,lat,lon,status\na,52.5,13.4,planned\n", "every site is offline"),
-        ('{"nodes": [{"id": "a"}]}', "no site has a position"),
+        ('{"nodes": [{"id": "a"}]}', "no field was taken for a position"),
         ('{"nodes": [3]}', r"nodes\[0\] is not an object"),
         ('{"type": "FeatureCollection", "crs": {"properties": {"name": "EPSG:3857"}}}', "save it as WGS 84"),
         ('<!DOCTYPE kml [<!ENTITY a "b">]><kml>&a;</kml>', "DOCTYPE"),
@@ -208,7 +195,7 @@ def test_a_part_fed_by_cable_gets_one_gateway_and_an_island_is_the_users_choice(
 def test_with_no_gateway_marked_the_middle_is_chosen_aloud_unless_the_user_names_one(imported):
     sites = SITES.replace("gateway", "")
     mesh, notes = imported(sites, LINKS)
-    assert gateways(mesh) == {"school"} == set(noted(notes, "none is marked"))
+    assert gateways(mesh) == {"school"} == set(noted(notes, "no field read marks one"))
     assert gateways(imported(sites, LINKS, gateways=("bakery",))[0]) == {"bakery"}
     with pytest.raises(UserError, match="no site 'castle'"):
         imported(sites, LINKS, gateways=("castle",))

@@ -19,14 +19,8 @@ CHAIN = {"hall-mill", "mill-barn"}
 
 
 @pytest.fixture
-def imported(tmp_path):
-    def run(*contents, **options):
-        paths = [tmp_path / f"town.{number}" for number in range(len(contents))]
-        for path, content in zip(paths, contents, strict=True):
-            path.write_text(content if isinstance(content, str) else json.dumps(content))
-        return import_mesh(paths, ImportOptions(**options))[0]
-
-    return run
+def imported(imported):
+    return lambda *contents, **options: imported(*contents, **options)[0]
 
 
 def fault(*names, **options):

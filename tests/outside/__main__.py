@@ -13,8 +13,9 @@ from pathlib import Path
 
 from .commands import check_commands
 from .crowd import draw_crowd
-from .disasters import DISASTERS
-from .draw import FIRST_DISASTER_SEED, FIRST_ROUGH_SEED, draw_trial
+from .disasters import DISASTERS, ODDITIES, TAKEOVERS
+from .draw import FIRST_DISASTER_SEED, FIRST_ODD_SEED, FIRST_ROUGH_SEED, FIRST_STANDBY_SEED, draw_trial
+from .figures import SHOWN_FACTOR
 from .schedule import EPISODES
 from .trial import play, simulate
 from .verdict import judge_folder
@@ -40,11 +41,12 @@ def main() -> int:
     slow = sum(_slow(figures) for _, figures in judged)
     clauses = Counter(clause for breaches, _ in judged for clause in {breach.clause for breach in breaches})
     outage_s = max((figures.get("unexcused_outage_s", 0) for _, figures in judged), default=0)
-    passed = not failed and not (slow and args.real_time)
+    unshown = sum(_slow(figures, SHOWN_FACTOR) for _, figures in judged)
+    passed = not failed and not unshown and not (slow and args.real_time)
     print(
         f"{'PASSED' if passed else 'FAILED'}: {failed} of {len(jobs)} broke a promise or could not be judged"
-        f"; {slow} ran slower than real time; longest unexcused outage {outage_s} s"
-        f"; trials by clause {dict(clauses)}"
+        f"; {slow} ran slower than real time, {unshown} of them too slow to show promise 4"
+        f"; longest unexcused outage {outage_s} s; trials by clause {dict(clauses)}"
     )
     return 0 if passed else 1
 
@@ -54,10 +56,11 @@ def _arguments():
     parser.add_argument(
         "--seed",
         type=int,
-        help=f"of the first city; disasters begin at {FIRST_DISASTER_SEED}, and rough cities at "
-        f"{FIRST_ROUGH_SEED} (default: a third of each)",
+        help=f"of the first city; disasters begin at {FIRST_DISASTER_SEED}, rough cities at "
+        f"{FIRST_ROUGH_SEED}, oddities at {FIRST_ODD_SEED} and two head-ends at {FIRST_STANDBY_SEED} "
+        "(default: a fifth of each)",
     )
-    parser.add_argument("--cities", type=int, default=9)
+    parser.add_argument("--cities", type=int, default=10)
     parser.add_argument(
         "--relays",
         type=int,
@@ -69,9 +72,10 @@ def _arguments():
     parser.add_argument(
         "--episodes",
         nargs="*",
-        choices=EPISODES + DISASTERS + WEATHER,
+        choices=EPISODES + DISASTERS + ODDITIES + TAKEOVERS + WEATHER,
         metavar="NAME",
-        help=f"{', '.join(EPISODES)}; or disasters: {', '.join(DISASTERS)}; or weather: {', '.join(WEATHER)}",
+        help=f"{', '.join(EPISODES)}; or disasters: {', '.join(DISASTERS + ODDITIES + TAKEOVERS)}; "
+        f"or weather: {', '.join(WEATHER)}",
     )
     parser.add_argument("--simulate", action="store_true", help="on the virtual clock: no viewers or signals")
     parser.add_argument("--encoding", choices=("live", "replay"), help="passed on to run")
@@ -83,7 +87,7 @@ def _arguments():
         "--judge", type=Path, nargs="+", metavar="DIR", help="only judge kept trials or records"
     )
     args = parser.parse_args()
-    if len({(name in DISASTERS, name in WEATHER) for name in args.episodes or ()}) > 1:
+    if len({(name in EPISODES, name in WEATHER) for name in args.episodes or ()}) > 1:
         parser.error("--episodes takes everyday faults, disasters or weather, not a mixture")
     return args
 
@@ -92,7 +96,7 @@ def _seeds(first, count):
     if first is not None:
         return first, range(first, first + count)
     first = random.randrange(FIRST_DISASTER_SEED - count)
-    return first, [first + place // 3 + place % 3 * FIRST_DISASTER_SEED for place in range(count)]
+    return first, [first + place // 5 + place % 5 * FIRST_DISASTER_SEED for place in range(count)]
 
 
 def _try_city(folder, seed, args):
@@ -114,8 +118,8 @@ def _try_commands(folder, seed):
     return list(check_commands(folder, seed)), {}
 
 
-def _slow(figures):
-    return figures.get("real_time_factor", 1) < REAL_TIME
+def _slow(figures, factor=REAL_TIME):
+    return figures.get("real_time_factor", 1) < factor
 
 
 def _tell(folder, job):

@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from itertools import pairwise
 
+import numba
 import numpy as np
 
 from .record import NEVER, Breach, Record, World
@@ -110,17 +111,21 @@ def _bad_transmissions(record, world):
     yield "1 one-packet-a-slot", later[same_relay & (np.diff(tick[order]) == 0)]
     yield "2 relay-epoch-rises", later[same_relay & (step < 0)]
     yield "1 packet-fits", rows(sent["bytes"] > record.radio["slot_bytes"])
+    yield "1 no-video-in-a-turn", rows((sent["layer"] == 0) & (sent["seq"] >= 0))
     yield "model the-dead-are-silent", rows(~world.live[relay, frame])
 
     committed_in = {commit["epoch"]: commit["frame"] for commit in reversed(record.commits)}
-    for number in np.unique(epoch).tolist():
-        mine = rows(epoch == number)
+    by_epoch = np.argsort(epoch, kind="stable")
+    for mine in np.split(by_epoch, rows(np.diff(epoch[by_epoch])) + 1):
+        number = int(epoch[mine[0]])
         yield "1 epoch-is-committed", mine[frame[mine] < committed_in.get(number, NEVER)]
         if number in record.plans:
             layer, turn = slot_tables(record, record.plans[number])
             who, where, what = relay[mine], slot[mine], sent["layer"][mine]
             in_turn = turn[who, where, frame[mine] % turn.shape[2]]
-            yield "1 slot-is-given", mine[np.where(what == 0, ~in_turn, layer[who, where] != what)]
+            pooled = (sent["seq"][mine] >= 0) & (layer[who, where] > 0) & (what <= layer.max(1)[who])
+            given = np.where(what == 0, in_turn, pooled | (layer[who, where] == what))
+            yield "1 slot-is-given", mine[~given]
 
     # With one epoch on the air and every plan valid, no running row can rise above its parent's either.
     lags = epoch < running_epoch(record)[frame]
@@ -147,9 +152,18 @@ def overlaps(record: Record) -> np.ndarray:
 def _clashes(record, start, length):
     """A row for each pair of interfering transmissions that start less than `length` apart."""
     order = np.argsort(start, kind="stable")
-    start, relay = np.append(start[order], np.inf), record.sent["relay"][order]
-    found, earlier, apart = [order[:0]], np.arange(len(order)), 1
-    while (earlier := earlier[start[earlier + apart] - start[earlier] < length]).size:
-        found.append(order[earlier[record.interferes[relay[earlier], relay[earlier + apart]]]])
-        apart += 1
-    return np.concatenate(found)
+    return order[
+        _pairs(start[order].astype(float), record.sent["relay"][order], record.interferes, float(length))
+    ]
+
+
+@numba.njit
+def _pairs(start, relay, interferes, length):
+    found = []
+    for earlier in range(len(start)):
+        later = earlier + 1
+        while later < len(start) and start[later] - start[earlier] < length:
+            if interferes[relay[earlier], relay[later]]:
+                found.append(earlier)
+            later += 1
+    return np.array(found, np.int64)

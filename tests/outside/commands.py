@@ -17,14 +17,14 @@ from .airtime import plan_faults
 from .city import draw_city
 from .figures import STALL_S
 from .forgeries import FORGERIES
-from .launch import COMMAND, Launch, write_inputs
+from .launch import COMMAND, Launch, free_port, write_inputs
 from .orders import check_orders
 from .record import Breach, Record, World
 from .schedule import EPISODES, Schedule, draw_schedule
-from .trial import play
+from .trial import metric, play
 from .verdict import judge
 
-PATIENCE_S, PLAY_S = 180, 15
+PATIENCE_S, PLAY_S, SOURCE_DOWN_S = 180, 15, 3
 SCENARIO = ("city.json", "--scenario", "scenario.jsonl")
 
 
@@ -38,16 +38,19 @@ def check_commands(folder: Path, seed: int) -> Iterator[Breach]:
     yield from _run_twice_on_one_store(folder / "resumed", mesh)
     yield from _run_into_an_earlier_record(folder / "resumed")
     yield from _own_faults(folder / "own-faults", mesh)
+    yield from _viewer_server_crashes(folder / "viewer-server", mesh)
+    yield from _slow_air(folder / "slow-air", mesh)
+    yield from _source_stops(folder)
     yield from _demo(folder)
 
 
 def check_resumed(earlier: Record, later: Record) -> Iterator[Breach]:
-    """`later` ran on the store that `earlier` left."""
-    last = max(earlier.plans)
-    if (lowest := min(*later.plans, later.sent["epoch"].min())) < last:
-        yield Breach("2 state-goes-on", f"epoch {lowest} follows a run that reached {last}")
-    elif later.plans.get(last, earlier.plans[last]) != earlier.plans[last]:
-        yield Breach("2 state-goes-on", f"epoch {last} has another plan in the later run")
+    """`later` ran on the store that `earlier` left. Its last commit is an odd epoch and that one's twin."""
+    last, aired = (max(earlier.plans) - 1) | 1, later.sent["epoch"].min()
+    if (lowest := min(*later.plans, aired)) < last or aired < earlier.sent["epoch"].max():
+        yield Breach("2 state-goes-on", f"epoch {lowest} follows a run that reached {max(earlier.plans)}")
+    elif changed := [epoch for epoch, plan in later.plans.items() if earlier.plans.get(epoch, plan) != plan]:
+        yield Breach("2 state-goes-on", f"epochs {changed} have other plans in the later run")
 
 
 def _call(folder, *words, program=COMMAND):
@@ -104,7 +107,9 @@ def _contents(record):
 
 
 def _run_until(folder, mesh, stop):
-    with Launch(folder, "--encoding", "replay", record=stop.name) as launch:
+    head_ends = ["head-end", "head-end 1"][: 1 + (stop == signal.SIGTERM)]
+    options = ["--head-ends", "2"] if len(head_ends) > 1 else []
+    with Launch(folder, "--encoding", "replay", *options, record=stop.name) as launch:
         status = _wait_until_ready(launch)
         if not (type(status.get("frame")) is type(status.get("epoch")) is int and status["ready"] is True):
             yield Breach("status keys", f"{status} in {launch.record}")
@@ -114,7 +119,7 @@ def _run_until(folder, mesh, stop):
             yield from _act(launch, mesh)
         names = {process.name() for process in launch.descendants()}
         if (
-            missing := {"head-end", "controller 2", *(f"relay {relay['id']}" for relay in mesh["relays"])}
+            missing := {*head_ends, "controller 2", *(f"relay {relay['id']}" for relay in mesh["relays"])}
             - names
         ):
             yield Breach("run one-process-a-node", f"none for {sorted(missing)}")
@@ -170,6 +175,54 @@ def _own_faults(folder, mesh):
         yield Breach(
             "run owns-up-to-a-stall", f"{record.report['longest_stall_s']} s; exit {seen['exit_code']}"
         )
+
+
+def _viewer_server_crashes(folder, mesh):
+    """Its viewers lose their streams, though their relays go on."""
+    crash = {"at": 1, "signal": "SIGSEGV", "target": "lc viewers:0.0"}
+    play(folder, mesh, Schedule({"seconds": 5}, [], [crash]), [], ["--encoding", "replay"])
+    seen = json.loads((folder / "witness.json").read_text())
+    if not seen["signals"] or seen["exit_code"] != 1:
+        yield Breach("run owns-up-to-a-crash", f"exit {seen['exit_code']} after {seen['signals']}")
+
+
+def _slow_air(folder, mesh):
+    """The air stands still for too short a time to break promise 4, but too long to show it."""
+    stop = {"at": 2, "signal": "SIGSTOP", "target": "lc hub", "for_s": 1.5}
+    play(folder, mesh, Schedule({"seconds": 8}, [], [stop]), [], ["--encoding", "replay"])
+    said = [line for line in _call(folder, "audit", "record").stdout.splitlines() if "4. Base layer" in line]
+    if not (said and said[0].lower().startswith("not shown")):
+        yield Breach("audit says-not-shown", f"it says {said}")
+
+
+def _source_stops(folder):
+    """ffmpeg feeds the run, stops, and feeds it again."""
+    if not shutil.which("ffmpeg"):
+        yield Breach("checker needs ffmpeg", "it is not on PATH")
+        return
+    address = f"tcp://127.0.0.1:{free_port()}"
+    feed = (
+        f"ffmpeg -v quiet -re -f lavfi -i testsrc2=s=320x180:r=30 -c:v mpeg2video -f mpegts {address}".split()
+    )
+    with Launch(folder, "--video", f"listen:{address}", record="source") as launch:
+        _wait_until_ready(launch)
+        for _ in range(2):
+            with subprocess.Popen(feed, stdin=subprocess.DEVNULL) as feeder:
+                up = _source_turns(launch, 1, PLAY_S)
+                feeder.kill()
+            if not (up and _source_turns(launch, 0, SOURCE_DOWN_S)):
+                yield Breach("metrics source-up", f"it stays {int(up)} though the feed has changed")
+                return
+
+
+def _source_turns(launch, wanted, within_s):
+    deadline = time.monotonic() + within_s
+    while time.monotonic() < deadline:
+        with _get(f"{launch.url}/metrics") as response:
+            if metric(response.read().decode(), "source_up") == wanted:
+                return True
+        time.sleep(0.2)
+    return False
 
 
 def _demo(folder):

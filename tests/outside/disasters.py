@@ -16,9 +16,9 @@ RECOVERY_S = 7
 def draw_disasters(
     seed: int, mesh: dict, seconds: int, disasters: tuple[str, ...], controllers: int | None = None
 ) -> Schedule:
-    """`disasters` are all of `DISASTERS`, or all of `WEATHER`. With none, there is only churn."""
+    """`disasters` are all of `WEATHER`, or none of them. With none at all, there is only churn."""
     rng = random.Random(f"disasters {seed}")
-    kind = _Disasters if set(disasters) & set(DISASTERS) else Weather
+    kind = _Takeovers if set(disasters) & {*DISASTERS, *ODDITIES, *TAKEOVERS} else Weather
     author = kind(rng, mesh, Schedule.empty(seed, seconds, controllers))
     author.churn(seconds)
     events, signals, deck, at = author.schedule.events, author.schedule.signals, [], rng.uniform(0.3, 4)
@@ -128,4 +128,105 @@ class _Disasters(Author):
         return self._around_a_relay()[: int(len(self.mesh["relays"]) * self.rng.uniform(0.2, 0.6)) + 1]
 
 
-DISASTERS = tuple(name for name in vars(_Disasters) if not name.startswith("_") and name != "clear_up")
+class _Oddities(_Disasters):
+    """Wrong configurations, long bursts, and failures that must stay local."""
+
+    def relays_return_misconfigured(self, at):
+        """Alone, or as all the others reboot. They are stopped again before the clearing up."""
+        wrong, back = self.rng.sample(self.roofs, self.rng.randint(1, 3)), at + self._while()
+        self._do(at, "kill", relays=self.rng.choice((wrong, [*self.gateways, *self.roofs])))
+        self._do(back, "restart", relays=wrong, misconfigured=True)
+        self._do(back + 0.01, "restart", relays=["all"])
+        self._do(back + RECOVERY_S - 0.1, "kill", relays=wrong)
+        return back
+
+    def links_block_in_long_bursts(self, at):
+        rate, burst_ms = self.rng.choice((0.1, 0.2)), self.rng.choice((300, 600, 1000))
+        self._do(at, "loss", rate=rate, burst_ms=burst_ms, links=self._links(0.03))
+        return at
+
+    def one_relay_keeps_failing(self, at):
+        relay = self.rng.choice([b if a in self.gateways else a for a, b in self._links_at_gateways()])
+        for _ in range(4):
+            span_s = self.rng.uniform(0.2, 1.5)
+            self._fail(at, span_s, relays=[relay])
+            at += span_s + self.rng.uniform(0.5, 2)
+        return at
+
+    def one_trunk_fails(self, at):
+        verb, role = self.rng.choice((("kill", "relays"), ("cut", "links")))
+        self._do(at, verb, **{role: ["busiest"]})
+        return at
+
+    def _links_at_gateways(self):
+        return [link for link in self.mesh["links"] if set(link) & set(self.gateways)]
+
+
+class _Takeovers(_Oddities):
+    """For a cluster with two head-ends. Each episode ends with both back."""
+
+    def active_head_end_is_lost(self, at):
+        """It may be back before the other has taken over, just as it does, or long after."""
+        return self._lose(at, self.rng.choice((self.rng.uniform(0.1, 1.2), 3.5)), head_end=True)
+
+    def standby_is_lost(self, at):
+        return self._lose(at, self._while() / 2, head_ends=["standby"])
+
+    def head_end_and_leader_are_lost(self, at):
+        """A repair must still be committed afterwards."""
+        self._do(at + 3.1, "kill", relays=["busiest"] * 2)
+        return self._lose(at, 6.5, head_end=True, controllers=["leader"])
+
+    def head_end_is_lost_in_a_repair(self, at):
+        self._do(at, "kill", relays=["busiest"] * self.rng.randint(1, 4))
+        return self._lose(at + self.rng.uniform(0, 0.8), 3.5, head_end=True)
+
+    def head_ends_are_lost_in_turn(self, at):
+        """The second goes as the first returns, or just before."""
+        back = self._lose(at, self.rng.uniform(0.3, 2), head_ends=[0])
+        return self._lose(back + self.rng.uniform(-0.2, 1), 3.5, head_ends=[1])
+
+    def head_end_is_lost_without_a_majority(self, at):
+        self._do(at, "kill", controllers=self._shuffled()[: self.majority])
+        back = self._lose(at + 1, 4, head_end=True)
+        self._do(back, "restart", controllers=["all"])
+        return back
+
+    def cable_is_cut(self, at):
+        """Between the head-ends, from one to a gateway, or from one to all that it has but controllers."""
+        one = self.rng.randrange(2)
+        to_gateways = [[one, gateway] for gateway in self.gateways]
+        cables = self.rng.choice(([[0, 1]], to_gateways[:1], to_gateways, [[0, 1], *to_gateways]))
+        self._do(at, "cut", links=[], cables=cables)
+        self._do(at + 3.5, "mend", links=[], cables=cables)
+        return at + 3.5
+
+    def head_end_hands_over(self, at):
+        self._do(at, "hand_over")
+        return at
+
+    def active_head_end_is_signalled(self, at):
+        order = self.rng.choice(({"signal": "SIGKILL"}, {"signal": "SIGSTOP", "for_s": self._while() / 2}))
+        self.schedule.signals.append({"at": at, "target": "active", **order})
+        return at + order.get("for_s", 0)
+
+    def both_head_ends_reboot(self, at):
+        back = at + self._while() / 2
+        self._do(at, "kill", head_ends=["all"])
+        self._do(back, "restart", head_ends=[self.rng.randrange(2)], disk=self._disk())
+        self._do(back + 3.5, "restart", head_ends=["all"])
+        return back + 3.5
+
+    def _lose(self, at, span_s, **who):
+        away, back = self.rng.choice((("kill", "restart"), ("pause", "resume"), ("isolate", "rejoin")))
+        returning = {"head_ends": [t if t in (0, 1) else "all" for t in who.get("head_ends", ["all"])]}
+        returning |= {"controllers": ["all"]} if "controllers" in who else {}
+        self._do(at, away, **who)
+        self._do(at + span_s, back, **returning, **({"disk": self._disk()} if away == "kill" else {}))
+        return at + span_s
+
+
+DISASTERS, ODDITIES, TAKEOVERS = (
+    tuple(name for name in vars(kind) if not name.startswith("_") and name != "clear_up")
+    for kind in (_Disasters, _Oddities, _Takeovers)
+)

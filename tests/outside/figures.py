@@ -8,10 +8,9 @@ import numpy as np
 from .airtime import overlaps, slot_tables
 from .hearing import Hearing
 from .ladders import worth
-from .record import NEVER, USABLE_LOSS, Breach, Record, World, stretches
+from .record import NEVER, Breach, Record, World
+from .repairs import check_repairs
 from .service import Service
-
-REPAIR_S = 3
 
 # At a gateway, whose cable the record does not show, the checker and `audit` may date a break differently.
 TOLERANCE = {
@@ -28,6 +27,7 @@ TOLERANCE = {
     "longest_stall_s": 0.02,
 }
 STALL_S = 3
+SHOWN_FACTOR = 0.9
 
 
 def recompute(record: Record, world: World, hearing: Hearing, service: Service) -> dict:
@@ -87,34 +87,16 @@ def check_figures(record: Record, world: World, service: Service, figures: dict)
         theirs = record.report.get(key, "missing")
         if theirs == "missing" or abs((theirs or 0) - (mine or 0)) > tolerance.get(key, 0) + 1e-9:
             yield Breach(f"report {key}", f"it says {theirs}, the checker finds {mine}")
-    failures = {
-        event["frame"]
-        for event in world.faults
-        if record.first <= event["frame"] <= record.last and _is_a_failure(world, event)
-    }
-    if missing := failures - {repair["frame"] for repair in record.report["repairs"]}:
-        yield Breach("report repairs", f"none for the failures in frames {sorted(missing)}")
-    outages = [
-        (relay, start, min(end, record.last + 1))
-        for relay in set(record.home.values())
-        for start, end in stretches(world.reachable[relay] & (service.layers[relay] == 0))
-    ]
-    for repair in record.report["repairs"]:
-        frame = repair["frame"]
-        frames = [
-            end - start
-            for relay, start, end in outages
-            if world.reachable[relay, frame] and frame <= start < frame + REPAIR_S * record.second
-        ]
-        if repair["outage_s"] < max(frames, default=0) / record.second - TOLERANCE["longest_outage_s"]:
-            yield Breach("report repairs", f"{repair}, but an outage of {max(frames)} frames began then")
+    yield from check_repairs(record, world, service.dark, TOLERANCE["longest_outage_s"])
 
 
-def _is_a_failure(world, event):
-    if event["do"] == "loss":
-        before, after = world.usable[world.links_of(event), event["frame"] - 1 : event["frame"] + 1].T
-        return event["rate"] > float(USABLE_LOSS) and (before & ~after).any()
-    return event["do"] in ("kill", "pause", "cut") and bool(event.get("relays") or event.get("links"))
+def check_verdict(record: Record) -> Iterator[Breach]:
+    """Promise 4 is not shown exactly where it is unbroken, and real air ran too slowly."""
+    verdict, factor = record.report.get("verdicts", {}).get("4"), record.report["real_time_factor"]
+    broken = any(breach["promise"] == 4 for breach in record.report["breaches"])
+    slow = factor is not None and factor < SHOWN_FACTOR
+    if verdict != ("broken" if broken else "not shown" if slow else "kept"):
+        yield Breach("report verdict", f"promise 4 is {verdict} at a factor of {factor}")
 
 
 def _longest_stall_s(record):

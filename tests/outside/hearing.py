@@ -64,7 +64,11 @@ class Hearing:
         yield from blame(record, "model takes-time-to-forward", np.concatenate(self._hasty))
         yield from blame(record, "model block-size", np.flatnonzero(self._impossible))
         yield from self._losses.breaches()
-        reborn = np.searchsorted(world.frames_of("restart", world.head_end), self.made, side="right")
+        if np.count_nonzero(self.bytes >= 0) < len(record.pictures["frame"]):
+            yield Breach("2 seq-never-repeats", "two pictures have one number")
+        restarts = world.frames_of("restart", world.head_ends[0]) if record.head_ends == 1 else []
+        reborn = np.searchsorted(restarts, self.made, side="right")
+        reborn += np.cumsum(np.diff(self.numbers, prepend=0) > 1)
         for layer, (first, last) in enumerate(zip(self._first, self._last, strict=True), 1):
             has = first >= 0
             if (first[has][1:] < last[has][:-1] + (np.diff(reborn[has]) > 0)).any():
@@ -87,22 +91,23 @@ class Hearing:
         return self.bytes[:, self._counted()].clip(0).sum(1) * 8e-6 / seconds / own_mbps
 
     def _counted(self):
-        return (self.made >= self._record.first) & (self.made <= self._record.last)
+        return np.searchsorted(self._encoding().ravel(), self.made, side="right") % 2 == 1
 
     def _encoding(self):
         """The counted stretches of a live head-end. Until a new one's first picture, promise 4 judges it."""
         record, world = self._record, self._world
         encoding = world.head_end_live[: record.last + 1].copy()
         encoding[: record.first] = False
-        for restart in world.frames_of("restart", world.head_end):
-            encoding[restart : self.made[self.made >= restart].min(initial=NEVER)] = False
+        for change in world.head_end_changes():
+            settled = change + (record.head_ends > 1) * record.second  # one that is cut off may go on a while
+            encoding[change : self.made[self.made >= settled].min(initial=NEVER)] = False
         return stretches(encoding)
 
     def _left_head_end(self):
         """By [layer - 1, picture], the latest that the cable, which the record does not show, brought it."""
         record, world, sent = self._record, self._world, self._record.sent
         latest = self.made + round(QUEUE_S * record.second)
-        for paused, resumed in stretches(world.paused[world.head_end]):
+        for paused, resumed in np.concatenate([stretches(world.paused[node]) for node in world.head_ends]):
             latest[(self.made <= paused) & (latest >= paused)] += resumed - paused
         video, on_air = (sent["seq"] >= 0) & (sent["seq_from"] < 0), np.full_like(self._by_cable, NEVER)
         np.minimum.at(on_air, (sent["layer"][video] - 1, sent["seq"][video]), sent["frame"][video])

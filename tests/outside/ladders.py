@@ -6,17 +6,22 @@ import numpy as np
 
 from .airtime import running_epoch
 from .hearing import Hearing
-from .record import Breach, Record, World
-from .service import Service, head_end_is_new
+from .record import BACKDATED_S, Breach, Record, World
+from .service import Service, first_aired, head_end_is_new
+from .takeover import changing_head_end
 
 FOLLOW_S = 1
 
 
 def planned_slots(record: Record) -> np.ndarray:
-    """[layer - 1, frame]: the most that a plan gave within the last second, running or committed last."""
+    """[layer - 1, frame]: the most that a plan gave within the last second, running or committed last.
+
+    A rescue's plan is committed beside each ordinary one, and does not take its place.
+    """
     running, committed = running_epoch(record), np.full(record.frames, min(record.plans))
     for commit in record.commits:
-        committed[commit["frame"] :] = commit["epoch"]
+        if (plan := record.plans.get(commit["epoch"])) and record.layers_sent(plan).max() > 1:
+            committed[commit["frame"] :] = commit["epoch"]
     most = np.zeros((record.top, record.frames), int)
     for epoch, plan in record.plans.items():
         if (frames := np.flatnonzero((running == epoch) | (committed == epoch))).size:
@@ -40,7 +45,10 @@ def worth(record: Record, hearing: Hearing) -> tuple[np.ndarray, np.ndarray]:
 
 def check_ladders(record: Record, world: World, hearing: Hearing, service: Service) -> Iterator[Breach]:
     planned = planned_slots(record)
-    planned[:, head_end_is_new(record, world)] = record.whole_slots[:, None]  # it runs no epoch yet
+    off_air = head_end_is_new(record, world)  # it runs no epoch yet, and nor may a successor
+    for change in world.head_end_changes() if record.head_ends > 1 else ():
+        off_air[change : first_aired(record, change)] = True
+    planned[:, off_air] = record.whole_slots[:, None]
     planned = planned[:, hearing.made.clip(0, record.frames - 1)]
     wrong = (hearing.bytes >= 0) & ((hearing.slots < 1) | (hearing.slots > planned))
     wrong[0] |= (hearing.bytes[0] >= 0) & (hearing.slots[0] != record.whole_slots[0])
@@ -62,8 +70,10 @@ def check_ladders(record: Record, world: World, hearing: Hearing, service: Servi
 
 def _undisturbed(record, world, running, frames):
     """The layers that come to each relay, in all these frames, down one live path that loses nothing."""
+    frames = slice(frames.start, frames.stop + round(BACKDATED_S * record.second))
     plans = [record.plans[e]["relays"] for e in np.unique(running[frames]).tolist() if e in record.plans]
-    live = world.live[:, frames].all(1) & world.head_end_live[frames].all()
+    live = ~world.struck[:, frames].any(1) & world.head_end_live[frames].all()
+    live &= ~changing_head_end(record, world)[frames].any()
     clean = ~(world.cut[:, frames].any(1) | world.loss[:, frames].any(1))
     parents, sends = np.arange(len(live)), np.zeros(len(live), int)
     for relay, name in enumerate(record.names):

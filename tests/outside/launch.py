@@ -3,6 +3,7 @@
 import contextlib
 import json
 import random
+import shutil
 import socket
 import subprocess
 import sys
@@ -11,7 +12,7 @@ from pathlib import Path
 
 import psutil
 
-COMMAND = str(Path(sys.executable).with_name("lanterncast"))
+COMMAND = shutil.which("lanterncast", path=Path(sys.executable).parent) or "lanterncast"
 
 
 def write_inputs(folder: Path, mesh: dict, header: dict, events: list[dict]) -> None:
@@ -24,7 +25,7 @@ class Launch:
     """Signals go only to descendants of the launcher that this object started."""
 
     def __init__(self, folder: Path, *words: str, record: str = "record"):
-        port = _free_port()
+        port = free_port()
         self.url, self.record = f"http://127.0.0.1:{port}", folder / record
         with (folder / f"{record}.log").open("w") as log:
             self.launcher = psutil.Popen(
@@ -68,7 +69,7 @@ class Launch:
         return [str(process) for process in left]
 
 
-def _free_port():
+def free_port() -> int:
     """Below the range from which the kernel hands out ports, so that no relay takes it first."""
     for port in random.SystemRandom().sample(range(20_000, 32_000), 100):
         with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):

@@ -1,22 +1,42 @@
 """Holds events.jsonl against what was ordered: the scenario, and the signals sent from outside."""
 
 import math
+import re
 from collections import defaultdict
 from collections.abc import Iterator
 
 import numpy as np
 
-from .record import Breach, Record, World
+from .record import Breach, Record, World, longest
 from .signals import check_signals
 
-WORDS = ("all", "busiest", "leader", "follower")
+WORDS = ("all", "busiest", "leader", "follower", "active", "standby")
+CURES = ("restart", "resume", "rejoin")
 LATE_EVENT_S = 0.25
+SILENT, NAMED_S = "stays silent", 5
 
 
 def check_causes(world: World) -> Iterator[Breach]:
     for event in world.faults:
         if event.get("cause") not in (None, "outside"):
             yield Breach("node neither-crashes-nor-hangs", str(event)[:200])
+        elif event.get("cause") and event.get("misconfigured"):
+            yield Breach("run nothing-fails-by-itself", str(event)[:200])
+
+
+def check_named(record: Record, world: World, log: str) -> Iterator[Breach]:
+    """The log names each relay that has been misconfigured for long enough to hear the city, and no other."""
+    named = {word for line in log.splitlines() if SILENT in line for word in re.findall(r"[\w-]+", line)}
+    lit = np.zeros_like(world.live)
+    for relay in np.flatnonzero(world.misconfigured.any(1)):
+        links = record.link_number[relay]
+        lit[relay] = (world.reachable[links >= 0] & world.usable[links[links >= 0]]).any(0)
+    for relay, name in enumerate(record.names):
+        wrong = world.misconfigured[relay] & ~world.paused[relay]
+        if name in named and not wrong.any():
+            yield Breach("run names-the-misconfigured", f"nobody misconfigured {name}")
+        elif name not in named and longest(wrong & lit[relay])[0] > NAMED_S * record.second:
+            yield Breach("run names-the-misconfigured", f"{name} is not in the log")
 
 
 def check_orders(
@@ -33,7 +53,7 @@ def check_orders(
         soon = slice(due, due + round(LATE_EVENT_S * record.second) + 1)
         events = shown[order["at"], order["do"]]
         on_time = all(soon.start <= event["frame"] < soon.stop for event in events)
-        done = _carried_out(world, order, events, soon, script[place + 1 :])
+        done = _carried_out(record, world, order, events, soon, script[place + 1 :])
         if not (on_time and done) or _too_few_busiest(record, world, order, events):
             yield Breach("run plays-the-scenario", f"{order}, due in frame {due}, shows as {events}"[:400])
         ordered[order["at"], order["do"]].append(order)
@@ -52,6 +72,9 @@ def _nearest_frame(frames):
 
 def _overdone(record, orders, events):
     """The record's failures excuse outages, so it may show none that was not ordered."""
+    wrong = [[entry for entry in entries if entry.get("misconfigured")] for entries in (orders, events)]
+    if set(_targets(wrong[1], "relays")) - set(_targets(wrong[0], "relays")):
+        return True
     if orders[0]["do"] == "loss":
         if set(map(_kind_of_loss, events)) - set(map(_kind_of_loss, orders)):
             return True
@@ -59,14 +82,22 @@ def _overdone(record, orders, events):
             return False
         if any(event.get("links") is None for event in events):
             return True
-    for role in ("relays", "controllers", "links"):
+    for role in ("relays", "controllers", "links", "cables"):
         asked, done = (_targets(entries, role) for entries in (orders, events))
         unnamed = set(done) - set(asked)
         if "all" not in asked and len(unnamed) > sum(target in WORDS for target in asked):
             return True
         if role == "relays" and "all" not in asked and any(record.gateway[record.index[r]] for r in unnamed):
             return True
-    return any(e.get("head_end") for e in events) and not any(order.get("head_end") for order in orders)
+    asked = [target for order in orders for target in _head_ends(record, order)]
+    unnamed = {number for event in events for number in _head_ends(record, event)} - set(asked)
+    return "all" not in asked and len(unnamed) > sum(target in WORDS for target in asked)
+
+
+def _head_ends(record, entry):
+    """The numbers or words by which an order or an event names head-ends."""
+    of_two = "all" if entry["do"] in CURES else "active"
+    return entry.get("head_ends") or [0 if record.head_ends == 1 else of_two] * bool(entry.get("head_end"))
 
 
 def _kind_of_loss(entry):
@@ -77,18 +108,26 @@ def _targets(entries, role):
     return [frozenset(t) if isinstance(t, list) else t for entry in entries for t in entry.get(role) or ()]
 
 
-def _carried_out(world, order, events, soon, later_orders):
+def _carried_out(record, world, order, events, soon, later_orders):
     """An order may find its targets as it wants them, so most are judged by their effect."""
     verb = order["do"]
     if verb == "viewers":
         return any((event["ap"], event["counts"]) == (order["ap"], order["counts"]) for event in events)
+    if verb == "hand_over":
+        return bool(events) or not world.head_end_up[:, soon].all()
+    if set(_targets([order], "cables")) - set(_targets(events, "cables")):
+        return False
+    order = order | {"head_ends": _head_ends(record, order)}
+    taken = any(event.get("head_end") for event in events)
+    if {"active", "standby"} & {*order["head_ends"]} and not taken and world.head_end_up[:, soon].all():
+        return False
     if verb == "restart" and any(event.get("controllers") for event in events):
         disks = {event.get("disk", "kept") for event in events}
         if "controllers" in order and order.get("disk", "kept") not in disks:
             return False
     named = {
         key: [t for t in order[key] if t not in WORDS]
-        for key in order.keys() & {"relays", "controllers", "links"}
+        for key in order.keys() & {"relays", "controllers", "links", "head_ends"}
     }
     if verb in ("cut", "mend", "loss"):
         links = slice(None) if order.get("links") == ["all"] else world.links_of(named)
@@ -97,7 +136,7 @@ def _carried_out(world, order, events, soon, later_orders):
         )
         as_wanted = (state[:, soon] == wanted).any(1) | _undone_at_once(world, order, events)
         return bool(as_wanted[links].all())
-    nodes = world.nodes_of({**named, "head_end": order.get("head_end")})
+    nodes = world.nodes_of(named)
     nodes += [node for role in named if "all" in order[role] for node in world.all_nodes(role)]
     as_wanted = {
         "kill": world.dead,
@@ -107,6 +146,10 @@ def _carried_out(world, order, events, soon, later_orders):
         "isolate": world.isolated,
         "rejoin": ~world.isolated,
     }[verb][:, soon].any(1)
+    if order.get("misconfigured"):
+        return bool(world.misconfigured[nodes, soon].any(1).all())
+    if verb == "kill":  # it may find a node dead, which the next order restarts in the same frame
+        as_wanted |= world.dead[:, soon.start - 1]
     if verb == "restart":
         as_wanted[_up_until_killed_next(world, events, later_orders)] = True
     listed = {node for event in events for node in world.nodes_of(event)}

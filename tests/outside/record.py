@@ -12,6 +12,8 @@ import pyarrow.parquet as pq
 
 USABLE_LOSS = np.float32(0.2)
 CATCH_UP_S = 1
+BACKDATED_S = 0.5  # a break is dated from the last good picture, which came before the fault
+BLOCKED_S, SHORT_BURST_S = 1, 0.1
 NEVER = 1 << 40
 
 
@@ -55,7 +57,8 @@ class Record:
         self.commits = read_lines(folder / "commits.jsonl")
         self.real_viewers = read_lines(folder / "viewers.jsonl")
         self.pacing = read_lines(folder / "pacing.jsonl")
-        self.controllers = json.loads((folder / "run.json").read_text())["controllers"]
+        run = json.loads((folder / "run.json").read_text())
+        self.controllers, self.head_ends = run["controllers"], run.get("head_ends", 1)
         plans = {path.stem: json.loads(path.read_text()) for path in folder.glob("epochs/*.json")}
         self.plans = {int(name): plan for name, plan in plans.items() if name.isdigit()}
         self.second_versions = sorted(name for name in plans if not name.isdigit())
@@ -83,6 +86,9 @@ class Record:
     def ladder(self, plan: dict) -> list[int]:
         return plan.get("ladder") or self.whole_slots.tolist()
 
+    def layers_sent(self, plan: dict) -> np.ndarray:
+        return np.array([len(plan["relays"].get(name, {}).get("slots", ())) for name in self.names])
+
     @cached_property
     def interferes(self) -> np.ndarray:
         x, y = (np.array([relay[axis] for relay in self.mesh["relays"]], float) for axis in "xy")
@@ -90,10 +96,16 @@ class Record:
         close = np.hypot(x[:, None] - x, y[:, None] - y) <= self.radio["interference_m"]
         return (close | (linked + linked @ linked > 0)) & ~np.eye(len(x), dtype=bool)
 
-    def flood(self, live: np.ndarray, usable: np.ndarray, passes_on: np.ndarray | bool = True) -> np.ndarray:
-        """The live relays that something from the live gateways reaches."""
+    def flood(
+        self,
+        live: np.ndarray,
+        usable: np.ndarray,
+        passes_on: np.ndarray | bool = True,
+        cabled: np.ndarray | bool = True,
+    ) -> np.ndarray:
+        """The live relays that something from the live, cabled gateways reaches."""
         source, sink = np.concatenate([self.links[usable], self.links[usable][:, ::-1]]).T
-        reached = self.gateway & live
+        reached = self.gateway & live & cabled
         while (fresh := sink[(reached & passes_on)[source] & live[sink] & ~reached[sink]]).size:
             reached[fresh] = True
         return reached
@@ -104,14 +116,15 @@ class World:
 
     def __init__(self, record: Record):
         relays, self._record = len(record.names), record
-        nodes = relays + record.controllers + 1  # relays, then controllers, then the head-end
-        self.dead, self.paused, self.isolated = np.zeros((3, nodes, record.frames), bool)
+        nodes = relays + record.controllers + record.head_ends  # in that order
+        self.head_ends = range(nodes - record.head_ends, nodes)
+        self.dead, self.paused, self.isolated, self.misconfigured = np.zeros((4, nodes, record.frames), bool)
         self.cut = np.zeros((len(record.links), record.frames), bool)
         self.loss = np.repeat(record.launch_loss[:, None], record.frames, axis=1)
-        self.burst_frames = np.zeros(self.cut.shape, np.float16)
+        self.burst_frames = np.zeros(self.cut.shape, np.float32)
         self.faults = [event for event in record.events if event["do"] != "viewers"]
         switches = {
-            "kill": [(self.dead, True), (self.paused, False)],
+            "kill": [(self.dead, True), (self.paused, False), (self.misconfigured, False)],
             "restart": [(self.dead, False)],
             "pause": [(self.paused, True)],
             "resume": [(self.paused, False)],
@@ -121,26 +134,69 @@ class World:
         for event in self.faults:
             for state, value in switches.get(event["do"], ()):
                 state[self.nodes_of(event), event["frame"] :] = value
-            if event["do"] in ("cut", "mend"):
+            if event.get("misconfigured"):
+                self.misconfigured[self.nodes_of(event), event["frame"] :] = True
+            elif event["do"] in ("cut", "mend"):
                 self.cut[self.links_of(event), event["frame"] :] = event["do"] == "cut"
             elif event["do"] == "loss":
                 self.loss[self.links_of(event), event["frame"] :] = event["rate"]
                 burst_frames = (event.get("burst_ms") or 0) / record.radio["frame_ms"]
                 self.burst_frames[self.links_of(event), event["frame"] :] = burst_frames
 
-        up = ~(self.dead | self.paused | self.isolated)
-        self.live, self.head_end_live = up[:relays], up[-1]
-        self.majority = self._majority(up[relays:-1])
-        self.usable = ~self.cut & (self.loss <= USABLE_LOSS)
+        up = ~(self.dead | self.paused | self.isolated | self.misconfigured)
+        self.live, self.head_end_up = up[:relays], up[self.head_ends]
+        self.head_end_live, self.cabled = self.head_end_up.any(0), self._cabled()
+        self.struck = ~self.live  # also where a relay is killed and restarted within one frame
+        for event in self.faults:
+            if event["do"] == "kill":
+                killed = [record.index[name] for name in event.get("relays", ())]
+                self.struck[killed, event["frame"] : event["frame"] + 1] = True
+        self.majority = self._majority(up[self.all_nodes("controllers")])
+        self._blocked = self._blocked_by_bursts()
+        self.usable = ~self.cut & ~self._blocked & (self.loss <= USABLE_LOSS)
         self.troubled = ~self.majority | ~self.head_end_live
         for event in self.faults:
             self.troubled[event["frame"] : event["frame"] + 1] = True
         self.reachable = np.zeros_like(self.live)
         for start, end in self.spans():
-            if self.head_end_live[start]:
-                self.reachable[:, start:end] = record.flood(self.live[:, start], self.usable[:, start])[
-                    :, None
-                ]
+            self.reachable[:, start:end] = self.reached(start)[:, None]
+
+    def reached(self, frame: int, passes_on: np.ndarray | bool = True) -> np.ndarray:
+        """The relays to which video could come in this frame."""
+        return self._record.flood(
+            self.live[:, frame], self.usable[:, frame], passes_on, self.cabled[:, frame]
+        )
+
+    def _cabled(self):
+        """By relay and frame: it is a gateway, and a live head-end's cable to it is not on record as cut."""
+        record = self._record
+        whole = np.zeros((record.head_ends, *self.live.shape), bool)
+        whole[:, record.gateway] = True
+        for event in self.faults:
+            for head_end, other in event.get("cables", ()):
+                if other in record.index:
+                    whole[head_end, record.index[other], event["frame"] :] = event["do"] == "mend"
+        return (whole & self.head_end_up[:, None]).any(0)
+
+    def _blocked_by_bursts(self):
+        """Only losses show a block: each within one burst of the next, with nothing heard between."""
+        record, sent, lost = self._record, self._record.sent, self._record.lost
+        slots, blocked = record.radio["slots"], np.zeros_like(self.cut)
+        link, limit = record.link_number[lost["relay"], lost["sender"]], BLOCKED_S * record.second * slots
+        in_burst = self.burst_frames[link, lost["frame"]] > 0
+        link, tick = link[in_burst], (lost["frame"] * slots + lost["slot"])[in_burst]
+        order = np.lexsort((tick, link))
+        link, tick = link[order], tick[order]
+        joined = (np.diff(link) == 0) & (np.diff(tick) <= self.burst_frames[link, tick // slots][:-1] * slots)
+        for first, last in stretches(joined):
+            if tick[last] - tick[first] > limit:
+                rows = (sent["frame"] >= tick[first] // slots) & (sent["frame"] <= tick[last] // slots)
+                rows = np.flatnonzero(rows)[np.isin(sent["relay"][rows], record.links[link[first]])]
+                tries = np.unique(sent["frame"][rows] * slots + sent["slot"][rows])
+                for start, end in stretches(np.isin(tries, tick[first : last + 1])):
+                    if tries[end - 1] - tries[start] > limit:
+                        blocked[link[first], tries[start] // slots : tries[end - 1] // slots + 1] = True
+        return blocked
 
     def _majority(self, up):
         """A controller back with an old or empty disk counts once it has had the chance to catch up.
@@ -162,6 +218,7 @@ class World:
         """Stretches of frames in which nothing changes."""
         frames = self._record.frames
         changes = {0, frames, *more_changes, *(event["frame"] for event in self.faults)}
+        changes.update(np.flatnonzero(np.diff(self._blocked).any(0)) + 1)
         return list(pairwise(sorted(frame for frame in changes if frame <= frames)))
 
     def calm(self, settle_s: float) -> np.ndarray:
@@ -169,31 +226,41 @@ class World:
         return self._clear_of(self.troubled | self.loss.any(0), settle_s)
 
     def settled(self, settle_s: float) -> np.ndarray:
-        """Nothing fails, and no link loses more than the mesh file says."""
-        return self._clear_of(
-            self.troubled | (self.loss > self._record.launch_loss[:, None]).any(0), settle_s
-        )
+        """Nothing fails. Loss is no failure if the mesh file has it, or if it is usable in short bursts."""
+        heavy = self.loss > np.maximum(self._record.launch_loss, USABLE_LOSS)[:, None]
+        bursty = (self.loss > 0) & (self.burst_frames > SHORT_BURST_S * self._record.second)
+        trouble = self.troubled | (heavy | bursty).any(0)
+        trouble[0] |= self._record.launch_loss.any()  # that loss, too, has yet to stand
+        return self._clear_of(trouble, settle_s)
 
     def _clear_of(self, trouble, settle_s):
         second = self._record.second
-        return ~widened(trouble, second // 2, round(settle_s * second))
+        return ~widened(trouble, round(BACKDATED_S * second), round(settle_s * second))
 
     def frames_of(self, verb: str, node: int) -> list[int]:
         return [e["frame"] for e in self.faults if e["do"] == verb and node in self.nodes_of(e)]
 
-    @property
-    def head_end(self) -> int:
-        return len(self.dead) - 1
+    def head_end_changes(self) -> list[int]:
+        """The frames after which another head-end, or one with a new memory, may be the active one."""
+        return [
+            event["frame"]
+            for event in self.faults
+            if (event.get("head_end") and (len(self.head_ends) > 1 or event["do"] in ("restart", "rejoin")))
+            or event["do"] == "hand_over"
+            or event.get("cables")
+        ]
 
     def all_nodes(self, role: str) -> range:
         relays = len(self._record.names)
-        return range(relays) if role == "relays" else range(relays, self.head_end)
+        roles = {"relays": range(relays), "controllers": range(relays, self.head_ends[0])}
+        return roles.get(role, self.head_ends)
 
     def nodes_of(self, event: dict) -> list[int]:
         record = self._record
         nodes = [record.index[name] for name in event.get("relays", ())]
         nodes += [len(record.names) + number for number in event.get("controllers", ())]
-        return nodes + [self.head_end] * bool(event.get("head_end"))
+        head_ends = event.get("head_ends") or [0] * bool(event.get("head_end"))
+        return nodes + [self.head_ends[number] for number in head_ends]
 
     def links_of(self, event: dict) -> list[int] | slice:
         record = self._record

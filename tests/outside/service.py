@@ -123,11 +123,13 @@ class Service:
         """A picture holds until the next if that one is good too, and otherwise until the next was due."""
         frames, possible = self._record.frames, np.zeros(self._record.frames, np.int8)
         interval_frames = -(-self._record.second // PICTURES_PER_S)
+        restarts = self._world.frames_of("restart", relay)
         for below, (arrival, cabled) in enumerate(
             zip(hearing.ready[relay], hearing.left_head_end, strict=True)
         ):
             good, following = arrival < NEVER, np.append(arrival[1:], NEVER)
-            unbroken = (following < NEVER) & hearing.followed
+            lives = np.searchsorted(restarts, [arrival, following], side="right")
+            unbroken = (following < NEVER) & hearing.followed & (lives[0] == lives[1])
             latest = cabled if self._record.gateway[relay] else arrival
             if slack_frames:  # a real code may have solved it later than the best one could
                 solved = hearing.just_decoded[relay, arrival.clip(0, frames - 1)]
@@ -145,19 +147,27 @@ class Service:
         excused, running = np.zeros_like(world.live), running_epoch(record)
         for start, end in world.spans((np.flatnonzero(np.diff(running)) + 1).tolist()):
             if not world.majority[start] and running[start] in record.plans:
-                rows = record.plans[running[start]]["relays"]
-                sends = np.array([bool(rows.get(name, {}).get("slots")) for name in record.names])
-                excused[:, start:end] = ~record.flood(world.live[:, start], world.usable[:, start], sends)[
-                    :, None
-                ]
+                sends = record.layers_sent(record.plans[running[start]]) > 0
+                excused[:, start:end] = ~world.reached(start, sends)[:, None]
         return excused | (head_end_is_new(record, world) & ~world.majority)
 
 
 def head_end_is_new(record: Record, world: World) -> np.ndarray:
-    """By frame, whether the head-end has been started, but none of its video has yet been on the air."""
-    sent, pictures, new = record.sent, record.pictures, np.zeros(record.frames, bool)
-    for restart in [0, *world.frames_of("restart", world.head_end)]:
-        its_own = pictures["first_seq"][(pictures["layer"] == 1) & (pictures["frame"] >= restart)]
-        on_air = (sent["layer"] == 1) & (sent["seq"] >= its_own.min(initial=NEVER))
-        new[restart : sent["frame"][on_air].min(initial=NEVER)] = True
-    return new
+    """By frame, whether every live head-end has been started, but no video has been on the air since.
+
+    Beside another live head-end, only video from a time with a majority counts: until then it may wait.
+    """
+    new = np.zeros_like(world.head_end_up)
+    for number, node in enumerate(world.head_ends):
+        may_start = world.majority | ~np.delete(world.head_end_up, number, 0).any(0)
+        for restart in [0, *world.frames_of("restart", node)]:
+            since = restart + np.flatnonzero(may_start[restart:]).min(initial=NEVER)
+            new[number, restart : first_aired(record, since)] = True
+    return new.any(0) & (new | ~world.head_end_up).all(0)
+
+
+def first_aired(record: Record, since: int) -> int:
+    """The first frame in which video that was made from that frame on is on the air."""
+    sent, pictures = record.sent, record.pictures
+    seq = pictures["first_seq"][(pictures["layer"] == 1) & (pictures["frame"] >= since)].min(initial=NEVER)
+    return sent["frame"][(sent["layer"] == 1) & (sent["seq"] >= seq)].min(initial=NEVER)

@@ -79,4 +79,4 @@ def _node(record, world, name):
     role, _, which = name.partition(" ")
     if role == "relay":
         return record.index[which]
-    return len(record.names) + int(which) if role == "controller" else world.head_end
+    return world.all_nodes(f"{role}s")[int(which or 0)]

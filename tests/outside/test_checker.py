@@ -6,7 +6,6 @@ import numpy as np
 import pytest
 
 from tests.outside.commands import check_resumed
-from tests.outside.fallback import check_fallback
 from tests.outside.hearing import Hearing
 from tests.outside.record import World
 from tests.outside.ring import (
@@ -22,10 +21,12 @@ from tests.outside.ring import (
     video_row,
 )
 from tests.outside.service import Service
+from tests.outside.verdict import judge
 
 
 def an_epoch_goes_on_air_before_its_commit(record):
-    record.commits[-1]["frame"] = record.last
+    last_run = next(commit for commit in record.commits if commit["epoch"] == record.sent["epoch"].max())
+    last_run["frame"] = record.last
 
 
 def a_relay_mixes_epochs(record):
@@ -34,6 +35,52 @@ def a_relay_mixes_epochs(record):
 
 def a_relay_takes_the_gateways_slot(record):
     record.sent["slot"][video_row(record)] = record.plans[1]["relays"]["gate"]["slots"][0][0]
+
+
+def a_relay_pools_a_layer_that_its_row_does_not_send(record):
+    sent, row = record.sent, video_row(record)
+    slots = record.plans[sent["epoch"][row]]["relays"][RELAYS[sent["relay"][row]]]["slots"]
+    slots[:] = [slots[0] + slots[1]]
+
+
+def a_relay_pools_its_turn(record, layer=1):
+    sent = record.sent
+    row = np.flatnonzero((sent["layer"] == 0) & (sent["relay"] == GATE) & (sent["frame"] >= 300))[0]
+    sent["layer"][row], sent["seq"][row] = layer, 0
+
+
+def a_turn_carries_video(record):
+    a_relay_pools_its_turn(record, layer=0)
+
+
+def control_is_listed_under_another_slots_layer(record):
+    row = video_row(record)
+    record.sent["layer"][row], record.sent["seq"][row] = 1, -1
+
+
+def a_misconfigured_relay_speaks(record):
+    befall(
+        record,
+        {"frame": 290, "do": "kill", "relays": ["b"]},
+        {"frame": 290, "do": "restart", "relays": ["b"], "misconfigured": True},
+    )
+
+
+def quality_flaps_under_standing_loss(record):
+    befall(record, {"frame": 50, "do": "loss", "rate": 0.2, "burst_ms": 100, "links": [["c", "d"]]})
+    say_served(record, B, *((550 + 20 * i, 1 + i % 2) for i in range(6)))
+
+
+def slow_air_is_said_to_keep_promise_4(record):
+    record.report["real_time_factor"] = 0.89
+
+
+def a_simulation_is_said_not_to_show_it(record):
+    record.report["verdicts"]["4"] = "not shown"
+
+
+def slow_air_hides_a_breach(record):
+    record.report |= {"real_time_factor": 0.5, "verdicts": {"4": "not shown"}, "breaches": [{"promise": 4}]}
 
 
 def a_clock_is_late(record):
@@ -205,7 +252,7 @@ def a_relay_is_dark_behind_links_that_are_just_usable(record):
 
 def quality_flaps_on_a_link_that_was_always_lossy(record):
     record.launch_loss[0] = 0.05
-    quality_flaps(record)
+    say_served(record, B, *((550 + 20 * i, 1 + i % 2) for i in range(6)))
 
 
 def quality_flaps_long_after_a_failure(record):
@@ -274,6 +321,15 @@ PLANTED = [
     (an_epoch_goes_on_air_before_its_commit, {"1 epoch-is-committed"}),
     (a_relay_mixes_epochs, {"1 one-epoch-a-frame", "1 switch-together"}),
     (a_relay_takes_the_gateways_slot, {"1 slot-is-given", "1 no-shared-slot"}),
+    (a_relay_pools_a_layer_that_its_row_does_not_send, {"1 slot-is-given"}),
+    (a_relay_pools_its_turn, {"1 slot-is-given"}),
+    (a_turn_carries_video, {"1 no-video-in-a-turn"}),
+    (control_is_listed_under_another_slots_layer, {"1 slot-is-given"}),
+    (a_misconfigured_relay_speaks, {"model the-dead-are-silent"}),
+    (quality_flaps_under_standing_loss, {"steady-quality-on-lossy-links"}),
+    (slow_air_is_said_to_keep_promise_4, {"report verdict"}),
+    (a_simulation_is_said_not_to_show_it, {"report verdict"}),
+    (slow_air_hides_a_breach, {"report verdict"}),
     (a_clock_is_late, {"1 no-overlap", "report collisions"}),
     (a_clock_is_late_but_hits_nothing, {"clock within-half-the-guard"}),
     (a_plan_shares_a_slot, {"1 valid-plan"}),
@@ -306,6 +362,28 @@ def test_a_planted_breach_is_caught_in_a_record_that_was_sound(sound, plant, cla
     assert clauses <= clauses_of(record)
 
 
+def test_a_record_without_a_witness_is_as_slow_as_its_report_says(sound):
+    record = copy.deepcopy(sound)
+    record.report |= {"real_time_factor": 0.5, "verdicts": {"4": "not shown"}}
+    assert judge(record)[1]["real_time_factor"] == 0.5
+
+
+def test_a_relay_may_send_any_of_its_layers_in_any_of_its_stream_slots(sound):
+    record = copy.deepcopy(sound)
+    for plan in record.plans.values():
+        slots = plan["relays"]["gate"]["slots"]
+        slots[0][0], slots[-1][0] = slots[-1][0], slots[0][0]
+    keep_rows(record.sent, (record.sent["seq"] >= 0) | (record.sent["layer"] == 0))
+    assert clauses_of(record) == set()
+
+
+def test_a_relay_that_is_killed_and_restarted_in_one_frame_is_not_blamed_on_the_ladder(sound):
+    record = copy.deepcopy(sound)
+    a_change_of_ladder_costs_a_picture(record)
+    befall(record, *({"frame": 410, "do": verb, "relays": ["b"]} for verb in ("kill", "restart")))
+    assert "ladder costs-no-picture" not in clauses_of(record)
+
+
 def test_a_break_that_a_relay_had_no_time_to_report_counts_from_when_it_was_due(sound):
     record = copy.deepcopy(sound)
     silence_video(record, 300, 400)
@@ -315,6 +393,17 @@ def test_a_break_that_a_relay_had_no_time_to_report_counts_from_when_it_was_due(
     due = max(frame for frame in hearing.ready[B, 0] if frame < 350) + 4
     layers = Service(record, world, hearing).layers[B]
     assert layers[due - 1] > 0 and not layers[due:].any()
+
+
+def test_a_picture_that_a_relay_fetched_after_a_restart_does_not_bridge_a_break_before_it(sound):
+    record = copy.deepcopy(sound)
+    befall(record, *({"frame": f, "do": do, "relays": ["b"]} for f, do in ((320, "kill"), (330, "restart"))))
+    world = World(record)
+    hearing = Hearing(record, world)
+    hearing.ready[B, :, (hearing.made >= 290) & (hearing.made < 340)] = 360
+    due = hearing.ready[B, 0, hearing.made < 290][-1] + 4
+    layers = Service(record, world, hearing).layers[B]
+    assert layers[due - 1] > 0 and not layers[due:330].any()
 
 
 @pytest.mark.parametrize(
@@ -352,42 +441,13 @@ def test_a_restarted_head_end_has_no_excuse_once_its_video_has_been_on_the_air(s
     assert "4 base-in-3-s" in clauses_of(record)
 
 
-def fallback_clauses(sound, faults, apart_m=100):
-    """From frame 100 nobody has a second layer. The gateway stands at one end of a line of relays."""
-    record = copy.deepcopy(sound)
-    record.events = [{"frame": frame, "do": verb, **fields} for frame, verb, fields in faults]
-    record.plans[99] = {"relays": {name: {"slots": [[slot]]} for slot, name in enumerate(RELAYS)}}
-    record.sent["epoch"][record.sent["frame"] >= 100] = 99
-    record.interferes = record.interferes & (apart_m < 1200)
-    world = World(record)
-    return {breach.clause for breach in check_fallback(record, world, np.zeros_like(world.live))}
-
-
-@pytest.mark.parametrize(
-    ("faults", "clauses"),
-    [
-        ([], {"fallback stays-in-its-district", "fallback is-lifted"}),
-        ([(90, "loss", {"rate": 0.2})], {"fallback is-lifted"}),
-        ([(90, "loss", {"rate": 0.3})], set()),
-        ([(90, "loss", {"rate": 0.3}), (150, "loss", {"rate": 0})], {"fallback is-lifted"}),
-        ([(90, "loss", {"rate": 0.3}), (600, "loss", {"rate": 0})], set()),
-        ([(90, "kill", {"relays": ["b"], "controllers": [0]})], {"fallback is-lifted"}),
-        ([(90, "kill", {"relays": ["b"], "controllers": [0, 1]})], set()),
-    ],
-)
-def test_a_city_on_the_base_layer_needs_a_cause_and_a_reason_to_stay(sound, faults, clauses):
-    assert fallback_clauses(sound, faults) == clauses
-
-
-def test_trouble_far_from_a_gateway_may_not_take_its_second_layer(sound):
-    faults = [(90, "kill", {"relays": ["b"]})]
-    assert "fallback stays-in-its-district" in fallback_clauses(sound, faults, apart_m=2000)
-
-
 def test_a_later_run_on_the_same_store_may_neither_go_back_nor_change_the_last_plan(sound):
     later, last = copy.deepcopy(sound), max(sound.plans)
     assert [breach.clause for breach in check_resumed(sound, later)] == ["2 state-goes-on"]
     later.plans, later.sent["epoch"][:] = {last: later.plans[last]}, last
     assert list(check_resumed(sound, later)) == []
+    rescued = copy.deepcopy(sound)
+    rescued.sent["epoch"][-1], later.sent["epoch"][0] = last, last - 1
+    assert [breach.clause for breach in check_resumed(rescued, later)] == ["2 state-goes-on"]
     later.plans[last]["relays"]["gate"]["slots"].pop()
     assert [breach.clause for breach in check_resumed(sound, later)] == ["2 state-goes-on"]

@@ -4,7 +4,7 @@ import copy
 
 import pytest
 
-from tests.outside.orders import check_orders
+from tests.outside.orders import check_named, check_orders
 from tests.outside.record import World
 
 
@@ -36,6 +36,7 @@ def test_an_order_halfway_between_two_frames_may_come_in_either(sound, at, frame
         ({"do": "pause", "controllers": ["leader"]}, {"controllers": [1, 2]}),
         ({"do": "cut", "links": [["a", "b"]]}, {"links": [["b", "a"], ["b", "c"]]}),
         ({"do": "loss", "rate": 0.5, "links": [["a", "b"]]}, {"links": None}),
+        ({"do": "restart", "relays": ["b"]}, {"misconfigured": True}),
         ({"do": "loss", "rate": 0.1, "burst_ms": 50}, {"burst_ms": 500}),
     ],
 )
@@ -110,6 +111,7 @@ def test_a_change_to_other_links_in_the_same_frame_does_not_excuse_an_order(soun
         ({"do": "cut", "links": [["a", "b"]]}, {"links": [["b", "c"]]}),
         ({"do": "loss", "rate": 0.02}, {"rate": 0.01}),
         ({"do": "restart", "controllers": [1], "disk": "old"}, {"disk": "kept"}),
+        ({"do": "restart", "relays": ["b"], "misconfigured": True}, {"misconfigured": False}),
         ({"do": "viewers", "ap": "at-b", "counts": [0, 3]}, {"counts": [3, 0]}),
     ],
 )
@@ -117,3 +119,20 @@ def test_an_order_that_the_launcher_softens_is_caught(sound, order, shown):
     event = order | ({"relays": ["b"]} if "relays" in order else {})
     assert clauses_of_orders(sound, [order], [event]) == set()
     assert "run plays-the-scenario" in clauses_of_orders(sound, [order], [event | shown])
+
+
+@pytest.mark.parametrize(("named", "right"), [("", False), ("b", True), ("c", False), ("b and c", False)])
+def test_the_log_names_a_misconfigured_relay_and_no_other(sound, named, right):
+    record = copy.copy(sound)
+    record.events = [{"frame": 300, "do": "restart", "relays": ["b"], "misconfigured": True}]
+    assert (not list(check_named(record, World(record), f"restart b\nrelay {named} stays silent"))) == right
+
+
+def test_a_kill_may_find_a_relay_dead_that_is_restarted_in_the_same_frame(sound):
+    orders = [
+        {"at": 0.5, "do": "kill", "relays": ["b"]},
+        *({"do": do, "relays": ["b"]} for do in ("kill", "restart")),
+    ]
+    events = [orders[0] | {"frame": sound.first + 50}, orders[1] | {"relays": []}, orders[2]]
+    assert clauses_of_orders(sound, orders, events) == set()
+    assert "run plays-the-scenario" in clauses_of_orders(sound, orders[1:], events[1:])

@@ -33,12 +33,14 @@ def test_a_real_run_is_believed_only_as_far_as_its_viewers_agree(tmp_path):
     forged = shutil.copytree(trial, tmp_path / "forged")
     seen = json.loads((forged / "witness.json").read_text())
     at_gate, at_b, at_d = (viewer["connections"][0]["pictures"] for viewer in seen["viewers"])
-    at_b[70][-1] ^= 1
+    large = max(at_b[40:90], key=lambda picture: picture[-2])  # a slow machine makes some pictures repeats
+    large[-1] ^= 1
     del at_gate[100:221]
     at_d[:] = at_gate
     seen["signals"] = []
     seen["plans"]["1.json"] ^= 1
     seen["dark"] = [[page, frame, 5] for page, frame, _ in seen["dark"]]
+    seen["source_up"] = [[frame, 0] for frame, _ in seen["source_up"]]
     connected = seen["viewers"][0]["connections"][0]
     connected |= {"closed": at_gate[-90][0], "hung_up": True}
     seen["viewers"][0]["requests"].append([at_gate[90][0], "/watch/at-gate", at_gate[90][0], 503])
@@ -52,6 +54,7 @@ def test_a_real_run_is_believed_only_as_far_as_its_viewers_agree(tmp_path):
         "run nothing-fails-by-itself",
         "status dark-access-points",
         "metrics dark-access-points",
+        "metrics source-up",
         "watch is-answered",
         "watch stays-connected",
     }

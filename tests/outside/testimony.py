@@ -2,6 +2,7 @@
 
 import json
 import zlib
+from collections import defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
 from pathlib import Path
@@ -10,15 +11,34 @@ import av
 import numpy as np
 
 from .figures import STALL_S, dark_access_points
-from .hearing import Hearing
+from .hearing import GAP_S, Hearing
 from .orders import check_orders
 from .record import NEVER, Breach, Record, World, longest, read_lines, stretches, widened
-from .service import OUTAGE_S, Service
+from .service import NOTICE_S, OUTAGE_S, Service
+from .takeover import changing_head_end, overlong_freezes
 
 PAGE_LAG_S = 2
 STALL_DOUBT_S = 1  # the witness itself may be held up
 FRAMING_BYTES = 24  # between a picture's bytes on the air and in WebM
 REPEATS = {zlib.crc32(bytes([0x88 + buffer])) for buffer in range(8)}  # VP9's "show an existing picture"
+
+
+def _watched(hearing: Hearing) -> tuple[np.ndarray, np.ndarray]:
+    """Each picture's bytes, and the first layer in them, at 1, 2, ... layers.
+
+    They are all the layers at a keyframe, and else the top layer's chain.
+    By docs/video.md, a layer starts a chain if its last keyframe had twice the slots of the layer below, and
+    as many as that layer's chain.
+    """
+    keyframe = np.maximum.accumulate(np.arange(len(hearing.keyframe)) * hearing.keyframe)
+    sizes, slots = hearing.bytes.clip(0), hearing.slots[:, keyframe]
+    chain_slots, firsts = slots[0], np.zeros_like(sizes)
+    for layer in range(1, len(sizes)):
+        joins = (slots[layer] < 2 * slots[layer - 1]) | (slots[layer] < chain_slots)
+        chain_slots = slots[layer] + chain_slots * joins
+        sizes[layer] += sizes[layer - 1] * (joins | hearing.keyframe)
+        firsts[layer] = np.where(joins | hearing.keyframe, firsts[layer - 1], layer)
+    return sizes, firsts
 
 
 class Testimony:
@@ -27,7 +47,7 @@ class Testimony:
         self._hearing, self._service = hearing, service
         self.seen = json.loads((folder / "witness.json").read_text())
         self._wall, self._frame = np.array([(row[0], row[2]) for row in self.seen["status"]], float).T
-        self._checksums, self._sizes = {}, hearing.bytes.clip(0).cumsum(0)
+        self._checksums, (self._sizes, self._firsts) = defaultdict(set), _watched(hearing)
         self.figures = {
             "viewer_pictures": 0,
             "decoded": 0,
@@ -45,6 +65,7 @@ class Testimony:
         yield from self._check_plans()
         yield from self._check_stalls()
         yield from self._check_darkness()
+        yield from self._check_source()
         yield from self._check_counts()
         for number, viewer in enumerate(self.seen["viewers"]):
             relay = self._record.names[self._record.home[viewer["ap"]]]
@@ -113,6 +134,14 @@ class Testimony:
                 detail = f"{len(wrong)} times; {count} in frame {frame}, not {fewest[frame]} to {most[frame]}"
                 yield Breach(f"{page} dark-access-points", detail)
 
+    def _check_source(self):
+        """The built-in picture never fails, so it is up while the head-end is. `commands` stops a source."""
+        record, late = self._record, PAGE_LAG_S * self._record.second
+        steady = ~widened(~self._world.head_end_live | changing_head_end(record, self._world), late, 2 * late)
+        shown = [row for row in self.seen["source_up"] if record.first + late <= row[0] < record.last - late]
+        if wrong := [(frame, up) for frame, up in shown if up is None or (steady[frame] and up != 1)]:
+            yield Breach("metrics source-up", f"{len(wrong)} times; (frame, value) from {wrong[0]}")
+
     def _check_plans(self):
         for name, checksum in self.seen.get("plans", {}).items():
             path = self._folder / "record" / "epochs" / name
@@ -136,7 +165,7 @@ class Testimony:
                         viewer["layers"] - 1, max(0, opened - record.second) : closed + 2 * record.second
                     ] += 1
             counted = self._service.viewers(ap)[1]
-            steady = ~widened(~self._world.live[record.home[ap]], record.second, 2 * record.second)
+            steady = ~widened(self._world.struck[record.home[ap]], record.second, 2 * record.second)
             wrong = np.flatnonzero(
                 (((counted < surely) | (counted > perhaps)).any(0) & steady)[: record.last]
             )
@@ -151,16 +180,17 @@ class Testimony:
         for connection in viewer["connections"]:
             wall, stamp_ms, keyframe, size, checksum = np.array(connection["pictures"]).reshape(-1, 5).T
             waiting[self._frame_at(wall).clip(0, record.frames - 1)] = False
-            for stamp, length, crc in zip(stamp_ms.tolist(), size.tolist(), checksum.tolist(), strict=True):
-                if crc not in REPEATS and self._checksums.setdefault((stamp, length), crc) != crc:
-                    yield "watch same-bytes", f"the picture at {stamp} ms differs from another viewer's"
             self.figures["viewer_pictures"] += len(size)
-            yield from self._check_pictures(viewer, connection, stamp_ms, keyframe.astype(bool), size)
+            yield from self._check_pictures(
+                viewer, connection, stamp_ms, keyframe.astype(bool), size, checksum
+            )
         yield from self._check_answers(viewer)
         for start, end in stretches(waiting):
             if end - start > record.second // 5:
                 wall_s = np.ptp(np.interp([start, end], self._frame, self._wall))
                 self.figures["viewer_wall_gap_s"] = max(self.figures["viewer_wall_gap_s"], wall_s)
+        for detail in overlong_freezes(record, self._world, relay, waiting):
+            yield "takeover viewer-freeze", detail
         frames, start = longest(waiting)
         self.figures["viewer_gap_s"] = max(self.figures["viewer_gap_s"], frames / record.second)
         if frames > OUTAGE_S * record.second:
@@ -198,7 +228,7 @@ class Testimony:
             column[place:] = near[fits.argmax()] + np.arange(len(size) - place)
         return column.clip(0, len(hearing.numbers) - 1)
 
-    def _check_pictures(self, viewer, connection, stamp_ms, keyframe, size):
+    def _check_pictures(self, viewer, connection, stamp_ms, keyframe, size, checksum):
         """A picture's size tells how many layers it has: between `fewest` and `most`."""
         record, hearing, relay = self._record, self._hearing, self._record.home[viewer["ap"]]
         column = self._identify(stamp_ms, keyframe, size)
@@ -208,6 +238,7 @@ class Testimony:
         lowest_yet = np.minimum.accumulate(most - chain * record.top) + chain * record.top
         faults = {
             "watch made-by-the-head-end": ~fits.any(0) | (hearing.keyframe[column] != keyframe),
+            "watch same-bytes": self._differs(stamp_ms, size, checksum, self._firsts[:, column], fits),
             "watch up-to-k-layers": fewest > viewer["layers"],
             "watch decodable-order": (np.diff(stamp_ms, prepend=-1) <= 0)
             | (chain == 0)
@@ -222,10 +253,12 @@ class Testimony:
         got = np.zeros(len(hearing.numbers), int)
         got[column] = most
         opened, closed = self._frame_at([connection["opened"], connection["closed"]])
+        if len(column) and connection["closed"] - connection["pictures"][-1][0] < GAP_S:
+            got[column[-1] + 1 :] = record.top  # it left while pictures were still coming
         for layers in range(1, viewer["layers"] + 1):
             served = self._service.credible[relay] >= layers
             served[:opened] = served[min(closed, record.last) :] = False
-            steady = ~widened(~served, record.second, 2 * record.second)
+            steady = ~widened(~served, round(NOTICE_S * record.second), 2 * record.second)
             short = steady[hearing.made.clip(0, record.frames - 1)] & (got < layers)
             if short.any():
                 yield (
@@ -233,6 +266,15 @@ class Testimony:
                     f"{short.sum()} pictures from frame {hearing.made[short][0]}",
                 )
                 return
+
+    def _differs(self, stamp_ms, size, checksum, firsts, fits):
+        """By picture, whether viewers have now had more versions of that size than there are chains of it."""
+        differs = np.zeros(len(size), bool)
+        for place, crc in enumerate(checksum.tolist()):
+            if crc not in REPEATS:
+                (versions := self._checksums[stamp_ms[place], size[place]]).add(crc)
+                differs[place] = len(versions) > 1 and len(versions) > len({*firsts[fits[:, place], place]})
+        return differs
 
     def _decode(self, path):
         try:

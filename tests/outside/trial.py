@@ -33,6 +33,7 @@ def play(folder: Path, mesh: dict, schedule: Schedule, crowd: list[Viewer], opti
             "status": witness.status_log,
             "signals": witness.signals,
             "dark": witness.dark_log,
+            "source_up": witness.source_log,
             "plans": witness.plans,
             "viewers": [vars(viewer) for viewer in crowd if viewer.joined],
         }
@@ -47,12 +48,18 @@ def simulate(folder: Path, mesh: dict, schedule: Schedule) -> None:
         subprocess.run([COMMAND, *words], cwd=folder, stdout=log, stderr=log, check=False)
 
 
+def metric(text: str, name: str) -> float | None:
+    found = re.search(rf"^lanterncast_{name} (\S+)$", text, re.M)
+    return float(found[1]) if found else None
+
+
 class _Witness:
     def __init__(self, launch, mesh):
         self.launch, self.frames_per_s = launch, 1000 / mesh["radio"]["frame_ms"]
         self.status, self.first_frame = {}, None
         self.status_log, self.signals = [], []  # (wall time, ready, frame, epoch); what was sent to whom
         self.dark_log = []  # (page, frame, the dark access points that it showed)
+        self.source_log = []  # (frame, lanterncast_source_up)
         self.plans = {}  # each epoch's checksum when its file first appeared
 
     async def attend(self, signals, crowd):
@@ -90,14 +97,17 @@ class _Witness:
         while True:
             with contextlib.suppress(aiohttp.ClientError):
                 async with http.get("/metrics") as response:
-                    found = re.search(r"^lanterncast_access_points_dark (\S+)$", await response.text(), re.M)
-                self.dark_log.append(("metrics", self.status["frame"], found and float(found[1])))
+                    text = await response.text()
+                self.dark_log.append(("metrics", self.status["frame"], metric(text, "access_points_dark")))
+                self.source_log.append((self.status["frame"], metric(text, "source_up")))
             await asyncio.sleep(1)
 
     def _note_plans(self):
         for path in self.launch.record.glob("epochs/*.json"):
             if path.name not in self.plans:
-                self.plans[path.name] = zlib.crc32(path.read_bytes())
+                with contextlib.suppress(json.JSONDecodeError):  # it is still being written
+                    json.loads(text := path.read_bytes())
+                    self.plans[path.name] = zlib.crc32(text)
 
     async def _count_processes(self):
         await self._until(0)
@@ -139,6 +149,8 @@ class _Witness:
     def _name(self, target):
         if target == "leader":
             return f"controller {self.status.get('leader') or 0}"
+        if target == "active":
+            return "head-end 1" if self.status.get("active_head_end") else "head-end"
         if target == "sender":
             plan = json.loads((self.launch.record / "epochs" / f"{self.status['epoch']}.json").read_text())
             children = Counter(row["parent"] for row in plan["relays"].values() if row["parent"])

@@ -3,13 +3,14 @@
 from pathlib import Path
 
 from .airtime import check_airtime
-from .fallback import check_fallback, fallback_figures
-from .figures import check_figures, recompute
+from .figures import check_figures, check_verdict, recompute
 from .hearing import LEAST_BUDGET_SHARE, Hearing
 from .ladders import check_ladders
-from .orders import check_causes, check_orders
+from .orders import check_causes, check_named, check_orders
 from .record import Breach, Record, World, read_lines
+from .rescue import check_rescue, rescue_figures
 from .service import Service
+from .takeover import check_takeovers, takeover_figures
 from .testimony import Testimony
 
 
@@ -24,9 +25,11 @@ def judge(record: Record, trial: Path | None = None) -> tuple[list[Breach], dict
         *hearing.breaches(),
         *service.breaches(),
         *check_ladders(record, world, hearing, service),
-        *check_fallback(record, world, service.dark),
+        *check_rescue(record, world, service.dark),
+        *check_takeovers(record, world, service.dark),
         *check_causes(world),
         *check_figures(record, world, service, figures),
+        *check_verdict(record),
     ]
     figures |= {
         "relays": len(record.names),
@@ -35,9 +38,14 @@ def judge(record: Record, trial: Path | None = None) -> tuple[list[Breach], dict
         "coded": (record.sent["seq_from"] >= 0).sum(),
         "unexcused_outage_s": service.longest_outage_s(service.owed),
         "worst_clock_error_ns": abs(record.sent["error_ns"]).max(),
-        **fallback_figures(record),
+        **rescue_figures(record, world),
+        **takeover_figures(record, world, service.dark),
     }
-    if trial and record.report["real_time_factor"] is not None:
+    if (factor := record.report["real_time_factor"]) is not None:
+        figures["real_time_factor"] = factor  # until a witness says otherwise
+    if trial:
+        breaches += check_named(record, world, (trial / "record.log").read_text())
+    if trial and factor is not None:
         testimony = Testimony(trial, record, world, hearing, service)
         breaches += testimony.breaches()
         shares = hearing.budget_shares()

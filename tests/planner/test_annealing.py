@@ -38,7 +38,7 @@ def test_everyone_in_a_crowd_interferes_with_everyone_else_in_it():
     problem = problem_of(generate_city(300, 4))
     pool, clash = CrowdPool(problem.clash), problem.mesh.interference.toarray() | np.eye(300, dtype=bool)
     pool.refresh(np.arange(300) % 3, np.full(300, 10), problem.joined, 1, new_dice(0))
-    crowds = pool.members.toarray() > 0
+    crowds = [pool.inside(chosen) for chosen in np.eye(len(pool.price), dtype=bool)]
     assert len(crowds) > 3
     assert all((clash[crowd].all(axis=0) == crowd).all() for crowd in crowds)
 

@@ -10,17 +10,22 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from benchmarks.repair import senders
+from lanterncast.controller.installation import install
 from lanterncast.maps.generate import SHAPES, generate_city
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Radio
 from lanterncast.model.plan import Conditions
 from lanterncast.model.score import heard_layers, received_layers, score
 from lanterncast.planner.local.draft import Draft
-from lanterncast.planner.local.fallback import fallback
+from lanterncast.planner.local.grant import grant
+from lanterncast.planner.local.headroom import fit
 from lanterncast.planner.local.improve import improve
-from lanterncast.planner.local.repair import repair
+from lanterncast.planner.local.judge import Judge
+from lanterncast.planner.local.repair import GENTLY, repair
 from lanterncast.planner.local.standbys import Standbys
+from lanterncast.planner.local.table import without
 from lanterncast.planner.search.first_plan import find_plan
+from lanterncast.planner.turns import Turns
 from tests.planner.test_repair import (
     SQUARE,
     changed,
@@ -167,11 +172,23 @@ def test_going_back_to_an_earlier_plan_undoes_any_wear_in_one_step():
     mesh = generate_city(300, seed=4)
     calm = Conditions.of(mesh)
     first = settled(mesh, find_plan(mesh, steps=20), calm, renew=False)
-    worn = repaired(mesh, fallback(mesh, first, calm, frozenset(range(300))), calm)
+    worn = repaired(mesh, replace(install(mesh, Turns.of(first)).rescue, epoch=1, ladder=(1,) * 5), calm)
     assert score(mesh, worn).floor_mbps < score(mesh, first).floor_mbps
     later = replace(worn, epoch=9)
     assert improve(mesh, later, calm, steps=0, seed=0, earlier=first) == replace(first, epoch=9)
     assert improve(mesh, first, calm, steps=0, seed=0, earlier=worn) is first
+
+
+def test_going_back_to_a_thinner_ladder_takes_no_layer_in_use():
+    mesh = drawn(FORK, {3: 3, 4: 2}, slots=10, layers=(1, 2, 1))
+    rows = [(None, ((0,), (1, 2), (3,))), (0, ((4,), (5, 6), (7,))), (0, ((8,),)), (1, ()), (2, ())]
+    plan = planned(mesh, rows)
+    rows = [(None, ((0,), (1, 2))), (0, ((3,), (4, 5))), (0, ((6,), (7, 8))), (1, ()), (2, ())]
+    even = planned(mesh, rows)
+    judge = Judge(Draft(mesh, plan, down(mesh)), reserve=False)
+    assert not judge.is_setback(Draft(mesh, even, down(mesh)))
+    assert not judge.is_setback(Draft(mesh, replace(plan, ladder=(1, 1, 1)), down(mesh)))
+    assert judge.is_setback(Draft(mesh, replace(even, ladder=(1, 1, 1)), down(mesh)))
 
 
 def test_a_textbook_plan_is_lifted_to_the_floor_that_a_search_finds():
@@ -199,7 +216,7 @@ def test_a_ring_is_closed_so_that_one_failure_no_longer_dims_a_branch():
 
 
 @pytest.mark.parametrize("whole_layers", [True, False])
-def test_under_churn_nobody_loses_a_layer_that_they_use_and_steps_stay_small(whole_layers):
+def test_under_churn_nobody_loses_a_layer_that_they_use_and_only_the_search_takes_many_rows(whole_layers):
     mesh, dice = generate_city(300, seed=4), random.Random(0)
     now = Conditions.of(mesh)
     plan = settled(mesh, find_plan(mesh, steps=20, whole_layers=whole_layers), now, whole_layers=whole_layers)
@@ -209,7 +226,12 @@ def test_under_churn_nobody_loses_a_layer_that_they_use_and_steps_stay_small(who
         had, has = received_layers(mesh, before), received_layers(mesh, plan)
         for point, asks in zip(mesh.access_points, now.asks, strict=True):
             assert has[point.relay] >= min(asks, had[point.relay])
-        assert len(changed(before, plan)) <= 80
+        assert (
+            len(changed(before, improve(mesh, before, now, steps=0, seed=seed, whole_layers=whole_layers)))
+            <= 80
+        )
+        lifted = score(mesh, plan, now).floor_mbps > score(mesh, before, now).floor_mbps
+        assert lifted or len(changed(before, plan)) <= 80
 
 
 @pytest.mark.parametrize("shape", SHAPES)
@@ -242,7 +264,7 @@ def test_a_worn_plan_is_renewed_round_relays_that_stay_dead_and_then_left_alone(
     mesh = generate_city(300, seed=3, shape="strip")
     worn = find_plan(mesh, steps=20, ordered=False)
     now = down(mesh, senders(mesh, worn)[-3:])
-    worn = settled(mesh, worn, now, renew=False)
+    worn = repair(mesh, worn, now)
     fresh = settled(mesh, worn, now)
     assert 2 * score(mesh, fresh, now).base_wraps <= score(mesh, worn, now).base_wraps > 0
     assert score(mesh, fresh, now).floor_mbps >= score(mesh, worn, now).floor_mbps
@@ -284,8 +306,46 @@ warm_up()
 with numba.core.event.install_recorder("numba:compiler_lock") as loads:
     mesh = generate_city(150, seed=1)
     plan = find_plan(mesh, steps=5)
-    for part in (night, fallbacks, loss):
+    for part in (night, many, loss):
         part(mesh, plan, 10)
 assert not loads.buffer, loads.buffer[0][1].data
 """
     subprocess.run([sys.executable, "-c", story], check=True, cwd=Path(__file__).parents[2])
+
+
+def lossy_ring(relays, loss):
+    """The plan's senders go all the way round in one direction, and everybody has the first of two layers."""
+    links = [(relay, relay + 1) for relay in range(relays - 1)] + [(0, relays - 1)]
+    mesh = drawn(links, dict.fromkeys(range(relays), 2), slots=40, layers=(1, 40), interference_m=0.5)
+    one_way = down(mesh, links=[(0, relays - 1)])
+    plan = find_plan(mesh, one_way, steps=10, reserve=False, whole_layers=True)
+    return mesh, plan, replace(Conditions.of(mesh), losses=tuple((pair, loss) for pair in sorted(mesh.links)))
+
+
+@pytest.mark.parametrize(("loss", "is_replaced"), [(0.01, False), (0.03, True)])
+def test_a_plan_that_loss_has_made_late_is_replaced_once_by_a_quicker_one_with_the_same_rate(
+    loss, is_replaced
+):
+    mesh, plan, now = lossy_ring(40, loss)
+    quick = settled(mesh, plan, now, reserve=False, renew=False, whole_layers=True)
+    assert score(mesh, quick, now).floor_mbps == score(mesh, plan, now).floor_mbps
+    assert (hops_of(mesh, quick) < 0.75 * hops_of(mesh, plan)) == is_replaced
+
+
+@pytest.mark.parametrize(("loss", "is_kept"), [(0.01, True), (0.03, False)])
+def test_no_step_takes_a_needless_sender_whose_short_cut_keeps_the_plan_in_time(loss, is_kept):
+    mesh, plan, now = lossy_ring(40, loss)
+    draft = Draft(mesh, plan, now)
+    assert grant(draft, 1, draft.worth[1], GENTLY, links=without(draft.links, {(0, 1)}))
+    fit(draft)
+    judge = Judge(draft, reserve=False)
+
+    def open_the_ring():
+        draft.cut(np.array([39]), 0)
+        return True
+
+    assert judge.keeps(open_the_ring, 1, worth=judge.is_as_fair) == is_kept
+
+
+def hops_of(mesh, plan):
+    return max(mesh.hops(down_relays={r for r, row in enumerate(plan.rows) if not row.slots}).values())

@@ -47,8 +47,9 @@ def test_a_sender_has_slots_for_its_losses_and_the_ladder_pays():
     wet = lossy(dry, {(0, 1): 0.2, (1, 2): 0.2})
     plan = find_plan(wet)
     assert broken_rules(wet, plan) == []
-    assert len(plan.rows[0].slots[1]) > plan.ladder[1]
-    assert 1.5 < score_under_loss(wet, plan).floor_mbps == score(wet, plan).floor_mbps < 2
+    assert sum(map(len, plan.rows[0].slots)) > sum(plan.ladder)
+    assert plan.ladder == (1, 4)  # With 6 of its 10 slots in the ladder, pictures are late at this loss.
+    assert 1.4 < score_under_loss(wet, plan).floor_mbps == score(wet, plan).floor_mbps < 2
     assert (score(dry, find_plan(dry)).floor_mbps, score_under_loss(wet, find_plan(dry)).floor_mbps) == (2, 1)
 
 

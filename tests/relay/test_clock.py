@@ -41,7 +41,7 @@ def play(chance, roofs, frames, deaf=()):
                     roof.fits[k] = RateFit(0, true_ns)
                 roof.fits[k].add(true_ns, roof.offset_ns - roofs[k].offset_ns + noise_ns, 1, 0, 0)
                 roof.fits[k].teach(roof.clock, *rate)
-                roof.clock.hear(true_ns, true_ns + error_ns + roof.offset_ns + noise_ns, 1, steps)
+                roof.clock.hear(true_ns, true_ns + error_ns + roof.offset_ns + noise_ns, 400, steps)
         for roof in roofs:
             roof.offset_ns += roof.rate * RADIO.frame_ns
             roof.rate += chance.gauss(0, roof.wander)
@@ -58,7 +58,7 @@ def test_forty_five_hops_of_single_packets_all_get_the_time_and_stay_within_half
 
 def test_a_relay_that_has_the_time_but_has_not_measured_its_rate_may_not_send():
     clock = Clock(RADIO, exact=False)
-    clock.hear(RADIO.frame_ns, RADIO.frame_ns + 500, 12, 0)
+    clock.hear(RADIO.frame_ns, RADIO.frame_ns + 500, 400 / 12**0.5, 0)
     assert clock.steps_before(2) > BOUND_STEPS
 
 

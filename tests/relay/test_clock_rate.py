@@ -48,3 +48,18 @@ def test_two_readings_of_one_sender_give_the_rate():
 
 def test_readings_are_not_compared_across_a_reboot():
     assert RateFit(1, 0).takes(1, 10**8) and not RateFit(1, 0).takes(2, 10**8)
+
+
+@pytest.mark.parametrize(("seed", "drift_ppm"), [(0, 20), (1, 20), (2, 1000)])
+def test_the_time_that_a_young_clock_takes_from_its_fit_is_within_its_bound(seed, drift_ppm, tmp_path):
+    """Every order of a booting chain, against the true error of what it sent."""
+    shares = []
+    with RecordWriter(tmp_path, CHAIN, mode="simulate") as record:
+        city = Simulation(CHAIN, Scenario(seconds=9, seed=seed, drift_ppm=drift_ppm), record)
+        while city.frame < 300:
+            city.step()
+            sent, steps = city._air.sent(), city._air._radios.each["order"]["bound"]
+            sent = sent[sent["relay"] > 0]
+            shares += (abs(sent["error_ns"]) / (steps[sent["relay"]] * 3000.0 / 255)).tolist()
+    assert len(shares) > 10_000
+    assert 0.3 < max(shares) < 1

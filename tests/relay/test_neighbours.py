@@ -5,25 +5,33 @@ from itertools import pairwise
 
 import pytest
 
+from lanterncast.controller.losses import LinkLosses
 from lanterncast.mac.radio import ALERT, FACT, HEARD, NOBODY
+from lanterncast.maps.generate import generate_city
 from lanterncast.model.mesh import Radio
 from lanterncast.relay.neighbours import Neighbours
 from lanterncast.relay.reports import Collector, Reports
-from lanterncast.wire.cable import AskFact
-from lanterncast.wire.facts import read_fact
+from lanterncast.wire.cable import AskFact, Light
+from lanterncast.wire.facts import head, link_byte, read_fact
+from lanterncast.wire.notes import LINKS
 
 CYCLE = 8
 
 
 def listen(neighbours, frames, sends, loss=0.0, promised=15, seed=0):
     """One neighbour, with `sends(frame)` packets in each frame. Returns each state that became news."""
-    chance, news, missed = random.Random(seed), [], 0
+    chance, news, run, last = random.Random(seed), [], 0, frames[0]
     for frame in frames:
-        heard = sum(chance.random() >= loss for _ in range(sends(frame)))
-        missed += sends(frame) - heard
-        if heard:
-            neighbours.hear(HEARD.pack(0, heard, missed, frame, promised, 1), frame + 1)
-            missed = 0
+        runs = []
+        for _ in range(sends(frame)):
+            if chance.random() < loss:
+                run += 1
+            else:
+                runs.append((run, min(frame - last, 64)))
+                run, last = 0, frame
+        if runs:
+            missed = sum(each for each, _ in runs)
+            neighbours.hear(HEARD.pack(0, len(runs), missed, frame, promised, 1, *max(runs)), frame + 1)
         neighbours.judge(frame + 1, CYCLE, True, lambda relay: 0)
         if neighbours.changes.pop(0, None) is not None:
             news.append((frame, neighbours.states(0, 1)[0].loss))
@@ -55,11 +63,38 @@ def test_bursts_neither_put_a_usable_link_out_of_use_nor_make_it_seem_clear(seed
         fading = chance.random() < (0.8 if fading else 0.2 * 0.15 / 0.85)
         missed += 12 * fading
         if not fading:
-            neighbours.hear(HEARD.pack(0, 12, missed, frame, 15, 1), frame + 1)
+            neighbours.hear(
+                HEARD.pack(0, 12, missed, frame, 15, 1, missed % 256, missed // 12 + 1), frame + 1
+            )
             neighbours.judge(frame + 1, CYCLE, True, lambda relay: 0)
             missed = 0
             rates += [neighbours.states(0, 1)[0].loss] * (frame > 500)
     assert min(rates) > 0.06 and max(rates) < 0.25
+
+
+def test_rare_bursts_are_reported_once_by_their_length_and_are_over_within_three_seconds():
+    neighbours, said = Neighbours(Radio(), [5]), []
+    for frame in range(2500):
+        after = frame % 200 == 110 and frame < 2000
+        if not (100 <= frame % 200 < 110 and frame < 2000):
+            neighbours.hear(HEARD.pack(0, 12, 120 * after, frame, 15, 1, 120 * after, 10 * after), frame + 1)
+        neighbours.judge(frame + 1, CYCLE, True, lambda relay: 0)
+        if neighbours.changes.pop(0, None) is not None:
+            said.append((frame, round(neighbours.states(0, 1)[0].loss, 2)))
+    assert [loss for _, loss in said] == [0, 1, 0.1, 0]
+    assert said[-1][0] < 1910 + 300
+
+
+@pytest.mark.parametrize(("loss", "usable"), [(0.2, True), (0.24, False)])
+def test_the_controller_can_tell_a_link_just_past_the_usable_loss_from_one_at_it(loss, usable):
+    neighbours = Neighbours(Radio(), [5])
+    listen(neighbours, range(1500), lambda frame: 5, loss)
+    report = read_fact(
+        LINKS, head(0, 0, 0, Light.LIT, 0) + bytes([link_byte(*neighbours.states(0, 1))]), 0, 5
+    )
+    losses = LinkLosses(city := generate_city(5))
+    losses.measure(city.links[0], report.links)
+    assert (not losses.unusable) == usable
 
 
 def test_a_sudden_heavy_loss_is_known_within_half_a_second():
@@ -80,12 +115,9 @@ def test_news_is_said_at_once_and_then_ever_more_rarely_with_its_first_frame():
     neighbours = Neighbours(Radio(), [5])
     reports, said = Reports(Radio(), 0, neighbours, (), 5), []
     for frame in range(3000):
-        neighbours.hear(HEARD.pack(0, 1, 0, frame, 15, 1) * (frame < 1000), frame + 1)
+        neighbours.hear(HEARD.pack(0, 1, 0, frame, 15, 1, 0, 0) * (frame < 1000), frame + 1)
         neighbours.judge(frame + 1, CYCLE, True, lambda relay: 0)
-        said += [
-            (frame, route, read_fact(kind, body, frame, 5))
-            for route, kind, body in reports.take(frame, False)
-        ]
+        said += [(frame, route, read_fact(kind, body, frame, 5)) for route, kind, body in reports.take(frame)]
     down = [(frame, route, fact.frame) for frame, route, fact in said if fact.links[0].loss == 1]
     assert down[:3] == [(1003, ALERT, 1003), (1015, ALERT, 1003), (1063, FACT, 1003)]
     gaps = [later[0] - earlier[0] for earlier, later in pairwise(down)]
@@ -94,9 +126,9 @@ def test_news_is_said_at_once_and_then_ever_more_rarely_with_its_first_frame():
 
 def test_a_gateway_passes_on_news_once_and_keeps_replaying_the_latest():
     reports, collector = Reports(Radio(), 3, Neighbours(Radio(), []), (2, 2), 5), Collector(0, 5)
-    old = reports.take(10, False)
+    old = reports.take(10)
     reports.set_viewers(1, [0, 0, 0, 7, 0])
-    for _, kind, body in reports.take(20, False) + old:
+    for _, kind, body in reports.take(20) + old:
         collector.hear(kind, body, 25)
     for frames in (range(25, 26), range(300, 400)):
         sent = [report.facts for frame in frames if (report := collector.report(frame, 0))]

@@ -9,22 +9,25 @@ from lanterncast.mac import fields
 from lanterncast.mac.radio import BACKLOG, HEARD, INBOX, READING, REPAIR, RUN, TABLE, VIDEO
 from lanterncast.model.mesh import DEFAULT_LAYERS, Mesh, Radio, Site
 from lanterncast.model.plan import Plan, Row
-from lanterncast.relay.relay import Relay, RelayConfig
+from lanterncast.relay.config import RelayConfig
+from lanterncast.relay.relay import Relay
 from lanterncast.testbed.air import Air
 from lanterncast.wire.cable import Stamp
 from lanterncast.wire.notes import CHUNK
+from lanterncast.wire.site import SiteConfig
 from lanterncast.wire.stamps import pack_stamp
 from lanterncast.wire.tables import HEAD, Table
 
 RADIO = Radio()
 MESH = Mesh("pair", RADIO, DEFAULT_LAYERS, (Site("a", 0, 0, True), Site("b", 1, 0)), ((0, 1),), ())
 AIR = Air(MESH, seed=0, offset_ms=0, drift_ppm=0, owned=[1])
+SITE = SiteConfig(1, 2, 0xFEEDFACE12345678, 2, (1, 119), (5, 60), (True,))
 
 byte, short = st.integers(0, 255), st.integers(0, 0xFFFF)
 numbers = st.integers(-5, 130) | st.integers(-(2**62), 2**62)
 rows = st.lists(numbers | st.lists(numbers | st.lists(numbers, max_size=3), max_size=7), max_size=3)
 small = st.integers(0, 3)
-heads = st.builds(HEAD.pack, st.integers(1, 3), short, small, small, small, st.integers(0, 40), small, small)
+heads = st.builds(HEAD.pack, st.integers(1, 3), short, small, small, small, small, small, short, small)
 bodies = (rows | st.dictionaries(numbers, numbers)).map(msgspec.msgpack.encode)
 chunks = st.tuples(
     st.just(TABLE), st.just(CHUNK), st.just(0), st.just(1), st.builds(bytes.__add__, heads, bodies)
@@ -37,7 +40,13 @@ plain = st.tuples(st.just(VIDEO), st.integers(1, 5), st.just(0), seqs, payloads)
 coded = st.tuples(
     st.just(REPAIR), st.integers(1, 5), st.integers(1, 255), seqs.map(lambda seq: max(seq, 255)), payloads
 )
-stamps = st.tuples(st.integers(0, 3 << 32) | st.integers(0, 2**63 - 1), st.integers(0, 2**56 - 1))
+frames = st.integers(0, 200) | st.integers(0, 2**32 - 1)
+claims = st.tuples(st.integers(0, 4) | st.integers(0, 2**31 - 1), frames, short, small).map(
+    lambda drawn: Stamp(drawn[0], drawn[1] - drawn[2], drawn[1], drawn[3])
+)
+stamps = st.builds(pack_stamp, claims, frames, st.just(SITE.fingerprint)) | st.tuples(
+    st.integers(0, 2**63 - 1), st.integers(0, 2**63 - 1)
+)
 times = st.tuples(byte, st.integers(-0x8000, 0x7FFF), st.integers(0, 0xFFF), short)
 packets = st.tuples(
     st.lists(chunks | notes | plain | coded, max_size=4), st.none() | stamps, st.none() | times, short
@@ -45,25 +54,27 @@ packets = st.tuples(
 
 
 def inbox(frame, runs, stamp=None, time=None, missed=0):
-    stamp = stamp or pack_stamp(Stamp(1, 0, frame + 50, 0), frame)
+    stamp = stamp or pack_stamp(Stamp(1, 0, frame + 50, 0), frame, SITE.fingerprint)
     *claims, low_bits = time or (0, 0, 0, frame - 1)
     reading = READING.pack(0, 1, 12, *claims, low_bits, 0, (frame - 1) * RADIO.frame_ns, 0, 1e15, 0)
     head = (
-        INBOX.pack(frame * RADIO.frame_ns, 1, *stamp, 1, frame - 1, 20, 1) + reading + bytes(6 * BACKLOG.size)
+        INBOX.pack(frame * RADIO.frame_ns, 1, *stamp, 1, frame - 1, 20, 1, 0, 0, 0)
+        + reading
+        + bytes(6 * BACKLOG.size)
     )
     items = [
         RUN.pack(route, kind, covers, 0, target, len(body)) + body
         for route, kind, covers, target, body in runs
     ]
-    return head + HEARD.pack(0, 12, missed, frame - 1, 20, 1) + b"".join(items)
+    return head + HEARD.pack(0, 12, missed, frame - 1, 20, 1, missed % 256, missed % 65) + b"".join(items)
 
 
 @settings(max_examples=500, deadline=None)
 @given(st.lists(packets, max_size=8), st.booleans())
 def test_nothing_heard_can_crash_a_relay(heard, gateway):
     relay, table = (
-        Relay(RelayConfig(1, RADIO, DEFAULT_LAYERS, gateway, (3,), (0,), (0, 1))),
-        Table(RADIO, (0, 1), 5),
+        Relay(RelayConfig(SITE, RADIO, DEFAULT_LAYERS, gateway, (3,), (0,))),
+        Table(RADIO, 2, 5),
     )
     table.set_plan(Plan(1, 2, (Row(None, ((0,),), ((0, 119),)), Row(0, ((1,), (2, 3)), ((1, 119),)))))
     first = relay.step(inbox(10, [(TABLE, CHUNK, 0, 1, chunk) for chunk in table.chunks(0)]))

@@ -6,6 +6,7 @@ from lanterncast.mac.radio import ITEM, REPAIR, VIDEO
 from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
 from lanterncast.relay.asking import Asking
 from lanterncast.relay.stream import LayerStream
+from lanterncast.relay.streams import Streams
 from lanterncast.video.packets import OFFSET_BYTES, RECORD, Packetizer
 from lanterncast.video.picture import EncodedPicture
 from lanterncast.video.reassembly import Reassembler
@@ -139,6 +140,16 @@ def test_one_coded_packet_mends_a_different_loss_at_every_listener():
     assert all(taken.payloads == list(range(30)) for _, taken in leaves)
 
 
+def test_under_loss_a_lone_listener_gets_codes_and_spare_ones_for_those_that_may_be_lost():
+    def codes(loss):
+        parent, _ = relay(*range(12), slots=4)
+        parent.repairs.hear(1, Request(1, SOON, 20, loss, 0, [2, 3, 5, 7, 8]))
+        return answer(parent, [], 22)
+
+    assert codes(0) == [0] * 5
+    assert codes(0.2) == [12] * 5 + [9] * 2
+
+
 def test_a_sender_passes_on_what_it_decodes():
     hub, _ = relay(*range(9))
     children = [relay(*(seq for seq in range(9) if seq != lost))[0] for lost in (1, 2, 4, 6)]
@@ -196,19 +207,27 @@ def test_a_fresh_hole_is_given_up_if_its_picture_is_already_too_old():
         assert list(child.holes) == holes
 
 
+def test_once_loss_has_made_an_upper_layer_late_its_holes_are_given_up_except_the_newest():
+    stream = LayerStream(Radio(), 2, 1, taken := Taken(), Asking(2, lambda other: 0, dict, []), [])
+    give(stream, [seq for seq in range(40) if seq % 10 != 5], 200)
+    taken.encoded, stream.asking.loss = 90, 0.1
+    stream.mend(201, None)
+    assert [*stream.holes] == [25, 35]
+
+
 def test_after_an_outage_the_stream_resumes_at_once_without_asking():
     child, taken = relay(0, 1, 200, 201)
     assert taken.payloads == [0, 1, "gap", 200, 201]
     assert not child.holes
 
 
-@pytest.mark.parametrize(("silent_frames", "fetched"), [(0, True), (45, False)])
+@pytest.mark.parametrize(("silent_frames", "fetched"), [(0, True), (85, False)])
 def test_in_a_thinned_layer_the_gap_after_a_failure_is_skipped_but_that_of_a_switch_is_not(
     silent_frames, fetched
 ):
     child, _ = relay(0, 1, slots=6)
     child.hand_on(silent_frames)
-    give(child, [40], silent_frames + 4)
+    give(child, [80], silent_frames + 4)
     assert bool(child.holes) == fetched
 
 
@@ -313,3 +332,38 @@ def test_a_dark_relay_still_asks_for_a_lost_packet_which_may_begin_a_keyframe():
     stream.seek_keyframe(1)
     assert list(stream.holes) == [40]
     assert stream.shed_below <= 40
+
+
+@pytest.mark.parametrize(("switched_frame", "fetched"), [(-1, True), (40, False)])
+def test_an_upper_layers_silence_is_fetched_after_a_burst_but_not_after_a_repair(switched_frame, fetched):
+    asking = Asking(2, lambda neighbour: 0, lambda: {PARENT: 2}, [])
+    stream = LayerStream(Radio(), 2, 1, Taken(), asking, [])
+    give(stream, [0, 1], 0)
+    stream.hand_on(38)
+    give(stream, [42], 42)
+    stream.switched_frame = switched_frame
+    stream.mend(42, SOON)
+    assert bool(stream.holes) == fetched
+
+
+@pytest.mark.parametrize("rescue", [False, True])
+def test_a_long_gap_in_the_base_layer_is_replayed_after_a_repair_but_not_in_a_rescue(rescue):
+    streams = Streams(Radio(), DEFAULT_LAYERS, [], lambda: {PARENT: 1}, lambda neighbour: 0, [1])
+    base = streams.layers[0]
+    give(base, [0, 1], 0)
+    base.hand_on(1)
+    base.hand_on(58)
+    streams.switch(55)
+    if rescue:
+        streams.interrupt(55)
+    give(base, [50], 60)
+    base.mend(60, SOON)
+    assert (len(base.holes), base.shed_below) == ((0, 50) if rescue else (48, 0))
+
+
+def test_a_packet_that_was_given_up_is_not_fetched_again_for_a_child():
+    parent, _ = relay(*(seq for seq in range(20) if seq != 10))
+    child, _ = relay(*(seq for seq in range(20) if seq != 10), frame=60)
+    parent.mend(80, None)
+    ask(child, parent, 80)
+    assert not parent.holes

@@ -1,4 +1,4 @@
-"""What release 0.1.0 left in `written/` means the same today.
+"""What each release wrote, in the folder of its name, means the same today.
 
 The plan's figures are the output of its `plan --json`, and the record is from its `run`. A simulated record
 is opened in tests/audit, and a cluster folder and a store folder in tests/testbed.
@@ -29,12 +29,9 @@ def within(then, now):
     return then == now
 
 
-WRITTEN = Path(__file__).with_name("written")
-
-
-@pytest.fixture(autouse=True)
-def in_a_copy(tmp_path, monkeypatch):
-    monkeypatch.chdir(shutil.copytree(WRITTEN, tmp_path / "written"))
+@pytest.fixture(autouse=True, params=["0.1.0", "0.2.0"])
+def in_a_copy(request, tmp_path, monkeypatch):
+    monkeypatch.chdir(shutil.copytree(Path(__file__).with_name(request.param), tmp_path / "written"))
 
 
 def test_its_plan_is_valid_scores_the_same_and_is_saved_whole():
@@ -70,9 +67,9 @@ def test_its_record_of_a_run_gives_the_same_figures():
     assert then["repairs"] and within(then, read("record/report.json"))
 
 
-@pytest.mark.parametrize(("command", "options"), read(WRITTEN / "options.json").items())
-def test_its_commands_keep_their_options(command, options, capsys):
-    with pytest.raises(SystemExit, match="0"):
-        main([command, "--help"])
-    usage, _, _ = capsys.readouterr().out.partition("\n\n")
-    assert set(options) <= set(re.findall(r"--[a-z-]+", usage))
+def test_its_commands_keep_their_options(capsys):
+    for command, options in read("options.json").items():
+        with pytest.raises(SystemExit, match="0"):
+            main([command, "--help"])
+        usage, _, _ = capsys.readouterr().out.partition("\n\n")
+        assert set(options) <= set(re.findall(r"--[a-z-]+", usage)), command

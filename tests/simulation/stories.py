@@ -22,6 +22,17 @@ def sketch(*paths, gateways="g", asks=3, radio=None):
     return Mesh("sketch", radio or Radio(), DEFAULT_LAYERS[:4], sites, tuple(dict.fromkeys(pairs)), points)
 
 
+def quick_line(hops, slots=4):
+    """A line, and a plan for the base layer that crosses over twenty hops in a frame."""
+    line = sketch("g" + "".join(chr(0x100 + hop) for hop in range(hops)), asks=1)
+
+    def row(hop):
+        first = 5 * hop % 110
+        return Row(hop - 1 if hop else None, (tuple(range(first, first + slots)),), ((hop % 3, 119),))
+
+    return line, Plan(1, 3, tuple(map(row, range(hops + 1))))
+
+
 def two_ways_round(slow_hops, quick_hops):
     """A ring with viewers only at relay `slow_hops`, and two plans in which all send the base layer.
 
@@ -49,11 +60,11 @@ def two_ways_round(slow_hops, quick_hops):
 
 
 @contextmanager
-def running(mesh, directory, *, seed=1, controllers=3, reserve=True, clean=True, **options):
+def running(mesh, directory, *, seed=1, controllers=3, head_ends=1, reserve=True, clean=True, **options):
     """Yields a simulation in which everyone has the base layer. Afterwards its `report` is the audit's."""
     with RecordWriter(directory, mesh, mode="simulate", controllers=controllers) as record:
         planner = PlannerOptions(reserve=reserve)
-        scenario = Scenario(seconds=60, seed=seed, controllers=controllers)
+        scenario = Scenario(seconds=60, seed=seed, controllers=controllers, head_ends=head_ends)
         city = Simulation(mesh, scenario, record, Options(planner=planner, **options))
         city.warm_up()
         city.wait(1)
@@ -61,6 +72,16 @@ def running(mesh, directory, *, seed=1, controllers=3, reserve=True, clean=True,
         city.finish()
     city.report = run_audit(directory)
     assert not clean or city.report.ok, [str(breach) for breach in city.report.breaches]
+
+
+def flap(city, way, *, lost_s, back_s, times):
+    """Whichever head-end is active is lost, again and again."""
+    for _ in range(times):
+        city.do(way, head_end=True)
+        city.wait(lost_s)
+        city.do({"isolate": "rejoin", "pause": "resume"}[way], head_end=True)
+        city.wait(back_s)
+    city.wait(2)
 
 
 def layers_at(city, name):

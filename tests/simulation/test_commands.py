@@ -80,7 +80,7 @@ def test_a_swarm_in_which_only_a_bare_majority_returns_is_clean(capsys):
 def test_the_swarm_draws_valid_scenarios_with_every_kind_of_event():
     kinds = set()
     for seed in range(100):
-        mesh, scenario, _ = draw_run(seed, most_relays=10)
+        mesh, scenario, _ = draw_run(seed, most_relays=10, head_ends=1 + seed % 2)
         assert parse_scenario(scenario_jsonl(scenario).decode(), mesh) == scenario
         kinds |= {event.do for event in scenario.events} | {event.disk for event in scenario.events}
     assert kinds == {*FIELDS, "kept", "old", "empty"}

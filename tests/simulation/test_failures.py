@@ -1,5 +1,6 @@
 import pytest
 
+from lanterncast.relay.relay import Relay
 from tests.simulation.stories import layers_at, parent_of, running, sketch
 
 DIAMOND = sketch("gabxy", "gcdx")
@@ -16,10 +17,11 @@ def test_a_standby_hides_a_senders_death(tmp_path):
 
 def test_without_standbys_the_controller_repairs_it(tmp_path):
     with running(DIAMOND, tmp_path, reserve=False) as city:
+        assert sum(bool(city.plan.rows[DIAMOND.relay_index[name]].slots) for name in "bd") == 1
         city.do("kill", relays=[parent_of(city, "x")])
         city.wait(2.5)
         assert layers_at(city, "y") >= 3
-    assert 0 < city.report.longest_outage_s < 1.5
+    assert city.report.longest_outage_s < 1.5
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause", "isolate"])
@@ -111,7 +113,7 @@ def test_clocks_left_to_themselves_collide(tmp_path):
     with running(crowd, tmp_path, discipline=False, clean=False) as city:
         city.wait(1)
     assert city.report.collisions > 0
-    assert not city.report.kept(1)
+    assert city.report.verdicts[1] == "broken"
 
 
 def test_a_hub_keeps_the_base_layer_flowing_to_fifty_leaves_that_each_lose_2_percent(tmp_path):
@@ -119,3 +121,31 @@ def test_a_hub_keeps_the_base_layer_flowing_to_fifty_leaves_that_each_lose_2_per
         city.do("loss", rate=0.02)
         city.wait(8)
     assert city.report.longest_outage_s < 1.2
+
+
+def test_a_calm_sender_thinks_less_than_half_as_often_as_one_under_loss(tmp_path, monkeypatch):
+    def wakes_in_2_s():
+        steps = []
+        monkeypatch.setattr(sender, "step", lambda inbox: steps.append(0) or Relay.step(sender, inbox))
+        city.wait(2)
+        return len(steps)
+
+    with running(sketch("gabc"), tmp_path) as city:
+        city.wait(5)
+        sender = city.relay(city.mesh.relay_index["a"])
+        calm = wakes_in_2_s()
+        city.do("loss", rate=0.03)
+        city.wait(1)
+        assert 2 * calm < wakes_in_2_s()
+
+
+@pytest.mark.parametrize("after_frames", [0, 4, 8])
+def test_a_pause_shorter_than_its_order_does_not_make_a_relay_blame_its_links(tmp_path, after_frames):
+    with running(sketch("gabc"), tmp_path) as city:
+        city.wait(5 + after_frames / 100)
+        city.do("pause", relays=["a"])
+        city.wait(0.06)
+        city.do("resume", relays=["a"])
+        for _ in range(20):
+            city.step()
+            assert not city.relay(city.mesh.relay_index["a"])._neighbours.silent

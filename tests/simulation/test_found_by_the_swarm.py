@@ -2,6 +2,7 @@
 
 import pytest
 
+from benchmarks.disasters import play
 from lanterncast.mac.radio import OFFER
 from lanterncast.maps.generate import generate_city
 from lanterncast.relay.table_sync import TableSync
@@ -90,3 +91,11 @@ def test_a_long_branch_that_returns_while_there_is_no_majority_is_within_the_lea
 
 def test_no_improvement_lays_a_branch_to_a_dead_relay():
     assert run_seed(231568).problems == ()
+
+
+def test_a_backlog_of_alerts_at_a_one_slot_sender_does_not_keep_new_tables_from_those_beyond():
+    assert play(("reboot", 850022, True))["breaches"] == []
+
+
+def test_a_launch_with_58_hops_and_frames_of_20_ms():
+    assert run_seed(700107, 900).problems == ()

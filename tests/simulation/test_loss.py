@@ -2,6 +2,7 @@
 
 import pytest
 
+from benchmarks.loss_sweep import measure
 from tests.simulation.lossy import LAYERS, Line
 from tests.simulation.stories import running
 
@@ -28,6 +29,30 @@ def test_nobody_loses_a_picture(line, tmp_path):
     assert all(set(own) == {LAYERS} for own in layers_seen(line, tmp_path))
 
 
+def test_loss_that_outgrows_the_slots_costs_the_top_layer_and_leaves_the_others_steady(tmp_path):
+    seen = layers_seen(Line(hops=3, leaves=2, loss=0.13), tmp_path, settle_s=5)
+    assert all(set(own) == {LAYERS - 1} for own in seen[1:])
+
+
+def test_a_burst_of_300_ms_costs_the_base_layer_no_picture(tmp_path):
+    line = Line()
+    with running(line.mesh(), tmp_path, controllers=1, first_plan=line.plan()) as city:
+        line.begin(city)
+        for _ in range(4):
+            city.do("cut", links=[["r1", "r2"]])
+            city.wait(0.3)
+            city.do("mend", links=["all"])
+            city.wait(1.45)
+    assert city.report.dark_ap_s == 0
+
+
+def test_a_dark_relay_fetches_a_keyframe_that_heavy_bursts_have_torn(tmp_path):
+    with running(Line(hops=4, leaves=4).mesh(), tmp_path, clean=False) as city:
+        city.do("loss", rate=0.2, burst_ms=100)
+        city.wait(30)
+    assert 0 < city.report.longest_outage_s <= 3
+
+
 def test_bad_leaves_cost_the_lossless_ones_nothing(tmp_path):
     seen = layers_seen(Line(leaves=20, weak_leaves=5, weak_loss=0.4), tmp_path)
     assert all(set(own) == {LAYERS} for own in seen[:-5])
@@ -37,3 +62,8 @@ def test_a_bad_leaf_gets_the_base_layer_if_there_is_room(tmp_path):
     seen = layers_seen(Line(leaves=3, weak_leaves=1, weak_loss=0.35, extra_slots=1), tmp_path, settle_s=2)
     assert sum(map(bool, seen[-1])) >= 0.8 * len(seen[-1])
     assert all(set(own) == {LAYERS} for own in seen[:-1])
+
+
+@pytest.mark.parametrize(("percent", "seconds"), [(16, 11), (20, 9)])
+def test_heavy_loss_all_along_a_deep_city_breaks_no_rule(percent, seconds):
+    assert not measure(("lantern-bay", percent), seconds=seconds, seed=1, real=False)["breach_counts"]

@@ -1,13 +1,16 @@
+import pytest
+
 from lanterncast.controller.jobs import vet
 from lanterncast.testbed.simulation import simulation
 from tests.simulation.stories import running, two_ways_round
 
 
-def test_a_layer_that_moves_to_a_long_new_branch_loses_no_picture(tmp_path, monkeypatch):
-    mesh, before, after = two_ways_round(20, 20)
+@pytest.mark.parametrize("hops", [20, 36])
+def test_a_layer_that_moves_to_a_long_new_branch_loses_no_picture(hops, tmp_path, monkeypatch):
+    mesh, before, after = two_ways_round(20, hops)
     plans = [before]
     monkeypatch.setattr(simulation, "run_job", lambda mesh, job, options: vet(mesh, job, plans[-1]))
-    with running(mesh, tmp_path) as city:
+    with running(mesh, tmp_path, first_plan=before) as city:
         city.wait(2)
         plans.append(after)
         city.wait(10)

@@ -2,11 +2,12 @@ from dataclasses import replace
 
 import pytest
 
+from benchmarks.takeovers import UNPLANNED_S, Freezes
 from lanterncast.controller.recovery import recovery_warning, worst_recovery_s
 from lanterncast.maps.generate import generate_city
 from lanterncast.model.mesh import Layer, Radio, link
 from lanterncast.planner.search.first_plan import find_plan
-from tests.simulation.stories import running, sketch
+from tests.simulation.stories import quick_line, running, sketch
 
 EVERYTHING = {"relays": ["all"], "controllers": ["all"], "head_end": True}
 
@@ -35,7 +36,7 @@ def test_depth_and_long_frames_are_warned_of():
     assert "20 ms" in warnings[2]
 
 
-def test_a_frame_with_no_room_for_a_fallback_is_slower_to_recover():
+def test_a_frame_with_no_room_for_every_rescue_slot_is_slower_to_recover():
     meshes = [generate_city(200, 1, "grid", radio=Radio(slots=n), layers=(Layer(0.8, 2),)) for n in (60, 200)]
     crowded_s, roomy_s = (worst_recovery_s(mesh, find_plan(mesh, steps=5)) for mesh in meshes)
     assert crowded_s > roomy_s + 0.5
@@ -61,15 +62,35 @@ def test_the_long_way_round_a_ring_is_warned_of():
     assert "detour" in slow
 
 
-def test_a_ring_that_is_cut_as_it_reboots_falls_back_before_the_cut_is_found(tmp_path):
+def test_a_ring_that_is_cut_as_it_reboots_is_rescued_before_the_cut_is_found(tmp_path):
     mesh = ring(48)
     with running(mesh, tmp_path) as city:
-        assert not any(commit.district for commit in city.commits.values())
+        assert city.rescues == []
         city.do("kill", **EVERYTHING)
         city.wait(0.3)
         alive = [site.id for number, site in enumerate(mesh.relays) if number not in (8, 9)]
         city.do("restart", **EVERYTHING | {"relays": alive})
         city.wait(6)
-    first = next(commit for commit in city.commits.values() if commit.district)
-    assert not first.down_links
+    assert not city.commits[city.rescues[0] - 1].down_links
     assert city.report.longest_outage_s < 3
+
+
+@pytest.mark.parametrize(("hops", "slots"), [(60, 1), (90, 4)])
+def test_the_time_keeps_reaching_the_far_end_of_a_deep_city(hops, slots, tmp_path):
+    line, plan = quick_line(hops, slots)
+    with running(line, tmp_path, first_plan=plan) as city:
+        city.wait(8)
+    assert city.report.longest_outage_s == 0
+
+
+def test_takeovers_do_not_freeze_the_far_end_of_75_hops_for_long(tmp_path):
+    line, plan = quick_line(75)
+    with running(line, tmp_path, head_ends=2, first_plan=plan) as city:
+        watch = Freezes(city)
+        city.wait(2.5)
+        for _ in range(2):
+            city.do("pause", head_end=True)
+            city.wait(2.2)
+            city.do("resume", head_end=True)
+            city.wait(1)
+        assert watch.take_longest_s() <= UNPLANNED_S

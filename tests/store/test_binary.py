@@ -21,7 +21,7 @@ def empty_machine(tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
 
 
-@pytest.mark.parametrize(("version", "good_enough"), [("3.4.23", True), ("3.10.0", True), ("3.3.25", False)])
+@pytest.mark.parametrize(("version", "good_enough"), [("3.4.23", True), ("3.10.0", True), ("3.4.9", False)])
 def test_the_etcd_on_path_comes_first_unless_it_is_too_old(tmp_path, version, good_enough):
     on_path = fake_etcd(tmp_path / "bin", version)
     cached = fake_etcd(tmp_path / "cache/lanterncast/etcd/bin", "3.4.16")
@@ -31,8 +31,6 @@ def test_the_etcd_on_path_comes_first_unless_it_is_too_old(tmp_path, version, go
 @pytest.mark.parametrize(
     ("version", "doubt"),
     [
-        ("3.5.0", "lose a commit"),
-        ("3.5.2", "lose a commit"),
         ("3.6.0-rc.1", "not been tested"),
         ("3.5.3", ""),
     ],

@@ -14,6 +14,17 @@ def test_nothing_shown_is_lost_and_a_majority_with_its_disks_and_the_witness_goe
     assert Model().explore(Bounds(crashes=2, commits=1, foundings=1)) > 50_000
 
 
+def test_the_same_holds_when_either_of_two_head_ends_is_witness_enough():
+    assert Model().explore(Bounds(crashes=2, commits=1, foundings=1, head_ends=2)) > 100_000
+
+
+class EitherWitnessBelieved(Model):
+    """The one that answers may be the one that was not told."""
+
+    def testimony(self, watermarks):
+        return next(filter(None, watermarks), None)
+
+
 class NoWitness(Model):
     """The rules of release 0.1.0."""
 
@@ -74,6 +85,7 @@ LOST, WAITS, REUSED = "has lost what was shown", "still wait", "is no newer than
     [
         (NoWitness, Bounds(2, 0, 1), WAITS),
         (WitnessedRevisionIgnored, Bounds(2, 1, 1), LOST),
+        (EitherWitnessBelieved, Bounds(2, 1, 1, 2), LOST),
         (MarksIgnored, Bounds(2, 1, 1), LOST),
         (MostDisksMarked, Bounds(2, 1, 1), LOST),
         (WitnessNotAwaited, Bounds(2, 1, 1), LOST),

@@ -46,7 +46,7 @@ def test_a_survivor_goes_on_with_a_rebooted_machine_only_if_the_head_end_bears_w
     room.do("kill", leader, (leader + 1) % 3)
     term = room.head.term
     room.store.swap_disk(leader, "empty")
-    room.store.witness_answers = head_end_runs
+    room.store.witnesses_answer = [head_end_runs]
     room.do("restart", leader)
     room.wait(300)
     assert (room.head.term > term) == head_end_runs

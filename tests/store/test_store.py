@@ -58,7 +58,7 @@ async def assert_holds(rig, commit, *seats):
     for seat in seats:
         assert (await rig.commit(seat, mark=-1)).plan.epoch > commit.plan.epoch
     reader = committed(rig.cluster)
-    async for stored in reader:
+    async for stored, _ in reader:
         if stored.plan.epoch >= commit.plan.epoch:
             assert stored == commit
             await reader.aclose()
@@ -269,6 +269,21 @@ async def test_a_disk_that_cannot_be_marked_only_makes_the_store_wait_for_the_he
     await assert_holds(rig, commit, 0, 1)
 
 
+@with_controllers(3)
+async def test_nothing_is_shown_that_only_a_minority_of_disks_have(rig):
+    commit = await rig.commit(0, mark=7)
+    for seat in (1, 2):
+        await rig.commit(seat)
+    obstacles = [rig.disk(seat) / "salvage.tmp" for seat in (1, 2)]
+    for obstacle in obstacles:
+        while not obstacle.is_dir():
+            with contextlib.suppress(FileExistsError):  # The last commit is still being written.
+                obstacle.mkdir()
+    await nobody_commits(rig, 0, 1, 2)
+    obstacles[0].rmdir()
+    await assert_holds(rig, commit, 0, 1)
+
+
 @with_controllers(1)
 async def test_a_single_controller_goes_on_from_its_disk_with_rising_revisions(rig):
     commit = await rig.commit(0, mark=7)
@@ -367,7 +382,7 @@ def test_a_store_that_cannot_be_read_is_not_started_afresh(tmp_path):
             while "stores are damaged" not in rig.log(0).read_text():
                 assert not await rig.try_commit(0)
                 await asyncio.sleep(0.05)
-            assert (rig.disk(0) / "etcd" / "member").exists()
+            assert (rig.disk(0) / "salvage").read_bytes().startswith(RUIN)
 
     asyncio.run(story())
 
@@ -384,10 +399,24 @@ def test_a_store_left_by_the_first_release_goes_on_from_its_last_epoch(tmp_path)
     asyncio.run(story())
 
 
+@with_controllers(1)
+async def test_a_store_that_an_earlier_release_left_in_etcds_own_data_goes_on(rig):
+    commit = await rig.commit(0, mark=7)
+    rig.kill(0)
+    (rig.disk(0) / "salvage").unlink()
+    (rig.disk(0) / "member").rename(rig.disk(0) / "etcd")
+    await rig.start(0)
+    await assert_holds(rig, commit, 0)
+    assert not (rig.disk(0) / "etcd").exists()
+
+
+RUIN = b"\x10\0\0\0\0\0\0\0 not what was written"
+
+
 def ruin(rig, seat):
-    for log in (rig.disk(seat) / "etcd" / "member" / "wal").glob("*.wal"):
-        with log.open("r+b") as file:
-            file.write(b"\x10\0\0\0\0\0\0\0 not what etcd wrote")
+    for path in [rig.disk(seat) / "salvage", *rig.disk(seat).rglob("*.wal")]:
+        with path.open("r+b") as file:
+            file.write(RUIN)
 
 
 @with_controllers(3)
@@ -396,7 +425,7 @@ async def test_the_reader_gets_every_epoch_once_whoever_dies(rig):
 
     async def read_up_to(commit):
         while commit.plan.epoch not in epochs:
-            epochs.append((await anext(reader)).plan.epoch)
+            epochs.append((await anext(reader))[0].plan.epoch)
 
     for dead in ([0], [1], [0, 1, 2]):
         await read_up_to(await rig.commit(dead[0]))
@@ -415,19 +444,19 @@ async def test_the_reader_of_a_later_run_starts_at_the_epoch_that_it_inherits(ri
     await rig.start(0)
     await rig.commit(0)
     reader = committed(rig.cluster)
-    assert await anext(reader) == inherited
+    assert (await anext(reader))[0] == inherited
     await reader.aclose()
 
 
 @with_controllers(1)
 async def test_the_reader_shows_an_epoch_that_has_changed(rig):
     reader = committed(rig.cluster)
-    first = await anext(reader)
+    first, _ = await anext(reader)
     rig.kill(0)
     shutil.rmtree(rig.disk(0))
     await rig.start(0)
     await rig.commit(0, mark=7)
-    second = await anext(reader)
+    second, _ = await anext(reader)
     await reader.aclose()
     assert (first.plan.epoch, second.plan.epoch) == (1, 1) and first != second
 
@@ -440,7 +469,7 @@ async def test_only_a_window_of_epochs_is_kept_and_the_largest_plans_survive_a_r
     rig.kill(0)
     await rig.start(0)
     reader = committed(rig.cluster)
-    assert (await anext(reader)).plan.epoch == commit.plan.epoch - KEPT_EPOCHS + 1
+    assert (await anext(reader))[0].plan.epoch == commit.plan.epoch - KEPT_EPOCHS + 1
     await reader.aclose()
     await assert_holds(rig, commit, 0)
 

@@ -166,7 +166,7 @@ class Run(Command):
 
     def plan(self):
         return load_plan(
-            self.record / f"epochs/{self.epochs()[-1]}.json", load_mesh(self.record / "mesh.json")
+            self.record / f"epochs/{(self.epochs()[-1] - 1) | 1}.json", load_mesh(self.record / "mesh.json")
         )
 
     def report(self, exit_code: int = 0) -> dict:

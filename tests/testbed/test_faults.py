@@ -116,6 +116,15 @@ def test_the_shard_noticing_a_crash_before_the_keeper_does_not_hide_its_cause(st
     assert stage.events == [("kill", "crash")]
 
 
+@pytest.mark.parametrize("news", [("crashed", "closed"), ("closed", "crashed")], ids="-".join)
+def test_a_shards_crash_is_on_record_whichever_news_of_it_comes_first(stage, news):
+    for each in news:
+        stage.faults.blame_crash(SHARD) if each == "crashed" else stage.faults.lose(SHARD, "gone")
+    stage.faults.regain(SHARD)
+    stage.begin_frame()
+    assert [do for do, _ in stage.events] == ["pause", "resume"] and stage.events[1][1] == "crash"
+
+
 def test_a_relay_that_keeps_crashing_is_restarted_ever_more_slowly(stage):
     waits_s = []
     for _ in range(9):

@@ -1,6 +1,7 @@
 """Roles started one by one from a cluster folder, each on a loopback address of its own."""
 
 import asyncio
+import http.client
 import json
 import random
 import shutil
@@ -18,7 +19,7 @@ from lanterncast.model.mesh import load_mesh
 from lanterncast.net.config import load_cluster
 from lanterncast.net.connections import dial
 from lanterncast.net.transport import framed, packed
-from lanterncast.wire.cable import AskFact, Feed, LinksFact, Report, Stamp
+from lanterncast.wire.cable import AskFact, Feed, Light, LinksFact, Report, Stamp
 from tests.testbed.rig import QUICK, Command, eventually, still_running
 
 MACHINES = (
@@ -51,6 +52,9 @@ def start_air(start, folder, **options):
 
 def start_all(start, folder, **options):
     machines = {names: start("node", folder, *names.split(), kind=Command) for names in MACHINES}
+    for names, machine in machines.items():  # The run would start without one that is still compiling.
+        for name in names.split():
+            machine.named(f"lc {name}")
     return start_air(start, folder, **options).until_ready(), machines
 
 
@@ -120,7 +124,8 @@ def test_every_role_joins_the_next_run_when_the_airs_machine_has_lost_power(star
     assert not still_running(old_nodes)
     second.stop()
     assert Path(f"{first.record}.1", "commits.jsonl").read_text() == commits
-    assert second.epochs()[0] >= json.loads(commits.splitlines()[-1])["epoch"]
+    ordinary, rescue = (json.loads(line)["epoch"] for line in commits.splitlines()[-2:])
+    assert second.epochs()[0] >= ordinary and second.epochs()[1] >= rescue
     assert (folder / "store" / "controller-0").is_dir()
 
 
@@ -180,8 +185,10 @@ def test_malformed_messages_crash_nothing(start, folder):
         for at in (place.cable, place.store)
     ]
     nonsense = [
-        Report(99, -5, [LinksFact(-1, 0, 99, (None,) * 500, True), AskFact(10**9, 0, (-1,) * 40, -1)]),
-        Feed(Stamp(-1, 0, 0, 9), (b"x",), [(99, -1, b"")]),
+        Report(
+            99, -5, [LinksFact(-1, 0, 99, (None,) * 500, Light.OVERDUE), AskFact(10**9, 0, (-1,) * 40, -1)]
+        ),
+        Feed(Stamp(-1, 0, 0, 9), (b"x",), [(99, -1, b"")], 0),
     ]
 
     async def pester():
@@ -208,3 +215,34 @@ def test_relays_on_another_machine_than_their_shard_reach_it_through_tls(start, 
     air.let_frames_pass(300)
 
     assert air.stop()["dark_ap_s"] == 0
+
+
+def test_every_relay_machine_directs_every_viewer_even_without_the_airs_machine(start, folder):
+    air, _ = start_all(start, folder)
+    cluster, points = load_cluster(folder), load_mesh(folder / "mesh.json").access_points
+
+    def ways(host):
+        lines = [http.client.HTTPConnection(host, cluster.front.port, timeout=30) for _ in points]
+        for line, point in zip(lines, points, strict=True):
+            line.request("GET", f"/watch/{point.id}")
+        return [line.getresponse().headers["Location"] for line in lines]
+
+    by_the_air = ways(cluster.front.host)
+    air.close()
+
+    assert len(set(by_the_air) - {None}) == len(points)
+    assert [ways(group.viewer_host) for group in cluster.groups] == [by_the_air] * 2
+
+
+def test_the_airs_service_stops_without_an_audit_and_the_next_run_makes_it(start, folder):
+    first, machines = start_all(start, folder)
+    first.let_frames_pass(100)
+    first.process.terminate()
+    assert first.wait() == 0 and not (first.record / "report.json").exists()
+
+    second = start_air(start, folder, record=first.record).until_ready()
+    eventually(lambda: "no promise was broken" in second.stderr, "the audit")
+
+    assert json.loads(Path(f"{first.record}.1", "report.json").read_text())["ok"]
+    assert [machine.process.poll() for machine in machines.values()] == [None] * len(MACHINES)
+    second.stop()

@@ -90,6 +90,21 @@ def test_a_crash_is_healed_and_fails_the_run(victim, start, ladder):
     assert not run.stop(exit_code=1)["ok"]
 
 
+def test_a_shards_crash_is_recorded_when_the_launcher_sees_it_before_the_hub(start, ladder):
+    run = start("run", ladder, *LEAN).until_ready()
+    hub, crashed = run.named("lc hub"), run.named("lc shard:0")
+
+    hub.suspend()
+    crashed.rlimit(psutil.RLIMIT_CORE, (0, 0))
+    crashed.send_signal(signal.SIGSEGV)
+    eventually(lambda: run.named("lc shard:0").pid != crashed.pid, "a new shard")
+    hub.resume()
+
+    assert run.until_recorded("resume") and "crash" in [event["cause"] for event in run.events()]
+    run.let_frames_pass(50)
+    assert not run.stop(exit_code=1)["ok"]
+
+
 @pytest.mark.parametrize(
     ("relay", "fault", "story"),
     [

@@ -4,9 +4,11 @@ import json
 import resource
 import socket
 from functools import partial
+from unittest.mock import Mock
 
 import pytest
 
+from lanterncast.cli.main import main
 from lanterncast.model.errors import UserError
 from lanterncast.testbed.machine import check_memory
 from tests.testbed.rig import LEAN, Command, write_scenario
@@ -73,3 +75,19 @@ def test_a_role_that_the_cluster_does_not_have(start, ladder, tmp_path):
     hosts = ("--air", "127.0.0.1", "--controllers", "127.0.0.1", "--relays", "127.0.0.1")
     assert start("setup", ladder, "--out", tmp_path / "cluster", *hosts, kind=Command).wait() == 0
     assert "no role 'relays:1'" in last_words(start("node", tmp_path / "cluster", "relays:1", kind=Command))
+
+
+@pytest.mark.parametrize("megabytes", [100, 200, 450, 650])
+def test_running_out_of_memory_is_not_a_broken_promise(start, ladder, tmp_path, megabytes):
+    limit = partial(resource.setrlimit, resource.RLIMIT_AS, (megabytes * 10**6,) * 2)
+    words = ("simulate", ladder, "--scenario", write_scenario(tmp_path, 1), "--out", tmp_path / "record")
+    command = start(*words, kind=Command, preexec_fn=limit)
+    assert command.wait() == 2, command.stderr
+    assert f"allows {megabytes} MB of memory" in command.stderr.splitlines()[-1]
+
+
+@pytest.mark.parametrize(("fault", "cause"), [(MemoryError, "out of memory"), (KeyError, "KeyError")])
+def test_no_fault_of_the_programs_own_exits_as_a_broken_promise(fault, cause, monkeypatch, capsys):
+    monkeypatch.setattr("lanterncast.cli.audit_command.run", Mock(side_effect=fault))
+    assert main(["audit", "record", "--json"]) == 2
+    assert cause in json.loads(capsys.readouterr().out)["error"]

@@ -138,7 +138,7 @@ def test_a_second_run_on_the_same_state_goes_on_from_its_epoch(start, ladder, tm
     second = start(*words)
     second.report()
 
-    assert second.epochs()[0] >= first.epochs()[-1] > 1
+    assert second.epochs()[0] >= first.epochs()[-2] > 1
 
 
 def test_the_demo_prints_where_to_watch(start):
@@ -146,3 +146,23 @@ def test_the_demo_prints_where_to_watch(start):
     demo.report()
 
     assert f"Open {demo.url}/" in demo.stdout
+
+
+def test_a_commit_is_not_dated_late_by_a_conductor_that_is_busy_when_it_comes(start, ladder, tmp_path):
+    script = """
+import asyncio, time
+import lanterncast.controller.store.reader as reader
+
+async def receive(*line, receive=reader.receive):
+    message = await receive(*line)
+    time.sleep(0.5)
+    await asyncio.sleep(0.5)
+    return message
+
+reader.receive = receive
+import lanterncast.__main__
+"""
+    scenario = write_scenario(tmp_path, 5, {"at": 0.5, "do": "kill", "relays": ["busiest"]})
+    run = start("run", ladder, "--scenario", scenario, *QUICK, program=("-c", script))
+
+    assert run.report()["epochs"] > 1

@@ -5,6 +5,7 @@ import asyncio
 from msgspec.structs import replace
 
 from lanterncast.model.mesh import load_mesh
+from lanterncast.net.braid import Braid
 from lanterncast.net.config import LOOPBACK, Address, Settings
 from lanterncast.net.connections import dial
 from lanterncast.net.processes import first_of
@@ -36,7 +37,7 @@ def test_a_relay_that_stops_answering_is_left_behind_until_it_answers(ladder, tm
             assert await asyncio.get_running_loop().sock_recv(stale, 1) == b""
         with await dial(cluster.groups[0].shard, cluster.secret, "relay 3 1@this run") as radio:
             assert await next_news() == (3, "attached")
-            hub.send(air.Apply([air.Switch(3, "boot", 1)], (), (), resting=("head-end",)))
+            hub.send(air.Apply([air.Switch(3, "boot", 1)], (), (), resting=("head-end 0",)))
             hub.send(air.Release())
             assert await next_news() == (3, "stalled")
             while (await heard.get()).frame < 10:
@@ -48,7 +49,7 @@ def test_a_relay_that_stops_answering_is_left_behind_until_it_answers(ladder, tm
     with on_this_machine(mesh, 1, Settings(), LOOPBACK, 0) as cluster:
         warm_up(mesh)
         everything = first_of(
-            run_hub(cluster, mesh, air.Physics("this run", mesh.fingerprint, 1, 2, 20)),
+            run_hub(cluster, mesh, air.Physics("this run", mesh.digest, 1, 2, 20)),
             run_shard(cluster, mesh, 0),
             run_recorder(cluster, mesh, tmp_path, None),
             story(cluster),
@@ -74,7 +75,7 @@ def test_a_far_shard_that_holds_the_air_up_is_given_a_lead_and_a_near_one_is_not
             elif isinstance(message, air.Advance):
                 loop.call_later(0.03 * (1 + number), hub.send, air.Batch(message.frame + 1, b""))
 
-        hub = Channel(air.ToReplica, hear)
+        hub = Braid(air.ToReplica, hear)
         await hub.open(await dial(cluster.hub, cluster.secret, f"shard {number}"))
         await hub.until_closed()
 
@@ -83,7 +84,7 @@ def test_a_far_shard_that_holds_the_air_up_is_given_a_lead_and_a_near_one_is_not
         hub = Channel(air.ToConductor, heard.put_nowait)
         await hub.open(await dial(cluster.hub, cluster.secret, air.CONDUCTOR))
         assert {(await heard.get()).shard for _ in range(2)} == {0, 1}
-        for message in (air.Apply([], (), (), resting=("head-end",)), air.Allow(10**6), air.Release()):
+        for message in (air.Apply([], (), (), resting=("head-end 0",)), air.Allow(10**6), air.Release()):
             hub.send(message)
         while (await heard.get()).frame < 200:
             pass
@@ -94,7 +95,7 @@ def test_a_far_shard_that_holds_the_air_up_is_given_a_lead_and_a_near_one_is_not
         cluster = replace(cluster, groups=(near, replace(far, shard=Address("127.0.0.2", 1))))
         warm_up(mesh)
         everything = first_of(
-            run_hub(cluster, mesh, air.Physics("this run", mesh.fingerprint, 1, 2, 20)),
+            run_hub(cluster, mesh, air.Physics("this run", mesh.digest, 1, 2, 20)),
             run_recorder(cluster, mesh, tmp_path, None),
             slow_shard(cluster, 0, near_leads),
             slow_shard(cluster, 1, far_leads),

@@ -16,9 +16,16 @@ from lanterncast.cli.main import main
 from lanterncast.maps.generate import generate_city
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import load_mesh
-from lanterncast.net.config import LOOPBACK, Settings, load_cluster
-from lanterncast.testbed.folders import held, make_way_for_record, scratch_folder
-from lanterncast.testbed.layout import on_machines, on_this_machine
+from lanterncast.net.config import Settings, load_cluster
+from lanterncast.testbed.folders import (
+    OPEN_ENDED,
+    cap_earlier_records,
+    held,
+    make_way_for_record,
+    restarts_before,
+    scratch_folder,
+)
+from lanterncast.testbed.layout import on_machines
 from lanterncast.testbed.units import unit_text
 from tests.testbed.rig import LEAN, PATIENCE_S, eventually, still_running, write_scenario
 
@@ -40,6 +47,7 @@ def test_the_same_command_runs_again_after_a_crash_and_viewers_keep_their_addres
     second = start("run", ladder, *LEAN, "--port", port, port=port, record=first.record).until_ready()
 
     assert viewer_address(second) == address
+    assert second.status()["recent_restarts"] == 1
     assert second.stop()["ok"]
     assert files and all(Path(f"{first.record}.1", name).read_bytes() == data for name, data in files.items())
 
@@ -68,6 +76,21 @@ def test_earlier_records_are_numbered_and_one_in_use_is_left_alone(tmp_path):
     ]  # fmt: skip
 
 
+def test_restarts_leave_only_the_newest_records_that_fit_and_never_delete_a_scenarios(tmp_path):
+    out = tmp_path / "record"
+    for number in range(1, 9):
+        make_way_for_record(out)
+        cap_earlier_records(out, 250_000)
+        (out / "epochs").mkdir(parents=True)
+        (out / "epochs" / "1.json").write_bytes(bytes(100_000))
+        if number != 2:
+            (out / OPEN_ENDED).touch()
+    assert {path.name for path in tmp_path.iterdir()} == {"record.2", "record.6", "record.7", "record"}
+    assert len(restarts_before(out)) == 2  # though they ended before their first save
+    cap_earlier_records(out, 1)
+    assert {path.name for path in tmp_path.iterdir()} == {"record.2", "record.7", "record"}
+
+
 def test_scratch_left_by_a_power_cut_is_removed_but_not_another_runs(tmp_path, monkeypatch):
     monkeypatch.setattr("tempfile.tempdir", str(tmp_path))
     with scratch_folder() as in_use:
@@ -76,21 +99,6 @@ def test_scratch_left_by_a_power_cut_is_removed_but_not_another_runs(tmp_path, m
             os.utime(folder, (0, 0))
         with scratch_folder() as new:
             assert set(tmp_path.iterdir()) == {in_use, new}
-
-
-def test_two_runs_on_one_machine_never_share_viewer_ports(ladder):
-    mesh = load_mesh(ladder)
-    with (
-        on_this_machine(mesh, 1, Settings(), LOOPBACK, 0) as one,
-        on_this_machine(mesh, 1, Settings(), LOOPBACK, 0) as other,
-    ):
-        assert abs(one.groups[0].first_viewer_port - other.groups[0].first_viewer_port) >= len(mesh.relays)
-
-
-def test_viewer_ports_are_not_among_those_that_the_system_hands_out(ladder, monkeypatch):
-    monkeypatch.setattr("lanterncast.testbed.layout.passing_ports", lambda: range(16_384, 64_000))
-    with on_this_machine(load_mesh(ladder), 1, Settings(), LOOPBACK, 0) as cluster:
-        assert cluster.groups[0].first_viewer_port >= 64_000
 
 
 def test_a_record_is_bounded_unless_a_scenario_bounds_it(ladder, tmp_path):
@@ -127,6 +135,15 @@ def test_setup_does_not_warn_when_the_gateways_are_apart(ladder, tmp_path, caplo
     assert "gateway" not in caplog.text
 
 
+@pytest.mark.parametrize("video", ["clips/show.mp4", "/dev/video0", "listen:rtmp://127.0.0.1:1935/live"])
+def test_setup_names_the_video_so_that_a_unit_finds_it_from_any_folder(ladder, tmp_path, monkeypatch, video):
+    monkeypatch.chdir(tmp_path)
+    hosts = ["--air", "hall", "--controllers", "hall", "--relays", "hall"]
+    assert main(["setup", str(ladder), "--out", "cluster", "--video", video, *hosts]) == 0
+    named = load_cluster(tmp_path / "cluster").settings.video
+    assert named == (str(tmp_path / video) if video.endswith(".mp4") else video)
+
+
 def test_a_path_stays_one_word_of_text_in_a_unit():
     text = unit_text("hall", ["/bin/x", '/a "b" $HOME 5%\nUser=root'])
     assert 'ExecStart=/bin/x "/a \\x22b\\x22 $$HOME 5%%\\x0aUser=root"\n' in text
@@ -134,7 +151,7 @@ def test_a_path_stays_one_word_of_text_in_a_unit():
 
 def test_a_machine_holds_a_district_so_its_loss_cuts_few_other_links():
     mesh = generate_city(400)
-    places = {"air": "a", "head_end": "a", "controllers": "a", "groups": "bcde", "first_port": 9000}
+    places = {"air": "a", "head_ends": ["a"], "controllers": "a", "groups": "bcde", "first_port": 9000}
     groups = on_machines(mesh, Settings(), **places).relay_groups
 
     assert [groups.count(group) for group in range(4)] == [100] * 4

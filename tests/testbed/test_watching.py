@@ -2,10 +2,15 @@
 
 import itertools
 import json
+import signal
+import subprocess
+import sys
 import urllib.request
 from pathlib import Path
 
 import av
+import psutil
+import pytest
 
 from lanterncast.model.mesh import load_mesh
 from lanterncast.model.score import received_layers
@@ -56,3 +61,50 @@ def test_a_real_viewer_is_counted_on_record_while_it_watches(start, ladder):
     run.stop()
     changes = [(change["ap"], change["counts"]) for change in map(json.loads, log.read_text().splitlines())]
     assert changes == [("at-b2", [0, 1]), ("at-b2", [0, 0])]
+
+
+def test_a_viewer_server_that_hangs_is_shown_holds_up_nothing_and_is_replaced_when_it_dies(start, ladder):
+    run = start("run", ladder, *LEAN).until_ready()
+    server, url = run.named("lc viewers:0.0"), f"{run.url}/watch/at-b2"
+
+    def down():
+        return [name for group in run.status().get("down", ()) for name in group["names"]]
+
+    with urllib.request.urlopen(url, timeout=PATIENCE_S) as stream:
+        stream.read(4)
+        server.suspend()
+        eventually(lambda: down() == ["relay b2 to its viewers"], "the page to tell")
+    server.kill()
+    eventually(lambda: not down(), "another server")
+
+    assert len(list(itertools.islice(pictures(url), 10))) == 10
+    assert run.stop()["dark_ap_s"] == 0 and run.events() == []
+
+
+@pytest.mark.parametrize("victim", ["lc viewers:0.0", "lc front"])
+def test_the_crash_of_a_process_that_serves_viewers_is_healed_and_fails_the_run(victim, start, ladder):
+    run = start("run", ladder, *LEAN).until_ready()
+    crashed = run.named(victim)
+
+    crashed.rlimit(psutil.RLIMIT_CORE, (0, 0))
+    crashed.send_signal(signal.SIGSEGV)
+
+    eventually(lambda: [event["cause"] for event in run.events()] == ["crash"], "the crash to be on record")
+    run.let_frames_pass(150)
+    assert len(list(itertools.islice(pictures(f"{run.url}/watch/at-b2"), 10))) == 10
+    report = run.stop(exit_code=1)
+    assert not report["ok"] and report["dark_ap_s"] == 0
+
+
+@pytest.mark.parametrize(("turn", "exit_code"), [("await asyncio.sleep(0)", 0), ("pass", -signal.SIGPROF)])
+def test_a_process_that_serves_viewers_may_be_busy_but_not_stuck(turn, exit_code):
+    script = f"""if True:
+        import asyncio, time
+        from lanterncast.net import processes
+        async def main():
+            processes.STUCK_S, until_s = 0.3, time.process_time() + 1
+            processes.die_if_stuck()
+            while time.process_time() < until_s:
+                {turn}
+        asyncio.run(main())"""
+    assert subprocess.run([sys.executable, "-c", script], check=False).returncode == exit_code

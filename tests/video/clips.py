@@ -1,5 +1,6 @@
 """Small ladders and small files, so that real encoding stays cheap."""
 
+import socket
 from fractions import Fraction
 from functools import cache
 
@@ -7,10 +8,11 @@ import av
 import numpy as np
 
 from lanterncast.model.mesh import Layer, Radio
-from lanterncast.video.encoder import Encoder, Job
+from lanterncast.video.encoder import Encoder
+from lanterncast.video.layer import Job
 from lanterncast.video.pattern import Pattern
 from lanterncast.video.sizes import picture_size
-from lanterncast.video.slices import pack_base
+from lanterncast.video.slices import pack_base, playable
 from lanterncast.video.sound import SoundEncoder
 
 SLOW_RADIO = Radio(slot_bytes=165)
@@ -18,6 +20,11 @@ SLOW_RADIO = Radio(slot_bytes=165)
 SMALL_LAYERS = (Layer(0.1, 1), Layer(0.3, 2), Layer(0.7, 4))
 """They carry 360p, and the first two alone 180p."""
 TONE_HZ = 440
+
+
+def free_port():
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        return probe.getsockname()[1]
 
 
 def tone(first_sample, count, rate=48_000):
@@ -29,20 +36,25 @@ def loudest_hz(samples, rate=48_000):
     return np.fft.rfftfreq(len(samples), 1 / rate)[np.abs(np.fft.rfft(samples)).argmax()]
 
 
-def encode(encoder, picture, tick, layers):
-    job = Job(picture, tick % 30 == 0, 30 - tick % 30, tuple(layer.slots for layer in layers))
+def encode(encoder, picture, tick, layers, ladder=None):
+    job = Job(picture, tick % 30 == 0, 30 - tick % 30, ladder or tuple(layer.slots for layer in layers))
     return [layer.result().data for layer in encoder.encode(job)]
 
 
 @cache
-def small_clip():
+def small_clip(ladder=None):
     """One second of the built-in picture, with a tone: a keyframe and 29 more."""
     pattern, sound = Pattern(picture_size(SMALL_LAYERS)), SoundEncoder(SLOW_RADIO, SMALL_LAYERS[0])
     encoder, clip = Encoder(SLOW_RADIO, SMALL_LAYERS, sound.bytes_per_s), []
     for tick in range(30):
-        base, *upper = encode(encoder, pattern.draw(tick), tick, SMALL_LAYERS)
+        base, *upper = encode(encoder, pattern.draw(tick), tick, SMALL_LAYERS, ladder)
         clip.append([pack_base(tick, sound.encode(tone(tick * 1600, 1600), tick), base), *upper])
     return clip
+
+
+def decode(pictures, codec="vp9"):
+    decoder = av.CodecContext.create(codec, "r")
+    return [frame for layers in pictures for frame in decoder.decode(av.Packet(playable(layers).video))]
 
 
 def luma(frame):
@@ -57,12 +69,14 @@ def psnr(frame, source):
     return 10 * np.log10(255**2 / np.mean((luma(frame).astype(float) - luma(scaled)) ** 2))
 
 
-def write_video(path, *, rate=30, seconds=1, size=(160, 90), sound_from_s=None, rotation=0, **stream):
+def write_video(
+    path, *, rate=30, seconds=1, size=(160, 90), sound_from_s=None, rotation=0, mirrored=False, **stream
+):
     """Grey that brightens by 100 levels a second, with a white top-left quarter."""
     with av.open(str(path), "w") as file:
         video = file.add_stream("libx264", rate, width=size[0], height=size[1], **stream)
-        if rotation:
-            video.set_display_rotation(rotation)
+        if rotation or mirrored:
+            video.set_display_rotation(rotation, hflip=mirrored)
         if sound_from_s is not None:
             audio = file.add_stream("aac", 44_100, layout="stereo")
         for number in range(round(rate * seconds)):

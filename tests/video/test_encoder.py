@@ -1,6 +1,7 @@
 """Real VP9, decoded by FFmpeg's own decoder and by libvpx, and compared with what went in."""
 
 import io
+from concurrent.futures import Future
 from contextlib import closing
 
 import av
@@ -9,9 +10,11 @@ import pytest
 
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import DEFAULT_LAYERS, Layer, Radio
-from lanterncast.video import slices, webm
-from lanterncast.video.encoder import Encoder, Job
+from lanterncast.video import slices, vp9, webm
+from lanterncast.video.chains import touches_up
+from lanterncast.video.encoder import Encoder
 from lanterncast.video.keyframes import KeyframeRequest
+from lanterncast.video.layer import Job
 from lanterncast.video.packets import Packetizer
 from lanterncast.video.pattern import Pattern, read_tick, slate
 from lanterncast.video.picture import EncodedPicture, budget_bytes_per_s
@@ -22,6 +25,7 @@ from tests.video.clips import (
     SLOW_RADIO,
     SMALL_LAYERS,
     TONE_HZ,
+    decode,
     encode,
     loudest_hz,
     luma,
@@ -29,13 +33,6 @@ from tests.video.clips import (
     small_clip,
     write_video,
 )
-
-
-def decode(pictures, codec="vp9"):
-    decoder = av.CodecContext.create(codec, "r")
-    return [
-        frame for layers in pictures for frame in decoder.decode(av.Packet(slices.playable(layers).video))
-    ]
 
 
 def shoot(radio, layers, ticks, video=None, replay=False):
@@ -54,16 +51,65 @@ def test_each_of_five_layer_counts_decodes_to_the_source_and_each_is_better():
         qualities.append(psnr(frames[-1].reformat(1280, 720), pattern.draw(ticks[-1])))
     assert qualities == sorted(qualities)
     assert qualities[0] > 22 and qualities[-1] > 35
+    passes = [
+        [len(vp9.split_superframe(slices.playable(shot.layers[:count]).video)) for count in range(1, 6)]
+        for shot in shots
+    ]
+    assert passes == [[1, 2, 3, 4, 5] if shot.keyframe else [1, 1, 2, 1, 2] for shot in shots]
+
+
+@pytest.mark.parametrize(
+    ("ladder", "chains"),
+    [
+        ((1, 2, 2, 4, 6), "1 23 45"),
+        ((1, 2, 2, 4, 1), "1 23 45"),
+        ((1, 2, 2, 3), "1 234"),
+        ((1, 1, 2), "12 3"),
+    ],
+)
+def test_a_layer_starts_a_chain_only_with_the_slots_to_beat_the_one_below(ladder, chains):
+    marks = (f"{' ' * (not joins)}{layer}" for layer, joins in enumerate(touches_up(ladder), 1))
+    assert "".join(marks).strip() == chains
+
+
+def test_each_slot_of_a_thinned_layer_buys_picture():
+    layers, pattern = (*SMALL_LAYERS[:2], Layer(0.7, 3)), Pattern(picture_size(SMALL_LAYERS))
+    qualities = []
+    for count, slots in ((2, 1), (3, 1), (3, 2), (3, 3)):
+        with closing(open_studio(SLOW_RADIO, layers, None, replay=False)) as studio:
+            frames = decode([studio.shoot(tick, (1, 2, slots)).layers[:count] for tick in range(60)])
+        qualities.append(np.mean([psnr(frames[tick], pattern.draw(tick)) for tick in range(30, 60, 3)]))
+    assert min(np.diff(qualities)) > 0.1
+
+
+@pytest.mark.parametrize("replay", [False, True])
+def test_the_base_shows_a_fine_grid_that_a_quick_keyframe_cannot_hold(replay, tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    monkeypatch.setattr("lanterncast.video.clip.CLIP_SECONDS", 1)
+    rows, columns = np.mgrid[:360, :640]
+    grid = np.full((540, 640), 128, np.uint8)
+    grid[:360] = np.where(((rows + columns // 160) % 37 < 2) | ((columns + rows // 160) % 37 < 2), 200, 40)
+    monkeypatch.setattr(Pattern, "draw", lambda *_: grid)
+    prepare_studio(SLOW_RADIO, SMALL_LAYERS, None, replay)
+    shots = shoot(SLOW_RADIO, SMALL_LAYERS, range(75), replay=replay)[60:]
+    assert [shot.keyframe for shot in shots] == [True] + [False] * 14
+    assert min(psnr(frame, grid) for frame in decode([shot.layers[:1] for shot in shots])) > 28
 
 
 @pytest.mark.parametrize("codec", ["vp9", "libvpx-vp9"])
-def test_layers_can_fall_at_any_picture_without_changing_what_is_decoded(codec):
-    clip = small_clip()
-    counts = [3] * 7 + [2] * 9 + [1] * 14
-    frames = decode([layers[:count] for layers, count in zip(clip, counts, strict=True)], codec)
-    steady = {count: decode([layers[:count] for layers in clip]) for count in (1, 2, 3)}
-    for tick, (frame, count) in enumerate(zip(frames, counts, strict=True)):
-        assert np.array_equal(luma(frame), luma(steady[count][tick]))
+@pytest.mark.parametrize("fall", [1, 7, 20])
+@pytest.mark.parametrize(("high", "low"), [(3, 2), (3, 1), (2, 1)])
+@pytest.mark.parametrize("ladder", [(1, 2, 4), (1, 2, 2)])
+def test_a_viewer_who_falls_at_any_picture_sees_about_as_much_as_one_who_had_no_more(
+    codec, fall, high, low, ladder
+):
+    clip, pattern = small_clip(ladder) * 2, Pattern(picture_size(SMALL_LAYERS))
+    fallen = decode([layers[: high if tick < fall else low] for tick, layers in enumerate(clip)], codec)
+    steady = decode([layers[:low] for layers in clip])
+    assert [read_tick(luma(frame)) for frame in fallen[:30]] == list(range(30))
+    for tick in range(fall, 30):
+        assert psnr(fallen[tick], pattern.draw(tick)) > psnr(steady[tick], pattern.draw(tick)) - 2
+    assert all(np.array_equal(luma(fallen[tick]), luma(steady[tick])) for tick in range(30, 60))
 
 
 @pytest.mark.parametrize("layers", [SMALL_LAYERS, (Layer(0.3, 3),), (Layer(0.2, 2), Layer(0.4, 2))])
@@ -200,6 +246,15 @@ def test_decoders_see_exactly_what_the_encoder_predicts_from_even_when_it_tries_
             assert np.array_equal(frame.to_ndarray(), layers[count - 1].decoded)
 
 
+def test_a_replay_has_a_keyframe_each_half_second_only_for_a_while_after_a_request(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    with closing(open_studio(SLOW_RADIO, SMALL_LAYERS[:2], None, replay=True)) as studio:
+        studio.request_keyframe(KeyframeRequest(65, urgent=False))
+        shots = [studio.shoot(tick) for tick in range(150)]
+    assert [tick for tick, shot in enumerate(shots) if shot.keyframe] == [0, 15, 30, 60, 75, 90, 105, 120]
+    assert [read_tick(luma(frame)) for frame in decode([shot.layers for shot in shots])] == list(range(150))
+
+
 @pytest.mark.parametrize("replay", [False, True])
 def test_an_urgent_keyframe_comes_at_once_and_is_quick_to_send(replay, tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
@@ -212,6 +267,16 @@ def test_an_urgent_keyframe_comes_at_once_and_is_quick_to_send(replay, tmp_path,
                 assert shot.keyframe
                 for data, layer in zip(shot.layers, SMALL_LAYERS, strict=True):
                     assert len(data) / budget_bytes_per_s(SLOW_RADIO, layer) < 0.14
+
+
+def test_a_keyframe_that_someone_waits_for_does_not_wait_for_its_draft(monkeypatch):
+    drafts = []
+    monkeypatch.setattr("lanterncast.video.studio.CAREFUL_CORES", 1)
+    monkeypatch.setattr(Encoder, "draft", lambda *_: drafts.append(Future()) or drafts[-1])
+    with closing(open_studio(SLOW_RADIO, SMALL_LAYERS[:1], None, replay=False)) as studio:
+        studio.request_keyframe(KeyframeRequest(12, urgent=True))
+        assert [tick for tick in range(13) if studio.shoot(tick).keyframe] == [0, 12]
+    assert [draft.cancelled() for draft in drafts] == [True]
 
 
 def test_a_base_layer_with_a_full_queue_still_shows_every_picture():

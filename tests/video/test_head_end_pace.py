@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import av
 
-from lanterncast.head_end.process import MAX_PICTURES_BEHIND, PacedStudio
+from lanterncast.head_end.paced_studio import MAX_PICTURES_BEHIND, PacedStudio
 from lanterncast.net.config import Settings
 from lanterncast.video import slices
 from tests.video.clips import SLOW_RADIO, SMALL_LAYERS

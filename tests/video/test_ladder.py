@@ -1,10 +1,12 @@
 """The head-end encodes to a ladder that moves, live and in replay, and no move costs a picture."""
 
+import time
 from contextlib import closing
 
 import av
 import pytest
 
+from lanterncast.model.shows import Shows
 from lanterncast.video import slices
 from lanterncast.video.encoder import Encoder
 from lanterncast.video.packets import Packetizer
@@ -13,7 +15,7 @@ from lanterncast.video.picture import EncodedPicture, tick_at
 from lanterncast.video.reassembly import Reassembler
 from lanterncast.video.studio import REPEAT_PICTURES_BEHIND, open_studio
 from lanterncast.video.vp9 import is_repeat
-from tests.video.clips import SLOW_RADIO, SMALL_LAYERS, luma
+from tests.video.clips import SLOW_RADIO, SMALL_LAYERS, decode, luma
 
 WHOLE, THIN, THINNEST = (1, 2, 4), (1, 2, 3), (1, 1, 1)
 NOTICE_FRAMES = 20
@@ -74,9 +76,22 @@ def test_a_replay_encodes_each_ladder_once(monkeypatch):
     assert [picture.layers() for picture in again] == [picture.layers() for picture in first]
 
 
-def test_a_replay_that_was_short_of_cpu_rests_and_then_replaces_its_repeated_pictures(monkeypatch):
+def test_a_replay_replaces_its_repeats_even_if_it_can_never_encode_in_real_time(monkeypatch):
     monkeypatch.setattr("lanterncast.video.clip.CLIP_SECONDS", 1)
+    monkeypatch.setattr("lanterncast.video.studio.REPEAT_PICTURES_BEHIND", 0)
+
+    def lap(number, behind=0):
+        shots = [studio.shoot(tick, THIN, behind) for tick in range(30 * number, 30 * number + 30)]
+        repeats = [is_repeat(slices.playable(shot.layers).video) for shot in shots]
+        assert repeats == [shot.shows == Shows.REPEAT for shot in shots]
+        return shots, sum(repeats)
+
     with closing(open_studio(SLOW_RADIO, SMALL_LAYERS, None, replay=True)) as studio:
-        shots = [studio.shoot(tick, THIN, behind=REPEAT_PICTURES_BEHIND * (tick < 30)) for tick in range(240)]
-    repeats = [is_repeat(slices.playable(shot.layers).video) for shot in shots]
-    assert [sum(repeats[start : start + 30]) for start in (0, 30, 210)] == [14, 14, 0]
+        assert [lap(number, REPEAT_PICTURES_BEHIND)[1] for number in range(3)] == [14, 15, 15]
+        for number in range(3, 1000):
+            shots, repeats = lap(number)
+            if not repeats:
+                break
+            time.sleep(0.03)
+    frames = decode([shot.layers for shot in shots])
+    assert [read_tick(luma(frame)) for frame in frames] == list(range(30))

@@ -8,22 +8,24 @@ from lanterncast.video.picture import EncodedPicture
 from lanterncast.video.synthetic import SyntheticSource
 
 
-def live(frames: range):
+def live(frames: range, paired=False, paced_from=0):
     """The rows that one head-end records, and the packets that it sends."""
     source = SyntheticSource(Radio(), DEFAULT_LAYERS, frames[0], seed=1)
-    packetizer, sent = Packetizer(Radio(), DEFAULT_LAYERS, frames[0]), []
+    packetizer, sent = Packetizer(Radio(), DEFAULT_LAYERS, frames[0], paired=paired), []
     for frame in frames:
         for picture in source.pictures(frame):
             packetizer.add(picture)
-        sent += (packets := packetizer.take(frame))
+        sent += (packets := packetizer.take(frame, paced=frame >= paced_from))
         for layer, seq, _ in packets:
             assert any(row.layer == layer and row.first_seq <= seq <= row.last_seq for row in packetizer.rows)
     return packetizer.rows, sent
 
 
 @pytest.mark.parametrize("death", range(1001, 1040, 2))
-def test_no_packet_number_is_on_record_for_two_head_ends(death):
-    first, second = live(range(1000, death + 1))[0], live(range(death, death + 50))[0]
+@pytest.mark.parametrize(("paired", "paced_from"), [(False, 0), (True, 0), (True, 1030)])
+def test_no_packet_number_is_on_record_for_two_head_ends(death, paired, paced_from):
+    first, _ = live(range(1000, death + 1), paired, paced_from)
+    second, _ = live(range(death, death + 50), paired)
     assert {row.layer for row in second} == {1, 2, 3, 4, 5}
     assert all(old.last_seq < new.first_seq for old in first for new in second if old.layer == new.layer)
 

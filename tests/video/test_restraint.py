@@ -1,6 +1,7 @@
 """Layers that standing loss keeps breaking are held back. Those that a failure stopped are not."""
 
 from itertools import pairwise
+from random import Random
 
 import pytest
 
@@ -59,9 +60,18 @@ def test_the_base_layer_is_never_held_back():
     assert channel.relay.layers == 5
 
 
-def test_layers_that_stopped_altogether_return_at_once_however_often():
+def test_upper_layers_that_loss_starves_make_at_most_four_changes_a_minute():
     channel = Channel()
-    channel.run(30 * SECOND, lossy(channel, lambda frame, layer: layer > 1 and 20 <= frame % 700 < 90))
+    channel.run(50 * SECOND, lossy(channel, lambda frame, layer: layer > 1 and 20 <= frame % 700 < 90))
+    assert 2 <= len(changes_after(channel, 5)) <= MAX_SWITCHES_PER_MIN
+
+
+def test_layers_that_a_failure_stopped_return_at_once_however_often():
+    channel = Channel()
+    fate = lossy(channel, lambda frame, layer: layer > 1 and 20 <= frame % 700 < 90)
+    for _ in range(5):
+        channel.run(40, fate).relay.trouble(channel.frame)
+        channel.run(660, fate)
     rises = [frame for frame, layers in changes_after(channel, 5) if layers == 5]
     assert len(rises) == 4
     assert all(frame % 700 < 150 for frame in rises)
@@ -74,8 +84,70 @@ def test_breaks_above_what_anybody_asks_for_spend_nothing():
     assert channel.run(3 * SECOND, lossy(channel, breaking(2))).relay.layers == 5
 
 
-def test_breaks_that_a_new_epoch_answers_hold_nothing_back():
+def test_breaks_near_trouble_that_the_leader_announces_hold_nothing_back():
     channel = Channel()
     for _ in range(10):
-        channel.run(SECOND, fate := lossy(channel, breaking(4))).relay.switched(channel.frame)
+        channel.run(SECOND, fate := lossy(channel, breaking(4))).relay.trouble(channel.frame)
         assert channel.run(2 * SECOND, fate).relay.layers == 5
+
+
+@pytest.mark.parametrize("lag_s", [0.2, 1.5, 2.4])
+def test_trouble_that_the_leader_finds_late_frees_no_change_over_5_s_after_the_event(lag_s):
+    channel, event = Channel(), 10 * SECOND
+    channel.run(event + round(lag_s * SECOND), lossy(channel)).relay.trouble(channel.frame)
+    channel.run(event + 5 * SECOND - channel.frame, lossy(channel))
+    channel.run(40 * SECOND, lossy(channel, breaking(4)))
+    assert 2 <= len(changes_after(channel, 15)) <= MAX_SWITCHES_PER_MIN
+
+
+def most_in_a_minute(channel, ask):
+    steps = pairwise(channel.relay.served)
+    frames = [at for (_, a), (at, b) in steps if min(a, ask) != min(b, ask) and at > 5 * SECOND]
+    return max((sum(first <= at < first + 60 * SECOND for at in frames) for first in frames), default=0)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_no_pattern_of_breaks_above_the_base_makes_over_four_changes_a_minute_at_any_ask(seed):
+    dice, asks, channel = Random(seed), [2, 4, 5], Channel()
+    channel.relay = Reassembler(channel.radio, 5, asks)
+    chance = dice.choice([1e-4, 3e-4, 3e-3])
+    channel.run(150 * SECOND, lossy(channel, lambda frame, layer: layer > 1 and dice.random() < chance))
+    assert 2 <= max(most_in_a_minute(channel, ask) for ask in asks) <= MAX_SWITCHES_PER_MIN
+
+
+def test_the_fall_that_uses_the_last_change_goes_down_to_the_base_layer():
+    channel, lost = Channel(), {7: 5, 10: 5, 13: 4}
+    channel.run(20 * SECOND, lossy(channel, lambda frame, layer: lost.get((frame - 5) / SECOND) == layer))
+    assert [layers for _, layers in changes_after(channel, 5)] == [4, 5, 4, 1]
+
+
+def test_a_layer_that_the_plan_withdraws_and_gives_back_spends_two_changes():
+    channel = Channel()
+    channel.run(7 * SECOND, lossy(channel))
+    channel.run(SECOND, away := lossy(channel, lambda frame, layer: layer == 5))
+    channel.run(SECOND, away).run(3 * SECOND, lossy(channel)).run(9 * SECOND, lossy(channel, breaking(4)))
+    assert [layers for _, layers in changes_after(channel, 5)] == [4, 5, 3]
+
+
+@pytest.mark.parametrize(("delay", "layers"), [(30, 5), (83, 4)])
+def test_under_loss_a_layer_that_is_only_just_in_time_does_not_rise(delay, layers):
+    channel = Channel()
+    channel.run(2 * SECOND, lossy(channel, lambda frame, layer: layer == 5))
+
+    def fate(frame, layer):
+        channel.relay.mending(5, frame)
+        return delay if layer == 5 else 5
+
+    assert channel.run(6 * SECOND, fate).relay.layers == layers
+    assert max(layers for _, layers in channel.relay.served) == layers
+
+
+def test_loss_on_a_link_holds_layers_back_though_holes_are_rare():
+    channel = Channel()
+
+    def fate(frame, layer):
+        channel.relay.lost(frame)
+        return None if breaking(4, every_s=6)(frame, layer) else 5
+
+    channel.run(55 * SECOND, fate)
+    assert 2 <= len(changes_after(channel, 5)) <= MAX_SWITCHES_PER_MIN

@@ -2,6 +2,7 @@
 
 import functools
 import http.server
+import itertools
 import shutil
 import socket
 import subprocess
@@ -15,10 +16,11 @@ import numpy as np
 import pytest
 
 from lanterncast.model.errors import UserError
+from lanterncast.model.shows import Shows
 from lanterncast.video.pattern import slate
 from lanterncast.video.sizes import Size
 from lanterncast.video.sources import check_source, open_source
-from tests.video.clips import TONE_HZ, loudest_hz, write_video
+from tests.video.clips import TONE_HZ, free_port, loudest_hz, write_video
 
 SIZE = Size(160, 90)
 
@@ -31,11 +33,6 @@ def play(video, ticks):
 
 def seconds_shown(moment):
     return ((moment.picture[70, 110] - 16) * 255.0 / 219 - 20) / 100 if moment.picture[70, 110] else 0
-
-
-def free_port():
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        return probe.getsockname()[1]
 
 
 @pytest.mark.parametrize(
@@ -59,6 +56,20 @@ def test_a_phones_upright_video_stands_upright_between_bars(tmp_path):
     (moment,) = play(write_video(tmp_path / "phone.mp4", rotation=-90), [0])
     assert moment.picture[:90, :50].max() == moment.picture[:90, 110:].max() == 16
     assert moment.picture[20, 95] > 220 and moment.picture[20, 65] < 60  # top left has turned to top right
+
+
+@pytest.mark.skipif(not shutil.which("ffmpeg"), reason="needs the ffmpeg program")
+@pytest.mark.parametrize(
+    ("degrees", "mirrored"), [*itertools.product((0, 90, 180, 270), (False, True)), (30, False)]
+)
+def test_every_orientation_is_shown_as_ffmpeg_shows_it(tmp_path, degrees, mirrored):
+    video = write_video(tmp_path / "turned.mp4", seconds=0.1, rotation=degrees, mirrored=mirrored)
+    fitted = "scale=160:90:force_original_aspect_ratio=decrease:force_divisible_by=2,pad=160:90:-1:-1"
+    command = f"ffmpeg -v error -i {video} -vf {fitted} -frames 1 -pix_fmt yuv420p -f rawvideo -".split()
+    shown = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, check=True).stdout
+    expected = np.frombuffer(shown, np.uint8).reshape(-1, 160)
+    (moment,) = play(video, [0])
+    assert np.abs(moment.picture.astype(int) - expected).mean() < 2
 
 
 def test_sound_that_starts_late_stays_in_step(tmp_path):
@@ -156,3 +167,26 @@ def test_ffmpeg_feeds_the_head_end_is_killed_and_returns(tmp_path, url, muxer):
                 finally:
                     sender.kill()
             assert moment.picture[20, 20] > 220
+
+
+@pytest.mark.skipif(not shutil.which("ffmpeg"), reason="needs the ffmpeg program")
+@pytest.mark.parametrize(
+    ("url", "muxer"), [("rtmp://127.0.0.1:{}/live", "flv"), ("tcp://127.0.0.1:{}", "mpegts")]
+)
+def test_a_feed_with_only_sound_is_heard_over_the_slate_and_named_in_the_log(url, muxer, caplog):
+    url = url.format(free_port())
+    command = f"ffmpeg -v error -re -f lavfi -i sine={TONE_HZ} -c:a aac -f {muxer} {url}".split()
+    with closing(open_source(f"listen:{url}", SIZE)) as source:
+        time.sleep(0.5)
+        with subprocess.Popen(command, stdin=subprocess.DEVNULL) as sender:
+            try:
+                heard = [
+                    until(source, lambda m, is_slate: is_slate and m.sound is not None) for _ in range(60)
+                ]
+                assert sender.poll() is None and "it sends only sound" in caplog.text
+            finally:
+                sender.kill()
+    assert {moment.shows for moment in heard} == {Shows.SLATE}
+    assert loudest_hz(np.concatenate([moment.sound[:, 0] for moment in heard])) == pytest.approx(
+        TONE_HZ, abs=5
+    )

@@ -1,15 +1,21 @@
 """A relay's real viewer server and reassembler, fed a real clip at live pace, without a mesh."""
 
+import asyncio
 import io
+import secrets
 import socket
 import socketserver
 import threading
 import time
 from contextlib import suppress
+from functools import partial
 
 import av
 
-from lanterncast.relay.viewers.server import ViewerServer
+from lanterncast.net.config import Address
+from lanterncast.net.connections import connect_near
+from lanterncast.relay.viewers.line import Poller, ViewerLine
+from lanterncast.relay.viewers.process import Post, serve_viewers
 from lanterncast.video import slices
 from lanterncast.video.packets import Packetizer
 from lanterncast.video.pattern import read_tick
@@ -27,29 +33,42 @@ def shoot_in_a_loop(tick, clip=None):
 
 
 class Rooftop:
-    def __init__(self, speed=1, radio=SLOW_RADIO, layers=SMALL_LAYERS, shoot=shoot_in_a_loop):
+    def __init__(self, speed=1, radio=SLOW_RADIO, layers=SMALL_LAYERS, shoot=shoot_in_a_loop, front=None):
         self.ladder = tuple(layer.slots for layer in layers)
         self.brings = len(layers)
         """How many layers the mesh brings."""
         self.state = "waiting"
         self.counts = {}
-        self.port = 0
+        self.port, self._front = 0, front
         self._speed, self._radio, self._layers, self._shoot, self._frame = speed, radio, layers, shoot, 0
         shoot(0)
         self.start()
 
     def start(self):
-        self.pictures = Reassembler(self._radio, len(self._layers))
         self._listener = socket.create_server(("127.0.0.1", self.port), backlog=1024)
-        self.port = self._listener.getsockname()[1]
-        self._running = True
-        self._thread = threading.Thread(target=self._run)
-        self._thread.start()
+        self.port, self._secret = self._listener.getsockname()[1], secrets.token_hex()
+        self._post = Post(Address("127.0.0.1", self.port), ACCESS_POINTS, self._front)
+        self._loop = asyncio.new_event_loop()
+        serving = serve_viewers([self._post], [self._listener], self._layers, self._secret)
+        self._serving = self._loop.create_task(serving)
+        self._server = threading.Thread(target=self._serve)
+        self._server.start()
+        self.start_relay()
 
     def stop(self):
-        self._running = False
-        self._thread.join()
+        self.stop_relay()
+        self._loop.call_soon_threadsafe(self._serving.cancel)
+        self._server.join()
         self._listener.close()
+
+    def start_relay(self, run_id="run"):
+        self.pictures = Reassembler(self._radio, len(self._layers))
+        self._running = True
+        self._relay = asyncio.run_coroutine_threadsafe(self._run(run_id), self._loop)
+
+    def stop_relay(self):
+        self._running = False
+        self._relay.result()
 
     def url(self, path, host="127.0.0.1"):
         return f"http://{host}:{self.port}{path}"
@@ -60,9 +79,15 @@ class Rooftop:
     def ask(self, access_point=0):
         return max((n for n, count in enumerate(self.counts.get(access_point, ()), 1) if count), default=0)
 
-    def _run(self):
-        server = ViewerServer(self, ACCESS_POINTS, self.counts.__setitem__, self._layers)
-        server.start(self._listener)
+    def _serve(self):
+        with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
+            runner.run(asyncio.wait([self._serving]))
+
+    async def _run(self, run_id):
+        """On the server's thread, since all of a process's lines are read through one buffer."""
+        connect = partial(connect_near, self._post.address, self._secret)
+        poller = Poller(lambda peer: self._loop.add_reader(peer, line.read), self._loop.remove_reader)
+        line = ViewerLine(self, run_id, len(ACCESS_POINTS), connect, poller, self.counts.__setitem__)
         packetizer = Packetizer(self._radio, self._layers, self._frame)
         due_s = time.monotonic()
         while self._running:
@@ -75,10 +100,10 @@ class Rooftop:
                 else:
                     self.pictures.skip(layer)
             self.pictures.poll(frame)
-            server.tend()
+            line.tend()
             due_s += 0.01 / self._speed
-            time.sleep(max(0, due_s - time.monotonic()))
-        server.close()
+            await asyncio.sleep(due_s - time.monotonic())
+        line.close()
 
 
 class ThinLink(socketserver.ThreadingTCPServer):

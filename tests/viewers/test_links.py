@@ -5,14 +5,17 @@ import http.client
 import re
 import shutil
 import subprocess
+from types import SimpleNamespace
 from urllib.parse import urlsplit
 
 import pytest
 
 from lanterncast.maps.generate import generate_city
 from lanterncast.model.mesh import AccessPoint
+from lanterncast.net.config import Address
 from lanterncast.planner.search.first_plan import find_plan
 from tests.viewers.chromium import browser, needs_chromium  # noqa: F401
+from tests.viewers.rooftop import Rooftop
 from tests.web.staged_run import StagedRun, serving
 
 NAMES = ("ap0", "town-hall", "Pier", "pier", "St.", "café/<b>roof</b> 50%")
@@ -23,13 +26,13 @@ MESH = dataclasses.replace(generate_city(12), access_points=tuple(AccessPoint(na
 def front():
     run = StagedRun(MESH, find_plan(MESH, method="greedy-backbone"))
     run.address = ("127.0.0.1", 9)
-    with serving(run) as run.url:
+    with serving(run, as_if_on="festival.test") as run.url:
         yield run
 
 
-def get(front, path):
+def get(front, path, **headers):
     connection = http.client.HTTPConnection(urlsplit(front.url).netloc)
-    connection.request("GET", path)
+    connection.request("GET", path, headers=headers)
     response = connection.getresponse()
     response.text = response.read().decode()
     connection.close()
@@ -54,7 +57,15 @@ def test_a_capital_or_trailing_punctuation_simply_works(front, typed, meant):
 
 @pytest.mark.parametrize(
     ("typed", "offered"),
-    [("/view/twon-hall", ["town-hall"]), ("/view/PIER", ["Pier", "pier"]), ("/view/zzzz", []), ("/view", [])],
+    [
+        ("/view/twon-hall", ["town-hall"]),
+        ("/view/PIER", ["Pier", "pier"]),
+        ("/view/zzzz", []),
+        ("/view", []),
+        ("/veiw/town-hall/", ["town-hall"]),
+        ("/ap0", ["ap0"]),
+        ("/zzzz", []),
+    ],
 )
 def test_a_wrong_link_offers_the_nearest_names(front, typed, offered):
     answer = get(front, typed)
@@ -63,26 +74,66 @@ def test_a_wrong_link_offers_the_nearest_names(front, typed, offered):
 
 
 def test_names_and_addresses_stay_text(front):
-    for path in ("/view/cafe/<b>roof</b>", '/links?address=http://x/"><b>&only=<b>'):
-        text = get(front, path).text
+    front.address = ("festival.test", 9)
+    for path in ("/view/cafe/<b>roof</b>", "/links?only=<b>"):
+        text = get(front, path, Host="festival.test").text
         assert "&lt;b&gt;roof" in text and "<b>" not in text
+    assert "<b>" not in get(front, '/links?address=http://x/"><b>', Host="<b>").text
     assert get(front, "/links?address=javascript://x").status == 400
     assert get(front, "/links?address=http://[").status == 400
 
 
-def test_the_sheet_says_when_phones_cannot_reach_its_address(front):
-    assert "Phones cannot" in get(front, "/links").text
-    assert "Phones cannot" not in get(front, "/links?address=festival.test:8800").text
+@pytest.mark.parametrize(
+    ("relays_on", "opened_as", "typed", "printed"),
+    [
+        ("festival.test", "localhost", "festival.test:PORT", True),
+        ("festival.test", "other-name.test", "", True),
+        ("festival.test", "localhost", "", False),
+        ("0.0.0.0", "0.0.0.0:PORT", "", False),
+        ("festival.test", "localhost", "festival.test:1", False),
+        ("festival.test", "localhost", "festivl.test:PORT", False),
+        ("festival.test", "localhost", "festival.test:PORT/more", False),
+        ("127.0.0.1", "localhost", "festival.test:PORT", False),
+    ],
+)
+def test_codes_are_printed_only_for_an_address_that_the_run_serves(
+    front, relays_on, opened_as, typed, printed
+):
+    front.address, port = (relays_on, 9), str(urlsplit(front.url).port)
+    text = get(
+        front, f"/links?address={typed}".replace("PORT", port), Host=opened_as.replace("PORT", port)
+    ).text
+    assert ("<svg" in text, "Phones cannot" in text) == (printed, not printed)
 
 
 @needs_chromium
 @pytest.mark.skipif(not shutil.which("zbarimg"), reason="needs zbarimg, from zbar-tools")
 def test_every_printed_code_scans_and_leads_to_its_access_point(front, browser, tmp_path):  # noqa: F811
+    front.address, place = ("festival.test", 9), f"festival.test:{urlsplit(front.url).port}"
     with browser.new_page(device_scale_factor=2) as page:
-        page.goto(f"{front.url}/links?address=festival.test:8800")
+        page.goto(f"{front.url}/links?address={place}")
         page.emulate_media(media="print")
         page.screenshot(path=tmp_path / "sheet.png", full_page=True)
     scan = subprocess.run(["zbarimg", "-q", "--raw", tmp_path / "sheet.png"], capture_output=True, text=True)
     links = [urlsplit(line) for line in scan.stdout.split()]
-    assert {link.netloc for link in links} == {"festival.test:8800"} and len(set(links)) == len(NAMES)
+    assert {link.netloc for link in links} == {place} and len(set(links)) == len(NAMES)
     assert all(get(front, link.path).headers["Location"].endswith(link.path) for link in links)
+
+
+@pytest.mark.parametrize(
+    ("front_on", "asked_as", "sent_to"),
+    [
+        ("festival.test", "roof.test", "festival.test"),
+        ("0.0.0.0", "roof.test:7", "roof.test"),
+        ("127.0.0.1", "localhost", "127.0.0.1"),
+        ("127.0.0.1", "roof.test", None),
+    ],
+)
+def test_a_relay_sends_another_relays_name_to_the_front_port(front_on, asked_as, sent_to):
+    roof = Rooftop(front=Address(front_on, 8800))
+    try:
+        answer = get(SimpleNamespace(url=roof.url("")), "/view/ap18?layers=2", Host=asked_as)
+    finally:
+        roof.stop()
+    assert answer.headers["Location"] == (sent_to and f"http://{sent_to}:8800/view/ap18?layers=2")
+    assert answer.status == (307 if sent_to else 404) and "no access point" not in answer.text

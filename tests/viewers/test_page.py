@@ -102,6 +102,15 @@ def test_it_reconnects_by_itself_and_remembers_the_viewers_choices(roof, page, s
     assert roof.ask() == 2
 
 
+def test_a_tap_is_enough_for_sound_however_slowly_the_browser_starts_it(roof, page):
+    page.add_init_script('Object.defineProperty(AudioContext.prototype, "state", {get: () => "suspended"});')
+    visit(page, roof, "#canvas")
+    see_it_move(page, "#canvas", 3)
+    page.locator("#sound").click()
+    page.evaluate("new Promise((done) => setTimeout(done, 1500))")  # The page's own timer fires first.
+    assert page.locator("#sound").text_content() == "Turn sound off"
+
+
 def test_a_small_screen_asks_for_less_fits_and_asks_for_more_when_it_grows(roof, page):
     page.set_viewport_size({"width": 320, "height": 568})
     visit(page, roof, path=f"/view/{quote(ACCESS_POINTS[1], safe='')}")
@@ -227,3 +236,65 @@ def test_another_sites_embed_outwaits_a_dead_relay_asks_for_its_size_and_has_sou
     embed.get_by_role("button", name="Turn sound on").click()
     expect(embed.locator("#video")).to_have_js_property("muted", False)
     expect(embed.locator("#reason")).to_have_text("Chosen to suit your screen.")
+
+
+def reasons_said(page):
+    """Gives a function that lists every reason that the page has shown from now on."""
+    page.evaluate("""() => {
+        window.said = [];
+        new MutationObserver(() => said.push(reason.textContent)).observe(reason, { childList: true });
+    }""")
+    return lambda: page.evaluate("said")
+
+
+def test_a_good_connection_is_never_blamed_when_the_viewer_wants_more(roof, page):
+    page.set_viewport_size({"width": 320, "height": 568})
+    visit(page, roof)
+    expect(page.locator("#reason")).to_have_text("Chosen to suit your screen.")
+    said = reasons_said(page)
+    page.set_viewport_size({"width": 1000, "height": 800})
+    expect(page.locator("#reason")).to_have_text("The best that is broadcast.")
+    assert "Measuring your connection…" in said() and not any("too slow" in words for words in said())
+
+
+@pytest.mark.parametrize(("mbps", "chosen"), [(0.03, "1"), (0.06, "3")])
+def test_below_the_base_rate_it_says_so_and_recovers(roof, page, mbps, chosen):
+    with ThinLink(roof.port, mbps=100) as link:
+        page.goto(f"http://{ELSEWHERE}:{link.port}/view/ap0?layers=1")
+        link.mbps = mbps
+        page.locator("#choice").select_option(chosen)
+        expect(page.locator("body")).to_contain_text("too slow even for the lowest quality")
+        link.mbps = 100
+        expect(page.locator("#reason")).to_have_text("As you chose.")
+
+
+def test_a_pause_from_the_system_lasts_until_a_tap(roof, page):
+    visit(page, roof)
+    page.locator("#sound").click()
+    see_it_move(page, "#video", 3)
+    page.evaluate("video.pause()")
+    expect(page.locator("#notice")).to_have_text("Tap to play")
+    roof.stop()
+    expect(page.locator("#notice")).to_have_text("Reconnecting…")
+    roof.start()
+    eventually(
+        lambda: page.evaluate("video.buffered.length && video.buffered.end(0) - video.buffered.start(0) > 1")
+    )
+    expect(page.locator("#notice")).to_have_text("Tap to play")
+    assert page.evaluate("video.paused")
+    page.locator("#notice").click()
+    see_it_move(page, "#video", 3)
+
+
+def test_the_choice_of_quality_holds_at_the_next_relay(roof, page):
+    other = Rooftop()
+    try:
+        visit(page, roof)
+        page.locator("#choice").select_option("2")
+        edited = page.url.replace(f"{ELSEWHERE}:{roof.port}", f"127.0.0.1:{other.port}")
+        for address in (other.url("/view/ap0", ELSEWHERE), edited):
+            page.goto(address)
+            expect(page.locator("#reason")).to_have_text("As you chose.")
+            expect(page.locator("#choice")).to_have_value("2")
+    finally:
+        other.stop()

@@ -6,6 +6,7 @@ import random
 import shutil
 import socket
 import subprocess
+import time
 import tracemalloc
 import urllib.error
 import urllib.request
@@ -16,18 +17,22 @@ from urllib.parse import quote
 
 import aiohttp
 import av
+import msgspec
 import pytest
 
-from lanterncast.relay.viewers.audience import FRESH_S, Audience, Viewer
-from lanterncast.relay.viewers.server import ViewerServer
-from lanterncast.relay.viewers.showing import Place
-from lanterncast.video.packets import OFFSET_BYTES
-from lanterncast.video.reassembly import WholePicture
+from lanterncast.net.transport import Deframer, packed
+from lanterncast.relay.viewers.audience import FRESH_PICTURES, STALE_S, Audience, Viewer
+from lanterncast.relay.viewers.line import News, Picture, Poller, ViewerLine
+from lanterncast.relay.viewers.outlet import Outlet
+from lanterncast.relay.viewers.showing import Muxer, Place
+from lanterncast.video.packets import Packetizer
+from lanterncast.video.picture import EncodedPicture, tick_at
+from lanterncast.video.reassembly import Reassembler
 from lanterncast.video.sizes import Size
 from lanterncast.video.slices import playable
-from lanterncast.video.vp9 import split_superframe
-from tests.video.clips import SMALL_LAYERS, small_clip
-from tests.viewers.rooftop import ACCESS_POINTS, Rooftop, eventually
+from lanterncast.video.vp9 import layer_of, split_superframe
+from tests.video.clips import SLOW_RADIO, SMALL_LAYERS, small_clip
+from tests.viewers.rooftop import ACCESS_POINTS, Rooftop, eventually, shoot_in_a_loop
 
 SIZE = Size(640, 360)
 
@@ -57,7 +62,7 @@ def as_encoded(layers):
 
 def layers_in(packet):
     assert len(packet.decode()) == 1
-    return len(split_superframe(bytes(packet)))
+    return layer_of(split_superframe(bytes(packet))[-1])
 
 
 def connect(roof, request=b"GET /watch/ap0 HTTP/1.1\r\nHost: roof\r\n\r\n", address="127.0.0.1"):
@@ -80,16 +85,42 @@ def read_to_end(peer):
 
 @pytest.mark.parametrize("layers", [1, 2, 3])
 def test_a_player_gets_the_source_at_the_layers_it_asks_for(roof, layers):
-    frames = watch(roof, f"?layers={layers}", 35)
+    """Until its first live keyframe it may have only the base."""
+    frames = watch(roof, f"?layers={layers}", 65)
     assert {(frame.width, frame.height) for frame in frames} == {SIZE}
-    assert list(map(checksum, frames)) == list(itertools.islice(as_encoded(layers), 35))
+    first, later = list(map(checksum, frames[:30])), list(map(checksum, frames[30:]))
+    assert first in [list(itertools.islice(as_encoded(count), 30)) for count in (1, layers)]
+    assert later == list(itertools.islice(as_encoded(layers), 35))
+
+
+def test_the_relay_keeps_for_its_first_viewer_the_base_of_the_pictures_since_the_last_keyframe():
+    packetizer, relay = Packetizer(SLOW_RADIO, SMALL_LAYERS, 0), Reassembler(SLOW_RADIO, 3)
+    for frame in range(200):
+        if (tick := tick_at(SLOW_RADIO, frame)) > tick_at(SLOW_RADIO, frame - 1) and tick < 45:
+            packetizer.add(EncodedPicture(tick, frame, *shoot_in_a_loop(tick)))
+        for layer, _, payload in packetizer.take(frame):
+            relay.push(layer, [payload], frame)
+        relay.poll(frame)
+    near, far = socket.socketpair()
+    with near, far:
+        upstream, poller = SimpleNamespace(pictures=relay, ask_state=str), Poller(id, id)
+        line = ViewerLine(upstream, "run", 1, lambda: near, poller, lambda *_: None)
+        line.tend()
+        far.sendall(packed({0: (0, 0, 1)}))
+        line.read()
+        _, news = (msgspec.msgpack.decode(message, type=News) for message in Deframer().read(far))
+    assert [(each.number, each.keyframe, each.layers) for each in news.missed] == [
+        (tick, tick == 30, shoot_in_a_loop(tick)[1][:1]) for tick in range(30, 45)
+    ]
+    relay.poll(300)
+    assert relay.since_keyframe() == []
 
 
 def test_a_player_follows_what_the_relay_has_down_and_up(roof):
     roof.brings = 2
     with av.open(roof.url("/watch/ap0?layers=9"), timeout=30) as stream:
         layers = map(layers_in, itertools.islice(stream.demux(video=0), 2000))
-        assert next(layers) == 2
+        assert next(count for count in layers if count > 1) == 2
         for roof.brings in (1, 3):
             assert roof.brings in layers
 
@@ -190,16 +221,70 @@ def test_stalled_viewers_hold_no_copies_of_the_video(roof):
     assert (peak - before) / 200 < 60_000
 
 
-@pytest.mark.parametrize(("wake_s", "wakes"), [(0.12, 1), (0.011, 8)])
-def test_a_crowds_pictures_are_gathered_only_by_a_relay_that_wakes_often(monkeypatch, wake_s, wakes):
-    clock, rings = itertools.count(1, wake_s), []
-    server = ViewerServer(None, ["ap0"], None, SMALL_LAYERS)
-    monkeypatch.setattr("lanterncast.relay.viewers.server.time", SimpleNamespace(monotonic=clock.__next__))
-    monkeypatch.setattr("lanterncast.relay.viewers.server.CROWD", 0)
-    monkeypatch.setattr("os.eventfd_write", lambda *_: rings.append(True))
-    server.tend()
-    server._waiting.append(picture(0))
-    assert next(count for count in range(1, 99) if server.tend() or rings) == wakes
+def test_viewers_stay_while_their_relay_is_restarted_but_not_for_another_run(roof):
+    with av.open(roof.url("/watch/ap0"), timeout=30) as stream:
+        frames = stream.decode(video=0)
+        next(frames)
+        roof.stop_relay()
+        roof.start_relay()
+        eventually(lambda: roof.ask() == 3)
+        assert len(list(itertools.islice(frames, 200))) == 200
+        roof.stop_relay()
+        roof.start_relay("another")
+        with suppress(av.FFmpegError):  # which is how it takes the end of a live stream
+            assert len(list(itertools.islice(frames, 5000))) < 5000
+
+
+def test_viewers_are_let_go_and_turned_away_when_their_relay_stays_dead(roof, monkeypatch):
+    with connect(roof) as viewer:
+        eventually(lambda: roof.ask() == 3)
+        roof.stop_relay()
+        monkeypatch.setattr("lanterncast.relay.viewers.server.HOLD_S", 0.1)
+        monkeypatch.setattr("lanterncast.relay.viewers.server.STARTING_S", 0.1)
+        assert read_to_end(viewer).startswith(b"HTTP/1.1 200")
+    assert read_to_end(connect(roof, b"GET /watch/ap0 HTTP/1.0\r\n\r\n")).startswith(b"HTTP/1.0 503")
+
+    monkeypatch.setattr("lanterncast.relay.viewers.server.STARTING_S", 30)
+    with connect(roof) as just_before_a_restart:
+        roof.start_relay()
+        assert just_before_a_restart.recv(12) == b"HTTP/1.1 200"
+
+
+def test_a_new_run_lets_players_go_one_by_one_and_sends_them_none_of_its_pictures(roof, monkeypatch):
+    monkeypatch.setattr("lanterncast.relay.viewers.server.DISMISSALS_PER_S", 0.001)
+    monkeypatch.setattr("lanterncast.relay.viewers.server.LONGEST_DISMISSAL_S", 1000)
+    shares = iter([0, 1])
+    monkeypatch.setattr("lanterncast.relay.viewers.door.random.uniform", lambda _, most: next(shares) * most)
+    with connect(roof) as first:
+        eventually(lambda: len(first.recv(1 << 16)) > 1000)
+        with connect(roof) as second:
+            eventually(lambda: len(second.recv(1 << 16)) > 1000)
+            roof.stop_relay()
+            roof.start_relay("another")
+            read_to_end(first)
+            second.settimeout(1)
+            with pytest.raises(TimeoutError):
+                read_to_end(second)
+
+
+def test_the_relay_hears_of_a_restless_crowd_only_now_and_then(roof, monkeypatch):
+    monkeypatch.setattr("lanterncast.relay.viewers.server.COUNT_EVERY_S", 1000)
+    watch(roof)
+    with ExitStack() as crowd:
+        assert {crowd.enter_context(connect(roof)).recv(12) for _ in range(20)} == {b"HTTP/1.1 200"}
+        watch(roof)
+        assert roof.counts == {0: (0, 0, 1)}
+
+
+def test_a_crowds_pictures_are_gathered_into_few_writes(roof, monkeypatch):
+    writes, write = [], Outlet.write
+    monkeypatch.setattr("lanterncast.relay.viewers.server.WRITE_EVERY_S", {2: 0.4, 0: 0.001})
+    monkeypatch.setattr(Outlet, "write", lambda outlet, data: (writes.append(outlet), write(outlet, data)))
+    began_s = time.monotonic()
+    with connect(roof):
+        assert len(watch(roof, pictures=300)) == 300
+        second = next(outlet for outlet in writes if outlet is not writes[0])
+        assert writes.count(second) <= 6 + (time.monotonic() - began_s) / 0.4
 
 
 def test_a_mistyped_link_works_or_offers_the_right_one(roof):
@@ -252,14 +337,26 @@ class Tape(list):
 
 
 def picture(number, count=3, early=False):
-    layers = small_clip()[number % 30][:count]
-    records = [(number, 0, 0, [bytes(OFFSET_BYTES) + data], OFFSET_BYTES, len(data)) for data in layers]
-    return WholePicture(number, 0, number % 30 == 0, records, 1 << 30, early)
+    return Picture(number, number % 30 == 0, early, (), list(small_clip()[number % 30][:count]))
+
+
+def test_relays_share_their_webm_only_if_they_have_the_same_bytes():
+    def watch(shown):
+        audience = Audience(muxer, lambda *_: None)
+        audience.join(Viewer(tape := Tape(), 0, 3, Place(websocket=False), ceiling=3), 0)
+        audience.show([shown], 0)
+        return tape
+
+    muxer, damaged = Muxer(SMALL_LAYERS), picture(0)
+    damaged.layers[2] = damaged.layers[2][:-9] + b"different"
+    assert watch(picture(0)) == watch(picture(0))
+    assert muxer.mux.cache_info().misses == 1
+    assert b"different" in watch(damaged)[0] and b"different" not in watch(picture(0))[0]
 
 
 def test_only_those_who_want_a_layer_wait_for_it_and_everyone_gets_the_same_in_the_end():
     def watch(*showings):
-        audience, tapes = Audience(SMALL_LAYERS, lambda *_: None), [Tape(), Tape(), Tape()]
+        audience, tapes = Audience(Muxer(SMALL_LAYERS), lambda *_: None), [Tape(), Tape(), Tape()]
         for wants, tape in enumerate(tapes, 1):
             audience.join(Viewer(tape, 0, wants, Place(websocket=False), ceiling=3), 1)
         audience.show([picture(number, 1) for number in range(30)], 1)
@@ -274,20 +371,33 @@ def test_only_those_who_want_a_layer_wait_for_it_and_everyone_gets_the_same_in_t
     assert watch((1, True), (1, False)) == watch((1, False))
 
 
-def test_a_newcomer_just_after_a_keyframe_misses_nothing_and_a_later_one_waits():
-    def join(now_s):
-        audience.join(Viewer(tape := Tape(), 0, 2, Place(websocket=False), ceiling=3), now_s)
+def test_a_newcomer_starts_at_once_from_the_last_keyframe_and_on_the_base_if_that_was_long_ago():
+    def join(now_s, wants=2):
+        audience.join(Viewer(tape := Tape(), 0, wants, Place(websocket=False), ceiling=3), now_s)
         return tape
 
-    audience = Audience(SMALL_LAYERS, lambda *_: None)
-    early = join(0)
-    audience.show([picture(0), picture(1), picture(2)], 0.1)
-    prompt, late = join(0.2), join(0.11 + FRESH_S)
+    audience = Audience(Muxer(SMALL_LAYERS), lambda *_: None)
+    early, base = join(0), join(0, wants=1)
+    audience.show([picture(number) for number in range(FRESH_PICTURES)], 0.1)
+    prompt = join(0.2)
     assert len(early) == 1 and prompt == early
-    audience.show([picture(3)], 0.5)
-    assert len(early) == 2 and prompt == early and not late
+    audience.show([picture(FRESH_PICTURES)], 0.3)
+    late, after_a_break = join(0.4), join(0.31 + STALE_S)
+    assert prompt == early and late == [b"".join(base)] and not after_a_break
     audience.show([picture(30)], 1)
-    assert late[0].endswith(early[2])
+    assert late[1] == early[2] and after_a_break[0].endswith(early[2])
+
+
+def test_the_first_viewer_is_told_at_once_what_the_relay_has(roof, monkeypatch):
+    async def first_status():
+        async with aiohttp.ClientSession() as session, session.ws_connect(roof.url("/socket/ap0")) as ws:
+            await ws.receive_json()
+            return await ws.receive_json()
+
+    monkeypatch.setattr("lanterncast.relay.viewers.server.SILENT_S", 0.5)
+    eventually(lambda: roof.pictures.layers == 3)
+    time.sleep(1.5)
+    assert asyncio.run(first_status())["available"] == 3
 
 
 def test_a_websocket_changes_its_layers_and_may_say_nothing_else(roof):

@@ -11,11 +11,11 @@ import pytest
 pytestmark = pytest.mark.skipif(not shutil.which("node"), reason="needs Node.js")
 
 
-def watch(mbps, burst_bytes=0, round_trip_ms=10, seconds=300):
+def watch(mbps, burst_bytes=0, round_trip_ms=10, seconds=300, relay_backs_off=False):
     """The layers, and the longest that a picture waited for the link, in each second."""
     script = (files("lanterncast.web") / "static" / "viewer-link.js").read_text()
     link = {"mbps": list(mbps.items()), "burstBytes": burst_bytes, "roundTripMs": round_trip_ms}
-    argument = json.dumps(link | {"script": script, "seconds": seconds})
+    argument = json.dumps(link | {"script": script, "seconds": seconds, "relayBacksOff": relay_backs_off})
     printed = subprocess.check_output(["node", Path(__file__).with_name("thin_link.mjs"), argument])
     seconds = json.loads(printed)["bySecond"]
     return [second["layers"] for second in seconds], [second["delayMs"] for second in seconds]
@@ -38,3 +38,14 @@ def test_it_falls_only_as_far_as_it_must_and_climbs_back():
 def test_a_hiccup_costs_no_layer():
     layers, _ = watch({0: 8, 30: 0, 31.5: 8}, seconds=60)
     assert set(layers[5:]) == {5}
+
+
+def test_each_stall_that_the_relay_sees_costs_only_a_few_seconds():
+    stalls = {at + lasts: mbps for at in (20, 32, 44, 56) for lasts, mbps in ((0, 0), (1, 50))}
+    layers, _ = watch({0: 50} | stalls, seconds=70, relay_backs_off=True)
+    assert all(min(layers[at : at + 3]) < 5 == min(layers[at + 4 : at + 12]) for at in (20, 32, 44, 56))
+
+
+def test_a_link_that_the_relay_sees_slow_down_is_not_tried_with_more():
+    layers, _ = watch({0: 20, 30: 1.6}, seconds=120, relay_backs_off=True)
+    assert set(layers[50:]) == {2}

@@ -1,8 +1,8 @@
 // Runs the page's Link against a modelled link and relay, a millisecond at a time, and prints what happened.
 // The argument is JSON: `script` (the module's text), `mbps` (pairs of a second and the speed from then on),
-// `burstBytes`, `roundTripMs` and `seconds`.
+// `burstBytes`, `roundTripMs` and `seconds`. With `relayBacksOff`, the relay sees the link back up, and says so.
 
-const { script, mbps, burstBytes, roundTripMs, seconds } = JSON.parse(process.argv[2]);
+const { script, mbps, burstBytes, roundTripMs, seconds, relayBacksOff } = JSON.parse(process.argv[2]);
 const { Link } = await import(`data:text/javascript,${encodeURIComponent(script)}`);
 
 const RATES = [0.4, 1.2, 2.0, 3.6, 6.0];
@@ -26,6 +26,10 @@ for (; nowMs < seconds * 1000; nowMs++) {
     layers = second.layers = keyframe ? wants : Math.min(wants, layers);
     const bytes = RATES[layers - 1] * 125000 * 0.9 * (keyframe ? KEYFRAME_SHARE : (1 - KEYFRAME_SHARE) / 29);
     queue.push({ bytes, layers, sentMs: nowMs });
+    if (relayBacksOff && layers > 1 && nowMs - queue[0].sentMs > 500) {
+      queue.push({ bytes: 100, wants, ceiling: layers - 1 });
+      [wants, layers] = [layers - 1, 1];
+    }
   }
   credit += mbps.filter(([from]) => from * 1000 <= nowMs).pop()[1] * 125;
   while (queue[0]?.bytes <= credit) {
@@ -34,6 +38,8 @@ for (; nowMs < seconds * 1000; nowMs++) {
     if (message.layers) {
       second.delayMs = Math.max(second.delayMs, nowMs - message.sentMs);
       link.hearPicture(nowMs, message.bytes, message.sentMs, RATES[message.layers - 1], trusted() < 5 ? 6 : 0);
+    } else if (message.ceiling) {
+      if (message.wants === asked) link.doubt(RATES[message.ceiling - 1]);
     } else {
       paddingBytes += message.bytes;
       link.hearPadding(nowMs, message.bytes);

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import socket
 import threading
 
 import msgspec
@@ -10,26 +11,44 @@ from lanterncast.model.mesh import link
 from lanterncast.model.plan import Conditions
 from lanterncast.model.scenario import Event
 from lanterncast.model.score import heard_layers
+from lanterncast.model.shows import SourceState
 from lanterncast.model.world import State, World
+from lanterncast.net.config import Address
+from lanterncast.net.connections import listen
 from lanterncast.planner.local.repair import repair
-from lanterncast.web.operator.port import front_port
+from lanterncast.web.front.certificate import Certificate
+from lanterncast.web.front.entrance import Ways
+from lanterncast.web.front.process import door_to
+from lanterncast.web.operator.port import operator_server
 
 
 class StagedRun:
     def __init__(self, mesh, plan):
         self.world = World(mesh)
-        self.frame = self.first_frame = self.collisions = self.leader = 0
+        self.frame = self.first_frame = self.collisions = self.leader = self.active_head_end = 0
         self.real_time_factor = 1.0
         self.commits, self.running_epoch = [plan], plan.epoch
-        self.districts, self.out_of_reach, self.unasked = {}, {}, {}
+        self.out_of_reach, self.unasked, self.rescue, self.misconfigured = {}, {}, None, set()
         self.ending, self.store_waits = False, None
         self.watching = {}
+        self.restarts, self.ailing, self.source = (), [], SourceState("up", 0, 30, 0)
         self.address, self.late_frames = None, 0
         self._serve()
 
     @property
     def served_since(self):
         return [self.frame - self.late_frames] * len(self.served)
+
+    def ailments(self):
+        return self.ailing
+
+    def source_state(self):
+        return self.source
+
+    def choose_source(self, source):
+        self.source = self.source._replace(
+            lineup=self.source.lineup._replace(chosen=source, on_air=source or 0)
+        )
 
     def viewer_address(self, relay):
         return self.address
@@ -65,11 +84,33 @@ class StagedRun:
         self.served = heard if self.world.head_end is State.LIVE else [0] * len(heard)
 
 
+@contextlib.asynccontextmanager
+async def front_port(run, host, port, secret="", as_if_on=None):
+    """The front port's process and the conductor's part, on one event loop. Yields the port."""
+
+    async def dial_page():
+        ours, theirs = socket.socketpair()
+        await serve_page(theirs)
+        return ours
+
+    door = door_to(
+        run.world.mesh, lambda: Ways.of(run), dial_page, as_if_on or host, secret, Certificate("c" * 32)
+    )
+    with listen(Address(host, port)) as listener:
+        serving = asyncio.create_task(door.serve(listener))
+        try:
+            async with operator_server(run) as serve_page:
+                yield listener.getsockname()[1]
+        finally:
+            serving.cancel()
+            await asyncio.wait([serving])
+
+
 @contextlib.contextmanager
-def serving(run, secret=""):
+def serving(run, secret="", as_if_on=None):
     """The front port on a thread of its own. Yields its address."""
     loop = asyncio.new_event_loop()
-    front = front_port(run, "127.0.0.1", 0, secret=secret)
+    front = front_port(run, "127.0.0.1", 0, secret, as_if_on)
     thread = threading.Thread(target=loop.run_forever)
     thread.start()
     try:

@@ -35,7 +35,9 @@ def scrape_when(run, holds):
 
 
 def is_well(samples):
-    return not samples["access_points_dark"] and not samples["store_waiting"]
+    troubles = ("access_points_dark", "store_waiting", "store_members_out", "cables_broken", "rescue_running")
+    leads = any(value for name, value in samples.items() if name.startswith("leader"))
+    return leads and samples["source_up"] and not any(samples[name] for name in troubles)
 
 
 @pytest.fixture(scope="module")
@@ -69,18 +71,20 @@ def seen(tmp_path_factory):
     return tmp, scrapes, exposition
 
 
-def firing(seen, state, *, frames_go_on=True):
+def firing(seen, state, *, frames_go_on=True, **changed):
     """The alerts that fire after the cluster has been well and then in `state`, or gone if that is None.
 
-    The machine's load may slow the air or break a promise, so those two figures are left out.
+    The machine's load may slow the air or break a promise, or starve the encoder, so those are left out.
+    `changed` gives other values for a metric in each scrape of the fault.
     """
     tmp, scrapes, _ = seen
     well, after = scrapes["well"], scrapes.get(state, {})
     values = {
         f"lanterncast_{name}": [well[name]] * SCRAPES + [after.get(name, "stale")] * SCRAPES
         for name in well
-        if not name.startswith(("real_time_factor", "promise_broken"))
+        if not name.startswith(("real_time_factor", "promise_broken", "repeats_per"))
     }
+    values |= {f"lanterncast_{name}": [well[name]] * SCRAPES + [*row] for name, row in changed.items()}
     values["up"] = [1] * SCRAPES + [int(bool(after))] * SCRAPES
     if after and frames_go_on:
         values["lanterncast_frames_total"] = [1500 * scrape for scrape in range(2 * SCRAPES)]
@@ -117,6 +121,32 @@ def test_no_alert_fires_while_all_is_well(seen):
 )
 def test_each_failure_fires_its_own_alerts(seen, state, alerts):
     assert firing(seen, state) == alerts
+
+
+@pytest.mark.parametrize(
+    ("metric", "values", "alerts"),
+    [
+        ("source_up", [0] * SCRAPES, {"SourceDown"}),
+        ("head_ends_down", [1] * SCRAPES, {"NoStandby"}),
+        ("sources_failed", [1] * SCRAPES, {"SourceFailed"}),
+        ("rescue_running", [1] * SCRAPES, {"LongRescue"}),
+        ("rescue_running", [0] * (SCRAPES - 1) + [1], set()),
+        ("relays_misconfigured", [1] * SCRAPES, {"RelaysMisconfigured"}),
+        ("monitor_up", [0] * SCRAPES, {"MonitorDown"}),
+        ("cables_broken", [1] * SCRAPES, {"CableBroken"}),
+        ("store_members_out", [1] * SCRAPES, {"StoreMemberOut"}),
+        ("repeats_per_second", [8] * SCRAPES, {"PicturesRepeated"}),
+        ("start_time_seconds", [5] * SCRAPES, {"Restarted"}),
+        ("start_time_seconds", [1, "stale", 2, "stale", 3, "stale", 4, 4], {"Restarted", "RestartLoop"}),
+    ],
+)
+def test_what_no_event_shows_fires_an_alert_too(seen, metric, values, alerts):
+    assert firing(seen, "well", **{metric: values}) == alerts
+
+
+def test_a_majority_that_nobody_leads_fires_an_alert(seen):
+    nobody = {f'leader{{controller="{number}"}}': [0] * SCRAPES for number in range(3)}
+    assert firing(seen, "well", **nobody) == {"NoLeader"}
 
 
 def test_an_air_that_stands_still_fires_an_alert(seen):

@@ -1,15 +1,19 @@
+import time
+
 import msgspec
 import pytest
 from msgspec.structs import replace
 
 from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Mesh, Radio, Site
 from lanterncast.model.plan import Plan, Row
+from lanterncast.model.shows import Lineup, SourceState
 from lanterncast.web.operator.log import Log
 from lanterncast.web.operator.metrics import metrics_text
 from lanterncast.web.operator.monitor import Monitor
 from lanterncast.web.operator.reasons import verdict
+from lanterncast.web.operator.run import Ailment
 from lanterncast.web.operator.status import status
-from lanterncast.wire.store import Awaited
+from lanterncast.wire.store import NO_MAJORITY, Awaited
 from tests.web.staged_run import StagedRun
 
 # gate - hill - far, and a way round through lane. A frame has no room for hill to send a third layer.
@@ -92,8 +96,18 @@ def test_an_access_point_that_gets_all_that_its_viewers_ask_counts_as_fully_serv
 def test_a_long_outage_breaks_the_fourth_promise_unless_there_was_no_majority(run, monitor):
     run.do("kill", relays=["hill"], controllers=[0, 1])
     wait(monitor, 5)
-    assert broken(monitor) == []
+    assert broken(monitor) == [] and "no controller majority" in monitor.promises()[3].figure
     run.do("restart", controllers=["all"])
+    wait(monitor, 3.1)
+    assert broken(monitor) == ["Base layer in 3 s"]
+
+
+def test_once_the_air_has_been_slow_the_fourth_promise_is_not_shown_but_can_be_broken(run, monitor):
+    wait(monitor, 6)
+    for run.real_time_factor in (0.5, 1):
+        wait(monitor, 1)
+        assert monitor.promises()[3].state == "not shown"
+    run.do("kill", relays=["hill"])
     wait(monitor, 3.1)
     assert broken(monitor) == ["Base layer in 3 s"]
 
@@ -252,7 +266,10 @@ def test_rates_follow_the_ladder_and_a_thinned_layer_is_named(run, monitor, log)
     thin = plan(Row(None, ((0,), (1,), (3,))), Row(0, ((5,), (6,), (7,))), Row(1), Row(0))
     run.commit(replace(thin, ladder=(1, 2, 1)))
     wait(monitor, 5, log)
-    seen, words = look(monitor, log), "layer 3 is thinned to 1 of its 2 slots (1.6 Mbps, not 2)"
+    seen, words = (
+        look(monitor, log),
+        "layer 3 is thinned to 1 of its 2 slots (3 layers carry 1.6 Mbps, not 2)",
+    )
     assert (seen["lowest_mbps"], seen["short"], seen["thinned"]) == (1.6, [0, 0, 2], words)
     assert [layer["mbps"] for layer in seen["layers"]] == [0.4, 1.2, 1.6]
     assert words in verdict(monitor, 1).reason
@@ -261,15 +278,33 @@ def test_rates_follow_the_ladder_and_a_thinned_layer_is_named(run, monitor, log)
     assert told(log) == [f"Epoch 2: 2 rows changed; {words}", "Epoch 3: 2 rows changed; every layer is whole"]
 
 
-def test_the_operator_is_told_of_a_district_that_falls_back(run, monitor, log):
-    run.districts[2] = frozenset({1})
-    run.commit(plan(Row(None, GATE), Row(0, SENDS_TWO[:1]), Row(1), Row(0)))
+def test_the_operator_is_told_of_a_rescue(run, monitor, log):
+    run.rescue = plan(Row(None, GATE[:1]), Row(0, SENDS_TWO[:1]), Row(1), Row(0))
+    run.served[:] = [3, 1, 1, 1]
     wait(monitor, 0.1, log)
-    assert look(monitor, log)["health"]["text"] == "A district falls back"
-    assert "fallen back to the base layer" in verdict(monitor, 1).reason
-    run.commit(BY_HILL)
+    assert look(monitor, log)["health"]["text"] == "A rescue is running"
+    assert look(monitor, log)["fallback_relays"] == 3
+    assert "only the base layer until the rescue is over" in verdict(monitor, 1).reason
+    run.rescue = None
     wait(monitor, 0.1, log)
-    assert told(log) == ["Epoch 2: 1 of the relays fall back", "Epoch 3: the fallback is over"]
+    assert told(log) == ["Rescue: only the base layer is sent", "The rescue is over"]
+
+
+@pytest.mark.parametrize("ordered", [True, False])
+def test_a_relay_that_its_site_configuration_keeps_silent_is_named(run, monitor, log, ordered):
+    if ordered:
+        run.do("kill", relays=["hill"])
+        run.do("restart", relays=["hill"], misconfigured=True)
+    else:
+        run.misconfigured, run.served = {1}, [3, 0, 0, 3]
+    wait(monitor, 1, log)
+    [down] = look(monitor, log)["down"]
+    assert (down["text"], down["names"]) == ("Relay hill misconfigured", ["hill"]) and "another mesh" in down[
+        "why"
+    ]
+    assert verdict(monitor, 0).reason == "Its relay, hill, is misconfigured."
+    assert "hill, on its path, is misconfigured" in verdict(monitor, 1).reason
+    assert "lanterncast_relays_misconfigured 1.0" in metrics_text(monitor).splitlines()
 
 
 def test_the_status_says_for_whom_the_store_waits(run, monitor, log):
@@ -285,3 +320,90 @@ def test_an_air_that_stands_still_is_not_live(run, monitor, log):
     assert look(monitor, log)["health"]["text"] == "The air has stopped"
     wait(monitor, 0.1, log)
     assert look(monitor, log)["health"]["text"] == "Live"
+
+
+def test_a_rate_is_explained_by_every_thinned_layer_that_it_holds(run, monitor, log):
+    thin = plan(Row(None, ((0,), (1,), (3,))), Row(0, ((5,), (6,))), Row(1), Row(0))
+    run.commit(replace(thin, ladder=(1, 1, 1)))
+    wait(monitor, 1, log)
+    second = "layer 2 is thinned to 1 of its 2 slots"
+    both = f"{second}, layer 3 to 1 of its 2 slots (3 layers carry 1.2 Mbps, not 2)"
+    assert look(monitor, log)["thinned"] == both and both in verdict(monitor, 0).reason
+    assert verdict(monitor, 1).reason.endswith(f"{second} (2 layers carry 0.8 Mbps, not 1.2).")
+
+
+@pytest.mark.parametrize(("state", "seen_as"), [("slate", "a slate"), ("held", "its last picture")])
+def test_a_dead_source_is_not_live_although_nobody_is_dark(run, monitor, log, state, seen_as):
+    assert "lanterncast_source_up 1.0" in metrics_text(monitor).splitlines()
+    run.source = SourceState(state, 60, 0, 0)
+    wait(monitor, 1, log)
+    seen = look(monitor, log)
+    assert seen["health"] == {"state": "failing", "text": f"No source: viewers see {seen_as}"}
+    assert [(down["text"], down["longest_s"]) for down in seen["down"]] == [("Source down", 60)]
+    assert "lanterncast_source_up 0.0" in metrics_text(monitor).splitlines()
+    assert seen_as in verdict(monitor, 0).reason
+    run.source = SourceState("up", 0, 20, 10)
+    wait(monitor, 1, log)
+    assert look(monitor, log)["health"] == {"state": "degraded", "text": "Only 20 new pictures a second"}
+    assert told(log) == ["Source down", "Source back"]
+
+
+def test_a_backup_on_the_air_is_not_live_and_a_standbys_sources_are_watched_too(run, monitor, log):
+    def stand(*standings, on_air, standby=None):
+        lineup = Lineup(("camera", "film"), standings, on_air)
+        run.source = SourceState("up", 0, 30, 0, lineup, standby and lineup._replace(standings=standby))
+        wait(monitor, 1, log)
+        seen = look(monitor, log)
+        return seen["health"]["text"], [down["text"] for down in seen["down"]]
+
+    assert stand("frozen", "up", on_air=1) == ("Backup source 2 is on the air", ["Source 1 frozen"])
+    assert stand("down", "up", on_air=1) == ("Backup source 2 is on the air", ["Source 1 down"])
+    metrics = metrics_text(monitor).splitlines()
+    assert {"lanterncast_source_on_air 2.0", "lanterncast_sources_failed 1.0"} <= set(metrics)
+    assert stand("up", "up", on_air=0) == ("Live", [])
+    assert told(log) == [
+        "Source 1 frozen",
+        "Source 2 is on the air",
+        "Source 1 down",
+        "Source 1 back",
+        "Source 1 is on the air",
+    ]
+    troubled = stand("up", "up", on_air=0, standby=("down", "up"))
+    assert troubled == ("1 down, nobody dark", ["Standby's source 1 down"])
+    run.source = SourceState("slate", 9, 0, 0, Lineup(("camera", "slate"), ("up", "up"), on_air=1, chosen=1))
+    wait(monitor, 1, log)
+    assert look(monitor, log)["down"] == [] and "a slate" in look(monitor, log)["health"]["text"]
+
+
+def test_darkness_from_a_broken_cable_names_the_cable(run, monitor, log):
+    run.ailing, run.served = [Ailment("cable", "head-end to gateway gate", unfed_gateway=0)], [0] * 4
+    wait(monitor, 1, log)
+    seen = look(monitor, log)
+    assert seen["health"]["text"] == "A gateway gets no video"
+    assert [down["text"] for down in seen["down"]] == ["Cable head-end to gateway gate broken"]
+    assert [cost["failure"] for cost in seen["failures"]] == ["The head-end cannot reach a gateway"]
+    assert verdict(monitor, 1).reason == "The head-end cannot reach its gateway, gate."
+
+
+@pytest.mark.parametrize(
+    ("out", "awaited", "majority", "leader", "headline"),
+    [
+        ("1", None, True, 0, "1 down, nobody dark"),
+        ("0", None, True, None, "1 down, nobody dark"),
+        ("12", None, False, None, "No controller majority"),
+        ("", Awaited((1, 2), False, NO_MAJORITY), False, None, "No controller majority"),
+    ],
+)
+def test_a_live_controller_counts_only_while_it_is_in_the_store(
+    run, monitor, log, out, awaited, majority, leader, headline
+):
+    run.ailing, run.store_waits = [Ailment("store member", name, "no space") for name in out], awaited
+    wait(monitor, 1, log)
+    seen = look(monitor, log)
+    assert (seen["majority"], seen["leader"], seen["health"]["text"]) == (majority, leader, headline)
+    assert [down["why"] for down in seen["down"]] == ["no space"] * bool(out)
+
+
+def test_a_run_that_keeps_being_restarted_is_not_live(run, monitor, log):
+    run.restarts = [time.time() - 3600, *(time.time() - 30 * n for n in range(7))]
+    assert look(monitor, log)["health"] == {"state": "degraded", "text": "Restarted 7 times in 10 min"}

@@ -3,17 +3,21 @@ import dataclasses
 import http.client
 import json
 import re
+import urllib.request
+from unittest.mock import AsyncMock, Mock
 from urllib.parse import quote
 
 import pytest
-from aiohttp.test_utils import TestClient, TestServer
+from aiohttp import ClientSession, Fingerprint, web
+from aiohttp.test_utils import make_mocked_request
 
 from lanterncast.maps.generate import generate_city
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import AccessPoint
 from lanterncast.planner.search.first_plan import find_plan
-from lanterncast.web.operator.port import front_port, operator_app
-from tests.web.staged_run import StagedRun, serving
+from lanterncast.web.front.certificate import Certificate
+from lanterncast.web.operator.guard import guard
+from tests.web.staged_run import StagedRun, front_port, serving
 
 ODD_ID = "café/2 50%?#\r\nX: y"
 CITY = generate_city(12)
@@ -113,7 +117,10 @@ def test_other_sites_cannot_act(run, ask, headers, status):
 )
 def test_beyond_loopback_anyone_may_look_but_only_the_credential_acts(run, secret, offered, status):
     async def visit():
-        async with TestClient(TestServer(operator_app(run, on_loopback=False, secret=secret))) as client:
+        async with (
+            front_port(run, "127.0.0.1", 0, secret, as_if_on="mesh.example") as port,
+            ClientSession(f"http://127.0.0.1:{port}") as client,
+        ):
             assert (await client.get("/status", headers={"Host": "mesh.example"})).status == 200
             return (
                 await client.post("/actions", data=KILL, headers=JSON | {"Authorization": offered})
@@ -123,10 +130,54 @@ def test_beyond_loopback_anyone_may_look_but_only_the_credential_acts(run, secre
     assert bool(run.world.down_relays()) == (status == 200)
 
 
+def test_the_same_port_takes_the_credential_over_tls_with_a_certificate_that_never_changes(run):
+    async def visit():
+        pinned = Fingerprint(bytes.fromhex(Certificate("c" * 32).fingerprint))
+        async with (
+            front_port(run, "127.0.0.1", 0, SECRET, as_if_on="mesh.example") as port,
+            ClientSession() as client,
+        ):
+            headers = JSON | {"Authorization": f"Bearer {SECRET}", "X-Forwarded-Proto": "http"}
+            return [
+                (
+                    await client.post(
+                        f"{scheme}://127.0.0.1:{port}/actions", data=KILL, headers=headers, ssl=pinned
+                    )
+                ).status
+                for scheme in ("http", "https")
+            ]
+
+    assert asyncio.run(visit()) == [403, 200]
+
+
+@pytest.mark.parametrize("offered", ["", f"Bearer {SECRET}"])
+def test_in_the_clear_from_another_machine_the_credential_is_neither_asked_for_nor_taken(offered):
+    ends = {"peername": ("192.0.2.7", 50000), "sockname": ("192.0.2.1", 8800)}
+    headers = JSON | {"Host": "mesh.example", "Authorization": offered}
+    request = make_mocked_request("POST", "/actions", headers, transport=Mock(get_extra_info=ends.get))
+    with pytest.raises(web.HTTPForbidden) as refusal:
+        asyncio.run(guard(on_loopback=False, credential=SECRET)(request, AsyncMock()))
+    assert "https://mesh.example/" in refusal.value.text
+
+
 def test_a_busy_port_is_one_clear_line(run):
     async def listen_twice():
         async with front_port(run, "127.0.0.1", 0) as port, front_port(run, "127.0.0.1", port):
             pass
 
-    with pytest.raises(UserError, match=r"port \d+: Address already in use"):
+    with pytest.raises(UserError, match=r":\d+: Address already in use"):
         asyncio.run(listen_twice())
+
+
+def test_the_first_status_that_says_ready_counts_nobody_dark_from_before(run, monkeypatch):
+    monkeypatch.setattr("lanterncast.web.operator.port.SAMPLE_S", 3600)
+    lit, run.served, run.first_frame = run.served, [0] * len(run.served), None
+
+    def status():
+        with urllib.request.urlopen(f"{address}/status") as answer:
+            return json.load(answer)
+
+    with serving(run) as address:
+        assert status()["dark_access_points"] == len(MESH.access_points)
+        run.served, run.first_frame = lit, 0
+        assert status().items() >= {"ready": True, "dark_access_points": 0}.items()

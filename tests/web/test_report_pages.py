@@ -119,3 +119,13 @@ def test_explain_weighs_its_own_guess_at_a_gateway_and_says_what_its_words_mean(
         assert words in said and words in page
     assert main(["explain", "mesh.json", "plan.json", "--no-gateway"]) == 0
     assert "gateway at" not in capsys.readouterr().out
+
+
+def test_explain_never_shows_a_mean_rate_below_the_lowest(files, capsys):
+    """Three access points get the two layers that they ask for, and so count as 2 Mbps. One gets 0.4."""
+    thin = revised(FIRST_PLAN, 1, r4={"slots": ((0,),)})
+    for plan, lowest, mean in ((FIRST_PLAN, 2, 2), (thin, 0.4, 1.6)):
+        (files / "plan.json").write_bytes(plan_json(plan, city()))
+        assert main(["explain", "mesh.json", "plan.json", "--no-gateway"]) == 0
+        lines = [" ".join(line.split()) for line in capsys.readouterr().out.splitlines()]
+        assert {f"Lowest rate {lowest} Mbps", f"Mean rate {mean} Mbps"} <= set(lines)

@@ -7,6 +7,7 @@ once, so the result holds for any number of relays and any loss.
 
 Stamps cross the air packed, with so little room that long ones are cut short. A relay's order may stand to
 the end of its lease while the relay thinks, sleeps or hangs, so every such order is checked in every frame.
+An order whose lease has lapsed may stand for ever, and its radio may hear any stamp.
 """
 
 import copy
@@ -14,9 +15,10 @@ import os
 
 import pytest
 
+from lanterncast.mac.filters import renews
 from lanterncast.wire.cable import Stamp
 from lanterncast.wire.leases import Leases, Lessor
-from lanterncast.wire.stamps import LONGEST_SPAN, pack_stamp, unpack_stamp
+from lanterncast.wire.stamps import LONGEST_SPAN, pack_horizon, pack_stamp, unpack_stamp
 
 FRAMES = int(os.environ.get("LANTERNCAST_MODEL_FRAMES", "5"))
 SHORT, LONG = 1, 2
@@ -47,8 +49,14 @@ def on_the_air(stamp):
     stretched = Stamp(
         stamp.epoch, (stamp.start + LONG) * scale, (stamp.horizon + LONG) * scale, stamp.previous
     )
-    heard = unpack_stamp(*pack_stamp(stretched, 0))
+    heard = unpack_stamp(*pack_stamp(stretched, 0, 0))
     return Stamp(heard.epoch, heard.start // scale - LONG, heard.horizon // scale - LONG, heard.previous)
+
+
+def resumed(epochs, stamps, frame):
+    """Which of these epochs a radio whose lease on it has lapsed can be made to stream."""
+    packed = [pack_stamp(Stamp(s.epoch, s.start + LONG, s.horizon + LONG, 0), 0, 0) for s in stamps]
+    return {e for e in epochs for words in packed if renews(*words, pack_horizon(e, frame + LONG))}
 
 
 def twin(leases):
@@ -95,7 +103,9 @@ def explore(restart, boot, frame=0, head_end=None, relays=(), stamps=frozenset()
                 raise BreachError("an epoch fell")
             floor = max(floor, leases.epoch)
             states[identity(leases, floor)] = (leases, floor)
-        if len({epoch for epoch, start, end in said if start <= frame < end}) > 1:
+        leased = {epoch for epoch, start, end in said if start <= frame < end}
+        started = range(1, 1 + max(floor for _, floor in states.values()))
+        if len(leased | resumed(started, issued, frame)) > 1:
             raise BreachError("two epochs streamed in one frame")
         below = explore(restart, boot, frame + 1, (after, committed), list(states.values()), issued, said)
         checked, streamed = checked + len(states) + below[0], streamed | streaming | below[1]
@@ -130,6 +140,12 @@ def test_the_model_catches_an_order_that_stands_a_frame_past_its_lease():
 
     with pytest.raises(BreachError, match="two epochs"):
         explore(restart, Lingering)
+
+
+def test_the_model_catches_a_radio_that_resumes_at_a_stamp_of_any_epoch(monkeypatch):
+    monkeypatch.setitem(globals(), "renews", lambda stamp, rest, lapsed: stamp > lapsed)
+    with pytest.raises(BreachError, match="two epochs"):
+        explore(restart, Leases)
 
 
 def test_the_model_catches_a_relay_that_trusts_stamps_from_before_its_boot():

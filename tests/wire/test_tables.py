@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from lanterncast.mac.radio import CALL, EVERYONE, ITEM, OFFER, TABLE
+from lanterncast.mac.radio import CALL, EVERYONE, FLOOD, ITEM, OFFER, TABLE
 from lanterncast.model.mesh import Radio
 from lanterncast.model.plan import Plan, Row
 from lanterncast.relay.table_sync import TableSync
@@ -18,7 +18,7 @@ def history(epochs, radio, width=3):
     chance = random.Random(0)
 
     def row(relay):
-        layers = chance.choice([0, 0, 1, 5])
+        layers = chance.choice([0, 0, 1, 5]) or int(relay == 7)
         slots = tuple(tuple(chance.sample(range(radio.slots), width)) for _ in range(layers))
         return Row(None, slots, ((relay % 8, radio.slots - 1 - relay % 5),))
 
@@ -31,7 +31,7 @@ def history(epochs, radio, width=3):
 
 
 def holder(radio, *plans, owner=7):
-    table = Table(radio, random.Random(0).sample(range(RELAYS), RELAYS), 5, owner)
+    table = Table(radio, RELAYS, 5, owner)
     for plan in plans:
         table.set_plan(plan)
     return table
@@ -46,7 +46,7 @@ def test_whatever_chunks_come_in_whatever_order_no_row_is_held_for_the_wrong_epo
     for epoch, plan in plans.items():
         head_end.set_plan(plan)
         chunks += [chunk for base in {0, epoch - 1, epoch // 2} for chunk in head_end.chunks(base)]
-    assert max(map(len, chunks)) <= radio.slot_bytes - 43
+    assert max(map(len, chunks)) <= radio.slot_bytes - 44
     first, second = holder(radio), holder(radio)
     for chunk in chance.sample(chunks, len(chunks) // 3):
         first.accept(chunk)
@@ -55,15 +55,12 @@ def test_whatever_chunks_come_in_whatever_order_no_row_is_held_for_the_wrong_epo
                 second.accept(passed_on)
         for table in (first, second):
             for epoch, plan in plans.items():
-                row = table.own_row(epoch)
-                assert not row or (
-                    row.slots in ((), plan.rows[7].slots) and (row.turn,) == plan.rows[7].turns
-                )
+                assert table.own_slots(epoch) in ((), plan.rows[7].slots)
     for table in (first, second):
         for gap in list(table.gaps(8)):
             for chunk in head_end.chunks(*gap):
                 table.accept(chunk)
-        assert table.whole_epoch == 8 and table.own_row(8).slots == plans[8].rows[7].slots
+        assert table.whole_epoch == 8 and table.own_slots(8) == plans[8].rows[7].slots
         assert table.chunks(0) == head_end.chunks(0)
 
 
@@ -74,9 +71,9 @@ def test_a_repair_is_one_chunk_and_a_row_that_it_leaves_alone_holds_for_both_epo
     for chunk in holder(Radio(), plans[1]).chunks(0):
         table.accept(chunk)
     (change,) = holder(Radio(), *plans.values()).chunks(1)
-    assert table.own_row(2).slots == ()
+    assert table.own_slots(2) == ()
     assert table.accept(change) and not table.accept(change)
-    assert table.own_row(1).slots == table.own_row(2).slots == plans[1].rows[sender].slots
+    assert table.own_slots(1) == table.own_slots(2) == plans[1].rows[sender].slots
 
 
 def drain(outbox):
@@ -96,7 +93,7 @@ def test_a_newcomer_is_offered_its_row_asks_for_the_rest_and_passes_that_on_once
     neighbour.offer(OFFER, [7])
     ((route, target, chunk),) = drain(theirs)
     newcomer.hear_chunk(route, chunk)
-    assert (route, target, table.own_row(1).turn, ours) == (OFFER, 7, plan.rows[7].turns[0], [])
+    assert (route, target, table.own_slots(1), ours) == (OFFER, 7, plan.rows[7].slots, [])
     for frame in range(100, 104):
         newcomer.want(frame, 1, neighbour=3)
     for route, target, body in drain(ours):
@@ -106,3 +103,21 @@ def test_a_newcomer_is_offered_its_row_asks_for_the_rest_and_passes_that_on_once
     for route, _, chunk in answer * 2:
         newcomer.hear_chunk(route, chunk)
     assert table.whole_epoch == 1 and drain(ours) == answer and answer[0][:2] == (TABLE, EVERYONE)
+
+
+def test_a_relay_that_missed_a_chunk_of_a_flood_gets_that_very_chunk_and_floods_it_on():
+    (plan,), theirs, ours = history(1, Radio()).values(), [], []
+    flood, table = holder(Radio(), plan).chunks(0), holder(Radio())
+    neighbour, asker = TableSync(holder(Radio()), theirs), TableSync(table, ours)
+    for chunk in flood:
+        neighbour.hear_chunk(FLOOD, chunk)
+    for chunk in flood[1:]:
+        asker.hear_chunk(FLOOD, chunk)
+    neighbour.sending = False
+    for frame in range(100, 104):
+        asker.want(frame, 1, neighbour=3)
+    for *_, body in drain(ours):
+        neighbour.hear_want(body, set())
+    for route, _, chunk in drain(theirs):
+        asker.hear_chunk(route, chunk)
+    assert table.whole_epoch == 1 and drain(ours) == [(FLOOD, EVERYONE, flood[0])]

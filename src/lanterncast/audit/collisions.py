@@ -28,29 +28,35 @@ class CollisionCheck:
         np.bitwise_or.at(self._interferes, (pairs.row, pairs.col // 8), (1 << pairs.col % 8).astype(np.uint8))
         self._earlier = np.empty((3, 0), np.int64)
 
-    def check(self, sent: Sent) -> None:
+    def check(self, sent: Sent) -> NDArray[np.bool_]:
+        """Returns whether each of these transmissions collided with one of them, or with an earlier one."""
         radio = self._mesh.radio
         start_ns = sent.frame * radio.frame_ns + self._slot_starts_ns[sent.slot]
         start_ns += sent.error_ns.clip(-MAX_ERROR_NS, MAX_ERROR_NS)
         table = np.stack([start_ns, sent.frame * radio.slots + sent.slot, sent.relay])
-        self._search(table, by_slot=True)
+        collided = self._search(table, by_slot=True)
         # Pairs in one slot are done. Any other overlap needs two errors that differ by more than the guard.
         still_on_air = self._earlier[:, self._earlier[START_NS] + self._lasts_ns > start_ns.min()]
         self._earlier = table
         if still_on_air.size or np.ptp(sent.error_ns) >= radio.guard_us * 1000 - 2:
             table = np.concatenate([still_on_air, table], axis=1)
-            self._search(table.take(np.argsort(table[START_NS]), axis=1), False, sent.frame[0] * radio.slots)
+            order = np.argsort(table[START_NS])
+            rows = order[self._search(table.take(order, axis=1), False, sent.frame[0] * radio.slots)]
+            rows -= still_on_air.shape[1]
+            collided[rows[rows >= 0]] = True
+        return collided
 
-    def _search(self, table: Ints, by_slot: bool, new_from: int = 0) -> None:
+    def _search(self, table: Ints, by_slot: bool, new_from: int = 0) -> NDArray[np.bool_]:
         examples = np.zeros((self._findings.room(Clause.COLLISION), 2), np.int64)
         key, reach = (table[SLOT_NUMBER], 1) if by_slot else (table[START_NS], self._lasts_ns)
-        count = _pairs(
+        count, collided = _pairs(
             key, reach, table[SLOT_NUMBER], table[RELAY], self._interferes, by_slot, new_from, examples
         )
         for first, second in examples[:count]:
             self._describe(*table[:, first].tolist(), *table[:, second].tolist())
         if count > len(examples):
             self._findings.counts[Clause.COLLISION] += count - len(examples)
+        return collided
 
     def _describe(
         self, start_ns: int, number: int, relay: int, next_ns: int, its_number: int, other: int
@@ -80,12 +86,12 @@ def _pairs(
     same_slot: bool,
     new_from: int,
     examples: Ints,
-) -> int:
-    """Counts the interfering pairs whose sorted keys are less than `reach` apart, and lists the first few.
+) -> tuple[int, NDArray[np.bool_]]:
+    """Counts and marks interfering pairs whose sorted keys are less than `reach` apart, and lists a few.
 
     Only pairs in one slot count, or only the others; and one of the two must be in slot `new_from` or later.
     """
-    count = 0
+    count, collided = 0, np.zeros(len(key), np.bool_)
     for first in range(len(key)):
         bits = interferes[relay[first]]
         for second in range(first + 1, len(key)):
@@ -99,5 +105,5 @@ def _pairs(
             ):
                 if count < len(examples):
                     examples[count, 0], examples[count, 1] = first, second
-                count += 1
-    return count
+                count, collided[first], collided[second] = count + 1, True, True
+    return count, collided

@@ -1,27 +1,20 @@
 """The committed plans: they only rise, never change, and each keeps the rules."""
 
 from collections.abc import Iterable
-from functools import lru_cache
+from functools import lru_cache, partial
 
-from msgspec import Struct
+from msgspec import structs
 
 from lanterncast.audit.extent import Extent
 from lanterncast.audit.history import frame_of
 from lanterncast.audit.report import Clause, Findings
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
-from lanterncast.model.plan import Plan, Row, ladder_of, load_plan
+from lanterncast.model.plan import Ladder, Plan, Row, Turn, ladder_of, load_plan
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import control_share
 
 PLANS_KEPT = 64
-
-
-class Commit(Struct, frozen=True):
-    epoch: int
-    frame: int
-    changed: frozenset[int]
-    """The relays whose rows differ from the commit before, other than by slots given up to its ladder."""
 
 
 def changed_rows(mesh: Mesh, before: Plan, after: Plan, among: Iterable[int]) -> frozenset[int]:
@@ -43,58 +36,78 @@ class Commits:
         self._folder, self._mesh, self._findings = extent.directory / "epochs", mesh, findings
         self.plan = lru_cache(PLANS_KEPT)(self._load)
         """The plan of a committed epoch, or None if its file is missing or damaged."""
-        self.log: list[Commit] = []
         self.frames: dict[int, int] = {}
         """When each epoch was first seen committed."""
+        self.rescues: set[int] = set()
+        """The epochs that were committed only to stand by. Most never run."""
+        self.ladders: dict[int, Ladder] = {}
         self.control_share = 0.0
         self.cycle_frames = 1
         """The longest of any plan."""
         self._unreadable: dict[int, str] = {}
-        previous = None
+        self._plans_from = extent.plans_from
+        self._has_rescues, self._last_epoch = extent.info.version >= 3, 0
+        # One rescue plan is committed again and again, and turns seldom move.
+        self._broken_rules = lru_cache(2)(partial(broken_rules, mesh))
+        self._turns: list[tuple[Turn, ...]] = []
         for place, fields in extent.lines("commits.jsonl"):
             epoch, frame = fields.get("epoch"), frame_of(fields, place)
             if frame >= extent.whole_end:
                 break
             if not isinstance(epoch, int | float) or epoch != int(epoch):
                 raise UserError(f"{place}: 'epoch' is missing, or not a whole number")
-            previous = self._take(int(epoch), frame, previous) or previous
+            self._take(int(epoch), frame)
 
-    def _take(self, epoch: int, frame: int, previous: Plan | None) -> Plan | None:
-        add = self._findings.add
-        if self.log and epoch <= self.log[-1].epoch:
+    def changed(self, before: int, after: int, among: Iterable[int] | None = None) -> frozenset[int]:
+        """The relays whose rows differ between two epochs."""
+        old, new = self.plan(before), self.plan(after)
+        among = range(len(self._mesh.relays)) if among is None else among
+        return changed_rows(self._mesh, old, new, among) if old and new else frozenset()
+
+    def widens(self, before: int, after: int) -> bool:
+        """Whether a layer gains slots from one epoch to the other. A rescue sends no layer that could."""
+        pairs = zip(self.ladders.get(before, ()), self.ladders.get(after, ()), strict=False)
+        return self.rescues.isdisjoint((before, after)) and any(new > old for old, new in pairs)
+
+    def _take(self, epoch: int, frame: int) -> None:
+        add, plan = self._findings.add, self.plan(epoch)
+        if self.frames and epoch <= self._last_epoch:
             add(
                 Clause.COMMIT_FALLS,
                 frame,
                 None,
-                f"epoch {epoch} was committed after epoch {self.log[-1].epoch}",
+                f"epoch {epoch} was committed after epoch {self._last_epoch}",
             )
-        plan, changed = self.plan(epoch), frozenset[int]()
-        if plan is None:
+        may_be_twin = self._has_rescues and epoch % 2 == 0 and epoch - 1 in self.frames
+        if plan is None and epoch < self._plans_from:
+            self.rescues.update([epoch] * may_be_twin)
+        elif plan is None:
             add(Clause.COMMIT_CHANGES, frame, None, f"epoch {epoch} is lost: {self._unreadable[epoch]}")
         elif epoch in self.frames:
             for path in sorted(self._folder.glob(f"{epoch}.again-*.json")):
                 add(Clause.COMMIT_CHANGES, frame, None, f"epoch {epoch} has a second plan, {path.name}")
         else:
-            if previous is not None:
-                changed = changed_rows(self._mesh, previous, plan, range(len(plan.rows)))
             self._check(plan, epoch, frame)
-            if previous is None or any(plan.rows[r].turns != previous.rows[r].turns for r in changed):
-                self._measure_turns(plan)
+            self._measure_turns(plan)
+            self.ladders[epoch] = ladder_of(self._mesh, plan)
+            if may_be_twin and all(len(row.slots) <= 1 for row in plan.rows):
+                self.rescues.add(epoch)
         self.frames.setdefault(epoch, frame)
-        self.log.append(Commit(epoch, frame, changed))
-        return plan
+        self._last_epoch = epoch
 
     def _check(self, plan: Plan, epoch: int, frame: int) -> None:
         if plan.epoch != epoch:
             self._findings.add(
                 Clause.COMMIT_CHANGES, frame, None, f"epochs/{epoch}.json holds epoch {plan.epoch}"
             )
-        for rule in broken_rules(self._mesh, plan):
+        for rule in self._broken_rules(structs.replace(plan, epoch=0)):
             clause = Clause.PLAN_RISES if " layers but receives " in rule else Clause.INVALID_PLAN
             self._findings.add(clause, frame, None, f"in epoch {epoch}, {rule}")
 
     def _measure_turns(self, plan: Plan) -> None:
-        if all(0 <= slot < self._mesh.radio.slots for row in plan.rows for _, slot in row.turns):
+        known, self._turns = self._turns, [row.turns for row in plan.rows]
+        slots = (slot for turns in self._turns for _, slot in turns)
+        if self._turns != known and all(0 <= slot < self._mesh.radio.slots for slot in slots):
             self.control_share = max(self.control_share, control_share(self._mesh, plan))
         self.cycle_frames = max(self.cycle_frames, plan.cycle_frames)
 

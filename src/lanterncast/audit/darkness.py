@@ -1,15 +1,14 @@
 """Who was without the base layer, reachable or not: for how long, why, and after which failure."""
 
-from bisect import bisect_right
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Sequence
-from itertools import accumulate
+from collections.abc import Iterable
+from itertools import accumulate, groupby
 from typing import NamedTuple
 
 from lanterncast.audit.history import History
 from lanterncast.audit.report import DarkAccessPoint
-from lanterncast.audit.service import DATING_SLACK_S
-from lanterncast.audit.spans import Span, Steps, at_least, intersect, lasting, subtract
+from lanterncast.audit.spans import Span, Steps, at_least, lasting, subtract
+from lanterncast.model.blame import Blame
 from lanterncast.model.world import Why
 
 
@@ -20,25 +19,25 @@ class Spell(NamedTuple):
     start: int
     end: int
     why: Why
-    onset: int
-    """When the relay became unreachable, if that is the cause or the spell follows on; otherwise `start`."""
+    failure: int
+    """The position in `History.faults` of the one to blame, or `NOBODY`."""
 
 
 class Darkness:
-    def __init__(self, history: History, service: list[Steps], counted: Span) -> None:
+    def __init__(self, history: History, service: list[Steps], blame: Blame, counted: Span) -> None:
         self._mesh = mesh = history.mesh
         self.spells: list[Spell] = []
         for relay in (relay for relay, points in enumerate(mesh.access_points_at) if points):
-            dark, unreachable = subtract([counted], at_least(service[relay], 1)), history.unreachable[relay]
-            began = {end: start for start, end in unreachable}
-            outages = subtract(dark, unreachable)
-            self.spells += [Spell(relay, a, b, Why.OUTAGE, began.get(a, a)) for a, b in outages]
-            for start, end, situation in lasting(history.situations) if dark and unreachable else ():
-                if why := situation.why_unreachable.get(relay):
-                    onset = max(since for since, _ in unreachable if since <= start)
-                    self.spells += [
-                        Spell(relay, a, b, why, onset) for a, b in intersect(dark, [(start, end)])
-                    ]
+            dark = subtract([counted], at_least(service[relay], 1))
+            whys = [(f, s.why_unreachable.get(relay, Why.OUTAGE)) for f, s in history.situations if dark]
+            reasons = list(lasting([next(alike) for _, alike in groupby(whys, key=lambda entry: entry[1])]))
+            self.spells += [
+                Spell(relay, max(start, since), min(end, until), why, failure)
+                for span in dark
+                for start, end, failure in blame.for_darkness(relay, *span)
+                for since, until, why in reasons
+                if since < end and start < until
+            ]
 
     def seconds_by_reason(self, spells: Iterable[Spell]) -> dict[str, float]:
         """Access-point seconds, the most first."""
@@ -65,15 +64,3 @@ class Darkness:
             dark_s = round(sum(why.values()), 3)
             found += [DarkAccessPoint(mesh.access_points[point].id, dark_s, why) for point in points]
         return sorted(found, key=lambda point: -point.dark_s)
-
-    def after(self, failures: Sequence[int], window_frames: int) -> dict[int, list[Spell]]:
-        """By the frame of the last failure before each spell's onset, if that was recent enough."""
-        charged: dict[int, list[Spell]] = {frame: [] for frame in failures}
-        for spell in self.spells:
-            # A break is dated from when a picture was due, which can be just before the failure.
-            is_break = spell.why is Why.OUTAGE and spell.onset == spell.start
-            early = self._mesh.radio.frames(DATING_SLACK_S) if is_break else 0
-            before = bisect_right(failures, spell.onset + early)
-            if before and spell.onset < failures[before - 1] + window_frames:
-                charged[failures[before - 1]].append(spell)
-        return charged

@@ -139,8 +139,11 @@ class Decoding:
         slower = (arrivals >= from_frame[:, None, None]) & (arrivals < self._counted[1])
         picture, layer, relay = np.nonzero(slower)
         arrived = arrivals[slower].astype(np.int64)
-        delays = (arrived - left[picture])[self._claims.layers_at(relay, arrived) > layer]
-        if len(delays):
+        served = self._claims.layers_at(relay, arrived) > layer
+        near = (left[0] < self._kills[:, 1]) & (self._kills[:, 1] <= left[-1] + self._pictures.late_frames)
+        for victim, killed in self._kills[near]:  # What it heard before is gone.
+            served &= ~((relay == victim) & (left[picture] < killed) & (killed <= arrived))
+        if len(delays := (arrived - left[picture])[served]):
             self.delay_frames = int(delays.max())
 
 

@@ -18,11 +18,11 @@ from lanterncast.model.durable import whole_spans
 from lanterncast.model.errors import UserError
 from lanterncast.model.files import decode_json, read_text
 from lanterncast.model.mesh import Radio
-from lanterncast.model.record import RunInfo
-from lanterncast.model.tables import COLUMNS, trimmed_before
+from lanterncast.model.record import VERSION, RunInfo
+from lanterncast.model.tables import COLUMNS, FORGOTTEN, TRIMMED_PLANS, trimmed_before
 from lanterncast.model.world import USABLE_LOSS
 
-OPTIONAL_LOGS = ("viewers.jsonl", "pacing.jsonl")
+OPTIONAL_LOGS = ("viewers.jsonl", "pacing.jsonl", "sources.jsonl")
 
 
 class EarlierReport(Struct):
@@ -51,6 +51,8 @@ class Extent:
         self.tables = {name: TableReader(directory, name, not self.finished) for name in COLUMNS}
         if stated is None and (self.tables["pictures"].read()["slots"] > 0).any():
             self.info.usable_loss = USABLE_LOSS
+        self.steady_under_loss = (stated.version if stated else VERSION) >= 3
+        """Earlier releases did not promise that."""
 
         sent_end = self.tables["sent"].end
         air = union(air) if air else [(0, sent_end if main else FOREVER)]
@@ -69,6 +71,10 @@ class Extent:
                 f"the run or its record was cut short, so only frames before {self.end} are judged"
             )
         self.trimmed_before = trimmed_before(directory)
+        self.plans_from = trimmed_before(directory, TRIMMED_PLANS) if self.trimmed_before else 0
+        """The epoch below which a size cap has removed the plans."""
+        self.start = trimmed_before(directory, FORGOTTEN) if self.trimmed_before else 0
+        """The first frame that is judged."""
         self.air = intersect(air, [(self.trimmed_before, horizon)])
         """The spans in which `sent` and `lost` are whole."""
         self.gaps = subtract([(self.trimmed_before, self.end)], air)
@@ -120,6 +126,13 @@ class Extent:
         if self.trimmed_before:
             before = f"before frame {self.trimmed_before}"
             yield f"a size cap removed transmissions {before}: until then {unchecked}"
+        if self.plans_from:
+            yield (
+                f"it also removed the plans before epoch {self.plans_from}: they were not checked, and what"
+                " failures cost while they ran is less exact"
+            )
+        if self.start:
+            yield f"and it removed all but the failures before frame {self.start}, so the figures begin there"
         if self.gaps:
             spans = ", ".join(f"{start} to {end - 1}" for start, end in self.gaps)
             yield f"transmissions were not recorded in frames {spans}: there {unchecked}"

@@ -146,7 +146,7 @@ class Hearing:
 
     def _open_links(self, situation: Situation) -> NDArray[np.bool_]:
         """For each entry of the adjacency matrix, whether a packet gets through to its receiver."""
-        is_open = ~np.isin(self._receivers, list(situation.down_relays))
+        is_open = ~np.isin(self._receivers, list(situation.amiss.relays))
         for a, b in situation.cut:
             for sender, receiver in ((a, b), (b, a)):
                 is_open[self._starts[sender] + self._mesh.neighbours[sender].index(receiver)] = False

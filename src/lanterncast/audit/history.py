@@ -1,5 +1,6 @@
 """What was done to a run, replayed from its events: faults, reachability and viewers."""
 
+from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from itertools import zip_longest
@@ -7,13 +8,20 @@ from typing import Any, NamedTuple
 
 import msgspec
 
+from lanterncast.audit.bursts import Bursts, blocked_links
 from lanterncast.audit.extent import Extent
 from lanterncast.audit.report import Clause, Findings
 from lanterncast.audit.spans import FOREVER, Span, lasting, union
+from lanterncast.model.blame import Amiss
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Link, Mesh
 from lanterncast.model.scenario import FIELDS, MAX_CONTROLLERS, Event, parse_event
 from lanterncast.model.world import Action, Why, World
+
+SHORT_BURST_MS = 100
+"""Loss in bursts up to this long is no failure."""
+UNNOTICED_S = 4.0
+"""A fault in a head-end's network is recorded only when a connection gives up, up to this much later."""
 
 Counts = tuple[int, ...]
 Line = tuple[str, dict[str, Any]]
@@ -22,48 +30,53 @@ Line = tuple[str, dict[str, Any]]
 class Situation(NamedTuple):
     """The world between two events."""
 
-    down_relays: frozenset[int]
+    amiss: Amiss
     cut: frozenset[Link]
-    unusable: frozenset[Link]
+    misconfigured: frozenset[int]
     reachable: frozenset[int]
     majority: bool
     settles: bool
-    """False while links lose packets, or while something is down and no majority could plan around it."""
+    """False while a link loses too much or in long bursts, or no majority could plan around what is amiss."""
     why_unreachable: dict[int, Why]
+    head_ends: list[int]
+    """Those that are live and not isolated."""
+    event: int | None = None
+    """The position in `History.faults` of the one that began it."""
 
     def down_links(self, mesh: Mesh) -> frozenset[Link]:
         """The unusable links, and those of relays that are not live."""
-        return self.unusable | mesh.links_at(self.down_relays)
+        return self.amiss.links | mesh.links_at(self.amiss.relays)
 
 
 class History:
     def __init__(self, extent: Extent, mesh: Mesh, findings: Findings) -> None:
         info, lines = extent.info, list(extent.lines("events.jsonl"))
         _check_causes(lines, findings)
-        self.mesh, self.usable_loss = mesh, info.usable_loss
-        events = sorted(_events(lines, mesh), key=lambda entry: entry[0])
+        self.mesh, self.usable_loss, self.head_ends = mesh, info.usable_loss, info.head_ends
+        events = sorted(_events(lines, mesh, info.head_ends), key=lambda entry: entry[0])
+        self.unnoticed = list(_unnoticed(lines, mesh, info.head_ends))
+        """When a fault may have begun before it was recorded. That excuses only layer changes."""
         self.start_frame = next((frame - mesh.radio.frames(e.at) for frame, e in events if e.at >= 0), None)
         """The frame of `at` 0, if there is an event to tell by."""
         controllers = max(info.controllers or 0, _controllers_needed(events, info.controllers is None))
-        world = World(mesh, controllers, info.usable_loss)
+        world = World(mesh, controllers, info.usable_loss, info.head_ends)
         self.faults: list[tuple[int, Action]] = []
         """Every action but `viewers`, repairs included."""
-        self.situations = [(0, _situation(world, set()))]
+        bursts: Bursts = [(0, {})]
         scripted: dict[int, list[tuple[int, Counts]]] = defaultdict(list)
-        amnesiacs: set[int] = set()
         for frame, event in events:
             action = world.resolve(event)
             world.apply(action)
             if action.do == "viewers":
                 scripted[action.access_point].append((frame, action.counts))
                 continue
-            if action.do == "restart" and action.disk != "kept":
-                amnesiacs.update(action.controllers)
-            situation = _situation(world, amnesiacs)
-            if situation.majority:
-                amnesiacs -= world.working_controllers()
             self.faults.append((frame, action))
-            self.situations.append((frame, situation))
+            bursts += [(frame, world.bursts)] if action.do == "loss" else []
+        self.blocked = blocked_links(extent, mesh, bursts)
+        """When bursts blocked each link for so long that it counts as cut."""
+        self.situations = list(
+            _situations(World(mesh, controllers, info.usable_loss, info.head_ends), self.faults, self.blocked)
+        )
         real: dict[int, list[tuple[int, Counts]]] = defaultdict(list)
         for frame, event in _events(extent.lines("viewers.jsonl"), mesh, do="viewers"):
             action = world.resolve(event)
@@ -72,16 +85,22 @@ class History:
         """For each access point that had any, its viewers' counts from each frame on."""
         everyone = frozenset(range(len(mesh.relays)))
         self.unreachable = self._spans_by_relay([(f, everyone - s.reachable) for f, s in self.situations])
-        self.down = self._spans_by_relay([(f, s.down_relays) for f, s in self.situations])
+        self.down = self._spans_by_relay([(f, s.amiss.relays) for f, s in self.situations])
         """For each relay, when it was dead or paused."""
 
     def situation_at(self, frame: int) -> Situation:
-        return next(situation for start, situation in reversed(self.situations) if start <= frame)
+        return self.situations[bisect_right(self.situations, frame, key=lambda entry: entry[0]) - 1][1]
 
     def unsettled(self) -> list[Span]:
-        """The frame of each event, and the times in which a fault keeps a mesh from settling."""
+        """Each event's frame, the launch of a lossy mesh, and while a fault keeps a mesh from settling."""
         lasts = [(start, end) for start, end, situation in lasting(self.situations) if not situation.settles]
-        return union(lasts + [(frame, frame + 1) for frame, _ in self.faults])
+        launch = [(0, 1)] if self.mesh.link_loss else []
+        return union(launch + lasts + [(frame, frame + 1) for frame, _ in self.faults])
+
+    def lossy(self) -> list[Span]:
+        return union(
+            (start, end) for start, end, situation in lasting(self.situations) if situation.amiss.loss
+        )
 
     def _spans_by_relay(self, members: list[tuple[int, frozenset[int]]]) -> list[list[Span]]:
         spans: list[list[Span]] = [[] for _ in self.mesh.relays]
@@ -112,13 +131,25 @@ def _check_causes(lines: Iterable[Line], findings: Findings) -> None:
             findings.add(clause, frame_of(fields, place), None, f"{who or 'a process'} {verb}")
 
 
-def _events(lines: Iterable[Line], mesh: Mesh, **implied: str) -> Iterator[tuple[int, Event]]:
+def _unnoticed(lines: Iterable[Line], mesh: Mesh, head_ends: int) -> Iterator[Span]:
+    outside = (line for line in lines if line[1].get("cause") == "outside")
+    for frame, event in _events(outside, mesh, head_ends):
+        paused = event.do == "pause" and (event.head_end or event.head_ends)
+        if paused or (event.do == "cut" and event.cables):
+            yield frame - mesh.radio.frames(UNNOTICED_S), frame
+
+
+def _events(
+    lines: Iterable[Line], mesh: Mesh, head_ends: int = 1, **implied: str
+) -> Iterator[tuple[int, Event]]:
     """Fields and verbs that other tools have added are passed over. `at` is -1 where it is not given."""
     for place, fields in lines:
         known = {name: fields[name] for name in Event.__struct_fields__ if name in fields} | implied
         if str(known.get("do")) in FIELDS:
             timed = isinstance(at := known.get("at"), int | float) and at >= 0
-            event = parse_event(known if timed else known | {"at": 0}, mesh, MAX_CONTROLLERS, place)
+            event = parse_event(
+                known if timed else known | {"at": 0}, mesh, MAX_CONTROLLERS, place, head_ends
+            )
             yield frame_of(fields, place), event if timed else msgspec.structs.replace(event, at=-1)
 
 
@@ -129,19 +160,51 @@ def _controllers_needed(events: list[tuple[int, Event]], guess: bool) -> int:
     return max(3, count | 1) if guess else count
 
 
+def _situations(
+    world: World, faults: list[tuple[int, Action]], blocked: dict[Link, list[Span]]
+) -> Iterator[tuple[int, Situation]]:
+    flips: dict[int, set[Link]] = defaultdict(set)
+    for ends, spans in blocked.items():
+        for frame in (edge for span in spans for edge in span):
+            flips[frame].add(ends)
+    events = ((frame, number) for number, (frame, _) in enumerate(faults))
+    changes: list[tuple[int, int | set[Link]]] = [(0, set()), *events, *flips.items()]
+    amnesiacs: set[int] = set()
+    shared: dict[frozenset[int], frozenset[int]] = {}  # most blocks leave the same relays reachable
+    for frame, change in sorted(changes, key=lambda entry: entry[0]):
+        if isinstance(change, set):
+            world.block(world.blocked ^ change)
+        else:
+            world.apply(action := faults[change][1])
+            amnesiacs.update(action.controllers if action.do == "restart" and action.disk != "kept" else ())
+        situation = _situation(world, amnesiacs)
+        if situation.majority:
+            amnesiacs -= world.working_controllers()
+        reachable = shared.setdefault(situation.reachable, situation.reachable)
+        yield (
+            frame,
+            situation._replace(reachable=reachable, event=change if isinstance(change, int) else None),
+        )
+
+
 def _situation(world: World, amnesiacs: set[int]) -> Situation:
     """A controller back without its disk is no part of a majority until one, or everyone, can teach it."""
     working, count = world.working_controllers(), len(world.controllers)
-    down = frozenset(world.down_relays())
+    amiss = Amiss.of(world)
     majority = len(working) == count or 2 * len(working - amnesiacs) > count
+    # A link that was never usable has not failed.
+    never = {ends for ends, rate in world.mesh.link_loss if rate > world.usable_loss}
+    heavy = amiss.links - world.cut - never
+    bursty = max(world.bursts.values(), default=0) > SHORT_BURST_MS
     return Situation(
-        down_relays=down,
+        amiss=amiss,
         cut=frozenset(world.cut),
-        unusable=frozenset(world.unusable_links()),
+        misconfigured=frozenset(world.misconfigured),
         reachable=world.reachable(),
         majority=majority,
-        settles=not world.loss and (majority or not (down or world.cut)),
+        settles=not (heavy or bursty) and (majority or not (amiss.relays or world.cut or world.loss)),
         why_unreachable=world.why_unreachable(),
+        head_ends=world.working_head_ends(),
     )
 
 

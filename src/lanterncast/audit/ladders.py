@@ -12,7 +12,7 @@ from lanterncast.audit.commits import Commits
 from lanterncast.audit.pictures import Pictures
 from lanterncast.audit.spans import Steps, lasting
 from lanterncast.model.mesh import Mesh
-from lanterncast.model.plan import Ladder, ladder_of
+from lanterncast.model.plan import Ladder
 
 
 class Worth(NamedTuple):
@@ -33,8 +33,7 @@ def worth_over_time(
 ) -> list[tuple[int, Worth]]:
     given = np.zeros_like(pictures.slots)
     for start, end, epoch in lasting([(0, 0), *running]):
-        plan = commits.plan(epoch)
-        ladder = ladder_of(mesh, plan) if plan else ()
+        ladder = commits.ladders.get(epoch, ())
         if len(ladder) == len(mesh.layers):
             during = slice(*np.searchsorted(pictures.frame, (start, end + pictures.late_frames)))
             given[during] = np.maximum(given[during], ladder)

@@ -1,15 +1,21 @@
 """No reachable access point is without the base layer for more than 3 s, unless it is excused."""
 
+from collections import defaultdict
 from collections.abc import Callable
+from functools import reduce
 
 from lanterncast.audit.history import History
-from lanterncast.audit.report import Clause, Findings
+from lanterncast.audit.report import Clause, Excuse, Findings
 from lanterncast.audit.spans import Span, Steps, at_least, intersect, lasting, subtract, union
 from lanterncast.model.plan import Plan
 from lanterncast.model.score import heard_layers
 
 MAX_OUTAGE_S = 3.0
 LAUNCH_S = 10.0
+
+AT_LAUNCH = f"launch is allowed {LAUNCH_S:g} s"
+HEAD_END_WAITS = "the restarted head-end had to wait for a controller majority"
+PLAN_WAITS = "it took a new plan, and there was no controller majority"
 
 
 def find_outages(history: History, service: list[Steps], end_frame: int) -> dict[int, list[Span]]:
@@ -23,31 +29,45 @@ def find_outages(history: History, service: list[Steps], end_frame: int) -> dict
 
 def check_outages(
     outages: dict[int, list[Span]],
+    service: list[Steps],
     first_frame: int,
     history: History,
     running: Steps,
     plan_of: Callable[[int], Plan | None],
     findings: Findings,
-) -> None:
-    radio = history.mesh.radio
-    limit, launch = radio.frames(MAX_OUTAGE_S), radio.frames(LAUNCH_S)
+) -> list[Excuse]:
+    """Returns why the others that were over the limit are no breach."""
+    mesh, frame_s = history.mesh, history.mesh.radio.frame_ms / 1000
+    limit, launch = mesh.radio.frames(MAX_OUTAGE_S), mesh.radio.frames(LAUNCH_S)
 
-    def too_long(spans: list[Span]) -> list[Span]:
-        """Only an outage that began before the run counted has the allowance for launch."""
-        return [(a, b) for a, b in spans if b - a > limit and (a >= first_frame or b > launch)]
+    def at_launch(relay: int, start: int, end: int) -> bool:
+        """A break can be dated just before the count began, so it is launch only if it is over by then."""
+        has_served = intersect(at_least(service[relay], 1), [(0, start)])
+        return start < first_frame and end <= (min(launch, first_frame) if has_served else launch)
 
-    long = {relay: spans for relay, found in outages.items() if (spans := too_long(found))}
+    long = sorted((a, b, relay) for relay, spans in outages.items() for a, b in spans if b - a > limit)
     if not long:
-        return
+        return []
     for_all, by_relay = _head_end_excuses(history, limit), _plan_excuses(history, running, plan_of)
-    unexcused = [
-        (start, end, relay)
-        for relay, spans in long.items()
-        for start, end in too_long(subtract(spans, union(for_all + by_relay[relay])))
+    excused: dict[str, dict[int, int]] = defaultdict(dict)
+    for start, end, relay in long:
+        left = subtract([(start, end)], union(for_all + by_relay[relay]))
+        breaches = [(a, b) for a, b in left if b - a > limit and not at_launch(relay, a, b)]
+        for a, b in breaches:
+            what = f"was reachable without the base layer for {(b - a) * frame_s:.2f} s"
+            findings.add(Clause.OUTAGE, a, relay, what)
+        if not breaches:
+            waits = HEAD_END_WAITS if intersect([(start, end)], union(for_all)) else PLAN_WAITS
+            longest = excused[AT_LAUNCH if at_launch(relay, start, end) else waits]
+            longest[relay] = max(longest.get(relay, 0), end - start)
+    return [
+        Excuse(
+            why,
+            access_points=sum(len(mesh.access_points_at[relay]) for relay in longest),
+            longest_s=round(max(longest.values()) * frame_s, 3),
+        )
+        for why, longest in excused.items()
     ]
-    for start, end, relay in sorted(unexcused):
-        what = f"was reachable without the base layer for {(end - start) * radio.frame_ms / 1000:.2f} s"
-        findings.add(Clause.OUTAGE, start, relay, what)
 
 
 def _without_majority(history: History) -> list[Span]:
@@ -57,14 +77,20 @@ def _without_majority(history: History) -> list[Span]:
 
 
 def _head_end_excuses(history: History, limit: int) -> list[Span]:
-    """A restarted head-end may wait for the majority, unless it has already had its 3 s with one."""
-    restarts = [frame for frame, action in history.faults if action.do == "restart" and action.head_end]
-    return [
-        (max(start, restart), end)
-        for start, end in _without_majority(history)
-        for restart in restarts
-        if start - limit <= restart < end
-    ]
+    """A restarted head-end may wait for the majority, unless it has already had its 3 s with one.
+
+    Of two, each that works must be waiting.
+    """
+    waits: dict[int, list[Span]] = defaultdict(list)
+    for start, end in _without_majority(history):
+        for restart, action in history.faults:
+            for seat in action.head_ends if action.do == "restart" and start - limit <= restart < end else ():
+                waits[seat].append((max(start, restart), end))
+    excuses: list[Span] = []
+    for start, end, situation in lasting(history.situations) if waits else ():
+        seats = situation.head_ends or waits
+        excuses += reduce(intersect, (union(waits[seat]) for seat in seats), [(start, end)])
+    return excuses
 
 
 def _plan_excuses(

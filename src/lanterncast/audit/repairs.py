@@ -1,22 +1,56 @@
-"""What each failure cost."""
+"""What each failure cost. `model.blame` says which failure each loss belongs to."""
 
-import numpy as np
+from bisect import bisect_left
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from functools import partial
+from itertools import pairwise
+from typing import NamedTuple
 
-from lanterncast.audit.commits import Commits, changed_rows
-from lanterncast.audit.darkness import Darkness
-from lanterncast.audit.history import History
+from lanterncast.audit.commits import Commits
+from lanterncast.audit.darkness import Darkness, Spell
+from lanterncast.audit.history import History, Situation
 from lanterncast.audit.quality import Stretch
 from lanterncast.audit.report import Repair
-from lanterncast.audit.spans import Span, Steps, covers, subtract, union, value_at, values_in
+from lanterncast.audit.spans import (
+    Span,
+    Steps,
+    covers,
+    intersect,
+    lasting,
+    subtract,
+    union,
+    value_at,
+    values_in,
+)
+from lanterncast.model.blame import LEAD_S, NOBODY, WINDOW_S, Blame
 from lanterncast.model.mesh import link
 from lanterncast.model.plan import Plan, children_of
 from lanterncast.model.world import Action
 
-WINDOW_S = 3.0
 REBUILD_S = 10.0
-"""How long after a failure commits are still charged to it, so that the rebuilt reserve is among them."""
-LEAD_S = 0.5
-"""A break is dated from the last good picture, which may have come a little before the failure."""
+"""How long after a failure new plans are still charged to it, so that the rebuilt reserve is among them."""
+
+
+class _Fall(NamedTuple):
+    """From this frame a relay served fewer layers than before."""
+
+    relay: int
+    frame: int
+    layers: int
+
+
+def blame_of(history: History, commits: Commits, running: Steps) -> Blame:
+    blame = Blame(history.mesh)
+    changes: list[tuple[int, int | Situation]] = [*running, *history.situations]
+    for frame, change in sorted(changes, key=lambda entry: entry[0]):
+        if not isinstance(change, Situation):
+            blame.switch(frame, partial(commits.plan, change))
+        elif change.event is not None and _harms(history.faults[change.event][1]):
+            blame.note(frame, change.amiss, change.event)
+        else:
+            blame.note(frame, change.amiss)
+    return blame
 
 
 class Repairs:
@@ -29,38 +63,44 @@ class Repairs:
         stretches: list[list[Stretch]],
         outages: dict[int, list[Span]],
         darkness: Darkness,
+        blame: Blame,
         counted: Span,
     ) -> None:
         self._history, self._commits, self._running, self._service = history, commits, running, service
-        self._outages, self._counted, self._radio = outages, counted, history.mesh.radio
-        short = [
-            (s.start, s.end, s.receives)
-            for own in stretches
-            for s in own
-            if s.reachable and s.receives < s.asks
-        ]
-        table = np.array(short, np.int64).reshape(-1, 3)
+        self._stretches, self._outages, self._darkness, self._blame = stretches, outages, darkness, blame
+        self._counted, self._mesh, radio = counted, history.mesh, history.mesh.radio
+        self._window, self._lead = radio.frames(WINDOW_S), radio.frames(LEAD_S)
+        self._spells: dict[int, list[Spell]] = defaultdict(list)
+        for spell in darkness.spells:
+            self._spells[spell.failure].append(spell)
+        self._failures = {
+            number: frame
+            for number, (frame, action) in enumerate(history.faults)
+            if number in self._spells
+            or (frame < counted[1] and (self._hits_mesh(action) or _stops_head_end(action)))
+        }
+        """The frame of each, by its position in `history.faults`."""
         self._short_of = [
-            union(map(tuple, np.unique(table[table[:, 2] == layers, :2], axis=0).tolist()))
-            for layers in range(len(history.mesh.layers))
+            self._short(range(len(stretches)), floor) for floor in range(len(self._mesh.layers) + 1)
         ]
-        """For each layer, when it was the lowest that some reachable access point lacked."""
-        self._failures = [
-            (frame, action)
-            for frame, action in history.faults
-            if frame < counted[1] and (self._hits_mesh(action) or _stops_head_end(action))
-        ]
-        self._darkness = darkness
-        self._spells = darkness.after([frame for frame, _ in self._failures], self._radio.frames(WINDOW_S))
-
-    def of_relays_and_links(self) -> list[Repair]:
-        return [self._measure(frame, action) for frame, action in self._failures if self._hits_mesh(action)]
-
-    def of_the_head_end(self) -> list[Repair]:
+        self._falls = self._charge_falls()
+        self._changed: dict[int, set[int]] = defaultdict(set)
+        self._repaired: dict[int, set[int]] = defaultdict(set)
+        for failure, relays, widens in self._charge_rows():
+            self._changed[failure] |= relays
+            self._repaired[failure].update(() if widens else relays)
+        self.of_relays_and_links: list[Repair] = []
+        self.of_the_head_end: list[Repair] = []
         """An event that hit relays too is among those of relays and links."""
-        return [
-            self._measure(frame, action) for frame, action in self._failures if not self._hits_mesh(action)
-        ]
+        self.others: list[Repair] = []
+        """Failures of controllers, and loss that left links usable, if they made anyone dark."""
+        for number in self._failures:
+            action = history.faults[number][1]
+            kind = self.of_the_head_end if _stops_head_end(action) else self.others
+            (self.of_relays_and_links if self._hits_mesh(action) else kind).append(self._measure(number))
+        self.dark_ap_s_without_failure = round(
+            sum(darkness.seconds_by_reason(self._spells[NOBODY]).values()), 3
+        )
 
     def _hits_mesh(self, action: Action) -> bool:
         return bool(
@@ -69,71 +109,116 @@ class Repairs:
             or (action.do == "loss" and action.links != () and action.rate > self._history.usable_loss)
         )
 
-    def _measure(self, frame: int, action: Action) -> Repair:
-        before = max(frame - self._radio.frames(LEAD_S), self._counted[0])
-        end = min(frame + self._radio.frames(WINDOW_S), self._counted[1])
+    def _measure(self, number: int) -> Repair:
+        (frame, action), spells = self._history.faults[number], self._spells[number]
         reachable = self._history.situation_at(frame).reachable
-        back = self._floor_back(before, frame, end)
+        soon = [s for s in spells if frame < s.end and s.start < frame + self._window]
         outages = [
-            stop - start
-            for relay in reachable
-            for start, stop in self._outages.get(relay, ())
-            if before <= start < end and frame < stop
+            end - start
+            for spell in soon
+            for start, end in intersect(self._outages[spell.relay], [self._counted])
+            if spell.start < end and start < spell.end and frame < end
         ]
-        dark = self._darkness.access_points(self._spells[frame])
-        by_reason = self._darkness.seconds_by_reason(self._spells[frame])
+        falls = [fall for fall in self._falls[number] if fall.relay in reachable]
+        hit = [(f.relay, f.frame) for f in falls] + [(s.relay, s.start) for s in soon]
+        back = self._floor_back(frame, hit)
+        dark, by_reason = self._darkness.access_points(spells), self._darkness.seconds_by_reason(spells)
         return Repair(
             frame=frame,
             outage_s=self._seconds(max(outages, default=0)),
-            relays_changed=len(self._changed(frame, end)),
-            bystanders=self._bystanders(frame, action, before, end),
+            relays_changed=len(self._changed[number]),
+            relays_changed_by_repairs=len(self._repaired[number]),
+            bystanders=self._bystanders(frame, action, falls),
             floor_back_s=self._seconds(back - frame) if back < self._counted[1] else None,
-            failure=action.in_words(self._history.mesh),
+            failure=action.in_words(self._mesh, self._history.head_ends),
             dark_aps=len(dark),
             dark_ap_s=round(sum(by_reason.values()), 3),
             dark_longest_s=dark[0].dark_s if dark else 0.0,
             dark_ap_s_by_reason=by_reason,
-            reachable_aps=sum(len(self._history.mesh.access_points_at[relay]) for relay in reachable),
+            reachable_aps=sum(len(self._mesh.access_points_at[relay]) for relay in reachable),
         )
 
-    def _changed(self, frame: int, end: int) -> set[int]:
-        """The rows that came to differ from those before it. After `end`, a later event takes over."""
-        later = (
-            f for f, action in self._history.faults if f > frame and (action.relays or action.links != ())
+    def _charge_falls(self) -> dict[int, list[_Fall]]:
+        """Each failure's own, of those that came soon enough after it."""
+        near = union((frame - self._lead, frame + self._window) for frame in self._failures.values())
+        near, charged = intersect(near, [self._counted]), defaultdict(list)
+        for relay, steps in enumerate(self._service):
+            for (_, _, had), (start, end, has) in pairwise(lasting(steps)):
+                if has < had and covers(near, start):
+                    failure = self._blame.for_loss(relay, has + 1, start, end)
+                    if failure in self._failures and start < self._failures[failure] + self._window:
+                        charged[failure].append(_Fall(relay, start, has))
+        return charged
+
+    def _charge_rows(self) -> Iterator[tuple[int, frozenset[int], bool]]:
+        """For each plan that ran: a failure, the rows changed for it, and whether the plan widens a layer."""
+        for (_, old), (start, epoch) in pairwise(self._running):
+            if not (suspects := self._answered_by(epoch, start)):
+                continue
+            rows: dict[int, list[int]] = defaultdict(list)
+            for relay in self._commits.changed(old, epoch):
+                failure = self._blame.for_loss(relay, 1, start - 1, start) if suspects[1:] else NOBODY
+                rows[failure if failure in suspects else suspects[-1]].append(relay)
+            for failure, relays in rows.items():
+                first = value_at(self._running, self._failures[failure])
+                yield failure, self._commits.changed(first, epoch, relays), self._commits.widens(old, epoch)
+
+    def _answered_by(self, epoch: int, start: int) -> list[int]:
+        """The failures for which a plan may have been started. Soon a later event takes over from each."""
+        decided = start if epoch in self._commits.rescues else self._commits.frames.get(epoch, start)
+        faults, taken_over = self._history.faults, False
+        first = bisect_left(faults, decided - self._mesh.radio.frames(REBUILD_S), key=lambda fault: fault[0])
+        found, end = [], bisect_left(faults, decided + 1, key=lambda fault: fault[0])
+        for number in reversed(range(first, end)):
+            frame, action = faults[number]
+            if number in self._failures and (not taken_over or decided <= frame + self._window):
+                found.append(number)
+            taken_over |= bool(action.relays or action.links != ())
+        return found[::-1]
+
+    def _short(self, points: Iterable[int], floor: int) -> list[Span]:
+        """When any of these was reachable, and lacked a layer of the floor that it asked for."""
+        own = (stretch for point in points for stretch in self._stretches[point])
+        return union(
+            {(s.start, s.end) for s in own if s.receives < floor and s.receives < s.asks and s.reachable}
         )
-        until = max(end, min([frame + self._radio.frames(REBUILD_S), *later]))
-        log, mesh = self._commits.log, self._history.mesh
-        before = next((self._commits.plan(c.epoch) for c in reversed(log) if c.frame < frame), None)
-        changed: set[int] = set()
-        for commit in (commit for commit in log if frame <= commit.frame <= until):
-            if before and (plan := self._commits.plan(commit.epoch)):
-                changed |= changed_rows(mesh, before, plan, commit.changed)
-        return changed
 
-    def _floor_back(self, before: int, frame: int, end: int) -> int:
-        """The end of the last dip, begun by `end`, below the floor of `before`; `frame` if there was none."""
-        lower: list[Span] = []
-        for short in self._short_of:
-            if covers(short, before):
-                break
-            lower += short
-        return max([frame, *(stop for start, stop in union(lower) if before < start < end)])
+    def _floor_back(self, frame: int, hit: list[tuple[int, int]]) -> int:
+        """When the relays that were hit, each in some frame, had the floor again; `frame` if they kept it.
 
-    def _bystanders(self, frame: int, action: Action, before: int, end: int) -> int:
+        The floor is the highest of the last few seconds, so that one which another failure has just brought
+        down does not count as held.
+        """
+        lately = [(max(frame - self._lead - self._window, self._counted[0]), frame + 1)]
+        floor = max(1, *(k for k, short in enumerate(self._short_of) if not k or subtract(lately, short)))
+        short = {relay: self._short(self._mesh.access_points_at[relay], floor) for relay in dict(hit)}
+        return max([frame, *(end for relay, at in hit for start, end in short[relay] if start <= at < end)])
+
+    def _bystanders(self, frame: int, action: Action, falls: list[_Fall]) -> int:
         plan = self._commits.plan(value_at(self._running, frame))
         below = _at_or_below(plan, action) if plan else set(action.relays)
-        count = 0
-        for relay in self._history.situation_at(frame).reachable - below:
-            steps, watched = self._service[relay], subtract([(before, end)], self._history.unreachable[relay])
-            count += any(min(values_in(steps, span)) < value_at(steps, before) for span in watched)
-        return count
+        return len(
+            {
+                relay
+                for relay, at, layers in falls
+                if relay not in below
+                and not covers(self._history.unreachable[relay], at)
+                and layers < max(values_in(self._service[relay], (frame - self._lead, frame + 1)))
+            }
+        )
 
     def _seconds(self, frames: int) -> float:
-        return round(frames * self._radio.frame_ms / 1000, 3)
+        return round(frames * self._mesh.radio.frame_ms / 1000, 3)
+
+
+def _harms(action: Action) -> bool:
+    hits = action.relays or action.controllers or action.head_end or action.cables or action.links != ()
+    return bool(hits and (action.do in ("kill", "pause", "cut", "isolate") or action.rate))
 
 
 def _stops_head_end(action: Action) -> bool:
-    return action.do in ("kill", "pause") and action.head_end
+    hits = action.head_end or bool(action.cables)
+    return action.do == "hand_over" or (action.do in ("kill", "pause", "isolate", "cut") and hits)
 
 
 def _at_or_below(plan: Plan, action: Action) -> set[int]:

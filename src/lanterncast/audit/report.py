@@ -1,13 +1,17 @@
 """What an audit finds: breaches, and the figures of report.json."""
 
 from collections import Counter
+from collections.abc import Iterator
 from enum import Enum
+from typing import Literal
 
 from msgspec import Struct
 
 from lanterncast.model.mesh import Mesh
 
 EXAMPLES_PER_CLAUSE = 10
+
+Verdict = Literal["kept", "broken", "not shown"]
 
 PROMISES = {
     1: "One epoch, no collision",
@@ -28,6 +32,7 @@ class Clause(Enum):
     TWO_EPOCHS = 1, "two-epochs-in-a-frame"
     UNCOMMITTED = 1, "uncommitted-epoch"
     WRONG_SLOT = 1, "slot-not-given"
+    MISCONFIGURED = 1, "sent-while-misconfigured"
     OVERSIZE = 1, "oversize-packet"
     COLLISION = 1, "collision"
     RAGGED_SWITCH = 1, "ragged-switch"
@@ -83,10 +88,36 @@ class Findings:
         """How many more breaches of this clause are worth describing."""
         return EXAMPLES_PER_CLAUSE - len(self._examples[clause])
 
+    def verdicts(self, *, shown: bool) -> dict[int, Verdict]:
+        """Unless the air kept up with the wall clock, promise 4 is at best not shown."""
+        unbroken: dict[int, Verdict] = dict.fromkeys(PROMISES, "kept")
+        unbroken[4] = "kept" if shown else "not shown"
+        return unbroken | {clause.value[0]: "broken" for clause, count in self.counts.items() if count}
+
     def breaches(self) -> list[Breach]:
         """Earliest first, since the first is often the cause of the rest."""
         found = [breach for examples in self._examples.values() for breach in examples]
         return sorted(found, key=lambda breach: breach.frame or 0)
+
+
+class Excuse(Struct, frozen=True):
+    """Outages over 3 s that are no breach, for one reason."""
+
+    why: str
+    access_points: int
+    longest_s: float
+
+    def __str__(self) -> str:
+        who = f"{self.access_points:,} access point{'s' * (self.access_points != 1)}"
+        return f"an outage of up to {self.longest_s:g} s at {who} is excused: {self.why}"
+
+
+class SourceOutage(Struct, frozen=True):
+    """The mesh carried video, but the source gave the head-end none."""
+
+    frame: int
+    held_s: float
+    slate_s: float
 
 
 class DarkAccessPoint(Struct, frozen=True):
@@ -100,6 +131,8 @@ class Repair(Struct, frozen=True):
     frame: int
     outage_s: float
     relays_changed: int
+    relays_changed_by_repairs: int
+    """The same, without the plans that won back slots for a thinned layer."""
     bystanders: int
     floor_back_s: float | None
     """0 if the floor never fell; None if it was not back by the end of the run."""
@@ -124,21 +157,34 @@ class Repair(Struct, frozen=True):
             return "nobody reachable"
         if self.floor_back_s is None:
             return "not back"
-        return f"back in {self.floor_back_s:g} s" if self.floor_back_s else "held"
+        held = "held for the rest" if self.dark_aps else "held"
+        return f"back in {self.floor_back_s:g} s" if self.floor_back_s else held
 
 
 class Report(Struct, kw_only=True):
     """docs/formats.md defines each figure. None means that the run gave nothing to measure."""
 
     ok: bool
+    """No breach was found. That is less than every promise kept: see `verdicts`."""
+    verdicts: dict[int, Verdict]
+    """For each of `PROMISES`."""
+    not_shown: str | None
+    """Why the record cannot show that promise 4 was kept."""
+    excused: list[Excuse]
     whole: bool
-    """False if the run was cut short or `sent` has gaps. `ok` is then about what is left."""
+    """False if the record lacks the run's start or end, or `sent` has gaps. `ok` is about what is left."""
     first_frame: int | None
     last_frame: int
     cold_start_s: float | None
     access_points: int
     worst_served_mbps: float | None
     worst_served_ap: str | None
+    worst_served_video_mbps: float | None
+    video_mbps: float | None
+    new_pictures_per_s: float | None
+    repeats_per_s: float | None
+    source_outages: list[SourceOutage]
+    backup_source_s: float
     worst_served_leaves_out: int
     """Access points that were reachable too briefly to count."""
     unreachable_aps: int
@@ -151,6 +197,7 @@ class Report(Struct, kw_only=True):
     dark_ap_s_by_reason: dict[str, float]
     collisions: int
     epochs: int
+    epochs_run: int
     delay_ms_max: float | None
     raises: int
     ask_to_service_p99_s: float
@@ -165,6 +212,10 @@ class Report(Struct, kw_only=True):
     air_gaps: list[tuple[int, int]]
     repairs: list[Repair]
     head_end_failures: list[Repair]
+    other_failures: list[Repair]
+    """Those of controllers, and loss that left links usable, if they made anyone dark."""
+    dark_ap_s_without_failure: float
+    """With the `dark_ap_s` of all failures, it makes up the run's."""
     dark: list[DarkAccessPoint]
     breach_counts: dict[str, int]
     breaches: list[Breach]
@@ -172,18 +223,40 @@ class Report(Struct, kw_only=True):
     notes: list[str]
     """What the record lacks, and so what could not be checked."""
 
-    def kept(self, promise: int) -> bool:
-        return all(breach.promise != promise for breach in self.breaches)
+    @property
+    def all_kept(self) -> bool:
+        """What a fault test or a target needs."""
+        return set(self.verdicts.values()) == {"kept"}
 
     @property
     def failures(self) -> list[Repair]:
-        return sorted(self.repairs + self.head_end_failures, key=lambda repair: repair.frame)
+        return sorted(
+            self.repairs + self.head_end_failures + self.other_failures, key=lambda repair: repair.frame
+        )
 
     @property
     def verdict(self) -> str:
         if not self.ok:
             return "A promise was broken"
-        return "Every promise was kept" + ("" if self.whole else " in the part of the record that is whole")
+        words = "Every promise was kept" if self.all_kept else "Promise 4 is not shown; the others were kept"
+        return words + ("" if self.whole else " in the part of the record that is whole")
+
+    def caveats(self) -> Iterator[str]:
+        """What must be read beside the verdict."""
+        if self.verdicts[4] == "not shown":
+            yield f"promise 4 is not shown: {self.not_shown}"
+        yield from map(str, self.excused)
+        if self.backup_source_s:
+            yield f"a backup source was on the air for {_amount(self.backup_source_s, 's')}"
+        if self.source_outages:
+            held_s, slate_s = (
+                sum(s) for s in zip(*((o.held_s, o.slate_s) for o in self.source_outages), strict=True)
+            )
+            had = {"a slate": slate_s, "a held picture": held_s}
+            what = " and ".join(f"{shown} for {_amount(s, 's')}" for shown, s in had.items() if s)
+            count, frame = len(self.source_outages), self.source_outages[0].frame
+            when = f"from frame {frame}" if count == 1 else f"{count} times, first in frame {frame}"
+            yield f"the source was down {when}: viewers had {what}"
 
     @property
     def dark_words(self) -> str:
@@ -201,31 +274,42 @@ class Report(Struct, kw_only=True):
             where += f"; leaves out {self.worst_served_leaves_out:,} of {self.access_points:,} access points"
         ignored = f"; not counting {self.unreachable_aps:,} while unreachable" if self.unreachable_aps else ""
         where += ignored if self.unreachable_aps > self.worst_served_leaves_out else ""
-        void = "" if self.ok else "; void, since a promise is broken"
+        void = "" if self.all_kept else f"; void, since a promise is {'not shown' if self.ok else 'broken'}"
+        video = _amount(self.video_mbps, "Mbps in all layers")
+        if self.worst_served_video_mbps is not None:
+            video += f"; {self.worst_served_ap} got {_amount(self.worst_served_video_mbps, 'Mbps')}"
+        pictures = _amount(self.new_pictures_per_s, "a second")
+        pictures += f"; {self.repeats_per_s:g} more were lost for want of CPU" if self.repeats_per_s else ""
         granted = f"{1 - self.asks_unmet_share:.1%} of {self.raises:,}"
         waited = f", 99% of those within {self.ask_to_service_p99_s:g} s" if self.asks_unmet_share < 1 else ""
+        dark_time = f"{self.dark_ap_s:,.10g} access-point seconds"
+        if self.dark_ap_s_without_failure:
+            dark_time += f", {self.dark_ap_s_without_failure:,.10g} of them with no failure to blame"
         span = "nothing" if self.first_frame is None else f"frames {self.first_frame} to {self.last_frame}"
         return [
             ("Worst-served rate", _amount(self.worst_served_mbps, "Mbps") + where + void),
             ("Longest outage", _amount(self.longest_outage_s, "s") + ignored),
+            ("Real video", video),
+            ("New pictures", pictures),
             ("Dark", self.dark_words),
-            (
-                "Dark time",
-                f"{self.dark_ap_s:,.10g} access-point seconds; at most {self.dark_aps_max:,} at once",
-            ),
+            ("Dark time", f"{dark_time}; at most {self.dark_aps_max:,} at once"),
             ("Worst 5 s", _amount(self.worst_5s_mbps, "Mbps")),
-            ("Mean over viewers", _amount(self.viewer_mean_mbps, "Mbps")),
+            ("Layers sent to viewers", _amount(self.viewer_mean_mbps, "Mbps on average")),
             ("Slowest picture", _amount(self.delay_ms_max, "ms")),
             ("Raises granted", granted + waited if self.raises else "none needed"),
             ("Unasked switches", f"at most {self.unasked_switches_per_min_max} in a minute"),
             ("Collisions", f"{self.collisions:,} in {self.transmissions:,} transmissions"),
-            ("Epochs", str(self.epochs)),
+            ("Epochs", f"{self.epochs:,} committed, of which {self.epochs_run:,} ran"),
             ("Control share", f"{self.control_share:.1%}"),
             ("Cold start", _amount(self.cold_start_s, "s")),
             ("Real-time factor", _amount(self.real_time_factor, "")),
             ("Longest stall", _amount(self.longest_stall_s, "s")),
             ("Counted", span),
         ]
+
+
+def as_sentence(words: str) -> str:
+    return f"{words[0].upper()}{words[1:]}."
 
 
 def _amount(value: float | None, unit: str) -> str:

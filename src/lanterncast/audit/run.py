@@ -19,16 +19,18 @@ from lanterncast.audit.history import History
 from lanterncast.audit.ladders import worth_over_time
 from lanterncast.audit.outages import check_outages, find_outages
 from lanterncast.audit.pictures import Pictures
-from lanterncast.audit.repairs import Repairs
-from lanterncast.audit.report import Clause, Findings, Report
+from lanterncast.audit.repairs import Repairs, blame_of
+from lanterncast.audit.report import Clause, Findings, Repair, Report
 from lanterncast.audit.schedule import ScheduleCheck
 from lanterncast.audit.service import Leeway, verified_service
 from lanterncast.audit.spans import FOREVER, Span, Steps, covers, intersect, subtract, union
+from lanterncast.audit.video import Video
 from lanterncast.audit.window import Sent
 from lanterncast.model.durable import write_durably
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import load_mesh
 from lanterncast.model.plan import MAX_CYCLE_FRAMES
+from lanterncast.model.shows import Shows
 
 SETTLE_S = 5.0
 """How long after the last event or loss a run counts as one in which nothing fails."""
@@ -73,8 +75,10 @@ class Audit:
         end, self._first_frame = extent.end, extent.info.first_frame
         if self._first_frame is None:
             self._first_frame = timing.infer_first_frame(self.history, self._claims, end)
-        self.counted: Span = (end if self._first_frame is None else min(self._first_frame, end), end)
-        calm = self._calm()
+        start = end if self._first_frame is None else max(self._first_frame, extent.start)
+        self.counted: Span = (min(start, end), end)
+        losses = union((frame, frame + 1) for frame in extent.tables["lost"].frames.tolist())
+        calm = self._clear_of(self.history.unsettled() + self.history.lossy() + losses)
 
         self._transmissions = 0
         self._delays: list[int] = []
@@ -82,25 +86,34 @@ class Audit:
         """The newest epoch on the air, from each frame on."""
         self.service = self._verify_service(chains)
         """For each relay, the layers that it served from each frame on."""
-        self._outages = find_outages(self.history, self.service, end)
-        check_outages(self._outages, self.counted[0], self.history, self.running, self.commits.plan, findings)
-        self.darkness = Darkness(self.history, self.service, self.counted)
+        outages = find_outages(self.history, self.service, end)
+        self._outages = {relay: intersect(spans, [(extent.start, end)]) for relay, spans in outages.items()}
+        self._excused = check_outages(
+            self._outages,
+            self.service,
+            self.counted[0],
+            self.history,
+            self.running,
+            self.commits.plan,
+            findings,
+        )
+        self._blame = blame_of(self.history, self.commits, self.running)
+        self.darkness = Darkness(self.history, self.service, self._blame, self.counted)
         self.worth = worth_over_time(mesh, self._pictures, self.commits, self.running)
         self.stretches = [
             quality.stretches_of(point, self.history, self.service, self.worth, self.counted)
             for point in range(len(mesh.access_points))
         ]
         switches = [quality.unasked_switches(stretches) for stretches in self.stretches]
-        quality.check_steadiness(mesh, switches, calm, findings)
+        troubled = self.history.unsettled() + self.history.unnoticed
+        steady = self._clear_of(troubled) if extent.steady_under_loss else calm
+        quality.check_steadiness(mesh, switches, steady, findings)
         self._pacing = timing.Pacing(extent, mesh.radio, self.counted, findings)
         self.report = self._report(switches)
 
-    def _calm(self) -> list[Span]:
-        """When nothing fails or is lost. What failed earlier may still be down."""
+    def _clear_of(self, troubled: list[Span]) -> list[Span]:
         settle = self.mesh.radio.frames(SETTLE_S)
         lead = self.mesh.radio.frames(0.5)  # a break is dated from the last good picture before a fault
-        losses = union((frame, frame + 1) for frame in self._extent.tables["lost"].frames.tolist())
-        troubled = self.history.unsettled() + losses
         return subtract([(0, FOREVER)], union((start - lead, end + settle) for start, end in troubled))
 
     def _replay_air(self, calm: list[Span], progress: Progress) -> tuple[Steps, Chains]:
@@ -125,7 +138,8 @@ class Audit:
             self._delays += [] if decoding.delay_frames is None else [decoding.delay_frames]
             for key, found in decoding.chains.items():
                 chains[key] += found
-        unseen = [(c.frame, c.epoch) for c in self.commits.log if not covers(extent.air, c.frame)]
+        planned = ((frame, e) for e, frame in self.commits.frames.items() if e not in self.commits.rescues)
+        unseen = [(frame, epoch) for frame, epoch in planned if not covers(extent.air, frame)]
         running: Steps = []
         for frame, epoch in sorted(unseen + schedule.running):
             running += [(frame, epoch)] if not running or epoch > running[-1][1] else []
@@ -158,19 +172,32 @@ class Audit:
             self.stretches,
             self._outages,
             darkness,
+            self._blame,
             self.counted,
         )
         dark_by_reason = darkness.seconds_by_reason(darkness.spells)
+        video = Video(self._pictures, self.history, self.counted)
         never = "the run never began to count: some reachable access point never had the base layer"
         return Report(
             ok=not counts,
-            whole=extent.finished and not extent.gaps,
-            first_frame=self._first_frame,
+            verdicts=self._findings.verdicts(shown=self._pacing.not_shown is None),
+            not_shown=self._pacing.not_shown,
+            excused=self._excused,
+            whole=extent.finished and not extent.gaps and not extent.start,
+            first_frame=None if self._first_frame is None else max(self._first_frame, extent.start),
             last_frame=self.counted[1] - 1,
             cold_start_s=None if self._first_frame is None else round(self._first_frame * frame_s, 3),
             access_points=len(rates),
             worst_served_mbps=_rounded(worst),
             worst_served_ap=None if worst is None else mesh.access_points[rates.index(worst)].id,
+            worst_served_video_mbps=None
+            if worst is None
+            else video.mbps_at(self.stretches[rates.index(worst)]),
+            video_mbps=video.mbps(),
+            new_pictures_per_s=video.per_s(Shows.NEW),
+            repeats_per_s=video.per_s(Shows.REPEAT),
+            source_outages=video.source_outages(),
+            backup_source_s=video.backup_source_s(extent),
             worst_served_leaves_out=rates.count(None),
             unreachable_aps=sum(
                 any(s.start < s.end and not s.reachable for s in own) for own in self.stretches
@@ -183,6 +210,7 @@ class Audit:
             dark_ap_s_by_reason=dark_by_reason,
             collisions=counts[Clause.COLLISION],
             epochs=len(self.commits.frames),
+            epochs_run=len(self.running),
             delay_ms_max=max(self._delays) * mesh.radio.frame_ms if self._delays else None,
             raises=len(waits),
             ask_to_service_p99_s=round(
@@ -198,13 +226,19 @@ class Audit:
             transmissions=self._transmissions,
             air_checked_from_frame=extent.trimmed_before,
             air_gaps=extent.gaps,
-            repairs=repairs.of_relays_and_links(),
-            head_end_failures=repairs.of_the_head_end(),
+            repairs=self._judged(repairs.of_relays_and_links),
+            head_end_failures=self._judged(repairs.of_the_head_end),
+            other_failures=self._judged(repairs.others),
+            dark_ap_s_without_failure=repairs.dark_ap_s_without_failure,
             dark=darkness.access_points(darkness.spells),
             breach_counts={clause.value[1]: counts[clause] for clause in Clause if counts[clause]},
             breaches=self._findings.breaches(),
             notes=extent.notes + [never] * (self._first_frame is None),
         )
+
+    def _judged(self, failures: list[Repair]) -> list[Repair]:
+        """One from before a size cap's start is listed only if someone was still dark for it."""
+        return [failure for failure in failures if failure.frame >= self._extent.start or failure.dark_aps]
 
 
 def _lowest(values: Iterable[float | None]) -> float | None:

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from lanterncast.audit.commits import Commits
 from lanterncast.audit.history import History
 from lanterncast.audit.report import Clause, Findings
-from lanterncast.audit.spans import FOREVER, Span, Steps, covers
+from lanterncast.audit.spans import FOREVER, Span, Steps, covers, lasting
 from lanterncast.audit.tables import Ints
 from lanterncast.audit.window import Sent
 from lanterncast.model.native import native
@@ -20,7 +20,9 @@ class _Grants(NamedTuple):
     """A plan as tables by relay and slot."""
 
     layers: NDArray[np.int8]
-    """The layer that may be sent there, or -1."""
+    """The layer whose slot it is, or -1."""
+    top: NDArray[np.int8]
+    """By relay alone, the number of layers that its row sends. Any of its stream slots may carry any."""
     phases: NDArray[np.uint32]
     """A bit for each phase in which there is a control turn."""
     cycle_frames: int
@@ -42,6 +44,7 @@ class ScheduleCheck:
             self._findings, Clause.OVERSIZE, oversize, lambda i: f"sent {sent.bytes[i]} bytes in one slot"
         )
         self._check_each_relay(sent)
+        self._check_silence(sent)
         self._check_switches(sent)
         changes = np.flatnonzero(np.diff(sent.epoch)) + 1
         for epoch in np.unique(sent.epoch[np.append(changes, 0)]).tolist():
@@ -56,6 +59,16 @@ class ScheduleCheck:
 
         sent.report(self._findings, Clause.TWO_EPOCHS, moved[same_frame[moved]], what)
         sent.report(self._findings, Clause.EPOCH_FALLS, moved[sent.epoch[moved] < before[moved]], what)
+
+    def _check_silence(self, sent: Sent) -> None:
+        def what(row: int) -> str:
+            return f"sent in slot {sent.slot[row]}, though its site configuration was for another mesh"
+
+        for start, end, situation in lasting(self._history.situations):
+            if situation.misconfigured:
+                first, last = np.searchsorted(sent.frame, (start, end))
+                rows = first + np.flatnonzero(np.isin(sent.relay[first:last], list(situation.misconfigured)))
+                sent.report(self._findings, Clause.MISCONFIGURED, rows, what)
 
     def _check_epoch(self, sent: Sent, epoch: int) -> None:
         committed = self._commits.frames.get(epoch, FOREVER)
@@ -114,13 +127,17 @@ class ScheduleCheck:
         if plan is None or not 1 <= plan.cycle_frames <= MAX_CYCLE_FRAMES:
             return None
         shape = (len(plan.rows), self._mesh.radio.slots)
-        grants = _Grants(np.full(shape, -1, np.int8), np.zeros(shape, np.uint32), plan.cycle_frames)
+        top = np.array([min(len(row.slots), len(self._mesh.layers)) for row in plan.rows], np.int8)
+        grants = _Grants(np.full(shape, -1, np.int8), top, np.zeros(shape, np.uint32), plan.cycle_frames)
+        layers, phases = grants.layers.data, grants.phases.data  # quicker than numpy, one cell at a time
         for relay, row in enumerate(plan.rows):
             for layer, slots in enumerate(row.slots[: len(self._mesh.layers)], start=1):
-                grants.layers[relay, [slot for slot in slots if 0 <= slot < shape[1]]] = layer
+                for slot in slots:
+                    if 0 <= slot < shape[1]:
+                        layers[relay, slot] = layer
             for phase, slot in row.turns:
                 if 0 <= slot < shape[1] and 0 <= phase < plan.cycle_frames:
-                    grants.phases[relay, slot] |= 1 << phase
+                    phases[relay, slot] |= 1 << phase
         return grants
 
 
@@ -146,12 +163,15 @@ def _refused(
     layer: Ints,
     seq: Ints,
     layers: NDArray[np.int8],
+    top: NDArray[np.int8],
     phases: NDArray[np.uint32],
     cycle_frames: int,
 ) -> NDArray[np.bool_]:
     refused = np.empty(len(rows), np.bool_)
     for at, row in enumerate(rows):
-        if layer[row]:
+        if layer[row] and seq[row] >= 0:
+            refused[at] = layers[relay[row], slot[row]] < 0 or layer[row] > top[relay[row]]
+        elif layer[row]:
             refused[at] = layers[relay[row], slot[row]] != layer[row]
         else:
             refused[at] = seq[row] >= 0 or not phases[relay[row], slot[row]] >> frame[row] % cycle_frames & 1

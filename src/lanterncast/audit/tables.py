@@ -17,7 +17,7 @@ from lanterncast.model.tables import COLUMNS, Table, first_frame_of
 WINDOW_ROWS = 500_000
 WINDOW_FRAMES = 1000
 MAX_CACHED_ROWS = 3_000_000
-OPTIONAL_COLUMNS = ("seq_from", "slots")
+OPTIONAL_COLUMNS = ("seq_from", "slots", "shows")
 
 Ints = NDArray[np.int64]
 Rows = dict[str, Ints]

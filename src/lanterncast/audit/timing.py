@@ -15,6 +15,9 @@ from lanterncast.audit.report import Clause, Findings
 from lanterncast.audit.spans import FOREVER, Span, subtract, union
 from lanterncast.model.mesh import Radio
 
+MIN_REAL_TIME = 0.9
+"""Viewers live by the wall clock. Below this they did not get what the record shows."""
+
 
 class _Pace(Struct):
     frame: int
@@ -45,6 +48,16 @@ class Pacing:
         # A stall may be the very thing that cut a run short.
         last = counted[1] if extent.finished else FOREVER
         self._check_stalls([sample for sample in samples if sample[1] <= last], findings)
+        self.not_shown = self._doubt(extent.info.mode)
+        """Why the record cannot show that promise 4 was kept."""
+
+    def _doubt(self, mode: str | None) -> str | None:
+        factor = self.real_time_factor
+        if factor is None:
+            return "the record does not say how fast the air ran" if mode == "run" else None
+        if factor >= MIN_REAL_TIME or mode == "simulate":
+            return None
+        return f"the air ran at {factor:g} of real time, so viewers did not get what the record shows"
 
     def _measure_factor(self, samples: list[tuple[float, int]]) -> None:
         if len(samples) > 1 and samples[0][0] < samples[-1][0]:

@@ -8,14 +8,16 @@ from pathlib import Path
 import msgspec
 
 from lanterncast.audit import Audit, Report, examine
-from lanterncast.audit.report import PROMISES
+from lanterncast.audit.report import PROMISES, as_sentence
 from lanterncast.audit.run import save_report
 from lanterncast.cli.progress import progress_bar
+from lanterncast.model.garbage import collect_rarely
 from lanterncast.model.terms import TERMS
 
 BREACHES_SHOWN = 20
 REPAIRS_SHOWN = 12
 DARK_SHOWN = 5
+NOT_SHOWN = 3
 FAILURE_TERMS = ("dark", "outage", "floor", "rows changed", "bystanders")
 
 log = logging.getLogger(__name__)
@@ -26,21 +28,25 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> int:
-    return audit_and_print(args.record, args.json)
+    return audit_and_print(args.record, args.json, not_shown=NOT_SHOWN)
 
 
-def audit_and_print(directory: Path, as_json: bool) -> int:
-    """How every command that makes a record ends. Returns the exit code."""
+def audit_and_print(directory: Path, as_json: bool, not_shown: int = 0) -> int:
+    """How every command that makes a record ends. Returns the exit code, which is 1 only for a breach.
+
+    A broadcast on a slow machine has still been made, so only `audit` itself fails for "not shown".
+    """
     report = examine_with_progress(directory).report
     try:
         save_report(directory, report)
     except OSError as error:
         log.warning("%s: report.json was not written: %s", directory, error.strerror)
     _print_report(report, as_json)
-    return 0 if report.ok else 1
+    return 0 if report.all_kept else not_shown if report.ok else 1
 
 
 def examine_with_progress(directory: Path) -> Audit:
+    collect_rarely()
     with progress_bar() as bar:
         task = bar.add_task("Checking the record", total=1)
         return examine(directory, lambda share: bar.update(task, completed=share))
@@ -62,10 +68,10 @@ def _lines(report: Report) -> Iterator[str]:
             f" floor {repair.floor_words},"
             f" rows changed {repair.relays_changed}, bystanders {repair.bystanders}"
         )
-        yield (
-            f"frame {repair.frame}, {repair.failure}: {repair.dark_words};"
-            f" {rest if repair.reachable_aps else 'no access point was left reachable'}"
-        )
+        if not repair.reachable_aps:
+            rest = "no access point was left reachable"
+            rest += f"; outage {repair.outage_s:g} s after that" if repair.outage_s else ""
+        yield f"frame {repair.frame}, {repair.failure}: {repair.dark_words}; {rest}"
     if len(report.failures) > REPAIRS_SHOWN:
         yield f"and {len(report.failures) - REPAIRS_SHOWN} more failures, in report.json"
     yield from (f"  {term}: {TERMS[term]}" for term in FAILURE_TERMS if report.failures)
@@ -73,7 +79,9 @@ def _lines(report: Report) -> Iterator[str]:
     yield ""
     for number, promise in PROMISES.items():
         label = f"{number}. {promise}" if number > 0 else promise
-        yield f"{'kept  ' if report.kept(number) else 'BROKEN'}  {label}"
+        verdict = report.verdicts[number]
+        yield f"{verdict if verdict == 'kept' else verdict.upper():<6}  {label}"
+    yield from (as_sentence(caveat) for caveat in report.caveats())
     if report.ok and not report.whole:
         yield f"{report.verdict}."
     if not report.ok:

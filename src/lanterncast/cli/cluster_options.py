@@ -21,8 +21,11 @@ OPEN_ENDED_CAP_MB = 1000
 def add_settings(parser: argparse.ArgumentParser, plan_seconds: float | None = None) -> None:
     parser.add_argument(
         "--video",
+        action="append",
+        default=[],
         metavar="SOURCE",
-        help="a file, /dev/videoN, a URL, or listen:rtmp://HOST:PORT/live (default: a built-in picture)",
+        help="a file, /dev/videoN, a URL, listen:rtmp://HOST:PORT/live/KEY or listen:srt://HOST:PORT"
+        "?passphrase=KEY; give it again for each backup, and a slate last (default: a built-in picture)",
     )
     parser.add_argument(
         "--encoding",
@@ -49,7 +52,7 @@ def add_settings(parser: argparse.ArgumentParser, plan_seconds: float | None = N
 
 def settings_from(args: argparse.Namespace, mesh: Mesh) -> Settings:
     return Settings(
-        video=args.video,
+        video=_sources(args.video),
         encoding=args.encoding,
         method=args.method,
         reserve=not args.no_reserve,
@@ -57,6 +60,16 @@ def settings_from(args: argparse.Namespace, mesh: Mesh) -> Settings:
         first_plan_seconds=args.plan_seconds or min(max(len(mesh.relays) / 100, 2), 10),
         discipline=not args.no_clock_discipline,
     )
+
+
+def _sources(given: list[str]) -> str | tuple[str, ...] | None:
+    """Paths are made absolute, since a cluster's roles may be started elsewhere, as systemd does."""
+    from lanterncast.video.inlets import is_live
+    from lanterncast.video.sources import check_forms
+
+    check_forms(given)
+    videos = tuple(video if is_live(video) else str(Path(video).absolute()) for video in given)
+    return videos if len(videos) > 1 else next(iter(videos), None)
 
 
 def add_front(parser: argparse.ArgumentParser) -> None:
@@ -85,7 +98,7 @@ def add_job(parser: argparse.ArgumentParser, *, required: bool) -> None:
         "--cap-mb",
         type=between(int, 1, 1 << 30),
         metavar="MB",
-        help=f"drop the oldest rows past this size (default: {OPEN_ENDED_CAP_MB} without a scenario)",
+        help=f"for this record, and for earlier ones (default: {OPEN_ENDED_CAP_MB} without a scenario)",
     )
     parser.add_argument(
         "--state",
@@ -95,15 +108,19 @@ def add_job(parser: argparse.ArgumentParser, *, required: bool) -> None:
     )
 
 
-def job_from(args: argparse.Namespace, mesh: Mesh, controllers: int | None) -> Job:
+def job_from(
+    args: argparse.Namespace, mesh: Mesh, controllers: int | None, head_ends: int | None = None
+) -> Job:
     cap_mb = args.cap_mb or (None if args.scenario else OPEN_ENDED_CAP_MB)
-    return Job(_scenario_from(args, mesh, controllers), args.out, cap_mb and cap_mb * 1_000_000)
+    return Job(_scenario_from(args, mesh, controllers, head_ends), args.out, cap_mb and cap_mb * 1_000_000)
 
 
-def _scenario_from(args: argparse.Namespace, mesh: Mesh, controllers: int | None) -> Scenario:
+def _scenario_from(
+    args: argparse.Namespace, mesh: Mesh, controllers: int | None, head_ends: int | None
+) -> Scenario:
     if args.scenario is None:
-        return Scenario(MAX_SECONDS, controllers=controllers or 3)
-    scenario = load_scenario(args.scenario, mesh)
+        return Scenario(MAX_SECONDS, controllers=controllers or 3, head_ends=head_ends or 1)
+    scenario = load_scenario(args.scenario, mesh, head_ends)
     if controllers not in (None, scenario.controllers):
         raise UserError(f"{args.scenario} is for {scenario.controllers} controllers, not {controllers}")
     return scenario

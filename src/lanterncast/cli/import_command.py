@@ -4,6 +4,7 @@ import argparse
 import json
 import shlex
 import statistics
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -11,11 +12,20 @@ import msgspec
 from lanterncast.cli.arguments import between
 from lanterncast.cli.map_options import in_words, mesh_counts, write_output
 from lanterncast.maps.importing import ImportOptions, Note, import_mesh
-from lanterncast.maps.importing.headings import IGNORED, SPELLINGS
+from lanterncast.maps.importing.headings import FIELDS, IGNORED
+from lanterncast.model.garbage import collect_rarely
 from lanterncast.model.mesh import DEFAULT_LAYERS, mesh_json
 
-EXAMPLES = 3
-_FIELDS = (*SPELLINGS, IGNORED)
+EXAMPLES, HEADINGS_SHOWN = 3, 40
+_FIELDS = (*FIELDS, IGNORED)
+_LISTS = ("sites", "links", IGNORED)
+_TITLES = {
+    "found": "Found",
+    "unread": "Left unread",
+    "dropped": "Dropped",
+    "changed": "Changed",
+    "assumed": "Assumed",
+}
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -47,9 +57,17 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--column",
         action="append",
         default=[],
-        type=_column,
+        type=partial(_pointer, "FIELD=HEADING", _FIELDS),
         metavar="FIELD=HEADING",
-        help=f"the heading or key that holds a field: {', '.join(_FIELDS)}",
+        help=f"the heading, or the path such as place.north, that holds a field: {', '.join(_FIELDS)}",
+    )
+    add(
+        "--records",
+        action="append",
+        default=[],
+        type=partial(_pointer, "KIND=PATH", _LISTS),
+        metavar="KIND=PATH",
+        help="the list in a JSON file, such as data.roofs, that holds sites or links, or one to ignore",
     )
     add(
         "--status",
@@ -83,11 +101,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--asks", type=between(int, 1, top), metavar="K", help=f"layers that each asks for (default: {top})")
 
 
-def _column(text: str) -> tuple[str, str]:
-    name, _, heading = text.partition("=")
-    if name not in _FIELDS or not heading:
-        raise argparse.ArgumentTypeError(f"write FIELD=HEADING, where FIELD is one of {', '.join(_FIELDS)}")
-    return name, heading
+def _pointer(form: str, names: tuple[str, ...], text: str) -> tuple[str, str]:
+    name, _, place = text.partition("=")
+    if name not in names or not place:
+        raise argparse.ArgumentTypeError(
+            f"write {form}, where {form.split('=')[0]} is one of {', '.join(names)}"
+        )
+    return name, place
 
 
 def _status(text: str) -> tuple[str, bool]:
@@ -113,9 +133,11 @@ def run(args: argparse.Namespace) -> int:
         swap=args.swap,
         radio_types=tuple(args.radio),
         columns=tuple(args.column),
+        records=tuple(args.records),
         statuses=tuple(args.status),
         infer_gateways=not args.no_inferred_gateways,
     )
+    collect_rarely()
     mesh, notes = import_mesh(files, options)
     write_output(args.out, mesh_json(mesh), files)
     counts, hops = mesh_counts(mesh), mesh.hops()
@@ -133,9 +155,9 @@ def run(args: argparse.Namespace) -> int:
         }
         print(json.dumps(msgspec.to_builtins(result)))
         return 0
-    for kind in ("dropped", "changed", "assumed"):
+    for kind, title in _TITLES.items():
         if lines := [_line(note, everything=args.verbose) for note in notes if note.kind == kind]:
-            print(kind.capitalize(), *lines, sep="\n", end="\n\n")
+            print(title, *lines, sep="\n", end="\n\n")
     around = f", around latitude {mesh.origin.lat}, longitude {mesh.origin.lon}" if mesh.origin else ""
     print(f"Wrote {args.out}: {in_words(counts)}{around}.")
     if losses := [loss for _, loss in mesh.link_loss]:
@@ -148,8 +170,10 @@ def run(args: argparse.Namespace) -> int:
 
 
 def _line(note: Note, *, everything: bool) -> str:
-    shown = note.items if everything else note.items[:EXAMPLES]
+    shown = note.items[
+        : None if everything else HEADINGS_SHOWN if note.kind in ("found", "unread") else EXAMPLES
+    ]
     examples = "; ".join(item if item.isprintable() else repr(item) for item in shown)
     more = "; ... (-v lists all)" if len(shown) < len(note.items) else ""
-    count = f"{len(note.items):,}" if note.items else ""
+    count = f"{len(note.items):,}" if note.items and note.kind != "found" else ""
     return f"{count:>7}  {note.text}" + (f"\n{'':11}{examples}{more}" if shown else "")

@@ -9,8 +9,11 @@ import importlib
 import io
 import json
 import logging
+import mmap
+import os
+import resource
 import sys
-from importlib.metadata import version
+import traceback
 
 from lanterncast.model.errors import UserError
 
@@ -29,13 +32,57 @@ COMMANDS = {
     "setup": "write a cluster file and its credentials, to run on several machines",
     "node": "start one role of a cluster file on this machine",
 }
-EXIT_CODES = "exit codes: 0 done, 1 a promise or rule is broken, 2 bad input or set-up, 130 interrupted"
+EXIT_CODES = (
+    "exit codes: 0 done, 1 a promise or rule is broken, 2 bad input or could not go on, "
+    "3 (audit) a promise is not shown, 130 interrupted"
+)
+LIBRARY_BYTES = 256 << 20
 
 
 def main(argv: list[str] | None = None) -> int:
+    """Only a command's own verdict exits 1. Left alone, Python would give that code to every fault."""
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")
     argv = sys.argv[1:] if argv is None else argv
+    try:
+        _make_room_for_libraries()
+        args = _parse(argv)
+        logging.basicConfig(format="%(asctime)s %(message)s", datefmt="%H:%M:%S")
+        logging.getLogger("lanterncast").setLevel(logging.DEBUG if args.verbose else logging.INFO)
+        return int(args.run(args))
+    except KeyboardInterrupt:
+        return 130
+    except MemoryError:
+        cause = f"out of memory{_memory_limit()}"
+    except (UserError, OSError) as error:
+        cause = str(error) + _memory_limit() * isinstance(error, OSError)
+    except Exception as error:
+        traceback.print_exc()
+        cause = f"could not go on{_memory_limit()}: {error!r}"
+    print(f"lanterncast: {cause}", file=sys.stderr)
+    if "--json" in argv:
+        print(json.dumps({"error": cause}))
+    return 2
+
+
+def _make_room_for_libraries() -> None:
+    """OpenBLAS, which numpy loads, takes memory for a thread on every core, and exits 1 if it gets none."""
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    try:
+        mmap.mmap(-1, LIBRARY_BYTES, mmap.MAP_PRIVATE).close()
+    except OSError as error:
+        raise MemoryError from error
+
+
+def _memory_limit() -> str:
+    limits = [resource.getrlimit(kind)[0] for kind in (resource.RLIMIT_AS, resource.RLIMIT_DATA)]
+    limits = [limit for limit in limits if limit != resource.RLIM_INFINITY]
+    return f" (`ulimit` allows {min(limits) / 1e6:,.0f} MB of memory)" if limits else ""
+
+
+def _parse(argv: list[str]) -> argparse.Namespace:
+    from importlib.metadata import version
+
     parser = argparse.ArgumentParser(
         prog="lanterncast", description="Live layered video across a rooftop radio mesh.", epilog=EXIT_CODES
     )
@@ -49,15 +96,4 @@ def main(argv: list[str] | None = None) -> int:
             command.add_argument("--json", action="store_true", help="print the result as one JSON object")
             command.add_argument("-v", "--verbose", action="store_true", help="log more detail")
             command.set_defaults(run=module.run)
-    args = parser.parse_args(argv)
-    logging.basicConfig(format="%(asctime)s %(message)s", datefmt="%H:%M:%S")
-    logging.getLogger("lanterncast").setLevel(logging.DEBUG if args.verbose else logging.INFO)
-    try:
-        return int(args.run(args))
-    except (UserError, OSError) as error:
-        print(f"lanterncast: {error}", file=sys.stderr)
-        if args.json:
-            print(json.dumps({"error": str(error)}))
-        return 2
-    except KeyboardInterrupt:
-        return 130
+    return parser.parse_args(argv)

@@ -1,18 +1,24 @@
 """`lanterncast node`: this machine's share of a cluster."""
 
 import argparse
+import dataclasses
 import json
+import logging
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from lanterncast.cli import cluster_options as options
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import load_mesh
-from lanterncast.net.config import CLUSTER_FILE, MESH_FILE, load_cluster
+from lanterncast.net.config import MESH_FILE, load_cluster, page_credential_in
 from lanterncast.testbed.launcher import conduct, take_part
 from lanterncast.testbed.roles import roles_of
 
 AIR = "air"
 STATE_FOLDER = "store"
+
+log = logging.getLogger(__name__)
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -21,20 +27,17 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "roles",
         metavar="ROLE",
         nargs="+",
-        help="air (which takes --out, --scenario and --cap-mb), head-end, controller:N, shard:N or relays:N",
+        help="air (which takes --out, --scenario and --cap-mb), head-end, head-end:1, "
+        "controller:N, shard:N or relays:N",
     )
     options.add_job(parser, required=False)
 
 
 def run(args: argparse.Namespace) -> int:
-    cluster, mesh = load_cluster(args.folder), load_mesh(args.folder / MESH_FILE)
-    grouped = cluster.relay_groups
-    if grouped and (len(grouped) != len(mesh.relays) or set(grouped) != set(range(len(cluster.groups)))):
-        raise UserError(
-            f"{args.folder / CLUSTER_FILE}: relay_groups must share {len(mesh.relays)} relays among"
-            f" all {len(cluster.groups)} groups; remove it to deal them out in turn"
-        )
+    mesh = load_mesh(args.folder / MESH_FILE)
+    cluster = load_cluster(args.folder).placed(mesh)
     known = {str(role): role for role in roles_of(cluster)}
+    args.roles = [name.removesuffix(":0") if name == "head-end:0" else name for name in args.roles]
     for name in args.roles:
         if name != AIR and name not in known:
             raise UserError(f"{args.folder} has no role {name!r}, only {', '.join([AIR, *known])}")
@@ -49,6 +52,12 @@ def run(args: argparse.Namespace) -> int:
         return 0
     if args.out is None:
         raise UserError("the air's role needs --out, a folder for the record")
-    job = options.job_from(args, mesh, len(cluster.controllers))
-    ending = conduct(cluster, mesh, roles, state_dir, job)
+    cluster = replace(cluster, page_credential=page_credential_in(args.folder))
+    job = options.job_from(args, mesh, len(cluster.controllers), len(cluster.head_ends))
+    ending = conduct(cluster, mesh, roles, state_dir, dataclasses.replace(job, is_service=job.open_ended))
+    if ending.suspended and ending.counted:
+        log.info("the next run will audit this one; `lanterncast audit %s` does so now", ending.record)
+        if args.json:
+            print(json.dumps({"ended": args.roles}))
+        return 0
     return options.audit_and_report(ending, job, as_json=args.json)

@@ -13,7 +13,7 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh, load_mesh
 from lanterncast.model.plan import Conditions, Plan, plan_json
 from lanterncast.model.rules import broken_rules
-from lanterncast.model.score import Score, control_share, unusable_links
+from lanterncast.model.score import Score, control_share, mean_rate_mbps, unusable_links
 from lanterncast.model.world import USABLE_LOSS
 from lanterncast.planner.bound.floor import Bound, floor_bound
 from lanterncast.planner.methods import METHODS
@@ -102,7 +102,7 @@ def _as_text(mesh: Mesh, plan: Plan, result: Score, bound: Bound, out: Path) -> 
         *([bound.reason] if bound.relays else []),
         f"ladder {list(result.ladder)}: {thinning(mesh, result.ladder)}",
         f"floor {result.floor} in whole layers; short by layer {list(result.short)}; "
-        f"mean {result.mean_mbps:g} Mbps",
+        f"mean rate {mean_rate_mbps(mesh, result):g} Mbps",
         f"{result.senders} of {len(mesh.relays)} relays send; tree depth {result.depth}; "
         f"base wraps {result.base_wraps}",
         f"control: cycle of {plan.cycle_frames} frames, {control_share(mesh, plan):.1%} of the slots",

@@ -4,6 +4,7 @@ import argparse
 import json
 from pathlib import Path
 
+from lanterncast.audit.report import as_sentence
 from lanterncast.cli.audit_command import examine_with_progress
 from lanterncast.web.report.page import check_replaceable
 from lanterncast.web.report.record import record_page
@@ -21,7 +22,9 @@ def run(args: argparse.Namespace) -> int:
     check_replaceable(out)
     audit = examine_with_progress(args.record)
     out.write_text(record_page(audit), "utf-8")
-    verdict = audit.report.verdict.lower() if audit.report.ok else audit.report.verdict.upper()
-    words = f"Wrote {out}: {verdict}. Dark: {audit.report.dark_words}."
-    print(json.dumps({"page": str(out), "ok": audit.report.ok}) if args.json else words)
-    return 0 if audit.report.ok else 1
+    report = audit.report
+    verdict = report.verdict.lower() if report.all_kept else report.verdict.upper()
+    lines = [f"Wrote {out}: {verdict}. Dark: {report.dark_words}.", *map(as_sentence, report.caveats())]
+    found = {"page": str(out), "ok": report.ok, "verdicts": report.verdicts}
+    print(json.dumps(found) if args.json else "\n".join(lines))
+    return 0 if report.ok else 1

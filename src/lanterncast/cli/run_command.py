@@ -8,7 +8,7 @@ from lanterncast.cli import cluster_options as options
 from lanterncast.cli.arguments import between
 from lanterncast.model.hosts import is_loopback
 from lanterncast.model.mesh import Mesh, load_mesh
-from lanterncast.model.scenario import MAX_CONTROLLERS
+from lanterncast.model.scenario import MAX_CONTROLLERS, MAX_HEAD_ENDS
 from lanterncast.net.config import MAX_GROUPS
 from lanterncast.testbed.job import Job
 from lanterncast.testbed.launcher import Ending, conduct
@@ -28,6 +28,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="(default: as the scenario says, or 3)",
     )
     parser.add_argument(
+        "--head-ends",
+        type=between(int, 1, MAX_HEAD_ENDS),
+        metavar="N",
+        help="2 adds a standby (default: as the scenario says, or 1)",
+    )
+    parser.add_argument(
         "--shards",
         type=between(int, 1, MAX_GROUPS),
         metavar="N",
@@ -37,7 +43,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> int:
     mesh = load_mesh(args.mesh)
-    job = options.job_from(args, mesh, args.controllers)
+    job = options.job_from(args, mesh, args.controllers, args.head_ends)
     ending = run_here(args, mesh, job, args.state, args.shards)
     return options.audit_and_report(ending, job, as_json=args.json)
 
@@ -47,9 +53,17 @@ def run_here(
 ) -> Ending:
     settings = options.settings_from(args, mesh)
     with (
-        on_this_machine(mesh, job.scenario.controllers, settings, args.host, args.port, shards) as cluster,
+        on_this_machine(
+            mesh,
+            job.scenario.controllers,
+            settings,
+            args.host,
+            args.port,
+            shards,
+            head_ends=job.scenario.head_ends,
+        ) as cluster,
         options.state_dir(state) as state_dir,
     ):
         if not is_loopback(cluster.front.host):
-            print(f"The credential for the operator's actions is {cluster.secret}", file=sys.stderr)
+            print(f"The credential for the operator's actions is {cluster.page_credential}", file=sys.stderr)
         return conduct(cluster, mesh, roles_of(cluster), state_dir, job)

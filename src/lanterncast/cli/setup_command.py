@@ -5,14 +5,25 @@ import json
 import logging
 import shlex
 import sys
+from contextlib import suppress
 from pathlib import Path
 
 from lanterncast.cli import cluster_options as options
 from lanterncast.cli.arguments import between
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import load_mesh, mesh_json
-from lanterncast.model.scenario import MAX_CONTROLLERS
-from lanterncast.net.config import MAX_GROUPS, MESH_FILE, save_cluster
+from lanterncast.model.scenario import MAX_CONTROLLERS, MAX_HEAD_ENDS
+from lanterncast.net.config import (
+    CLUSTER_FILE,
+    MAX_GROUPS,
+    MESH_FILE,
+    PAGE_CREDENTIAL_FILE,
+    Cluster,
+    load_cluster,
+    page_credential_in,
+    save_cluster,
+)
+from lanterncast.testbed.folders import next_numbered
 from lanterncast.testbed.layout import DEFAULT_PORT, hosts_of_gateways, on_machines
 from lanterncast.testbed.roles import roles_of
 from lanterncast.testbed.units import unit_name, unit_text
@@ -24,9 +35,17 @@ log = logging.getLogger(__name__)
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("mesh", type=Path, metavar="MESH")
-    parser.add_argument("--out", type=Path, metavar="FOLDER", required=True, help="a new folder")
+    parser.add_argument(
+        "--out", type=Path, metavar="FOLDER", required=True, help="a new folder, or one to bring up to date"
+    )
     parser.add_argument("--air", metavar="HOST", required=True, help="runs the hub, the record and the page")
-    parser.add_argument("--head-end", metavar="HOST", help="(default: the air's)")
+    parser.add_argument(
+        "--head-end",
+        "--head-ends",
+        metavar="HOST",
+        nargs="+",
+        help="two, so that one stands by (default: one, the air's)",
+    )
     parser.add_argument("--controllers", metavar="HOST", nargs="+", required=True, help="three or five")
     parser.add_argument(
         "--relays",
@@ -51,20 +70,26 @@ def run(args: argparse.Namespace) -> int:
         raise UserError(
             f"a cluster has at most {MAX_CONTROLLERS} controllers and {MAX_GROUPS} groups of relays"
         )
+    head_ends = args.head_end or [args.air]
+    if len(head_ends) > MAX_HEAD_ENDS:
+        raise UserError(f"a cluster has at most {MAX_HEAD_ENDS} head-ends")
+    earlier = _earlier(args.out)
     cluster = on_machines(
         mesh,
         options.settings_from(args, mesh),
         air=args.air,
-        head_end=args.head_end or args.air,
+        head_ends=head_ends,
         controllers=args.controllers,
         groups=args.relays,
         first_port=args.first_port,
+        earlier=earlier,
     )
-    if args.out.exists():
-        raise UserError(f"{args.out} already exists; a cluster's credential is never overwritten")
-    args.out.mkdir(mode=0o700, parents=True)
+    args.out.mkdir(mode=0o700, parents=True, exist_ok=bool(earlier))
+    if earlier:
+        _set_aside(args.out)
     (args.out / MESH_FILE).write_bytes(mesh_json(mesh))
     save_cluster(cluster, args.out)
+    page_credential_in(args.out)
 
     words = {args.air: ["air"]}
     for role in roles_of(cluster):
@@ -75,6 +100,9 @@ def run(args: argparse.Namespace) -> int:
         record = ["--out", str(folder / "record")] if host == args.air else []
         start = [sys.executable, "-m", "lanterncast", "node", str(folder), *some, *record]
         (folder / UNITS_FOLDER / unit_name(host)).write_text(unit_text(host, start))
+    if len(set(head_ends)) == 1:
+        remedy = "give --head-end two hosts"
+        log.warning("warning: the whole city is dark while %s is down; %s", head_ends[0], remedy)
     if len(hosts := hosts_of_gateways(cluster, mesh)) == 1:
         log.warning("warning: every gateway is on %s, so the whole city is dark while it is down", *hosts)
 
@@ -85,9 +113,31 @@ def run(args: argparse.Namespace) -> int:
     if args.json:
         print(json.dumps({"folder": str(args.out), "page": f"http://{cluster.front}/", "commands": commands}))
     else:
-        print(f"Copy {args.out} to every machine, keeping its `secret` file private. Then, in any order:")
+        print(f"Copy {args.out} to every machine, keeping it private. Then, in any order:")
         for host, command in commands.items():
             print(f"  on {host}: {command}")
         print(f"To start them at boot, enable each machine's unit from {args.out / UNITS_FOLDER} instead.")
         print(f"The operator's page will be at http://{cluster.front}/")
+        print(f"Its actions need the credential in {args.out / PAGE_CREDENTIAL_FILE}.")
     return 0
+
+
+def _earlier(folder: Path) -> Cluster | None:
+    if not folder.exists():
+        return None
+    if not (folder / CLUSTER_FILE).exists():
+        raise UserError(f"{folder} already exists, and is not a cluster's folder")
+    cluster = load_cluster(folder)
+    with suppress(UserError):  # An older file places relays by position, so it needs its mesh as it was.
+        cluster = cluster.placed(load_mesh(folder / MESH_FILE))
+    return cluster
+
+
+def _set_aside(folder: Path) -> None:
+    """They may have been edited by hand. The credentials and the store stay."""
+    aside = next_numbered(folder / "earlier")
+    aside.mkdir()
+    for name in (CLUSTER_FILE, MESH_FILE, UNITS_FOLDER):
+        with suppress(FileNotFoundError):
+            (folder / name).rename(aside / name)
+    log.info("relays keep their viewers' ports; the files that were replaced are in %s", aside)

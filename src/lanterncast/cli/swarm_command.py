@@ -30,6 +30,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--lossy", action="store_true", help="also draw hubs, mixed link qualities and bursts"
     )
+    parser.add_argument(
+        "--head-ends", type=int, choices=(1, 2), default=1, help="2 adds a standby, and faults of both"
+    )
     parser.add_argument("--workers", type=int, default=os.cpu_count() or 1, help="default: one for each core")
 
 
@@ -38,12 +41,13 @@ def run(args: argparse.Namespace) -> int:
     for option, (least, most) in limits.items():
         if not least <= getattr(args, option) <= most:
             raise UserError(f"--{option} must be from {least} to {most}")
+    kind = {"lossy": args.lossy, "head_ends": args.head_ends}
     if args.out:
         check_unused(args.out)
-        runs, total = iter([run_seed(args.seed, args.relays, args.out, lossy=args.lossy)]), 1
+        runs, total = iter([run_seed(args.seed, args.relays, args.out, **kind)]), 1
     else:
         seeds = range(args.seed, args.seed + args.runs)
-        runs, total = run_seeds(seeds, args.relays, min(args.workers, args.runs), lossy=args.lossy), args.runs
+        runs, total = run_seeds(seeds, args.relays, min(args.workers, args.runs), **kind), args.runs
     outcomes = []
     with progress_bar() as bar:
         for outcome in bar.track(runs, total, description="simulating"):
@@ -78,6 +82,6 @@ def _summarise(outcomes: list[Outcome], args: argparse.Namespace) -> int:
     if refused:
         print(f"{refused} more cities were drawn in which no plan fits")
     if failed and not args.out:
-        same = f"--relays {args.relays}{' --lossy' * args.lossy}"
+        same = f"--relays {args.relays}{' --lossy' * args.lossy}{' --head-ends 2' * (args.head_ends > 1)}"
         print(f"replay one with: lanterncast swarm --seed {failed[0].seed} {same} --out DIR")
     return int(bool(failed))

@@ -41,6 +41,17 @@ def lease_frames(mesh: Mesh, plan: Plan, down_links: Container[Link] = ()) -> in
     return -(-_slowest_slots(starts, ends, waits, repeats) // mesh.radio.slots) + SLACK_FRAMES
 
 
+def rescue_lease_frames(mesh: Mesh, rescue: Plan) -> int:
+    """For paths twice as slow as any one failure makes them."""
+    return 2 * lease_frames(mesh, rescue) - SLACK_FRAMES
+
+
+def sender_hops(mesh: Mesh, plan: Plan, down_links: Container[Link] = ()) -> int:
+    """By the shortest way through senders, to the listeners of the farthest."""
+    listeners = {relay for relay, row in enumerate(plan.rows) if not row.slots}
+    return 1 + max(mesh.hops(down_links, listeners).values(), default=0)
+
+
 @native
 def _slowest_slots(starts: Ints, ends: Ints, waits: Ints, repeats: NDArray[np.float64]) -> int:
     """When the last node that is still joined to node 0 sends a stamp, with any one node or link gone.

@@ -7,6 +7,7 @@ from pathlib import Path
 from lanterncast.controller import jobs
 from lanterncast.controller.controller import Controller
 from lanterncast.controller.effects import Answer, Effect, PlanJob, ReadStore, SwapStore
+from lanterncast.controller.installation import install
 from lanterncast.controller.planner_worker import PlannerWorker
 from lanterncast.controller.store.binary import find_etcd
 from lanterncast.controller.store.store import Store
@@ -14,18 +15,20 @@ from lanterncast.model.garbage import collect_rarely
 from lanterncast.model.mesh import Mesh
 from lanterncast.net.cables import Cables
 from lanterncast.net.config import Cluster
-from lanterncast.net.reporting import Leading, StoreWaits, tell_conductor
+from lanterncast.net.reporting import Leading, Seated, StoreWaits, tell_conductor
 from lanterncast.net.ticks import ticks
 from lanterncast.net.watermark import Watermark
-from lanterncast.wire.cable import Committed, Heartbeat, Message
+from lanterncast.wire.cable import CONTROLLER, HEAD_END, Alarm, Claim, Committed, Detour, Heartbeat, Message
+from lanterncast.wire.tenure import Bystander
 
-NICENESS = {"first": 0, "fallback": 0, "repair": 0, "improve": 10, "renew": 19}
+NICENESS = {"first": 0, "repair": 0, "improve": 10, "search": 10, "renew": 19}
 """Each kind of job has a process to itself, so a repair waits behind no other kind."""
 
 
-def preload() -> None:
+def preload(mesh: Mesh) -> None:
     find_etcd()
     jobs.warm_up()
+    install(mesh)
 
 
 async def run_controller(
@@ -40,8 +43,9 @@ class _Shell:
     def __init__(self, cluster: Cluster, mesh: Mesh, index: int, store: Store) -> None:
         self._cluster = cluster
         self._index = index
-        self._controller = Controller(index, len(cluster.controllers), mesh, cluster.run_id)
+        self._controller = Controller(index, len(cluster.controllers), install(mesh), cluster.run_id)
         self._cables = Cables(cluster, "controller", index, self._hear)
+        self._arbiter = Bystander(CONTROLLER, index, mesh.radio)
         self._store = store
         self._isolate(True)  # Until the first tick says otherwise.
         settings = cluster.settings
@@ -62,9 +66,10 @@ class _Shell:
             for worker in self._workers.values():
                 tasks.create_task(worker.run())
             tasks.create_task(self._store.run(lambda whom: tell_conductor(StoreWaits(self._index, whom))))
+            tasks.create_task(self._store.report_member(lambda trouble: tell_conductor(Seated(trouble))))
             tasks.create_task(self._cables.run())
             async for tick in ticks(self._cluster, f"controller {self._index}"):
-                self._frame = tick.frame
+                self._frame = self._store.readers.frame = tick.frame
                 self._isolate(self._index in tick.isolated)
                 self._step(None)
 
@@ -72,7 +77,11 @@ class _Shell:
         self._cables.isolated = self._store.peers.isolated = isolated
 
     def _hear(self, message: Message) -> None:
-        if self._frame is not None:
+        if self._frame is None:
+            return
+        if isinstance(message, Claim | Detour):
+            self._cables.send(f"{HEAD_END} {message.seat}", self._arbiter.answer(message, self._frame))
+        else:
             self._step(message)
 
     def _step(self, event: Message | Answer | None) -> None:
@@ -87,7 +96,7 @@ class _Shell:
             case Heartbeat():
                 self._cables.send("controller", effect)
                 self._announce(effect.term)
-            case Committed():
+            case Committed() | Alarm():
                 self._cables.send("head-end", effect)
             case PlanJob():
                 self._workers[effect.kind].submit(effect)

@@ -1,109 +1,117 @@
-"""The head-end's process: the studio and the head-end's state machine, on the cables and on air time."""
+"""A head-end's process: the studio and the station, on the cables and on air time."""
 
 import asyncio
 import secrets
-from collections import deque
-from concurrent.futures import Future, ThreadPoolExecutor
+import signal
 
-from lanterncast.head_end.head_end import HeadEnd
+from lanterncast.head_end.paced_studio import PacedStudio
+from lanterncast.head_end.station import PATIENCE_S, Mail, Station, open_station
 from lanterncast.head_end.witness import bear_witness
 from lanterncast.model.mesh import Mesh
-from lanterncast.model.plan import Ladder
 from lanterncast.net.cables import Cables
-from lanterncast.net.config import Cluster, Settings
+from lanterncast.net.config import Cluster
+from lanterncast.net.reporting import Active, tell_conductor
 from lanterncast.net.ticks import Pictures, Tick, ticks
 from lanterncast.net.transport import Channel
 from lanterncast.net.watermark import Watermark
-from lanterncast.video.keyframes import KeyframeRequest
-from lanterncast.video.picture import EncodedPicture, tick_at
-from lanterncast.video.studio import Shot, open_studio, prepare_studio
-from lanterncast.wire.cable import Committed, Message
+from lanterncast.wire.cable import CONTROLLER, HEAD_END, Message
 
-MAX_PICTURES_BEHIND = 7
-"""An encoder that falls behind hurries. If even that is not enough, the air waits for it."""
+RETIRING_S = 3 * PATIENCE_S
+"""The longest that SIGTERM waits for a hand-over."""
+STILL_AIR_S = 0.5
 
 
-def preload(cluster: Cluster, mesh: Mesh) -> None:
-    prepare_studio(mesh.radio, mesh.layers, cluster.settings.video, cluster.settings.encoding == "replay")
+def port_shift(cluster: Cluster, seat: int) -> int:
+    """1 for a second head-end on the first one's machine, which must listen for its sources elsewhere."""
+    return seat * (cluster.head_ends[seat].host == cluster.head_end.host)
 
 
-async def run_head_end(cluster: Cluster, mesh: Mesh, watermark: Watermark) -> None:
-    head_end: HeadEnd | None = None
-    hub = Channel[Tick](Tick, lambda tick: None)
-
-    def use_line(line: Channel[Tick]) -> None:
-        nonlocal hub
-        hub = line
-
-    def hear(message: Message) -> None:
-        if head_end is not None and isinstance(message, Committed):
-            head_end.hear(message)
-
-    studio = PacedStudio(mesh, cluster.settings)
-    cables = Cables(cluster, "head-end", 0, hear)
-    async with asyncio.TaskGroup() as tasks:
-        tasks.create_task(cables.run())
-        tasks.create_task(bear_witness(cluster, watermark))
-        async for tick in ticks(cluster, "head-end", use_line):
-            if head_end is None:
-                head_end = HeadEnd(mesh, secrets.randbits(62) + 1, tick.frame)
-            for picture in await studio.pictures(tick.frame, head_end.ladder):
-                head_end.add_picture(picture)
-            feed = head_end.tick(tick.frame)
-            if hub.is_open:  # no packet is sent unrecorded
-                if rows := head_end.packetizer.rows:
-                    hub.send(Pictures(list(rows)))
-                    rows.clear()
-                if feed is not None:
-                    cables.send("gateway", feed)
-            if (status := head_end.take_status()) is not None:
-                cables.send("controller", status)
-            for request in head_end.take_keyframe_requests():
-                studio.request_keyframe(request)
+async def run_head_end(cluster: Cluster, mesh: Mesh, seat: int, watermark: Watermark) -> None:
+    await _Shell(cluster, mesh, seat, watermark).run()
 
 
-class PacedStudio:
-    """Runs the studio on a thread of its own, at the pace of air time."""
+class _Shell:
+    def __init__(self, cluster: Cluster, mesh: Mesh, seat: int, watermark: Watermark) -> None:
+        self._cluster, self._mesh, self._seat, self._watermark = cluster, mesh, seat, watermark
+        self._studio = PacedStudio(mesh, cluster.settings, port_shift(cluster, seat))
+        self._cables = Cables(cluster, HEAD_END, seat, self._hear)
+        self._hub = Channel[Tick](Tick, lambda tick: None)
+        self._tasks = asyncio.TaskGroup()
+        self._witnessing: asyncio.Task[None] | None = None
+        self._station: Station | None = None
+        self._tick: Tick | None = None
+        self._ticked = asyncio.Event()
+        self._active: bool | None = None
 
-    def __init__(self, mesh: Mesh, settings: Settings) -> None:
-        self._radio = mesh.radio
-        self._thread = ThreadPoolExecutor(1, "studio")
-        self._studio = self._thread.submit(
-            open_studio, mesh.radio, mesh.layers, settings.video, settings.encoding == "replay"
+    async def run(self) -> None:
+        async with self._tasks as tasks:
+            asyncio.get_running_loop().add_signal_handler(
+                signal.SIGTERM, lambda: tasks.create_task(self._retire())
+            )
+            tasks.create_task(self._cables.run())
+            self._cut(frozenset())
+            async for tick in ticks(self._cluster, f"{HEAD_END} {self._seat}", self._use_line):
+                await self._play(tick)
+
+    def _use_line(self, line: Channel[Tick]) -> None:
+        self._hub = line
+
+    def _hear(self, message: Message) -> None:
+        if self._station:
+            self._post(self._station.hear(message))
+
+    async def _play(self, tick: Tick) -> None:
+        cluster, studio, frame = self._cluster, self._studio, tick.frame
+        station = self._station = self._station or open_station(
+            self._mesh,
+            secrets.randbits(62) + 1,
+            frame,
+            seat=self._seat,
+            seats=len(cluster.head_ends),
+            controllers=len(cluster.controllers),
         )
-        self._shots: deque[Future[Future[Shot]]] = deque()
-        self._tick = -1
-        self._number = 0
-        self._started = False
-        self._ladder: Ladder | None = None
+        self._cut(tick.cut[self._seat] if tick.cut else frozenset())
+        if self._tick and tick.hand_overs > self._tick.hand_overs:
+            station.hand_over()
+        self._tick, station.source_rank, pictures = tick, studio.source_rank, []
+        if ladder := station.ladder:
+            pictures = await studio.pictures(frame, ladder)
+        else:
+            studio.idle(frame)
+        mail = station.tick(frame, pictures)
+        if self._hub.is_open:  # No packet is sent unrecorded.
+            if rows := station.take_rows():
+                self._hub.send(Pictures(list(rows)))
+            self._post(mail)
+        for request in station.take_keyframe_requests():
+            studio.request_keyframe(request)
+        if (active := station.head_end is not None) != self._active:
+            self._active = active
+            tell_conductor(Active(active))
+        self._ticked.set()
 
-    def request_keyframe(self, request: KeyframeRequest) -> None:
-        self._thread.submit(lambda: self._studio.result().request_keyframe(request))
+    def _post(self, mail: list[Mail]) -> None:
+        for to, message in mail:
+            self._cables.send(to, message)
 
-    async def pictures(self, frame: int, ladder: Ladder | None = None) -> list[EncodedPicture]:
-        """Those that leave the encoder in this frame. None is made for frames that were missed."""
-        self._ladder = ladder
-        if not self._studio.done():
-            return []
-        first = max(self._tick, tick_at(self._radio, frame - 1)) + 1
-        self._tick = tick_at(self._radio, frame)
-        for tick in range(first, self._tick + 1):
-            if not self._started:
-                if self._shots:
-                    break  # the first picture is slow to make, and the air should not wait for it
-                self._number = tick  # an earlier head-end numbered no picture above its tick
-            self._shots.append(self._thread.submit(self._begin, tick))
-        pictures = []
-        while self._shots and (self._is_done(self._shots[0]) or len(self._shots) > MAX_PICTURES_BEHIND):
-            shot = await asyncio.wrap_future(await asyncio.wrap_future(self._shots.popleft()))
-            pictures.append(EncodedPicture(self._number, frame, *shot))
-            self._number += 1
-            self._started = True
-        return pictures
+    def _cut(self, names: frozenset[str]) -> None:
+        """A head-end that the scenario has isolated is no witness either."""
+        self._cables.cut = names
+        if CONTROLLER in names and self._witnessing:
+            self._witnessing.cancel()
+            self._witnessing = None
+        elif CONTROLLER not in names and not self._witnessing:
+            witness = bear_witness(self._cluster, self._watermark, self._seat)
+            self._witnessing = self._tasks.create_task(witness)
 
-    def _begin(self, tick: int) -> Future[Shot]:
-        return self._studio.result().begin(tick, self._ladder, behind=len(self._shots) - 1)
-
-    @staticmethod
-    def _is_done(begun: Future[Future[Shot]]) -> bool:
-        return begun.done() and begun.result().done()
+    async def _retire(self) -> None:
+        """Dies of SIGTERM, once the standby has taken over or it is clear that it cannot."""
+        try:
+            async with asyncio.timeout(RETIRING_S):
+                while self._station and self._station.is_needed():
+                    self._station.hand_over(for_good=True)
+                    self._ticked.clear()
+                    await asyncio.wait_for(self._ticked.wait(), STILL_AIR_S)
+        finally:
+            signal.signal(signal.SIGTERM, signal.SIG_DFL)
+            signal.raise_signal(signal.SIGTERM)

@@ -13,14 +13,17 @@ from lanterncast.net.watermark import Watermark
 from lanterncast.wire.store import WITNESS, Testify
 
 
-async def bear_witness(cluster: Cluster, watermark: Watermark) -> None:
+async def bear_witness(cluster: Cluster, watermark: Watermark, seat: int = 0) -> None:
     """Until cancelled."""
-    await asyncio.gather(*(_answer(place.store, cluster.secret, watermark) for place in cluster.controllers))
+    name = f"{WITNESS} {seat}"
+    await asyncio.gather(
+        *(_answer(place.store, cluster.secret, name, watermark) for place in cluster.controllers)
+    )
 
 
-async def _answer(store: Address, secret: str, watermark: Watermark) -> None:
+async def _answer(store: Address, secret: str, name: str, watermark: Watermark) -> None:
     while True:
-        connection = await dial(store, secret, WITNESS)
+        connection = await dial(store, secret, name)
         with contextlib.suppress(OSError):
             reader, writer = await asyncio.open_connection(sock=connection)
             with contextlib.closing(writer):

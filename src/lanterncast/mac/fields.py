@@ -7,11 +7,11 @@ from typing import Any, cast
 
 import numba
 import numpy as np
+from numba.core import cgutils
 from numba.extending import intrinsic
 from numpy.typing import NDArray
 
 from lanterncast.mac import radio
-from lanterncast.model.native import native_borrowing
 
 Octets = NDArray[np.uint8]
 wide = cast(Callable[[Any], int], np.int64)
@@ -27,27 +27,31 @@ ITEM = _record(radio.ITEM, "route kind covers target size")
 SLOT = _record(radio.SLOT, "slot layer")
 FLOOD_HEAD = _record(radio.FLOOD_HEAD, "serial position")
 ORDER = _record(radio.ORDER, " ".join(radio.Order._fields))
-INBOX = _record(radio.INBOX, "clock_ns heard stamp stamp_rest epoch frame lease thinking")
+INBOX = _record(
+    radio.INBOX, "clock_ns heard stamp stamp_rest epoch frame lease thinking events overtaken overtaken_rest"
+)
 READING = _record(
     radio.READING,
     "place boot packets bound rate rate_bound frame nominal_ns arrival_ns apart_ns spread lean",
 )
 BACKLOG = _record(radio.BACKLOG, "first second")
-HEARD = _record(radio.HEARD, "place packets missed frame promised firsts")
+HEARD = _record(radio.HEARD, "place packets missed frame promised firsts run run_frames")
 RUN = _record(radio.RUN, "route kind covers sender target size")
-ENVELOPE = np.dtype([("relay", "<H"), ("size", "<I")])
-"""Before each order in a batch."""
+ENVELOPE = _record(radio.ENVELOPE, "relay size")
 
 ITEM_BYTES, SLOT_BYTES, ORDER_BYTES, RUN_BYTES = ITEM.itemsize, SLOT.itemsize, ORDER.itemsize, RUN.itemsize
 INBOX_BYTES, READING_BYTES, HEARD_BYTES = INBOX.itemsize, READING.itemsize, HEARD.itemsize
 BACKLOG_BYTES, ENVELOPE_BYTES, FLOOD_HEAD_BYTES = BACKLOG.itemsize, ENVELOPE.itemsize, FLOOD_HEAD.itemsize
 
 
+def _place(context: Any, builder: Any, kind: Any, data: Any, at: Any) -> Any:
+    return builder.gep(context.make_array(kind)(context, builder, data).data, [at])
+
+
 @intrinsic
 def _record_at(context: Any, data: Any, at: Any, kind: Any) -> Any:
     def build(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        start = context.make_array(signature.args[0])(context, builder, arguments[0]).data
-        place = builder.gep(start, [arguments[1]])
+        place = _place(context, builder, signature.args[0], *arguments[:2])
         return builder.bitcast(place, context.get_value_type(signature.return_type))
 
     return kind.dtype(data, numba.int64, kind), build
@@ -57,8 +61,14 @@ record_at = cast(Callable[[Octets, int, np.dtype[np.void]], np.void], _record_at
 """In compiled code: the record that lies at an offset of a byte array, unchecked and not copied."""
 
 
-@native_borrowing
-def copy(target: Octets, to: int, source: Octets, at: int, size: int) -> None:
-    into, out_of = target[to : to + size], source[at : at + size]
-    for k in range(size):
-        into[k] = out_of[k]
+@intrinsic
+def _copy(context: Any, target: Any, to: Any, source: Any, at: Any, size: Any) -> Any:
+    def build(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        into, out_of = (_place(context, builder, signature.args[k], *arguments[k : k + 2]) for k in (0, 2))
+        cgutils.raw_memmove(builder, into, out_of, arguments[4], 1)
+
+    return numba.void(target, numba.int64, source, numba.int64, numba.int64), build
+
+
+copy = cast(Callable[[Octets, int, Octets, int, int], None], _copy)
+"""In compiled code, unchecked: to an offset of one byte array, from an offset of another, so many bytes."""

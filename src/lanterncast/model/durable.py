@@ -8,8 +8,9 @@ no table is ever visible half written. A disk that is full or slow holds up the 
 import logging
 import os
 import re
+import shutil
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 from typing import Literal, Protocol
 
@@ -167,6 +168,23 @@ class TextFiles:
         """Takes effect at the next `save`, since the old content must last until the new is safe."""
         with self._lock:
             self._replacements[name] = content
+
+    def shorten(self, name: str, shortened: Callable[[Iterable[bytes]], Iterable[bytes]]) -> None:
+        """Replaces the first lines of a file: as many as `shortened` reads. It is for the saving thread."""
+        path, shorter = self._directory / name, self._directory / f".{name}"
+        try:
+            with path.open("rb") as old, shorter.open("wb") as new:
+                new.writelines(shortened(old))
+                shutil.copyfileobj(old, new)
+                new.flush()
+                os.fsync(new.fileno())
+                with self._lock:  # only for what has been appended meanwhile
+                    shutil.copyfileobj(old, new)
+                    new.flush()
+                    shorter.replace(path)
+                    self._unsynced.add(name)
+        finally:
+            shorter.unlink(missing_ok=True)
 
     def save(self) -> None:
         with self._lock:

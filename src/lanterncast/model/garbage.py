@@ -1,4 +1,4 @@
-"""The one setting of Python's garbage collector."""
+"""The settings of Python's garbage collector."""
 
 import gc
 
@@ -11,3 +11,11 @@ def collect_rarely() -> None:
     Python's own threshold costs a simulation a third of its time, and decoding a large plan nine tenths.
     """
     gc.set_threshold(YOUNG_OBJECTS)
+
+
+def collect_in_short_pauses() -> None:
+    """For a process that holds a crowd. Walking all that 2,000 connections hold takes 0.1 s, which they see.
+
+    So that is done only after a million more objects have come than gone.
+    """
+    gc.set_threshold(2000, 10, 50)

@@ -175,13 +175,26 @@ class Mesh:
         shape = (self.radio, self.layers, self.relays, sorted(self.links))
         return hashlib.sha256(msgspec.msgpack.encode(shape)).hexdigest()[:16]
 
+    @cached_property
+    def digest(self) -> str:
+        """Equal for two meshes exactly when machines that hold them can run together."""
+        whole = (self.fingerprint, self.access_points, sorted(self.link_loss))
+        return hashlib.sha256(msgspec.msgpack.encode(whole)).hexdigest()[:16]
+
     def links_at(self, relays: Iterable[int]) -> frozenset[Link]:
         """Those that go down with these relays."""
         return frozenset(link(relay, other) for relay in relays for other in self.neighbours[relay])
 
-    def hops(self, down_links: Container[Link] = (), down_relays: Container[int] = ()) -> dict[int, int]:
-        """Links from the nearest gateway, for each relay that is joined to one, nearest first."""
-        found = {gateway: 0 for gateway in self.gateways if gateway not in down_relays}
+    def hops(
+        self, down_links: Container[Link] = (), down_relays: Container[int] = (), unfed: Container[int] = ()
+    ) -> dict[int, int]:
+        """Links from the nearest gateway, for each relay that is joined to one, nearest first.
+
+        The `unfed` gateways count as ordinary relays.
+        """
+        found = {
+            gateway: 0 for gateway in self.gateways if gateway not in down_relays and gateway not in unfed
+        }
         todo = deque(found)
         while todo:
             relay = todo.popleft()

@@ -13,26 +13,30 @@ from lanterncast.model.files import decode_json, read_text
 from lanterncast.model.mesh import Mesh, link
 
 MAX_CONTROLLERS = 9
+MAX_HEAD_ENDS = 2
 MAX_SECONDS = 30 * 24 * 3600
 MAX_VIEWERS = 1_000_000
 
-Verb = Literal["viewers", "kill", "pause", "resume", "restart", "cut", "mend", "isolate", "rejoin", "loss"]
+Verb = Literal[
+    "viewers", "kill", "pause", "resume", "restart", "cut", "mend", "isolate", "rejoin", "loss", "hand_over"
+]
 Cause = Literal["crash", "stall", "outside"]
 """Of an event that nobody ordered. The first two are the node's own fault."""
 Disk = Literal["kept", "old", "empty"]
 
-_NODES = ("relays", "controllers", "head_end")
+_NODES = ("relays", "controllers", "head_end", "head_ends")
 FIELDS: dict[Verb, tuple[str, ...]] = {
     "viewers": ("ap", "counts"),
     "kill": _NODES,
     "pause": _NODES,
     "resume": _NODES,
-    "restart": (*_NODES, "disk"),
-    "cut": ("links",),
-    "mend": ("links",),
-    "isolate": ("controllers",),
-    "rejoin": ("controllers",),
+    "restart": (*_NODES, "disk", "misconfigured"),
+    "cut": ("links", "cables"),
+    "mend": ("links", "cables"),
+    "isolate": _NODES[1:],
+    "rejoin": _NODES[1:],
     "loss": ("rate", "burst_ms", "links"),
+    "hand_over": (),
 }
 """What each verb takes."""
 
@@ -54,31 +58,43 @@ class Event(Struct, frozen=True, omit_defaults=True):
     rate: Annotated[float, Meta(ge=0, le=1)] | None = None
     burst_ms: Annotated[float, Meta(ge=0, le=1000)] = 0
     """Each link loses everything in stretches of this length, or each packet on its own if it is 0."""
+    misconfigured: bool = False
+    """The relays start with a site configuration that was made for another mesh."""
+    head_ends: tuple[int | str, ...] | None = None
+    """Which of two, if `head_end` alone does not say."""
+    cables: tuple[tuple[int, int | str] | str, ...] | None = None
+    """Each joins a head-end to a gateway, or to the other head-end."""
 
 
 class Scenario(Struct, frozen=True):
     seconds: Annotated[float, Meta(gt=0, le=MAX_SECONDS)]
     seed: Annotated[int, Meta(ge=0, le=2**63 - 1)] = 1
     controllers: Annotated[int, Meta(ge=1, le=MAX_CONTROLLERS)] = 3
-    offset_ms: Annotated[float, Meta(ge=0, le=1000)] = 2
+    offset_ms: Annotated[float, Meta(ge=0, le=24 * 3600 * 1000)] = 2
     drift_ppm: Annotated[float, Meta(ge=0, le=1000)] = 20
     events: tuple[Event, ...] = ()
     """In time order; none is later than `seconds`."""
+    head_ends: Annotated[int, Meta(ge=1, le=MAX_HEAD_ENDS)] = 1
 
 
-def load_scenario(path: Path | str, mesh: Mesh) -> Scenario:
-    return parse_scenario(read_text(path), mesh, path)
+def load_scenario(path: Path | str, mesh: Mesh, head_ends: int | None = None) -> Scenario:
+    """`head_ends` is how many the cluster has, which a header need not repeat."""
+    return parse_scenario(read_text(path), mesh, path, head_ends)
 
 
-def parse_scenario(text: str, mesh: Mesh, where: Path | str = "scenario") -> Scenario:
+def parse_scenario(
+    text: str, mesh: Mesh, where: Path | str = "scenario", head_ends: int | None = None
+) -> Scenario:
     lines = json_lines(text, where)
     place, fields = next(lines, (where, {}))
     if "seconds" not in fields or "do" in fields or "events" in fields:
         raise UserError(f'{place}: the first line must be a header, such as {{"seconds": 60}}')
-    header = _convert(fields, Scenario, place)
+    header = _convert({"head_ends": head_ends or 1} | fields, Scenario, place)
+    if head_ends not in (None, header.head_ends):
+        raise UserError(f"{place}: 'head_ends' is {header.head_ends}, but the cluster has {head_ends}")
     events: list[Event] = []
     for place, fields in lines:
-        event = parse_event(fields, mesh, header.controllers, place)
+        event = parse_event(fields, mesh, header.controllers, place, header.head_ends)
         if events and event.at < events[-1].at:
             raise UserError(
                 f"{place}: at {event.at:g} comes after {events[-1].at:g}; put events in time order"
@@ -90,6 +106,8 @@ def parse_scenario(text: str, mesh: Mesh, where: Path | str = "scenario") -> Sce
 def scenario_jsonl(scenario: Scenario) -> bytes:
     header = msgspec.structs.asdict(scenario)
     events = header.pop("events")
+    if scenario.head_ends == 1:
+        del header["head_ends"]
     return msgspec.json.Encoder().encode_lines([header, *events])
 
 
@@ -101,14 +119,16 @@ def json_lines(text: str, where: Path | str) -> Iterator[tuple[str, dict[str, An
             yield place, decode_json(line, dict[str, Any], place)
 
 
-def parse_event(fields: dict[str, Any], mesh: Mesh, controllers: int, where: Path | str) -> Event:
+def parse_event(
+    fields: dict[str, Any], mesh: Mesh, controllers: int, where: Path | str, head_ends: int = 1
+) -> Event:
     """An event whose every name the mesh knows."""
     if isinstance(verb := fields.get("do"), str) and verb not in FIELDS:
         raise UserError(f'{where}: "do" is {verb!r}, not one of {", ".join(FIELDS)}')
     event = _convert(fields, Event, where)
     for problem in _missing_or_extra(event):
         raise UserError(f"{where}: {problem}")
-    for problem in _unknown_names(event, mesh, controllers):
+    for problem in (*_unknown_names(event, mesh, controllers), *_unknown_head_ends(event, mesh, head_ends)):
         raise UserError(f"{where}: {problem}")
     return event
 
@@ -137,6 +157,9 @@ def _missing_or_extra(event: Event) -> Iterator[str]:
     if "relays" in takes:
         if not set(given) & set(_NODES):
             yield f"{event.do} needs 'relays', 'controllers' or 'head_end'"
+    elif event.do in ("cut", "mend", "isolate", "rejoin"):
+        if not set(given) & set(takes):
+            yield f"{event.do} needs {takes[0]!r} or {takes[1]!r}"
     else:
         needs = ("rate",) if event.do == "loss" else takes
         yield from (f"{event.do} needs {name!r}" for name in needs if name not in given)
@@ -158,6 +181,19 @@ def _unknown_names(event: Event, mesh: Mesh, controllers: int) -> Iterator[str]:
                 yield f"link {ends!r} is not a pair of relays, 'busiest' or 'all'"
         elif not all(end in index for end in ends) or not _linked(mesh, *ends):
             yield f"mesh {mesh.name!r} has no link from {ends[0]!r} to {ends[1]!r}"
+
+
+def _unknown_head_ends(event: Event, mesh: Mesh, head_ends: int) -> Iterator[str]:
+    seats, one = range(head_ends), "; there is only one" * (head_ends == 1)
+    if event.do == "hand_over" and head_ends == 1:
+        yield "hand_over needs two head-ends"
+    for who in event.head_ends or ():
+        if str(who) not in ("active", "standby", "all", *map(str, seats)):
+            yield f"head-end {who!r} is not 0, 1, 'active', 'standby' or 'all'{one}"
+    gateways = [mesh.relays[relay].id for relay in mesh.gateways]
+    for ends in event.cables or ():
+        if ends != "all" and not (ends[0] in seats and ends[1] != ends[0] and ends[1] in (*gateways, *seats)):
+            yield f"cable {ends!r} is not 'all', or a head-end's number with a gateway or the other head-end"
 
 
 def _linked(mesh: Mesh, a: str, b: str) -> bool:

@@ -107,6 +107,13 @@ def score(mesh: Mesh, plan: Plan, conditions: Conditions | None = None) -> Score
     )
 
 
+def mean_rate_mbps(mesh: Mesh, scored: Score) -> float:
+    """On the scale of `floor_mbps`, and so never below it. `mean_mbps` is what is really sent."""
+    top = mesh.layers[-1].mbps
+    lacking = sum((top + negated) * count for negated, count in scored.rank[0])
+    return round(top - lacking / max(1, scored.access_points), 3)
+
+
 def tree_links(mesh: Mesh, plan: Plan, down_links: Container[Link] = ()) -> Iterator[tuple[int, int]]:
     """Each (parent, child) that leads back to a gateway over links that are up, parents first."""
     children: list[list[int]] = [[] for _ in plan.rows]

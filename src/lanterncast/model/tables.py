@@ -39,6 +39,7 @@ COLUMNS: dict[Table, dict[str, str]] = {
         "bytes": "int32",
         "keyframe": "bool",
         "slots": "int32",
+        "shows": "int8",
     },
     "served": {"frame": "int64", "relay": "int32", "layers": "int32"},
 }
@@ -47,6 +48,12 @@ NULLABLE = ("seq", "seq_from")
 
 TRIMMED = "trimmed-before-frame-"
 """Begins the name of an empty file that says from which frame on `sent` and `lost` are whole."""
+
+TRIMMED_PLANS = "trimmed-before-epoch-"
+"""The same for the epoch from which every plan is kept."""
+
+FORGOTTEN = "forgotten-before-frame-"
+"""The same for the frame from which all else is kept."""
 
 FILE_ROWS = 200_000
 FILE_FRAMES = 2000
@@ -164,15 +171,20 @@ def first_frame_of(path: Path) -> int | None:
     return int(named[1]) if named else None
 
 
-def trimmed_before(directory: Path) -> int:
-    """The frame from which `sent` and `lost` are whole: 0 unless a cap has trimmed them."""
-    marks = (path.name.removeprefix(TRIMMED) for path in directory.glob(f"{TRIMMED}*"))
+def last_frame_of(path: Path) -> int:
+    return int(path.name.split("-")[1])
+
+
+def trimmed_before(directory: Path, kind: str = TRIMMED) -> int:
+    """What a mark of this kind says: 0 unless a cap has trimmed the record."""
+    marks = (path.name.removeprefix(kind) for path in directory.glob(f"{kind}*"))
     return max((int(mark) for mark in marks if mark.isdecimal()), default=0)
 
 
 def trim(directory: Path, cap_bytes: int) -> None:
     """Deletes the oldest files of `sent` and `lost` until the record fits, but never the newest `sent` file.
 
+    The plans that ran only before what is left go with them.
     Several processes may do so at once. The mark is made first, so no record lacks rows without saying so.
     """
     sizes: dict[Path, int] = {}
@@ -180,7 +192,7 @@ def trim(directory: Path, cap_bytes: int) -> None:
         with suppress(FileNotFoundError):
             sizes[path] = path.stat().st_size
     last_frames = {
-        path: int(path.name.split("-")[1])
+        path: last_frame_of(path)
         for path in sizes
         if path.suffix == ".parquet" and path.parent.name in ("sent", "lost")
     }
@@ -189,10 +201,28 @@ def trim(directory: Path, cap_bytes: int) -> None:
     for path, last in sorted(last_frames.items(), key=lambda entry: (entry[1], entry[0])):
         if excess <= 0 or last >= newest:
             break
-        if last and last >= (before := trimmed_before(directory)):
-            (directory / f"{TRIMMED}{last + 1}").touch()
-            sync(directory)
-            (directory / f"{TRIMMED}{before}").unlink(missing_ok=True)
         if last:
+            raise_mark(directory, TRIMMED, last + 1)
             path.unlink(missing_ok=True)
             excess -= sizes[path]
+    if trimmed_before(directory):
+        _trim_plans(directory)
+
+
+def _trim_plans(directory: Path) -> None:
+    """A relay's epoch never falls, so the lowest is in the oldest file. A second plan for an epoch stays."""
+    with suppress(FileNotFoundError):
+        oldest = [path for path in directory.glob("sent/*.parquet") if first_frame_of(path) is not None]
+        epochs = pq.read_table(min(oldest), columns=["epoch"])["epoch"].to_numpy() if oldest else np.zeros(0)
+        lowest = int(epochs[epochs > 0].min()) if epochs.any() else 0
+        for path in directory.glob("epochs/*.json"):
+            if path.stem.isdecimal() and int(path.stem) < lowest:
+                raise_mark(directory, TRIMMED_PLANS, lowest)
+                path.unlink()
+
+
+def raise_mark(directory: Path, kind: str, number: int) -> None:
+    if number > (before := trimmed_before(directory, kind)):
+        (directory / f"{kind}{number}").touch()
+        sync(directory)
+        (directory / f"{kind}{before}").unlink(missing_ok=True)

@@ -5,7 +5,7 @@ The launcher and the simulator use it to carry out a scenario, and `audit` to re
 
 from collections.abc import Iterable, Iterator, Sequence
 from enum import Enum
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from msgspec import Struct
 
@@ -45,6 +45,12 @@ _TRANSITIONS: dict[Verb, tuple[tuple[State, ...], State]] = {
 """The states that each verb acts on, and the state in which it leaves a node."""
 
 
+class Cable(NamedTuple):
+    head_end: int
+    gateway: int | None
+    """None for the cable between the head-ends, which counts as head-end 0's."""
+
+
 class Action(Struct, frozen=True):
     """An event with its names resolved. It lists only the nodes and links whose state it changes."""
 
@@ -56,12 +62,18 @@ class Action(Struct, frozen=True):
     """Viewers able to use 1, 2, ... layers; one number for each layer of the mesh."""
     relays: tuple[int, ...] = ()
     controllers: tuple[int, ...] = ()
-    head_end: bool = False
+    head_ends: tuple[int, ...] = ()
     disk: Disk = "kept"
     links: tuple[Link, ...] | None = ()
     """None only for `loss` on every link."""
     rate: float = 0
     burst_ms: float = 0
+    misconfigured: bool = False
+    cables: tuple[Cable, ...] = ()
+
+    @property
+    def head_end(self) -> bool:
+        return bool(self.head_ends)
 
     def named(self, mesh: Mesh) -> Event:
         """The same thing as a file has it."""
@@ -79,10 +91,15 @@ class Action(Struct, frozen=True):
             links=links if "links" in takes else None,
             rate=self.rate if "rate" in takes else None,
             burst_ms=self.burst_ms,
+            misconfigured=self.misconfigured,
+            head_ends=self.head_ends or None,
+            cables=tuple((a, 1 if b is None else sites[b].id) for a, b in self.cables) or None,
         )
 
-    def in_words(self, mesh: Mesh) -> str:
+    def in_words(self, mesh: Mesh, head_ends: int = 1) -> str:
         """Such as "kill r17, controller 2"."""
+        if self.do == "hand_over":
+            return "hand over to the standby head-end"
         sites = mesh.relays
         relays = [sites[relay].id for relay in self.relays]
         links = (
@@ -94,7 +111,11 @@ class Action(Struct, frozen=True):
             *(relays if len(relays) <= 3 else [f"{len(relays)} relays"]),
             *(links if len(links) <= 2 else [f"{len(links)} links"]),
             *(f"controller {controller}" for controller in self.controllers),
-            *(["the head-end"] if self.head_end else []),
+            *(f"head-end {seat}" if seat or head_ends > 1 else "the head-end" for seat in self.head_ends),
+            *(
+                f"the cable from head-end {seat} to {'head-end 1' if to is None else sites[to].id}"
+                for seat, to in self.cables
+            ),
         ]
         verb = f"loss of {self.rate * 100:g}% on" if self.do == "loss" else self.do
         return f"{verb} {', '.join(names) or 'nothing'}"
@@ -106,45 +127,71 @@ def asks_of(counts: Sequence[int], default: int) -> int:
 
 
 class World:
-    def __init__(self, mesh: Mesh, controllers: int = 3, usable_loss: float = USABLE_LOSS) -> None:
+    def __init__(
+        self, mesh: Mesh, controllers: int = 3, usable_loss: float = USABLE_LOSS, head_ends: int = 1
+    ) -> None:
         self.mesh = mesh
         self.usable_loss = usable_loss
         self.relays = [State.LIVE] * len(mesh.relays)
         self.controllers = [State.LIVE] * controllers
-        self.head_end = State.LIVE
+        self.head_ends = [State.LIVE] * head_ends
         self.isolated: set[int] = set()
+        self.isolated_head_ends: set[int] = set()
+        self.cut_cables: set[Cable] = set()
+        self.misconfigured: set[int] = set()
+        """Relays that run with a wrong site configuration. They count as down."""
         self.cut: set[Link] = set()
         self.loss: dict[Link, float] = dict(mesh.link_loss)
         """The rate on each link that loses anything."""
+        self.bursts: dict[Link, float] = {}
+        """The `burst_ms` of each of those that loses in bursts."""
+        self.blocked: frozenset[Link] = frozenset()
+        """Links in the middle of bursts so long that they count as cut. Only a record can tell."""
         self.viewers: dict[int, tuple[int, ...]] = {}
         """The scripted counts at each access point that an event has named."""
         self._reachable: frozenset[int] | None = None
 
-    def resolve(self, event: Event, plan: Plan | None = None, leader: int | None = None) -> Action:
-        """What `event` would do now. Nobody is "busiest" without a plan, or "leader" without a leader."""
+    @property
+    def head_end(self) -> State:
+        """The state of the one that is best off."""
+        return min(self.head_ends, key=list(State).index)
+
+    def resolve(
+        self, event: Event, plan: Plan | None = None, leader: int | None = None, active: int = 0
+    ) -> Action:
+        """What `event` would do now. Nobody is "busiest" without a plan, or "leader" without a leader.
+
+        `active` is the head-end that was last known to be so.
+        """
+        if event.do == "hand_over":
+            return Action(event.do, event.at)
         if event.do == "viewers":
             point = self.mesh.access_point_index[event.ap or ""]
             return Action(event.do, event.at, point, self._fit(event.counts or ()))
         relays = self._relays(event.relays or (), plan)
         controllers = self._controllers(event.controllers or (), leader)
-        links = self._links(event.links or (), plan)
+        links, head_ends = self._links(event.links or (), plan), self._head_ends(event, active)
         if event.do == "loss":
             where = None if event.links is None else links
             return Action(event.do, event.at, links=where, rate=event.rate or 0, burst_ms=event.burst_ms)
         if event.do in ("cut", "mend"):
             changed = tuple(ends for ends in links if (ends in self.cut) == (event.do == "mend"))
-            return Action(event.do, event.at, links=changed)
+            named = self._cables(event.cables or ())
+            cables = tuple(cable for cable in named if (cable in self.cut_cables) == (event.do == "mend"))
+            return Action(event.do, event.at, links=changed, cables=cables)
         if event.do in ("isolate", "rejoin"):
             moved = tuple(c for c in controllers if (c in self.isolated) == (event.do == "rejoin"))
-            return Action(event.do, event.at, controllers=moved)
+            seats = tuple(h for h in head_ends if (h in self.isolated_head_ends) == (event.do == "rejoin"))
+            return Action(event.do, event.at, controllers=moved, head_ends=seats)
         before, _ = _TRANSITIONS[event.do]
         return Action(
             event.do,
             event.at,
             relays=tuple(relay for relay in relays if self.relays[relay] in before),
             controllers=tuple(c for c in controllers if self.controllers[c] in before),
-            head_end=event.head_end and self.head_end in before,
+            head_ends=tuple(seat for seat in head_ends if self.head_ends[seat] in before),
             disk=event.disk,
+            misconfigured=event.misconfigured,
         )
 
     def apply(self, action: Action) -> None:
@@ -153,55 +200,88 @@ class World:
             case "viewers":
                 self.viewers[action.access_point] = action.counts
                 return
+            case "hand_over":
+                return
             case "cut":
                 self.cut.update(links)
+                self.cut_cables.update(action.cables)
             case "mend":
                 self.cut.difference_update(links)
+                self.cut_cables.difference_update(action.cables)
             case "loss":
                 rates = self.loss | dict.fromkeys(links, action.rate)
                 self.loss = {ends: rate for ends, rate in rates.items() if rate > 0}
+                lengths = self.bursts | dict.fromkeys(links, action.burst_ms)
+                self.bursts = {ends: ms for ends, ms in lengths.items() if ms and ends in self.loss}
             case "isolate":
                 self.isolated.update(action.controllers)
+                self.isolated_head_ends.update(action.head_ends)
             case "rejoin":
                 self.isolated.difference_update(action.controllers)
+                self.isolated_head_ends.difference_update(action.head_ends)
             case verb:
                 _, after = _TRANSITIONS[verb]
                 for relay in action.relays:
                     self.relays[relay] = after
+                    if action.misconfigured:
+                        self.misconfigured.add(relay)
+                    elif verb == "kill":
+                        self.misconfigured.discard(relay)
                 for controller in action.controllers:
                     self.controllers[controller] = after
-                if action.head_end:
-                    self.head_end = after
+                for seat in action.head_ends:
+                    self.head_ends[seat] = after
         self._reachable = None
+
+    def block(self, links: Iterable[Link]) -> None:
+        self.blocked, self._reachable = frozenset(links), None
 
     def asks(self, access_point: int) -> int:
         """What an access point asks for on behalf of its scripted viewers."""
         return asks_of(self.viewers.get(access_point, ()), self.mesh.access_points[access_point].asks)
 
     def down_relays(self) -> set[int]:
-        return {relay for relay, state in enumerate(self.relays) if state is not State.LIVE}
+        return {
+            relay for relay, state in enumerate(self.relays) if state is not State.LIVE
+        } | self.misconfigured
 
     def unusable_links(self) -> set[Link]:
-        return self.cut | {ends for ends, rate in self.loss.items() if rate > self.usable_loss}
+        return self.cut | self.blocked | {ends for ends, rate in self.loss.items() if rate > self.usable_loss}
 
     def reachable(self) -> frozenset[int]:
         """The relays whose access points are reachable."""
         if self._reachable is None:
-            joined = self.mesh.hops(self.unusable_links(), self.down_relays())
-            self._reachable = frozenset(joined if self.head_end is State.LIVE else ())
+            self._reachable = frozenset(self._joined(self.unusable_links(), self.down_relays()))
         return self._reachable
+
+    def working_head_ends(self) -> list[int]:
+        """Those that are live and not isolated."""
+        live = (seat for seat, state in enumerate(self.head_ends) if state is State.LIVE)
+        return [seat for seat in live if seat not in self.isolated_head_ends]
+
+    def unfed_gateways(self) -> set[int]:
+        """Those with no cable left from a working head-end."""
+        working, cut = self.working_head_ends(), self.cut_cables
+        return {relay for relay in self.mesh.gateways if all(Cable(seat, relay) in cut for seat in working)}
+
+    def cut_off_from(self, seat: int) -> frozenset[str]:
+        """The nodes, or kinds of node, to which a head-end has no cable, by their names on the cables."""
+        if seat in self.isolated_head_ends:
+            return frozenset(("head-end", "controller", "gateway"))
+        cut = (to for end, to in self.cut_cables if end == seat or to is None)
+        return frozenset("head-end" if to is None else f"gateway {to}" for to in cut)
 
     def why_unreachable(self) -> dict[int, Why]:
         """The reason for each relay that is not reachable. Any other that is dark has a `Why.OUTAGE`."""
         everyone, reachable = range(len(self.relays)), self.reachable()
-        if self.head_end is not State.LIVE:
+        if not self.working_head_ends():
             return dict.fromkeys(everyone, Why.HEAD_END_DOWN)
         if len(reachable) == len(everyone):
             return {}
         mesh, down = self.mesh, self.down_relays()
         reasons = dict.fromkeys(everyone, Why.CUT_OFF)
         reasons |= dict.fromkeys(mesh.hops(self.cut, down.difference(mesh.gateways)), Why.GATEWAY_DOWN)
-        reasons |= dict.fromkeys(mesh.hops(self.cut, down), Why.LOSSY)
+        reasons |= dict.fromkeys(self._joined(self.cut, down), Why.LOSSY)
         reasons |= dict.fromkeys(down.difference(mesh.gateways), Why.RELAY_DOWN)
         return {relay: why for relay, why in reasons.items() if relay not in reachable}
 
@@ -211,6 +291,28 @@ class World:
 
     def has_majority(self) -> bool:
         return 2 * len(self.working_controllers()) > len(self.controllers)
+
+    def _joined(self, down_links: set[Link], down_relays: set[int]) -> Iterable[int]:
+        return self.mesh.hops(down_links, down_relays, self.unfed_gateways())
+
+    def _head_ends(self, event: Event, active: int) -> list[int]:
+        """If the active one is already lost, the other is taken to have followed it."""
+        seats = range(len(self.head_ends))
+        working = self.working_head_ends()
+        order = sorted(seats, key=lambda s: (s not in working, self.head_ends[s] is State.DEAD, s != active))
+        meant = "active" if event.do in ("kill", "pause", "isolate") else "all"
+        words: dict[int | str, list[int]] = {"active": order[:1], "standby": order[1:], "all": order}
+        names = event.head_ends or (meant,) * event.head_end
+        return sorted({s for name in names for s in (words[name] if name in words else [int(name)])})
+
+    def _cables(self, names: Sequence[tuple[int, int | str] | str]) -> list[Cable]:
+        if "all" in names:
+            seats = range(len(self.head_ends))
+            between = [Cable(0, None)] * (len(seats) > 1)
+            return between + [Cable(seat, relay) for seat in seats for relay in self.mesh.gateways]
+        index, pairs = self.mesh.relay_index, (ends for ends in names if not isinstance(ends, str))
+        cables = (Cable(seat, index[to]) if isinstance(to, str) else Cable(0, None) for seat, to in pairs)
+        return list(dict.fromkeys(cables))
 
     def _fit(self, counts: tuple[int, ...]) -> tuple[int, ...]:
         """Viewers able to use more layers than the stream has can use all of them."""

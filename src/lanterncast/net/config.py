@@ -1,5 +1,7 @@
-"""The cluster file: where each role runs, how it is set, and the credential that all of them share."""
+"""The cluster file: where each role runs, how it is set, and the credentials beside it."""
 
+import hashlib
+import logging
 import os
 import secrets
 from collections.abc import Sequence
@@ -11,6 +13,7 @@ from msgspec import Meta, Struct
 
 from lanterncast.model.errors import UserError
 from lanterncast.model.files import decode_json, read_text
+from lanterncast.model.mesh import Mesh
 from lanterncast.model.scenario import MAX_CONTROLLERS
 from lanterncast.planner.methods import Method
 
@@ -18,10 +21,13 @@ LOOPBACK = "127.0.0.1"
 CLUSTER_FILE = "cluster.json"
 MESH_FILE = "mesh.json"
 SECRET_FILE = "secret"
+PAGE_CREDENTIAL_FILE = "page-credential"
 MIN_SECRET_CHARACTERS = 32
 MAX_GROUPS = 256
 
 Port = Annotated[int, Meta(ge=0, le=65535)]
+
+log = logging.getLogger(__name__)
 
 
 class Address(Struct, frozen=True):
@@ -47,7 +53,7 @@ class ControllerPlace(Struct, frozen=True, forbid_unknown_fields=True):
         return Address(self.host, self.store_port)
 
 
-class GroupPlace(Struct, frozen=True, forbid_unknown_fields=True):
+class GroupPlace(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """A group of relays, and the shard of the air that they attach to."""
 
     shard: Address
@@ -55,15 +61,25 @@ class GroupPlace(Struct, frozen=True, forbid_unknown_fields=True):
     viewer_host: str
     """The address of that machine at which viewers reach its relays."""
     first_viewer_port: Port = 0
-    """Its relays serve viewers on consecutive ports from here; 0 leaves the choice to the system."""
+    """In a file without `relays`, its relays serve viewers on consecutive ports from here."""
+
+
+class RelayPlace(Struct, frozen=True, forbid_unknown_fields=True):
+    group: Annotated[int, Meta(ge=0)]
+    viewer_port: Port
+    """0 leaves the choice to the system."""
 
 
 class Settings(Struct, frozen=True, forbid_unknown_fields=True):
-    video: str | None = None
-    """A file, camera or URL; without one, the built-in moving picture."""
+    video: str | tuple[str, ...] | None = None
+    """A file, camera or URL, or several in order of preference; without one, the built-in moving picture."""
     encoding: Literal["auto", "live", "replay"] = "auto"
+    """Replay saves over a core. It is off from 4 cores up, since a loop is no live show. Turn it on to test a
+    city that barely fits its machine. See journal/encoder-speed.md and relay-cpu.md."""
     method: Method = "search"
     reserve: bool = True
+    """Without one, more access points get the top layer. It is held back because most senders would then
+    darken somebody by dying. Turn it off only where nothing fails. See journal/reserve.md."""
     whole_layers: bool = False
     first_plan_seconds: Annotated[float, Meta(gt=0, le=3600)] = 10
     discipline: bool = True
@@ -87,6 +103,45 @@ class Cluster(Struct, frozen=True, forbid_unknown_fields=True):
     """Drawn by the conductor for each run, since each counts its frames from 0."""
     relay_groups: tuple[Annotated[int, Meta(ge=0)], ...] = ()
     """The group of each relay, in the mesh file's order. Without it, relays are dealt out in turn."""
+    relays: dict[str, RelayPlace] = {}
+    """By id, so that a change to the mesh moves no other relay. It wins over `relay_groups`."""
+    page_credential: str = ""
+    """For the operator's actions, and good for nothing else. Kept in a file of its own."""
+    standby: Address | None = None
+    """Head-end 1, if there is one. It stands by at launch, and the two are equals from then on."""
+
+    @property
+    def head_ends(self) -> tuple[Address, ...]:
+        return (self.head_end, self.standby) if self.standby else (self.head_end,)
+
+    def placed(self, mesh: Mesh) -> "Cluster":
+        """With `relays` and `relay_groups` both filled in for this mesh."""
+        ids, relays = [site.id for site in mesh.relays], self.relays
+        if not relays and len(self.relay_groups) in (0, len(ids)):
+            relays = {
+                ids[relay]: RelayPlace(group, place.first_viewer_port and place.first_viewer_port + offset)
+                for group, place in enumerate(self.groups)
+                for offset, relay in enumerate(self.relays_of(group, len(ids)))
+            }
+        remedy = "run `lanterncast setup` again with the mesh, and this folder as --out"
+        if missing := [name for name in ids if name not in relays]:
+            raise UserError(f"{CLUSTER_FILE} has no place for relay {missing[0]!r}; {remedy}")
+        groups = tuple(relays[name].group for name in ids)
+        if set(groups) != set(range(len(self.groups))):
+            raise UserError(
+                f"{CLUSTER_FILE} must share the relays among all its {len(self.groups)} groups; {remedy}"
+            )
+        return msgspec.structs.replace(self, relays=relays, relay_groups=groups)
+
+    def agreement(self, mesh: Mesh) -> str:
+        """What all machines of a run must have in common. Hosts and settings may differ."""
+        shared = (
+            mesh.digest,
+            len(self.controllers),
+            len(self.head_ends),
+            [self.group_of(relay) for relay in range(len(mesh.relays))],
+        )
+        return hashlib.sha256(msgspec.msgpack.encode(shared)).hexdigest()[:16]
 
     def relays_of(self, group: int, relay_count: int) -> Sequence[int]:
         return [relay for relay in range(relay_count) if self.group_of(relay) == group]
@@ -110,15 +165,39 @@ def new_secret() -> str:
 def load_cluster(folder: Path) -> Cluster:
     path = folder / CLUSTER_FILE
     cluster = decode_json(read_text(path), Cluster, path)
-    secret = read_text(folder / SECRET_FILE).strip()
-    if len(secret) < MIN_SECRET_CHARACTERS:
-        raise UserError(f"{folder / SECRET_FILE}: shorter than {MIN_SECRET_CHARACTERS} characters")
-    return msgspec.structs.replace(cluster, secret=secret)
+    return msgspec.structs.replace(cluster, secret=_read_secret(folder / SECRET_FILE))
 
 
 def save_cluster(cluster: Cluster, folder: Path) -> None:
+    """A secret that is there already stays."""
     public = msgspec.to_builtins(cluster)
-    del public["secret"], public["run_id"]
+    del public["secret"], public["run_id"], public["relay_groups"], public["page_credential"]
     (folder / CLUSTER_FILE).write_bytes(msgspec.json.format(msgspec.json.encode(public)) + b"\n")
-    with open(os.open(folder / SECRET_FILE, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "w") as file:
-        file.write(cluster.secret + "\n")
+    _keep_secret(folder / SECRET_FILE, cluster.secret)
+
+
+def page_credential_in(folder: Path) -> str:
+    """Made on first use. Where it cannot be kept there is none, and nobody can act from another machine."""
+    path = folder / PAGE_CREDENTIAL_FILE
+    try:
+        _keep_secret(path, new_secret())
+    except OSError as error:
+        log.warning("cannot write %s (%s), so the page takes no actions that need it", path, error.strerror)
+        return ""
+    return _read_secret(path)
+
+
+def _read_secret(path: Path) -> str:
+    secret = read_text(path).strip()
+    if len(secret) < MIN_SECRET_CHARACTERS:
+        raise UserError(f"{path}: shorter than {MIN_SECRET_CHARACTERS} characters")
+    return secret
+
+
+def _keep_secret(path: Path, secret: str) -> None:
+    if not path.exists():
+        draft = path.with_suffix(".new")  # A power cut must not leave half a secret.
+        with open(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "w") as file:
+            print(secret, file=file, flush=True)
+            os.fsync(file.fileno())
+        draft.replace(path)

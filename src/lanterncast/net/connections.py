@@ -23,13 +23,18 @@ from lanterncast.net import tls
 from lanterncast.net.config import LOOPBACK, Address
 
 MAX_HANDSHAKES = 1024
+MAX_QUEUED = 16_384
+"""Connections that wait to be accepted. The system may allow fewer."""
 CONNECT_S = 0.5
 HANDSHAKE_S = 10
 FIRST_HANDSHAKE_S = 0.5
 """A connection made as its listener dies may never hear of that. The wait doubles, for one that is slow."""
 REDIAL_S = 0.05
 DEAD_PEER_S = 2
+RESEND_AFTER_US = 20_000
+"""Beyond the round trip, for a packet that has not been acknowledged."""
 
+_TCP_RTO_MIN_US, _TCP_DELACK_MAX_US = 45, 46
 _NAME_BYTES = 64
 _ADMITTED = b"\n"
 _PEER_CREDENTIALS = struct.Struct("iII")
@@ -55,9 +60,27 @@ def bind(address: Address) -> socket.socket:
 
 def listen(address: Address) -> socket.socket:
     listener = bind(address)
-    listener.listen(MAX_HANDSHAKES)
+    try:
+        listener.listen(MAX_QUEUED)
+    except OSError as error:
+        listener.close()
+        raise UserError(f"cannot listen on {address}: {error.strerror}") from error
     listener.setblocking(False)
     return listener
+
+
+def listens_at(own: Address, dialled: Address) -> bool:
+    """Whether a listener on `own` may be what others reach as `dialled`."""
+
+    def resolved(address: Address) -> set[object]:
+        try:
+            return {found[4][0] for found in socket.getaddrinfo(address.host, address.port)}
+        except (OSError, UnicodeError):
+            return {address.host}
+
+    return own == dialled or (
+        own.port == dialled.port and not resolved(own).isdisjoint({"0.0.0.0", "::", *resolved(dialled)})
+    )
 
 
 async def serve(
@@ -100,6 +123,39 @@ async def serve(
         async with peers:
             for door in doors:
                 peers.create_task(accept(door))
+
+
+async def serve_near(
+    address: Address, secret: str, on_peer: Callable[[socket.socket], Awaitable[None]]
+) -> None:
+    """As `serve`, for `connect_near` only. `address` is no more than a name."""
+    loop = asyncio.get_running_loop()
+
+    async def greet(connection: socket.socket) -> None:
+        try:
+            _check_user(connection)
+        except OSError:
+            connection.close()
+        else:
+            await on_peer(connection)
+
+    with socket.socket(socket.AF_UNIX) as near:
+        near.setblocking(False)
+        near.bind(_near_name((address.host, address.port), secret))
+        near.listen()
+        async with asyncio.TaskGroup() as peers:
+            while True:
+                try:
+                    peers.create_task(greet((await loop.sock_accept(near))[0]))
+                except OSError:
+                    await asyncio.sleep(REDIAL_S)
+
+
+def connect_near(address: Address, secret: str) -> socket.socket | None:
+    """Does not wait."""
+    if connection := _connect_near((address.host, address.port), secret):
+        _tune(connection)
+    return connection
 
 
 async def dial(address: Address, secret: str, name: str, *, near: bool = False) -> socket.socket:
@@ -256,6 +312,9 @@ def _tune(connection: socket.socket) -> None:
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     if is_loopback(connection.getsockname()[0]):
         return  # The kernel reports such a peer's death itself, so a timeout could only be a false alarm.
+    with suppress(OSError):  # Before Linux 6.15 a lost packet with none behind it costs 0.2 s.
+        for option in (_TCP_RTO_MIN_US, _TCP_DELACK_MAX_US):
+            connection.setsockopt(socket.IPPROTO_TCP, option, RESEND_AFTER_US)
     connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
     for option, value in (
         (socket.TCP_KEEPIDLE, 1),

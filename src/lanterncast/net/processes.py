@@ -15,6 +15,8 @@ from typing import Any
 from lanterncast.model.errors import UserError
 from lanterncast.net.reporting import Failed, report_through, tell_conductor
 
+STUCK_S = 6
+
 _PR_SET_PDEATHSIG = 1
 _PR_SET_NAME = 15
 _PR_SET_CHILD_SUBREAPER = 36
@@ -30,6 +32,20 @@ def die_with_parent() -> None:
 def adopt_orphans(adopting: bool) -> None:
     """Makes this process the parent of its children's orphans, so that it can wait for them too."""
     _prctl(_PR_SET_CHILD_SUBREAPER, adopting, 0, 0, 0)
+
+
+def give_way() -> None:
+    """For a process whose load is set by strangers. A busy core gives it a tenth of what it gives a node."""
+    os.nice(10)
+    with suppress(OSError):  # Nor does it push a node off its core when it wakes.
+        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+
+
+def die_if_stuck() -> None:
+    """From now on this process crashes if it spends `STUCK_S` of CPU time without its event loop turning."""
+    signal.signal(signal.SIGPROF, signal.SIG_DFL)
+    signal.setitimer(signal.ITIMER_PROF, STUCK_S)
+    asyncio.get_running_loop().call_later(STUCK_S / 10, die_if_stuck)
 
 
 def signal_group(leader: int, number: signal.Signals) -> None:

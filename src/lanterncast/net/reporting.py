@@ -1,6 +1,7 @@
-"""What a node tells the conductor, for the record and the operator's page. Nothing comes back this way.
+"""What a node tells the conductor, for the record and the operator's page.
 
-It goes through the node's keeper, which still holds it if the node is killed a moment later.
+It goes through the node's keeper, which still holds it if the node is killed a moment later. Only
+`Scripted` and `Chosen` come back this way.
 """
 
 import os
@@ -9,6 +10,7 @@ import socket
 import msgspec
 from msgspec import Struct
 
+from lanterncast.model.shows import Lineup
 from lanterncast.wire.store import Awaited
 
 MAX_NOTE_BYTES = 64 << 10
@@ -20,10 +22,22 @@ class Served(Struct, frozen=True, tag=True, array_like=True):
     """Frame, and layers."""
 
 
+class Misconfigured(Struct, frozen=True, tag=True, array_like=True):
+    """This relay's site configuration is not the running city's, so it stays silent."""
+
+    relay: int
+
+
 class Leading(Struct, frozen=True, tag=True, array_like=True):
     controller: int
     term: int
     """0 once it has stopped leading."""
+
+
+class Active(Struct, frozen=True, tag=True, array_like=True):
+    """Whether a head-end is the one that feeds the gateways."""
+
+    active: bool
 
 
 class StoreWaits(Struct, frozen=True, tag=True, array_like=True):
@@ -32,12 +46,45 @@ class StoreWaits(Struct, frozen=True, tag=True, array_like=True):
     """As this controller sees it. None once the wait is over."""
 
 
+class Seated(Struct, frozen=True, tag=True, array_like=True):
+    """How a controller's member of the store stands."""
+
+    trouble: str | None
+    """Why it takes no part, or None while it does."""
+
+
+class Cabled(Struct, frozen=True, tag=True, array_like=True):
+    """Whom the head-end or a controller is connected to now, such as "gateway 17"."""
+
+    peers: frozenset[str]
+
+
 class Watching(Struct, frozen=True, tag=True, array_like=True):
     """The real viewers at one of a relay's access points."""
 
     relay: int
     position: int
     counts: tuple[int, ...]
+
+
+class Serving(Struct, frozen=True, tag=True, array_like=True):
+    """Whether a relay's viewer server takes its pictures."""
+
+    relay: int
+    works: bool
+
+
+class Sourced(Struct, frozen=True, tag=True, array_like=True):
+    """How a head-end's sources stand. It is sent at each change, and every second."""
+
+    lineup: Lineup
+    standing_by: bool
+
+
+class Chosen(Struct, frozen=True, tag=True, array_like=True):
+    """The source that the operator wants on the air, if any. The keeper passes it on to the head-end."""
+
+    source: int | None
 
 
 class Failed(Struct, frozen=True, tag=True, array_like=True):
@@ -54,19 +101,36 @@ class Scripted(Struct, frozen=True, tag=True, array_like=True):
     counts: tuple[int, ...]
 
 
-Note = Served | Leading | StoreWaits | Watching | Failed
+Note = (
+    Served
+    | Misconfigured
+    | Serving
+    | Leading
+    | StoreWaits
+    | Seated
+    | Cabled
+    | Watching
+    | Sourced
+    | Active
+    | Failed
+)
 
-_keeper_fd: int | None = None
+_keeper: socket.socket | None = None
 
 
 def report_through(keeper: socket.socket) -> None:
-    global _keeper_fd
-    _keeper_fd = keeper.fileno()
+    global _keeper
+    _keeper = keeper
 
 
 def tell_conductor(note: Note) -> None:
-    if _keeper_fd is not None:
-        os.write(_keeper_fd, msgspec.msgpack.encode(note))
+    if _keeper is not None:
+        os.write(_keeper.fileno(), msgspec.msgpack.encode(note))
+
+
+def new_choices() -> list[Chosen]:
+    """For a head-end."""
+    return [msgspec.msgpack.decode(note, type=Chosen) for note in read_notes(_keeper)[0]] if _keeper else []
 
 
 def read_notes(line: socket.socket) -> tuple[list[bytes], bool]:

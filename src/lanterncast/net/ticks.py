@@ -6,6 +6,7 @@ from collections.abc import AsyncIterator, Callable
 
 from msgspec import Struct
 
+from lanterncast.net.braid import Braid
 from lanterncast.net.config import Cluster
 from lanterncast.net.connections import REDIAL_S, dial
 from lanterncast.net.transport import Channel
@@ -17,12 +18,16 @@ class Tick(Struct, frozen=True, array_like=True):
     frame: int
     isolated: tuple[int, ...] = ()
     """The controllers that the scenario has cut off."""
+    cut: tuple[frozenset[str], ...] = ()
+    """For each head-end, the names on the cables that it is cut off from."""
+    hand_overs: int = 0
+    """How many have been asked for in this run."""
 
 
 class Pictures(Struct, frozen=True, tag=True, array_like=True):
     """Head-end to conductor, through the hub, before any of their packets goes to a gateway."""
 
-    rows: list[tuple[int, int, int, int, int, int, bool, int]]
+    rows: list[tuple[int, int, int, int, int, int, bool, int, int]]
     """As in the record's `pictures` table."""
 
 
@@ -45,7 +50,7 @@ async def ticks(
             backlog.append(tick)
             arrived.set()
 
-        channel = Channel(Tick, take)
+        channel = Braid[Tick](Tick, take)
         await channel.open(await dial(cluster.hub, cluster.secret, cluster.caller_name(name)))
         on_line(channel)
         closed = asyncio.create_task(channel.until_closed())

@@ -9,12 +9,13 @@ import hmac
 import os
 import socket
 import ssl
-from collections.abc import Iterable
-from contextlib import suppress
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager, suppress
 from datetime import datetime
 from typing import Any, Self, cast
 
 _NOT_YET = (ssl.SSLWantReadError, ssl.SSLWantWriteError)
+_NONCE_BYTES = 12
 RECORD_BYTES = 16 << 10
 
 
@@ -28,10 +29,23 @@ def context(secret: str, *, server: bool) -> ssl.SSLContext:
     made.load_verify_locations(cadata=certificate.decode())
     if server:
         made.num_tickets = 0
-    with open(os.memfd_create("key"), "wb", buffering=0) as file:  # `ssl` takes a key only from a path.
-        file.write(key + certificate)
-        made.load_cert_chain(f"/proc/self/fd/{file.fileno()}")
+    present(made, key, certificate)
     return made
+
+
+def present(made: ssl.SSLContext, key: bytes, certificate: bytes) -> None:
+    """`ssl` takes a key only from a path. A pipe has one, and keeps the key off the disk."""
+    with _piped(certificate) as certificate_path, _piped(key) as key_path:
+        made.load_cert_chain(certificate_path, key_path)
+
+
+@contextmanager
+def _piped(content: bytes) -> Iterator[str]:
+    reading, writing = os.pipe()
+    with open(reading, "rb"):
+        with open(writing, "wb") as pipe:
+            pipe.write(content)
+        yield f"/proc/self/fd/{reading}"
 
 
 def _credentials(secret: str) -> tuple[bytes, bytes]:
@@ -48,6 +62,28 @@ def _credentials(secret: str) -> tuple[bytes, bytes]:
         key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()),
         certificate.public_bytes(Encoding.PEM),
     )
+
+
+class Seal:
+    """AES-GCM, for messages that go beside a connection. No number may be used twice with one key."""
+
+    KEY_BYTES = TAG_BYTES = 16
+
+    def __init__(self, key: bytes) -> None:
+        from cryptography.exceptions import InvalidTag
+        from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+
+        self._cipher, self._forged = AESGCM(key), InvalidTag
+
+    def close(self, number: int, message: bytes) -> bytes:
+        return self._cipher.encrypt(number.to_bytes(_NONCE_BYTES), message, None)
+
+    def open(self, number: int, sealed: bytes) -> bytes:
+        """Raises ValueError unless it was closed with this key and number."""
+        try:
+            return self._cipher.decrypt(number.to_bytes(_NONCE_BYTES), sealed, None)
+        except self._forged as error:
+            raise ValueError("a broken seal") from error
 
 
 def as_plain_socket(connection: ssl.SSLSocket) -> socket.socket:

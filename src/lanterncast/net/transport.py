@@ -5,7 +5,7 @@ import logging
 import mmap
 import socket
 import struct
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from typing import Any, Generic, TypeVar, cast
 
@@ -13,6 +13,9 @@ import msgspec
 
 MAX_MESSAGE_BYTES = 16 << 20
 MAX_UNSENT_BYTES = 32 << 20
+KEEP_ALIVE_S = 0.5
+"""How often a channel between machines sends an empty message. On an idle one the kernel would send a probe
+instead, and there is time for only one, so a single lost packet would end the connection."""
 
 LENGTH = struct.Struct("!I")
 
@@ -34,7 +37,9 @@ def packed(message: object) -> bytes:
 async def receive(reader: asyncio.StreamReader, shape: Any) -> Any:
     """One message. Raises `ConnectionError` for anything else."""
     try:
-        (length,) = LENGTH.unpack(await reader.readexactly(LENGTH.size))
+        length = 0
+        while not length:
+            (length,) = LENGTH.unpack(await reader.readexactly(LENGTH.size))
         if length > MAX_MESSAGE_BYTES:
             raise ValueError(f"a message of {length} bytes is past the limit")
         return msgspec.msgpack.decode(await reader.readexactly(length), type=shape)
@@ -52,10 +57,7 @@ class Deframer:
     def feed(self, data: bytes | memoryview) -> list[bytes]:
         """Raises `ConnectionError` at a length past the limit."""
         rest = self._rest
-        if (
-            not rest
-            and LENGTH.size <= len(data) == LENGTH.size + LENGTH.unpack_from(data)[0] <= self._max_bytes
-        ):
+        if self._is_one_message(data):
             return [bytes(data[LENGTH.size :])]
         rest += data
         payloads, start = [], 0
@@ -73,13 +75,29 @@ class Deframer:
 
     def read(self, connection: socket.socket) -> list[bytes]:
         """What one read completes. Raises `OSError` once the connection is of no more use."""
-        try:
-            count = connection.recv_into(_scratch)
-        except BlockingIOError:
-            return []
-        if not count:
-            raise ConnectionResetError
-        return self.feed(_scratch[:count])
+        return self.feed(_receive(connection))
+
+    def borrow(self, connection: socket.socket) -> Sequence[bytes | memoryview]:
+        """As `read`, but a lone message is not copied, and lasts only until this process next reads any."""
+        data = _receive(connection)
+        return [data[LENGTH.size :]] if self._is_one_message(data) else self.feed(data)
+
+    def _is_one_message(self, data: bytes | memoryview) -> bool:
+        size = len(data)
+        return (
+            not self._rest
+            and LENGTH.size <= size == LENGTH.size + LENGTH.unpack_from(data)[0] <= self._max_bytes
+        )
+
+
+def _receive(connection: socket.socket) -> memoryview:
+    try:
+        count = connection.recv_into(_scratch)
+    except BlockingIOError:
+        return _scratch[:0]
+    if not count:
+        raise ConnectionResetError
+    return _scratch[:count]
 
 
 class Channel(asyncio.BufferedProtocol, Generic[T]):
@@ -95,6 +113,8 @@ class Channel(asyncio.BufferedProtocol, Generic[T]):
     async def open(self, connection: socket.socket) -> None:
         self._connection = connection
         await asyncio.get_running_loop().create_connection(lambda: self, sock=connection)
+        if connection.family != socket.AF_UNIX:
+            asyncio.get_running_loop().call_later(KEEP_ALIVE_S, self._keep_alive)
 
     async def until_closed(self) -> None:
         try:
@@ -147,10 +167,18 @@ class Channel(asyncio.BufferedProtocol, Generic[T]):
             log.debug("hanging up: %s", error)
             self.close()
             return
-        for payload in payloads:
-            try:
-                message = self._decode(payload)
-            except (ValueError, msgspec.DecodeError, RecursionError) as error:
-                log.debug("dropped a malformed message: %s", error)
-            else:
-                self._on_message(message)
+        for payload in filter(None, payloads):
+            self.take(payload)
+
+    def take(self, payload: bytes) -> None:
+        try:
+            message = self._decode(payload)
+        except (ValueError, msgspec.DecodeError, RecursionError) as error:
+            log.debug("dropped a malformed message: %s", error)
+        else:
+            self._on_message(message)
+
+    def _keep_alive(self) -> None:
+        if self.is_open:
+            self.send_packed(framed(b""))
+            asyncio.get_running_loop().call_later(KEEP_ALIVE_S, self._keep_alive)

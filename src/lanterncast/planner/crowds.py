@@ -7,7 +7,6 @@ price for every slot of excess.
 from typing import NamedTuple
 
 import numpy as np
-from scipy import sparse
 
 from lanterncast.model.native import native, native_borrowing
 from lanterncast.planner.graphs import Dice, Flags, Graph, Ints, among, roll
@@ -29,34 +28,73 @@ class Crowds(NamedTuple):
 class CrowdPool:
     def __init__(self, clash: Graph, toll: int = 0) -> None:
         self.clash, self.toll = clash, toll
-        self.members = sparse.csr_array((0, len(clash.start) - 1), dtype=np.int64)
         self.price = np.zeros(0, np.int64)
-        self.slack_steps = np.zeros(0, np.int64)
+        self._members = Graph(np.zeros(1, np.uint32), np.zeros(0, np.uint32))
+        self._slack_steps = np.zeros(0, np.int64)
 
     def refresh(self, load: Ints, room: Ints, moved: Flags, first_price: int, dice: Dice) -> Crowds:
         """Adds crowds that `moved` relays overfill, and forgets those that have long had room to spare."""
         excess = self.excess(load, room)
-        self.slack_steps = np.where(excess > -load.max(), 0, self.slack_steps + 1)
-        keep = self.slack_steps < PATIENCE_STEPS
-        start, to = _overfilled(
-            self.clash, among(self.clash, load > 0), load, room, self.inside(excess > 0) | ~moved, dice
-        )
-        found = sparse.csr_array((np.ones(len(to), np.int64), to, start), shape=(len(start) - 1, len(load)))
-        self.members = sparse.vstack([self.members[keep], found], format="csr")
-        self.price = np.append(self.price[keep], np.full(found.shape[0], first_price))
-        self.slack_steps = np.append(self.slack_steps[keep], np.zeros(found.shape[0], np.int64))
-        return Crowds(Graph.of(self.members.tocsc()), self.excess(load, room), self.price, self.toll)
+        slack_steps = np.where(excess > -load.max(), 0, self._slack_steps + 1)
+        keep, known = slack_steps < PATIENCE_STEPS, self.inside(excess > 0) | ~moved
+        start, to = _overfilled(self.clash, among(self.clash, load > 0), load, room, known, dice)
+        sizes, found = np.diff(self._members.start), len(start) - 1
+        to = np.append(self._members.to[np.repeat(keep, sizes)], to)
+        start = np.concatenate([[0], sizes[keep], np.diff(start)]).cumsum()
+        self._members = Graph(start.astype(np.uint32), to.astype(np.uint32))
+        self.price = np.append(self.price[keep], np.full(found, first_price))
+        self._slack_steps = np.append(slack_steps[keep], np.zeros(found, np.int64))
+        return Crowds(_turned(self._members, len(load)), self.excess(load, room), self.price, self.toll)
+
+    def total(self, by_relay: Ints) -> Ints:
+        """For each crowd, the sum over its members."""
+        return _totals(self._members, by_relay)
 
     def excess(self, load: Ints, room: Ints) -> Ints:
         """For each crowd, its members' load less their mean room."""
-        sizes = np.diff(self.members.indptr)
-        return np.asarray(self.members @ load - (self.members @ room + sizes // 2) // sizes)
+        sizes = np.diff(self._members.start).astype(np.int64)
+        return np.asarray(self.total(load) - (self.total(room) + sizes // 2) // sizes)
+
+    def share_out(self, by_crowd: Ints) -> Ints:
+        """For each relay, the sum over its crowds."""
+        return _shares(self._members, by_crowd, len(self.clash.start) - 1)
 
     def inside(self, chosen: Flags) -> Flags:
         """The relays that belong to any of the chosen crowds."""
-        relays = np.zeros(self.members.shape[1], bool)
-        relays[self.members.indices[np.repeat(chosen, np.diff(self.members.indptr))]] = True
-        return relays
+        return self.share_out(chosen.astype(np.int64)) > 0
+
+
+@native
+def _totals(members: Graph, by_relay: Ints) -> Ints:
+    totals = np.zeros(len(members.start) - 1, np.int64)
+    for crowd in range(len(totals)):
+        for place in range(members.start[crowd], members.start[crowd + 1]):
+            totals[crowd] += by_relay[members.to[place]]
+    return totals
+
+
+@native
+def _shares(members: Graph, by_crowd: Ints, relays: int) -> Ints:
+    shares = np.zeros(relays, np.int64)
+    for crowd in np.flatnonzero(by_crowd):
+        for place in range(members.start[crowd], members.start[crowd + 1]):
+            shares[members.to[place]] += by_crowd[crowd]
+    return shares
+
+
+@native
+def _turned(members: Graph, relays: int) -> Graph:
+    """The crowds of each relay."""
+    start, to = np.zeros(relays + 2, np.uint32), np.empty_like(members.to)
+    for relay in members.to:
+        start[relay + 2] += 1
+    for relay in range(relays):
+        start[relay + 2] += start[relay + 1]
+    for crowd in range(len(members.start) - 1):
+        for relay in members.to[members.start[crowd] : members.start[crowd + 1]]:
+            to[start[relay + 1]] = crowd
+            start[relay + 1] += 1
+    return Graph(start[:-1], to)
 
 
 @native

@@ -8,7 +8,7 @@ which includes those lost further up.
 import math
 from collections.abc import Callable, Container, Mapping
 
-from lanterncast.mac.radio import CALL, REQUEST, item
+from lanterncast.mac.radio import CALL, EVERYONE, REQUEST, item
 from lanterncast.relay.neighbours import WORST_SERVED_LOSS
 from lanterncast.relay.repairs import STALE_FRAMES
 from lanterncast.wire.leases import SENDER_ORDER_FRAMES
@@ -16,7 +16,7 @@ from lanterncast.wire.notes import WANT_PACKETS
 from lanterncast.wire.requests import AT_ONCE, IF_IDLE, MEMORY_FRAMES, Request, pack_request
 
 SLOWER_PATH_FRAMES = SENDER_ORDER_FRAMES
-"""A second sender, or the old path after a switch, fills most holes this soon without being asked."""
+"""A repeat, a second sender or the old path after a switch fills most holes this soon without being asked."""
 RARE_LOSS = 0.02
 """With more, a packet is lost at several hops and the waits add up, so a request wakes its hearer."""
 
@@ -30,9 +30,15 @@ class Asking:
         outbox: list[bytes],
     ) -> None:
         self.feeders: dict[int, float] = {}
-        """The neighbours that were first with packets while there were holes, and with how many of late."""
+        """The neighbours that were first with new packets while there were holes, and how often of late."""
+        self.retired: Container[int] = ()
+        """Neighbours that do not send the layer in the running epoch, whatever they brought before it."""
+        self.patience_frames = SLOWER_PATH_FRAMES
+        """How long it waits for a slower path. One that can ask only in its turn cannot afford to."""
         self.hopeful = True
         """It has a use for the layer, and a link over which that can be mended."""
+        self.loss = 0.0
+        """As last stated."""
         self.unbroken_from = 0
         """The seq after the last gap that was given up."""
         self._layer, self._loss_of, self._senders, self._outbox = layer, loss_of, senders, outbox
@@ -42,12 +48,16 @@ class Asking:
         """Of those last asked for."""
         self._miss_rate = 0.0
 
-    def wait_for_slower_path(self, frame: int) -> None:
-        self._not_before = frame + SLOWER_PATH_FRAMES
+    def switched(self) -> None:
+        """Video may now flow the other way, so the old feeders count only until there is a new one."""
+        self.feeders = {other: count / sum(self.feeders.values()) for other, count in self.feeders.items()}
 
-    def hurry(self) -> None:
+    def wait_for_slower_path(self, frame: int) -> None:
+        self._not_before = frame + self.patience_frames
+
+    def hurry(self, route: int) -> None:
         """A neighbour wants what this relay must fetch in turn, so the next request wakes its hearer."""
-        self._route, self._not_before = CALL, 0
+        self._route, self._not_before = route, 0
 
     def decoded(self, seq: int) -> None:
         self._missed += seq > self._counted
@@ -58,11 +68,12 @@ class Asking:
         """`holes` has the frame in which each was noticed. Each that is `covered` saves one repair."""
         if frame < self._not_before:
             return
-        ripe = frame - SLOWER_PATH_FRAMES * (len(self.feeders) > 1 and self._route == REQUEST)
+        patient = self._route == REQUEST and (self._layer > 1 or len(self.feeders) > 1)
+        ripe = frame - self.patience_frames * patient
         seqs = sorted([seq for seq, noticed in holes.items() if noticed <= ripe and seq not in covered])
         if not seqs:
             return
-        if self._layer == 1 and frame - holes[min(holes)] > STALE_FRAMES:
+        if frame - holes[min(holes)] > STALE_FRAMES:
             seqs = sorted(holes)[: len(seqs)]  # These solve as much, and do not wait for newer holes.
         if seqs[-1] <= self._newest and frame - self._frame < SENDER_ORDER_FRAMES and self._route == REQUEST:
             return
@@ -74,27 +85,31 @@ class Asking:
         self._oldest, self._newest = seqs[0], max(seqs[-1], self._newest)
         if neighbour is None:
             return
-        loss = min(self._miss_rate, self._loss_of(neighbour))
+        asked = self._able() if neighbour == EVERYONE else [neighbour]
+        loss = self.loss = min(self._miss_rate, max(map(self._loss_of, asked)))
         self.hopeful = loss <= WORST_SERVED_LOSS and urgency != IF_IDLE
         if loss <= WORST_SERVED_LOSS or self._layer == 1:
             request = Request(self._layer, urgency, frame, loss, self.unbroken_from, seqs)
-            if urgency == AT_ONCE and loss > RARE_LOSS:
+            if urgency == AT_ONCE and loss > RARE_LOSS and self._route == REQUEST:
                 self._route = CALL
-            self._outbox += [
-                item(self._route, WANT_PACKETS, neighbour, note) for note in pack_request(request)
-            ]
+            route = REQUEST if neighbour == EVERYONE else self._route
+            self._outbox += [item(route, WANT_PACKETS, neighbour, note) for note in pack_request(request)]
         self._route = REQUEST
 
     def _whom(self) -> int | None:
-        """The best feeder, except that a hole which stays is also offered to each other sender in turn."""
+        """The best feeder, except that a hole which stays is put to all the senders every other time."""
         feeders, loss_of = self.feeders, self._loss_of
-        if (self._tries % 2 and self._tries > 2) or not feeders:
-            able = [other for other, layers in self._senders().items() if layers >= self._layer]
-            if able:
-                return able[self._tries // 2 % len(able)]
+        for other in [other for other in feeders if other in self.retired]:
+            del feeders[other]
+        stays = self._tries % 2 and (self._tries > 2 or not self.patience_frames)
+        if (stays or not feeders) and (able := self._able()):
+            return EVERYONE if len(able) > 1 else able[0]
         if len(feeders) == 1:
             return next(iter(feeders))
         return max(feeders, key=lambda other: feeders[other] * (1 - loss_of(other)) ** 8, default=None)
+
+    def _able(self) -> list[int]:
+        return [other for other, layers in self._senders().items() if layers >= self._layer]
 
     def _weigh(self, missed: int, top: int, frame: int) -> None:
         kept = math.exp(min(0, self._frame - frame) / MEMORY_FRAMES)

@@ -63,9 +63,9 @@ class Clock:
         """The bound as `frame` starts."""
         return 0 if self.exact else self._bound_at(frame * self._frame_ns) / self._step_ns
 
-    def hear(self, true_ns: int, local_ns: float, packets: int, bound_steps: int) -> None:
-        """A neighbour's packets: their mean nominal and mean local arrival times."""
-        copied_ns, own_ns = bound_steps * self._step_ns, NOISE_BOUND_NS / math.sqrt(packets)
+    def hear(self, true_ns: int, local_ns: float, own_ns: float, bound_steps: int) -> None:
+        """A neighbour's packets: their mean nominal and mean local arrival times, and the latter's noise."""
+        copied_ns = bound_steps * self._step_ns
         if (bound_ns := math.hypot(copied_ns, own_ns)) >= self._bound_at(true_ns):
             return
         wandered = self._own_rate + WANDER_BOUND * abs(true_ns - self._anchor_ns) / 1e9

@@ -6,6 +6,7 @@ from msgspec import Struct
 
 from lanterncast.model.mesh import Link
 from lanterncast.net.ticks import Pictures
+from lanterncast.testbed.portions import Portion
 
 CONDUCTOR = "conductor"
 RECORDER = "recorder"
@@ -60,7 +61,7 @@ class Advance(_Message, frozen=True):
     """Hub to replica: play the frame before `frame` with `batch`, apply `commands`, then wake the relays."""
 
     frame: int
-    batch: bytes
+    batch: bytes | Portion
     commands: list[Command]
 
 
@@ -126,6 +127,9 @@ class Apply(_Message, frozen=True):
     isolated: tuple[int, ...]
     resting: tuple[str, ...]
     """The followers that are not live."""
+    cut: tuple[frozenset[str], ...] = ()
+    hand_overs: int = 0
+    """As in a `Tick`."""
 
 
 class Leave(_Message, frozen=True):

@@ -4,12 +4,14 @@ import asyncio
 import gc
 import logging
 import shutil
+import socket
 import time
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import ExitStack, suppress
+from contextlib import AsyncExitStack, ExitStack, suppress
 from itertools import count
 
+from lanterncast.controller.installation import install
 from lanterncast.controller.store.reader import committed
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
@@ -19,12 +21,13 @@ from lanterncast.net.config import Address, Cluster
 from lanterncast.net.connections import dial, listen, serve
 from lanterncast.net.processes import first_of
 from lanterncast.testbed.air_messages import CONDUCTOR, Halt, Release
-from lanterncast.testbed.folders import held
+from lanterncast.testbed.folders import OPEN_ENDED, held, restarts_before
 from lanterncast.testbed.job import Job
 from lanterncast.testbed.keeper_messages import SaveDisk, Stop, Welcome
 from lanterncast.testbed.live_run import PACE_WINDOW_S, LiveRun
 from lanterncast.testbed.roles import Role
-from lanterncast.web.operator.port import front_port
+from lanterncast.web.front.process import FRONT, PAGE
+from lanterncast.web.operator.port import operator_server
 
 START_S = 180
 """Wall time for the nodes to start and the first plan to be committed, beyond the search itself."""
@@ -45,29 +48,42 @@ log = logging.getLogger(__name__)
 class Conductor:
     def __init__(self, cluster: Cluster, mesh: Mesh, job: Job) -> None:
         self.live = LiveRun(cluster, mesh)
-        self.interrupted = False
+        self.interrupted = self.suspended = False
         self._cluster, self._mesh, self._job = cluster, mesh, job
         self._url = ""
         self._closing = ExitStack()
         self._released = False
 
-    def interrupt(self) -> None:
-        self.interrupted = True
+    def interrupt(self, *, suspend: bool) -> None:
+        """`suspend`: another run will follow, so the other machines should wait for it."""
+        self.interrupted, self.suspended = True, suspend
         self.live.changed.set()
 
     async def run(self) -> None:
         cluster, live = self._cluster, self.live
+
+        async def admit(name: str, connection: socket.socket) -> None:
+            purpose, _, port = name.partition(" ")
+            if purpose == PAGE and connection.family == socket.AF_UNIX:
+                await serve_page(connection)
+            elif purpose == FRONT:
+                await live.fronts.admit(port, connection)
+            else:
+                await live.admit(name, connection)
+
+        async def conduct() -> None:
+            async with page:  # Its farewell needs the lines to be served still.
+                await self._conduct()
+
         with self._closing:
-            async with front_port(
-                live, cluster.front.host, cluster.front.port, secret=cluster.secret
-            ) as port:
-                self._url = f"http://{Address(cluster.front.host, port)}/"
-                roles = serve(listen(cluster.conductor), cluster.secret, live.admit)
-                await first_of(roles, live.launchers.watch(), self._conduct())
+            page = AsyncExitStack()
+            serve_page = await page.enter_async_context(operator_server(live))
+            roles = serve(listen(cluster.conductor), cluster.secret, admit)
+            await first_of(conduct(), roles, live.launchers.watch(), live.fronts.keep_told())
 
     async def _conduct(self) -> None:
         live = self.live
-        await self._gather_roles()
+        installation, _ = await asyncio.gather(asyncio.to_thread(install, self._mesh), self._gather_roles())
         if self.interrupted:
             return
         scenario = self._job.scenario
@@ -79,16 +95,23 @@ class Conductor:
                 mode="run",
                 controllers=len(self._cluster.controllers),
                 seed=scenario.seed,
+                head_ends=len(self._cluster.head_ends),
+                cap_bytes=self._job.cap_bytes,
             )
         )
         self._closing.enter_context(held(self._job.out))
-        live.begin(record, Welcome(self._job.run_id, self._mesh.fingerprint))
+        if self._job.open_ended:
+            (self._job.out / OPEN_ENDED).touch()
+            live.restarts = restarts_before(self._job.out)
+        sites = tuple(installation.site(relay).pack() for relay in range(len(self._mesh.relays)))
+        agreement, head_ends = self._cluster.agreement(self._mesh), self._cluster.head_ends
+        live.begin(record, Welcome(self._job.run_id, agreement, sites=sites, head_ends=head_ends))
         try:
             await first_of(self._read_commits(), self._watch_air(), self._play())
         except BaseException:
             await self._stop(everywhere=live.first_frame is None)
             raise
-        await self._stop(everywhere=True)
+        await self._stop(everywhere=not self.suspended)
 
     def _discard_empty_record(self) -> None:
         """If the air never ran, the same command may be tried again."""
@@ -101,6 +124,8 @@ class Conductor:
 
         async def reach_hub() -> None:
             await live.hub.open(await dial(cluster.hub, cluster.secret, CONDUCTOR, near=True))
+            await self._wait_wall(lambda: live.fronts.port is not None, float("inf"))
+            self._url = f"http://{Address(cluster.front.host, live.fronts.port or 0)}/"
             for waited_s in count(_REMIND_S, _REMIND_S):
                 if await self._wait_wall(lambda: not live.absent, _REMIND_S):
                     return
@@ -121,7 +146,7 @@ class Conductor:
         lost_groups = {role.number for role in absent if role.kind in ("shard", "relays")}
         gateways = (relay for relay, site in enumerate(self._mesh.relays) if site.gateway)
         return (
-            "head-end" not in kinds
+            kinds.count("head-end") < len(cluster.head_ends)
             and 2 * kinds.count("controller") < len(cluster.controllers)
             and any(cluster.group_of(gateway) not in lost_groups for gateway in gateways)
         )
@@ -131,8 +156,8 @@ class Conductor:
         # Until its keeper has answered, a controller may be one of an earlier run.
         while not all(role in live.rostered or role in live.absent for role in live.faults.kept):
             await asyncio.sleep(_LOOK_S)
-        async for commit in committed(self._cluster):
-            live.hear_commit(commit)
+        async for commit, frame in committed(self._cluster):
+            live.hear_commit(commit, frame)
 
     async def _play(self) -> None:
         live = self.live
@@ -159,8 +184,8 @@ class Conductor:
             return [r for r, state in relays if state is State.LIVE and not live.faults.relays[r].attached]
 
         patience_s = START_S + self._cluster.settings.first_plan_seconds
-        if not await self._wait_wall(lambda: bool(live.commits) and not unattached(), patience_s):
-            if live.commits:
+        if not await self._wait_wall(lambda: live.planned and not unattached(), patience_s):
+            if live.planned:
                 raise UserError(f"{len(unattached())} relays did not reach their shard in {patience_s:g} s")
             raise UserError(f"the controllers committed no plan in {patience_s:g} s")
         if not self.interrupted:

@@ -9,10 +9,12 @@ import tempfile
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
-from itertools import count
 from pathlib import Path
 
 from lanterncast.model.errors import UserError
+
+OPEN_ENDED = "open-ended"
+"""An empty file in the record of a run without a scenario. Only such a record is ever deleted."""
 
 _SCRATCH_PREFIX = "lanterncast-scratch-"
 _UNCLAIMED_S = 60
@@ -34,26 +36,59 @@ def held(folder: Path) -> Iterator[None]:
 
 
 def make_way_for_record(out: Path) -> Path:
-    """Where the new record goes. An earlier one at `out` moves to `out.1`, or the next free number."""
+    """Where the new record goes. An earlier one at `out` moves to `out.1`, or the next number."""
     if not (out / "epochs").is_dir():
         return out
     out = out.resolve()
     try:
         with held(out):
-            earlier = _numbered(out)
+            earlier = next_numbered(out)
             out.rename(earlier)
     except BlockingIOError:
         raise UserError(f"another run is writing its record in {out}") from None
     except OSError as error:  # such as a mount point
-        inside = _numbered(out / "later")
+        inside = next_numbered(out / "later")
         log.warning("%s cannot be moved (%s), so this record goes in %s", out, error.strerror, inside)
         return inside
     log.info("the earlier record is now in %s", earlier)
     return out
 
 
-def _numbered(path: Path) -> Path:
-    return next(free for n in count(1) if not os.path.lexists(free := Path(f"{path}.{n}")))
+def next_numbered(path: Path) -> Path:
+    return Path(f"{path}.{max(_numbered(path), default=0) + 1}")
+
+
+def _numbered(path: Path) -> dict[int, Path]:
+    names = (other.name.rpartition(".") for other in path.parent.iterdir())
+    return {int(n): Path(f"{path}.{n}") for stem, _, n in names if stem == path.name and n.isdecimal()}
+
+
+def earlier_records(out: Path) -> list[Path]:
+    """Those that have made way for the record at `out`, newest first."""
+    out = out.resolve()
+    inside = out.name.startswith("later.")
+    numbered = _numbered(out.with_name("later") if inside else out) if out.parent.is_dir() else {}
+    records = [numbered[number] for number in sorted(numbered, reverse=True)] + [out.parent] * inside
+    return [path for path in records if path != out and (path / "epochs").is_dir()]
+
+
+def restarts_before(out: Path) -> tuple[float, ...]:
+    """When each earlier run without a scenario last wrote its record, in seconds since 1970."""
+    marks = [(record / OPEN_ENDED, record / "whole") for record in earlier_records(out)]
+    return tuple(
+        (saved if saved.exists() else begun).stat().st_mtime for begun, saved in marks if begun.exists()
+    )
+
+
+def cap_earlier_records(out: Path, cap_bytes: int) -> None:
+    """Deletes the oldest that restarts have left, until the rest fit in `cap_bytes`. The newest stays."""
+    records = [r for r in earlier_records(out) if (r / OPEN_ENDED).exists() and r != out.resolve().parent]
+    total = 0
+    for record in records:
+        total += sum(path.lstat().st_size for path in record.rglob("*"))
+        if total > cap_bytes and record != records[0]:
+            log.info("deleting %s, to keep the earlier records within %g MB", record, cap_bytes / 1e6)
+            shutil.rmtree(record, ignore_errors=True)
 
 
 @contextmanager

@@ -1,7 +1,7 @@
-"""The hub's lines to those who only follow air time: the head-end and the controllers.
+"""The hub's lines to those who only follow air time: the head-ends and the controllers.
 
 The air waits for a live head-end, so a slow encoder starves nobody. It waits for no controller, since a slow
-one is a fault that the protocol must bear.
+one is a fault that the protocol must bear. Nor does it wait long for a head-end that has a standby.
 """
 
 import asyncio
@@ -9,16 +9,22 @@ import socket
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
 
-from lanterncast.net.cables import HEAD_END
+from msgspec.structs import replace
+
+from lanterncast.net.braid import Braid
 from lanterncast.net.ticks import Pictures, Tick
 from lanterncast.net.transport import Channel, packed
 from lanterncast.testbed.air_messages import FollowerNews
+from lanterncast.wire.cable import HEAD_END
 
-HEAD_END_LAG_FRAMES = 3
+HEAD_END_LAG_FRAMES = 4
+"""As long as a far shard has for its round trip. Leases allow the cable a frame more."""
+LEFT_BEHIND_S = 0.25
+"""For a head-end that is silent while the other answers."""
 STALL_S = 6
 MAX_UNSENT_TICK_BYTES = 4096
 
-_WATCH_STEP_S = 0.25
+_WATCH_STEP_S = 0.05
 
 
 @dataclass
@@ -32,8 +38,12 @@ class _Follower:
 
 
 class Followers:
-    def __init__(self, to_conductor: Callable[[object], None], on_change: Callable[[], None]) -> None:
-        self.isolated: tuple[int, ...] = ()
+    def __init__(
+        self, to_conductor: Callable[[object], None], on_change: Callable[[], None], head_ends: int
+    ) -> None:
+        self.news = Tick(0)
+        """What every tick says besides its frame."""
+        self._head_ends = [f"{HEAD_END} {seat}" for seat in range(head_ends)]
         self._to_conductor, self._on_change = to_conductor, on_change
         self._followers: dict[str, _Follower] = {}
         self._resting: set[str] = set()
@@ -41,11 +51,12 @@ class Followers:
 
     @property
     def may_start(self) -> bool:
-        return HEAD_END in self._resting or self._head_end_frame is not None
+        return self._following().keys() | self._resting >= set(self._head_ends)
 
     def keep_up_with(self, frame: int) -> bool:
-        done = self._head_end_frame
-        return done is None or frame - done < HEAD_END_LAG_FRAMES
+        following = self._following().values()
+        awaited = [each for each in following if each.silent_s < LEFT_BEHIND_S] or following
+        return all(frame - (each.done_frame or 0) < HEAD_END_LAG_FRAMES for each in awaited)
 
     def rest(self, names: Collection[str], *, and_no_others: bool) -> None:
         """Nothing is expected of these."""
@@ -55,11 +66,11 @@ class Followers:
             follower.done_frame, follower.owes_answer, follower.silent_s = None, False, 0
 
     def tick(self, frame: int) -> None:
-        self._frame, tick = frame, packed(Tick(frame, self.isolated))
+        self._frame, tick = frame, packed(replace(self.news, frame=frame))
         for name, follower in self._followers.items():
             resting = name in self._resting
             follower.owes_answer = not resting
-            left_out = resting and name == HEAD_END and not follower.stalled
+            left_out = resting and name in self._head_ends and not follower.stalled
             if not left_out and follower.channel.unsent_bytes < MAX_UNSENT_TICK_BYTES:
                 follower.channel.send_packed(tick)
 
@@ -74,10 +85,11 @@ class Followers:
                 if follower.silent_s >= STALL_S:
                     follower.done_frame, follower.stalled = None, True
                     self._to_conductor(FollowerNews(name, stalled=True))
+                if follower.silent_s >= LEFT_BEHIND_S:
                     self._on_change()
 
     async def serve(self, name: str, connection: socket.socket) -> None:
-        follower = _Follower(Channel(int | Pictures, lambda message: self._hear(name, follower, message)))
+        follower = _Follower(Braid(int | Pictures, lambda message: self._hear(name, follower, message)))
         await follower.channel.open(connection)
         if name in self._followers:
             self._followers[name].channel.close()
@@ -86,13 +98,14 @@ class Followers:
         if self._followers.get(name) is follower:
             del self._followers[name]
 
-    @property
-    def _head_end_frame(self) -> int | None:
-        return self._followers[HEAD_END].done_frame if HEAD_END in self._followers else None
+    def _following(self) -> dict[str, _Follower]:
+        """The head-ends that the air may wait for."""
+        present = ((name, self._followers.get(name)) for name in self._head_ends)
+        return {name: each for name, each in present if each and each.done_frame is not None}
 
     def _hear(self, name: str, follower: _Follower, message: int | Pictures) -> None:
         if isinstance(message, Pictures):
-            if name == HEAD_END:
+            if name in self._head_ends:
                 self._to_conductor(message)
             return
         if follower.stalled:
@@ -100,5 +113,5 @@ class Followers:
             self._to_conductor(FollowerNews(name, stalled=False))
         follower.done_frame = None if name in self._resting else message
         follower.owes_answer, follower.silent_s = message < self._frame, 0
-        if name == HEAD_END:
+        if name in self._head_ends:
             self._on_change()

@@ -19,18 +19,23 @@ from dataclasses import dataclass, field
 
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
-from lanterncast.net.cables import HEAD_END
+from lanterncast.net.braid import Braid
 from lanterncast.net.config import Cluster
 from lanterncast.net.connections import listen, serve
 from lanterncast.net.processes import first_of
+from lanterncast.net.ticks import Tick
 from lanterncast.net.transport import Channel, packed
 from lanterncast.testbed import air_messages as air
 from lanterncast.testbed.followers import STALL_S, Followers
+from lanterncast.testbed.portions import Divider
+from lanterncast.wire.cable import HEAD_END
+from lanterncast.wire.leases import SENDER_ORDER_FRAMES
 
 RECORDER_LAG_FRAMES = 100
 MAX_DEBT_S = 0.5
 """How much of a hiccup is caught up afterwards."""
-CATCH_UP_SPEED = 2
+CATCH_UP_SPEED, CATCH_UP_FRAMES = 2, SENDER_ORDER_FRAMES
+"""The speed is over so many frames. Senders wake together, so one of those is slow and the rest are quick."""
 MAX_LEAD_FRAMES = 2
 """Each is a frame more for which the shard's relays think, and the leases allow for no more."""
 LEAD_SETTLES_FRAMES = 50
@@ -49,7 +54,8 @@ async def run_hub(cluster: Cluster, mesh: Mesh, physics: air.Physics) -> None:
 
 @dataclass
 class _Shard:
-    channel: Channel[air.FromShard]
+    number: int
+    channel: Braid[air.FromShard]
     far: bool
     in_step: bool = False
     """It has been sent a snapshot, and gets every frame since."""
@@ -74,28 +80,31 @@ class Hub:
         self._waited_s: dict[str, float] = defaultdict(float)
 
         self._shards: dict[int, _Shard] = {}
+        self._divider = Divider([set(map(cluster.group_of, near)) for near in mesh.neighbours])
         self._joining: deque[tuple[_Shard, list[bytes]]] = deque()
         """Those that await a snapshot, each with the frames that have been sent since it asked."""
-        self._recorder = Channel[air.FromRecorder](air.FromRecorder, self._hear_recorder)
+        self._recorder = Braid[air.FromRecorder](air.FromRecorder, self._hear_recorder)
         self._recorded = air.Recorded(0, 0, 0)
 
         self._conductor = Channel[air.FromConductor](air.FromConductor, self._hear_conductor)
         self._allowed_frame = 0
         self._applies: deque[air.Apply] = deque()
         self._boot_frames: dict[int, int] = {}
-        self.followers = Followers(self._conductor.send, self._changed.set)
+        self.followers = Followers(self._conductor.send, self._changed.set, len(cluster.head_ends))
 
     async def run(self) -> None:
         while not (self._halting or (self._released and self.followers.may_start)):
             self.followers.tick(0)
             await asyncio.sleep(self._frame_s)
         due_s = time.monotonic()
-        batch = b""
+        batch, beginnings_s = b"", deque[float](maxlen=CATCH_UP_FRAMES)
         while not self._halting:
             began_s = time.monotonic()
             self._begin(batch, began_s)
             due_s = max(due_s, began_s - MAX_DEBT_S) + self._frame_s
-            await asyncio.sleep(max(due_s, began_s + self._frame_s / CATCH_UP_SPEED) - time.monotonic())
+            beginnings_s.append(began_s)
+            soonest_s = beginnings_s[0] + len(beginnings_s) * self._frame_s / CATCH_UP_SPEED
+            await asyncio.sleep(max(due_s, soonest_s) - time.monotonic())
             self._adjust_leads(behind=time.monotonic() - due_s > self._frame_s)
             batch = await self._gather()
             await self._wait_for(lambda: None if self.followers.keep_up_with(self._frame) else HEAD_END)
@@ -133,17 +142,24 @@ class Hub:
     def _begin(self, batch: bytes, wall_s: float) -> None:
         applies = self._take_applies()
         commands = [command for apply in applies for command in apply.commands]
-        advance = packed(air.Advance(self._frame, batch, commands))
+        whole = packed(air.Advance(self._frame, batch, commands))
+        portion_of = self._divider.divide(batch) if any(s.far for s in self._shards.values()) else None
+
+        def advance(shard: _Shard) -> bytes:
+            if portion_of and shard.far:
+                return packed(air.Advance(self._frame, portion_of(shard.number), commands))
+            return whole
+
         if applies and not self._applies:
             # Not before: the conductor wakes a paused head-end only once this frame has begun.
             self.followers.rest(applies[-1].resting, and_no_others=True)
-        for shard in self._shards.values():
+        for shard in sorted(self._shards.values(), key=lambda shard: -shard.needed_lead):  # slowest first
             if shard.in_step:
-                shard.channel.send_packed(advance)
+                shard.channel.send_packed(advance(shard))
         self.followers.tick(self._frame)
-        self._recorder.send_packed(advance)
-        for _, missed in self._joining:
-            missed.append(advance)
+        self._recorder.send_packed(whole)
+        for shard, missed in self._joining:
+            missed.append(advance(shard))
         self._conductor.send(air.Began(self._frame, wall_s, len(applies), self._recorded))
 
     def _take_applies(self) -> list[air.Apply]:
@@ -215,7 +231,8 @@ class Hub:
         for joined in self._joined.values():
             await joined.wait()
         far = self._cluster.groups[number].shard.host != self._cluster.hub.host
-        shard = _Shard(Channel(air.FromShard, lambda message: self._hear_shard(number, shard, message)), far)
+        channel = Braid[air.FromShard](air.FromShard, lambda told: self._hear_shard(number, shard, told))
+        shard = _Shard(number, channel, far)
         await shard.channel.open(connection)
         self._leave(number)
         self._shards[number] = shard
@@ -244,6 +261,7 @@ class Hub:
                 self._conductor.send(message)
             case air.AskSnapshot():
                 self._joining.append((shard, []))
+                self._divider.start_afresh()
                 self._recorder.send(message)
 
     def _hear_recorder(self, message: air.FromRecorder) -> None:
@@ -252,7 +270,8 @@ class Hub:
             self._changed.set()
         elif self._joining:
             shard, missed = self._joining.popleft()
-            shard.channel.send_packed(b"".join([packed(message), *missed]))
+            for each in (packed(message), *missed):
+                shard.channel.send_packed(each)
             shard.in_step = True
 
     def _hear_conductor(self, message: air.FromConductor) -> None:
@@ -267,7 +286,7 @@ class Hub:
                 self._leave(message.shard)
             case air.Apply():
                 self._applies.append(message)
-                self.followers.isolated = message.isolated
+                self.followers.news = Tick(0, message.isolated, message.cut, message.hand_overs)
                 self.followers.rest(message.resting, and_no_others=False)
                 for shard in self._shards.values() if message.excused else ():
                     shard.channel.send(air.Excuse(message.excused))

@@ -16,6 +16,8 @@ class Job:
     cap_bytes: int | None = None
     on_ready: Callable[[str], None] = lambda url: None
     """Called with the front port's URL when the run begins to count."""
+    is_service: bool = False
+    """SIGTERM leaves the other machines waiting for the next run, and the record for that run to audit."""
     launched_s: float = field(default_factory=time.monotonic)
     run_id: str = field(default_factory=lambda: secrets.token_hex(8))
 

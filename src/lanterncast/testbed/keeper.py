@@ -26,7 +26,7 @@ from lanterncast.model.world import State
 from lanterncast.net.config import Cluster
 from lanterncast.net.connections import REDIAL_S, dial
 from lanterncast.net.processes import adopt_orphans, end_groups, first_of, fork, signal_group
-from lanterncast.net.reporting import Scripted, read_notes
+from lanterncast.net.reporting import Chosen, Scripted, read_notes
 from lanterncast.net.transport import Channel, framed, packed
 from lanterncast.testbed import keeper_messages as messages
 from lanterncast.testbed.restarts import cause_of_end
@@ -49,6 +49,10 @@ class Keeper:
     def __init__(self, cluster: Cluster, mesh: Mesh, name: str, nodes: Sequence[int]) -> None:
         self.cluster, self.mesh = cluster, mesh
         self.viewer_ports: dict[int, int] = {}
+        self.misconfigured: set[int] = set()
+        """The nodes whose last start was to be with a wrong site configuration."""
+        self.retiring_s = 0.0
+        """If not 0, a keeper that is told to end passes SIGTERM on, and gives its nodes so long to go."""
         self._name, self._nodes = name, nodes
         self._welcome: messages.Welcome | None = None
         self._children: dict[int, _Child] = {}
@@ -59,7 +63,7 @@ class Keeper:
         self._kept: deque[bytes] = deque(maxlen=MAX_KEPT_NOTES)
         """The last notes told, since those on their way are lost with a line."""
         self._told = 0
-        self._scripted: dict[int, dict[int, Scripted]] = {}
+        self._scripted: dict[int, dict[int, Scripted | Chosen]] = {}
 
     def main(self, node: int, life: int, welcome: messages.Welcome, line: socket.socket) -> None:
         """One life of one node, in its own process."""
@@ -71,6 +75,9 @@ class Keeper:
 
     def in_starting_order(self, nodes: Iterable[int]) -> Iterable[int]:
         return nodes
+
+    def check(self, welcome: messages.Welcome) -> None:
+        """Raises a `UserError` if its nodes could be of no use in that run."""
 
     def save_disk(self) -> None:
         """Called while the nodes are stopped."""
@@ -104,6 +111,12 @@ class Keeper:
 
     async def _wind_up(self) -> None:
         await self._stopping.wait()
+        with suppress(TimeoutError):
+            async with asyncio.timeout(self.retiring_s):
+                for child in self._children.values() if self.retiring_s else ():
+                    signal_group(child.pid, signal.SIGTERM)
+                while any(child.state is State.LIVE for child in self._children.values()):
+                    await asyncio.sleep(0.01)
         self._kill(self._nodes)
         with suppress(TimeoutError):
             async with asyncio.timeout(GOODBYE_S):
@@ -116,6 +129,10 @@ class Keeper:
                 case Scripted():
                     self._scripted.setdefault(message.relay, {})[message.position] = message
                     self._pass_on(message.relay, [message])
+                case Chosen():
+                    for node in self._nodes:
+                        self._scripted[node] = {0: message}
+                        self._pass_on(node, [message])
                 case messages.Welcome():
                     self._join(message)
                 case messages.Order(do="kill"):
@@ -127,6 +144,8 @@ class Keeper:
                 case messages.Order(do="restart"):
                     self._kill(message.nodes)
                     self.swap_disk(message.disk)
+                    self.misconfigured.difference_update(message.nodes)
+                    self.misconfigured.update(message.nodes * message.misconfigured)
                     self._start(message.nodes, message.life)
                 case messages.SaveDisk():
                     running = [node for node, child in self._children.items() if child.state is State.LIVE]
@@ -138,8 +157,11 @@ class Keeper:
             self._stopping.set()
 
     def _join(self, welcome: messages.Welcome) -> None:
-        if welcome.mesh_fingerprint != self.mesh.fingerprint:
-            raise UserError("this machine's mesh is not the one that the conductor runs")
+        if welcome.agreement != self.cluster.agreement(self.mesh):
+            raise UserError(
+                "this machine's mesh, or its groups of relays or head-ends, are not those that the air runs"
+            )
+        self.check(welcome)
         if welcome.run_id != self.cluster.run_id:
             self._kill(self._nodes)
             self._kept.clear()
@@ -213,10 +235,11 @@ class Keeper:
         else:
             life = self._children[node].life
             self._kill([node])
-            self._tell(packed(messages.Changed(node, life, State.DEAD, cause_of_end(status))))
+            if not self._stopping.is_set():  # Or the conductor would order a restart that cannot come.
+                self._tell(packed(messages.Changed(node, life, State.DEAD, cause_of_end(status))))
 
-    def _pass_on(self, node: int, scripted: Iterable[Scripted]) -> None:
-        """A node that is not running is told the latest counts when it runs again."""
+    def _pass_on(self, node: int, scripted: Iterable[Scripted | Chosen]) -> None:
+        """A node that is not running is told the latest when it runs again."""
         child = self._children.get(node)
         if child and child.state is State.LIVE:
             with suppress(OSError):

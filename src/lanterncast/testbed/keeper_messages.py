@@ -10,7 +10,8 @@ from msgspec import Struct
 
 from lanterncast.model.scenario import Cause, Disk
 from lanterncast.model.world import State
-from lanterncast.net.reporting import Note, Scripted
+from lanterncast.net.config import Address
+from lanterncast.net.reporting import Chosen, Note, Scripted
 
 LAUNCHER = "launcher"
 BEAT_S = 0.05
@@ -24,9 +25,13 @@ class Welcome(_Message, frozen=True):
     """A keeper kills all nodes of any other run."""
 
     run_id: str
-    mesh_fingerprint: str
+    agreement: str
     heard: int = 0
     """How many of this keeper's notes and changes have arrived. It sends the rest again."""
+    sites: tuple[bytes, ...] = ()
+    """Each relay's site configuration, which its keeper installs."""
+    head_ends: tuple[Address, ...] = ()
+    """Where the others dial them."""
 
 
 class Order(_Message, frozen=True):
@@ -34,6 +39,7 @@ class Order(_Message, frozen=True):
     nodes: tuple[int, ...]
     disk: Disk = "kept"
     life: int = 0
+    misconfigured: bool = False
 
 
 class SaveDisk(_Message, frozen=True):
@@ -82,7 +88,7 @@ class Stop(_Message, frozen=True):
     """Conductor to launcher: the run is over, so end every role."""
 
 
-ToKeeper = Welcome | Order | Scripted | SaveDisk
+ToKeeper = Welcome | Order | Scripted | Chosen | SaveDisk
 FromKeeper = Roster | Changed | Note
 ToLauncher = Replace | Stop
 FromLauncher = Beat | Crashed

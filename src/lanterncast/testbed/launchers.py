@@ -9,26 +9,31 @@ import socket
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from lanterncast.model.hosts import is_loopback
+from lanterncast.net.braid import Braid
 from lanterncast.net.config import Cluster
-from lanterncast.net.transport import Channel
 from lanterncast.testbed.keeper_messages import BEAT_S, Crashed, FromLauncher, ToLauncher
 from lanterncast.testbed.roles import Role, roles_of
 
-SILENT_BEATS = 9
+SILENT_BEATS = 6
+"""The air stands still for so long when a machine goes."""
+SILENT_BEATS_HERE = 9
+"""A launcher on the conductor's own machine is more likely to be short of CPU than gone."""
 
 
 @dataclass(eq=False)
 class _Launcher:
-    channel: Channel[FromLauncher]
+    channel: Braid[FromLauncher]
+    silent_beats: int
     roles: tuple[str, ...] = ()
     missed_beats: int = 0
 
 
 class Launchers:
     def __init__(
-        self, cluster: Cluster, on_gone: Callable[[Role, str], None], on_crash: Callable[[Role], None]
+        self, cluster: Cluster, on_gone: Callable[[Role, str], None], on_crash: Callable[[Role | str], None]
     ) -> None:
-        """`on_gone(role, why)`: nobody should wait for this role."""
+        """`on_gone(role, why)`: nobody should wait for it. `on_crash` gets a role, or a process's name."""
         self._roles = {str(role): role for role in roles_of(cluster)}
         self._on_gone, self._on_crash = on_gone, on_crash
         self._launchers: set[_Launcher] = set()
@@ -38,7 +43,9 @@ class Launchers:
             launcher.channel.send(message)
 
     async def admit(self, connection: socket.socket) -> None:
-        launcher = _Launcher(Channel(FromLauncher, lambda message: self._hear(launcher, message)))
+        here = connection.family == socket.AF_UNIX or is_loopback(connection.getsockname()[0])
+        channel = Braid[FromLauncher](FromLauncher, lambda message: self._hear(launcher, message))
+        launcher = _Launcher(channel, SILENT_BEATS_HERE if here else SILENT_BEATS)
         await launcher.channel.open(connection)
         self._launchers.add(launcher)
         await launcher.channel.until_closed()
@@ -50,7 +57,7 @@ class Launchers:
             await asyncio.sleep(BEAT_S)
             for launcher in list(self._launchers):
                 launcher.missed_beats += 1
-                if launcher.missed_beats > SILENT_BEATS:
+                if launcher.missed_beats > launcher.silent_beats:
                     self._launchers.remove(launcher)
                     launcher.channel.close()
                     heard_elsewhere = {role for other in self._launchers for role in other.roles}
@@ -58,8 +65,7 @@ class Launchers:
 
     def _hear(self, launcher: _Launcher, message: FromLauncher) -> None:
         if isinstance(message, Crashed):
-            if message.role in self._roles:
-                self._on_crash(self._roles[message.role])
+            self._on_crash(self._roles.get(message.role, message.role))
             return
         self._give_up(set(message.stopped), "its process has been stopped from outside")
         launcher.roles, launcher.missed_beats = message.roles, 0

@@ -1,11 +1,11 @@
 """Placing the roles: on this machine for `run`, or on several for `setup`."""
 
 import math
-import socket
-import zlib
 from collections.abc import Iterator, Sequence
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, contextmanager
 from itertools import count
+
+from msgspec.structs import replace
 
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
@@ -15,17 +15,17 @@ from lanterncast.net.config import (
     Cluster,
     ControllerPlace,
     GroupPlace,
+    RelayPlace,
     Settings,
     new_secret,
 )
 from lanterncast.net.connections import bind, listen
-from lanterncast.testbed.machine import passing_ports, usable_cores
+from lanterncast.testbed.machine import usable_cores
+from lanterncast.testbed.viewer_ports import claim_viewer_ports
 
 DEFAULT_PORT = 8800
 RELAYS_PER_SHARD = 125
 CORES_PER_SHARD = 3
-VIEWER_PORTS = range(20_000, 65_500)
-PORTS_PER_CLAIM = 100
 
 
 def shard_count(relays: int, cores: int) -> int:
@@ -35,7 +35,14 @@ def shard_count(relays: int, cores: int) -> int:
 
 @contextmanager
 def on_this_machine(
-    mesh: Mesh, controllers: int, settings: Settings, host: str, port: int | None, shards: int | None = None
+    mesh: Mesh,
+    controllers: int,
+    settings: Settings,
+    host: str,
+    port: int | None,
+    shards: int | None = None,
+    *,
+    head_ends: int = 1,
 ) -> Iterator[Cluster]:
     """Only the front and the viewers' sockets are on `host`. Other ports are free ones, and held."""
     with ExitStack() as held:
@@ -46,24 +53,21 @@ def on_this_machine(
         groups = min(shards or shard_count(len(mesh.relays), usable_cores()), len(mesh.relays))
         front = _front(host, port)
         held.enter_context(bind(front))  # or one of the relays may be given it as a free one
-        first_viewer_port, size = (
-            _claim_viewer_ports(front, len(mesh.relays) + groups, held),
-            math.ceil(len(mesh.relays) / groups),
-        )
+        ports = claim_viewer_ports(front, [site.id for site in mesh.relays], held)
         yield Cluster(
             front=front,
             hub=free(),
             conductor=free(),
             head_end=free(),
+            standby=free() if head_ends > 1 else None,
             controllers=tuple(
                 ControllerPlace(LOOPBACK, free().port, free().port) for _ in range(controllers)
             ),
-            groups=tuple(
-                GroupPlace(free(), LOOPBACK, host, first_viewer_port and first_viewer_port + n * size)
-                for n in range(groups)
-            ),
+            groups=tuple(GroupPlace(free(), LOOPBACK, host) for _ in range(groups)),
             settings=settings,
             secret=new_secret(),
+            relays={site.id: RelayPlace(n % groups, ports[site.id]) for n, site in enumerate(mesh.relays)},
+            page_credential=new_secret(),
         )
 
 
@@ -72,27 +76,41 @@ def on_machines(
     settings: Settings,
     *,
     air: str,
-    head_end: str,
+    head_ends: Sequence[str],
     controllers: Sequence[str],
     groups: Sequence[str],
     first_port: int,
+    earlier: Cluster | None = None,
 ) -> Cluster:
     """Ports run upward from `first_port`, and none is used twice, so any roles may share a machine."""
     if len(groups) > len(mesh.relays):
         raise UserError(f"{len(groups)} groups of relays are more than the mesh's {len(mesh.relays)} relays")
     ports = count(first_port)
     front, hub, conductor = (Address(air, next(ports)) for _ in range(3))
-    source = Address(head_end, next(ports))
+    source, *standby = [Address(host, next(ports)) for host in head_ends]
     members = tuple(ControllerPlace(host, next(ports), next(ports)) for host in controllers)
     shards = [Address(host, next(ports)) for host in groups]
-    first_viewer_port, size = next(ports), math.ceil(len(mesh.relays) / len(groups))
-    if first_viewer_port + size * len(groups) > 1 << 16:
-        raise UserError(f"there are too few ports above {first_port} for {len(mesh.relays)} relays")
-    places = tuple(
-        GroupPlace(at, at.host, at.host, first_viewer_port + n * size) for n, at in enumerate(shards)
-    )
-    districts = _districts(mesh, len(groups))
-    return Cluster(front, hub, conductor, source, members, places, settings, new_secret(), "", districts)
+    places = tuple(GroupPlace(at, at.host, at.host) for at in shards)
+    relays = _place_relays(mesh, groups, next(ports), earlier)
+    cluster = Cluster(front, hub, conductor, source, members, places, settings, new_secret(), relays=relays)
+    return replace(cluster, standby=next(iter(standby), None)).placed(mesh)
+
+
+def _place_relays(
+    mesh: Mesh, hosts: Sequence[str], first_port: int, earlier: Cluster | None
+) -> dict[str, RelayPlace]:
+    """A relay keeps its earlier port unless a role now has it, and its group if the hosts are the same."""
+    before = earlier.relays if earlier else {}
+    groups = sectors = dict(zip((site.id for site in mesh.relays), _districts(mesh, len(hosts)), strict=True))
+    if earlier and [place.host for place in earlier.groups] == list(hosts):
+        kept = {name: before[name].group if name in before else group for name, group in sectors.items()}
+        groups = kept if set(kept.values()) == set(sectors.values()) else sectors
+    ports = {name: place.viewer_port for name, place in before.items() if place.viewer_port >= first_port}
+    unused = count(max(ports.values(), default=first_port - 1) + 1)
+    places = {name: RelayPlace(group, ports.get(name) or next(unused)) for name, group in groups.items()}
+    if next(unused) > 1 << 16:
+        raise UserError(f"there are too few ports above --first-port for {len(mesh.relays)} relays")
+    return places
 
 
 def hosts_of_gateways(cluster: Cluster, mesh: Mesh) -> set[str]:
@@ -112,29 +130,6 @@ def _districts(mesh: Mesh, groups: int) -> tuple[int, ...]:
 
     ranks = {relay: rank for rank, relay in enumerate(sorted(range(len(mesh.relays)), key=place))}
     return tuple(ranks[relay] * groups // len(ranks) for relay in range(len(ranks)))
-
-
-def _claim_viewer_ports(front: Address, wanted: int, held: ExitStack) -> int:
-    """The first of a block that depends on the page's port, so that viewers' addresses outlast the run.
-
-    Another run's block is passed over, and so is one with a port in use. With none left it is 0.
-    """
-    blocks = VIEWER_PORTS[: max(len(VIEWER_PORTS) - wanted + 1, 0) : PORTS_PER_CLAIM]
-    passing = passing_ports()
-    starts = [first for first in blocks if first + wanted <= passing.start or first >= passing.stop]
-    favourite = zlib.crc32(str(front.port).encode())
-    for attempt in range(len(starts)):
-        first = starts[(favourite + attempt) % len(starts)]
-        with suppress(OSError, UserError), ExitStack() as claims:
-            for port in range(first, first + wanted):
-                if port == front.port:
-                    raise UserError("that is the page's")
-                if port % PORTS_PER_CLAIM == 0:  # Holding a port does not keep another run from holding it.
-                    claims.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0lanterncast-ports-{port}")
-                bind(Address(front.host, port)).close()
-            held.enter_context(claims.pop_all())
-            return first
-    return 0
 
 
 def _front(host: str, port: int | None) -> Address:

@@ -5,27 +5,50 @@ import logging
 import socket
 from collections import Counter, deque
 from collections.abc import Callable, Mapping
+from functools import cached_property
 
 from msgspec.structs import replace
 
+from lanterncast.controller.installation import Installation, install
 from lanterncast.controller.recovery import recovery_warning
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Plan
 from lanterncast.model.record import RecordWriter
 from lanterncast.model.scenario import Cause, Event
+from lanterncast.model.shows import SourceState
 from lanterncast.model.world import Action, State
 from lanterncast.net.config import Cluster
-from lanterncast.net.reporting import Failed, Leading, Served, StoreWaits, Watching
+from lanterncast.net.reporting import (
+    Active,
+    Cabled,
+    Chosen,
+    Failed,
+    Leading,
+    Misconfigured,
+    Seated,
+    Served,
+    Serving,
+    Sourced,
+    StoreWaits,
+    Watching,
+)
 from lanterncast.net.ticks import Pictures
 from lanterncast.net.transport import Channel
 from lanterncast.testbed import air_messages as air
+from lanterncast.testbed.ailments import Ailments
+from lanterncast.testbed.cable_watch import CableWatch
 from lanterncast.testbed.faults import Faults
+from lanterncast.testbed.fronts import Fronts
 from lanterncast.testbed.keeper_messages import LAUNCHER, Changed, FromKeeper, Replace, Roster, Welcome
 from lanterncast.testbed.keepers import Keepers
 from lanterncast.testbed.launchers import Launchers
+from lanterncast.testbed.misconfiguring import complaint
 from lanterncast.testbed.roles import Role
-from lanterncast.wire.cable import Commit
+from lanterncast.testbed.source_watch import SourceWatch
+from lanterncast.web.front.entrance import Ways
+from lanterncast.web.operator.run import Ailment
+from lanterncast.wire.cable import Commit, is_rescue
 from lanterncast.wire.store import NO_MAJORITY, Awaited
 
 PACE_WINDOW_S = 5
@@ -55,13 +78,21 @@ class LiveRun:
             later=self._later,
         )
         self.launchers = Launchers(cluster, self._give_up_on, self._hear_of_crash)
+        self.fronts = Fronts(self)
         self.world = self.faults.world
+        self._ailments = Ailments(self.world)
+        self._cable_watch = CableWatch(cluster, self.faults, self._later)
         self.frame = 0
         self.first_frame: int | None = None
         self.commits: deque[Plan] = deque(maxlen=16)
-        self.districts: dict[int, frozenset[int]] = {}
+        """The newest ordinary ones."""
+        self.planned = False
+        """Whether an epoch has been committed in this run."""
+        self.misconfigured: set[int] = set()
+        """The relays that stay silent, because their site configuration is not this city's."""
         self.running_epoch = 0
         self.collisions = 0
+        self.source = SourceWatch(mesh.radio)
         self.served = [0] * len(mesh.relays)
         self.served_since = [0] * len(mesh.relays)
         self.watching: dict[int, tuple[int, ...]] = {}
@@ -72,26 +103,42 @@ class LiveRun:
         self.unasked = Counter[Cause]()
         """How many nodes have been killed or paused with nobody asking, by cause."""
         self.has_old_disks = False
+        self.restarts: tuple[float, ...] = ()
         self.ending = self.halted = False
 
         self._cluster, self._mesh = cluster, mesh
         self._lag_frames, self._late_frames = (max(mesh.radio.frames(s), 1) for s in (LAG_S, LATE_S))
         self._due_frame: int | None = 0
+        self._commit_frame = 0
         self._paces: deque[tuple[int, float]] = deque()
         self._terms: dict[int, int] = {}
         self._awaited: dict[int, Awaited | None] = {}
         self._last_leader: int | None = None
-        self._viewer_ports: dict[int, int] = {}
+        self._last_active, self._is_active = 0, False
+        """The head-end that last said that it is active, and whether it may still be."""
+        self._viewer_ports = {relay: at[1] for relay, at in Ways.planned(cluster, mesh).addresses.items()}
         self._shards: set[Role] = set()
         self._whys: dict[Role, str] = {}
         """Why the conductor has hung up on a role."""
         self.rostered: set[Role] = set()
-        self._begun = False
+        self._begun, self._run_id = False, ""
 
     @property
     def absent(self) -> list[Role]:
         shards = (Role("shard", number) for number in range(len(self._cluster.groups)))
         return self.keepers.absent + [shard for shard in shards if shard not in self._shards]
+
+    @cached_property
+    def installation(self) -> Installation:
+        return install(self._mesh)
+
+    @property
+    def rescue(self) -> Plan | None:
+        if not is_rescue(self.running_epoch) or (plan := self.installation.rescue) is None:
+            return None
+        return replace(
+            plan, epoch=self.running_epoch, ladder=self.commits[-1].ladder if self.commits else None
+        )
 
     @property
     def out_of_reach(self) -> Mapping[str, str]:
@@ -103,7 +150,7 @@ class LiveRun:
 
     def begin(self, record: RecordWriter, welcome: Welcome) -> None:
         """Has every keeper start its nodes, now or when it comes."""
-        self.record, self._begun = record, True
+        self.record, self._begun, self._run_id = record, True, welcome.run_id
         for role in self.absent:
             self.faults.lose(role, "it has not come")
         self.keepers.welcome(welcome)
@@ -122,6 +169,11 @@ class LiveRun:
         return max(working, key=self._terms.__getitem__, default=None)
 
     @property
+    def active_head_end(self) -> int | None:
+        working = self._is_active and self._last_active in self.world.working_head_ends()
+        return self._last_active if working else None
+
+    @property
     def store_waits(self) -> Awaited | None:
         """For whom, unless some controller finds the store working. `str` makes a clause of it."""
         world, everyone = self.world, range(len(self.world.controllers))
@@ -132,10 +184,23 @@ class LiveRun:
         nobody = Awaited(tuple(everyone), False, NO_MAJORITY)
         return min(views, key=lambda awaited: len(awaited.controllers), default=nobody)
 
+    def ailments(self) -> list[Ailment]:
+        return self._ailments.look(self.frame, store_waits=self.store_waits is not None)
+
+    def source_state(self) -> SourceState:
+        return self.source.at(self.frame)
+
+    def choose_source(self, source: int | None) -> None:
+        self.source.chosen = Chosen(source)
+        for role in self.rostered:
+            if role.kind == "head-end":
+                self.keepers.send(role, self.source.chosen)
+
     def viewer_address(self, relay: int) -> tuple[str, int] | None:
-        if not self.faults.relays[relay].attached or relay not in self._viewer_ports:
+        group, away = self._cluster.group_of(relay), self.faults.out_of_reach
+        if relay not in self._viewer_ports or Role("relays", group) in away or Role("shard", group) in away:
             return None
-        return self._cluster.groups[self._cluster.group_of(relay)].viewer_host, self._viewer_ports[relay]
+        return self._cluster.groups[group].viewer_host, self._viewer_ports[relay]
 
     def expect_event(self, frame: int | None) -> None:
         """Lets the air run on to the next event, which is due in `frame`, or for good if there is none."""
@@ -153,30 +218,39 @@ class LiveRun:
         running = [plan for plan in self.commits if plan.epoch <= self.running_epoch] or self.commits
         leader = self._last_leader if self.leader is None else self.leader
         if event.do == "kill":
-            self.faults.keep_dead(self.world.resolve(replace(event, do="restart"), None, leader))
-        return self.world.resolve(event, running[-1] if running else None, leader)
+            named = event.head_ends or ("active",) * event.head_end
+            dead = replace(event, do="restart", head_end=False, head_ends=named)
+            self.faults.keep_dead(self.world.resolve(dead, None, leader, self._last_active))
+        return self.world.resolve(event, running[-1] if running else None, leader, self._last_active)
 
     async def perform(self, event: Event) -> Action:
         if self.first_frame is None or self.ending:
             raise UserError("the run is not counting")
         if event.disk == "old" and not self.has_old_disks:
             raise UserError("old disks are kept only for a scenario that uses them")
+        if event.do == "hand_over" and len(self.world.working_head_ends()) < len(self.world.head_ends):
+            raise UserError("a hand-over needs both head-ends, and one is down")
         asked = self.resolve(replace(event, at=self.faults.at))
         [action], in_force = self.faults.carry_out([asked])
         await in_force.wait()
         if action != asked and not (action.relays or action.controllers or action.head_end):
             away = ", ".join(f"{role} ({why})" for role, why in self.out_of_reach.items())
-            raise UserError(f"cannot {asked.in_words(self._mesh)} now; out of reach: {away or 'its process'}")
+            raise UserError(
+                f"cannot {self.faults.in_words(asked)} now; out of reach: {away or 'its process'}"
+            )
         return action
 
-    def hear_commit(self, commit: Commit) -> None:
+    def hear_commit(self, commit: Commit, seen_frame: int | None) -> None:
         """A stored plan for another mesh is no part of this run."""
         if commit.mesh_fingerprint == self._mesh.fingerprint:
             if not self.commits and (warning := recovery_warning(self._mesh, commit.plan)):
                 log.warning("%s", warning)
             self.commits.append(commit.plan)
-            self.districts = {p.epoch: self.districts.get(p.epoch, commit.district) for p in self.commits}
-            self.record.commit(self.frame, commit.plan)
+            self.planned |= commit.run_id == self._run_id
+            frame = self.frame if seen_frame is None else min(seen_frame, self.frame)
+            self._commit_frame = max(frame, self._commit_frame)
+            for plan in self.installation.plans_of(commit):
+                self.record.commit(self._commit_frame, plan)
             log.debug("frame %d: epoch %d is committed", self.frame, commit.plan.epoch)
 
     def _hear_hub(self, message: air.ToConductor) -> None:
@@ -185,6 +259,7 @@ class LiveRun:
                 self._begin_frame(message)
             case Pictures(rows):
                 self.record.pictures.add(rows)
+                self.source.hear(rows)
             case air.Halt():
                 self.halted = True
             case _ if self.ending:
@@ -197,6 +272,7 @@ class LiveRun:
                 self._shards.add(Role("shard", number))
                 self._whys.pop(Role("shard", number), None)
                 self.faults.regain(Role("shard", number))
+                self.fronts.look_again()
             case air.ShardNews(number, "left"):
                 self._lose(Role("shard", number))
             case air.ShardNews(number, "stalled"):
@@ -221,12 +297,16 @@ class LiveRun:
 
     def _record_event(self, frame: int, action: Action, cause: Cause | None) -> None:
         self.record.event(frame, action, cause)
+        if action.relays:
+            self.fronts.look_again()
         if cause and action.do in ("kill", "pause"):
-            self.unasked[cause] += len(action.relays) + len(action.controllers) + action.head_end
+            self.unasked[cause] += len(action.relays) + len(action.controllers) + len(action.head_ends)
         if action.do == "kill":
+            self._is_active &= self._last_active not in action.head_ends
             for controller in action.controllers:
                 self._terms.pop(controller, None)
                 self._awaited.pop(controller, None)
+            self.misconfigured.difference_update(action.relays)
             for relay in action.relays:
                 self.served_since[relay], self.served[relay] = frame, 0
                 for point in self.watching.keys() & self._mesh.access_points_at[relay]:
@@ -247,6 +327,9 @@ class LiveRun:
             case Watching(relay, position, counts) if role.kind == "relays" and relay in nodes:
                 for point in self._mesh.access_points_at[relay][position : position + 1]:
                     self._count_watchers(point, counts)
+            case Misconfigured(relay) if role.kind == "relays" and relay in nodes:
+                self.misconfigured.add(relay)
+                log.warning("%s", complaint(self._mesh, relay))
             case Leading(controller, term) if role.kind == "controller" and controller in nodes:
                 self._terms.pop(controller, None)
                 if term:
@@ -254,6 +337,21 @@ class LiveRun:
                     log.debug("frame %d: controller %d leads in term %d", self.frame, controller, term)
             case StoreWaits(controller, awaited) if role.kind == "controller" and controller in nodes:
                 self._awaited[controller] = awaited
+            case Active(active) if role.kind == "head-end" and (active or role.number == self._last_active):
+                if active and role.number != self._last_active and not self.ending:
+                    log.info("%6.2f s: head-end %d has taken over", self.faults.at, role.number)
+                self._last_active, self._is_active = role.number, active
+            case Cabled(peers) if role.kind == "head-end" and not self.ending:
+                self._ailments.hear(role, message)
+                self._cable_watch.hear(role.number, peers)
+            case Cabled() | Seated():
+                self._ailments.hear(role, message)
+            case Serving(relay) if role.kind == "relays" and relay in nodes:
+                self._ailments.hear(role, message)
+            case Sourced(lineup, standing_by) if role.kind == "head-end":
+                self.source.hear_lineup(self.frame, message)
+                if not standing_by and not self.ending:
+                    self.record.source_on_air(self.frame, lineup.on_air + 1)
             case Failed(reason):
                 self.fail(reason)
             case Changed(state=state, cause=cause) if not self.ending:
@@ -279,7 +377,10 @@ class LiveRun:
             keeper, scripted = self.faults.scripted(point, counts)
             if keeper == role:
                 self.keepers.send(role, scripted)
+        if role.kind == "head-end":
+            self.keepers.send(role, self.source.chosen)
         self.faults.take_roster(role, roster)
+        self.fronts.look_again()
 
     def _give_up_on(self, role: Role, why: str) -> None:
         self._whys[role] = why
@@ -288,13 +389,27 @@ class LiveRun:
         else:
             self.keepers.hang_up(role)
 
-    def _hear_of_crash(self, role: Role) -> None:
+    def _hear_of_crash(self, role: Role | str) -> None:
+        """This news races that of the role's line closing, and even that of its successor joining.
+
+        So a role that seems to be in reach is made to join again, and its return is recorded as a crash's.
+        """
         if self.first_frame is None:
             self.fail(f"the process of {role} has crashed")
-        self.faults.blame_crash(role)
+        elif self.ending:
+            pass
+        elif isinstance(role, str):  # It served viewers and had no nodes, so the event names none.
+            log.warning("%6.2f s: %s has crashed", self.faults.at, role)
+            self._record_event(self.frame + 1, Action("kill", self.faults.at), "crash")
+        else:
+            in_reach = role not in self.faults.out_of_reach
+            self.faults.blame_crash(role)
+            if in_reach:
+                self._give_up_on(role, "it has crashed")
 
     def _lose(self, role: Role, cause: Cause = "outside") -> None:
         self._shards.discard(role)
+        self.fronts.look_again()
         if self._begun and not self.ending:
             self.faults.lose(role, self._whys.get(role, "its connection has closed"), cause)
 

@@ -5,7 +5,6 @@ from dataclasses import dataclass, field
 
 from lanterncast.model.scenario import Cause, Verb
 from lanterncast.model.world import Action, State, World
-from lanterncast.net.cables import HEAD_END
 from lanterncast.testbed.air_messages import Switch
 from lanterncast.testbed.restarts import BackOff
 from lanterncast.testbed.roles import Role
@@ -36,7 +35,7 @@ class Node:
     @property
     def follower_name(self) -> str:
         """What the hub calls the head-end or a controller."""
-        return HEAD_END if self.keeper.kind == "head-end" else f"controller {self.number}"
+        return f"{self.keeper.kind} {self.number}"
 
     def state(self, out_of_reach: Container[Role]) -> State:
         shard_is_away = self.is_relay and Role("shard", self.keeper.number) in out_of_reach
@@ -45,7 +44,7 @@ class Node:
 
     def state_on_record(self, world: World) -> State:
         if self.keeper.kind == "head-end":
-            return world.head_end
+            return world.head_ends[self.number]
         return world.relays[self.number] if self.is_relay else world.controllers[self.number]
 
     def begin_life(self, life: int) -> None:
@@ -75,5 +74,5 @@ def action_on(nodes: Iterable[Node], verb: Verb, at: float) -> Action:
         at,
         relays=tuple(numbers["relays"]),
         controllers=tuple(numbers["controller"]),
-        head_end=bool(numbers["head-end"]),
+        head_ends=tuple(numbers["head-end"]),
     )

@@ -5,11 +5,12 @@ from collections.abc import Sequence
 
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
+from lanterncast.net.braid import Braid
 from lanterncast.net.config import Cluster
 from lanterncast.net.connections import dial
-from lanterncast.net.transport import Channel
 from lanterncast.testbed import air_messages as messages
 from lanterncast.testbed.air.air import Air
+from lanterncast.testbed.portions import Rebuilder
 
 
 def warm_up(mesh: Mesh) -> None:
@@ -27,14 +28,14 @@ class Replica:
 
     def __init__(self, mesh: Mesh, owned: Sequence[int]) -> None:
         self._mesh, self._owned = mesh, owned
-        self.hub = Channel[messages.ToReplica](messages.ToReplica, self._hear)
+        self.hub = Braid[messages.ToReplica](messages.ToReplica, self._hear)
         self.lead_frames = 0
-        self._mismatched = False
+        self._mismatched, self._rebuilder = False, Rebuilder()
 
     async def follow(self, cluster: Cluster, name: str, host: str) -> None:
         """Returns when the hub ends the run, hangs up or goes away."""
         connection = await dial(cluster.hub, cluster.secret, name, near=host == cluster.hub.host)
-        self.hub = Channel[messages.ToReplica](messages.ToReplica, self._hear)
+        self.hub = Braid[messages.ToReplica](messages.ToReplica, self._hear)
         await self.hub.open(connection)
         await self.hub.until_closed()
         if self._mismatched:
@@ -65,7 +66,8 @@ class Replica:
         match message:
             case messages.Advance():
                 if message.frame:
-                    self.air.step(message.batch)
+                    batch = message.batch
+                    self.air.step(batch if isinstance(batch, bytes) else self._rebuilder.rebuild(batch))
                     self.played()
                 for command in message.commands:
                     self._apply(command)
@@ -82,7 +84,7 @@ class Replica:
                 self.air.restore(zlib.decompress(message.air))
                 self.restored()
             case messages.Physics(run_id, fingerprint, seed, offset_ms, drift_ppm):
-                self._mismatched = fingerprint != self._mesh.fingerprint
+                self._mismatched = fingerprint != self._mesh.digest
                 if self._mismatched:
                     self.hub.close()
                     return

@@ -4,12 +4,11 @@ Each role imports only what it needs, once it has been forked: what the relays' 
 into every relay.
 """
 
-import dataclasses
 import fcntl
 import math
 import shutil
 import socket
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Literal, NamedTuple, get_args
 
@@ -19,12 +18,15 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.scenario import Disk
 from lanterncast.net.config import Address, Cluster
-from lanterncast.net.connections import bind
+from lanterncast.net.connections import bind, listens_at
 from lanterncast.net.processes import run_loop
 from lanterncast.net.watermark import Watermark
+from lanterncast.relay.config import RelayConfig
 from lanterncast.testbed.keeper import Keeper
 from lanterncast.testbed.keeper_messages import Welcome
 from lanterncast.testbed.machine import usable_cores
+from lanterncast.testbed.misconfiguring import misconfigured
+from lanterncast.wire.site import SiteConfig
 
 LIVE_ENCODING_CORES = 4
 
@@ -36,11 +38,11 @@ class Role(NamedTuple):
     number: int = 0
 
     def __str__(self) -> str:
-        return self.kind if self.kind == "head-end" else f"{self.kind}:{self.number}"
+        return self.kind if self == ("head-end", 0) else f"{self.kind}:{self.number}"
 
     def host(self, cluster: Cluster) -> str:
         if self.kind == "head-end":
-            return cluster.head_end.host
+            return cluster.head_ends[self.number].host
         if self.kind == "controller":
             return cluster.controllers[self.number].host
         group = cluster.groups[self.number]
@@ -53,7 +55,7 @@ class Role(NamedTuple):
 
 
 def roles_of(cluster: Cluster) -> list[Role]:
-    counts = {"head-end": 1, "controller": len(cluster.controllers)}
+    counts = {"head-end": len(cluster.head_ends), "controller": len(cluster.controllers)}
     return [Role(kind, n) for kind in get_args(Kind) for n in range(counts.get(kind, len(cluster.groups)))]
 
 
@@ -61,29 +63,26 @@ async def run_keeper(cluster: Cluster, mesh: Mesh, role: Role, state_dir: Path) 
     if role.kind == "controller":
         await _ControllerKeeper(cluster, mesh, role, state_dir).run()
     else:
-        await (_HeadEndKeeper if role.kind == "head-end" else _RelayKeeper)(cluster, mesh, role).run()
+        await _HeadEndKeeper(cluster, mesh, role).run()
+
+
+async def run_relays(cluster: Cluster, mesh: Mesh, role: Role, viewers_at: Mapping[int, Address]) -> None:
+    await _RelayKeeper(cluster, mesh, role, viewers_at).run()
 
 
 class _RelayKeeper(Keeper):
-    def __init__(self, cluster: Cluster, mesh: Mesh, role: Role) -> None:
+    def __init__(self, cluster: Cluster, mesh: Mesh, role: Role, viewers_at: Mapping[int, Address]) -> None:
         from lanterncast.relay import erasure
         from lanterncast.relay.process import run_relay
-        from lanterncast.relay.relay import RelayConfig
 
         erasure.warm_up(mesh.radio.payload_bytes)
         relays = role.nodes(cluster, mesh)
         super().__init__(cluster, mesh, str(role), relays)
         self._run_relay = run_relay
-        self._place = place = cluster.groups[role.number]
-        self._configs = {relay: RelayConfig.of(mesh, relay) for relay in relays}
+        self._place = cluster.groups[role.number]
         self._hops = mesh.hops()
-        self._held_ports = [
-            bind(Address(place.viewer_host, place.first_viewer_port and place.first_viewer_port + offset))
-            for offset in range(len(relays))
-        ]
-        self.viewer_ports = {
-            relay: held.getsockname()[1] for relay, held in zip(relays, self._held_ports, strict=True)
-        }
+        self._viewers_at = viewers_at
+        self.viewer_ports = {relay: address.port for relay, address in viewers_at.items()}
 
     def title(self, node: int) -> str:
         return f"relay {self.mesh.relays[node].id}"
@@ -93,18 +92,18 @@ class _RelayKeeper(Keeper):
         return sorted(nodes, key=lambda relay: self._hops.get(relay, math.inf))
 
     def main(self, node: int, life: int, welcome: Welcome, line: socket.socket) -> None:
-        config = dataclasses.replace(
-            self._configs[node],
-            discipline=self.cluster.settings.discipline,
-        )
-        viewers_at = Address(self._place.viewer_host, self.viewer_ports[node])
-        access_points = [self.mesh.access_points[point].id for point in self.mesh.access_points_at[node]]
-        self._run_relay(self.cluster, config, life, self._place, viewers_at, access_points, line)
+        site = SiteConfig.unpack(welcome.sites[node])
+        if node in self.misconfigured:
+            site = misconfigured(self.mesh, node, lambda relay: SiteConfig.unpack(welcome.sites[relay]))
+        config = RelayConfig.of(self.mesh, site, discipline=self.cluster.settings.discipline)
+        access_points = len(self.mesh.access_points_at[node])
+        self._run_relay(self.cluster, config, life, self._place, self._viewers_at[node], access_points, line)
 
 
 class _HeadEndKeeper(Keeper):
     def __init__(self, cluster: Cluster, mesh: Mesh, role: Role) -> None:
         from lanterncast.head_end import process as head_end
+        from lanterncast.head_end.paced_studio import preload
 
         if cluster.settings.encoding == "auto":
             encoding = "live" if usable_cores() >= LIVE_ENCODING_CORES else "replay"
@@ -113,13 +112,23 @@ class _HeadEndKeeper(Keeper):
         super().__init__(cluster, mesh, str(role), role.nodes(cluster, mesh))
         self._run_head_end = head_end.run_head_end
         self._watermark = Watermark()
-        head_end.preload(cluster, mesh)
+        self._seat, self._address = role.number, cluster.head_ends[role.number]
+        bind(Address(self._address.host, 0)).close()
+        self.retiring_s = head_end.RETIRING_S * (len(cluster.head_ends) > 1)
+        preload(cluster, mesh, head_end.port_shift(cluster, role.number))
 
     def title(self, node: int) -> str:
-        return "head-end"
+        return f"head-end {node}" if node else "head-end"
+
+    def check(self, welcome: Welcome) -> None:
+        if not listens_at(self._address, dialled := welcome.head_ends[self._seat]):
+            raise UserError(
+                f"it would listen on {self._address}, but the gateways dial {dialled}; give this machine "
+                "that name or address, or run `lanterncast setup` again and restart every machine"
+            )
 
     def main(self, node: int, life: int, welcome: Welcome, line: socket.socket) -> None:
-        run_loop(self._run_head_end(self.cluster, self.mesh, self._watermark))
+        run_loop(self._run_head_end(self.cluster, self.mesh, node, self._watermark))
 
 
 class _ControllerKeeper(Keeper):

@@ -13,11 +13,11 @@ from typing import Any
 import msgspec
 import psutil
 
+from lanterncast.net.braid import Braid
 from lanterncast.net.config import Cluster
 from lanterncast.net.connections import dial
 from lanterncast.net.processes import adopt_orphans, end_groups, first_of, fork, run_loop, signal_group
 from lanterncast.net.reporting import Failed, read_notes
-from lanterncast.net.transport import Channel
 from lanterncast.testbed import keeper_messages as messages
 from lanterncast.testbed.restarts import BackOff, cause_of_end, when
 
@@ -45,7 +45,7 @@ class Supervisor:
         """By process id, with the line that carries its last words."""
         self._parts: list[_Part] = []
         self._strangers = {child.pid for child in psutil.Process().children()}
-        self._conductor = Channel[messages.ToLauncher](messages.ToLauncher, self._obey)
+        self._conductor = Braid[messages.ToLauncher](messages.ToLauncher, self._obey)
         self._over = False
         self._on_failure: Callable[[str], None] = lambda reason: None
 
@@ -65,7 +65,7 @@ class Supervisor:
         try:
             while not self._over:
                 connection = await dial(cluster.conductor, cluster.secret, messages.LAUNCHER, near=near)
-                self._conductor = Channel[messages.ToLauncher](messages.ToLauncher, self._obey)
+                self._conductor = Braid[messages.ToLauncher](messages.ToLauncher, self._obey)
                 await self._conductor.open(connection)
                 await first_of(self._conductor.until_closed(), self._beat())
         finally:

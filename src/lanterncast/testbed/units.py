@@ -15,8 +15,8 @@ StartLimitIntervalSec=0
 User={user}
 ExecStart={command}
 Restart=always
-RestartSec=1
-# The launcher stops its own processes in order, and on the air's machine it then audits the record.
+RestartSec=100ms
+# The launcher stops its own processes in order.
 KillMode=mixed
 TimeoutStopSec=300
 OOMPolicy=continue

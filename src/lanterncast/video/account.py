@@ -13,6 +13,8 @@ class Account:
         self.rows: list[tuple[int, int]] = []
         """Frame and layers. The caller drains it."""
         self.pencilled: list[tuple[int, int]] = []
+        self.rose_in_vain = False
+        """Since the base layer was last served, it has risen only after its next picture was due."""
         self._since = [0] * layer_count
         """The frame of each layer's latest rise."""
         self._written = 0
@@ -26,6 +28,7 @@ class Account:
     def fall(self, layers: int, frame: int) -> None:
         """From `frame` on there were no more than `layers`, whatever has been pencilled in since."""
         self._fell_frame = max(self._fell_frame, frame)
+        self.rose_in_vain |= not layers and frame <= self._since[0]
         frame = max(frame, self._since[layers])
         then = [self._written, *(count for at, count in self.pencilled if at <= frame)][-1]
         self.pencilled = [
@@ -41,3 +44,4 @@ class Account:
             if layers != self._written:
                 self.rows.append((at, layers))
                 self._written = layers
+                self.rose_in_vain &= not layers

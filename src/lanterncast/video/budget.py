@@ -15,8 +15,8 @@ KEYFRAME_SLACK = 1.15
 """A keyframe may be this much larger than its aim."""
 LEAST_KEYFRAME_PICTURES = 4
 LEAST_PAYBACK_TICKS = 8
-MOST_PICTURES = 1.5
-"""The most that an ordinary picture aims for, in average ones. It may take this much even in a full queue."""
+LEAST_PICTURES, MOST_PICTURES = 0.5, 1.5
+"""What an ordinary picture aims for, in average ones. It may take the most even in a full queue."""
 MAX_OWED_PICTURES = 8
 """A still picture leaves bytes unspent, and no more than these are made up for later."""
 
@@ -42,18 +42,27 @@ class Budget:
             if starting:  # a head-end holds its first keyframe back for as long as it takes to send
                 self._queue = LEAST_KEYFRAME_PICTURES * self._drain
 
+    def keyframe_bytes(self, until: int) -> float:
+        """A keyframe's aim, if the queue has room for it."""
+        return max(self._keyframe_share * until, LEAST_KEYFRAME_PICTURES) * self._even
+
     def aim(self, keyframe: bool, until: int) -> float:
         even = self._even
         if keyframe:
-            share = max(self._keyframe_share * until, LEAST_KEYFRAME_PICTURES) * even
-            return max(min(share, self._room() / KEYFRAME_SLACK), 2 * even)
+            return max(min(self.keyframe_bytes(until), self._room() / KEYFRAME_SLACK), 2 * even)
         due = even - self._debt / max(until, LEAST_PAYBACK_TICKS) - self._other_bytes
-        return min(max(due, even / 2), MOST_PICTURES * even)
+        return min(max(due, LEAST_PICTURES * even), MOST_PICTURES * even)
 
     def limit(self, keyframe: bool, until: int) -> float:
         if keyframe:
             return KEYFRAME_SLACK * self.aim(keyframe, until)
         return max(self._room(), MOST_PICTURES * self._even)
+
+    def limit_before_keyframe(self, until: int) -> float:
+        """A lower limit for an ordinary picture, which leaves the next regular keyframe its whole share."""
+        freed = until * (self._drain - self._even * (1 + LEAST_PICTURES) / 2)
+        spare = self._room() + min(freed - KEYFRAME_SLACK * self.keyframe_bytes(PICTURES_PER_S), 0)
+        return max(spare, MOST_PICTURES * self._even)
 
     def spend(self, size: int) -> None:
         """Call once a tick."""

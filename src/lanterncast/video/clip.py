@@ -1,7 +1,8 @@
 """A short loop of the source, and whatever has been encoded from it, kept between runs.
 
-The loop is a row of groups, each of which opens with a keyframe. So a group that was encoded for one ladder
-can follow a group that was encoded for another. The cache is only a saving: what it lacks is made again.
+The loop is cut into groups in two ways, by the second and by the half. Each opens with a keyframe, so any
+group can follow any other, whatever ladders they were encoded for. The cache is only a saving: what
+it lacks is made again.
 """
 
 import contextlib
@@ -11,7 +12,9 @@ import math
 import os
 import shutil
 from collections.abc import Sequence
+from concurrent.futures import Future
 from pathlib import Path
+from typing import NamedTuple
 
 import av
 import msgspec
@@ -20,24 +23,30 @@ import numpy as np
 from lanterncast.model.cache import cache_folder
 from lanterncast.model.mesh import Layer, Radio
 from lanterncast.model.plan import Ladder
+from lanterncast.model.shows import Shows
+from lanterncast.video.layer import Coded, Job, kept_draft
 from lanterncast.video.media import Sound
 from lanterncast.video.pattern import Picture
 from lanterncast.video.picture import PICTURES_PER_S
 from lanterncast.video.sizes import Size, picture_size
 from lanterncast.video.sources import FileSource, open_source
 
-CLIP_SECONDS = 10
+CLIP_SECONDS = 5
 """Of the built-in picture."""
 MAX_CLIP_SECONDS = 30
-GROUP_TICKS = PICTURES_PER_S // 2
-"""Requests for a keyframe that are not urgent wait for the next group, so groups are short."""
+LONG_TICKS, SHORT_TICKS = PICTURES_PER_S, PICTURES_PER_S // 2
 MAX_CACHED_CLIPS = 4
 MAX_CACHED_LADDERS = 16
 
 log = logging.getLogger(__name__)
 
 Rows = list[list[bytes]]
-"""One for each picture: its layers or, in the master, the picture and its sound."""
+"""One for each picture: its layers or, in the master, the picture, its sound and what it shows."""
+
+
+class Group(NamedTuple):
+    start: int
+    ticks: int
 
 
 class Clip:
@@ -61,16 +70,32 @@ class Clip:
         samples = self._master[position][1]
         return np.frombuffer(samples, np.int16).reshape(-1, 2) if samples else None
 
-    def group(self, ladder: Ladder, start: int) -> Rows:
-        """Empty unless it has been stored."""
-        return _load(self._path(ladder, start))
+    def shows(self, position: int) -> Shows:
+        return Shows(self._master[position][2][0])
 
-    def store(self, ladder: Ladder, start: int, group: Rows) -> None:
-        _save(self._path(ladder, start), group)
+    def job(self, ladder: Ladder, group: Group, offset: int) -> Job:
+        """The base is never thinned, so one draft serves every ladder."""
+        kept = [] if offset else _load(self._path("drafts", group))
+        draft = kept_draft(kept[0][0], float(kept[0][1])) if kept else None
+        return Job(self.picture(group.start + offset), not offset, group.ticks - offset, ladder, draft=draft)
+
+    def stored(self, ladder: Ladder, group: Group) -> Rows:
+        """Empty unless it has been stored."""
+        return _load(self._path(_folder(ladder), group))
+
+    def store(self, ladder: Ladder, group: Group, made: list[list[Future[Coded]]]) -> None:
+        _save(self._path(_folder(ladder), group), [[layer.result().data for layer in row] for row in made])
         _keep_newest(self._folder / "ladders", MAX_CACHED_LADDERS)
 
-    def _path(self, ladder: Ladder, start: int) -> Path:
-        return self._folder / "ladders" / "-".join(map(str, ladder)) / str(start)
+    def store_draft(self, group: Group, draft: Coded) -> None:
+        _save(self._path("drafts", group), [[draft.data, str(draft.coarseness).encode()]])
+
+    def _path(self, folder: str, group: Group) -> Path:
+        return self._folder / folder / f"{group.start}+{group.ticks}"
+
+
+def _folder(ladder: Ladder) -> str:
+    return "ladders/" + "-".join(map(str, ladder))
 
 
 def _name(radio: Radio, layers: Sequence[Layer], video: str | None) -> str:
@@ -95,9 +120,9 @@ def _make_master(video: str | None, size: Size) -> Rows:
         part = f"the first {seconds} s of " if length_s > seconds else f"{seconds} s of "
         log.info("encoding %s%s once, to replay it in a loop", part, video or "the built-in picture")
         rows = []
-        for picture, sound in map(source.moment, range(seconds * PICTURES_PER_S)):
+        for picture, sound, shows in map(source.moment, range(seconds * PICTURES_PER_S)):
             (packet,) = coder.encode(av.VideoFrame.from_ndarray(picture, "yuv420p"))
-            rows.append([bytes(packet), b"" if sound is None else sound.tobytes()])
+            rows.append([bytes(packet), b"" if sound is None else sound.tobytes(), bytes([shows])])
         return rows
 
 

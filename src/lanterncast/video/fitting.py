@@ -6,12 +6,13 @@ from contextlib import suppress
 import av
 import av.filter
 import numpy as np
+from av.sidedata.sidedata import Type as SideDataType
 
 from lanterncast.video import hdr
 from lanterncast.video.pattern import Picture
 from lanterncast.video.sizes import Size
 
-_TURNS = {90: [("transpose", "cclock")], 180: [("hflip", ""), ("vflip", "")], 270: [("transpose", "clock")]}
+_TRANSPOSE = ("transpose", "cclock_flip")
 
 
 class Deinterlacer:
@@ -55,18 +56,29 @@ class Fitter:
     def _build(self, frame: av.VideoFrame) -> av.filter.Graph:
         width, height = self._size
         shape = frame.width * self._pixel_shape / frame.height
-        if frame.rotation % 180 == 90:
+        if _TRANSPOSE in (turns := _turns(frame)):
             shape = 1 / shape
         sides = (min(width, height * shape), min(height, width / shape))
         inner = ":".join(str(max(2, 2 * round(side / 2))) for side in sides)
         steps = [
-            *_TURNS.get(frame.rotation % 360, []),
+            *turns,
             *([("scale", inner), *hdr.tone_mapping(frame, self._peak_nits)] if self._peak_nits else []),
             ("scale", f"{inner}:out_color_matrix=bt709:out_range=tv"),
             ("format", "yuv420p"),
             ("pad", f"{width}:{height}:-1:-1"),
         ]
         return _graph(frame, steps)
+
+
+def _turns(frame: av.VideoFrame) -> list[tuple[str, str]]:
+    """The display matrix takes (x, y) to (ax + cy, bx + dy). Its angle alone would not show a mirror."""
+    if (matrix := frame.side_data.get(SideDataType.DISPLAYMATRIX)) is None:
+        return []
+    if frame.rotation % 90:
+        return [("rotate", f"{-frame.rotation}*PI/180")]
+    a, b, _, c, d, *_ = np.frombuffer(bytes(matrix), np.int32).tolist()
+    steps, across, down = ([_TRANSPOSE], c, b) if abs(b) > abs(a) else ([], a, d)
+    return steps + [("hflip", "")] * (across < 0) + [("vflip", "")] * (down < 0)
 
 
 def _kind(frame: av.VideoFrame) -> tuple[object, ...]:

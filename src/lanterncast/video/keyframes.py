@@ -4,6 +4,7 @@ An urgent request is met on its very tick, and the keyframes that would fall nea
 urgent one can delay it. All others keep `SPACING_TICKS` apart, so that two bursts do not queue up together.
 """
 
+import copy
 from typing import NamedTuple
 
 from lanterncast.video.picture import GAP_S, PICTURES_PER_S
@@ -27,6 +28,12 @@ class KeyframeSchedule:
 
     def request(self, request: KeyframeRequest) -> None:
         self._requests.append(request)
+
+    def foresee(self, ticks: int) -> dict[int, int]:
+        """The keyframes among so many next ticks, each with its `until`, unless more are asked for."""
+        future = copy.copy(self)
+        coming = range(self._tick + 1, self._tick + 1 + ticks)
+        return {tick: future.until for tick in coming if future.is_keyframe(tick)}
 
     def is_keyframe(self, tick: int) -> bool:
         """Call once for each picture, in order."""

@@ -38,14 +38,17 @@ FASTEST = 9
 _ABI_MISMATCH = 3
 _CONSTANT_RATE = 1
 _FORCE_KEYFRAME = 1
-_REAL_TIME = 1
+_REAL_TIME, _GOOD_QUALITY = 1, 1_000_000
+"""Deadlines, in microseconds, which libvpx takes only as a choice of method."""
 _FRAME_PACKET = 0
 _I420 = 0x102
 _BT_709 = 2
-_LAST, _GOLDEN = 1, 2
-_NO_GOLDEN = 1 << 17
-_REFRESH_ONLY_LAST = 1 << 21 | 1 << 22 | 1 << 23
-"""Neither refers to the third reference, nor replaces the second or the third."""
+_LAST = 1
+_ONLY_LAST = 1 << 17 | 1 << 21 | 1 << 22 | 1 << 23
+"""Neither refers to the second or the third reference, nor replaces them."""
+_IN_NO_FRAME = 2
+_FINEST_CHROMA = -15
+"""At the coarsest quantizers, grey would otherwise take on a tint."""
 
 
 class _Control(IntEnum):
@@ -53,6 +56,8 @@ class _Control(IntEnum):
     CPU_USED = 13
     TILE_COLUMNS = 33
     COLOR_SPACE = 46
+    CHROMA_OFFSET = 67
+    LOOP_FILTER_OFF = 69
 
 
 def _unsigned(names: str) -> list[tuple[str, Any]]:
@@ -109,7 +114,9 @@ def load_library() -> ctypes.CDLL:
 class Vp9Encoder:
     """One stream of I420 pictures, at the quantizers that it is told. No call holds the GIL."""
 
-    def __init__(self, size: Size) -> None:
+    def __init__(self, size: Size, thorough: bool = False) -> None:
+        """A `thorough` one tries out its choices, and makes only keyframes."""
+        self._deadline = _GOOD_QUALITY if thorough else _REAL_TIME
         self._library = library = load_library()
         self._size = size
         self._context = (c_int64 * 32)()
@@ -136,11 +143,14 @@ class Vp9Encoder:
         self._check(status)
         self._control(_Control.TILE_COLUMNS, 0)
         self._control(_Control.COLOR_SPACE, _BT_709)
+        if thorough:
+            self._control(_Control.CHROMA_OFFSET, _FINEST_CHROMA)
+            return
         # After a keyframe all references share one buffer. The next frame gives the first its own.
         black = np.zeros((size.height * 3 // 2, size.width), np.uint8)
         self.set_effort(COARSEST, FASTEST)
         self.encode_keyframe(black)
-        self.encode(black, None, None)
+        self.encode(black, None)
 
     def set_effort(self, quantizer: int, speed: int) -> None:
         if (quantizer, quantizer) != (self._config.rc_min_quantizer, self._config.rc_max_quantizer):
@@ -153,12 +163,12 @@ class Vp9Encoder:
     def encode_keyframe(self, picture: Picture) -> bytes:
         return self._encode(picture, _FORCE_KEYFRAME)
 
-    def encode(self, picture: Picture, first: Picture | None, second: Picture | None) -> bytes:
-        """Predicts from `first`, which by default is the last frame, and from `second` if there is one."""
-        for kind, reference in ((_LAST, first), (_GOLDEN, second)):
-            if reference is not None:
-                self._control(_Control.SET_REFERENCE, byref(_Reference(kind, self._wrap(reference))))
-        return self._encode(picture, _REFRESH_ONLY_LAST | _NO_GOLDEN * (second is None))
+    def encode(self, picture: Picture, reference: Picture | None, deblock: bool = True) -> bytes:
+        """Predicts from `reference`, which by default is the last frame."""
+        if reference is not None:
+            self._control(_Control.SET_REFERENCE, byref(_Reference(_LAST, self._wrap(reference))))
+        self._control(_Control.LOOP_FILTER_OFF, 0 if deblock else _IN_NO_FRAME)
+        return self._encode(picture, _ONLY_LAST)
 
     def decoded(self) -> Picture:
         """The last frame, exactly as a decoder will have it."""
@@ -178,7 +188,7 @@ class Vp9Encoder:
         library, image, time = self._library, byref(self._wrap(picture)), c_int64(self._time)
         self._check(
             library.vpx_codec_encode(
-                self._context, image, time, c_ulong(1), c_long(flags), c_ulong(_REAL_TIME)
+                self._context, image, time, c_ulong(1), c_long(flags), c_ulong(self._deadline)
             )
         )
         self._time += 1

@@ -1,16 +1,17 @@
 """Whatever FFmpeg can read, as a steady run of moments: one upright picture and its sound for each tick."""
 
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import av
 import numpy as np
 from av.container import InputContainer
-from av.stream import Disposition
+from av.stream import Disposition, Stream
 from av.video.stream import VideoStream
 from numpy.typing import NDArray
 
+from lanterncast.model.shows import Shows
 from lanterncast.video.fitting import Deinterlacer, Fitter
 from lanterncast.video.pattern import Picture
 from lanterncast.video.picture import PICTURES_PER_S
@@ -32,6 +33,7 @@ Sound = NDArray[np.int16]
 class Moment(NamedTuple):
     picture: Picture
     sound: Sound | None
+    shows: Shows = Shows.NEW
 
 
 def silence(samples: int = SAMPLES_PER_TICK) -> Sound:
@@ -45,29 +47,64 @@ def video_stream(container: InputContainer) -> VideoStream | None:
 
 
 def moments(container: InputContainer, size: Size) -> Iterator[Moment]:
-    """Pictures are repeated or left out to make 30 a second. Damaged packets are passed over."""
+    """Pictures are repeated or left out to make 30 a second."""
     video = video_stream(container)
     if video is None:
         return
     video.codec_context.thread_type, video.codec_context.thread_count = "AUTO", DECODER_THREADS
-    audio = [stream for stream in container.streams.audio if stream.codec_context is not None][:1]
+    audio = _audio_streams(container)
     timeline = _Timeline(Fitter(size, float(video.sample_aspect_ratio or 1)), has_sound=bool(audio))
     deinterlacer = Deinterlacer()
-    for packet in container.demux(video, *audio):
+    for frame in _decoded(container, [video, *audio]):
+        if isinstance(frame, av.VideoFrame):
+            for picture in deinterlacer.push(frame):
+                timeline.add_picture(picture)
+        elif isinstance(frame, av.AudioFrame):
+            timeline.add_sound(frame)
+        yield from timeline.ready(ended=False)
+    for picture in deinterlacer.flush():
+        timeline.add_picture(picture)
+    yield from timeline.ready(ended=True)
+
+
+def sounds(container: InputContainer) -> Iterator[Sound]:
+    """A tick's worth at a time, for a feed that has no video to line it up with."""
+    resampler, samples = _Resampler(), silence(0)
+    for frame in _decoded(container, _audio_streams(container)):
+        if isinstance(frame, av.AudioFrame):
+            samples = np.concatenate([samples, *(part for _, part in resampler.parts(frame))])
+        while len(samples) >= SAMPLES_PER_TICK:
+            yield samples[:SAMPLES_PER_TICK]
+            samples = samples[SAMPLES_PER_TICK:]
+
+
+def _audio_streams(container: InputContainer) -> Sequence[Stream]:
+    """The first, if there is one."""
+    return [stream for stream in container.streams.audio if stream.codec_context is not None][:1]
+
+
+def _decoded(container: InputContainer, streams: Sequence[Stream]) -> Iterator[object]:
+    """Damaged packets are passed over."""
+    for packet in container.demux(*streams) if streams else ():
         try:
             frames = packet.decode()
         except av.FFmpegError:
             continue
-        for frame in frames:
-            if isinstance(frame, av.VideoFrame):
-                for picture in deinterlacer.push(frame):
-                    timeline.add_picture(picture)
-            elif isinstance(frame, av.AudioFrame):
-                timeline.add_sound(frame)
-            yield from timeline.ready(ended=False)
-    for picture in deinterlacer.flush():
-        timeline.add_picture(picture)
-    yield from timeline.ready(ended=True)
+        yield from frames
+
+
+class _Resampler:
+    def __init__(self) -> None:
+        self._kind: tuple[object, ...] = ()
+        self._resampler = av.AudioResampler()
+
+    def parts(self, frame: av.AudioFrame) -> Iterator[tuple[float | None, Sound]]:
+        """Each after its timestamp."""
+        kind = (frame.format.name, frame.layout.name, frame.sample_rate)
+        if kind != self._kind:
+            self._kind, self._resampler = kind, av.AudioResampler("s16", "stereo", SAMPLES_PER_S)
+        for part in self._resampler.resample(frame):
+            yield part.time, part.to_ndarray().reshape(-1, 2).astype(np.int16, copy=False)
 
 
 class _Timeline:
@@ -84,8 +121,7 @@ class _Timeline:
         self._sounds: deque[tuple[float | None, Sound]] = deque(maxlen=1000)
         self._samples = silence(0)
         """From the start of the current tick."""
-        self._sound_kind: tuple[object, ...] = ()
-        self._resampler = av.AudioResampler()
+        self._resampler = _Resampler()
 
     def add_picture(self, frame: av.VideoFrame) -> None:
         stamp_s = self._end_s + (self._origin_s or 0) if frame.time is None else frame.time
@@ -99,12 +135,7 @@ class _Timeline:
             self._pictures.append((tick, self._fitter.fit(frame)))
 
     def add_sound(self, frame: av.AudioFrame) -> None:
-        kind = (frame.format.name, frame.layout.name, frame.sample_rate)
-        if kind != self._sound_kind:
-            self._sound_kind, self._resampler = kind, av.AudioResampler("s16", "stereo", SAMPLES_PER_S)
-        for part in self._resampler.resample(frame):
-            samples = part.to_ndarray().reshape(-1, 2).astype(np.int16, copy=False)
-            self._sounds.append((part.time, samples))
+        self._sounds += self._resampler.parts(frame)
 
     def ready(self, ended: bool) -> Iterator[Moment]:
         if self._origin_s is None:
@@ -114,13 +145,14 @@ class _Timeline:
             sound_is_due = self._has_sound and len(self._samples) < SAMPLES_PER_TICK
             if sound_is_due and not ended and self._last_s - self._tick / PICTURES_PER_S < MAX_SKEW_S:
                 return
+            shows = Shows.PACED
             if self._pictures and self._pictures[0][0] <= self._tick:
-                self._shown = self._pictures.popleft()[1]
+                self._shown, shows = self._pictures.popleft()[1], Shows.NEW
             assert self._shown is not None
             sound, self._samples = self._samples[:SAMPLES_PER_TICK], self._samples[SAMPLES_PER_TICK:]
             sound = np.concatenate([sound, silence(SAMPLES_PER_TICK - len(sound))])
             self._tick += 1
-            yield Moment(self._shown, sound if self._has_sound else None)
+            yield Moment(self._shown, sound if self._has_sound else None, shows)
 
     def _place_sounds(self, origin_s: float) -> None:
         while self._sounds and len(self._samples) < SAMPLES_PER_TICK:

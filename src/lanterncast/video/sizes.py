@@ -7,7 +7,7 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Layer
 
 MAX_VIDEO_LAYERS = 5
-"""A viewer decodes one frame of the full size for each layer, and phones cannot do many more."""
+"""A viewer may have to decode a frame of the full size for each layer, and phones can do no more."""
 
 
 class Size(NamedTuple):

@@ -44,6 +44,10 @@ def pack_layer(frame: bytes, width: int) -> bytes:
     return _LENGTH.pack(vp9.header_bits(frame, width)) + frame
 
 
+def unpack_layer(layer: bytes) -> bytes:
+    return layer[_LENGTH.size :]
+
+
 def pack_repeat(layer: int) -> bytes:
     return _LENGTH.pack(0) + vp9.repeat_frame(layer)
 
@@ -64,13 +68,14 @@ def unpack_base(base: bytes) -> tuple[int, list[bytes], bytes]:
 
 
 def playable(layers: Sequence[bytes]) -> Playable:
-    """Raises ValueError for bytes that no encoder made."""
+    """The top layer's frame and those that it needs. Raises ValueError for bytes that no encoder made."""
     try:
         tick, sound, base = unpack_base(layers[0])
         *lower, top = base, *layers[1:]
-        if vp9.is_repeat(top[_LENGTH.size :]):
-            lower = []
-        frames = [vp9.hidden(layer[_LENGTH.size :], _LENGTH.unpack_from(layer)[0]) for layer in lower]
+        frames = [frame := unpack_layer(top)]
+        while vp9.needs_layer_below(frame):
+            frame = unpack_layer(layer := lower.pop())
+            frames.insert(0, vp9.hidden(frame, _LENGTH.unpack_from(layer)[0]))
     except (struct.error, IndexError, OverflowError) as error:
         raise ValueError("not a picture") from error
-    return Playable(tick, vp9.join_superframe([*frames, top[_LENGTH.size :]]), sound)
+    return Playable(tick, vp9.join_superframe(frames), sound)

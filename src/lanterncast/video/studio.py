@@ -15,44 +15,59 @@ from typing import NamedTuple
 
 from lanterncast.model.mesh import Layer, Radio
 from lanterncast.model.plan import Ladder
+from lanterncast.model.shows import Shows
 from lanterncast.video import slices
-from lanterncast.video.clip import GROUP_TICKS, Clip, Rows
-from lanterncast.video.encoder import Coded, Encoder, Job, check_encodable
+from lanterncast.video.clip import LONG_TICKS, SHORT_TICKS, Clip, Group, Rows
+from lanterncast.video.encoder import Encoder, check_encodable
+from lanterncast.video.inlets import is_live, public_name
 from lanterncast.video.keyframes import KeyframeRequest, KeyframeSchedule
-from lanterncast.video.media import Sound
+from lanterncast.video.layer import Coded, Job
+from lanterncast.video.media import Moment, Sound
 from lanterncast.video.picture import GAP_S, PICTURES_PER_S
+from lanterncast.video.retakes import Retakes
 from lanterncast.video.sizes import picture_size
 from lanterncast.video.sound import SoundEncoder
-from lanterncast.video.sources import check_source, is_live, open_source
+from lanterncast.video.sources import check_sources, open_source
+from lanterncast.video.switcher import Switcher
 
 MAX_PICTURES_IN_HAND = 5
 QUICK_PICTURES_BEHIND, REPEAT_PICTURES_BEHIND = 4, 5
 """An encoder that falls behind hurries for a while. Further behind, it repeats every other picture."""
 QUICK_TICKS = 5 * PICTURES_PER_S
+WAKE_TICKS = 8
+"""A keyframe passes through every layer in turn, so for this long after it some lateness is no sign."""
 CAREFUL_CORES = 4
-RETAKE_TICKS = 4 * GROUP_TICKS
-"""A stored group with repeated pictures is encoded again, but only this long after the last encoding."""
+AHEAD_TICKS = 8
+"""The source is read this far ahead, so that a keyframe's base can be drafted while others are encoded."""
 WARN_EVERY_TICKS = 20 * PICTURES_PER_S
 
 log = logging.getLogger(__name__)
+
+Video = str | Sequence[str] | None
+"""A source, several in order of preference, or the built-in picture."""
 
 
 class Shot(NamedTuple):
     keyframe: bool
     layers: list[bytes]
     ladder: Ladder
+    shows: Shows
 
 
 class Studio(ABC):
+    switcher: Switcher | None = None
+    """A replay has none."""
+
     def __init__(self, radio: Radio, layers: Sequence[Layer], has_sound: bool) -> None:
         self._whole = tuple(layer.slots for layer in layers)
         self._sound = SoundEncoder(radio, layers[0]) if has_sound else None
-        self._encoder = Encoder(radio, layers, self._sound.bytes_per_s if self._sound else 0)
+        self._sound_bytes_per_s = self._sound.bytes_per_s if self._sound else 0
+        self._encoder = Encoder(radio, layers, self._sound_bytes_per_s)
         self._finisher = ThreadPoolExecutor(1, "shots")
         self._in_hand: deque[Future[Shot]] = deque()
         self._careful_tick = 0 if len(os.sched_getaffinity(0)) >= CAREFUL_CORES else math.inf
-        self._repeated = False
-        self._repeats = self._warned_tick = 0
+        self._repeated = self._left_out = False
+        self._repeats = self._warned_tick = self._keyframe_tick = 0
 
     def begin(self, tick: int, ladder: Ladder | None = None, behind: int = 0) -> Future[Shot]:
         """Returns when there is room to begin another. Ticks must rise, and may skip.
@@ -78,54 +93,104 @@ class Studio(ABC):
     def _begin(self, tick: int, ladder: Ladder, behind: int) -> Future[Shot]: ...
 
     def _encode(self, job: Job, tick: int, behind: int) -> list[Future[Coded]]:
-        if behind >= QUICK_PICTURES_BEHIND:
+        self._keyframe_tick = tick if job.keyframe else self._keyframe_tick
+        in_wake = tick - self._keyframe_tick < WAKE_TICKS
+        if behind >= (REPEAT_PICTURES_BEHIND if in_wake else QUICK_PICTURES_BEHIND):
             self._careful_tick = max(self._careful_tick, tick + QUICK_TICKS)
         self._repeated = behind >= REPEAT_PICTURES_BEHIND and not job.keyframe and not self._repeated
-        self._repeats += self._repeated
-        if job.keyframe and self._repeats and tick - self._warned_tick >= WARN_EVERY_TICKS:
-            log.warning("the encoder is short of CPU, and has repeated %d pictures to keep up", self._repeats)
-            self._repeats, self._warned_tick = 0, tick
         if self._repeated:
             return self._encoder.repeat(job.ladder)
         return self._encoder.encode(job._replace(quick=tick < self._careful_tick))
 
     def _shot(
-        self, tick: int, keyframe: bool, ladder: Ladder, layers: list[Future[Coded]], sound: Sound | None
+        self,
+        tick: int,
+        keyframe: bool,
+        ladder: Ladder,
+        layers: list[Future[Coded]],
+        sound: Sound | None,
+        shows: Shows,
     ) -> Future[Shot]:
         packets = self._sound.encode(sound, tick) if self._sound else []
 
         def finish() -> Shot:
             base, *upper = (layer.result().data for layer in layers)
-            return Shot(keyframe, [slices.pack_base(tick, packets, base), *upper], ladder)
+            shown = self._count(tick, shows, repeated=base == slices.pack_repeat(1))
+            return Shot(keyframe, [slices.pack_base(tick, packets, base), *upper], ladder, shown)
 
         return self._finisher.submit(finish)
 
+    def _count(self, tick: int, shows: Shows, repeated: bool) -> Shows:
+        """What viewers get, given what the source gave. It goes by the bytes, so a replayed repeat counts."""
+        if shows == Shows.NEW or (shows == Shows.PACED and self._left_out):
+            shows = Shows.REPEAT if repeated else Shows.NEW
+        self._left_out = shows == Shows.REPEAT
+        self._repeats += self._left_out
+        if self._repeats and tick - self._warned_tick >= WARN_EVERY_TICKS:
+            log.warning("the encoder was short of CPU, and viewers have missed %d pictures", self._repeats)
+            self._repeats, self._warned_tick = 0, tick
+        return shows
 
-def prepare_studio(radio: Radio, layers: Sequence[Layer], video: str | None, replay: bool) -> None:
+
+def prepare_studio(radio: Radio, layers: Sequence[Layer], video: Video, replay: bool) -> None:
     """Raises a UserError for a video that will not do, and does the slow work, so that opening is quick."""
     check_encodable(radio, layers)
-    check_source(video)
-    if not is_live(video):
-        with closing(open_studio(radio, layers, video, replay)) as studio:
-            if isinstance(studio, _Replay):
+    check_sources(listed(video))
+    if _can_be_replayed(video):
+        only = next(iter(listed(video)), None)
+        if replay:
+            with closing(_Replay(radio, layers, only)) as studio:
                 studio.rehearse()
+        else:  # An encoder opened here would only keep the city dark for longer after a restart.
+            open_source(only, picture_size(layers)).close()
 
 
-def open_studio(radio: Radio, layers: Sequence[Layer], video: str | None, replay: bool) -> Studio:
-    """Only the built-in picture and files can be replayed."""
-    return (_Replay if replay and not is_live(video) else _Live)(radio, layers, video)
+def open_studio(radio: Radio, layers: Sequence[Layer], video: Video, replay: bool) -> Studio:
+    videos = listed(video) or (None,)
+    if replay and _can_be_replayed(video):
+        return _Replay(radio, layers, videos[0])
+    return _Live(radio, layers, videos)
+
+
+def listed(video: Video) -> tuple[str, ...]:
+    return (video,) if isinstance(video, str) else tuple(video or ())
+
+
+def _can_be_replayed(video: Video) -> bool:
+    return len(listed(video)) <= 1 and not any(map(is_live, listed(video)))
 
 
 class _Live(Studio):
-    def __init__(self, radio: Radio, layers: Sequence[Layer], video: str | None) -> None:
-        self._source = open_source(video, picture_size(layers))
+    def __init__(self, radio: Radio, layers: Sequence[Layer], videos: Sequence[str | None]) -> None:
+        sources = [open_source(video, picture_size(layers), at > 0) for at, video in enumerate(videos)]
+        self._source = self.switcher = Switcher(sources, [public_name(video) for video in videos])
         super().__init__(radio, layers, self._source.has_sound)
         self._keyframes = KeyframeSchedule()
+        self._ahead: dict[int, Moment] = {}
+        self._drafts: dict[int, Future[Coded]] = {}
 
     def _begin(self, tick: int, ladder: Ladder, behind: int) -> Future[Shot]:
-        keyframe, moment = self._keyframes.is_keyframe(tick), self._source.moment(tick)
-        job = Job(moment.picture, keyframe, self._keyframes.until, ladder)
-        return self._shot(tick, keyframe, ladder, self._encode(job, tick, behind), moment.sound)
+        keyframe, moment = self._keyframes.is_keyframe(tick), self._moment(tick)
+        until, draft = self._keyframes.until, self._drafts.get(tick)
+        if draft and until < PICTURES_PER_S and not draft.done():  # someone is waiting for this one
+            draft.cancel()
+            draft = None
+        job = Job(moment.picture, keyframe, until, ladder, draft=draft)
+        shot = self._shot(tick, keyframe, ladder, self._encode(job, tick, behind), moment.sound, moment.shows)
+        self._look_ahead(tick)
+        return shot
+
+    def _look_ahead(self, now: int) -> None:
+        """A hurried encoder drafts only regular keyframes, and only if they need it."""
+        self._ahead = {tick: self._moment(tick) for tick in range(now + 1, now + 1 + AHEAD_TICKS)}
+        self._drafts = {tick: draft for tick, draft in self._drafts.items() if tick > now}
+        for tick, until in self._keyframes.foresee(AHEAD_TICKS).items():
+            wanted = now >= self._careful_tick or (until == PICTURES_PER_S and self._encoder.needs_drafts)
+            if wanted and tick not in self._drafts and tick - now > AHEAD_TICKS / 2:
+                self._drafts[tick] = self._encoder.draft(self._ahead[tick].picture, until)
+
+    def _moment(self, tick: int) -> Moment:
+        return self._ahead.get(tick) or self._source.moment(tick)
 
     def request_keyframe(self, request: KeyframeRequest) -> None:
         self._keyframes.request(request)
@@ -138,61 +203,73 @@ class _Live(Studio):
 class _Replay(Studio):
     """Encodes each group of the clip the first time that it is needed for a ladder, and then replays it.
 
-    A wider ladder waits for the next group, as do most requests for a keyframe. A thinner ladder or an urgent
-    request cannot wait, so the rest of that group is encoded afresh.
+    Groups are long, for the same picture as live. For a second after a request for a keyframe they are short,
+    and a long one ends at its middle. A wider ladder waits for that, as do most requests. A thinner ladder or
+    an urgent request cannot wait, so the pictures until then are encoded afresh.
     """
 
     def __init__(self, radio: Radio, layers: Sequence[Layer], video: str | None) -> None:
         self._clip = Clip(radio, layers, video)
         super().__init__(radio, layers, self._clip.has_sound)
         self._ladder = self._whole
-        self._tick = self._encoded_tick = -RETAKE_TICKS
-        self._position = 0
-        self._urgent_ticks: list[int] = []
+        self._retakes = Retakes(self._clip, Encoder(radio, layers, self._sound_bytes_per_s))
+        self._tick = -LONG_TICKS
+        self._group, self._offset = Group(0, 0), 0
+        self._short_until_tick = 0
+        self._requests: list[KeyframeRequest] = []
         self._stored: Rows = []
         self._made: list[list[Future[Coded]]] = []
         """The pictures of this group that have been encoded for its present ladder."""
 
     def _begin(self, tick: int, ladder: Ladder, behind: int) -> Future[Shot]:
-        group_start = tick - tick % GROUP_TICKS
-        keyframe = self._tick < group_start or tick - self._tick > GAP_S * PICTURES_PER_S
-        self._tick, self._position = tick, self._position + 1
-        urgent = min(self._urgent_ticks, default=math.inf) <= tick
-        self._urgent_ticks = [due for due in self._urgent_ticks if due > tick]
+        resumed = tick - self._tick > GAP_S * PICTURES_PER_S
+        due = [request.urgent for request in self._requests if request.tick <= tick]
+        self._requests = [request for request in self._requests if request.tick > tick]
+        if resumed or due or ladder != self._ladder:
+            self._short_until_tick = tick + LONG_TICKS
+        long = tick >= self._short_until_tick and (self._group.ticks == LONG_TICKS or not tick % LONG_TICKS)
+        ticks = LONG_TICKS if long else SHORT_TICKS
+        start = tick - tick % ticks
+        keyframe, self._tick, self._offset = resumed or self._tick < start, tick, self._offset + 1
         if keyframe:
-            self._ladder, self._position = ladder, group_start % self._clip.ticks
-            self._stored, self._made = self._clip.group(ladder, self._position), []
-            if tick - self._encoded_tick >= RETAKE_TICKS and any(
-                layers[0] == slices.pack_repeat(1) for layers in self._stored
-            ):
-                self._stored = []
-        elif (thinner := tuple(map(min, ladder, self._ladder))) != self._ladder or urgent:
-            keyframe = urgent or bool(self._stored)  # the encoder has not seen the pictures before this one
+            self._ladder, self._group, self._offset = ladder, Group(start % self._clip.ticks, ticks), 0
+            self._stored, self._made = self._clip.stored(ladder, self._group), []
+            self._retakes.check(ladder, self._group, self._stored)
+        elif (thinner := tuple(map(min, ladder, self._ladder))) != self._ladder or any(due):
+            keyframe = any(due) or bool(self._stored)  # the encoder has not seen the pictures before this one
             self._ladder, self._stored, self._made = thinner, [], []
-        layers = self._layers(tick, keyframe, behind)
-        return self._shot(tick, keyframe, self._ladder, layers, self._clip.sound(self._position))
+        layers, position = self._layers(tick, keyframe, ticks, behind), self._group.start + self._offset
+        sound, shows = self._clip.sound(position), self._clip.shows(position)
+        return self._shot(tick, keyframe, self._ladder, layers, sound, shows)
 
     def request_keyframe(self, request: KeyframeRequest) -> None:
-        if request.urgent:
-            self._urgent_ticks.append(request.tick)
+        self._requests.append(request)
+
+    def close(self) -> None:
+        self._retakes.close()
+        super().close()
 
     def rehearse(self) -> None:
         """Stores the whole ladder's groups while nothing else needs the CPU."""
-        self._careful_tick = 0
-        for tick in range(self._clip.ticks):
-            self.begin(tick)
+        clip, whole, storing = self._clip, self._whole, deque[Future[None]]()
+        for ticks in (SHORT_TICKS, LONG_TICKS):
+            for group in (Group(start, ticks) for start in range(0, clip.ticks, ticks)):
+                if not clip.stored(whole, group):
+                    clip.store_draft(group, self._encoder.draft(clip.picture(group.start), ticks).result())
+                    made = [self._encoder.encode(clip.job(whole, group, offset)) for offset in range(ticks)]
+                    storing.append(self._finisher.submit(clip.store, whole, group, made))
+                if len(storing) > 1:
+                    storing.popleft().result()
 
-    def _layers(self, tick: int, keyframe: bool, behind: int) -> list[Future[Coded]]:
-        offset = self._position % GROUP_TICKS
+    def _layers(self, tick: int, keyframe: bool, ticks: int, behind: int) -> list[Future[Coded]]:
         if self._stored:
-            return self._encoder.replay(self._stored[offset], self._ladder)
-        job = Job(self._clip.picture(self._position), keyframe, GROUP_TICKS - offset, self._ladder)
+            if behind < QUICK_PICTURES_BEHIND:
+                self._retakes.step()
+            return self._encoder.replay(self._stored[self._offset], self._ladder)
+        job = self._clip.job(self._ladder, self._group, self._offset)
+        job = job._replace(keyframe=keyframe, until=ticks - self._offset % ticks)
         layers = self._encode(job, tick, behind)
-        self._encoded_tick = tick
         self._made.append(layers)
-        if len(self._made) == GROUP_TICKS:
-            self._finisher.submit(self._store, self._ladder, self._position - offset, self._made)
+        if len(self._made) == self._group.ticks:
+            self._finisher.submit(self._clip.store, self._ladder, self._group, self._made)
         return layers
-
-    def _store(self, ladder: Ladder, start: int, made: list[list[Future[Coded]]]) -> None:
-        self._clip.store(ladder, start, [[layer.result().data for layer in layers] for layers in made])

@@ -1,7 +1,7 @@
 """The VP9 bitstream, as far as dropping layers needs it (sections 6.2 and B of the specification).
 
-A superframe holds one frame for each layer. libvpx marks all of them as shown; most decoders then show
-each in turn, so all but the last must be hidden. Hiding adds one bit to a frame's header, which means
+A superframe holds a viewer's frames of one picture. libvpx marks all of them as shown; most decoders then
+show each in turn, so all but the last must be hidden. Hiding adds one bit to a frame's header, which means
 knowing where the header ends: the head-end works that out once, and relays only shift bits.
 """
 
@@ -53,15 +53,27 @@ def is_repeat(frame: bytes) -> bool:
     return len(frame) == 1
 
 
-def with_buffers(frame: bytes, refreshed: int, first: int, second: int) -> bytes:
-    """The same inter frame, stored in another of the decoder's buffers and predicted from two others."""
+def layer_of(frame: bytes) -> int:
+    """Counted from 1. It is known by the highest buffer in which the frame is kept."""
+    if is_repeat(frame):
+        return (frame[0] & 7) + 1
+    return 1 if is_key_frame(frame) else frame[1].bit_length()
+
+
+def needs_layer_below(frame: bytes) -> bool:
+    """Of a frame that has not been hidden."""
+    return not (is_repeat(frame) or is_key_frame(frame)) and frame[2] >> 1 & 7 > 0
+
+
+def in_layer(frame: bytes, layer: int, needs_below: bool) -> bytes:
+    """The same inter frame, kept in the decoder's first `layer` buffers.
+
+    So buffer 0, from which it is predicted, holds whichever frame was decoded last. Its second reference is
+    not used, and only says whether that must be the layer below.
+    """
     if frame[0] != _INTER_FRAME:
         raise ValueError("not a shown, error-resilient inter frame of profile 0")
-    return (
-        frame[:1]
-        + bytes([1 << refreshed, first << 5 | second << 1, first << 5 | frame[3] & 0x0F])
-        + frame[4:]
-    )
+    return frame[:1] + bytes([(1 << layer) - 1, needs_below << 1, frame[3] & 0x0F]) + frame[4:]
 
 
 def hidden(frame: bytes, header_bits: int) -> bytes:

@@ -7,7 +7,6 @@ from urllib.parse import urlsplit
 import segno
 
 from lanterncast.model.errors import UserError
-from lanterncast.model.hosts import is_loopback
 from lanterncast.relay.viewers.links import path_to
 
 POLICY = "default-src 'none'; img-src data:; style-src 'unsafe-inline'; form-action 'self'"
@@ -24,8 +23,11 @@ h2{margin:0;font-size:14pt}p{margin:0}figure p{font-size:9pt}
 """
 
 
-def sheet(address: str, names: Sequence[str], only: str = "") -> Iterator[str]:
-    """The page, a code at a time. `address` is the front port as viewers reach it."""
+def sheet(address: str, served: Sequence[str], names: Sequence[str], only: str = "") -> Iterator[str]:
+    """The page, a code at a time. `address` is the front port as viewers reach it.
+
+    Paper cannot be corrected, so there are codes only if its host and port are among those `served`.
+    """
     address = address.strip().rstrip("/")
     address = address if "://" in address else f"http://{address}"
     try:
@@ -34,20 +36,33 @@ def sheet(address: str, names: Sequence[str], only: str = "") -> Iterator[str]:
         raise UserError(f"the address is not a URL: {error}") from error
     if parts.scheme not in ("http", "https") or not parts.hostname or len(address) > LONGEST_ADDRESS:
         raise UserError(f"the address must be an http or https URL of at most {LONGEST_ADDRESS} characters")
-    chosen = [name for name in names if only.casefold() in name.casefold()]
-    warning = "<p><strong>Phones cannot reach this address. Give one that they can.</strong></p>"
+    works = _plain(parts.netloc) in map(_plain, served) and not parts.path
+    chosen = [name for name in names if works and only.casefold() in name.casefold()]
     yield (
         '<!doctype html><html lang="en"><meta charset="utf-8"><link rel="icon" href="data:,">'
         '<meta name="viewport" content="width=device-width, initial-scale=1">'
         f"<title>Links to hand out</title><style>{_STYLE}</style><form><h1>Links to hand out</h1>"
         f"<p>Codes for {len(chosen):,} of {len(names):,} access points. Print, and cut along the lines.</p>"
         f'<label>The address that viewers use <input name="address" value="{escape(address)}"></label>'
-        f"{warning if is_loopback(parts.hostname) else ''}"
+        f"{'' if works else _refusal(served)}"
         f'<label>Only names that contain <input name="only" value="{escape(only)}"></label>'
         "<button>Make the codes</button></form>"
     )
     for name in chosen:
         yield _card(name, address + path_to("view", name))
+
+
+def _plain(place: str) -> str:
+    return place.casefold().removesuffix(":80")
+
+
+def _refusal(served: Sequence[str]) -> str:
+    advice = "This run serves only its own machine. Start it with --host and an address on their network."
+    if served:
+        advice = (
+            f"This run is known to serve {', '.join(served)}. For another name, open this page by that name."
+        )
+    return f"<p><strong>Phones cannot get video at this address.</strong> {escape(advice)}</p>"
 
 
 def _card(name: str, link: str) -> str:

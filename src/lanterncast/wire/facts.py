@@ -8,14 +8,14 @@ from collections.abc import Sequence
 from struct import Struct
 
 from lanterncast.mac.radio import nearest
-from lanterncast.wire.cable import AskFact, Fact, LinksFact, LinkState
+from lanterncast.wire.cable import AskFact, Fact, Light, LinksFact, LinkState
 from lanterncast.wire.notes import ASKS, LINKS
 
 HEAD = Struct("<HHH")
-"""The origin; the low bits of the frame; and the page, above the `DARK` bit and a count of repeats.
+"""The origin; the low bits of the frame; and the page, above the `Light` and a count of repeats.
 
 The count keeps radios from taking a repeat for a copy."""
-PAGE_SHIFT, DARK, REPEATS = 4, 8, 8
+PAGE_SHIFT, REPEATS = 5, 8
 PAGE_LINKS = 6
 
 UNJUDGED, DOWN = 31, 30
@@ -25,8 +25,8 @@ MAX_ASKING = 15
 VIEWER_STEPS_PER_DOUBLING = 8
 
 
-def head(origin: int, frame: int, page: int, dark: bool, repeat: int) -> bytes:
-    return HEAD.pack(origin, frame & 0xFFFF, (page << PAGE_SHIFT | DARK * dark | repeat % REPEATS) & 0xFFFF)
+def head(origin: int, frame: int, page: int, light: Light, repeat: int) -> bytes:
+    return HEAD.pack(origin, frame & 0xFFFF, page << PAGE_SHIFT | light * REPEATS | repeat % REPEATS)
 
 
 def link_byte(state: LinkState | None) -> int:
@@ -49,8 +49,8 @@ def read_fact(kind: int, body: bytes, now: int, layer_count: int) -> Fact | None
     origin, low_bits, tag = HEAD.unpack_from(body)
     frame, rest = nearest(low_bits, now), body[HEAD.size :]
     if kind == LINKS:
-        links = tuple(map(_link_state, rest))
-        return LinksFact(origin, frame, (tag >> PAGE_SHIFT) * PAGE_LINKS, links, bool(tag & DARK))
+        links, light = tuple(map(_link_state, rest)), Light(tag // REPEATS % len(Light))
+        return LinksFact(origin, frame, (tag >> PAGE_SHIFT) * PAGE_LINKS, links, light)
     if kind == ASKS:
         counts = int.from_bytes(rest[1:], "little")
         asks = tuple(counts >> 4 * layer & MAX_ASKING for layer in range(layer_count))

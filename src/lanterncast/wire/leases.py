@@ -8,15 +8,19 @@ of a frame belong to one epoch, whatever was lost, and any plan may follow any o
 head-end before it, can have stamped. `Leases` only ever narrows what it was told, except that an epoch known
 in two frames is known in all between, since the function rises.
 
+So a sender whose lease has lapsed can leave its slots with its radio, for when a stamp of the same epoch
+comes (`Order.lapsed`). A whole path then resumes as fast as it forwards, without thinking at each hop.
+
 Control turns are the same in every epoch, so they need no lease, only an epoch that does not fall. A relay
 that has just booted may have sent any epoch up to the one running at its boot, so it is silent until it
 knows the epoch of some frame since.
 """
 
+from lanterncast.mac.radio import TROUBLE_FRAMES
 from lanterncast.wire.cable import Stamp
 
-SENDER_ORDER_FRAMES = 4
-"""A sender thinks this often, so a lease must reach it with this much to spare."""
+SENDER_ORDER_FRAMES = TROUBLE_FRAMES
+"""A sender in trouble thinks this often, so a lease must reach it with this much to spare."""
 
 
 class Lessor:

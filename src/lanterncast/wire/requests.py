@@ -52,6 +52,10 @@ def layer_of(note: bytes) -> int:
     return note[0] & 0xF if _HEAD.size <= len(note) <= _HEAD.size + _MOST_BITS // 8 else 0
 
 
+def urgency_of(request: bytes) -> int:
+    return request[0] >> 4
+
+
 def unpack_request(note: bytes, now: int, near_seq: int) -> Request:
     kind, frame, loss, above_floor, low_bits = _HEAD.unpack_from(note)
     first, bits = nearest(low_bits, near_seq), int.from_bytes(note[_HEAD.size :], "little")

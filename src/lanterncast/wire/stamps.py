@@ -1,22 +1,47 @@
 """A stamp on the air, as two numbers that only rise, so that a radio can pass on the greatest that it hears.
 
 A gateway adds the *pulse*, which is the frame in which it sent the stamp. So stamps still rise while the
-head-end is away, and show each relay the quickest way to a gateway.
+head-end is away, show each relay the quickest way to a gateway, and give it the whole of the frame number.
+
+It also adds a *seal*: 16 bits of the city's fingerprint, mixed afresh for each pulse. A relay that was set up
+for another city finds the seal wrong in all but one stamp in 32,768, so it finds out at once.
 """
 
+from lanterncast.mac.radio import LONGEST_SPAN, SPAN_SHIFT
 from lanterncast.wire.cable import Stamp
 
-LONGEST_SPAN, FURTHEST_BELOW = 0xFFFF, 0xFF
+_SEAL_BITS = 16
+_PULSE_SHIFT = SPAN_SHIFT + LONGEST_SPAN.bit_length()
+FURTHEST_BELOW = (1 << SPAN_SHIFT - _SEAL_BITS) - 1
 
 
-def pack_stamp(stamp: Stamp, pulse: int) -> tuple[int, int]:
+def pack_stamp(stamp: Stamp, pulse: int, fingerprint: int) -> tuple[int, int]:
     """What does not fit is left out, which only makes the stamp say less."""
     span, below = stamp.horizon - stamp.start, stamp.epoch - stamp.previous
     if span > LONGEST_SPAN or not (stamp.previous and 0 < below <= FURTHEST_BELOW):
         span, below = min(span, LONGEST_SPAN), 0
-    return stamp.epoch << 32 | stamp.horizon, pulse << 24 | span << 8 | below
+    rest = pulse << _PULSE_SHIFT | span << SPAN_SHIFT | below << _SEAL_BITS | _seal(fingerprint, pulse)
+    return pack_horizon(stamp.epoch, stamp.horizon), rest
+
+
+def pack_horizon(epoch: int, horizon: int) -> int:
+    return epoch << 32 | horizon
 
 
 def unpack_stamp(first: int, rest: int) -> Stamp:
-    epoch, horizon, below = first >> 32, first & 0xFFFFFFFF, rest & FURTHEST_BELOW
-    return Stamp(epoch, horizon - (rest >> 8 & LONGEST_SPAN), horizon, epoch - below if below else 0)
+    epoch, horizon, below = first >> 32, first & 0xFFFFFFFF, rest >> _SEAL_BITS & FURTHEST_BELOW
+    span = rest >> SPAN_SHIFT & LONGEST_SPAN
+    return Stamp(epoch, horizon - span, horizon, epoch - below if below else 0)
+
+
+def pulse_of(rest: int) -> int:
+    return rest >> _PULSE_SHIFT
+
+
+def is_sealed_by(rest: int, fingerprint: int) -> bool:
+    return rest & (1 << _SEAL_BITS) - 1 == _seal(fingerprint, rest >> _PULSE_SHIFT)
+
+
+def _seal(fingerprint: int, pulse: int) -> int:
+    """Multiply-shift hashing, with a multiplier from the golden ratio's sequence."""
+    return fingerprint * (pulse * 0x9E3779B97F4A7C15 | 1) >> 64 - _SEAL_BITS & (1 << _SEAL_BITS) - 1

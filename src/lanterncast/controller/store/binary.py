@@ -4,7 +4,6 @@ import asyncio
 import fcntl
 import functools
 import logging
-import math
 import os
 import re
 import shutil
@@ -16,19 +15,9 @@ from lanterncast.model.cache import cache_folder
 from lanterncast.model.errors import UserError
 from lanterncast.net.processes import die_with_parent
 
-OLDEST_VERSION = (3, 4)
+OLDEST_VERSION, FIRST_UNTESTED_VERSION = (3, 4, 10), (3, 6)
 TESTED_VERSIONS = "etcd >=3.4.16,<3.6"
 INSTALL_S = 600
-
-_DOUBTS = (
-    ((3, 5, 0), (3, 5, 3), "can lose a commit when it is killed; 3.5.3 mends that"),
-    (
-        (3, 6, 0),
-        (math.inf,),
-        "has not been tested with lanterncast, and may fail to read a killed member's data",
-    ),
-)
-"""From a version, up to another. These are used all the same, since an older etcd may not open their data."""
 
 log = logging.getLogger(__name__)
 
@@ -37,9 +26,8 @@ log = logging.getLogger(__name__)
 def find_etcd() -> Path:
     on_path = shutil.which("etcd")
     if on_path and (version := _version(Path(on_path))) >= OLDEST_VERSION:
-        for first, beyond, doubt in _DOUBTS:
-            if first <= version < beyond:
-                log.warning("%s is etcd %s, which %s", on_path, ".".join(map(str, version)), doubt)
+        if version >= FIRST_UNTESTED_VERSION:
+            log.warning("%s is etcd %d.%d.%d, which has not been tested with lanterncast", on_path, *version)
         return Path(on_path).absolute()
     cache = cache_folder()
     prefix = cache / "etcd"
@@ -49,7 +37,7 @@ def find_etcd() -> Path:
         with (cache / "etcd.lock").open("w") as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)
             if not _is_usable(binary):
-                why = f"{on_path} is not etcd 3.4 or later" if on_path else "No etcd on PATH"
+                why = f"{on_path} is not etcd 3.4.10 or later" if on_path else "No etcd on PATH"
                 print(f"{why}: installing conda-forge's into {prefix}", file=sys.stderr, flush=True)
                 _install(prefix)
     except OSError as error:
@@ -91,7 +79,7 @@ def _install(prefix: Path) -> None:
     except subprocess.TimeoutExpired:
         cause = f"no answer in {INSTALL_S} s"
     if not _is_usable(prefix / "bin" / "etcd"):
-        raise UserError(f"cannot install etcd from conda-forge ({cause}); put etcd 3.4 or later on PATH")
+        raise UserError(f"cannot install etcd from conda-forge ({cause}); put etcd 3.4.10 or later on PATH")
 
 
 async def _fetch(prefix: str) -> None:

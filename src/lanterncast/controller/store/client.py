@@ -1,10 +1,8 @@
 """Reads and swaps, through one etcd member.
 
-Invariant: nothing leaves this module until it is *settled*, which is more than committed. etcd syncs a log
-entry before acknowledging it, but not the news that the entry is committed, and a salvage keeps only the
-entries that its disk knows to be committed. That news is synced along with the next entry. So once two
-entries in a row have been committed under one leader, all that came before the second is on a majority of
-disks for good. Its revision is then *announced*, so that a later founding can tell whether it has it.
+Invariant: nothing leaves this module until it is *settled*, which is more than committed. etcd only puts the
+writes in order, and syncs nothing. A revision is settled once a majority of controllers have it on their
+disks and it has been announced, so that a later founding can tell whether it has it.
 
 No method has a deadline; callers set their own.
 """
@@ -20,7 +18,7 @@ import msgspec
 
 from lanterncast.controller.effects import StoreFailed, StoreRead, StoreSwapped, SwapStore
 from lanterncast.controller.store import keys
-from lanterncast.controller.store.etcd import MAX_REQUEST_BYTES, Etcd, EtcdError, Json
+from lanterncast.controller.store.etcd import Etcd, EtcdError, Json
 from lanterncast.controller.store.keys import Contents, Entry, Version
 
 FIRST_REPEAT_S = (0.05, 0.3)
@@ -29,10 +27,9 @@ REPEAT_GROWTH = 1.2
 
 
 class Client:
-    def __init__(self, etcd: Etcd, announce: Callable[[int], Awaitable[None]]) -> None:
+    def __init__(self, etcd: Etcd, settle: Callable[[int], Awaitable[None]]) -> None:
         self._etcd = etcd
-        self._announce = announce
-        self._raft_term = 0
+        self._settle = settle
         self._base_revision = 0
         self._write_s = 0.0
         self._settled: Version | None = None
@@ -52,8 +49,8 @@ class Client:
         self._base_revision = int((await self._range(keys.BASE_REVISION))[keys.BASE_REVISION])
 
     async def catch_up(self) -> int:
-        """Announces a revision no lower than any that was committed before this call."""
-        await self.settle(in_a_row=1)
+        """Settles a revision no lower than any that was committed before this call."""
+        await self.barrier()
         version = await self._version()
         return version.revision if version else 0
 
@@ -86,7 +83,6 @@ class Client:
                 _put(keys.epoch_key(entry.epoch), msgspec.msgpack.encode(entry)),
                 {"request_delete_range": {"key": keys.epoch_key(0), "range_end": kept_from}},
             ]
-        raft_term = self._raft_term
         answer, attempts = await self._write(
             "kv/txn",
             compare=[{"key": keys.REVISION, "target": "VALUE", "value": b"%d" % swap.revision}],
@@ -97,29 +93,23 @@ class Client:
             found = _contents(answer["responses"][0].get("response_range", {}))
             if found.get(keys.HEAD) != written:
                 return StoreFailed(refused=attempts == 1)
-        await self.settle(in_a_row=int(self._raft_term == raft_term))
         await self._note_settled(version)
         return StoreSwapped(version.revision)
 
-    async def settle(self, in_a_row: int = 0) -> None:
-        """Settles all that the member has applied, with entries that change nothing."""
-        raft_term = self._raft_term
-        while in_a_row < 2:
-            await self._write("kv/deleterange", key=b"nothing")
-            in_a_row = in_a_row + 1 if self._raft_term == raft_term else 0
-            raft_term = self._raft_term
+    async def barrier(self) -> None:
+        """Returns once the member has applied all that was committed before, and has a majority."""
+        await self._write("kv/deleterange", key=b"nothing")
 
     async def _version(self) -> Version | None:
         """The member's own, which may lag: a linearizable read can stall for seconds after an election."""
         if value := (await self._range(keys.HEAD)).get(keys.HEAD):
             version = msgspec.msgpack.decode(value, type=Version)
             if self._settled is None or self._settled.revision < version.revision:
-                await self.settle()
                 await self._note_settled(version)
         return self._settled
 
     async def _note_settled(self, version: Version) -> None:
-        await self._announce(version.revision)
+        await self._settle(version.revision)
         if self._settled is None or self._settled.revision < version.revision:
             self._settled = version
 
@@ -128,7 +118,7 @@ class Client:
         return [msgspec.msgpack.decode(value, type=Entry) for value in found.values()]
 
     async def _range(self, key: bytes, end: bytes = b"") -> Contents:
-        return _contents(await self._call("kv/range", {"key": key, "range_end": end, "serializable": True}))
+        return _contents(await self._etcd.call("kv/range", key=key, range_end=end, serializable=True))
 
     async def _write(self, method: str, **request: object) -> tuple[Json, int]:
         """The first answer, and how many attempts were made.
@@ -143,7 +133,7 @@ class Client:
         async def attempt() -> None:
             began = time.monotonic()
             with contextlib.suppress(EtcdError):
-                answer = await self._call(method, request)
+                answer = await self._etcd.call(method, **request)
                 if not answered.done():
                     self._write_s = time.monotonic() - began
                     answered.set_result(answer)
@@ -160,19 +150,13 @@ class Client:
             for unanswered in attempts:
                 unanswered.cancel()
 
-    async def _call(self, method: str, request: Json) -> Json:
-        answer = await self._etcd.call(method, **request)
-        self._raft_term = max(self._raft_term, int(answer["header"].get("raft_term", 0)))
-        return answer
 
-
-async def everything_in(etcd: Etcd) -> Contents:
-    """All that a member holds, settled or not, less any old epochs that one seed could not carry."""
-    contents = _contents(await etcd.call("kv/range", key=b"\0", range_end=b"\0", serializable=True))
-    for key in sorted(key for key in contents if key.startswith(keys.EPOCHS))[:-1]:
-        if sum(map(len, contents.values())) > MAX_REQUEST_BYTES // 2:
-            del contents[key]
-    return contents
+async def changes_in(etcd: Etcd, since: int) -> tuple[Contents, int]:
+    """What a member holds that is newer than etcd's own revision `since`, settled or not, and its latest."""
+    answer = await etcd.call(
+        "kv/range", key=b"\0", range_end=b"\0", min_mod_revision=since + 1, serializable=True
+    )
+    return _contents(answer), int(answer["header"]["revision"])
 
 
 def _put(key: bytes, value: bytes) -> Json:

@@ -15,13 +15,11 @@ import msgspec
 
 from lanterncast.controller.store.binary import etcd_environment
 from lanterncast.controller.store.disk import Disk
+from lanterncast.controller.store.keys import MAX_REQUEST_BYTES
 from lanterncast.net.processes import die_with_parent
 
 HEARTBEAT_MS = 40
-LONE_HEARTBEAT_MS = 2
-"""A member with no peers sits out an election timeout too, and has nobody to be patient with."""
 ELECTION_HEARTBEATS = 5
-MAX_REQUEST_BYTES = 8 << 20
 CLIENT_SOCKET = "127.0.0.1:0"
 """etcd wants the name of a Unix socket to look like a host and a port."""
 
@@ -85,13 +83,15 @@ class Etcd:
                 logged = msgspec.json.decode(line, type=Json)
                 self._complaint = f"{logged.get('msg')} {logged.get('error', '')}".strip()
             if line.startswith((b"panic:", b"flag ", b"fatal error:")):
-                self._complaint = line.decode(errors="replace").strip()
+                words = line.decode(errors="replace").strip()
+                if not self._complaint.startswith(words.removeprefix("panic: ")):  # The log also says why.
+                    self._complaint = words
         await self._process.wait()
 
 
 @contextlib.asynccontextmanager
 async def running_etcd(
-    binary: Path, disk: Disk, seat: int, seats: Sequence[int], *flags: str, heartbeat_ms: int = HEARTBEAT_MS
+    binary: Path, disk: Disk, data: Path, seat: int, seats: Sequence[int], *flags: str
 ) -> AsyncIterator[Etcd]:
     """Ends in SIGKILL, which etcd must be able to bear anyway."""
     for left_behind in (CLIENT_SOCKET, peer_socket(seat)):
@@ -99,14 +99,14 @@ async def running_etcd(
     process = await asyncio.create_subprocess_exec(
         binary,
         f"--name=controller{seat}",
-        f"--data-dir={disk.data}",
+        f"--data-dir={data}",
         f"--listen-client-urls=unix://{CLIENT_SOCKET}",
         f"--advertise-client-urls=unix://{CLIENT_SOCKET}",
         f"--listen-peer-urls={peer_url(seat)}",
         f"--initial-advertise-peer-urls={peer_url(seat)}",
         "--initial-cluster=" + ",".join(f"controller{other}={peer_url(other)}" for other in seats),
-        f"--heartbeat-interval={heartbeat_ms}",
-        f"--election-timeout={ELECTION_HEARTBEATS * heartbeat_ms}",
+        f"--heartbeat-interval={HEARTBEAT_MS}",
+        f"--election-timeout={ELECTION_HEARTBEATS * HEARTBEAT_MS}",
         *_FLAGS,
         *flags,
         cwd=disk.sockets,

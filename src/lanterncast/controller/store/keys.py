@@ -21,6 +21,7 @@ HEAD = b"head"
 EPOCHS = b"epoch/"
 
 KEPT_EPOCHS = 32
+MAX_REQUEST_BYTES = 8 << 20
 
 
 class Version(Struct, frozen=True):
@@ -59,6 +60,16 @@ def rebased(contents: Contents, base_revision: int) -> Contents:
     version = msgspec.msgpack.decode(contents[HEAD], type=Version)
     head = msgspec.msgpack.encode(msgspec.structs.replace(version, revision=base_revision))
     return contents | {BASE_REVISION: base, REVISION: base, HEAD: head}
+
+
+def trimmed(contents: Contents) -> Contents:
+    """Less the epochs that a swap deletes, and any other old ones that one seed could not carry."""
+    epochs, kept = sorted(key for key in contents if key.startswith(EPOCHS)), dict(contents)
+    for key in epochs[:-1]:
+        age = int(epochs[-1].removeprefix(EPOCHS)) - int(key.removeprefix(EPOCHS))
+        if age >= KEPT_EPOCHS or sum(map(len, kept.values())) > MAX_REQUEST_BYTES // 2:
+            del kept[key]
+    return kept
 
 
 def revision_of(contents: Contents) -> int:

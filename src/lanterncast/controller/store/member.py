@@ -8,14 +8,15 @@ from collections.abc import Collection, Coroutine
 from typing import Any
 
 from lanterncast.controller.store.client import Client
+from lanterncast.controller.store.copying import Copying
 from lanterncast.controller.store.disk import Disk
 from lanterncast.controller.store.etcd import Etcd, EtcdError, peer_socket
 from lanterncast.controller.store.keys import Contents
-from lanterncast.controller.store.peers import Admission, AskToRise, Peers
+from lanterncast.controller.store.peers import Admission, AskToKeep, AskToRise, Peers
 from lanterncast.controller.store.roll import POLL_S
 from lanterncast.controller.store.rules import REVISIONS_PER_GENERATION, Running, majority
 from lanterncast.controller.store.seating import Seating
-from lanterncast.controller.store.witness import Witness
+from lanterncast.controller.store.witness import Witnesses
 from lanterncast.model.errors import UserError
 from lanterncast.net.watermark import Watermark
 from lanterncast.wire.store import Level
@@ -23,7 +24,7 @@ from lanterncast.wire.store import Level
 START_POLL_S = 0.01
 PROBE_S = 1
 NEWS_S = 0.5
-RISE_S = 1
+RISE_S = KEEP_S = 1
 ADMISSION_S = 2
 COMPACT_EVERY = 64
 
@@ -45,25 +46,31 @@ class Member:
         etcd: Etcd,
         disk: Disk,
         watermark: Watermark,
-        witness: Witness,
+        witnesses: Witnesses,
         peers: Peers,
         seat: int,
         admission: Admission,
     ) -> None:
         self.etcd = etcd
         self.status = Running(admission.founding)
-        self.client = Client(etcd, self._announce)
+        self.client = Client(etcd, self._settle)
         self.is_open = False
         self._disk = disk
         self._watermark = watermark
-        self._witness = witness
+        self._witnesses = witnesses
         self._peers = peers
         self._seat = seat
         self._seats = len(admission.founding.waits)
         self._member_id = admission.member_id
+        self._copying = Copying(etcd, disk)
         self._seating = Seating(etcd, self._seats)
         self._admitting = asyncio.Lock()
         self._compacted = 0
+
+    @property
+    def disk_trouble(self) -> str | None:
+        """etcd can go on in space that it has set aside, while this disk counts toward no commit."""
+        return self._copying.trouble
 
     async def open(self, seed: Contents | None) -> None:
         """Returns once the member has caught up with a leader."""
@@ -80,7 +87,6 @@ class Member:
                 self.is_open = True
             except EtcdError:
                 await asyncio.sleep(START_POLL_S)
-        self._disk.note_served()
 
     async def probe(self) -> None:
         """Brings `status` up to date. A leader also drops the history that has built up."""
@@ -91,6 +97,8 @@ class Member:
                     answer = await self.etcd.call("maintenance/status")
                 leader, own_id = answer.get("leader"), answer["header"]["member_id"]
                 revision = int(answer["header"]["revision"])
+                async with asyncio.timeout(PROBE_S):
+                    await self._copying.retry()
         self.status = Running(self.status.founding, bool(leader), bool(leader) and leader == own_id)
         if self.status.leads and revision >= self._compacted + COMPACT_EVERY:
             self._compacted = revision
@@ -111,21 +119,35 @@ class Member:
         self._watermark.rise(level)
         return True
 
+    async def keep(self, question: AskToKeep) -> bool:
+        if question.cluster == self.status.founding.cluster:
+            with contextlib.suppress(EtcdError, TimeoutError):
+                async with asyncio.timeout(KEEP_S):
+                    await self._copying.keep(question.revision)
+                return True
+        return False
+
     async def catch_up(self) -> Level:
         """Announces, and returns, a level no lower than any that was reached before this call."""
         level = Level(await self.client.catch_up(), self.status.founding.generation)
         self._watermark.trust()
         return level
 
+    async def _settle(self, revision: int) -> None:
+        """Returns once a majority of disks, this one among them, have `revision`, and it is announced."""
+        question = AskToKeep(self.status.founding.cluster, revision)
+        await _first(2, [self._copying.keep(revision), self._convince(question, majority(self._seats) - 1)])
+        await self._announce(revision)
+
     async def _announce(self, revision: int) -> None:
         """Returns once the witness or every disk has `revision`, and after that a majority of watermarks."""
         founding = self.status.founding
 
         async def mark_every_disk() -> None:
-            await asyncio.sleep(POLL_S if self._witness.is_there else 0)
+            await asyncio.sleep(POLL_S if self._witnesses.present else 0)
             await self._raise(AskToRise(founding.cluster, revision, on_disk=True), self._seats)
 
-        await _first(1, [self._witness.tell(Level(revision, founding.generation)), mark_every_disk()])
+        await _first(1, [self._witnesses.tell(Level(revision, founding.generation)), mark_every_disk()])
         await self._raise(AskToRise(founding.cluster, revision), majority(self._seats))
 
     async def _raise(self, question: AskToRise, count: int) -> None:
@@ -134,12 +156,14 @@ class Member:
             if self.etcd.ended.done():
                 raise EtcdError("the member has ended")
             await asyncio.sleep(POLL_S)
+        await self._convince(question, count - 1)
 
+    async def _convince(self, question: AskToRise | AskToKeep, others: int) -> None:
         async def convince(seat: int) -> None:
             while not await self._peers.ask(seat, question, bool, RISE_S):
                 await asyncio.sleep(POLL_S)
 
-        await _first(count - 1, [convince(seat) for seat in range(self._seats) if seat != self._seat])
+        await _first(others, [convince(seat) for seat in range(self._seats) if seat != self._seat])
 
     async def admit(self, seat: int) -> Admission | None:
         if not self.status.leads or seat == self._seat or not 0 <= seat < self._seats:
@@ -147,7 +171,7 @@ class Member:
         with contextlib.suppress(EtcdError, TimeoutError):
             async with asyncio.timeout(ADMISSION_S), self._admitting:
                 # Proves that there is a majority, and that the list of members is not stale.
-                await self.client.settle()
+                await self.client.barrier()
                 if member_id := await self._seating.reseat(seat):
                     return Admission(self.status.founding, member_id)
         return None

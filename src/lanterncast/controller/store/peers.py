@@ -45,13 +45,20 @@ class AskToRise(Struct, frozen=True, tag=True):
     """The mark rises too."""
 
 
+class AskToKeep(Struct, frozen=True, tag=True):
+    """Answered, with True, once a member of that cluster has the revision on its controller's disk."""
+
+    cluster: str
+    revision: int
+
+
 class Admission(Struct, frozen=True):
     founding: Founding
     member_id: int = 0
     """A founder has none."""
 
 
-Question = AskStatus | AskAdmission | AskSalvage | AskToRise
+Question = AskStatus | AskAdmission | AskSalvage | AskToRise | AskToKeep
 
 
 class Peers:

@@ -1,10 +1,16 @@
-"""Every commit, in order, for the record: the reader, and the end of it in each controller."""
+"""Every commit, in order, for the record: the reader, and the end of it in each controller.
+
+Invariant: a commit is dated by when a member of the store was seen to hold it, however long the news takes
+to reach the reader. The controller that wrote it looks before it acts on it, so its date is never late.
+"""
 
 import asyncio
 import contextlib
 import logging
 import socket
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, AsyncIterator
+
+from msgspec import Struct
 
 from lanterncast.controller.store.client import Client
 from lanterncast.controller.store.keys import KEPT_EPOCHS, Entry
@@ -14,16 +20,26 @@ from lanterncast.net.connections import REDIAL_S, dial
 from lanterncast.net.transport import Channel, receive
 from lanterncast.wire.cable import Commit
 
+WRITER_S = 1
+"""How long other members' word of a commit waits for that of the one that wrote it, which may have died."""
+
 log = logging.getLogger(__name__)
 
 
-async def committed(cluster: Cluster) -> AsyncGenerator[Commit, None]:
+class Sighting(Struct, frozen=True, array_like=True):
+    entry: Entry
+    frame: int | None
+    """In which this member first read it from the store; None if it did not know the time."""
+    by_writer: bool
+
+
+async def committed(cluster: Cluster) -> AsyncGenerator[tuple[Commit, int | None], None]:
     """This run's epochs, after the last of any earlier run, for as long as one controller can be reached.
 
-    It listens to every member. If one of them contradicts an earlier commit, that epoch comes a second time,
-    so that the record shows the broken promise.
+    Each comes with the frame in which it was seen. It listens to every member. If one of them contradicts an
+    earlier commit, that epoch comes a second time, so that the record shows the broken promise.
     """
-    arrivals: asyncio.Queue[Entry] = asyncio.Queue(KEPT_EPOCHS)
+    arrivals: asyncio.Queue[Sighting] = asyncio.Queue(KEPT_EPOCHS)
     seen: dict[int, Entry] = {}
 
     async def follow(seat: int) -> None:
@@ -33,14 +49,13 @@ async def committed(cluster: Cluster) -> AsyncGenerator[Commit, None]:
                 reader, writer = await asyncio.open_connection(sock=connection)
                 with contextlib.closing(writer):
                     while True:
-                        await arrivals.put(await receive(reader, Entry))
+                        await arrivals.put(await receive(reader, Sighting))
             await asyncio.sleep(REDIAL_S)
 
     followers = [asyncio.create_task(follow(seat)) for seat in range(len(cluster.controllers))]
     newest = 0
     try:
-        while True:
-            entry = await arrivals.get()
+        async for entry, frame in earliest_dates(arrivals):
             if entry.epoch > newest:
                 newest = entry.epoch
             elif seen.get(entry.epoch, entry) != entry:
@@ -50,17 +65,44 @@ async def committed(cluster: Cluster) -> AsyncGenerator[Commit, None]:
             seen[entry.epoch] = entry
             if len(seen) > KEPT_EPOCHS:
                 del seen[min(seen)]
-            yield entry.commit()
+            yield entry.commit(), frame
     finally:
         for follower in followers:
             follower.cancel()
+
+
+async def earliest_dates(arrivals: asyncio.Queue[Sighting]) -> AsyncIterator[tuple[Entry, int | None]]:
+    """In the order of their first coming. An entry that has been given once is given again without a wait."""
+    held: dict[Entry, Sighting] = {}
+    loop, newest, give_up_s = asyncio.get_running_loop(), 0, None
+    while True:
+        try:
+            async with asyncio.timeout_at(give_up_s):
+                sighting = await arrivals.get()
+        except TimeoutError:
+            settled = list(held)
+        else:
+            entry, before = sighting.entry, held.get(sighting.entry)
+            if before is None or sighting.by_writer or (sighting.frame or 0) < (before.frame or 0):
+                held[entry] = sighting
+            is_final = sighting.by_writer or not sighting.frame or entry.epoch <= newest
+            settled = [other for other in held if other.epoch <= entry.epoch] if is_final else []
+        for entry in settled:
+            newest = max(newest, entry.epoch)
+            yield entry, held.pop(entry).frame
+        give_up_s = (give_up_s or loop.time() + WRITER_S) if held else None
 
 
 class Readers:
     """The readers connected to one controller. A new one is sent all of this run that the store has kept."""
 
     def __init__(self, run_id: str) -> None:
+        self.frame: int | None = None
+        """Air time, as this controller knows it."""
+        self.writing: int | None = None
+        """The last epoch that this controller has tried to commit."""
         self._run_id = run_id
+        self._dates: dict[int, tuple[int | None, bool]] = {}
         self._sent_epochs: dict[Channel[None], int] = {}
 
     async def serve(self, connection: socket.socket) -> None:
@@ -73,12 +115,13 @@ class Readers:
             del self._sent_epochs[channel]
 
     async def update(self, client: Client) -> None:
-        if not (channels := list(self._sent_epochs)):
-            return
-        entries = await client.entries_after(min(self._sent_epochs.values()))
+        channels = list(self._sent_epochs)
+        entries = await client.entries_after(min([*self._sent_epochs.values(), max(self._dates, default=0)]))
+        dates = {entry.epoch: (self.frame, entry.epoch == self.writing) for entry in entries} | self._dates
+        self._dates = dict(sorted(dates.items())[-KEPT_EPOCHS:])
         inherited = max((entry.epoch for entry in entries if entry.run_id != self._run_id), default=0)
         for channel in self._sent_epochs.keys() & channels:
             for entry in entries:
                 if entry.epoch >= inherited and entry.epoch > self._sent_epochs[channel]:
-                    channel.send(entry)
+                    channel.send(Sighting(entry, *dates[entry.epoch]))
                     self._sent_epochs[channel] = entry.epoch

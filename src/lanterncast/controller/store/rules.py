@@ -19,7 +19,8 @@ its watermark to it, or else every controller writes it on its disk as its *mark
 members raise their watermarks. So a waiting majority knows the newest revision if they all still have their
 watermarks. If they lost them with the power, the witness knows it, or else it is the mark of one of them,
 since not all their disks can be old. The witness is asked after the waits have begun, and was told before
-any of them rose, so no announcement can slip between.
+any of them rose, so no announcement can slip between. Of two head-ends either is enough to tell, so a
+founder must hear both.
 
 A cluster's revisions lie above those of every cluster that worked before it, as a Paxos ballot does: its
 generation is announced before its first write, and is higher than any that its founders can find.
@@ -27,7 +28,7 @@ generation is announced before its first write, and is higher than any that its 
 Stopping a member is always safe, so `reason_to_stop` decides only how soon the store works again.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from functools import reduce
 
 from msgspec import Struct
@@ -104,6 +105,12 @@ def all_salvaged(statuses: Statuses) -> bool:
     return all(isinstance(status, Waiting) and status.salvaged for status in statuses.values())
 
 
+def testimony(watermarks: Sequence[Level | None]) -> Level | None:
+    """What the witnesses prove together. Each may be the only one that was told of the newest revision."""
+    known = [level for level in watermarks if level]
+    return reduce(Level.joined, known) if len(known) == len(watermarks) else None
+
+
 def founding(cluster: str, statuses: Statuses, seats: int, witnessed: Level | None = None) -> Founding | None:
     """The cluster that these controllers may found. `witnessed` must have been read after `statuses`."""
     waiting = {seat: status for seat, status in statuses.items() if isinstance(status, Waiting)}
@@ -120,14 +127,15 @@ def founding(cluster: str, statuses: Statuses, seats: int, witnessed: Level | No
     return Founding(cluster, waits, max(held // REVISIONS_PER_GENERATION, known.generation) + 1)
 
 
-def awaited(statuses: Statuses, seats: int, witness_is_there: bool) -> Awaited | None:
+def awaited(statuses: Statuses, seats: int, witnesses_there: int, witnesses: int = 1) -> Awaited | None:
     """Whom the store waits for, if this lasts."""
     missing = tuple(seat for seat in range(seats) if seat not in statuses)
     if len(statuses) < majority(seats):
         return Awaited(missing, False, NO_MAJORITY)
     if missing and all_salvaged(statuses):
-        return Awaited(missing, not witness_is_there, "nothing proves that the others hold the newest epoch")
-    if missing and not witness_is_there:
+        why = "nothing proves that the others hold the newest epoch"
+        return Awaited(missing, witnesses_there < witnesses, why)
+    if missing and not witnesses_there:
         return Awaited(missing, True, "a commit needs the head-end as its witness, or else every controller")
     return None
 

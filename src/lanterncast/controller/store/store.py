@@ -26,6 +26,7 @@ from lanterncast.controller.store.peers import (
     AskAdmission,
     AskSalvage,
     AskStatus,
+    AskToKeep,
     AskToRise,
     Peers,
     Question,
@@ -35,7 +36,7 @@ from lanterncast.controller.store.roll import POLL_S, Roll
 from lanterncast.controller.store.rules import Founding, Status, Waiting
 from lanterncast.controller.store.salvage import salvage
 from lanterncast.controller.store.waits import report_waits
-from lanterncast.controller.store.witness import Witness
+from lanterncast.controller.store.witness import Witnesses
 from lanterncast.model.errors import UserError
 from lanterncast.net.config import Cluster
 from lanterncast.net.connections import listen, serve
@@ -48,6 +49,8 @@ WATCH_S = 0.25
 EAGER_POLL_S = 0.005
 TRANSFER_S = 10
 MAX_FALSE_STARTS = 10
+NO_SYNC = "--unsafe-no-fsync"
+"""Safe here, since no member's data is read again. A start would otherwise wait for some fifty syncs."""
 
 log = logging.getLogger(__name__)
 
@@ -63,12 +66,13 @@ class Store:
         self._binary = binary
         self._disk = Disk(folder)
         self._watermark = watermark
-        self._witness = Witness(self.peers)
+        self._witnesses = Witnesses(self.peers, len(cluster.head_ends))
         self._roll = Roll(self.peers, self._others)
-        self._readers = Readers(cluster.run_id)
+        self.readers = Readers(cluster.run_id)
         self._waiting = Waiting(secrets.token_hex(8))
         self._member: Member | None = None
         self._opened = asyncio.Event()
+        self._left_because = ""
 
     @property
     def status(self) -> Status:
@@ -82,9 +86,11 @@ class Store:
                 while not (self._member and self._member.is_open):
                     await self._opened.wait()
                 client = self._member.client
+                if isinstance(request, SwapStore) and request.commit:
+                    self.readers.writing = request.commit.plan.epoch
                 answer = await (client.swap(request) if isinstance(request, SwapStore) else client.read())
                 # The record hears of a commit before anything can act on it.
-                await self._readers.update(client)
+                await self.readers.update(client)
         return answer
 
     async def run(self, on_wait: Callable[[Awaited | None], None] = lambda awaited: None) -> None:
@@ -95,7 +101,7 @@ class Store:
                 tasks.create_task(serve(listener, self._cluster.secret, self._on_connection))
                 roll = Roll(self.peers, self._others)
                 tasks.create_task(
-                    report_waits(self._seat, self._seats, lambda: self.status, roll, self._witness, on_wait)
+                    report_waits(self._seat, self._seats, lambda: self.status, roll, self._witnesses, on_wait)
                 )
                 for other in self._others:
                     tasks.create_task(self._keep_tunnel_mouth(other, tasks))
@@ -108,6 +114,17 @@ class Store:
                         if isinstance(way_in, Founding):
                             raise UserError(f"{self._binary} does not start: {complaint}")
                         log.warning("controller %d cannot rejoin the store: %s", self._seat, complaint)
+
+    async def report_member(self, tell: Callable[[str | None], None]) -> None:
+        """Until cancelled. `tell` hears why this member takes no part in the store, and None when it does."""
+        told: str | None = ""
+        while True:
+            trouble: str | None = self._left_because or "it has not joined a majority"
+            if self._member and self._member.status.has_leader:
+                trouble, self._left_because = self._member.disk_trouble, ""
+            if trouble != told:
+                tell(told := trouble)
+            await asyncio.sleep(WATCH_S)
 
     async def _wait(self) -> Admission | Founding:
         self._roll.forget()
@@ -137,7 +154,7 @@ class Store:
         cluster = secrets.token_hex(4)
         founding = rules.founding(cluster, statuses, self._seats)
         if not founding and rules.all_salvaged(statuses):
-            founding = rules.founding(cluster, statuses, self._seats, await self._witness.level())
+            founding = rules.founding(cluster, statuses, self._seats, await self._witnesses.level())
         if not founding:
             return None
         if rules.mostly_damaged(statuses, self._seats):
@@ -154,7 +171,7 @@ class Store:
     async def _fetch_salvage(self, seat: int, wait: str) -> bool:
         contents = await self._roll.ask_while_there(seat, AskSalvage(wait), Contents, TRANSFER_S)
         if contents is not None:
-            self._disk.keep(contents)
+            await self._disk.keep(contents)
         return contents is not None
 
     async def _serve(self, way_in: Admission | Founding) -> str | None:
@@ -171,9 +188,10 @@ class Store:
         level = Level(generation=admission.founding.generation)
         self._watermark.rise(level)
         self._disk.raise_mark(level)
-        async with running_etcd(self._binary, self._disk, self._seat, range(self._seats), *flags) as etcd:
+        seats, disk = range(self._seats), self._disk
+        async with running_etcd(self._binary, disk, disk.scratch, self._seat, seats, NO_SYNC, *flags) as etcd:
             member = self._member = Member(
-                etcd, self._disk, self._watermark, self._witness, self.peers, self._seat, admission
+                etcd, self._disk, self._watermark, self._witnesses, self.peers, self._seat, admission
             )
             self._waiting = Waiting(secrets.token_hex(8))
             try:
@@ -185,7 +203,9 @@ class Store:
             finally:
                 self._member = None
                 self._opened.clear()
+        await disk.flush()
         log.info("controller %d leaves the store: %s", self._seat, reason)
+        self._left_because = reason
         return reason if false_start else None
 
     async def _use(self, member: Member, seed: Contents | None) -> None:
@@ -196,8 +216,8 @@ class Store:
             with contextlib.suppress(EtcdError, TimeoutError):
                 async with asyncio.timeout(DEADLINE_S):
                     caught_up = caught_up or await member.catch_up()
-                    await self._witness.keep_trusted(member.catch_up)
-                    await self._readers.update(member.client)
+                    await self._witnesses.keep_trusted(member.catch_up)
+                    await self.readers.update(member.client)
             await asyncio.sleep(2 * WATCH_S)
 
     async def _watch(self, member: Member) -> str:
@@ -233,9 +253,9 @@ class Store:
     async def _on_connection(self, name: str, connection: socket.socket) -> None:
         purpose, _, label = name.partition(" ")
         if purpose == READER:
-            await self._readers.serve(connection)
+            await self.readers.serve(connection)
         elif purpose == WITNESS:
-            await self._witness.serve(connection)
+            await self._witnesses.serve(label, connection)
         elif purpose == TUNNEL and self._member:
             await self._member.tunnel_in(label, connection)
         elif purpose == QUESTION:
@@ -257,5 +277,7 @@ class Store:
                 return await self._member.admit(seat) if self._member else None
             case AskToRise():
                 return self._member.rise(question) if self._member else None
+            case AskToKeep():
+                return await self._member.keep(question) if self._member else None
             case AskSalvage(wait):
                 return (self._disk.salvage() or {}) if rules.may_hand_over(status, self._seat, wait) else None

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from lanterncast.controller.store import rules
 from lanterncast.controller.store.roll import Roll
 from lanterncast.controller.store.rules import Running, Status
-from lanterncast.controller.store.witness import Witness
+from lanterncast.controller.store.witness import Witnesses
 from lanterncast.wire.store import Awaited
 
 LOOK_S = 0.2
@@ -23,7 +23,7 @@ async def report_waits(
     seats: int,
     own: Callable[[], Status],
     roll: Roll,
-    witness: Witness,
+    witnesses: Witnesses,
     tell: Callable[[Awaited | None], None],
 ) -> None:
     """Until cancelled. Tells of each change, and with None that the wait is over."""
@@ -32,10 +32,12 @@ async def report_waits(
     last_well_s = time.monotonic()
     while True:
         await asyncio.sleep(LOOK_S)
-        await witness.level()
+        await witnesses.level()
         status, awaited = own(), None
-        if not (isinstance(status, Running) and status.has_leader and witness.is_there):
-            awaited = rules.awaited(await roll.call() | {seat: status}, seats, witness.is_there)
+        if not (isinstance(status, Running) and status.has_leader and witnesses.present):
+            awaited = rules.awaited(
+                await roll.call() | {seat: status}, seats, witnesses.present, witnesses.count
+            )
         if awaited is None:
             last_well_s = time.monotonic()
         if awaited != told and (awaited is None or time.monotonic() - last_well_s >= NEWSWORTHY_S):

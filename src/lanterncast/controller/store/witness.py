@@ -1,4 +1,4 @@
-"""A controller's line to the store's witness, the head-end, which dials it."""
+"""A controller's lines to the store's witnesses, the head-ends, which dial it."""
 
 import asyncio
 import contextlib
@@ -7,6 +7,8 @@ from collections.abc import Awaitable, Callable
 
 from lanterncast.controller.store.peers import Peers
 from lanterncast.controller.store.roll import ANSWER_S
+from lanterncast.controller.store.rules import testimony
+from lanterncast.net.processes import first_of
 from lanterncast.net.transport import packed, receive
 from lanterncast.wire.store import Level, Testify
 
@@ -39,47 +41,63 @@ class _Line:
                 raise
 
 
-class Witness:
-    def __init__(self, peers: Peers) -> None:
+class Witnesses:
+    def __init__(self, peers: Peers, count: int) -> None:
+        self.count = count
         self._peers = peers
-        self._line: _Line | None = None
-        self._dialled = asyncio.Event()
+        self._lines: dict[int, _Line] = {}
+        self._dialled = asyncio.Condition()
 
     @property
-    def is_there(self) -> bool:
-        """A line is hung up when a question goes unanswered."""
-        return self._line is not None
+    def present(self) -> int:
+        """How many there are now. A line is hung up when a question goes unanswered."""
+        return len(self._lines)
 
-    async def serve(self, connection: socket.socket) -> None:
-        if self._line:
-            self._line.closed.set()
+    async def serve(self, label: str, connection: socket.socket) -> None:
+        """`label` is the head-end's number."""
+        seat = int(label) if label.isdecimal() else 0
+        if seat >= self.count:
+            connection.close()
+            return
+        if seat in self._lines:
+            self._lines[seat].closed.set()
         with contextlib.suppress(OSError):
             reader, writer = await asyncio.open_connection(sock=connection)
             with self._peers.cuttable(writer.transport):
-                line = self._line = _Line(reader, writer)
-                self._dialled.set()
+                line = self._lines[seat] = _Line(reader, writer)
+                async with self._dialled:
+                    self._dialled.notify_all()
                 await line.closed.wait()
-                if self._line is line:
-                    self._line = None
-                    self._dialled.clear()
+                if self._lines.get(seat) is line:
+                    del self._lines[seat]
 
     async def level(self) -> Level | None:
-        """None unless it answers, and trusts its watermark."""
-        with contextlib.suppress(OSError):
-            return await self._line.ask(Testify()) if self._line else None
-        return None
+        """None unless each answers, and trusts its watermark."""
+
+        async def ask(seat: int) -> Level | None:
+            with contextlib.suppress(OSError):
+                return await self._lines[seat].ask(Testify()) if seat in self._lines else None
+            return None
+
+        return testimony(await asyncio.gather(*map(ask, range(self.count))))
 
     async def tell(self, level: Level) -> None:
-        """Returns once it has risen, however long it stays away."""
-        while True:
-            await self._dialled.wait()
-            with contextlib.suppress(OSError):
-                if self._line:
-                    await self._line.ask(Testify(level))
+        """Returns once one has risen, however long they stay away."""
+
+        async def tell_one(seat: int) -> None:
+            while True:
+                async with self._dialled:
+                    await self._dialled.wait_for(lambda: seat in self._lines)
+                    line = self._lines[seat]
+                with contextlib.suppress(OSError):
+                    await line.ask(Testify(level))
                     return
+
+        await first_of(*map(tell_one, range(self.count)))
 
     async def keep_trusted(self, catch_up: Callable[[], Awaitable[Level]]) -> None:
         """The line is older than the catching up, and the witness's watermark is older than the line."""
-        with contextlib.suppress(OSError):
-            if (line := self._line) and await line.ask(Testify()) is None:
-                await line.ask(Testify(await catch_up(), complete=True))
+        for line in list(self._lines.values()):
+            with contextlib.suppress(OSError):
+                if await line.ask(Testify()) is None:
+                    await line.ask(Testify(await catch_up(), complete=True))

@@ -40,6 +40,8 @@ class ImportOptions(Struct, frozen=True, kw_only=True):
     statuses: tuple[tuple[str, bool], ...] = ()
     """A status, and whether it means in service."""
     infer_gateways: bool = True
+    records: tuple[tuple[str, str], ...] = ()
+    """Whether it holds sites or links, and the path of a list in a JSON file."""
 
 
 def import_mesh(paths: Sequence[Path], options: ImportOptions | None = None) -> tuple[Mesh, list[Note]]:
@@ -50,7 +52,13 @@ def import_mesh(paths: Sequence[Path], options: ImportOptions | None = None) -> 
         columns={plain(heading): name for name, heading in options.columns},
         statuses={plain(status): in_service for status, in_service in options.statuses},
         keep_offline=options.keep_offline,
+        records={plain(path): holds for holds, path in options.records},
+        by_range=bool(options.range_m),
     )
+    for name, heading in options.columns:
+        survey.unheeded[plain(heading)] = f"--column: no file has a heading like {heading!r}, for {name}"
+    for holds, path in options.records:
+        survey.unheeded[plain(path)] = f"--records: no file has a list at {path!r}, for {holds}"
     read_files(survey, paths)
     names, roofs = settle_ids(survey), survey.roofs
     losses, wired = join(survey, names, min_quality=options.min_quality)
@@ -147,8 +155,8 @@ def _within_range(
     survey: Survey, places: dict[int, Position], range_m: float | None, path: Path
 ) -> set[Link]:
     if not places:
-        raise UserError(f"{path}: no site has a position (lat and lon) from which to work out links")
-    why = "in place of the files' radio links" if survey.spans else "as no file lists links (--range-m)"
+        raise UserError(f"{path}: no field was taken for a position (--column), from which to work out links")
+    why = "in place of the files' radio links" if survey.spans else "as nothing read is a link (--range-m)"
     range_m = range_m or RANGE_M
     survey.note("assumed", f"Sites within {range_m:g} m of each other are linked, {why}")
     sites, tree = list(places), KDTree(list(places.values()))
@@ -161,7 +169,7 @@ def _within_range(
 
 def _interference_m(survey: Survey, options: ImportOptions, *, has_positions: bool) -> float:
     if not has_positions:
-        survey.note("assumed", "The map is a sketch of the links, as no site has a position (--column)")
+        survey.note("assumed", "The map is a sketch of the links, as no field read is a position (--column)")
     if options.interference_m:
         return options.interference_m
     if not has_positions:
@@ -245,7 +253,7 @@ def _feed(
 
     follow_cables({part_of[site] for site in part_of if roofs[site].gateway})
     if not fed.intersection(placed):
-        why = "The gateway, as none is marked, is the middle of the largest part (--gateway ID)"
+        why = "The gateway, as no field read marks one, is the middle of the largest part (--gateway ID)"
         make_gateway(_middle(parts[placed[0]], neighbours), why)
         follow_cables({placed[0]})
     for number in (number for number in placed if number not in fed):

@@ -1,121 +1,75 @@
-"""Tells the JSON formats apart, and reads GeoJSON (RFC 7946) and plain lists of sites or links."""
+"""A JSON document: gives each of its lists that holds sites or links to the reader for that kind."""
 
-from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from lanterncast.maps.importing.fields import fields_of, roof_of, span_of, text_of
-from lanterncast.maps.importing.graphs import LINK_KEYS, NODE_KEYS, read_graph
-from lanterncast.maps.importing.records import (
-    Object,
-    list_of,
-    objects,
-    part,
-    record_fields,
-    record_roof,
-    vertex,
-)
-from lanterncast.maps.importing.survey import Position, Survey
+from lanterncast.maps.importing.choosing import choose, has_positions
+from lanterncast.maps.importing.fields import text_of
+from lanterncast.maps.importing.geojson import is_geojson, read_geojson
+from lanterncast.maps.importing.graphs import read_graph
+from lanterncast.maps.importing.headings import IGNORED
+from lanterncast.maps.importing.records import LINK_KEYS, SITE_KEYS, Records, find_records, list_of
+from lanterncast.maps.importing.survey import Survey
 from lanterncast.model.errors import UserError
 from lanterncast.model.files import decode_json
 
-_WRAPPERS = ("data", "results", "result", "items", "objects", "graph", "batadv", "topology")
-"""The keys under which services put what they were asked for."""
-
 
 def read_json(survey: Survey, text: str, path: Path) -> None:
-    _read_document(survey, decode_json(text, object, path), path)
-
-
-def _read_document(survey: Survey, document: Any, path: Path) -> None:
-    if isinstance(document, list):
-        _read_list(survey, document, path)
-        return
-    if not isinstance(document, dict):
+    document: Any = decode_json(text, object, path)
+    if not isinstance(document, list | dict):
         raise UserError(f"{path}: it holds one value, and no sites or links")
-    kind = text_of(document.get("type")).lower()
-    wrapped = next(
-        (document[key] for key in _WRAPPERS if part(document, key) or list_of(document.get(key))), None
-    )
-    if kind in ("featurecollection", "feature"):
-        _read_geojson(survey, document, path)
-    elif kind == "networkcollection":
-        for where, member in objects(document, "collection", path):
-            if text_of(member.get("type")).lower() == "networkgraph":
-                read_graph(survey, member, where)
+    top = document if isinstance(document, dict) else {}
+    kind = text_of(top.get("type")).lower()
+    if kind == "networkcollection":
+        for position, member in enumerate(list_of(top.get("collection"))):
+            where = f"{path}, collection[{position}]"
+            if isinstance(member, dict) and text_of(member.get("type")).lower() == "networkgraph":
+                _read_lists(survey, member, where)
             else:
                 survey.note("dropped", "Members of the collection that are not a NetworkGraph", where)
-    elif kind == "topology" and "arcs" in document:
+    elif kind == "topology" and "arcs" in top:
         raise UserError(f"{path}: this is TopoJSON; save it as GeoJSON")
-    elif "relays" in document:
+    elif "relays" in top and top.keys() & {"layers", "cycle_frames"}:
         raise UserError(f"{path}: this is a mesh or a plan already")
-    elif wrapped and document.keys().isdisjoint(NODE_KEYS):
-        if text_of(document.get("next")).startswith("http"):
-            raise UserError(f"{path}: this is one page of a longer list; save all of it as one list")
-        _read_document(survey, wrapped, path)
-    elif document.keys() & {*NODE_KEYS, *LINK_KEYS}:
-        read_graph(survey, document, path)
-    else:
-        keys = ", ".join(repr(key[:30]) for key in list(document)[:10]) or "none"
-        raise UserError(f"{path}: not GeoJSON, and no list of nodes or links is in it; its keys are {keys}")
-
-
-def _read_list(survey: Survey, members: list[Any], path: Path) -> None:
-    if any(isinstance(member, dict) and member.get("type") == "Feature" for member in members):
-        _read_geojson(survey, {"features": members}, path)
-        return
-    records = [(where, r, record_fields(survey, r)) for where, r in objects({"list": members}, "list", path)]
-    of_links = any(fields.keys() >= {"source", "target"} for _, _, fields in records)
-    for where, record, fields in records:
-        if of_links and fields.keys() & {"source", "target"}:
-            survey.add(span_of(survey, fields, where))
-        else:
-            survey.add(record_roof(survey, record, fields, where))
-
-
-def _read_geojson(survey: Survey, document: Object, path: Path) -> None:
-    system = text_of(part(part(document, "crs"), "properties").get("name"))
-    if system and not system.upper().endswith(("CRS84", ":4326", "/4326", ":4258", ":4269")):
-        raise UserError(f"{path}: its coordinates are in {system!r}; save it as WGS 84 (EPSG:4326)")
-    features = objects(document, "features", path) if "geometry" not in document else [(str(path), document)]
-    for where, feature in features:
-        fields = fields_of(survey, [("id", feature.get("id"))]) | fields_of(
-            survey, part(feature, "properties").items()
+    elif kind in ("feature", "featurecollection") and not top.get("features"):
+        read_geojson(survey, _as_layer(top, str(path)))
+    elif (
+        not _read_lists(survey, document, str(path)) and top and top.keys().isdisjoint(SITE_KEYS + LINK_KEYS)
+    ):
+        keys = ", ".join(repr(key[:30]) for key in list(top)[:10])
+        raise UserError(
+            f"{path}: no list in it was taken for sites or links; its keys are {keys},"
+            " and --records sites=PATH or links=PATH says which one holds them"
         )
-        shapes = list(_shapes(part(feature, "geometry")))
-        is_drawn = len(shapes) == 1 and len(shapes[0]) > 1
-        if fields.keys() >= {"source", "target"} and not is_drawn and all(len(s) != 1 for s in shapes):
-            survey.add(span_of(survey, fields, where))
-        elif not feature.get("geometry"):
-            survey.add(roof_of(survey, fields, where))
-        else:
-            add_shapes(survey, fields, where, shapes)
 
 
-def add_shapes(
-    survey: Survey, fields: dict[str, str], where: str, shapes: list[list[Position | None]]
-) -> None:
-    """One feature's points, as sites, and lines, as links. A vertex that cannot be read is None."""
-    if not shapes:
-        survey.note("dropped", "Shapes that are neither a point nor a line", where)
-    for shape in shapes:
-        if len(shape) <= 1:
-            survey.add(roof_of(survey, fields, where, shape[0] if shape else None))
-        else:
-            survey.add(span_of(survey, fields, where, tuple(filter(None, shape)) if all(shape) else ()))
+def _as_layer(top: dict[str, Any], file: str) -> Records:
+    """A feature by itself, or a collection of none."""
+    members = [top] if "geometry" in top else []
+    return Records(file, wheres=[file] * len(members), members=members, holder=top)
 
 
-def _shapes(geometry: Object) -> Iterator[list[Position | None]]:
-    coordinates = list_of(geometry.get("coordinates"))
-    match text_of(geometry.get("type")).lower():
-        case "point":
-            yield [vertex(coordinates)]
-        case "multipoint":
-            yield from ([vertex(point)] for point in coordinates)
-        case "linestring" | "multilinestring" as kind:
-            lines = [coordinates] if kind == "linestring" else map(list_of, coordinates)
-            for line in lines:
-                yield list(map(vertex, line)) if line[1:] else [None, None]
-        case "geometrycollection":
-            for member in list_of(geometry.get("geometries")):
-                yield from _shapes(member if isinstance(member, dict) else {})
+def _read_lists(survey: Survey, document: object, file: str) -> bool:
+    """Returns whether any was read."""
+    found = find_records(survey, document, file)
+    layers = [each for each in found if is_geojson(each) and each.key not in SITE_KEYS + LINK_KEYS]
+    found = [each for each in found if not any(each is layer or each.is_in(layer) for layer in layers)]
+    said = {layer: survey.told_of(layer.name, layer.name.removesuffix(".features")) for layer in layers}
+    wanted = [layer for layer in layers if said[layer] not in (None, IGNORED)]
+    sites, links = choose(survey, found)
+    if layers and not any(each.key in SITE_KEYS or survey.told_of(each.name) for each in sites):
+        sites, wanted = [], wanted or [layer for layer in layers if not said[layer]]
+    chosen = [*sites, *links, *wanted]
+    for each in chosen:
+        if each.flaw:
+            raise UserError(f"{each.flaw} is not an object")
+        if text_of(each.holder.get("next")).startswith("http"):
+            raise UserError(f"{file}: this is one page of a longer list; save all of it as one list")
+    for layer in wanted:
+        read_geojson(survey, layer)
+    rest = [each for each in (*found, *layers) if each not in chosen]
+    read_graph(survey, sites, links, [each for each in rest if has_positions(survey, each)])
+    unread = [each for each in rest if each.rows and not each.holds and not any(map(each.is_in, chosen))]
+    unread = [each for each in unread if not any(inner.is_in(each) for inner in chosen)]
+    survey.listings += [each for each in unread if not any(map(each.is_in, unread))]
+    return bool(chosen)

@@ -2,55 +2,37 @@
 
 import re
 import unicodedata
-from collections.abc import Iterable
 
-from lanterncast.maps.importing.headings import SHARES, says_percent
-from lanterncast.maps.importing.status import ABSENT, DOWN, NO, RADIO, UP, WIRED, YES, vocabulary, words_of
-from lanterncast.maps.importing.survey import UNREADABLE, Position, Roof, Span, Survey
+from lanterncast.maps.importing.headings import SHARES, vocabulary
+from lanterncast.maps.importing.status import ABSENT, DOWN, NO, RADIO, UP, WIRED, YES, words_of
+from lanterncast.maps.importing.survey import UNREADABLE, Fields, Position, Roof, Span, Survey
 from lanterncast.model.errors import UserError
 
-Fields = dict[str, str]
-"""By the names in `SPELLINGS`. None is blank."""
-
-_BLANK = vocabulary("null none nan n/a na #n/a nil - \N{EM DASH} \N{EN DASH} ? \\n")
-_GATEWAY = vocabulary("gateway gateways gw supernode supernodes uplink")
+GATEWAY = vocabulary("gateway gateways gw supernode supernodes uplink pop")
 _LARGEST = 1e9
+_DECIMAL = re.compile(r"-?[0-9]{1,8}(\.[0-9]+)?")
 _NUMBER, _MARK = r"(\d+(?:\.\d+)?)", "[ °o:'\"\N{PRIME}\N{RIGHT SINGLE QUOTATION MARK}”]"
 _ANGLE = re.compile(f"([-NSEW]?) ?{_NUMBER}(?:{_MARK}+{_NUMBER})?(?:{_MARK}+{_NUMBER})?{_MARK}*([NSEW]?)")
 
 
-def fields_of(survey: Survey, pairs: Iterable[tuple[str, object]]) -> Fields:
-    values = list(pairs)
-    survey.headings.update((key, None) for key, _ in values)
-    known = [
-        (found, _in_percent(text) if found[0] in SHARES and says_percent(key) else text)
-        for key, value in values
-        if (found := survey.meaning(key)) and (text := text_of(value))
-    ]
-    known.sort(key=lambda pair: pair[0][1], reverse=True)
-    fields = {name: text for (name, _), text in known if text.lower() not in _BLANK}
-    names = {name: text for (name, _), text in known if name in ("id", "name", "source", "target")}
-    return fields | {name: re.sub(r"^(\d+)\.0$", r"\1", text) for name, text in names.items()}
-
-
-def _in_percent(text: str) -> str:
-    return f"{text}%" if text[-1].isdigit() else text
-
-
 def text_of(value: object) -> str:
     """One cell or JSON value, without the spaces, invisible marks and ="..." that spreadsheets add."""
+    if isinstance(value, str) and value.isascii() and value.isprintable() and '"' not in value:
+        return " ".join(value.split())
     if isinstance(value, float) and value.is_integer() and abs(value) < 2**53:
         value = int(value)
     if not isinstance(value, str | int | float):
         return ""
     text = " ".join(
-        re.sub("[\u200b\u200e\u200f\ufeff]", "", unicodedata.normalize("NFC", str(value))).split()
+        re.sub("[\0\u200b\u200e\u200f\ufeff]", "", unicodedata.normalize("NFC", str(value))).split()
     )
     return text[2:-1] if text.startswith('="') and text.endswith('"') else text
 
 
 def degrees(text: str) -> float | None:
     """Decimal, with a point or a comma, or in degrees, minutes and seconds. None if it is neither."""
+    if _DECIMAL.fullmatch(text):
+        return float(text)
     text = (
         unicodedata.normalize("NFKC", text[:60]).lstrip("'").replace(",", ".").replace("\N{MINUS SIGN}", "-")
     )
@@ -74,20 +56,29 @@ def lon_lat(lon: object, lat: object) -> Position | None:
     return None if east is None or north is None else (east, north)
 
 
+def lat_first(text: str) -> Position | None:
+    parts = re.split(r"; ?|, |,(?=[^,]*\.)| (?=[-\d][^ ]*$)", text[:120])
+    return lon_lat(*parts[::-1]) if len(parts) == 2 else None
+
+
 def flag(fields: Fields, name: str, where: str, *, default: bool) -> bool:
-    word = unicodedata.normalize("NFKC", fields.get(name, "")).lower()
-    yes, no = (YES | _GATEWAY, NO) if name == "gateway" else (YES | UP, NO | DOWN)
-    if word and word not in yes | no:
-        raise UserError(f"{where}: {name} is {fields[name]!r}; write yes or no")
-    return word in yes if word else default
+    if name not in fields:
+        return default
+    word = unicodedata.normalize("NFKC", fields[name]).lower()
+    yes, no = (YES | GATEWAY, NO) if name == "gateway" else (YES | UP, NO | DOWN)
+    if word not in yes | no:
+        raise UserError(
+            f"{where}: {name} is {fields[name]!r}; write yes or no, or give --column ignore=HEADING"
+        )
+    return word in yes
 
 
 def roof_of(survey: Survey, fields: Fields, where: str, position: Position | None = None) -> Roof:
     roof = Roof(fields.get("id") or fields.get("name", ""), where, position)
-    roof.aliases = (fields["name"],) if "name" in fields else ()
+    roof.aliases = tuple(fields["aliases"].split("\n")) if "aliases" in fields else ()
     roof.gateway = flag(fields, "gateway", where, default=False)
     role = words_of(fields.get("role", ""), fields.get("type", ""))
-    if "gateway" not in fields and role & _GATEWAY:
+    if "gateway" not in fields and role & GATEWAY:
         roof.gateway_because = "Gateways, by their role or type"
     roof.online = flag(fields, "online", where, default=True) and not role & ABSENT
     roof.status = fields.get("status", "")
@@ -95,9 +86,8 @@ def roof_of(survey: Survey, fields: Fields, where: str, position: Position | Non
     if position is None and fields.keys() & {"lat", "lon"}:
         roof.position = lon_lat(fields.get("lon"), fields.get("lat"))
     elif position is None and "coordinates" in fields:
-        parts = re.split(r"; ?|, |,(?=[^,]*\.)| (?=[-\d][^ ]*$)", fields["coordinates"][:120])
-        roof.position = lon_lat(*parts[::-1]) if len(parts) == 2 else None
-        survey.note("assumed", "Where one field holds both coordinates, latitude comes first")
+        roof.position = lat_first(fields["coordinates"])
+        survey.note("assumed", "Where one field holds both coordinates, latitude comes first (--swap)")
     elif position is None and fields.keys() >= {"x", "y"}:
         roof.position, roof.in_metres = _metres(fields["x"], fields["y"], where), True
     if roof.position is None and fields.keys() & {"lat", "lon", "x", "y", "coordinates"}:

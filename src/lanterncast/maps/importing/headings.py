@@ -1,14 +1,33 @@
 """The names that people give the fields of sites and links.
 
-Only the fields named here are ever looked at, so an owner's name, address or notes cannot reach a mesh.
+A heading is a column's title, or the path to a value inside a JSON record, such as `location.lat`. Only the
+fields named here reach a mesh, so an owner's name, address or notes cannot.
 """
 
 import re
 import unicodedata
 from functools import lru_cache
+from typing import NamedTuple
 
 IGNORED = "ignore"
 """The field to which a user maps a heading that should not be read."""
+MAX_DEPTH = 8
+"""Of the objects inside a JSON document or a record, past which none is opened."""
+
+
+class Meaning(NamedTuple):
+    field: str
+    rank: int
+    """Of several headings for one field, the lowest that has a value counts."""
+
+
+TOLD, OF_FORMAT, BY_VALUES, GUESSED, FOREIGN = -1, 999, 1000, 2000, 10_000
+"""Ranks: the user's word comes first, and then the usual spellings. A guess must be borne out by the values.
+A foreign one is for a position inside an object whose name says nothing."""
+
+
+def vocabulary(words: str) -> frozenset[str]:
+    return frozenset(words.split())
 
 
 def _end(sides: str) -> str:
@@ -23,6 +42,10 @@ def _end(sides: str) -> str:
     )
 
 
+_SOURCE_SIDES, _TARGET_SIDES = (
+    "source from src a 1 tx start local lasthop",
+    "target to dst dest destination b z 2 rx end remote",
+)
 SPELLINGS = {
     "id": "id nodeid siteid relayid nodenumber nn networknumber",
     "name": "name nodename sitename label hostname node site relay title",
@@ -40,34 +63,117 @@ SPELLINGS = {
     "online": "online isonline active enabled",
     "access_points": "accesspoints aps",
     "asks": "asks",
-    "source": _end("source from src a 1 tx start local lasthop") + " a",
-    "target": _end("target to dst dest destination b z 2 rx end remote") + " to toname toip b",
+    "source": _end(_SOURCE_SIDES) + " a",
+    "target": _end(_TARGET_SIDES) + " to toname toip b",
     "quality": "quality linkquality lq tq sourcetq pdr deliveryratio",
     "quality_back": "nlq neighborlinkquality neighbourlinkquality targettq",
     "loss": "loss packetloss linkloss lossrate",
     "etx": "etx tcedgecost",
 }
-SHARES = ("quality", "quality_back", "loss")
-_MEANING = {
-    word: (name, rank) for name, words in SPELLINGS.items() for rank, word in enumerate(words.split())
+_HINTS = {
+    "coordinates": "location loc position pos geo point lonlat lnglat longlat",
+    "gateway": "pop supernode",
+    "online": "alive up connected reachable operational inservice installed",
+    "offline": "offline down dead disabled inactive planned deleted removed decommissioned",
+    "wired": "wired cable cabled ethernet fiber fibre vpn tunnel",
+    "wireless": "wireless",
+    "ends": "ends endpoints nodes sites between pair",
+    "neighbours": "links neighbours neighbors peers connections edges adjacent linkinfo connectedto linkedto"
+    " linksto neighbour neighbor peer parent upstream",
 }
+"""Words that mean a field only if its values agree."""
+FIELDS = tuple(SPELLINGS | _HINTS)
+SHARES = ("quality", "quality_back", "loss")
+PLACES = ({"lat", "lon"}, {"x", "y"}, {"wkt"}, {"coordinates"})
+POSITION = frozenset().union(*PLACES)
+
+_USUAL, _HINTED = (
+    {word: Meaning(name, rank) for name, words in table.items() for rank, word in enumerate(words.split())}
+    for table in (SPELLINGS, _HINTS)
+)
+_NOUNS = vocabulary(
+    "node site relay device router host station roof rooftop tower mast pole building endpoint"
+)
+_FILLERS = _NOUNS | vocabulary("is has link edge connection mesh current operational oper admin")
+_BAGS = _FILLERS | vocabulary(
+    "properties props attributes attrs tags fields data meta metadata info details extra flags status state"
+    " identification overview config stats statistics metrics custom"
+)
+"""The names of objects that only gather a record's own fields."""
+_PEOPLE = vocabulary("owner host contact")
+_VALUE_KEYS = ("id", "value", "name", "slug", "label")
+"""The keys under which an object holds the one value that it stands for."""
+_SIDES = vocabulary(f"{_SOURCE_SIDES} {_TARGET_SIDES}")
 
 
-@lru_cache(maxsize=4096)
+@lru_cache(maxsize=1 << 17)
 def plain(heading: str) -> str:
     """Without its case, accents, spacing and punctuation."""
     return re.sub(r"[\W_]", "", unicodedata.normalize("NFKD", heading[:200]).lower())
 
 
-@lru_cache(maxsize=4096)
-def usual_meaning(heading: str) -> tuple[str, int] | None:
-    """The field that a heading names, whatever its case, spacing and unit, and its rank (0 is best)."""
+def words_in(heading: str) -> list[str]:
+    """Those of `snake_case`, `camelCase` and the like, without any remark in brackets."""
+    spaced = re.sub(r"(?<=[a-z])(?=[A-Z])|(?<=[^\W\d])(?=\d)", " ", _without_remarks(heading))
+    return [word for part in re.split(r"[\s_./:-]+", spaced) if (word := plain(part))]
+
+
+@lru_cache(maxsize=1 << 17)
+def meaning_of(heading: str) -> Meaning | None:
+    """The field that a heading names, whatever its case, spacing and unit."""
     if plain(heading).endswith(("db", "dbm")) and re.search(r"(?i)loss|quality", heading[:200]):
         return None
-    word = plain(re.sub(r"[(\[][^(\[]*[)\]]", "", unicodedata.normalize("NFKD", heading[:200])))
-    units = r"(?<=[xy])m$|(deg|degrees|dd|wgs84|pct|percent)$"
-    return _MEANING.get(word) or _MEANING.get(re.sub(units, "", word))
+    if "." in heading and plain(heading.partition(".")[0]) in _PEOPLE:
+        return None
+    if usual := _look_up(plain(_without_remarks(heading)), _USUAL):
+        return usual
+    words = words_in(heading)
+    if guess := _guess(words, _FILLERS) or _guess_from_path(heading):
+        return Meaning(guess.field, GUESSED + guess.rank % GUESSED + len(words))
+    last = _guess(words[-1:], _FILLERS) or _guess(words_in(heading.rpartition(".")[2]), _FILLERS)
+    if last and last.field in POSITION | {"neighbours"} and _SIDES.isdisjoint(words):
+        is_placed = any(word.startswith("geo") or _is_position(word) for word in words[:-1])
+        return Meaning(last.field, last.rank + len(words) + (GUESSED if is_placed else FOREIGN))
+    return None
 
 
 def says_percent(heading: str) -> bool:
     return "%" in heading or plain(heading).endswith(("pct", "percent"))
+
+
+def _guess(words: list[str], fillers: frozenset[str]) -> Meaning | None:
+    """As they are, then with every noun as "node", and then without the words that add nothing."""
+    as_nodes = ["node" if word in _NOUNS else word for word in words if word in _NOUNS or word not in fillers]
+    bare = [word for word in words if word not in fillers]
+    for spelling in map("".join, (words, bare, as_nodes)):
+        if found := _look_up(spelling, _USUAL) or _look_up(spelling, _HINTED):
+            return found
+    hinted = (
+        _HINTED.get("".join(bare[:-1])) if bare[-1:] and bare[-1] in ("id", "ids", "name", "names") else None
+    )
+    return hinted if hinted and hinted.field == "neighbours" else None
+
+
+def _guess_from_path(heading: str) -> Meaning | None:
+    """`status.value` is a status, `flags.online` is `online`, and `from.identification.id` is `from_id`."""
+    holder, _, key = heading[:200].rpartition(".")
+    if not holder:
+        return None
+    held = meaning_of(holder) if plain(key) in _VALUE_KEYS else None
+    if held and held.field not in POSITION | {"neighbours"}:
+        return Meaning(held.field, held.rank + _VALUE_KEYS.index(plain(key)))
+    own = _guess(words_in(key), _FILLERS) if _BAGS.issuperset(words_in(holder)) else None
+    return own or _guess(words_in(heading), _BAGS)
+
+
+def _is_position(word: str) -> bool:
+    return word in f"{SPELLINGS['coordinates']} {_HINTS['coordinates']}".split()
+
+
+def _look_up(word: str, table: dict[str, Meaning]) -> Meaning | None:
+    units = r"(?<=[xy])m$|(deg|degrees|dd|wgs84|pct|percent)$"
+    return table.get(word) or table.get(re.sub(units, "", word))
+
+
+def _without_remarks(heading: str) -> str:
+    return re.sub(r"[(\[][^(\[]*[)\]]", "", unicodedata.normalize("NFKD", heading[:200]))

@@ -3,7 +3,7 @@
 import re
 import unicodedata
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from decimal import Decimal
 from itertools import count, pairwise
 
@@ -11,7 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 from scipy.spatial import KDTree
 
-from lanterncast.maps.earth import in_space
+from lanterncast.maps.earth import Points, in_space
 from lanterncast.maps.importing.survey import Position, Roof, Span, Survey
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Link, link
@@ -84,7 +84,7 @@ def join(survey: Survey, names: Names, *, min_quality: float) -> tuple[dict[Link
 
     Of several radios between two sites the best counts, and of the two directions the worse.
     """
-    roofs, drawing = survey.roofs, _Drawing(survey.roofs)
+    roofs, drawing = survey.roofs, _Drawing(survey.roofs, survey.spans)
     labels, wired, best = dict[Link, str](), dict[Link, str](), dict[tuple[int, int], float]()
     for span in survey.spans:
         for a, b in _pairs(survey, names, drawing, span):
@@ -132,28 +132,39 @@ def _pairs(survey: Survey, names: Names, drawing: "_Drawing", span: Span) -> Ite
 
 
 class _Drawing:
-    def __init__(self, roofs: list[Roof]) -> None:
+    def __init__(self, roofs: list[Roof], spans: list[Span]) -> None:
         live, others = defaultdict[Position, list[int]](list), defaultdict[Position, list[int]](list)
         for site, roof in enumerate(roofs):
             if roof.position:
                 (live if roof.online else others)[roof.position].append(site)
         self.crowded = {sites[0] for sites in live.values() if sites[1:]}
-        self._sites = [[sites[0] for sites in group.values()] for group in (live, others)]
-        self._trees = [KDTree(in_space(np.array(list(group)).reshape(-1, 2))) for group in (live, others)]
+        firsts = [[sites[0] for sites in group.values()] + [-1] for group in (live, others)]
+        vertices = list({vertex for span in spans for vertex in span.line})
+        (live_m, nearest_live), (other_m, nearest_other) = (
+            KDTree(_in_space(group)).query(_in_space(vertices)) for group in (live, others)
+        )
+        sites = np.where(
+            live_m <= other_m + SAME_ROOF_M,
+            np.take(firsts[0], nearest_live),
+            np.take(firsts[1], nearest_other),
+        )
+        nearest = zip(sites.tolist(), np.minimum(live_m, other_m).tolist(), strict=True)
+        self._nearest: dict[Position, tuple[int, float]] = dict(zip(vertices, nearest, strict=True))
+        """For each vertex, the site that it means and the metres to the nearest."""
 
     def stops(self, span: Span) -> list[int]:
         """The sites along a line, or none if either end is at none. On one roof, a site in service wins."""
         if len(span.line) < 2:
             return []
-        (live_m, live), (other_m, other) = (tree.query(in_space(np.array(span.line))) for tree in self._trees)
-        away_m, is_live = np.minimum(live_m, other_m), live_m <= other_m + SAME_ROOF_M
-        if not np.maximum(away_m[0], away_m[-1]) <= END_REACH_M:
+        (first, first_m), *between, (last, last_m) = map(self._nearest.__getitem__, span.line)
+        if not (first_m <= END_REACH_M and last_m <= END_REACH_M):
             return []
-        first, *bends, last = (
-            self._sites[0][live[at]] if is_live[at] else self._sites[1][other[at]]
-            for at in (0, *np.flatnonzero(away_m <= BEND_REACH_M), -1)
-        )
-        return [first, *(site for site in dict.fromkeys(bends) if site not in (first, last)), last]
+        bends = dict.fromkeys(site for site, away_m in between if away_m <= BEND_REACH_M)
+        return [first, *(site for site in bends if site not in (first, last)), last]
+
+
+def _in_space(positions: Iterable[Position]) -> Points:
+    return in_space(np.array(list(positions)).reshape(-1, 2))
 
 
 def _loosely(name: str) -> str:

@@ -7,10 +7,10 @@ from collections.abc import Iterator
 from pathlib import Path
 from xml.etree import ElementTree
 
-from lanterncast.maps.importing.documents import add_shapes
-from lanterncast.maps.importing.fields import fields_of, lon_lat, roof_of
-from lanterncast.maps.importing.status import ABSENT, RADIO, UP, WIRED, words_of
-from lanterncast.maps.importing.survey import Position, Survey
+from lanterncast.maps.importing.fields import lon_lat
+from lanterncast.maps.importing.geojson import Feature, Shape, read_features
+from lanterncast.maps.importing.status import filed_under
+from lanterncast.maps.importing.survey import Fields, Row, Survey
 from lanterncast.model.errors import UserError
 from lanterncast.model.files import MAX_FILE_BYTES
 
@@ -48,37 +48,35 @@ def read_kml(survey: Survey, path: Path) -> None:
         raise UserError(f"{path}: this is {kind}, which is not read; save it as GeoJSON, KML or CSV")
     for _ in root.iter("NetworkLink"):
         survey.note("dropped", "Network links, which are not fetched; save the map with its data", str(path))
-    for number, (placemark, filed) in enumerate(_placemarks(root), start=1):
-        where = f"{path}, placemark {number}"
-        data = [(item.get("name", ""), item.findtext("value")) for item in placemark.iter("Data")]
-        data += [(item.get("name", ""), item.text) for item in placemark.iter("SimpleData")]
-        fields = filed | fields_of(survey, data) | fields_of(survey, [("name", placemark.findtext("name"))])
-        shapes = list(_shapes(placemark, where))
-        if shapes or any(
-            item.tag in ("Polygon", "LinearRing", "Model", "Track") for item in placemark.iter()
-        ):
-            add_shapes(survey, fields, where, shapes)
-        else:
-            survey.add(roof_of(survey, fields, where))
+    marks = enumerate(_placemarks(root), start=1)
+    read_features(survey, (_feature(*mark, f"{path}, placemark {n}") for n, mark in marks), str(path))
 
 
-def _placemarks(root: ElementTree.Element) -> Iterator[tuple[ElementTree.Element, dict[str, str]]]:
-    """Each with the fields that its folders imply: maps file sites under "Planned", and links under "VPN"."""
-    todo = [(root, dict[str, str]())]
+def _feature(placemark: ElementTree.Element, filed: Fields, where: str) -> Feature:
+    row: Row = {tag: text for tag in ("name", "description") if (text := placemark.findtext(tag))}
+    data = [(item.get("name", ""), item.findtext("value")) for item in placemark.iter("Data")]
+    data += [(item.get("name", ""), item.text) for item in placemark.iter("SimpleData")]
+    shapes = list(_shapes(placemark, where))
+    is_drawn = shapes or any(
+        item.tag in ("Polygon", "LinearRing", "Model", "Track") for item in placemark.iter()
+    )
+    return Feature(row | dict(data) | row, where, shapes if is_drawn else None, filed)
+
+
+def _placemarks(root: ElementTree.Element) -> Iterator[tuple[ElementTree.Element, Fields]]:
+    """Each with the fields that its folders imply."""
+    todo = [(root, Fields())]
     while todo:
         element, filed = todo.pop()
         if element.tag == "Placemark":
             yield element, filed
             continue
         if element.tag == "Folder":
-            words = words_of(element.findtext("name", "")[:200])
-            if not words & (UP | RADIO):  # "Active and planned" says nothing of any one.
-                filed = filed | ({"online": "no"} if words & ABSENT else {})
-                filed = filed | ({"type": min(words & WIRED)} if words & WIRED else {})
+            filed = filed | filed_under(element.findtext("name", ""))
         todo += [(child, filed) for child in reversed(element) if len(child) or child.tag == "Placemark"]
 
 
-def _shapes(placemark: ElementTree.Element, where: str) -> Iterator[list[Position | None]]:
+def _shapes(placemark: ElementTree.Element, where: str) -> Iterator[Shape]:
     for shape in placemark.iter():
         if shape.tag in ("Point", "LineString"):
             if len(text := shape.findtext("coordinates", "")) > MAX_SHAPE_CHARACTERS:

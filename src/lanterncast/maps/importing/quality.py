@@ -76,4 +76,5 @@ def _tries(cost: str) -> float | None:
 
 
 def _number(text: str) -> float | None:
-    return degrees(text.replace(" ", ""))  # A space groups thousands here, and sets off no minutes.
+    """A space groups thousands here, and sets off no minutes."""
+    return degrees(text.replace(" ", "")) if text else None

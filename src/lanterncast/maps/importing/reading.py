@@ -2,14 +2,15 @@
 
 import re
 from collections.abc import Sequence
+from itertools import accumulate
 from pathlib import Path
 
 from lanterncast.maps.importing.documents import read_json
-from lanterncast.maps.importing.headings import plain
 from lanterncast.maps.importing.kml import read_kml
+from lanterncast.maps.importing.neighbours import check_no_links_were_missed, read_neighbours
 from lanterncast.maps.importing.quality import settle_qualities
-from lanterncast.maps.importing.status import settle_statuses
-from lanterncast.maps.importing.survey import UNREADABLE, Roof, Survey
+from lanterncast.maps.importing.status import settle_statuses, settle_types
+from lanterncast.maps.importing.survey import UNREADABLE, Holds, Listing, Roof, Span, Survey, headings_found
 from lanterncast.maps.importing.tables import read_csv
 from lanterncast.model.errors import UserError
 from lanterncast.model.files import read_text
@@ -23,24 +24,28 @@ _GRAPH_LANGUAGE = re.compile(r"^\s*(?:(graph\s*\[)|(?:strict )?(?:di)?graph\b[^\
 
 
 def read_files(survey: Survey, paths: Sequence[Path]) -> None:
-    unused, empty_handed = dict(survey.columns), []
+    empty_handed = []
     for path in paths:
-        survey.headings, first_roof, first_span = {}, len(survey.roofs), len(survey.spans)
+        first_listing, first_roof, first_span = len(survey.listings), len(survey.roofs), len(survey.spans)
         _read_file(survey, path)
+        listings = survey.listings[first_listing:]
         roofs, spans = survey.roofs[first_roof:], survey.spans[first_span:]
         if spans and not any(span.ends or span.line for span in spans):
-            raise UserError(f"{path}: no link has a source and a target; {survey.headings_found()}")
+            raise UserError(f"{path}: no link has a source and a target; {_headings(listings, 'links')}")
         if roofs and not any(roof.position for roof in roofs) and UNREADABLE not in survey.notes:
-            empty_handed.append(f"{path}: no site has a position (lat and lon); {survey.headings_found()}")
+            empty_handed.append(f"{path}: no field was taken for a position; {_headings(listings, 'sites')}")
         settle_statuses(survey, roofs)
-        settle_statuses(survey, spans)
-        settle_qualities(survey, spans)
-        for heading in survey.headings:
-            unused.pop(plain(heading), None)
-    for heading, name in unused.items():
-        raise UserError(f"--column: no file has a heading like {heading!r}, for {name}")
+        _settle_links(survey, spans)
+    for spans in read_neighbours(survey):
+        _settle_links(survey, spans)
+        survey.add(*spans)
+    for complaint in survey.unheeded.values():
+        raise UserError(complaint)
     if empty_handed and not survey.spans:
         raise UserError(empty_handed[0])
+    if not survey.spans and not survey.by_range:
+        check_no_links_were_missed(survey)
+    _account(survey)
     if not survey.roofs:
         for name, where in {end: span.where for span in survey.spans for end in span.ends or ()}.items():
             survey.add(Roof(name, where))
@@ -48,6 +53,48 @@ def read_files(survey: Survey, paths: Sequence[Path]) -> None:
     if not survey.roofs:
         dropped = "".join(f". {note.text}" for note in survey.notes.values() if note.kind == "dropped")
         raise UserError(f"{paths[0]}: there is no site in it{dropped}")
+
+
+def _settle_links(survey: Survey, spans: list[Span]) -> None:
+    settle_statuses(survey, spans)
+    settle_types(survey, spans)
+    settle_qualities(survey, spans)
+
+
+def _headings(listings: list[Listing], holds: Holds) -> str:
+    return headings_found(heading for each in listings if each.holds == holds for heading in each.headings)
+
+
+def _account(survey: Survey) -> None:
+    """Says what was read from where, and what was not. It names headings, and never their values."""
+    for listing in survey.listings:
+        count = f"{len(listing.rows):,} {(listing.holds or '')[: -1 if len(listing.rows) == 1 else None]}"
+        if not listing.holds:
+            survey.note(
+                "unread", f"Lists in {listing.file} (--records sites=PATH or links=PATH)", listing.name
+            )
+            continue
+        read = [
+            f"{listing.read[heading]}={heading}" for heading in listing.headings if heading in listing.read
+        ]
+        survey.note("found", f"{count} in {listing}", *read)
+        if unread := _unread(listing):
+            survey.note(
+                "unread", f"Fields of the {listing.holds} in {listing} (--column FIELD=HEADING)", *unread
+            )
+
+
+def _unread(listing: Listing) -> list[str]:
+    """An object of which nothing was read is named whole."""
+
+    def paths(heading: str) -> list[str]:
+        return list(accumulate(heading.split("."), "{}.{}".format)) if listing.name else [heading]
+
+    opened = {path for heading in listing.read for path in paths(heading)}
+    closed = (
+        next((path for path in paths(heading) if path not in opened), "") for heading in listing.headings
+    )
+    return [path for path in dict.fromkeys(closed) if path.strip()]
 
 
 def _read_file(survey: Survey, path: Path) -> None:

@@ -1,28 +1,38 @@
-"""JSON objects as sites and links, whichever list of them a format keeps."""
+"""Finds every list of records in a JSON document, however deep, and makes a flat row of each record."""
 
+from collections import defaultdict
 from collections.abc import Iterator
-from pathlib import Path
+from dataclasses import dataclass, field
 from typing import Any
 
-from lanterncast.maps.importing.fields import Fields, fields_of, lon_lat, roof_of
-from lanterncast.maps.importing.headings import plain
-from lanterncast.maps.importing.survey import Position, Roof, Survey
-from lanterncast.model.errors import UserError
+from lanterncast.maps.importing.fields import lon_lat, text_of
+from lanterncast.maps.importing.headings import FOREIGN, MAX_DEPTH, PLACES, plain, words_in
+from lanterncast.maps.importing.survey import Listing, Position, Row, Survey
 
 Object = dict[str, Any]
 
-_PLACE_KEYS = ("location", "position", "geometry", "geo", "geom", "coordinates", "coords", "latlng", "latlon")
+SITE_KEYS = ("nodes", "sites", "routers", "devices", "vertices")
+LINK_KEYS = ("links", "edges", "connections", "topology")
+TOP = "list"
+"""The path of a document that is itself a list."""
+_LINK_WORDS = frozenset({*LINK_KEYS, "link", "edge", "connection", "adjacency"})
 
 
-def objects(parent: Object, key: str, path: Path | str) -> Iterator[tuple[str, Object]]:
-    """Each member of a list, or of an object keyed by id, after the place to name in a message about it."""
-    members = parent.get(key) or []
-    if not isinstance(members, list | dict):
-        raise UserError(f"{path}: {key!r} is not a list")
-    for position, member in enumerate(members) if isinstance(members, list) else members.items():
-        if not isinstance(member, dict):
-            raise UserError(f"{path}: {key}[{position}] is not an object")
-        yield f"{path}, {key}[{position}]", member if isinstance(members, list) else {"id": position} | member
+@dataclass(eq=False)
+class Records(Listing):
+    members: list[Object] = field(default_factory=list)
+    """As they are in the document, one for each row."""
+    holder: Object = field(default_factory=dict)
+    """The object that it is in, if it is not inside another list."""
+    flaw: str = ""
+    """The place of the first member that is no record."""
+
+    @property
+    def key(self) -> str:
+        return plain(self.name.rpartition(".")[2])
+
+    def is_in(self, outer: "Records") -> bool:
+        return self.name.startswith(f"{outer.name}.")
 
 
 def part(parent: Object, key: str) -> Object:
@@ -37,28 +47,109 @@ def vertex(coordinates: object) -> Position | None:
     return lon_lat(*pair) if len(pair := list_of(coordinates)[:2]) == 2 else None
 
 
-def record_fields(survey: Survey, record: Object) -> Fields:
-    """Its own, over those of its properties. An end of a link may be an object that has the id."""
-    pairs = ((key, value.get("id") if isinstance(value, dict) else value) for key, value in record.items())
-    flags = [("online", part(record, key).get("online")) for key in ("status", "flags")]
-    fields = fields_of(survey, [*part(record, "properties").items(), *flags]) | fields_of(survey, pairs)
-    if fields.get("gateway", "").count(".") == 3 or ":" in fields.get("gateway", ""):
-        del fields["gateway"]  # The address of the gateway that it uses.
-    return fields | ({"type": "vpn"} if record.get("vpn") is True and "source" in fields else {})
+def names_links(name: str) -> bool:
+    return not _LINK_WORDS.isdisjoint(words_in(name.rpartition(".")[2]))
 
 
-def record_roof(survey: Survey, record: Object, fields: Fields, where: str) -> Roof:
-    """A position may be in the fields, or nested as an object or a pair."""
-    for key, place in (*record.items(), *part(record, "properties").items()):
-        if plain(key) not in _PLACE_KEYS or fields.keys() >= {"lat", "lon"}:
-            continue
-        if isinstance(place, dict):
-            inner = fields_of(survey, place.items())
-            fields = fields | {name: inner[name] for name in ("lat", "lon") if name in inner}
-            key, place = "coordinates", place.get("coordinates")
-        if position := vertex(place):
-            if plain(key) == "coordinates":
-                return roof_of(survey, fields, where, position)
-            survey.note("assumed", f"In a pair called {key!r}, latitude comes first (--swap)")
-            return roof_of(survey, fields, where, position[::-1])
-    return roof_of(survey, fields, where)
+def flatten(survey: Survey, record: Object, prefix: str = "") -> Row:
+    """`properties` are a record's own. Lists stay whole, as do neighbours that are keyed by their ids."""
+    row: Row = {}
+    for key, value in record.items():
+        heading = prefix + key
+        if not isinstance(value, dict):
+            row[heading] = value
+            if isinstance(value, list) and value and isinstance(value[0], dict):
+                row |= _neighbours_within(survey, value, heading)
+        elif heading == "properties":
+            row = flatten(survey, {name: item for name, item in value.items() if name != key}) | row
+        elif prefix.count(".") >= MAX_DEPTH or _are_neighbours(survey, heading):
+            row[heading] = value
+        else:
+            row |= flatten(survey, value, f"{heading}.")
+    return row
+
+
+def _neighbours_within(survey: Survey, parts: list[Any], heading: str) -> dict[str, list[Any]]:
+    """A site may list its radios, and each of those its links."""
+    found = defaultdict[str, list[Any]](list)
+    for member in parts:
+        for key, value in member.items() if isinstance(member, dict) else ():
+            if isinstance(value, list) and _are_neighbours(survey, key):
+                found[f"{heading}.{key}"] += value
+    return found
+
+
+def _are_neighbours(survey: Survey, heading: str) -> bool:
+    return bool((meaning := survey.meaning(heading)) and meaning.field == "neighbours")
+
+
+def find_records(survey: Survey, document: object, file: str) -> list[Records]:
+    """Lists inside the records of another list come as one, such as `regions.nodes`."""
+    found: dict[str, Records] = {}
+
+    def visit(value: object, name: str, where: str, holder: Object, depth: int) -> None:
+        if depth > MAX_DEPTH:
+            return
+        if isinstance(value, dict) and not _is_keyed(survey, value, name):
+            for key, item in value.items():
+                step = f"{'.' if name else ''}{key}"
+                visit(item, name + step, where + step, value, depth + 1)
+        elif isinstance(value, list | dict) and _has_records(survey, value, name):
+            where, name = (where, name) if name else (where + TOP, TOP)
+            records = found.setdefault(name, Records(file, name, holder=holder))
+            for position, member in _members(value):
+                at = f"{where}[{position}]"
+                if member is None:
+                    records.flaw = records.flaw or at
+                    continue
+                records.members.append(member)
+                records.add(row := flatten(survey, member), at)
+                for heading, item in row.items():
+                    if isinstance(item, list) and item and isinstance(item[0], dict):
+                        if isinstance(row.get(heading.rpartition(".")[0]), list):
+                            continue  # It is gathered from the list before it, and is found inside that.
+                        visit(item, f"{name}.{heading}", f"{at}.{heading}", {}, depth + 1)
+
+    visit(document, "", f"{file}, ", {}, 0)
+    return list(found.values())
+
+
+def _is_named(survey: Survey, name: str) -> bool:
+    key = plain(name.rpartition(".")[2])
+    return key in SITE_KEYS or names_links(name) or bool(survey.told_of(name or TOP))
+
+
+def _has_records(survey: Survey, value: list[Any] | Object, name: str) -> bool:
+    def is_record(member: object) -> bool:
+        return isinstance(member, dict) or [type(item) for item in list_of(member)[:2]] == [str, str]
+
+    return isinstance(value, dict) or _is_named(survey, name) or any(map(is_record, value))
+
+
+def _is_keyed(survey: Survey, value: Object, name: str) -> bool:
+    """Whether an object is a list of records by their ids, and not a wrapper or a record itself."""
+    if not all(isinstance(member, dict | list) for member in value.values()):
+        return False
+    if survey.told_of(name or TOP):
+        return True
+    if any(plain(key) in (*SITE_KEYS, *LINK_KEYS, "features") for key in value):
+        return False
+    if _is_named(survey, name):
+        return True
+    members = (member for member in value.values() if isinstance(member, dict))
+    rows = (flatten(survey, member) for member in members if "features" not in member)
+    named = (survey.fields_named(row, FOREIGN) for row in rows)
+    return any(fields >= needed for fields in named for needed in (*PLACES, {"source", "target"}))
+
+
+def _members(value: list[Any] | Object) -> Iterator[tuple[object, Object | None]]:
+    """An id alone is a site, a list is a link's ends, and so is a key with each id that it lists."""
+    for position, member in enumerate(value) if isinstance(value, list) else value.items():
+        if isinstance(member, dict):
+            yield position, member if isinstance(value, list) else {"id": position} | member
+        elif isinstance(value, dict):
+            yield from ((position, {"source": position, "target": other}) for other in member)
+        elif isinstance(member, list):
+            yield position, {"ends": member[:2]} | ({"after the ends": member[2:]} if member[2:] else {})
+        else:
+            yield position, {"id": member} if isinstance(member, str) and text_of(member) else None

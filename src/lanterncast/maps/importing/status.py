@@ -4,15 +4,11 @@ import re
 import unicodedata
 from collections import Counter
 from collections.abc import Sequence
+from functools import lru_cache
 
-from lanterncast.maps.importing.headings import plain
-from lanterncast.maps.importing.survey import Roof, Span, Survey
+from lanterncast.maps.importing.headings import plain, vocabulary
+from lanterncast.maps.importing.survey import Fields, Roof, Span, Survey
 from lanterncast.model.errors import UserError
-
-
-def vocabulary(words: str) -> frozenset[str]:
-    return frozenset(words.split())
-
 
 YES = vocabulary("true t yes y 1 1.0 x on ja j wahr oui si vrai ✓ ✔")
 NO = vocabulary("false f no n 0 0.0 off nein falsch non faux")
@@ -38,9 +34,32 @@ WIRED = vocabulary(
 )
 
 
-def words_of(*texts: str) -> set[str]:
+@lru_cache(maxsize=4096)
+def words_of(*texts: str) -> frozenset[str]:
     text = unicodedata.normalize("NFKC", " ".join(texts)).lower().replace(" ghz", "ghz")
-    return set(re.findall(r"[\d.]{1,5}ghz|[^\W\d_]+|\d+|[✓✔]", text))
+    return frozenset(re.findall(r"[\d.]{1,5}ghz|[^\W\d_]+|\d+|[✓✔]", text))
+
+
+def filed_under(title: str) -> Fields:
+    """What a folder or a list says of all that it holds: maps file sites as "Planned", and links as "VPN"."""
+    words = words_of(title[:200])
+    if words & (UP | RADIO):  # "Active and planned" says nothing of any one.
+        return {}
+    return ({"online": "no"} if words & ABSENT else {}) | (
+        {"type": min(words & WIRED)} if words & WIRED else {}
+    )
+
+
+def settle_types(survey: Survey, spans: Sequence[Span]) -> None:
+    """Takes one file's links. Types that are only numbers differ for a reason, which no word tells."""
+    codes = Counter(span.kind for span in spans if span.kind.isdecimal())
+    is_told = codes.keys() & survey.wired_types or codes.keys() <= survey.radio_types
+    if len(codes) > 1 and not is_told and not survey.by_range:
+        listed = ", ".join(f"{code[:40]} ({count:,})" for code, count in codes.most_common(12))
+        raise UserError(
+            f"{spans[0].where}: cannot tell which of these link types are radio: {listed};"
+            " give --wired TYPE or --radio TYPE for each"
+        )
 
 
 def settle_statuses(survey: Survey, items: Sequence[Roof | Span]) -> None:

@@ -1,11 +1,15 @@
 """What the files say before anything is cleaned, and the notes on all that the import decides."""
 
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
+from functools import cached_property
+from itertools import islice
 from typing import Literal
 
 from msgspec import Struct
 
-from lanterncast.maps.importing.headings import IGNORED, plain, usual_meaning
+from lanterncast.maps.importing.headings import IGNORED, TOLD, Meaning, meaning_of, plain
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import MAX_RELAYS
 
@@ -16,7 +20,12 @@ UNREADABLE = "Positions that are incomplete or not numbers"
 
 Position = tuple[float, float]
 """East, then north."""
-Kind = Literal["dropped", "changed", "assumed"]
+Kind = Literal["found", "unread", "dropped", "changed", "assumed"]
+Holds = Literal["sites", "links"]
+Row = dict[str, object]
+"""One record's values, by heading."""
+Fields = dict[str, str]
+"""The same as text, by the names in `FIELDS`. None is blank."""
 
 
 class Roof(Struct):
@@ -62,6 +71,53 @@ class Note(Struct):
     """The sites or links that it is about, if it is not about them all."""
 
 
+@dataclass(eq=False)
+class Listing:
+    """Records of one kind, from any format: a table's rows, a JSON list, or a map's points or lines."""
+
+    file: str
+    name: str = ""
+    """Its path in a JSON document."""
+    rows: list[Row] = field(default_factory=list)
+    wheres: list[str] = field(default_factory=list)
+    """The place to name in a message about each row."""
+    holds: Holds | None = None
+    """None until it is read."""
+    read: dict[str, str] = field(default_factory=dict)
+    """The field that was taken from each heading."""
+    fields: list[Fields] = field(default_factory=list)
+
+    def add(self, row: Row, where: str) -> None:
+        self.rows.append(row)
+        self.wheres.append(where)
+        if len(self.rows) > MAX_SITES + MAX_LINKS:
+            raise _past_the_limit(where)
+
+    @cached_property
+    def headings(self) -> dict[str, list[int]]:
+        """Each with the rows that have it. An object keyed by ids makes thousands, of a few rows each."""
+        found = defaultdict[str, list[int]](list)
+        for number, row in enumerate(self.rows):
+            for heading in row:
+                found[heading].append(number)
+        return dict(found)
+
+    def values(self, heading: str) -> Iterator[object]:
+        return (self.rows[number][heading] for number in self.headings[heading])
+
+    def __str__(self) -> str:
+        return f"{self.file}, under {self.name[:200]!r}" if self.name else self.file
+
+
+def _past_the_limit(where: str) -> UserError:
+    return UserError(f"{where}: past the limit of {MAX_SITES:,} sites and {MAX_LINKS:,} links")
+
+
+def headings_found(headings: Iterable[str]) -> str:
+    listed = ", ".join(repr(heading[:30]) for heading in islice(dict.fromkeys(headings), 20)) or "none"
+    return f"its headings are {listed}, and --column FIELD=HEADING says what one holds"
+
+
 @dataclass
 class Survey:
     wired_types: frozenset[str] = frozenset()
@@ -72,8 +128,13 @@ class Survey:
     statuses: dict[str, bool] = field(default_factory=dict)
     """Whether the user says that a status means in service, likewise."""
     keep_offline: bool = False
-    headings: dict[str, None] = field(default_factory=dict)
-    """Those met in the file that is being read, for messages."""
+    records: dict[str, str] = field(default_factory=dict)
+    """What the user says a JSON list holds, by its path in its plain form."""
+    by_range: bool = False
+    """Whether the user has asked for sites to be linked by distance."""
+    unheeded: dict[str, str] = field(default_factory=dict)
+    """For each of `columns` and `records` that no file has had yet, the complaint."""
+    listings: list[Listing] = field(default_factory=list)
     roofs: list[Roof] = field(default_factory=list)
     spans: list[Span] = field(default_factory=list)
     notes: dict[str, Note] = field(default_factory=dict)
@@ -88,15 +149,20 @@ class Survey:
             else:
                 self.spans.append(item)
             if len(self.roofs) > MAX_SITES or len(self.spans) > MAX_LINKS:
-                limit = f"{MAX_SITES:,} sites and {MAX_LINKS:,} links"
-                raise UserError(f"{item.where}: past the limit of {limit}")
+                raise _past_the_limit(item.where)
 
-    def meaning(self, heading: str) -> tuple[str, int] | None:
-        """The field that a heading names, and its rank. The user's word outranks every usual spelling."""
+    def meaning(self, heading: str) -> Meaning | None:
         if self.columns and (name := self.columns.get(plain(heading))):
-            return None if name == IGNORED else (name, -1)
-        return usual_meaning(heading)
+            return None if name == IGNORED else Meaning(name, TOLD)
+        return meaning_of(heading)
 
-    def headings_found(self) -> str:
-        listed = ", ".join(repr(heading[:30]) for heading in list(self.headings)[:20]) or "none"
-        return f"its headings are {listed}, and --column FIELD=HEADING says what one holds"
+    def told_of(self, *paths: str) -> str | None:
+        """What the user says that a JSON list holds. Its last key alone will do for its path."""
+        for name in (plain(way) for path in paths for way in (path, path.rpartition(".")[2])):
+            if name in self.records:
+                self.unheeded.pop(name, None)
+                return self.records[name]
+        return None
+
+    def fields_named(self, headings: Iterable[str], worst_rank: int) -> set[str]:
+        return {found.field for found in map(self.meaning, headings) if found and found.rank < worst_rank}

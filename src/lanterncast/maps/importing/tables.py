@@ -4,16 +4,17 @@ import csv
 import io
 import re
 from collections import Counter
-from itertools import islice
+from itertools import islice, zip_longest
 from pathlib import Path
 
-from lanterncast.maps.importing.fields import fields_of, lon_lat, roof_of, span_of, text_of
-from lanterncast.maps.importing.survey import Position, Survey
+from lanterncast.maps.importing.fields import lon_lat, text_of
+from lanterncast.maps.importing.geojson import Feature, read_features
+from lanterncast.maps.importing.headings import FOREIGN, GUESSED, PLACES
+from lanterncast.maps.importing.survey import Listing, Position, Row, Survey, headings_found
 from lanterncast.model.errors import UserError
 
 MAX_TITLE_LINES = 50
 _DELIMITERS = ",;\t|"
-_PLACES = ({"lat", "lon"}, {"x", "y"}, {"wkt"}, {"coordinates"})
 
 
 def read_csv(survey: Survey, text: str, path: Path) -> None:
@@ -21,13 +22,14 @@ def read_csv(survey: Survey, text: str, path: Path) -> None:
     lines = islice(io.StringIO(text), above, None)
     rows = csv.reader(lines, delimiter=delimiter, skipinitialspace=True)
     headings = next(rows)
-    survey.headings.update(dict.fromkeys(headings))
-    named = Counter(filter(None, map(survey.meaning, headings)))
-    for heading in headings:
-        if (found := survey.meaning(heading)) and named[found] > 1:
+    meanings = {heading: found for heading in headings if (found := survey.meaning(heading))}
+    named = Counter(meanings.get(heading) for heading in headings)
+    for heading, found in meanings.items():
+        if named[found] > 1 and found.rank < GUESSED:
             raise UserError(f"{path}, line {above + 1}: two columns are called {heading!r}")
-    of_links = {name for name, _ in named} >= {"source", "target"}
-    before = len(survey.spans) + len(survey.roofs)
+    of_links = {found.field for found in meanings.values()} >= {"source", "target"}
+    shapes = sorted((found.rank, heading) for heading, found in meanings.items() if found.field == "wkt")
+    table = Listing(str(path))
     try:
         for row in rows:
             where = f"{path}, line {above + rows.line_num}"
@@ -37,38 +39,44 @@ def read_csv(survey: Survey, text: str, path: Path) -> None:
                 )
             if any(cell.count("\n") > 1 and cell.count(delimiter) >= 2 * len(headings) - 2 for cell in row):
                 raise UserError(f"{where}: a quote mark opened above has swallowed whole rows; close it")
-            if row != headings:
-                _read_row(survey, list(zip(headings, row, strict=False)), where, of_links=of_links)
+            if row != headings and _is_record(survey, row, where):
+                table.add(dict(zip_longest(headings, row[: len(headings)], fillvalue="")), where)
     except csv.Error as error:
         raise UserError(f"{path}, line {above + rows.line_num}: {error}") from error
-    if of_links and len(survey.spans) + len(survey.roofs) == before:
+    if of_links and not table.rows:
         raise UserError(f"{path}: there is no link in it; leave it out to link sites by distance")
+    features = (
+        _feature(row, where, shapes[0][1] if shapes else None, of_links=of_links)
+        for row, where in zip(table.rows, table.wheres, strict=True)
+    )
+    read_features(survey, features, str(path))
 
 
-def _read_row(survey: Survey, cells: list[tuple[str, str]], where: str, *, of_links: bool) -> None:
-    fields = fields_of(survey, cells)
-    filled = [text for _, cell in cells if (text := text_of(cell))]
-    if not filled or (len(filled) == 1 and filled[0].startswith("#")):
-        return
-    if filled[0].lower().rstrip(":") in ("total", "totals", "grand total", "sum"):
+def _is_record(survey: Survey, row: list[str], where: str) -> bool:
+    filled = filter(None, map(text_of, row))
+    if not (first := next(filled, "")) or (first.startswith("#") and not any(filled)):
+        return False
+    if first.lower().rstrip(":") in ("total", "totals", "grand total", "sum"):
         survey.note("dropped", "Rows of totals", where)
-        return
-    shape, parts = _geometry(fields.get("wkt", ""))
-    if shape == "LINESTRING" or (of_links and shape != "POINT"):
-        named = fields.keys() >= {"source", "target"}
-        for line in parts if shape == "LINESTRING" and not (named and parts[1:]) else [()]:
-            survey.add(span_of(survey, fields, where, line))
-    elif shape in ("POINT", ""):
-        for point in parts:
-            survey.add(roof_of(survey, fields, where, point[0] if point else None))
-    else:
-        survey.note("dropped", "Shapes that are neither a point nor a line", where)
+        return False
+    return True
+
+
+def _feature(row: Row, where: str, shape_heading: str | None, *, of_links: bool) -> Feature:
+    shape, parts = _geometry(text_of(row[shape_heading])) if shape_heading else ("", [])
+    if shape:
+        del row[str(shape_heading)]
+    if shape == "POINT":
+        return Feature(row, where, [list(point[:1]) or [None] for point in parts], {})
+    if shape == "LINESTRING":
+        return Feature(row, where, [list(line) if line[1:] else [None, None] for line in parts], {})
+    return Feature(row, where, [[None, None]] if of_links else [] if shape else None, {})
 
 
 def _geometry(wkt: str) -> tuple[str, list[tuple[Position, ...]]]:
     """Well-known text: its shape, and each part's vertices. QGIS writes even a single line as a MULTI."""
     if not (match := re.fullmatch(r"(?:SRID=4326;)?(MULTI)?([A-Z]+?) ?Z?M? ?\((.*)\)", wkt.upper())):
-        return "", [()]
+        return "", []
     multi, shape, body = match.groups()
     parts = re.split("," if shape == "POINT" else r"\) ?, ?\(", body) if multi else [body]
     return shape, [_vertices(part.strip("() ")) for part in parts]
@@ -83,28 +91,27 @@ def _find_header(survey: Survey, text: str, path: Path) -> tuple[int, str]:
     """The number of lines above the header, and the delimiter that makes it one."""
     lines = [line[: csv.field_size_limit()] for line in islice(io.StringIO(text), MAX_TITLE_LINES)]
     readings = [
-        (above, delimiter, {found[0] for found in map(survey.meaning, cells) if found})
+        (above, delimiter, survey.fields_named(cells, 2 * FOREIGN), cells)
         for above, line in enumerate(lines)
         for delimiter in _DELIMITERS
         for cells in csv.reader([line], delimiter=delimiter, skipinitialspace=True)
     ]
     readings.sort(key=lambda reading: -len(reading[2]))
-    for above, delimiter, names in readings:
-        if any(names >= needed for needed in ({"source", "target"}, *_PLACES)):
+    for above, delimiter, names, cells in readings:
+        if any(names >= needed for needed in ({"source", "target"}, *PLACES)) and cells[1:]:
             return above, delimiter
-        if names & {"lat", "lon"}:
+        if survey.fields_named(cells, GUESSED) & {"lat", "lon"}:
             problem = f"{path}, line {above + 1}: positions need both a lat and a lon column"
-            raise _refusal(survey, problem, lines[above : above + 1])
-    for above, delimiter, names in readings:
-        if "id" in names:
+            raise _refusal(problem, lines[above : above + 1])
+    for above, delimiter, names, _ in readings:
+        if names & {"id", "wkt", "coordinates"} or names >= {"name", "neighbours"}:
             return above, delimiter
     problem = f"{path}: no header row with id, lat and lon for sites, or source and target for links"
-    raise _refusal(survey, problem, lines)
+    raise _refusal(problem, lines)
 
 
-def _refusal(survey: Survey, problem: str, lines: list[str]) -> UserError:
+def _refusal(problem: str, lines: list[str]) -> UserError:
     """Names the cells of the first of the widest lines, which is likeliest to be the header."""
     rows = (row for line in lines for mark in _DELIMITERS for row in csv.reader([line], delimiter=mark))
     widest: list[str] = max(rows, key=len, default=[])
-    survey.headings = dict.fromkeys(map(text_of, widest))
-    return UserError(f"{problem}; {survey.headings_found()}")
+    return UserError(f"{problem}; {headings_found(map(text_of, widest))}")

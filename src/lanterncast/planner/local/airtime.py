@@ -180,7 +180,7 @@ def _easiest_slot(air: Airtime, relay: int, log: list[tuple[int, int, int]], dic
             spares = False
             for sent in range(1, len(each)):
                 spares |= air.holds[other, sent] > air.need[other, sent]
-            moving = (1 if spares else 4 if air.free[other] else 16) + (0 if air.touched[other] else 4)
+            moving = (1 if spares else 4 if air.free[other] else 16) + (0 if air.touched[other] else 12)
             for sent in range(1, len(each)):
                 each[sent] = 1 if air.holds[other, sent] > air.need[other, sent] else moving
             for slot in range(len(price)):

@@ -2,7 +2,8 @@
 
 Invariant: each one lowers the plan's `Standing`, so improving ends. `Score.rank` never worsens, except to buy
 standbys for the base layer, and then the lowest rate stays. Standbys in turn give way only to that rate, and
-to a floor that will soon be asked for.
+to a floor that will soon be asked for. A short cut looks needless, so only a higher lowest rate is worth a
+step that makes the plan late.
 """
 
 from collections.abc import Callable
@@ -14,11 +15,14 @@ from lanterncast.model.score import Shortfall
 from lanterncast.planner.graphs import Ints
 from lanterncast.planner.local.draft import Draft
 from lanterncast.planner.local.headroom import FIRMLY, fit
+from lanterncast.planner.local.lag import Lag
 from lanterncast.planner.local.reach import shortfall
 from lanterncast.planner.local.standbys import Standbys
 
 SHORTCUTS = 2
 """Parents that may change with each step, to make the tree shallower."""
+LATE = 1.25
+"""A plan is late if it lags so many times what a search may lead to."""
 
 
 class Standing(NamedTuple):
@@ -33,15 +37,39 @@ class Standing(NamedTuple):
 
 
 class Judge:
-    def __init__(self, draft: Draft, reserve: bool, spared: frozenset[int] = frozenset()) -> None:
+    def __init__(
+        self, draft: Draft, reserve: bool, spared: frozenset[int] = frozenset(), lossless: bool = False
+    ) -> None:
         self.draft, self.standbys = draft, Standbys(draft) if reserve else None
         had, relays = draft.in_tree(), list(spared)
         self.standing, self._lacking = self._standing(had), len(draft.lacking())
-        self._owed = np.zeros_like(had)
-        self._owed[relays] = np.minimum(had, (draft.asking[1:] > 0).sum(axis=0))[relays]
+        self.owed = draft.heard() * draft.live if lossless else np.minimum(had, 1)
+        """The layers that each relay must go on hearing."""
+        self._in_use = np.minimum(had, (draft.asking[1:] > 0).sum(axis=0))
+        self.owed[relays] = np.maximum(self.owed, self._in_use)[relays]
+        self._lag = Lag(draft.links, draft.loss, draft.counted, switching=True)
+        self._asked = np.minimum((draft.asking[1:] > 0).sum(axis=0), draft.usual_floor(had))
+        self._lateness = self.lateness(draft)
+
+    def lateness(self, other: Draft) -> float:
+        """0 unless those who ask for the floor's layers get them too late."""
+        return max(0, float(self._lag.shares(other.level, self._asked).max()) - LATE)
 
     def spares(self, other: Draft) -> bool:
-        return bool((other.heard() >= self._owed).all())
+        return bool((other.heard() >= self.owed).all())
+
+    def accepts(self, other: Draft) -> bool:
+        """Whether another draft does no harm that a higher lowest rate would not excuse."""
+        return self.spares(other) and len(other.lacking()) <= self._lacking
+
+    def prefers(self, found: Draft, to_mbps: float) -> bool:
+        """Whether a search has passed this lowest rate. Only a wider ladder is worth a layer in use."""
+        wider = found.ladder.tolist() > self.draft.ladder.tolist()
+        return self.accepts(found) and (wider or self._leaves_use(found)) and found.lowest_mbps() > to_mbps
+
+    def is_setback(self, other: Draft) -> bool:
+        """Whether it has a thinner ladder and also takes a layer in use, which no single raise is worth."""
+        return other.ladder.tolist() < self.draft.ladder.tolist() and not self._leaves_use(other)
 
     def keeps(self, change: Callable[[], object], layer: int, *, worth: Callable[[Standing], bool]) -> bool:
         """Makes a change for the sake of `layer`, and undoes it unless it succeeds and is worth it.
@@ -52,10 +80,11 @@ class Judge:
         if change():
             fit(draft, FIRMLY._replace(thin_from=layer + 1, take_above=max(1, layer - 1)), SHORTCUTS)
             standing = self._standing(draft.heard())
-            harmless = self.spares(draft) and len(draft.lacking()) <= self._lacking
-            if harmless and standing <= self.standing and worth(standing):
-                self.standing = standing
-                return True
+            if self.accepts(draft) and standing <= self.standing and worth(standing):
+                lateness = self.lateness(draft)
+                if lateness <= self._lateness or standing[:2] < self.standing[:2]:
+                    self.standing, self._lateness = standing, lateness
+                    return True
         draft.restore(saved)
         return False
 
@@ -64,6 +93,9 @@ class Judge:
 
     def is_as_fair(self, standing: Standing) -> bool:
         return standing.rank <= self.standing.rank
+
+    def _leaves_use(self, other: Draft) -> bool:
+        return bool((other.heard() >= self._in_use).all())
 
     def _standing(self, received: Ints) -> Standing:
         draft = self.draft

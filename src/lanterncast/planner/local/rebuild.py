@@ -17,10 +17,11 @@ from lanterncast.planner.local.room import Effort
 from lanterncast.planner.local.standbys import Standbys
 from lanterncast.planner.local.table import without
 
-STEP_ROWS = 20
+STEP_ROWS = 60
 """No new path of senders is begun once about this many rows have changed."""
 GENTLY = Effort(failures=4, chains=6)
-STANDBY_MISSES, RING_MISSES = 16, 4
+QUICKLY = Effort(failures=3, chains=2)
+STANDBY_MISSES, RING_MISSES = 8, 2
 
 
 def rebuild_reserve(judge: Judge, like: Draft | None) -> bool:
@@ -30,20 +31,25 @@ def rebuild_reserve(judge: Judge, like: Draft | None) -> bool:
         return False
     unasked = draft.has_access_point * (np.arange(draft.top + 1) <= floor)[:, None].astype(np.int64)
     draft.keep, draft.most_rows, draft.seed = draft.keep_asked(draft.top) + unasked, STEP_ROWS, 0
-    protected = max(floor, draft.asked_floor(draft.heard()))
+    protected = draft.usual_floor(draft.heard())
     buying = GENTLY._replace(take_idle=True, take_rings=True, take_above=protected)
     gaps, enough = judge.standing.gaps, Standbys(like).gaps() if like else 0
     guard = partial(_guard, draft, 1, buying, STANDBY_MISSES, enough)
     bought = gaps > enough and judge.keeps(guard, draft.top, worth=lambda now: now.gaps < gaps)
 
+    ringed = range(floor, 1, -1)  # Where the whole floor has no room for a ring, its lower layers may.
+
     def lacks() -> tuple[int, ...]:
-        return int(draft.unlit().sum()), int(unasked[floor] @ (draft.heard() < floor)), standbys.gaps(floor)
+        rings = (standbys.gaps(layer) for layer in ringed)
+        return int(draft.unlit().sum()), int(unasked[floor] @ (draft.heard() < floor)), *rings
 
     def spread() -> bool:
         draft.pinned = ~draft.live  # Nobody takes the slots that they are given.
         grant(draft, 1, draft.unlit(), GENTLY._replace(failures=STANDBY_MISSES), links=draft.all_links)
         grant(draft, floor, unasked[floor], GENTLY)
-        return bool(like) or _guard(draft, floor, GENTLY, RING_MISSES, 0)
+        for layer in ringed:
+            _guard(draft, layer, QUICKLY, RING_MISSES, Standbys(like).gaps(layer) if like else 0)
+        return True
 
     before = lacks()
     return (

@@ -1,4 +1,4 @@
-"""Giving back the airtime that past repairs and fallbacks left in use."""
+"""Giving back the airtime that past repairs left in use."""
 
 import numpy as np
 

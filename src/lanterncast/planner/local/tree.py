@@ -76,7 +76,7 @@ def straighten(links: Links, loss: Floats, parent: Ints, level: Ints, top: int, 
         gets, depth = walk_down(links, parent, level, top)
         mover, to, most = -1, -1, LEAST_SHORTCUT - 1
         for relay in np.flatnonzero(level * depth):
-            bearable = _loss_above(links, loss, parent, int(relay)) + LEAST_LOSS_SAVED
+            bearable = loss_above(links, loss, parent, int(relay)) + LEAST_LOSS_SAVED
             for edge in range(links.start[relay], links.start[relay + 1]):
                 other = links.to[edge]
                 saved = depth[relay] - depth[other] - 1
@@ -95,7 +95,7 @@ def prefer_good_links(links: Links, loss: Floats, parent: Ints, level: Ints, top
     while moved:
         moved = False
         for relay in np.flatnonzero(depth):
-            best = (_loss_above(links, loss, parent, int(relay)) - LEAST_LOSS_SAVED) / 2
+            best = (loss_above(links, loss, parent, int(relay)) - LEAST_LOSS_SAVED) / 2
             for edge in range(links.start[relay], links.start[relay + 1]):
                 other = links.to[edge]
                 offers = loss[edge] < best and min(gets[other], level[other]) >= gets[relay]
@@ -112,7 +112,7 @@ def is_below(parent: Ints, relay: int, above: int) -> bool:
 
 
 @native
-def _loss_above(links: Links, loss: Floats, parent: Ints, relay: int) -> float:
+def loss_above(links: Links, loss: Floats, parent: Ints, relay: int) -> float:
     for edge in range(links.start[relay], links.start[relay + 1]):
         if links.to[edge] == parent[relay]:
             return float(loss[edge])

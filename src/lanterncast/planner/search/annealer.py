@@ -11,25 +11,26 @@ import numpy as np
 
 from lanterncast.planner.crowds import CrowdPool
 from lanterncast.planner.graphs import Dice, Flags, Ints
-from lanterncast.planner.search.backbone import HEAT, Costs, anneal
+from lanterncast.planner.search.backbone import HEAT, Costs, sweep
 from lanterncast.planner.search.schedule import Schedule
 from lanterncast.planner.slots import fill_slots
 
 COOLING = (HEAT // 8, 1)
-MOVES_PER_RELAY = 10
-"""In a sweep. After each, the price of every overfilled crowd rises."""
 FIRST_PRICE = 10
 """In rises."""
 PRICE_MEMORY_STEPS = 25
-FIRST_MARGIN_PERCENT, MOST_MARGIN_PERCENT = 4, 10
+MOST_MARGIN_PERCENT = 10
 MARGIN_MEMORY_STEPS = 12
 
 
 class Pace(NamedTuple):
     phases: tuple[tuple[int, int], ...] = ((HEAT, 8), COOLING, COOLING)
     """Heat and sweeps. Each phase begins by looking for crowds that the one before has overfilled."""
+    moves_per_relay: int = 10
+    """In a sweep. After each, the price of every overfilled crowd rises."""
     stuck_price: int = 60
     """In rises."""
+    first_margin_percent: int = 4
 
 
 USUAL_PACE = Pace()
@@ -42,7 +43,7 @@ class Annealer:
         self.problem, self.barred, self.dice, self.pace = start.problem, barred, dice, pace
         self.level, self.held = start.level.copy(), start.held.copy()
         self.room = np.count_nonzero(~barred, axis=1)
-        self.margin = self.room * FIRST_MARGIN_PERCENT // 100
+        self.margin = self.room * pace.first_margin_percent // 100
         self.pool = CrowdPool(self.problem.clash, toll)
         self.overfilled: Flags = np.zeros(0, bool)
         self.stuck: Flags = np.zeros(0, bool)
@@ -62,16 +63,18 @@ class Annealer:
         if self.steps % MARGIN_MEMORY_STEPS == 0:
             self.margin -= self.margin > 0
         links, clash, gateway = self.problem.links, self.problem.clash, self.problem.gateway
-        moves = MOVES_PER_RELAY * int(np.count_nonzero(free))
-        for heat, sweeps in self.pace.phases:
+        moves = self.pace.moves_per_relay * int(np.count_nonzero(free))
+        for phase in self.pace.phases:
             load = self.problem.load(self.level)
             crowds = self.pool.refresh(load, self.room - self.margin, free, FIRST_PRICE * rise, self.dice)
-            for _ in range(sweeps):
-                anneal(links, clash, gateway, costs, crowds, self.level, free, self.dice, heat, moves)
-                crowds.price[:] += rise * (crowds.excess > 0)
+            sweep(links, clash, gateway, costs, crowds, self.level, free, self.dice, phase, moves, rise)
         self.overfilled = crowds.excess > 0
         self.stuck = self.overfilled & (crowds.price >= self.pace.stuck_price * rise)
         crowds.price[:] -= crowds.price // PRICE_MEMORY_STEPS + FIRST_PRICE * rise * self.stuck
+
+    def restart(self, level: Ints, rise: int) -> None:
+        """Goes on from these levels, with every crowd at its first price."""
+        self.level, self.pool.price[:] = level.copy(), FIRST_PRICE * rise
 
     def excess(self) -> Ints:
         """For each crowd, the slots that it is too full by, margins aside."""

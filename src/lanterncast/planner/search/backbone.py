@@ -36,11 +36,38 @@ class Costs(NamedTuple):
     """The levels that a move may propose."""
     repulsion: float = 0.0
     """The cost of two senders that interfere is this times the product of their loads."""
+    hearing_rise: int = 0
+    """After each sweep, a relay that pays for what it does not hear pays this much more."""
 
 
 def sender_costs(loads: Ints, usual: int) -> Ints:
     """For a sender of the `usual` number of slots, half the cost is for sending at all, half for those."""
     return np.asarray(SENDER_COST * (loads + usual * (loads > 0)) // (2 * usual))
+
+
+@native
+def sweep(
+    links: Graph,
+    clash: Graph,
+    gateway: Flags,
+    costs: Costs,
+    crowds: Crowds,
+    level: Ints,
+    free: Flags,
+    dice: Dice,
+    phase: tuple[int, int],
+    moves: int,
+    rise: int,
+) -> None:
+    """Anneals at the phase's heat for so many sweeps. After each, whatever is still wrong grows dearer."""
+    heat, sweeps = phase
+    for _ in range(sweeps):
+        heard = anneal(links, clash, gateway, costs, crowds, level, free, dice, heat, moves)
+        crowds.price[:] += rise * (crowds.excess > 0)
+        for relay in range(len(level)):
+            if costs.hearing[relay, heard[relay]]:
+                for layers in range(costs.hearing.shape[1]):
+                    costs.hearing[relay, layers] += costs.hearing_rise * (costs.hearing[relay, layers] > 0)
 
 
 @native
@@ -55,8 +82,11 @@ def anneal(
     dice: Dice,
     heat: int,
     moves: int,
-) -> None:
-    """Tries `moves` moves among the `free` relays: one changes its level, or two close by swap theirs."""
+) -> Ints:
+    """Tries `moves` moves among the `free` relays, and returns what each relay then hears.
+
+    In a move one changes its level, or two close by swap theirs.
+    """
     size, top = len(level), costs.loads.shape[1] - 1
     best, second = np.zeros(size, np.int64), np.zeros(size, np.int64)
     near = np.zeros(size, np.int64)  # The load of each relay's interferers.
@@ -136,6 +166,7 @@ def anneal(
                 level[riser] = low
         _load(crowds, faller, fall)
         _load(crowds, riser, -rise)
+    return best
 
 
 @native_borrowing

@@ -41,7 +41,7 @@ def to_plan(schedule: Schedule, *, ordered: bool = True) -> Plan:
     for edge in np.flatnonzero(feeds).tolist():
         feeders[listeners[edge]][int(problem.links.to[edge])] = float(problem.routes.loss[edge])
     held = {sender: np.flatnonzero(schedule.held[sender]) for sender in np.flatnonzero(level).tolist()}
-    numbering = _even_numbering(schedule) if ordered else np.arange(schedule.held.shape[1])
+    numbering = even_numbering(schedule) if ordered else np.arange(schedule.held.shape[1])
     tree = _earliest_tree(schedule, feeders, held, numbering)
     slots: dict[int, Slots] = {}
     for sender, parent in tree.parent.items():
@@ -59,7 +59,7 @@ def to_plan(schedule: Schedule, *, ordered: bool = True) -> Plan:
     return Plan(1, problem.turns.cycle_frames, tuple(rows), problem.ladder if thinned else None)
 
 
-def _even_numbering(schedule: Schedule) -> Ints:
+def even_numbering(schedule: Schedule) -> Ints:
     """A new number for each slot, such that every sender's slots lie as evenly round the frame as they can.
 
     Two slots repel each other once for each sender that holds both, and pairs swap places while that helps.

@@ -27,9 +27,11 @@ def ring_tolerance(relays: int) -> int:
     return max(SMALLEST_RING, relays // RING_SHARE)
 
 
-def add_standbys(schedule: Schedule, layer: int, dice: Dice, *, tolerated: int = 0) -> None:
+def add_standbys(
+    schedule: Schedule, layer: int, dice: Dice, *, tolerated: int = 0, squeezes: int = SQUEEZES
+) -> None:
     """Adds senders of `layer` until no one failure darkens over `tolerated` relays, as far as they fit."""
-    links, mender = schedule.problem.links, _Mender(schedule, layer, dice, tolerated)
+    links, mender = schedule.problem.links, _Mender(schedule, layer, dice, tolerated, squeezes)
     senders = np.flatnonzero(schedule.level >= layer)
     for sender in senders[np.argsort(mender.depth[senders], kind="stable")].tolist():
         stranded = mender.mend((sender, sender))
@@ -40,10 +42,10 @@ def add_standbys(schedule: Schedule, layer: int, dice: Dice, *, tolerated: int =
 
 
 class _Mender:
-    def __init__(self, schedule: Schedule, layer: int, dice: Dice, tolerated: int) -> None:
+    def __init__(self, schedule: Schedule, layer: int, dice: Dice, tolerated: int, squeezes: int) -> None:
         self.schedule, self.layer, self.dice, self.tolerated = schedule, layer, dice, tolerated
         self.depth = schedule.problem.hops(schedule.level, layer)
-        self.squeezes_left = SQUEEZES
+        self.squeezes_left = squeezes
 
     def mend(self, failure: tuple[int, int]) -> set[int]:
         """Lights what a failure darkens, while there is room. Returns any that no bridge could reach."""

@@ -84,7 +84,7 @@ class Spread:
         """Cuts the layer back in stuck crowds. One with nothing to cut can only be short of margin."""
         annealer, pool = self.annealer, self.annealer.pool
         able = self._may_shed(annealer.level)
-        sheddable = annealer.stuck & (pool.members @ able > 0)
+        sheddable = annealer.stuck & (pool.total(able.astype(np.int64)) > 0)
         too_full = sheddable & (annealer.excess() > 0)
         pool.price[too_full] = np.minimum(pool.price[too_full] * 3 // 2, DEAREST)
         annealer.margin -= pool.inside(annealer.stuck & ~sheddable) & (annealer.margin > 0)
@@ -94,7 +94,7 @@ class Spread:
     def _harvest(self) -> None:
         """Keeps the annealer's levels, or a cut-back copy, if they beat the record on real slots."""
         annealer, load = self.annealer, self.problem.load
-        movable = annealer.pool.members @ (load(annealer.level) - load(self.least)) > 0
+        movable = annealer.pool.total(load(annealer.level) - load(self.least)) > 0
         missed = self._missed(annealer.level)
         if missed > self.record * 1.1 or (annealer.excess()[movable] > 0).any():
             return

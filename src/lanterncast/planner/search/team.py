@@ -7,7 +7,7 @@ from typing import TypeVar
 
 from lanterncast.planner.graphs import Dice, Flags, Ints, new_dice
 from lanterncast.planner.search.budget import Budget
-from lanterncast.planner.search.cover import cover
+from lanterncast.planner.search.cover import Cover
 from lanterncast.planner.search.schedule import Schedule
 from lanterncast.planner.search.spread import Spread, Worth
 
@@ -27,7 +27,7 @@ class Team:
 
         def work(dice: Dice) -> None:
             steps = takewhile(lambda _: not found, self.budget.until(end))
-            if schedule := cover(start, needs, barred, dice, steps):
+            if schedule := Cover(start, needs, barred, dice).search(steps):
                 found.append(schedule)
 
         self._in_threads(work, self.dice)

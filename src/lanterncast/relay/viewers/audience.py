@@ -6,12 +6,9 @@ Invariant: nothing here waits for a viewer, and what is queued for one is bounde
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
-from lanterncast.model.mesh import Layer
+from lanterncast.relay.viewers.line import MAX_WAITING_PICTURES, Picture
 from lanterncast.relay.viewers.outlet import Outlet
-from lanterncast.relay.viewers.showing import Place, Showing
-from lanterncast.video.picture import PICTURES_PER_S
-from lanterncast.video.reassembly import WholePicture
-from lanterncast.video.sizes import picture_size
+from lanterncast.relay.viewers.showing import Muxer, Place, Showing
 
 BASE_ONLY_AFTER_S = 0.5
 SKIP_AFTER_S = 2.0
@@ -19,8 +16,10 @@ DROP_AFTER_S = 10.0
 """What happens to a viewer whose socket has not been able to take all that it was sent for so long."""
 TRY_HIGHER_AFTER_S, LONGEST_WAIT_S = 10.0, 160.0
 """The wait before a layer more is tried doubles each time that a try fails."""
-FRESH_S = 0.3
-"""A newcomer who has missed a keyframe by no more than this starts from it, rather than from the next."""
+FRESH_PICTURES = 10
+"""A newcomer starts from the last keyframe. If it has missed more pictures, it gets only their base."""
+STALE_S = 0.6
+"""With no picture for so long, the stream has broken, and a newcomer waits for the next keyframe."""
 
 
 @dataclass(eq=False, slots=True)
@@ -56,8 +55,8 @@ class Viewer:
             self.ceiling, self.stepped_at_s, self.trying = self.ceiling + 1, now_s, True
         return self.ceiling
 
-    def send(self, showing: Showing, now_s: float) -> None:
-        self.place, data = showing.after(self.place, self.most_layers(now_s))
+    def send(self, showing: Showing, most: int) -> None:
+        self.place, data = showing.after(self.place, most)
         if data:
             self.outlet.write(data)
 
@@ -68,13 +67,13 @@ class Viewer:
 
 
 class Audience:
-    def __init__(self, layers: Sequence[Layer], on_viewers: Callable[[int, Sequence[int]], None]) -> None:
+    def __init__(self, muxer: Muxer, on_viewers: Callable[[int, Sequence[int]], None]) -> None:
         self.viewers: set[Viewer] = set()
-        self._size, self._layer_count = picture_size(layers), len(layers)
+        self._muxer, self._layer_count = muxer, muxer.layer_count
         self._on_viewers = on_viewers
         self._counts: dict[int, list[int]] = {}
-        self._fresh: list[WholePicture] = []
-        """The last keyframe and the pictures since, until `FRESH_S` is up."""
+        self._fresh: list[Picture] = []
+        """The last keyframe and the pictures since."""
         self._fresh_until_s = 0.0
         self._welcome: Showing | None = None
 
@@ -83,8 +82,8 @@ class Audience:
         self.viewers.add(viewer)
         self._count(viewer, 1)
         if now_s <= self._fresh_until_s:
-            self._welcome = self._welcome or Showing(self._fresh, self._size, now_s)
-            viewer.send(self._welcome, now_s)
+            self._welcome = self._welcome or Showing(self._fresh, self._muxer, now_s)
+            viewer.send(self._welcome, viewer.wants if len(self._fresh) <= FRESH_PICTURES else 1)
 
     def leave(self, viewer: Viewer) -> None:
         self.viewers.remove(viewer)
@@ -98,17 +97,18 @@ class Audience:
         viewer.wants = wants
         self._count(viewer, 1)
 
-    def show(self, pictures: Sequence[WholePicture], now_s: float) -> None:
+    def forget_pictures(self) -> None:
+        self._fresh, self._welcome = [], None
+
+    def show(self, pictures: Sequence[Picture], now_s: float) -> None:
         for picture in (picture for picture in pictures if not picture.early):
-            if picture.keyframe:
-                self._fresh, self._fresh_until_s = [picture], now_s + FRESH_S
-            elif self._fresh and now_s <= self._fresh_until_s and len(self._fresh) < PICTURES_PER_S:
-                self._fresh.append(picture)
-            else:
+            if picture.keyframe or len(self._fresh) == MAX_WAITING_PICTURES:
                 self._fresh = []
-        showing, self._welcome = Showing(pictures, self._size, now_s), None
+            self._fresh.append(picture)
+            self._fresh_until_s = now_s + STALE_S
+        showing, self._welcome = Showing(pictures, self._muxer, now_s), None
         for viewer in self.viewers:
-            viewer.send(showing, now_s)
+            viewer.send(showing, viewer.most_layers(now_s))
 
     def _count(self, viewer: Viewer, change: int) -> None:
         counts = self._counts.setdefault(viewer.access_point, [0] * self._layer_count)

@@ -5,19 +5,20 @@ When there is none, a newcomer takes a place from the address that holds most, u
 """
 
 import asyncio
+import random
 import resource
 import socket
 import struct
 from collections.abc import Callable
 from contextlib import suppress
-from functools import partial
+from itertools import count
 from typing import cast
 
 from lanterncast.relay.viewers.outlet import Outlet, Outlets
 
-MAX_CONNECTIONS = 4000
-SPARE_FILES = 64
-"""Descriptors that viewers must leave to the relay."""
+MAX_CONNECTIONS = 16_000
+SPARE_FILES, FILES_PER_RELAY = 64, 3
+"""Descriptors that viewers must leave to the process."""
 REQUEST_S = 10.0
 """For a connection to be answered, or to become a stream."""
 REQUEST_BYTES = 16 << 10
@@ -25,10 +26,13 @@ BYTES_PER_S = 100
 """What a viewer may send beyond `REQUEST_BYTES`: enough to change its layers a few times a second."""
 UNSENT_BYTES = 32 << 10
 """What the kernel may hold that is not yet on its way. It would hide a slow link for seconds."""
-ACCEPT_BURST, ACCEPTS_PER_S = 1000, 200
-"""So that a peer that keeps connecting cannot keep the thread busy."""
+ACCEPT_BURST, ACCEPTS_PER_S = 4000, 1000
+"""At one relay, so that a peer that keeps connecting cannot keep the process busy."""
+ACCEPTS_AT_A_TIME = 16
+"""Between which those who are watching are served."""
 ACCEPT_RETRY_S = 0.1
 
+_TCP_NOTSENT_LOWAT = 25  # conda's Python does not name it
 _FULL = (
     b"HTTP/1.1 503 Service Unavailable\r\nRetry-After: 5\r\nRefresh: 5\r\nConnection: close\r\n"
     b'Content-Type: text/html\r\n\r\n<meta name="viewport" content="width=device-width">'
@@ -40,25 +44,25 @@ class Room:
     """Who is connected, by address, in the order of their coming."""
 
     def __init__(self, places: int) -> None:
-        self._free = places
-        self._held: dict[str, list[Connection]] = {}
+        self._places, self.taken = places, 0
+        self._held: dict[str, dict[Connection, None]] = {}
 
     def make_place(self, address: str) -> bool:
-        if self._free <= 0:
-            most = max(self._held.values(), key=len, default=[])
+        if self.taken >= self._places:
+            most = max(self._held.values(), key=len, default={})
             if len(most) <= len(self._held.get(address, ())) + 1:
                 return False
-            most[-1].cut()
+            next(reversed(most)).cut()
         return True
 
     def enter(self, address: str, connection: "Connection") -> None:
-        self._held.setdefault(address, []).append(connection)
-        self._free -= 1
+        self._held.setdefault(address, {})[connection] = None
+        self.taken += 1
 
     def leave(self, address: str, connection: "Connection") -> None:
-        if connection in (held := self._held.get(address, [])):
-            held.remove(connection)
-            self._free += 1
+        if connection in (held := self._held.get(address, {})):
+            del held[connection]
+            self.taken -= 1
             if not held:
                 del self._held[address]
 
@@ -83,12 +87,23 @@ class Connection(asyncio.Protocol):
         self._allowance, self._allowance_s = float(REQUEST_BYTES), self._loop.time()
         self._outlet = Outlet(peer, outlets)
         self.lost: asyncio.Future[None] = self._loop.create_future()
+        self._deadline = self._loop.call_later(REQUEST_S, self.cut)
+        self._transport: asyncio.Transport | None = None
+        self._is_cut = self._is_dismissed = False
+        room.enter(address, self)
+
+    async def open(self) -> None:
+        try:
+            await self._loop.connect_accepted_socket(lambda: self, self._peer)
+        except OSError:
+            self.cut()
+            self._peer.close()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        self._deadline = self._loop.call_later(REQUEST_S, self.cut)
-        self._room.enter(self._address, self)
         self._http.connection_made(transport)
+        if self._is_cut:
+            self.cut()
 
     def become_stream(self) -> Outlet:
         self._deadline.cancel()
@@ -97,8 +112,18 @@ class Connection(asyncio.Protocol):
     def cut(self) -> None:
         if self._outlet.backlog:  # or the kernel would go on holding its share for minutes
             self._peer.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        self._is_cut = True
+        self._outlet.close()
         self._room.leave(self._address, self)
-        self._transport.abort()
+        if self._transport:
+            self._transport.abort()
+
+    def dismiss(self, within_s: float) -> None:
+        """It is sent nothing more, and is cut at some moment in that time."""
+        if not self._is_dismissed:
+            self._is_dismissed = True
+            self._outlet.close()
+            self._loop.call_later(random.uniform(0, within_s), self.cut)
 
     def data_received(self, data: bytes) -> None:
         now_s = self._loop.time()
@@ -122,31 +147,44 @@ class Connection(asyncio.Protocol):
         self._http.connection_lost(error)
 
 
-async def admit(listener: socket.socket, http: Callable[[], asyncio.Protocol]) -> None:
-    """Accepts connections until cancelled, and then cuts them all."""
-    loop, outlets = asyncio.get_running_loop(), Outlets()
-    room = Room(min(MAX_CONNECTIONS, resource.getrlimit(resource.RLIMIT_NOFILE)[0] - SPARE_FILES))
-    listener.setblocking(False)
-    loop.add_reader(outlets, outlets.flush)
-    paced_s = 0.0
-    try:
-        while True:
-            try:
-                peer, (address, *_) = await loop.sock_accept(listener)
-                if room.make_place(address):
-                    peer.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, UNSENT_BYTES)
-                    peer.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                    connection = partial(Connection, http, peer, address, room, outlets)
-                    await loop.connect_accepted_socket(connection, peer)
+class Door:
+    """For all the relays of one process. Leaving its block cuts every connection."""
+
+    def __init__(self, relays: int) -> None:
+        files = resource.getrlimit(resource.RLIMIT_NOFILE)[0] - SPARE_FILES - FILES_PER_RELAY * relays
+        self._room, self._outlets = Room(min(MAX_CONNECTIONS, files)), Outlets()
+        self._loop = asyncio.get_running_loop()
+
+    def __enter__(self) -> None:
+        self._loop.add_reader(self._outlets, self._outlets.flush)
+
+    def __exit__(self, *_: object) -> None:
+        self._room.clear()
+        self._loop.remove_reader(self._outlets)
+        self._outlets.close()
+
+    def connections(self) -> int:
+        return self._room.taken
+
+    async def admit(self, listener: socket.socket, http: Callable[[], asyncio.Protocol]) -> None:
+        """Until cancelled."""
+        loop, paced_s = self._loop, 0.0
+        listener.setblocking(False)
+        listener.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, UNSENT_BYTES)
+        listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        async with asyncio.TaskGroup() as tasks:
+            for accepted in count(1):
+                try:
+                    peer, (address, *_) = await loop.sock_accept(listener)
+                except OSError:  # out of descriptors, or the peer has already gone
+                    await asyncio.sleep(ACCEPT_RETRY_S)
+                    continue
+                if self._room.make_place(address):
+                    tasks.create_task(Connection(http, peer, address, self._room, self._outlets).open())
                 else:
                     with peer, suppress(OSError):
                         peer.send(_FULL)
                         peer.recv(REQUEST_BYTES)  # a request left unread would reset the answer
-            except OSError:  # out of descriptors, or the peer has already gone
-                await asyncio.sleep(ACCEPT_RETRY_S)
-            paced_s = max(paced_s, loop.time() - ACCEPT_BURST / ACCEPTS_PER_S) + 1 / ACCEPTS_PER_S
-            await asyncio.sleep(paced_s - loop.time())
-    finally:
-        room.clear()
-        loop.remove_reader(outlets)
-        outlets.close()
+                paced_s = max(paced_s, loop.time() - ACCEPT_BURST / ACCEPTS_PER_S) + 1 / ACCEPTS_PER_S
+                if accepted % ACCEPTS_AT_A_TIME == 0:
+                    await asyncio.sleep(paced_s - loop.time())

@@ -10,6 +10,9 @@ from urllib.parse import quote
 
 from aiohttp import web
 
+from lanterncast.model.hosts import EVERY_HOST, is_loopback
+from lanterncast.net.config import Address
+
 LONGEST_GUESS = 64
 """No more of a wrong name than this is compared or shown."""
 
@@ -59,6 +62,15 @@ def wrong_link(typed: str, nearest: Iterable[str]) -> web.Response:
     offers = "".join(f'<a href="{path_to("view", name)}">Watch at {escape(name)}</a>' for name in nearest)
     advice = "Did you mean one of these?" if offers else "Check the link, or scan the code again."
     return _page(404, "This link is not quite right", f"<p>{missing}{advice}</p>{offers}")
+
+
+def elsewhere(front: Address | None, asked_host: str, path: str) -> web.Response | None:
+    """Sends a name that a relay does not serve to the front port, which knows all, if it is in reach."""
+    if front is None or not asked_host or (is_loopback(front.host) and not is_loopback(asked_host)):
+        return None
+    host = asked_host if front.host in EVERY_HOST else front.host
+    headers = {"Location": f"http://{Address(host, front.port)}{path}", "Cache-Control": "no-store"}
+    return web.Response(status=307, headers=headers)
 
 
 def relay_down() -> web.Response:

@@ -60,9 +60,10 @@ class Outlet:
 
     def close(self) -> None:
         """Call before the socket is closed."""
+        if self._open:
+            self._outlets.forget(self._peer.fileno())
         self._open = False
         self.backlog.clear()
-        self._outlets.forget(self._peer.fileno())
 
     def _send(self, data: bytes | memoryview) -> int:
         try:

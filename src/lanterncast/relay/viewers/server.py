@@ -1,44 +1,49 @@
-"""A relay's viewer server: the page, its WebSocket, and live WebM for players.
+"""One relay's viewer server: the page, its WebSocket, and live WebM for players.
 
-It runs on a thread of its own, so the relay's frame loop only ever hands it a picture. All that a viewer
-can change is how many layers it asks for.
+All that a viewer can change is how many layers it asks for. Viewers stay connected while their relay is
+restarted, so a crowd does not have to come back.
 """
 
 import asyncio
 import logging
-import os
 import socket
-import sys
-import threading
-import time
-from collections import deque
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from functools import cache
-from typing import Protocol, cast
+from typing import cast
 from urllib.parse import unquote
 
 import msgspec
 from aiohttp import WSMsgType, hdrs, web
 
+from lanterncast.model.hosts import host_name
 from lanterncast.model.mesh import Layer, Mesh, Radio
+from lanterncast.net.config import Address
+from lanterncast.net.transport import Channel
 from lanterncast.relay.viewers import pages
 from lanterncast.relay.viewers.audience import Audience, Viewer
-from lanterncast.relay.viewers.door import Connection, admit
-from lanterncast.relay.viewers.links import Names, wrong_link
-from lanterncast.relay.viewers.showing import BINARY, PADDING, PONG, TEXT, Place, message
-from lanterncast.video.picture import PICTURES_PER_S
-from lanterncast.video.reassembly import Reassembler, WholePicture
+from lanterncast.relay.viewers.door import Connection
+from lanterncast.relay.viewers.line import MAX_WAITING_PICTURES, Counts, News
+from lanterncast.relay.viewers.links import Names, elsewhere, relay_down, wrong_link
+from lanterncast.relay.viewers.pacer import Pacer
+from lanterncast.relay.viewers.showing import BINARY, PADDING, PONG, TEXT, Muxer, Place, message
 from lanterncast.video.sizes import picture_size
 
+WRITE_EVERY_S = {5000: 0.2, 200: 0.165, 0: 0.06}
+"""From so many connections up. A write costs nearly the same whatever it holds, so a crowd gets fewer."""
 STATUS_EVERY_S = 0.5
-TURN_S = 0.0005
-"""The longest that one thread keeps the interpreter from the other. Python's default is half a frame."""
+COUNT_EVERY_S = 0.5
+"""The relay, and so the mesh and the record, hear of viewers who come and go no more often."""
+SILENT_S = 1.5
+"""A relay that has said nothing for so long has no layers."""
+HOLD_S = 10
+"""How long viewers are kept for a relay that has died."""
+STARTING_S = 8
+"""How long a newcomer then waits for it. One who is turned away asks the front port again at once."""
+DISMISSALS_PER_S, LONGEST_DISMISSAL_S = 500, 3
+"""Players come back through the front port, so a process lets its crowd go a few at a time."""
 MAX_MESSAGE_BYTES = 64
 MAX_PADDING_KB = 64
-CROWD, GATHER_S = 8, 0.08
-"""For this many viewers or more, a picture waits up to so long for others to share its write."""
-MAX_WAITING_PICTURES = 2 * PICTURES_PER_S
 
 _WEBM_RESPONSE = (
     b"HTTP/1.1 200 OK\r\nContent-Type: video/webm\r\nCache-Control: no-store\r\nConnection: close\r\n\r\n"
@@ -48,98 +53,110 @@ _http_log = logging.getLogger(f"{__name__}.http")
 _http_log.disabled = True  # it would let anyone fill the log with tracebacks
 
 
-class Upstream(Protocol):
-    """What the server needs of its relay."""
-
-    @property
-    def pictures(self) -> Reassembler: ...
-
-    def ask_state(self, access_point: int) -> str: ...
-
-
 class ViewerServer:
     def __init__(
         self,
-        relay: Upstream,
         access_points: Sequence[str],
-        on_viewers: Callable[[int, Sequence[int]], None],
         layers: Sequence[Layer],
+        muxer: Muxer,
+        crowd: Callable[[], int],
+        front: Address | None,
     ) -> None:
-        """`on_viewers` gets an access point's position and its counts of viewers, from within `tend`."""
-        self._relay, self._layers = relay, layers
+        """`crowd` gives the number of connections to the whole process."""
+        self.http = web.Server(self._answer, access_log=None, logger=_http_log)
+        self._loop, self._layers = asyncio.get_running_loop(), layers
         self._positions = {name: position for position, name in enumerate(access_points)}
-        self._names = Names(access_points)
-        self._on_viewers = on_viewers
+        self._names, self._front = Names(access_points), front
         self._connections: dict[Viewer, Connection] = {}
+        self._muxer, self._audience = muxer, Audience(muxer, self._count)
         self._ladder: Sequence[int] = ()
         """The slots of each layer in the latest picture."""
-        self._ring_at_s: float | None = None
-        self._tended_s = 0.0
-        self._audience = Audience(layers, self._count)
-        self._new_counts: dict[int, Sequence[int]] = {}
-        self._waiting: deque[WholePicture] = deque(maxlen=MAX_WAITING_PICTURES)
-        """If it overflows, the audience sees the gap and waits for a keyframe."""
-        self._bell = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
-        self._closing = False
-        self._failure: Exception | None = None
+        self._line = Channel[News](News, self._hear)
+        self._news = News("", 0, [False] * len(access_points), [])
+        self._heard_s = self._left_s = self._loop.time()
+        self._relay_is_here = asyncio.Event()
+        self._counts: Counts = {}
+        self._told: Counts = {}
+        self._pacer, self._crowd = Pacer(), crowd
+        self._counting = self._writing = False
 
-    def start(self, listener: socket.socket) -> None:
-        sys.setswitchinterval(TURN_S)
-        self._thread = threading.Thread(target=self._run, args=(listener,), name="viewers", daemon=True)
-        self._thread.start()
+    async def follow(self, connection: socket.socket) -> None:
+        """For one life of the relay."""
+        self._line.close()
+        self._line = line = Channel[News](News, self._hear)
+        await line.open(connection)
+        self._relay_is_here.set()
+        self._told = {}
+        self._tell_counts()
+        await line.until_closed()
+        if self._line is line:
+            self._relay_is_here.clear()
+            self._left_s = self._loop.time()
 
-    def tend(self) -> None:
-        """Call on the relay's thread each time the radio has had its answer. Raises what ended the server."""
-        if self._failure:
-            raise self._failure
-        while self._new_counts:
-            self._on_viewers(*self._new_counts.popitem())
-        now_s = time.monotonic()
-        asleep_s, self._tended_s = now_s - self._tended_s, now_s
-        if self._waiting:
-            self._ring_at_s = self._ring_at_s or now_s + GATHER_S * (len(self._connections) >= CROWD)
-            if now_s + asleep_s >= self._ring_at_s:  # the next call would be too late
-                self._ring_at_s = None
-                os.eventfd_write(self._bell, 1)
+    async def keep_telling(self) -> None:
+        while True:
+            await asyncio.sleep(STATUS_EVERY_S)
+            now_s, abandoned = self._loop.time(), self._is_abandoned()
+            for viewer, connection in self._connections.items():
+                if viewer.is_stalled(now_s):
+                    connection.cut()
+                elif abandoned:
+                    self._dismiss(viewer)
+            if listening := [viewer for viewer in self._connections if viewer.place.websocket]:
+                self._tell(listening)
 
-    def close(self) -> None:
-        """Cuts every viewer off."""
-        self._closing = True
-        os.eventfd_write(self._bell, 1)
-        self._thread.join()
-        self._relay.pictures.on_picture = None
-        os.close(self._bell)
+    def _dismiss(self, viewer: Viewer) -> None:
+        """A page comes straight back here, so it need not wait."""
+        within_s = min(self._crowd() / DISMISSALS_PER_S, LONGEST_DISMISSAL_S)
+        self._connections[viewer].dismiss(0 if viewer.place.websocket else within_s)
 
-    def _run(self, listener: socket.socket) -> None:
-        try:
-            with suppress(OSError):  # when it wakes, it need not push a relay or a shard off its core
-                os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
-            asyncio.run(self._serve(listener))
-        except Exception as error:
-            self._failure = error
+    def _is_abandoned(self) -> bool:
+        return not self._relay_is_here.is_set() and self._loop.time() - self._left_s > HOLD_S
 
-    async def _serve(self, listener: socket.socket) -> None:
-        self._loop, closed = asyncio.get_running_loop(), asyncio.Event()
-        self._loop.add_reader(self._bell, self._hear_bell, closed)
-        http = web.Server(self._answer, access_log=None, logger=_http_log)
-        async with asyncio.TaskGroup() as tasks:
-            running = [tasks.create_task(admit(listener, http)), tasks.create_task(self._keep_telling())]
-            await closed.wait()
-            for task in running:
-                task.cancel()
+    def _hear(self, news: News) -> None:
+        if news.run_id != self._news.run_id:  # Its pictures' times begin again, which no player expects.
+            self._pacer = Pacer()
+            self._audience.forget_pictures()
+            for viewer in self._connections:
+                if viewer.place != Place(viewer.place.websocket):
+                    self._dismiss(viewer)
+        self._news, self._heard_s = news, self._loop.time()
+        self._muxer.share(news.missed + news.pictures)  # now, while their bytes are in the cache
+        if news.missed:
+            self._audience.show(news.missed, self._heard_s)
+        for picture in news.pictures:
+            self._pacer.add(picture, self._heard_s)
+        if not self._writing:
+            self._keep_writing()
 
-    def _hear_bell(self, closed: asyncio.Event) -> None:
-        os.eventfd_read(self._bell)
-        if self._closing:
-            closed.set()
-        if pictures := [self._waiting.popleft() for _ in range(len(self._waiting))]:
-            self._audience.show(pictures, self._loop.time())
-            if not pictures[-1].early:
-                self._ladder = pictures[-1].ladder
+    def _keep_writing(self) -> None:
+        """After a write that only some viewers could use, the next picture goes out as soon as it comes."""
+        now_s = self._loop.time()
+        if pictures := self._pacer.take(now_s):
+            self._audience.show(pictures, now_s)
+        whole = [picture for picture in pictures if not picture.early]
+        self._writing = bool(whole)
+        if whole:
+            self._ladder = whole[-1].ladder
+            every_s = next(s for least, s in WRITE_EVERY_S.items() if self._crowd() >= least)
+            self._loop.call_at(now_s + every_s, self._keep_writing)
 
     def _count(self, access_point: int, counts: Sequence[int]) -> None:
-        self._relay.pictures.on_picture = self._waiting.append if self._audience.viewers else None
-        self._new_counts[access_point] = counts
+        self._counts[access_point] = tuple(counts)
+        if not self._counting:
+            self._keep_counting()
+
+    def _keep_counting(self) -> None:
+        self._counting = self._tell_counts()
+        if self._counting:
+            self._loop.call_later(COUNT_EVERY_S, self._keep_counting)
+
+    def _tell_counts(self) -> bool:
+        nobody = (0,) * len(self._layers)
+        if changes := {at: now for at, now in self._counts.items() if now != self._told.get(at, nobody)}:
+            self._line.send(changes)
+            self._told |= changes
+        return bool(changes)
 
     async def _answer(self, request: web.BaseRequest) -> web.StreamResponse:
         door, _, typed = request.rel_url.raw_path.removeprefix("/").partition("/")
@@ -150,9 +167,17 @@ class ViewerServer:
             return pages.static(typed)
         name = self._names.find(typed)
         if door not in ("view", "watch", "socket") or name is None:
-            response = wrong_link("" if name else typed, self._names.nearest(typed) or self._positions)
+            onward = self._front if door in ("view", "watch") else None
+            response = elsewhere(onward, host_name(request.host), request.rel_url.raw_path_qs)
+            if response is None:
+                response = wrong_link("", self._names.nearest(typed) or self._positions)
             response.force_close()
             return response
+        if self._is_abandoned():
+            try:
+                await asyncio.wait_for(self._relay_is_here.wait(), STARTING_S)
+            except TimeoutError:
+                return relay_down()
         if door == "view":
             return pages.static("viewer.html")
         wants = self._parse_layers(request.query.get("layers", str(len(self._layers))))
@@ -207,6 +232,8 @@ class ViewerServer:
         self, connection: Connection, position: int, wants: int, websocket: bool
     ) -> Iterator[Viewer]:
         viewer = Viewer(connection.become_stream(), position, wants, Place(websocket), len(self._layers))
+        if not self._connections and self._relay_is_here.is_set():  # It has had no reason to speak.
+            self._heard_s = self._loop.time()
         self._connections[viewer] = connection
         self._audience.join(viewer, self._loop.time())
         try:
@@ -215,25 +242,16 @@ class ViewerServer:
             del self._connections[viewer]
             self._audience.leave(viewer)
 
-    async def _keep_telling(self) -> None:
-        while True:
-            await asyncio.sleep(STATUS_EVERY_S)
-            now_s = self._loop.time()
-            for viewer, connection in self._connections.items():
-                if viewer.is_stalled(now_s):
-                    connection.cut()
-            if listening := [viewer for viewer in self._connections if viewer.place.websocket]:
-                self._tell(listening)
-
     def _tell(self, viewers: Sequence[Viewer]) -> None:
         """Also the page's sign of life."""
-        available, sent_ms = self._relay.pictures.layers, round(self._loop.time() * 1000)
+        now_s = self._loop.time()
+        available, sent_ms = self._news.available * (now_s - self._heard_s < SILENT_S), round(now_s * 1000)
         video = Mesh("", Radio(), tuple(self._layers), (), (), ())
         rates = video.rates_mbps([*self._ladder, *video.whole_ladder[len(self._ladder) :]])[1:]
 
         @cache
         def status(access_point: int, wants: int, ceiling: int) -> bytes:
-            refused = self._relay.ask_state(access_point) == "refused"
+            refused = self._news.refused[access_point]
             ask = "granted" if wants <= available else "refused" if refused else "waiting"
             fields = {"wants": wants, "available": available, "ceiling": ceiling, "ask": ask}
             return message(TEXT, msgspec.json.encode(fields | {"mbps": rates, "sent_ms": sent_ms}))

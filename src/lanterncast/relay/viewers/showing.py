@@ -7,11 +7,13 @@ keyframe. What it is sent depends only on its `Place`, so it is worked out once 
 import logging
 import struct
 from collections.abc import Sequence
+from functools import cached_property, lru_cache
 from typing import NamedTuple
 
+from lanterncast.model.mesh import Layer
+from lanterncast.relay.viewers.line import MAX_WAITING_PICTURES, Picture
 from lanterncast.video import slices, webm
-from lanterncast.video.reassembly import WholePicture
-from lanterncast.video.sizes import Size
+from lanterncast.video.sizes import picture_size
 
 TEXT, BINARY, PONG = 0x81, 0x82, 0x8A
 HEADER, PADDING = b"\x00", b"\xff"
@@ -31,21 +33,46 @@ class Place(NamedTuple):
     cluster_ms: int | None = None
     """When its last keyframe's cluster began; None until it has had the header."""
 
-    def takes(self, picture: WholePicture, most: int) -> bool:
-        """Each picture once, and early only if it is the next and no layer still to come would be of use."""
-        if picture.number <= self.number or not picture.early:
-            return picture.number > self.number
-        is_next = picture.number == self.number + 1 if self.layers else picture.keyframe
-        return is_next and (most if picture.keyframe else min(most, self.layers)) <= len(picture.records)
+
+class Muxed(NamedTuple):
+    data: bytes
+    cluster_ms: int
+    has_sound: bool
+
+
+class Muxer:
+    """Makes WebM of pictures, once for all the relays that have received the very same bytes."""
+
+    def __init__(self, layers: Sequence[Layer]) -> None:
+        self.size, self.layer_count = picture_size(layers), len(layers)
+        self.mux = lru_cache(MAX_WAITING_PICTURES * len(layers))(_mux)
+        self._seen: list[dict[int, bytes]] = [{} for _ in range(MAX_WAITING_PICTURES)]
+
+    def share(self, pictures: Sequence[Picture]) -> None:
+        """Makes equal layers one object, which is quick to look up."""
+        for picture in pictures:
+            seen = self._seen[picture.number % len(self._seen)]
+            for at, layer in enumerate(picture.layers):
+                if seen.get(at) == layer:
+                    picture.layers[at] = seen[at]
+                else:
+                    seen[at] = layer
+
+
+def _mux(layers: tuple[bytes, ...], keyframe: bool, cluster_ms: int | None) -> Muxed:
+    """Raises ValueError for bytes that no encoder made."""
+    picture = slices.playable(layers)
+    cluster_ms = picture.sound_time_ms if cluster_ms is None else cluster_ms
+    data = (webm.cluster(cluster_ms) if keyframe else b"") + webm.blocks(picture, keyframe, cluster_ms)
+    return Muxed(data, cluster_ms, bool(picture.sound))
 
 
 class Showing:
     """Pictures that come together, and go to each viewer in one write."""
 
-    def __init__(self, pictures: Sequence[WholePicture], size: Size, now_s: float) -> None:
-        self._pictures, self._size = pictures, size
+    def __init__(self, pictures: Sequence[Picture], muxer: Muxer, now_s: float) -> None:
+        self._pictures, self._muxer = pictures, muxer
         self._sent_ms = round(now_s * 1000)
-        self._joined: list[list[bytes]] = [[] for _ in pictures]
         self._known: dict[tuple[Place, int], tuple[Place, bytes]] = {}
 
     def after(self, place: Place, most: int) -> tuple[Place, bytes]:
@@ -55,32 +82,35 @@ class Showing:
         return known
 
     def _advance(self, place: Place, most: int) -> tuple[Place, bytes]:
-        parts: list[bytes] = []
-        for picture, joined in zip(self._pictures, self._joined, strict=True):
-            if not place.takes(picture, most):
+        """Each picture goes once, and early only if it is the next and no layer to come would be of use."""
+        (websocket, layers, number, cluster_ms), parts = place, list[bytes]()
+        for picture in self._pictures:
+            keyframe, follows = picture.keyframe, picture.number == number + 1
+            useful = most if keyframe else min(most, layers * follows)
+            if picture.number <= number:
                 continue
-            decodable = most if picture.keyframe else place.layers * (picture.number == place.number + 1)
-            layers = min(most, decodable, len(picture.records))
-            place = Place(place.websocket, layers, picture.number, place.cluster_ms)
-            if layers:
-                joined += picture.layers(layers, skip=len(joined))
-                try:
-                    place = self._add(parts, place, slices.playable(joined[:layers]), picture.keyframe)
-                except ValueError:
-                    log.debug("picture %d is malformed", picture.number)
-                    place = place._replace(layers=0)
-        return place, b"".join(parts)
+            if picture.early and not ((follows if layers else keyframe) and useful <= len(picture.layers)):
+                continue
+            shown = tuple(picture.layers[:useful])
+            layers, number = len(shown), picture.number
+            if not shown:
+                continue
+            try:
+                muxed = self._muxer.mux(shown, keyframe, None if keyframe else cluster_ms)
+            except ValueError:
+                log.debug("picture %d is malformed", number)
+                layers = 0
+                continue
+            if cluster_ms is None:
+                header = webm.header(self._muxer.size, muxed.has_sound)
+                parts.append(message(BINARY, HEADER + header) if websocket else header)
+            data, cluster_ms, _ = muxed
+            parts.append(message(BINARY, bytes([layers]) + self._note + data) if websocket else data)
+        return Place(websocket, layers, number, cluster_ms), b"".join(parts)
 
-    def _add(self, parts: list[bytes], place: Place, picture: slices.Playable, keyframe: bool) -> Place:
-        cluster_ms = picture.sound_time_ms if keyframe or place.cluster_ms is None else place.cluster_ms
-        data = (webm.cluster(cluster_ms) if keyframe else b"") + webm.blocks(picture, keyframe, cluster_ms)
-        if place.cluster_ms is None:
-            header = webm.header(self._size, has_sound=bool(picture.sound))
-            parts.append(message(BINARY, HEADER + header) if place.websocket else header)
-        if place.websocket:
-            data = message(BINARY, bytes([place.layers]) + webm.note(self._sent_ms) + data)
-        parts.append(data)
-        return Place(place.websocket, place.layers, place.number, cluster_ms)
+    @cached_property
+    def _note(self) -> bytes:
+        return webm.note(self._sent_ms)
 
 
 def message(kind: int, body: bytes) -> bytes:

@@ -5,33 +5,46 @@ from functools import partial
 
 from lanterncast.controller.controller import Controller
 from lanterncast.controller.effects import Answer, PlanDone, PlanFailed, PlanJob
-from lanterncast.model.mesh import Mesh
+from lanterncast.controller.installation import Installation
 from lanterncast.model.world import Action, World
 from lanterncast.testbed.simulation import costs
 from lanterncast.testbed.simulation.agenda import Agenda, Process
 from lanterncast.testbed.simulation.store import Store
-from lanterncast.wire.cable import Committed, Heartbeat, Message
+from lanterncast.wire.cable import (
+    CONTROLLER,
+    Alarm,
+    Claim,
+    Committed,
+    Detour,
+    Grant,
+    Heartbeat,
+    Message,
+    is_among,
+)
+from lanterncast.wire.tenure import Bystander
 
 
 class _Node(Process):
     controller: Controller | None = None
     """None while the process starts."""
+    arbiter: Bystander
 
 
 class Controllers:
     def __init__(
         self,
-        mesh: Mesh,
+        installation: Installation,
         world: World,
         agenda: Agenda,
         store: Store,
         run_id: str,
         *,
         plan: Callable[[PlanJob], PlanDone | PlanFailed],
-        to_head_end: Callable[[Committed], None],
+        to_head_end: Callable[[Committed | Alarm | Grant | Detour], None],
     ) -> None:
         self.frame = 0
-        self._mesh, self._world, self._agenda, self._store, self._run_id = mesh, world, agenda, store, run_id
+        self._installation, self._mesh = installation, installation.mesh
+        self._world, self._agenda, self._store, self._run_id = world, agenda, store, run_id
         self._plan, self._to_head_end = plan, to_head_end
         self._nodes = [_Node() for _ in world.controllers]
         for index, node in enumerate(self._nodes):
@@ -53,7 +66,16 @@ class Controllers:
                 self._step(index, node, None)
 
     def broadcast(self, message: Message, sender: int | None = None) -> None:
-        self._agenda.after(costs.CABLE_S, partial(self._arrive, message, sender))
+        self._agenda.after(costs.CABLE_S, partial(self.hear, message, sender))
+
+    def hear(self, message: Message, sender: int | None = None, to: str = CONTROLLER) -> None:
+        for index, node in enumerate(self._nodes):
+            if (
+                index != sender
+                and is_among(f"{CONTROLLER} {index}", (to,))
+                and index not in self._world.isolated
+            ):
+                node.run(partial(self._step, index, node, message), droppable=True)
 
     def carry_out(self, action: Action) -> None:
         """Call after the world has taken the action."""
@@ -77,29 +99,29 @@ class Controllers:
             self._connect(index, node)
 
     def _boot(self, index: int, node: _Node) -> None:
-        node.controller = Controller(index, len(self._nodes), self._mesh, self._run_id)
+        node.controller = Controller(index, len(self._nodes), self._installation, self._run_id)
+        node.arbiter = Bystander(CONTROLLER, index, self._mesh.radio)
         self._connect(index, node)
 
     def _connect(self, index: int, node: _Node) -> None:
         connected = node.live and node.controller is not None and index not in self._world.isolated
         self._store.connect(index, connected)
 
-    def _arrive(self, message: Message, sender: int | None) -> None:
-        for index, node in enumerate(self._nodes):
-            if index != sender and index not in self._world.isolated:
-                node.run(partial(self._step, index, node, message), droppable=True)
-
     def _answer(self, index: int, node: _Node, answer: Answer) -> None:
         node.run(partial(self._step, index, node, answer))
 
     def _step(self, index: int, node: _Node, event: Message | Answer | None) -> None:
+        if node.controller and isinstance(event, Claim | Detour):
+            answer = node.arbiter.answer(event, self.frame)
+            self._agenda.after(costs.CABLE_S, partial(self._to_head_end, answer))
+            return
         for effect in node.controller.step(self.frame, event) if node.controller else ():
             if isinstance(effect, PlanJob):
                 done = self._plan(effect)
                 self._agenda.after(
                     costs.planning_s(self._mesh, done), partial(self._answer, index, node, done)
                 )
-            elif not isinstance(effect, Heartbeat | Committed):
+            elif not isinstance(effect, Heartbeat | Committed | Alarm):
                 self._store.submit(index, effect, partial(self._answer, index, node))
             elif index in self._world.isolated:
                 continue

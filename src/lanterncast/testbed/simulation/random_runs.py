@@ -29,8 +29,13 @@ OLD_DISK_EVERY = 8
 """One seed in this many ends by tempting the store to roll back, which chance alone would seldom do."""
 
 
-def draw_run(seed: int, most_relays: int, *, lossy: bool = False) -> tuple[Mesh, Scenario, PlannerOptions]:
-    """`lossy` adds hubs, links of mixed quality, and changes of weather with bursts of loss."""
+def draw_run(
+    seed: int, most_relays: int, *, lossy: bool = False, head_ends: int = 1
+) -> tuple[Mesh, Scenario, PlannerOptions]:
+    """`lossy` adds hubs, links of mixed quality, and changes of weather with bursts of loss.
+
+    With two `head_ends`, every other story is about them.
+    """
     chance = random.Random(seed)
     mesh = _draw_city(chance, seed, most_relays, lossy)
     controllers = chance.choice((3, 3, 5))
@@ -38,7 +43,8 @@ def draw_run(seed: int, most_relays: int, *, lossy: bool = False) -> tuple[Mesh,
     events: list[Event] = []
     at = chance.uniform(0, 1)
     for _ in range(chance.randint(1, 4)):
-        story = chance.choice(stories.drawn_by_the_swarm)
+        of_head_ends = head_ends > 1 and chance.random() < 0.5
+        story = chance.choice(stories.drawn_for_a_standby if of_head_ends else stories.drawn_by_the_swarm)
         events += (structs.replace(event, at=round(at + event.at, 2)) for event in story())
         at += chance.choice((chance.uniform(0, 1.5), chance.uniform(1.5, 5)))
     seconds = round(max((event.at for event in events), default=0) + AFTERMATH_S, 2)
@@ -48,6 +54,7 @@ def draw_run(seed: int, most_relays: int, *, lossy: bool = False) -> tuple[Mesh,
         seconds=seconds,
         seed=seed,
         controllers=controllers,
+        head_ends=head_ends,
         offset_ms=chance.choice((2, 2, 0.2)),
         drift_ppm=chance.choice((20, 20, 5, 40)),
         events=tuple(sorted(events, key=lambda event: event.at)),

@@ -69,12 +69,15 @@ class Store:
         chance: random.Random,
         on_commit: Callable[[Commit], None],
         contents: StoreRead = EMPTY,
+        *,
+        witnesses: int = 1,
     ) -> None:
         self.contents = contents
-        self.witness_answers = True
-        """The head-end runs."""
+        self.witnesses_answer = [True] * witnesses
+        """For each head-end, whether it runs and can be reached."""
         self._founding = Founding("", (), contents.revision // REVISIONS_PER_GENERATION + 1)
-        self._witnessed = level = self._level
+        level = self._level
+        self._witnessed = [level] * witnesses
         self._members = [_Member(self._founding, _Disk(contents), level, contents) for _ in range(members)]
         self._agenda, self._chance, self._on_commit = agenda, chance, on_commit
         self._requests: list[_Request] = []
@@ -106,7 +109,7 @@ class Store:
 
     def submit(self, member: int, asked: ReadStore | SwapStore, reply: Reply) -> None:
         now, ticks = self._agenda.now, self._agenda.ticks
-        cost_s = costs.STORE_READ_S if isinstance(asked, ReadStore) else costs.STORE_WRITE_S
+        cost_s = costs.STORE_READ_S if isinstance(asked, ReadStore) else costs.store_write_s(asked)
         deadline = now + ticks(costs.STORE_DEADLINE_S)
         self._requests.append(_Request(member, asked, reply, now + ticks(cost_s), deadline))
 
@@ -121,7 +124,7 @@ class Store:
         else:
             self._noticed_at, self._founded_at, self._doomed_since = None, None, {}
         self._admit()
-        shows = self._leader is not None and (self.witness_answers or len(voters) == len(self._members))
+        shows = self._leader is not None and (any(self.witnesses_answer) or len(voters) == len(self._members))
         if shows:
             self._announce(voters)
             # Members hear of a write one tick late, so even a healthy one can give a stale read.
@@ -160,7 +163,11 @@ class Store:
                     self._members[index].founding = None
 
     def _found(self) -> None:
-        statuses, witnessed = self._statuses(), self._witnessed if self.witness_answers else None
+        heard = zip(self._witnessed, self.witnesses_answer, strict=True)
+        statuses, witnessed = (
+            self._statuses(),
+            rules.testimony([level if up else None for level, up in heard]),
+        )
         if not (founding := rules.founding("", statuses, len(self._members), witnessed)):
             self._founded_at = None
         elif self._founded_at is None:
@@ -187,11 +194,11 @@ class Store:
         member.disk = _Disk(held, member.disk.mark.joined(Level(0, self._founding.generation)))
 
     def _announce(self, voters: list[int]) -> None:
-        level = self._level
-        if self.witness_answers:
-            self._witnessed = self._witnessed.joined(level)
+        level, witnesses = self._level, [seat for seat, up in enumerate(self.witnesses_answer) if up]
+        for seat in witnesses[:1]:  # One is enough, and the other may never hear.
+            self._witnessed[seat] = self._witnessed[seat].joined(level)
         for member in (self._members[index] for index in voters):
-            mark = member.disk.mark if self.witness_answers else member.disk.mark.joined(level)
+            mark = member.disk.mark if witnesses else member.disk.mark.joined(level)
             member.disk, member.watermark = (
                 _Disk(self.contents, mark),
                 level.joined(member.watermark or level),

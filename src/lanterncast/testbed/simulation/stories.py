@@ -15,6 +15,10 @@ DISKS: tuple[Disk, ...] = ("kept", "old", "empty")
 Story = Callable[[], Iterator[Event]]
 
 
+def _later(events: Iterator[Event], delay_s: float) -> Iterator[Event]:
+    return (structs.replace(event, at=event.at + delay_s) for event in events)
+
+
 class Stories:
     """Each story is a few events, timed from its own start. Stories overlap.
 
@@ -42,6 +46,15 @@ class Stories:
             self.minority_fails,
             self.majority_fails,
             self.everything_reboots,
+        ]
+        self.drawn_for_a_standby: list[Story] = [
+            self.a_head_end_is_lost,
+            self.a_head_end_is_lost,
+            self.head_ends_flap,
+            self.head_ends_hand_over,
+            self.cables_fail,
+            self.head_end_is_lost_during_a_switch,
+            self.head_end_and_controllers_fail,
         ]
 
     def churn(self, seconds: float) -> Iterator[Event]:
@@ -74,7 +87,7 @@ class Stories:
         yield from self.relay_fails()
         second = self._chance.choice((self.relay_fails, self.link_fails, self.head_end_fails))
         delay_s = self._chance.uniform(0.05, 1.1)
-        yield from (structs.replace(event, at=event.at + delay_s) for event in second())
+        yield from _later(second(), delay_s)
 
     def relay_and_leader_fail(self) -> Iterator[Event]:
         yield from self._outage(0, relays=("busiest",))
@@ -126,6 +139,41 @@ class Stories:
 
     def head_end_fails(self) -> Iterator[Event]:
         return self._outage(0, head_end=True, always_ends=True)
+
+    def a_head_end_is_lost(self) -> Iterator[Event]:
+        down, up = self._chance.choice((self._down_and_up(), self._down_and_up(), ("isolate", "rejoin")))
+        yield Event(0, down, head_ends=(self._chance.choice(("active", "active", "standby", "all")),))
+        yield Event(self.a_while(), up, head_ends=("all",))
+
+    def head_ends_flap(self) -> Iterator[Event]:
+        """Each loss is about as long as a takeover, so the one that returns meets its successor."""
+        ways: list[tuple[Verb, Verb]] = [("pause", "resume"), ("isolate", "rejoin")]
+        down, up = self._chance.choice(ways)
+        for at, gap_s in self._flaps():
+            yield Event(at, down, head_end=True)
+            yield Event(at + gap_s, up, head_end=True)
+
+    def head_ends_hand_over(self) -> Iterator[Event]:
+        yield Event(0, "hand_over")
+        second = self._chance.choice((self.a_head_end_is_lost, self.relay_fails, self.cables_fail))
+        yield from _later(second(), self._chance.choice((self._chance.uniform(0, 0.4), 2)))
+
+    def cables_fail(self) -> Iterator[Event]:
+        gateways = [self._mesh.relays[relay].id for relay in self._mesh.gateways]
+        cables: list[tuple[int, int | str]] = [(seat, gateway) for seat in (0, 1) for gateway in gateways]
+        cables.append((0, 1))
+        yield Event(
+            0, "cut", cables=tuple(self._chance.sample(cables, self._chance.randint(1, len(gateways))))
+        )
+        yield Event(self.a_while(), "mend", cables=("all",))
+
+    def head_end_is_lost_during_a_switch(self) -> Iterator[Event]:
+        yield from self._chance.choice((self.relay_fails, self.scattered_relays_fail))()
+        yield from _later(self.a_head_end_is_lost(), self._chance.uniform(0.05, 1.1))
+
+    def head_end_and_controllers_fail(self) -> Iterator[Event]:
+        yield from self._chance.choice((self.minority_fails, self.majority_fails))()
+        yield from _later(self.a_head_end_is_lost(), self._chance.uniform(0, 1))
 
     def minority_fails(self) -> Iterator[Event]:
         others = self._chance.randrange(self._controllers // 2)

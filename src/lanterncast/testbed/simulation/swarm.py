@@ -38,10 +38,15 @@ class Outcome(Struct, frozen=True):
 
 
 def run_seed(
-    seed: int, most_relays: int = MOST_RELAYS, keep_in: Path | None = None, *, lossy: bool = False
+    seed: int,
+    most_relays: int = MOST_RELAYS,
+    keep_in: Path | None = None,
+    *,
+    lossy: bool = False,
+    head_ends: int = 1,
 ) -> Outcome:
     """With `keep_in`, leaves the record there, and in it the scenario that was drawn."""
-    mesh, scenario, planner = draw_run(seed, most_relays, lossy=lossy)
+    mesh, scenario, planner = draw_run(seed, most_relays, lossy=lossy, head_ends=head_ends)
     outcome = partial(Outcome, seed, len(mesh.relays), scenario.seconds)
     with tempfile.TemporaryDirectory(prefix="lanterncast-swarm-") as scratch:
         directory = keep_in or Path(scratch)
@@ -69,11 +74,13 @@ def run_seed(
 
 
 def run_seeds(
-    seeds: Iterable[int], most_relays: int, workers: int, *, lossy: bool = False
+    seeds: Iterable[int], most_relays: int, workers: int, *, lossy: bool = False, head_ends: int = 1
 ) -> Iterator[Outcome]:
     """In the order of `seeds`."""
     pool = ProcessPoolExecutor(workers, multiprocessing.get_context("spawn"))
     try:
-        yield from pool.map(partial(run_seed, most_relays=most_relays, lossy=lossy), seeds)
+        yield from pool.map(
+            partial(run_seed, most_relays=most_relays, lossy=lossy, head_ends=head_ends), seeds
+        )
     finally:
         pool.shutdown(cancel_futures=True)

@@ -38,6 +38,45 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The head-end is down, so nobody has video.
+      - alert: LanterncastNoStandby
+        expr: lanterncast_head_ends_down > 0 and lanterncast_head_end_up == 1 and lanterncast_ready == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: One of the two head-ends is down, so the show depends on the other.
+      - alert: LanterncastSourceDown
+        expr: lanterncast_source_up == 0 and lanterncast_head_end_up == 1 and lanterncast_ready == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: The source gives no video, so viewers see a slate or a held picture.
+      - alert: LanterncastCableBroken
+        expr: lanterncast_cables_broken > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "Cables between live nodes that carry nothing: {{ $value }}. /status names them."
+      - alert: LanterncastLongRescue
+        expr: lanterncast_rescue_running == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: A rescue goes on, so the whole city has only the base layer.
+      - alert: LanterncastRelaysMisconfigured
+        expr: lanterncast_relays_misconfigured > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Relays kept silent by another mesh's site configuration: {{ $value }}. /status names them."
+      - alert: LanterncastMonitorDown
+        expr: lanterncast_monitor_up == 0
+        labels: {severity: critical}
+        annotations:
+          summary: The other metrics are stale, so no other alert can be trusted. The run's log says why.
+      - alert: LanterncastRestartLoop
+        expr: changes(lanterncast_start_time_seconds[10m]) > 2
+        labels: {severity: critical}
+        annotations:
+          summary: "The run has been started again {{ $value }} times in ten minutes."
       - alert: LanterncastRoleOutOfReach
         expr: lanterncast_roles_out_of_reach > 0 and ignoring (kind) lanterncast_ready == 1
         for: 15s
@@ -56,6 +95,16 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The store commits nothing although a majority is up. /status says for whom it waits.
+      - alert: LanterncastNoLeader
+        # Without a majority or a gateway none can lead, and other alerts say so.
+        expr: >-
+          sum without (controller) (lanterncast_leader) == 0
+          and lanterncast_controller_majority == 1 and lanterncast_store_waiting == 0 and lanterncast_ready == 1
+          and ignoring (state) lanterncast_gateways{state="live"} > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: No controller leads, so no failure can be repaired.
       - alert: LanterncastPromiseBroken
         expr: lanterncast_promise_broken == 1
         labels: {severity: critical}
@@ -67,6 +116,29 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Controllers that are dead or paused: {{ $value }}."
+      - alert: LanterncastStoreMemberOut
+        expr: lanterncast_store_members_out > 0
+        for: 15s
+        labels: {severity: warning}
+        annotations:
+          summary: "Live controllers that take no part in the store: {{ $value }}. /status says why."
+      - alert: LanterncastSourceFailed
+        expr: lanterncast_sources_failed > 0 and lanterncast_ready == 1
+        for: 15s
+        labels: {severity: warning}
+        annotations:
+          summary: "Sources that are down or frozen: {{ $value }}. /status says which, and what is on the air."
+      - alert: LanterncastRestarted
+        expr: changes(lanterncast_start_time_seconds[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The run has been started again in the last ten minutes.
+      - alert: LanterncastPicturesRepeated
+        expr: lanterncast_repeats_per_second > 3
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The encoder is short of CPU, so the video jerks.
       - alert: LanterncastNodesFailed
         # This also catches a shard or a node that was restarted between two scrapes.
         expr: increase(lanterncast_node_failures_total[5m]) > 0

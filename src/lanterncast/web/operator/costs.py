@@ -1,18 +1,26 @@
 """What each failure costs the access points.
 
-Every dark spell is charged whole to one failure: the latest before it began that could have caused it, or
-else one with no known cause. So the failures' costs add up to the darkness of the run.
+`model.blame` divides the darkness among the failures, as it does for `audit`. What it blames on none gets a
+line of its own, so the lines add up to the darkness of the run.
 """
+
+from collections import defaultdict
 
 import numpy as np
 from msgspec import Struct
 
+from lanterncast.model.blame import LEAD_S, NOBODY, Amiss, Blame
+from lanterncast.model.blame import WINDOW_S as WINDOW_S
+from lanterncast.model.plan import Plan
+from lanterncast.model.world import World
 from lanterncast.web.operator.darkness import WHYS
 from lanterncast.web.operator.monitor import Monitor
 
-WINDOW_S = 3
-"""For how long a failure is blamed for what begins after it, as in the audit."""
+LATEST_NEWS_S = 2 * LEAD_S
+"""How long after a break a relay may report it."""
+NO_PATH = NOBODY - 1
 NO_KNOWN_CAUSE = "Video lost with no new failure"
+WITHOUT_FAILURE = {NOBODY: NO_KNOWN_CAUSE, NO_PATH: "No usable path since launch"}
 MOST_NAMED = 3
 
 
@@ -44,65 +52,120 @@ class Cost(Struct, frozen=True):
 class Failure:
     def __init__(self, monitor: Monitor, text: str) -> None:
         self.seconds, self.text = monitor.now_s, text
-        self.holds = np.zeros(0, dtype=np.intp)
-        """The access points whose present dark spell is charged to it."""
-        self.lost_layer = np.zeros(len(monitor.homes), dtype=bool)
-        self._dark_s = np.zeros(len(monitor.homes))
-        self._whys: set[int] = set()
-        self._monitor = monitor
-
-    def charge(self) -> None:
-        darkness = self._monitor.darkness
-        self.holds = self.holds[darkness.now[self.holds]]
-        self._dark_s[self.holds] += darkness.added_s[self.holds]
-        self._whys.update(darkness.why[self.holds].tolist())
+        self.holds: set[int] = set()
+        """The relays whose darkness is being charged to it."""
+        self.dark_s: dict[int, float] = defaultdict(float)
+        """By relay."""
+        self.whys: set[int] = set()
+        self.lost_layer: set[int] = set()
+        """Access points."""
+        self._mesh = monitor.mesh
 
     def cost(self) -> Cost:
-        dark, points = np.flatnonzero(self._dark_s), self._monitor.mesh.access_points
-        worst = dark[np.argsort(-self._dark_s[dark], kind="stable")[:MOST_NAMED]]
+        points_at = self._mesh.access_points_at
+        dark = {point: s for relay, s in self.dark_s.items() for point in points_at[relay] if s}
+        worst = sorted(dark, key=lambda point: (-round(dark[point], 3), point))[:MOST_NAMED]
         return Cost(
             seconds=round(self.seconds, 2),
             failure=self.text,
             dark_access_points=len(dark),
-            dark_longest_s=round(float(self._dark_s.max(initial=0)), 2),
-            dark_ap_s=round(float(self._dark_s.sum()), 2),
-            still_dark=len(self.holds),
-            why=[WHYS[why].value for why in sorted(self._whys)],
-            worst_hit=[points[point].id for point in worst.tolist()],
-            lost_layers=int((self.lost_layer & (self._dark_s == 0)).sum()),
+            dark_longest_s=round(max(dark.values(), default=0), 2),
+            dark_ap_s=round(sum(dark.values()), 2),
+            still_dark=sum(len(points_at[relay]) for relay in self.holds),
+            why=[WHYS[why].value for why in sorted(self.whys)],
+            worst_hit=[self._mesh.access_points[point].id for point in worst],
+            lost_layers=len(self.lost_layer - dark.keys()),
         )
 
 
 class Ledger:
     def __init__(self, monitor: Monitor) -> None:
-        self.open: list[Failure] = []
-        """Those whose cost may still grow."""
-        self._monitor = monitor
-        self._suspect: Failure | None = None
+        self._monitor, self._blame = monitor, Blame(monitor.mesh)
+        self._joined = World(monitor.mesh).reachable()
+        self._open: dict[int, Failure] = {}
+        self._texts: list[str] = []
+        """Of each failure so far. One that still stands may cost something again after its line is closed."""
+        self._holders: dict[int, int] = {}
+        """For each dark relay, the failure that has its darkness."""
         self._used = np.zeros(len(monitor.homes), dtype=np.intp)
         """The layers that each access point was using at the last sample."""
+        self._noted: frozenset[int] | None = None
+        self._plan: Plan | None = None
+        self._frame = monitor.frame
+        """Of the last sample. Whatever is new has held since then, as it has for the monitor."""
+
+    @property
+    def open(self) -> list[Failure]:
+        """Those whose cost may still grow."""
+        return list(self._open.values())
 
     def add(self, text: str, *, stops_video: bool) -> Failure:
-        failure = Failure(self._monitor, text)
-        self.open.append(failure)
-        if stops_video or not self._suspect:
-            self._suspect = failure
+        self._open[len(self._texts)] = failure = Failure(self._monitor, text)
+        self._note(len(self._texts), stops_video=stops_video)
+        self._texts.append(text)
         return failure
 
     def sample(self) -> list[Failure]:
         """Charges the time since the last sample. Returns the failures that have had their last charge."""
+        monitor = self._monitor
+        if monitor.run.world.reachable() is not self._noted:  # Every event makes a new one.
+            self._note(NOBODY, stops_video=False)
+        if (plan := monitor.plan) is not self._plan:
+            self._plan = plan
+            self._blame.switch(self._frame, lambda: plan)
+        self._charge_darkness()
+        self._charge_layers()
+        self._frame = monitor.frame
+        self._blame.forget(self._frame - monitor.mesh.radio.frames(LATEST_NEWS_S))
+        over = [
+            number
+            for number, failure in self._open.items()
+            if not failure.holds and monitor.now_s > failure.seconds + WINDOW_S + LATEST_NEWS_S
+        ]
+        for number in over:
+            if number not in WITHOUT_FAILURE:
+                self._texts[number] = self._open[number].text
+        return [self._open.pop(number) for number in over]
+
+    def _note(self, failure: int, *, stops_video: bool) -> None:
+        world = self._monitor.run.world
+        self._noted = world.reachable()
+        self._blame.note(self._frame, Amiss.of(world), failure, stops_video=stops_video)
+
+    def _charge_darkness(self) -> None:
+        monitor, darkness, before = self._monitor, self._monitor.darkness, self._holders
+        dark = dict(
+            zip(monitor.homes[darkness.now].tolist(), np.flatnonzero(darkness.now).tolist(), strict=True)
+        )
+        self._holders = {relay: failure for relay, failure in before.items() if relay in dark}
+        for relay, point in dark.items():
+            if frames := monitor.mesh.radio.frames(darkness.added_s[point]):
+                pieces = self._blame.for_darkness(
+                    relay, monitor.frame - frames, monitor.frame, before.get(relay)
+                )
+                for start, end, failure in pieces:
+                    line, self._holders[relay] = self._line(failure, relay), failure
+                    line.dark_s[relay] += monitor.seconds(end - start)
+                    line.whys.add(int(darkness.why[point]))
+        for line in self._open.values():
+            line.holds.clear()
+        for relay, failure in self._holders.items():
+            self._line(failure, relay).holds.add(relay)
+
+    def _line(self, failure: int, relay: int) -> Failure:
+        number = NO_PATH if failure == NOBODY and relay not in self._joined else failure
+        if number not in self._open:
+            text = WITHOUT_FAILURE.get(number) or f"{self._texts[number]}, as before"
+            self._open[number] = Failure(self._monitor, text)
+        return self._open[number]
+
+    def _charge_layers(self) -> None:
         monitor, used = self._monitor, self._used
         self._used = np.minimum(monitor.served[monitor.homes], monitor.asks)
-        if self._suspect and monitor.now_s > self._suspect.seconds + WINDOW_S:
-            self._suspect = None
-        began = monitor.darkness.now & (used > 0) & (monitor.run.first_frame is not None)
-        if began.any() and not self._suspect:
-            self.add(NO_KNOWN_CAUSE, stops_video=True)
-        if self._suspect:
-            self._suspect.holds = np.union1d(self._suspect.holds, np.flatnonzero(began))
-            self._suspect.lost_layer |= self._used < np.minimum(used, monitor.asks)
-        for failure in self.open:
-            failure.charge()
-        closed = [f for f in self.open if f is not self._suspect and not len(f.holds)]
-        self.open = [failure for failure in self.open if failure not in closed]
-        return closed
+        for point in (
+            np.flatnonzero(self._used < np.minimum(used, monitor.asks)).tolist() if self._open else ()
+        ):
+            relay, layer = int(monitor.homes[point]), int(self._used[point]) + 1
+            since = min(monitor.run.served_since[relay], monitor.frame)
+            if failure := self._open.get(self._blame.for_loss(relay, layer, since, monitor.frame + 1)):
+                failure.lost_layer.add(point)

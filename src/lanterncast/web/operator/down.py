@@ -5,16 +5,24 @@ from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from lanterncast.model.world import State
-from lanterncast.web.operator.run import RunView
+from lanterncast.web.operator.monitor import Monitor
+from lanterncast.web.operator.sources import failed
 
 MOST_NAMED = 3
 _WORDS = {State.DEAD: "down", State.PAUSED: "paused"}
-_REMEDIES = {"cut": "mended", "isolated": "rejoined", "too lossy": "usable"}
+_REMEDIES = {"cut": "mended", "isolated": "rejoined", "too lossy": "usable", "broken": "mended"}
+MISCONFIGURED = "silent, because the site configuration was made for another mesh"
+_AILMENTS = {"cable": "broken", "store member": "out"}
+SOURCE_WORDS = {
+    "held": "viewers see its last picture",
+    "slate": "viewers see a slate",
+    "none": "the head-end makes no pictures",
+}
 
 
 class Fault(NamedTuple):
     kind: str
-    """head-end, gateway, relay, link, controller, or role: a shard, or the keeper of some nodes."""
+    """source, head-end, cable, gateway, relay, link, controller, store member or role (shard or keeper)."""
     name: str
     state: str
 
@@ -27,22 +35,42 @@ class Fault(NamedTuple):
         return self._replace(state=_REMEDIES.get(self.state, "back"))
 
 
-def faults_of(run: RunView) -> Iterator[Fault]:
+def faults_of(monitor: Monitor) -> Iterator[Fault]:
     """Those that can cost the most come first."""
-    world, sites = run.world, run.world.mesh.relays
-    if world.head_end is not State.LIVE:
-        yield Fault("head-end", "", _WORDS[world.head_end])
+    run, world, sites = monitor.run, monitor.run.world, monitor.mesh.relays
+    paired = len(world.head_ends) > 1
+    for seat, state in enumerate(world.head_ends):
+        if seat not in world.working_head_ends():
+            yield Fault("head-end", str(seat) * paired, _WORDS.get(state, "isolated"))
+    for seat, to in sorted(world.cut_cables, key=str):
+        far = "head-end 1" if to is None else f"gateway {sites[to].id}"
+        yield Fault("cable", f"head-end{f' {seat}' * paired} to {far}", "cut")
     for role in run.out_of_reach:
         yield Fault("role", role, "out of reach")
-    for relay in sorted(world.down_relays(), key=lambda relay: (not sites[relay].gateway, relay)):
+    for relay in sorted(monitor.down_relays, key=lambda relay: (not sites[relay].gateway, relay)):
         yield Fault(
-            "gateway" if sites[relay].gateway else "relay", sites[relay].id, _WORDS[world.relays[relay]]
+            "gateway" if sites[relay].gateway else "relay",
+            sites[relay].id,
+            _WORDS.get(world.relays[relay], "misconfigured"),
         )
     for controller, state in enumerate(world.controllers):
         if state is not State.LIVE or controller in world.isolated:
             yield Fault("controller", str(controller), _WORDS.get(state, "isolated"))
     for a, b in sorted(world.unusable_links()):
         yield Fault("link", f"{sites[a].id} to {sites[b].id}", "cut" if (a, b) in world.cut else "too lossy")
+
+
+def ailments_of(monitor: Monitor) -> dict[Fault, tuple[float, str]]:
+    """What no event shows, each with how long it has lasted and what more is known of it."""
+    run, source, found = monitor.run, monitor.source, {}
+    if run.world.head_end is State.LIVE and run.first_frame is not None:
+        for kind, number, state in failed(source):
+            seen = SOURCE_WORDS.get(source.state, "") if kind == "source" else ""
+            found[Fault(kind, number, state)] = monitor.now_s - monitor.source_failed_s[kind, number], seen
+        is_listed = source.lineup and len(source.lineup.names) > 1 and source.state != "none"
+        if source.state != "up" and not is_listed and not any(fault.kind == "source" for fault in found):
+            found[Fault("source", "", "down")] = source.for_s, SOURCE_WORDS[source.state]
+    return found | {Fault(a.kind, a.name, _AILMENTS[a.kind]): (a.for_s, a.why) for a in monitor.ailments}
 
 
 def grouped(faults: Iterable[Fault]) -> dict[tuple[str, str], list[Fault]]:

@@ -7,8 +7,8 @@ from typing import Literal
 
 from lanterncast.model.plan import Plan, ladder_of
 from lanterncast.model.scenario import Cause
-from lanterncast.web.operator.costs import WINDOW_S, Cost, Failure, Ledger
-from lanterncast.web.operator.down import Fault, faults_of, in_words, sentence
+from lanterncast.web.operator.costs import NO_KNOWN_CAUSE, WINDOW_S, Cost, Failure, Ledger
+from lanterncast.web.operator.down import Fault, ailments_of, faults_of, in_words, sentence
 from lanterncast.web.operator.monitor import Monitor
 from lanterncast.web.operator.reasons import thinning
 
@@ -32,19 +32,21 @@ class Entry:
 
 class Log:
     def __init__(self, monitor: Monitor) -> None:
-        self.down_since_s = dict.fromkeys(faults_of(monitor.run), 0.0)
+        self.down_since_s = dict.fromkeys(faults_of(monitor), 0.0)
         self._monitor, self._run, self._ledger = monitor, monitor.run, Ledger(monitor)
         self._notes: deque[Entry] = deque(maxlen=MAX_ENTRIES)
         self._closed: deque[Cost] = deque(maxlen=MAX_ENTRIES)
         self._latest: Failure | None = None
         self._loss, self._unasked = dict(self._run.world.loss), Counter[Cause]()
-        self._seen = self._run.world.reachable(), set(self._run.out_of_reach)
+        self._seen = self._run.world.reachable(), {*self._run.out_of_reach, *self._run.misconfigured}
         self._plan: Plan | None = None
-        self._district: frozenset[int] = frozenset()
+        self._rescuing = False
         self._routine: tuple[Entry, Plan] | None = None
         """The line that tells of epochs in a row, and the plan before them."""
         self._leader: int | None = None
         self._ready = False
+        self._on_air = 0
+        self._ailing: list[Fault] = []
 
     def costs(self) -> list[Cost]:
         """The last failures that are over and the last that still cost something, oldest first."""
@@ -58,7 +60,7 @@ class Log:
     def sample(self) -> None:
         """After the monitor's."""
         run = self._run
-        reachable, away = run.world.reachable(), set(run.out_of_reach)
+        reachable, away = run.world.reachable(), {*run.out_of_reach, *run.misconfigured}
         if reachable is not self._seen[0] or away != self._seen[1]:  # Every event makes a new `reachable`.
             self._seen = reachable, away
             self._follow_faults()
@@ -66,9 +68,16 @@ class Log:
         for failure in self._ledger.sample():
             self._closed.append(cost := failure.cost())
             log.info("cost of a failure: %s: %s", cost.failure, cost.in_words())
-        if run.leader is not None and run.leader != self._leader:
-            self._note("control", f"Controller {run.leader} leads")
-        self._leader = run.leader
+        self._follow_ailments()
+        if (lineup := self._monitor.source.lineup) and lineup.on_air != self._on_air:
+            self._on_air, by_hand = lineup.on_air, ", by hand" * (lineup.on_air == lineup.chosen)
+            self._note("control", f"Source {lineup.on_air + 1} is on the air{by_hand}")
+        if (leader := self._monitor.leader) is not None and leader != self._leader:
+            self._note("control", f"Controller {leader} leads")
+        self._leader = leader
+        if (rescuing := self._monitor.rescue is not None) != self._rescuing:
+            self._rescuing = rescuing
+            self._note("control", "Rescue: only the base layer is sent" if rescuing else "The rescue is over")
         for plan in run.commits:
             if self._plan is None or plan.epoch > self._plan.epoch:
                 self._follow_plan(plan)
@@ -83,7 +92,9 @@ class Log:
 
     def _follow_faults(self) -> None:
         before, loss = self.down_since_s, self._run.world.loss
-        self.down_since_s = {fault: before.get(fault, self._monitor.now_s) for fault in faults_of(self._run)}
+        self.down_since_s = {
+            fault: before.get(fault, self._monitor.now_s) for fault in faults_of(self._monitor)
+        }
         new: list[Fault] = [fault for fault in self.down_since_s if fault not in before]
         still = {(fault.kind, fault.name) for fault in new}
         over = [f.remedied() for f in before if f not in self.down_since_s and (f.kind, f.name) not in still]
@@ -101,6 +112,23 @@ class Log:
         if mended:
             self._note("recovery", sentence(mended))
 
+    def _follow_ailments(self) -> None:
+        before, self._ailing = self._ailing, list(ailments_of(self._monitor))
+        if new := [fault for fault in self._ailing if fault not in before]:
+            log.warning("%s", self._note("fault", sentence(in_words(new))).text)
+        # One that has just given way to something worse, such as the death of its node, is not over.
+        still = {(f.kind, name) for f in self._ailing for name in (f.name, "")}
+        over = [
+            f
+            for f in before
+            if (f.kind, f.name) not in still and not (f.kind == "store member" and self._run.store_waits)
+        ]
+        if over and self._monitor.now_s not in self.down_since_s.values():
+            log.info("%s", self._note("recovery", sentence(in_words(map(Fault.remedied, over)))).text)
+        if any(ailment.unfed_gateway is not None for ailment in self._monitor.ailments):
+            for failure in self._ledger.open:  # A cable is known to be broken only after the darkness began.
+                failure.text = failure.text.replace(NO_KNOWN_CAUSE, "The head-end cannot reach a gateway")
+
     def _follow_causes(self) -> None:
         unasked, self._unasked = Counter(self._run.unasked) - self._unasked, Counter(self._run.unasked)
         for cause, words in _CAUSES.items():
@@ -108,12 +136,10 @@ class Log:
                 self._latest.text += f" ({words})"
 
     def _follow_plan(self, plan: Plan) -> None:
-        """Epochs in a row share a line, unless a district or, after a while, the ladder changes."""
-        mesh, before, district = self._monitor.mesh, self._plan or plan, self._monitor.district(plan)
+        """Epochs in a row share a line, unless the ladder changes after a while."""
+        mesh, before = self._monitor.mesh, self._plan or plan
         ladder, news = ladder_of(mesh, plan), ["the first plan"] if before is plan else []
-        if district != self._district:
-            news.append(f"{len(district):,} of the relays fall back" if district else "the fallback is over")
-        self._plan, self._district = plan, district
+        self._plan = plan
         is_stale = self._routine and self._monitor.now_s > self._routine[0].seconds + WINDOW_S
         if news or not self._routine or (is_stale and ladder != ladder_of(mesh, before)):
             self._routine = self._note("control", ""), before

@@ -35,20 +35,47 @@ class _Run(Collector):
 def _cluster(monitor: Monitor) -> Iterator[Metric]:
     run, world = monitor.run, monitor.run.world
     yield _metric("ready", "1 once the run is counting.", run.first_frame is not None)
+    yield _metric(
+        "monitor_up", "0 while the other figures are stale, for a fault of the program.", monitor.follows
+    )
+    yield _metric("start_time_seconds", "When this run began, since 1970.", monitor.started_s)
     yield _metric("frames_total", "Frames that the air has played.", run.frame)
     yield _metric("real_time_factor", "Air seconds per wall second, lately.", run.real_time_factor)
     newest = run.commits[-1].epoch if run.commits else 0
     yield _metric("committed_epoch", "The newest epoch in the store.", newest)
     yield _metric("running_epoch", "The newest epoch on the air.", run.running_epoch)
-    leads = {c: c == run.leader for c in range(len(world.controllers))}
+    leads = {c: c == monitor.leader for c in range(len(world.controllers))}
     yield _metric("leader", "1 for the controller that leads.", leads, "controller")
     yield _metric("controllers", "Controllers in each state.", _by_state(world.controllers), "state")
     yield _metric(
-        "controller_majority", "1 while most controllers can reach each other.", world.has_majority()
+        "controller_majority", "1 while most controllers are together in the store.", monitor.majority
     )
+    ailing = Counter(ailment.kind for ailment in monitor.ailments)
+    yield _metric(
+        "store_members_out", "Live controllers that take no part in the store.", ailing["store member"]
+    )
+    yield _metric("cables_broken", "Cables that carry nothing.", ailing["cable"] + len(world.cut_cables))
     yield _metric("store_waiting", "1 while the store waits for somebody.", run.store_waits is not None)
-    yield _metric("head_end_up", "1 while the head-end is live.", world.head_end is State.LIVE)
+    yield _metric("head_end_up", "1 while a head-end is live.", bool(world.working_head_ends()))
+    out = len(world.head_ends) - len(world.working_head_ends())
+    yield _metric("head_ends_down", "Head-ends that are dead, paused or isolated.", out)
+    active = {seat: seat == run.active_head_end for seat in range(len(world.head_ends))}
+    yield _metric("head_end_active", "1 for the head-end that feeds the gateways.", active, "head_end")
+    source = monitor.source
+    yield _metric("source_up", "0 while viewers get a slate or a held picture.", source.state == "up")
+    on_air = source.lineup.on_air + 1 if source.lineup else None
+    yield _metric("source_on_air", "Which source viewers get, counted from 1.", on_air)
+    meaning = "Sources that are down or frozen, where there are several, and those of a standby head-end."
+    yield _metric("sources_failed", meaning, len(monitor.source_failed_s))
+    yield _metric("new_pictures_per_second", "Pictures sent that are not repeats, lately.", source.new_per_s)
+    yield _metric("repeats_per_second", "Pictures repeated for want of CPU, lately.", source.repeats_per_s)
     yield _metric("relays", "Relays in each state.", _by_state(world.relays), "state")
+    yield _metric(
+        "relays_misconfigured",
+        "Relays whose site configuration keeps them silent.",
+        len(monitor.misconfigured),
+    )
+    yield _metric("rescue_running", "1 while the city has only the base layer.", monitor.rescue is not None)
     gateways = [world.relays[relay] for relay in world.mesh.gateways]
     yield _metric("gateways", "Gateways in each state.", _by_state(gateways), "state")
     away = Counter(role.partition(":")[0] for role in run.out_of_reach)
@@ -78,9 +105,7 @@ def _audience(monitor: Monitor) -> Iterator[Metric]:
     yield _metric("viewers", "Viewers, scripted and real.", int(monitor.viewers.sum()))
     rates = _numbered(round(mbps * _BYTES_PER_MEGABIT) for mbps in monitor.rates_mbps[1:])
     yield _metric("layers_bytes_per_second", "The rate of the layers up to this one, now.", rates, "layer")
-    yield _metric(
-        "fallback_relays", "Relays in a district that falls back.", len(monitor.district(monitor.plan))
-    )
+    yield _metric("fallback_relays", "Relays that a rescue holds on the base layer.", monitor.rescued_relays)
     for name, meaning, mbps in (
         (
             "lowest_rate",

@@ -3,6 +3,7 @@
 Samples see less than the record does, so each promise says what was checked. `audit` has the last word.
 """
 
+import time
 from collections import deque
 from collections.abc import Sequence
 from typing import Literal
@@ -10,17 +11,22 @@ from typing import Literal
 import numpy as np
 from msgspec import Struct
 
+from lanterncast.audit.quality import WORST_WINDOW_S
+from lanterncast.audit.timing import MIN_REAL_TIME
 from lanterncast.model.plan import Ladder, Plan, ladder_of, whole_layers
 from lanterncast.model.score import rate_table
 from lanterncast.model.world import State, asks_of
 from lanterncast.web.operator.darkness import Darkness
-from lanterncast.web.operator.run import RunView
+from lanterncast.web.operator.run import Ailment, RunView
+from lanterncast.web.operator.sources import failed
+from lanterncast.wire.store import NO_MAJORITY
 
 POINT_S = 0.5
 HISTORY_POINTS = 240
 MIN_COUNTED_S = 10
 OUTAGE_LIMIT_S = 3
 LAUNCH_LIMIT_S = 10
+RESTARTS_WINDOW_S = 600
 
 
 class Point(Struct, array_like=True):
@@ -36,7 +42,7 @@ class Point(Struct, array_like=True):
 
 class Promise(Struct, frozen=True):
     name: str
-    state: Literal["holding", "broken", "waiting"]
+    state: Literal["holding", "broken", "waiting", "not shown"]
     figure: str
     checked: str
 
@@ -45,6 +51,15 @@ class Monitor:
     def __init__(self, run: RunView) -> None:
         self.run = run
         self.mesh = mesh = run.world.mesh
+        self.started_s = time.time()
+        self.saw_ready = False
+        self.source = run.source_state()
+        self.source_failed_s: dict[tuple[str, str], float] = {}
+        """When each source that does not work was first seen so, by its kind and number."""
+        self.ailments: Sequence[Ailment] = ()
+        self.rescue: Plan | None = None
+        self.follows = True
+        """False while sampling fails, so that all the rest is stale."""
         self.frame = 0
         self.counted_s = 0.0
         """The air time since the sample before, as far as the run was counting."""
@@ -71,6 +86,8 @@ class Monitor:
         self._outage_s = np.zeros(len(self.homes))
         self._overdue_s = np.zeros(len(self.homes))
         self._base_was_late = False
+        self._slowest = 1.0
+        """The lowest real-time factor over a span that was all counted."""
         self._scripted: dict[int, tuple[int, ...]] = {}
         self._watched: set[int] = set()
         self._newest: Plan | None = None
@@ -81,7 +98,7 @@ class Monitor:
     def plan(self) -> Plan | None:
         """The plan that is running if it is still in sight, or else the newest."""
         running = (plan for plan in self.run.commits if plan.epoch == self.run.running_epoch)
-        return next(running, self.run.commits[-1] if self.run.commits else None)
+        return self.rescue or next(running, self.run.commits[-1] if self.run.commits else None)
 
     @property
     def ladder(self) -> Ladder:
@@ -98,14 +115,51 @@ class Monitor:
         return int((~self.reachable[self.homes]).sum())
 
     @property
+    def majority(self) -> bool:
+        """To be live is not enough: most controllers must reach each other, and be in the store."""
+        awaited, seated = self.run.store_waits, self.run.world.working_controllers() - self._unseated
+        return 2 * len(seated) > len(self.run.world.controllers) and not (
+            awaited and awaited.why == NO_MAJORITY
+        )
+
+    @property
+    def leader(self) -> int | None:
+        """One that has lost its majority finds out only when it next tries to commit."""
+        return self.run.leader if self.majority and self.run.leader not in self._unseated else None
+
+    @property
+    def _unseated(self) -> set[int]:
+        return {int(ailment.name) for ailment in self.ailments if ailment.kind == "store member"}
+
+    @property
+    def recent_restarts(self) -> int:
+        return sum(time.time() - ended_s < RESTARTS_WINDOW_S for ended_s in self.run.restarts)
+
+    @property
     def now_s(self) -> float:
         return self.seconds(self.frame)
 
+    @property
+    def rescued_relays(self) -> int:
+        """Those that serve just the base layer in a rescue."""
+        return int((self.served == 1).sum()) if self.rescue else 0
+
+    def life(self, relay: int) -> str:
+        """Live, paused, dead or misconfigured."""
+        state = self.run.world.relays[relay]
+        return "misconfigured" if state is State.LIVE and relay in self.misconfigured else state.value
+
+    @property
+    def misconfigured(self) -> set[int]:
+        """By order, or by their own account."""
+        return self.run.world.misconfigured.union(self.run.misconfigured)
+
+    @property
+    def down_relays(self) -> set[int]:
+        return self.run.world.down_relays() | self.misconfigured
+
     def seconds(self, frames: int) -> float:
         return frames * self.mesh.radio.frame_ms / 1000
-
-    def district(self, plan: Plan | None) -> frozenset[int]:
-        return self.run.districts.get(plan.epoch if plan else 0, frozenset())
 
     def short(self) -> list[int]:
         """For each layer, the reachable access points that ask for it and do not get it whole now."""
@@ -116,10 +170,16 @@ class Monitor:
     def sample(self, waited_s: float = 0) -> None:
         """`waited_s` is the wall time since the sample before."""
         run, world = self.run, self.run.world
+        self.saw_ready = run.first_frame is not None
         passed_s, self.frame = self.seconds(run.frame - self.frame), run.frame
         self.still_s = self.still_s + waited_s if self.frame and not passed_s else 0
         if run.first_frame is not None:
             self.counted_s = min(passed_s, self.seconds(max(0, self.frame - run.first_frame)))
+        self.source, self.ailments = run.source_state(), run.ailments()
+        since_s = self.source_failed_s
+        self.source_failed_s = {f[:2]: since_s.get(f[:2], self.now_s) for f in failed(self.source)}
+        if (rescue := run.rescue) != self.rescue:
+            self.rescue = rescue
         self.reachable[:] = False
         self.reachable[list(world.reachable())] = True
         self.served[:] = run.served
@@ -132,6 +192,8 @@ class Monitor:
         self.darkness.sample(self.served[self.homes], self.counted_s, since_s[self.homes])
         self._time_outages(passed_s)
         if run.first_frame is not None:
+            if self.seconds(self.frame - run.first_frame) > WORST_WINDOW_S:
+                self._slowest = min(self._slowest, run.real_time_factor or 1)
             self._follow_rates()
             self._extend_history()
 
@@ -142,6 +204,17 @@ class Monitor:
 
         collisions, plans, ready = self.run.collisions, self._plans_checked, self.run.first_frame is not None
         outage = f"longest outage {self.longest_outage_s:.1f} s"
+        excused = ", while there was no controller majority" * (self.longest_outage_s > OUTAGE_LIMIT_S + 1e-6)
+        base = promise(
+            "Base layer in 3 s",
+            (outage if ready else "late at launch") if self._base_was_late else "",
+            outage + excused if ready else "starting",
+            "What relays say they serve, sampled ten times a second. The audit times it to the frame.",
+            ready,
+        )
+        if base.state == "holding" and self._slowest < MIN_REAL_TIME:
+            slow = f"not shown: the air ran at {self._slowest:.2f} of real time"
+            base = Promise(base.name, "not shown", slow, base.checked)
         return [
             promise(
                 "No collision",
@@ -164,13 +237,7 @@ class Monitor:
                 "Each relay against its parent in each committed plan. Packets are left to the audit.",
                 plans > 0,
             ),
-            promise(
-                "Base layer in 3 s",
-                (outage if ready else "late at launch") if self._base_was_late else "",
-                outage if ready else "starting",
-                "What relays say they serve, sampled ten times a second. The audit times it to the frame.",
-                ready,
-            ),
+            base,
         ]
 
     def _follow_asks(self) -> None:

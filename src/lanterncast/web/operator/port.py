@@ -1,36 +1,36 @@
-"""The front port: the operator's page and its actions, `/status`, `/metrics`, and the way to each relay."""
+"""The operator's page and its actions, `/status` and `/metrics`, as the conductor answers the front port."""
 
 import asyncio
 import contextlib
 import logging
 import math
-import os
 import secrets
+import socket
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
+from functools import partial
 from importlib import resources
 from pathlib import PurePath
 from typing import Any
 
 import msgspec
 from aiohttp import web
+from aiohttp.typedefs import Handler
 
 from lanterncast.maps.roles import roles
 from lanterncast.model.errors import UserError
 from lanterncast.model.files import decode_json
-from lanterncast.model.hosts import is_loopback
 from lanterncast.model.plan import Plan, relays_below
 from lanterncast.model.scenario import parse_event
 from lanterncast.model.score import received_layers
 from lanterncast.model.terms import TERMS
 from lanterncast.web.operator import metrics
 from lanterncast.web.operator.down import sentence
-from lanterncast.web.operator.entrance import Entrance
-from lanterncast.web.operator.guard import add_headers, guard
 from lanterncast.web.operator.log import Log
 from lanterncast.web.operator.monitor import Monitor
 from lanterncast.web.operator.reasons import free_slots, interferers, verdict
 from lanterncast.web.operator.run import RunView
+from lanterncast.web.operator.sources import read_choice
 from lanterncast.web.operator.status import status
 
 SAMPLE_S = 0.1
@@ -38,7 +38,6 @@ FAREWELL_S = 1
 """How long the port outlasts the run, if a page is open, so that the page hears of the end."""
 MOST_NAMED = 12
 """In each of the page's lists of who is dark and what is down."""
-MAX_ACTION_BYTES = 64 << 10
 _PAGE_TERMS = ("dark", "outage", "reachable", "rate", "worst-served rate", "thinned", "rows changed")
 _MEDIA_TYPES = {".html": "text/html", ".css": "text/css", ".js": "text/javascript", ".svg": "image/svg+xml"}
 
@@ -46,32 +45,23 @@ log = logging.getLogger(__name__)
 
 
 @contextlib.asynccontextmanager
-async def front_port(run: RunView, host: str, port: int, *, secret: str = "") -> AsyncIterator[int]:
-    """Serves `run` until the block ends, and yields the port. Beyond loopback, actions need `secret`."""
-    app = operator_app(run, on_loopback=is_loopback(host), secret=secret)
-    runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.5, keepalive_timeout=30)
+async def operator_server(run: RunView) -> AsyncIterator[Callable[[socket.socket], Awaitable[object]]]:
+    """Serves `run` until the block ends. Yields what takes a connection, which must come from `Snapshots`."""
+    app = operator_app(run)
+    runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.5)
     await runner.setup()
     try:
-        try:
-            await web.TCPSite(runner, host, port, backlog=4096).start()
-        except OSError as error:
-            cause = os.strerror(error.errno) if error.errno and error.errno > 0 else error.strerror or error
-            raise UserError(f"cannot listen on {host} port {port}: {cause}") from error
-        try:
-            yield runner.addresses[0][1]
-        finally:
-            await app[_FRONT].say_farewell()
+        assert runner.server
+        yield partial(asyncio.get_running_loop().connect_accepted_socket, runner.server)
     finally:
+        await app[_FRONT].say_farewell()
         await runner.cleanup()
 
 
-def operator_app(run: RunView, *, on_loopback: bool, secret: str = "") -> web.Application:
+def operator_app(run: RunView) -> web.Application:
     front = _Front(run)
-    app = web.Application(
-        middlewares=[guard(on_loopback=on_loopback, secret=secret)], client_max_size=MAX_ACTION_BYTES
-    )
+    app = web.Application(middlewares=[front.catch_up])
     app[_FRONT] = front
-    app.on_response_prepare.append(add_headers)
     app.cleanup_ctx.append(front.sampling)
     app.add_routes(
         [
@@ -80,8 +70,8 @@ def operator_app(run: RunView, *, on_loopback: bool, secret: str = "") -> web.Ap
             web.get("/status", front.status),
             web.get("/metrics", front.metrics),
             web.get("/alerts.yml", front.alerts),
-            *Entrance(run).routes(),
             web.post("/actions", front.act),
+            web.post("/source", front.choose_source),
             web.get("/page/mesh", front.mesh_for_page),
             web.get("/page/plan", front.plan_for_page),
             web.get("/page/state", front.state_for_page),
@@ -103,17 +93,31 @@ class _Front:
 
     async def sampling(self, app: web.Application) -> AsyncIterator[None]:
         async def keep_sampling() -> None:
-            try:
-                while True:
-                    self._monitor.sample(SAMPLE_S)
-                    self._log.sample()
-                    await asyncio.sleep(SAMPLE_S)
-            except Exception:
-                log.exception("the operator's page has stopped following the run")
+            while True:
+                self._sample(SAMPLE_S)
+                await asyncio.sleep(SAMPLE_S)
 
         task = asyncio.create_task(keep_sampling())
         yield
         task.cancel()
+
+    def _sample(self, waited_s: float) -> None:
+        try:
+            self._monitor.sample(waited_s)
+            self._log.sample()
+        except Exception:
+            if self._monitor.follows:
+                log.exception("the operator's page has stopped following the run")
+            self._monitor.follows = False
+        else:
+            self._monitor.follows = True
+
+    @web.middleware
+    async def catch_up(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        """No answer says that the run is ready beside a count of the dark from before it was."""
+        if self._run.first_frame is not None and not self._monitor.saw_ready:
+            self._sample(0)
+        return await handler(request)
 
     async def say_farewell(self) -> None:
         self._ended = True
@@ -140,11 +144,22 @@ class _Front:
     async def act(self, request: web.Request) -> web.Response:
         try:
             fields = decode_json((await request.read()).decode(errors="replace"), dict[str, Any], "action")
-            event = parse_event(fields | {"at": 0}, self._mesh, len(self._run.world.controllers), "action")
+            world = self._run.world
+            event = parse_event(
+                fields | {"at": 0}, self._mesh, len(world.controllers), "action", len(world.head_ends)
+            )
             action = await self._run.perform(event)
         except UserError as error:
             raise web.HTTPBadRequest(text=f"{error}\n") from error
         return _json(action.named(self._mesh))
+
+    async def choose_source(self, request: web.Request) -> web.Response:
+        try:
+            source = read_choice((await request.read()).decode(errors="replace"), self._run.source_state())
+        except UserError as error:
+            raise web.HTTPBadRequest(text=f"{error}\n") from error
+        self._run.choose_source(source)
+        return _json({"source": None if source is None else source + 1})
 
     async def mesh_for_page(self, request: web.Request) -> web.Response:
         mesh, hops = self._mesh, self._mesh.hops()
@@ -192,8 +207,8 @@ class _Front:
             "plan_epoch": plan.epoch if plan else 0,
             "controllers": world.controllers,
             "isolated": world.isolated,
-            "head_end": world.head_end,
-            "lives": {relay: world.relays[relay] for relay in world.down_relays()},
+            "cut_cables": len(world.cut_cables),
+            "lives": {relay: monitor.life(relay) for relay in monitor.down_relays},
             "cut": world.cut,
             "lossy": world.loss != dict(self._mesh.link_loss),
             "served": monitor.served.tolist(),

@@ -5,10 +5,11 @@ from itertools import pairwise
 from msgspec import Struct
 
 from lanterncast.model.mesh import Mesh, link
-from lanterncast.model.plan import Ladder, Plan, ladder_of, whole_layers
+from lanterncast.model.plan import Ladder, Plan, ladder_of
 from lanterncast.model.score import heard_layers
 from lanterncast.model.world import State, Why
 from lanterncast.web.operator.darkness import WHYS
+from lanterncast.web.operator.down import SOURCE_WORDS
 from lanterncast.web.operator.monitor import Monitor
 
 
@@ -34,19 +35,27 @@ def free_slots(mesh: Mesh, plan: Plan, relay: int) -> int:
     return mesh.radio.slots - len(streams | {slot for row in rows for _, slot in row.turns})
 
 
-def thinning(mesh: Mesh, ladder: Ladder) -> str | None:
-    """A clause about the lowest layer that is thinned, if any is."""
-    if (whole := whole_layers(mesh, ladder)) == len(ladder):
+def thinning(mesh: Mesh, ladder: Ladder, layers: int | None = None) -> str | None:
+    """A clause about every thinned layer among the first `layers`, and what those layers then carry."""
+    among = mesh.layers[:layers]
+    thin = [(n, layer) for n, layer in enumerate(among, start=1) if ladder[n - 1] < layer.slots]
+    if not thin:
         return None
-    layer, mbps = mesh.layers[whole], round(mesh.rates_mbps(ladder)[whole + 1], 2)
-    size = f"{ladder[whole]} of its {layer.slots} slots ({mbps:g} Mbps, not {layer.mbps:g})"
-    return f"layer {whole + 1} is thinned to {size}"
+    sizes = [f"{ladder[n - 1]} of its {layer.slots} slots" for n, layer in thin]
+    clauses = [f"layer {thin[0][0]} is thinned to {sizes[0]}"]
+    clauses += [f"layer {n} to {size}" for (n, _), size in zip(thin[1:], sizes[1:], strict=True)]
+    mbps = round(mesh.rates_mbps(ladder)[len(among)], 2)
+    return f"{', '.join(clauses)} ({len(among)} layers carry {mbps:g} Mbps, not {among[-1].mbps:g})"
 
 
 def verdict(monitor: Monitor, access_point: int) -> Verdict:
     relay, asks = monitor.mesh.access_points[access_point].relay, int(monitor.asks[access_point])
     gets, darkness = min(asks, int(monitor.served[relay])), monitor.darkness
     reason, culprit = _reason(monitor, relay, asks, gets, WHYS[darkness.why[access_point]])
+    if thinned := thinning(monitor.mesh, monitor.ladder, gets):
+        reason += f" Of what it gets, {thinned}."
+    if gets and monitor.source.state != "up":
+        reason += f" The source is down: {SOURCE_WORDS[monitor.source.state]}."
     dark_s = round(float(darkness.spell_s[access_point]), 1)
     return Verdict(asks, gets, dark_s, int(monitor.viewers[access_point]), reason, culprit)
 
@@ -54,12 +63,16 @@ def verdict(monitor: Monitor, access_point: int) -> Verdict:
 def _reason(monitor: Monitor, relay: int, asks: int, gets: int, why: Why) -> tuple[str, int | None]:
     mesh, plan, world = monitor.mesh, monitor.plan, monitor.run.world
     name = mesh.relays[relay].id
-    if world.relays[relay] is not State.LIVE:
-        return f"Its relay, {name}, is {world.relays[relay].value}.", relay
+    if relay in monitor.down_relays:
+        return f"Its relay, {name}, is {monitor.life(relay)}.", relay
     if why is Why.HEAD_END_DOWN:
-        return f"The head-end is {world.head_end.value}, so there is no video to carry.", None
+        state = "isolated" if world.head_end is State.LIVE else world.head_end.value
+        who = f"The head-end is {state}" if len(world.head_ends) == 1 else "Both head-ends are out"
+        return f"{who}, so there is no video to carry.", None
+    if why is Why.GATEWAY_DOWN and world.unfed_gateways():
+        return f"Every gateway that {name} has a path to is down, or has lost its cable.", None
     if why is Why.GATEWAY_DOWN:
-        down = [gateway for gateway in mesh.gateways if world.relays[gateway] is not State.LIVE]
+        down = sorted(monitor.down_relays.intersection(mesh.gateways))
         return f"Every gateway that {name} has a path to is down.", down[0] if len(down) == 1 else None
     if why is Why.LOSSY:
         return (
@@ -71,25 +84,26 @@ def _reason(monitor: Monitor, relay: int, asks: int, gets: int, why: Why) -> tup
             return f"Failures have cut every usable path from {name} to a gateway.", None
         return f"No link in the mesh file leads from {name} to a gateway.", None
     if gets == asks:
-        if asks > whole_layers(mesh, monitor.ladder):
-            return f"It gets every layer that it asks for, but {thinning(mesh, monitor.ladder)}.", None
-        return "It gets all that it asks for.", None
+        what = "every layer" if thinning(mesh, monitor.ladder, gets) else "all"
+        return f"It gets {what} that it asks for.", None
     if plan is None:
         return "The controllers have not committed a plan yet.", None
     path = [relay]
     while (parent := plan.rows[path[-1]].parent) is not None and parent not in path:
         path.append(parent)
-    down_relays, unusable = world.down_relays(), world.unusable_links()
+    if not gets and any(ailment.unfed_gateway == path[-1] for ailment in monitor.ailments):
+        return f"The head-end cannot reach its gateway, {mesh.relays[path[-1]].id}.", path[-1]
+    down_relays, unusable = monitor.down_relays, world.unusable_links()
     down_links = unusable | mesh.links_at(down_relays)
     if (heard := heard_layers(mesh, plan, down_links)[relay]) > gets:
         return f"The plan brings it {_layers(heard)}. It is waiting for the stream, or for a keyframe.", None
-    if heard and monitor.district(plan).intersection(path):
-        return "It is in or below a district that has fallen back to the base layer until it is steady.", None
-    needs = "A repair needs a new epoch" + ("." if world.has_majority() else ", and a controller majority.")
+    if heard and monitor.rescue:
+        return "The whole city has only the base layer until the rescue is over.", None
+    needs = "A repair needs a new epoch" + ("." if monitor.majority else ", and a controller majority.")
     for below, above in pairwise(path):
         if above in down_relays:
             return (
-                f"Relay {mesh.relays[above].id}, on its path, is {world.relays[above].value}. {needs}",
+                f"Relay {mesh.relays[above].id}, on its path, is {monitor.life(above)}. {needs}",
                 above,
             )
         if link(below, above) in unusable:

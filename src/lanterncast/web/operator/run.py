@@ -1,12 +1,24 @@
 """What the front port needs from whoever runs the cluster."""
 
-from collections.abc import Mapping, Sequence
-from typing import Protocol
+from collections.abc import Mapping, Sequence, Set
+from typing import Literal, NamedTuple, Protocol
 
 from lanterncast.model.plan import Plan
 from lanterncast.model.scenario import Cause, Event
+from lanterncast.model.shows import SourceState
 from lanterncast.model.world import Action, World
 from lanterncast.wire.store import Awaited
+
+
+class Ailment(NamedTuple):
+    """Something that does not work, although every node that it needs is live."""
+
+    kind: Literal["cable", "store member"]
+    name: str
+    why: str = ""
+    for_s: float = 0
+    unfed_gateway: int | None = None
+    """The gateway that gets no video for it."""
 
 
 class RunView(Protocol):
@@ -29,11 +41,15 @@ class RunView(Protocol):
 
     @property
     def commits(self) -> Sequence[Plan]:
-        """The last few plans seen in the store, in the store's order."""
+        """The last few ordinary plans seen in the store, in the store's order."""
 
     @property
-    def districts(self) -> Mapping[int, frozenset[int]]:
-        """For the epoch of each of `commits`, the relays that fall back in it."""
+    def rescue(self) -> Plan | None:
+        """The rescue plan, while that is what runs."""
+
+    @property
+    def misconfigured(self) -> Set[int]:
+        """The relays that stay silent, because their site configuration is not this city's."""
 
     @property
     def ending(self) -> bool: ...
@@ -57,6 +73,9 @@ class RunView(Protocol):
     def leader(self) -> int | None: ...
 
     @property
+    def active_head_end(self) -> int | None: ...
+
+    @property
     def collisions(self) -> int:
         """As the air has counted them since launch."""
 
@@ -72,8 +91,19 @@ class RunView(Protocol):
     def watching(self) -> Mapping[int, Sequence[int]]:
         """For each access point with real viewers, how many can use 1, 2, ... layers."""
 
+    @property
+    def restarts(self) -> Sequence[float]:
+        """When each earlier run that this one carries on from ended, in seconds since 1970."""
+
+    def ailments(self) -> Sequence[Ailment]: ...
+
+    def source_state(self) -> SourceState: ...
+
+    def choose_source(self, source: int | None) -> None:
+        """Puts the source at this position before the others, at every head-end. None undoes that."""
+
     def viewer_address(self, relay: int) -> tuple[str, int] | None:
-        """The host and port on which a relay serves its viewers, or None while it has no socket."""
+        """The host and port on which a relay's viewers are served, or None while its machine is away."""
 
     async def perform(self, event: Event) -> Action:
         """Resolves, carries out and records an event now, whatever its `at`, as if a scenario held it."""

@@ -5,14 +5,25 @@ from typing import Any, Literal
 from msgspec import Struct
 
 from lanterncast.model.world import State
-from lanterncast.web.operator.down import grouped, in_words, sentence
+from lanterncast.web.operator.down import (
+    MISCONFIGURED,
+    SOURCE_WORDS,
+    ailments_of,
+    grouped,
+    in_words,
+    sentence,
+)
 from lanterncast.web.operator.log import Log
-from lanterncast.web.operator.monitor import Monitor
+from lanterncast.web.operator.monitor import RESTARTS_WINDOW_S, Monitor
 from lanterncast.web.operator.reasons import thinning
+from lanterncast.web.operator.run import RunView
+from lanterncast.web.operator.sources import backup_on_air, described
 
 SLOW = 0.95
 """Of real time."""
 STILL_S = 2
+MOST_REPEATS_PER_S = 3
+MOST_RESTARTS = 2
 
 
 class Health(Struct, frozen=True):
@@ -25,26 +36,45 @@ def health(monitor: Monitor, log: Log) -> Health:
     run, world, dark = monitor.run, monitor.run.world, monitor.darkness.count
     if run.ending:
         return Health("ended", "The run has ended")
+    if not monitor.follows:
+        return Health("failing", "The page has lost track of the run")
     if run.first_frame is None:
         return Health("starting", "Lighting up" if run.commits else "Planning")
-    down = sum(fault.state != "too lossy" for fault in log.down_since_s)
+    down = sum(fault.state != "too lossy" for fault in log.down_since_s) + len(monitor.ailments)
+    down += len(monitor.source_failed_s)
+    source, restarts = monitor.source, monitor.recent_restarts
     failing = (
         (monitor.still_s > STILL_S, "The air has stopped"),
-        (world.head_end is not State.LIVE, "Head-end down"),
+        (not world.working_head_ends(), "Head-end down"),
+        (dark and world.unfed_gateways(), "A gateway gets no video"),
         (not world.reachable(), "No gateway is live"),
+        (dark and any(a.unfed_gateway is not None for a in monitor.ailments), "A gateway gets no video"),
         (dark, f"{dark:,} of {len(monitor.homes):,} dark"),
-        (not world.has_majority(), "No controller majority"),
+        (source.state != "up", f"No source: {SOURCE_WORDS.get(source.state)}"),
+        (not monitor.majority, "No controller majority"),
         (run.store_waits, "The store waits"),
     )
     degraded = (
         (any(promise.state == "broken" for promise in monitor.promises()), "A promise was broken"),
         ((run.real_time_factor or 1) < SLOW, f"{run.real_time_factor or 1:.2f} of real time"),
-        (monitor.district(monitor.plan), "A district falls back"),
+        (monitor.rescue, "A rescue is running"),
+        (backup := backup_on_air(source), f"Backup source {backup} is on the air"),
         (down, f"{down:,} down, nobody dark"),
+        (monitor.leader is None, "No controller leads"),
+        (source.repeats_per_s > MOST_REPEATS_PER_S, f"Only {source.new_per_s:.0f} new pictures a second"),
+        (restarts > MOST_RESTARTS, f"Restarted {restarts} times in {RESTARTS_WINDOW_S // 60} min"),
     )
     found = [Health("failing", text) for holds, text in failing if holds]
     found += [Health("degraded", text) for holds, text in degraded if holds]
     return found[0] if found else Health("live", "Live")
+
+
+def _head_end(run: RunView, seat: int) -> str:
+    if (state := run.world.head_ends[seat]) is not State.LIVE:
+        return str(state.value)
+    if seat in run.world.isolated_head_ends:
+        return "isolated"
+    return "active" if seat == run.active_head_end else "standby"
 
 
 def status(monitor: Monitor, log: Log, most_named: int | None = None) -> dict[str, Any]:
@@ -53,16 +83,21 @@ def status(monitor: Monitor, log: Log, most_named: int | None = None) -> dict[st
     def named(point: int | None) -> str | None:
         return None if point is None else mesh.access_points[point].id
 
+    faults = ailments_of(monitor) | {
+        f: (monitor.now_s - since_s, MISCONFIGURED * (f.state == "misconfigured"))
+        for f, since_s in log.down_since_s.items()
+    }
     down = [
         {
             "text": sentence(in_words(some)),
             "kind": kind,
             "state": state,
             "count": len(some),
-            "longest_s": round(monitor.now_s - min(log.down_since_s[fault] for fault in some), 1),
+            "longest_s": round(max(faults[fault][0] for fault in some), 1),
+            "why": "; ".join(sorted({faults[fault][1] for fault in some} - {""})),
             "names": [fault.name for fault in some[:most_named] if fault.name],
         }
-        for (kind, state), some in grouped(log.down_since_s).items()
+        for (kind, state), some in grouped(faults).items()
     ]
     layers = zip(monitor.rates_mbps[1:], ladder, mesh.whole_ladder, strict=True)
     return {
@@ -72,8 +107,15 @@ def status(monitor: Monitor, log: Log, most_named: int | None = None) -> dict[st
         "first_frame": run.first_frame,
         "epoch": run.commits[-1].epoch if run.commits else 0,
         "running_epoch": run.running_epoch,
-        "leader": run.leader,
-        "majority": run.world.has_majority(),
+        "leader": monitor.leader,
+        "head_ends": [_head_end(run, seat) for seat in range(len(run.world.head_ends))],
+        "active_head_end": run.active_head_end,
+        "majority": monitor.majority,
+        "source": monitor.source.state,
+        "sources": described(monitor.source.lineup),
+        "standby_sources": described(monitor.source.standby_lineup),
+        "new_pictures_per_s": round(monitor.source.new_per_s, 1),
+        "recent_restarts": monitor.recent_restarts,
         "store_waits_for": run.store_waits,
         "real_time_factor": run.real_time_factor,
         "collisions": run.collisions,
@@ -87,7 +129,8 @@ def status(monitor: Monitor, log: Log, most_named: int | None = None) -> dict[st
         "viewers": int(monitor.viewers.sum()),
         "layers": [{"mbps": mbps, "slots": slots, "whole_slots": whole} for mbps, slots, whole in layers],
         "thinned": thinning(mesh, ladder),
-        "fallback_relays": len(monitor.district(monitor.plan)),
+        "rescue": monitor.rescue is not None,
+        "fallback_relays": monitor.rescued_relays,
         "lowest_mbps": monitor.lowest_mbps,
         "lowest_access_point": named(monitor.lowest_access_point),
         "lowest_count": monitor.lowest_count,

@@ -8,7 +8,7 @@ import numpy as np
 from lanterncast.controller.recovery import worst_recovery_s
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Ladder, Plan
-from lanterncast.model.score import control_share, received_layers
+from lanterncast.model.score import control_share, mean_rate_mbps, received_layers
 from lanterncast.planner.what_if import Loss, Prospect, most_cut_off, score_under_loss
 from lanterncast.web.report.charts import Chart
 from lanterncast.web.report.map import draw_map, tree_order
@@ -58,7 +58,8 @@ def plan_figures(mesh: Mesh, plan: Plan) -> list[tuple[str, str]]:
         ("Layers", thinning(mesh, scored.ladder)),
         ("Floor", counted(scored.floor, "whole layer")),
         ("Short of each layer", " / ".join(map(str, scored.short))),
-        ("Mean rate", f"{scored.mean_mbps:g} Mbps"),
+        ("Mean rate", f"{mean_rate_mbps(mesh, scored):g} Mbps"),
+        ("Layers sent", f"{scored.mean_mbps:g} Mbps on average; none gets more than it asks for"),
         (
             "Access points",
             f"{scored.access_points:,}" + (f", and {no_path:,} with no usable path" if no_path else ""),
@@ -98,7 +99,14 @@ def answers(mesh: Mesh, plan: Plan, losses: list[Loss], prospects: list[Prospect
             " Small differences either way are the search's noise.",
             ("Plan", "Lowest rate", "Mean rate", "Access points", "Depth", "Worst loss cuts off"),
             [
-                (name, f"{s.floor_mbps:g} Mbps", f"{s.mean_mbps:g} Mbps", s.access_points, s.depth, cut_off)
+                (
+                    name,
+                    f"{s.floor_mbps:g} Mbps",
+                    f"{mean_rate_mbps(mesh, s):g} Mbps",
+                    s.access_points,
+                    s.depth,
+                    cut_off,
+                )
                 for name, s, cut_off in ((name, p.score, p.most_cut_off) for name, p in named)
             ],
         )

@@ -1,6 +1,8 @@
 """The page about a record: its verdicts, its figures and how the run went."""
 
+from collections import defaultdict
 from collections.abc import Iterator
+from itertools import pairwise
 from typing import Any
 
 import numpy as np
@@ -8,7 +10,7 @@ from numpy.typing import NDArray
 
 from lanterncast.audit import Audit
 from lanterncast.audit.quality import mean_rate_mbps, rate_mbps, unasked_switches
-from lanterncast.audit.report import PROMISES
+from lanterncast.audit.report import PROMISES, as_sentence
 from lanterncast.audit.spans import Span, intersect, lasting, subtract, value_at
 from lanterncast.model.terms import TERMS
 from lanterncast.model.world import Why
@@ -33,6 +35,7 @@ MAX_RELAY_ROWS = 240
 MAX_TABLE_ROWS = 200
 WORST_SHOWN = 8
 WORST, MEAN, COMMIT = "#ffb547", "#7f9cff", "#4cd9a4"
+BADGES = {"kept": ("✓ {}", "kept"), "broken": ("✗ {}", "broken"), "not shown": ("? {}: not shown", "warned")}
 WHY_COLOURS = {
     Why.HEAD_END_DOWN: "#e9edf7",
     Why.GATEWAY_DOWN: "#ffb547",
@@ -58,25 +61,20 @@ class _RecordPage:
         self._top = len(self._mesh.layers)
         self._first_plan = audit.commits.plan(value_at(audit.running, self._start))
         self._events = [
-            (self._seconds(frame), str(number), action.in_words(audit.mesh))
+            (self._seconds(frame), str(number), action.in_words(audit.mesh, audit.history.head_ends))
             for number, (frame, action) in enumerate(audit.history.faults, start=1)
         ]
 
     def sections(self) -> Iterator[Html]:
         report = self._report
-        verdicts = (
-            tag(
-                "span",
-                f"{'✓' if report.kept(k) else '✗'} {words}",
-                class_="kept" if report.kept(k) else "broken",
-            )
-            for k, words in PROMISES.items()
-        )
+        badges = ((BADGES[report.verdicts[k]], words) for k, words in PROMISES.items())
+        verdicts = (tag("span", text.format(words), class_=style) for (text, style), words in badges)
         dark = tag("span", f"{len(report.dark):,} of {report.access_points:,} went dark", class_="warned")
         yield section(
             report.verdict,
-            " ".join(f"{note[0].upper()}{note[1:]}." for note in report.notes),
+            " ".join(map(as_sentence, report.notes)),
             tag("p", *verdicts, *[dark] * bool(report.dark), class_="verdicts"),
+            *(tag("p", as_sentence(caveat), class_="caveat") for caveat in report.caveats()),
             tiles(report.figures()),
         )
         if report.dark:
@@ -116,6 +114,8 @@ class _RecordPage:
         yield from self._rates()
         if self._report.dark:
             yield from self._darkness()
+        if self._report.source_outages:
+            yield from self._source()
         if any(worth.whole_layers < self._top for _, worth in self._audit.worth):
             yield from self._ladders()
         at_points = served[[point.relay for point in self._mesh.access_points]]
@@ -136,13 +136,21 @@ class _RecordPage:
         yield self._finish(by_relay, f"Relays, subtree by subtree, {each}")
         yield layers_legend(self._top, "outage", "unreachable")
 
-        commits = [commit for commit in self._audit.commits.log if self._start <= commit.frame < self._end]
-        epochs = self._chart(70, max([10, *(len(commit.changed) for commit in commits)]))
-        epochs.y_axis()
-        for commit in commits:
-            hint = f"epoch {commit.epoch}, frame {commit.frame}: {len(commit.changed)} rows"
-            epochs.bar(self._seconds(commit.frame), len(commit.changed), COMMIT, hint)
-        yield self._finish(epochs, "Rows changed by each commit")
+        yield self._switches()
+
+    def _switches(self) -> Html:
+        commits = self._audit.commits
+        switches = [
+            (frame, epoch, len(commits.changed(old, epoch)))
+            for (_, old), (frame, epoch) in pairwise(self._audit.running)
+            if self._start <= frame < self._end
+        ]
+        chart = self._chart(70, max([10, *(rows for _, _, rows in switches)]))
+        chart.y_axis()
+        for frame, epoch, rows in switches:
+            name, colour = ("rescue, epoch", WORST) if epoch in commits.rescues else ("epoch", COMMIT)
+            chart.bar(self._seconds(frame), rows, colour, f"{name} {epoch}, frame {frame}: {rows} rows")
+        return self._finish(chart, "Rows changed by each plan that ran")
 
     def _rates(self) -> Iterator[Html]:
         rates = np.full((len(self._audit.stretches), self._columns), np.inf, np.float32)
@@ -173,6 +181,14 @@ class _RecordPage:
         yield self._finish(chart, "Dark access points, by reason")
         yield legend((WHY_COLOURS[why], why.value) for why, count in counts.items() if count.any())
 
+    def _source(self) -> Iterator[Html]:
+        up, radio = np.ones(self._columns), self._mesh.radio
+        for outage in self._report.source_outages:
+            self._lower(up, (outage.frame, outage.frame + radio.frames(outage.held_s + outage.slate_s)), 0)
+        chart = self._chart(24)
+        chart.stack([(1 - up, WORST)])
+        yield self._finish(chart, "When viewers had a slate or a held picture")
+
     def _ladders(self) -> Iterator[Html]:
         rates = np.full((self._top + 1, self._columns), np.inf)
         for start, end, worth in lasting(self._audit.worth):
@@ -199,21 +215,24 @@ class _RecordPage:
             yield from ((span, layers) for span in intersect([(start, end)], reachable))
 
     def _events_section(self) -> Html:
-        repairs = {(repair.frame, repair.failure): repair for repair in self._report.failures}
-        rows = []
+        repairs, rows = defaultdict(list), []
+        for failure in reversed(self._report.failures):  # two events of one frame can read the same
+            repairs[failure.frame, failure.failure].append(failure)
         for (frame, _), (at, number, what) in zip(self._audit.history.faults, self._events, strict=True):
             cost: tuple[object, ...] = ("",) * 5
-            if repair := repairs.get((frame, what)):
+            if repairs[frame, what]:
+                repair = repairs[frame, what].pop()
                 cost = (
                     repair.dark_words,
-                    f"{repair.outage_s:g} s" if repair.reachable_aps else "",
+                    f"{repair.outage_s:g} s" if repair.reachable_aps or repair.outage_s else "",
                     repair.floor_words,
                     repair.relays_changed,
                     repair.bystanders,
                 )
             rows.append((number, f"{at:g} s", what, *cost))
         headings = ("Mark", "At", "Event", "Dark", "Outage", "Floor", "Rows changed", "Bystanders")
-        note = "The outage, the floor and the bystanders are about those that were still reachable."
+        note = "Each second of darkness is charged to one failure, or to none."
+        note += " The outage, the floor and the bystanders are about those that were still reachable."
         note += (
             f" These are the first {MAX_TABLE_ROWS} of {len(rows):,}." if len(rows) > MAX_TABLE_ROWS else ""
         )

@@ -34,13 +34,15 @@ function showTrouble({ state }, commands) {
       line(`${number(count)} dark: ${REASONS[why]}`, longest_s, "dark", access_points, count)),
     state.ready && !state.majority && line("No controller majority, so nothing can be repaired"),
     state.store_waits && line(state.store_waits),
-    ...state.down.map(({ text, longest_s, kind, names, count }) => line(text, longest_s, kind, names, count)),
-    state.fallback_relays && line(`A district of ${counted(state.fallback_relays, "relay")} has only the base layer`),
+    ...state.down.map(({ text, why, longest_s, kind, names, count }) =>
+      line(why ? `${text}: ${why}` : text, longest_s, kind, names, count)),
+    state.rescue && line(`A rescue holds ${counted(state.fallback_relays, "relay")} on the base layer`),
   ].filter(Boolean);
   byId("trouble").hidden = !lines.length;
   list("trouble-list", lines.map(({ seconds, ...rest }) => rest), ({ text, kind, names, count }) => {
     const choose = { dark: commands.watchNamed, relay: commands.inspectNamed, gateway: commands.inspectNamed }[kind];
     const chips = choose ? names.map((name) => make("button", { onclick: () => choose(name) }, name)) : [];
+    if (kind === "cable" && count > 3) chips.push(make("span", { className: "quiet" }, names.join(", ")));
     if (choose && count > names.length) chips.push(make("span", { className: "quiet" }, `and ${number(count - names.length)} more`));
     return make("li", { className: kind }, make("p", {}, text), make("time"), make("div", { className: "chips" }, ...chips));
   });
@@ -84,7 +86,7 @@ function showPromises({ state }) {
     make("li", {}, make("details", {}, make("summary", {}, name, make("span")), make("p", {}, checked))));
   state.promises.forEach((promise, at) => {
     const item = byId("promise-list").children[at];
-    Object.assign(item, { className: promise.state, title: promise.state });
+    Object.assign(item, { className: promise.state === "not shown" ? "waiting" : promise.state, title: promise.state });
     fill(item.querySelector("span"), promise.figure);
   });
 }

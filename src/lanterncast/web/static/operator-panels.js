@@ -27,13 +27,16 @@ function usualLosses({ link_loss: losses, relays }) {
 
 /** The events that would undo every fault. */
 function remedies(mesh, state) {
-  const lives = [...Object.values(state.lives), ...state.controllers, state.head_end];
+  const lives = [...Object.values(state.lives), ...state.controllers, ...state.head_ends];
   const everyNode = { relays: ["all"], controllers: ["all"], head_end: true };
+  const silent = Object.keys(state.lives).filter((relay) => state.lives[relay] === "misconfigured");
   return [
-    lives.includes("dead") && { do: "restart", ...everyNode },
+    silent.length && { do: "kill", relays: silent.map((relay) => mesh.relays[relay].id) },
+    (silent.length || lives.includes("dead")) && { do: "restart", ...everyNode },
     lives.includes("paused") && { do: "resume", ...everyNode },
     state.cut.length && { do: "mend", links: ["all"] },
-    state.isolated.length && { do: "rejoin", controllers: ["all"] },
+    state.cut_cables && { do: "mend", cables: ["all"] },
+    (state.isolated.length || lives.includes("isolated")) && { do: "rejoin", controllers: ["all"], head_end: true },
     ...(state.lossy ? usualLosses(mesh) : []),
   ].filter(Boolean);
 }
@@ -49,6 +52,13 @@ export function showVitals({ mesh, state, mayAct }, commands) {
     const className = ["leads", "follows"].includes(condition) ? condition : "out";
     return make("span", { className, title: `Controller ${at}: ${condition}` }, at);
   });
+  list("head-ends", state.head_ends, (condition, at) => {
+    const className = { active: "leads", standby: "follows" }[condition] ?? "out";
+    return make("span", { className, title: `Head-end ${at}: ${condition}` }, at);
+  });
+  byId("pair").hidden = byId("hand-over").hidden = state.head_ends.length < 2;
+  byId("hand-over").disabled = !mayAct || !["active", "standby"].every((each) => state.head_ends.includes(each));
+  byId("hand-over").onclick = () => commands.act({ do: "hand_over" });
   byId("kill-leader").disabled = !mayAct || !conditions.includes("leads");
   byId("kill-busiest").disabled = byId("selected-action").disabled = !mayAct;
   byId("restore").disabled = !mayAct || !remedies(mesh, state).length;
@@ -62,6 +72,7 @@ export function showWatched({ mesh, state, watched }, commands) {
   if (!point) absence = "This mesh has no access point.";
   else if (state.ended) absence = "The run has ended.";
   else if (state.lives[point.relay] === "dead") absence = "This access point’s relay is down.";
+  else if (location.protocol === "https:") absence = "The video is plain HTTP, so it plays only in the viewer’s page.";
   else if (!state.ready && !state.served[point.relay]) absence = "Waiting for the first picture…";
   // A picture this small would ask for little, and so lower the very ask that the operator came to look at.
   const source = absence ? "about:blank" : `${address}?embed=1&layers=${mesh.layers.length}`;
@@ -134,7 +145,7 @@ function showRelay({ mesh, plan, state, selection: { relay }, watched }, command
   write("selected-kind", site.gateway ? "Gateway" : row?.role === "standby" ? "Standby relay" : "Relay");
   write("selected-name", site.id);
   write("selected-facts", facts.join(" · "));
-  const [label, verb] = { live: ["Kill", "kill"], paused: ["Resume", "resume"], dead: ["Restart", "restart"] }[life];
+  const [label, verb] = { paused: ["Resume", "resume"], dead: ["Restart", "restart"] }[life] ?? ["Kill", "kill"];
   offer(label, { do: verb, relays: [site.id] }, commands);
 
   const points = mesh.pointsAt[relay].map((point) => [point, point === watched]);

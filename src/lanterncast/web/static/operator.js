@@ -3,6 +3,7 @@
 import { CityMap } from "./operator-map.js";
 import { showHealth, showPulse } from "./operator-health.js";
 import { showHint, showMesh, showSelection, showVitals, showWatched } from "./operator-panels.js";
+import { showSources } from "./operator-sources.js";
 import { byId, write } from "./operator-text.js";
 
 const POLL_MS = 250;
@@ -37,14 +38,18 @@ function askForCredential() {
   });
 }
 
-/** Sends scenario events in turn, and stops at the first that is refused. */
+/** Sends scenario events, or a choice of source, in turn, and stops at the first that is refused. */
 async function send(event, ...rest) {
   const headers = { "Content-Type": "application/json" };
   if (credential) headers.Authorization = `Bearer ${credential}`;
   const signal = AbortSignal.timeout(TIMEOUT_MS);
-  const response = await fetch("/actions", { method: "POST", headers, body: JSON.stringify(event), signal });
-  if (response.status === 401) {
-    if (credential) toast("That is not the cluster’s credential.");
+  const path = "source" in event ? "/source" : "/actions";
+  const response = await fetch(path, { method: "POST", headers, body: JSON.stringify(event), signal });
+  if ([401, 403].includes(response.status) && !isSecureContext) {
+    byId("secure-page").href = `https://${location.hostname}:${location.port || 80}/${location.hash}`;
+    byId("go-secure").showModal();
+  } else if (response.status === 401) {
+    if (credential) toast("That is not the page’s credential.");
     credential = await askForCredential();
     if (credential) await send(event, ...rest);
   } else if (!response.ok) toast(await response.text());
@@ -96,6 +101,7 @@ function render() {
   showVitals(scene, commands);
   showHealth(scene, commands);
   showWatched(scene, commands);
+  showSources(scene, commands);
   showSelection(scene, commands);
   map.show(scene);
 }

@@ -2,7 +2,7 @@
 
 import { Speaker } from "./viewer-speaker.js";
 
-const CODEC = { codec: "vp09.00.31.08", optimizeForLatency: true, hardwareAcceleration: "prefer-software" };
+const CODEC = { codec: "vp09.00.41.08", optimizeForLatency: true, hardwareAcceleration: "prefer-software" };
 const SLIP_MS = 150;
 const MAX_DECODE_QUEUE = 45;
 
@@ -41,13 +41,15 @@ export class CodecsPlayer {
     this.speaker = on ? new Speaker(this.events.silenced) : null;
   }
 
-  wake() {}
+  wake() {
+    if (this.speaker) this.speaker.wake();
+  }
 
   playDue() {
     clearTimeout(this.timer);
     while (this.waiting.length) {
       const waitMs = this.waiting[0].timeMs + this.offsetMs - performance.now();
-      if (waitMs > 1) {
+      if (waitMs > 1 && this.decoder) {
         this.timer = setTimeout(() => this.playDue(), waitMs);
         return;
       }

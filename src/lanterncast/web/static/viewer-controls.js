@@ -1,5 +1,7 @@
 // The page's buttons, and what it remembers of them. The scripts keep to ES2019, for televisions.
 
+const REMEMBER_S = 365 * 24 * 3600;
+
 export const element = (id) => document.getElementById(id);
 export const embedded = new URLSearchParams(location.search).has("embed");
 
@@ -12,15 +14,27 @@ export function fill(parent, children) {
   parent.append(...children);
 }
 
-// Storage throws where it is turned off. An embed neither takes the viewer's choices nor changes them.
+// A cookie, unlike storage, is shared by all the ports of a host, and so by its relays. It throws in a sandbox.
+// An embed neither takes the viewer's choices nor changes them.
 export function remembered(name, value) {
   try {
     if (embedded) return 0;
-    if (value !== undefined) localStorage.setItem(name, Number(value));
-    return Math.max(0, parseInt(localStorage.getItem(name), 10) || 0);
+    if (value !== undefined) {
+      document.cookie = `lanterncast-${name}=${Number(value)}; path=/view; max-age=${REMEMBER_S}; samesite=lax`;
+    }
+    const found = document.cookie.match(`(?:^|; )lanterncast-${name}=(\\d+)`);
+    return found ? Number(found[1]) : 0;
   } catch (error) {
     return 0;
   }
+}
+
+// The address carries a choice to a relay on another host, when the viewer edits the access point's name in it.
+export function keepInAddress(name, value) {
+  const address = new URL(location.href);
+  if (value) address.searchParams.set(name, value);
+  else address.searchParams.delete(name);
+  history.replaceState(null, "", address.href);
 }
 
 // Returns what to call when the browser will not start sound without a tap. The next tap then starts it.

@@ -18,6 +18,7 @@ const CLEAR_MS = 20;
 const LATE_MS = 150;
 const LATER_MS = 100;
 const WEIGH_MS = 250;
+const BELOW_MS = 10000;
 const CLOCK_CREEP = 0.005;
 
 const mbpsOf = (bytes, ms) => bytes / ms / 125;
@@ -27,11 +28,11 @@ export class Link {
   constructor(askForPadding) {
     this.askForPadding = askForPadding;
     this.mbps = 0;
-    this.measured = false;
+    this.full = false; // whether `mbps` is all that it carries, and not just all that has been tried
     this.bytes = this.padding = 0;
     this.waitMs = FIRST_WAIT_MS;
     this.testAtMs = 0;
-    this.fellAtMs = -Infinity;
+    this.fellAtMs = this.queuedAtMs = -Infinity;
     this.connect();
   }
 
@@ -63,15 +64,28 @@ export class Link {
     this.testAtMs = 0;
   }
 
+  // Whether pictures have lately queued although these are the fewest Mbps that there are.
+  isBelow(nowMs, leastMbps) {
+    return this.full && this.mbps < leastMbps && nowMs - this.queuedAtMs < BELOW_MS;
+  }
+
+  // The relay has seen the link back up, as it does after a mere stall too. A test tells which it was.
+  doubt(mbps) {
+    Object.assign(this, { mbps, full: false, test: null, testAtMs: 0 });
+  }
+
   fall(nowMs, mbps) {
-    const again = nowMs - this.fellAtMs < 2 * LONGEST_WAIT_MS;
-    this.waitMs = again ? this.waitMs : FIRST_WAIT_MS;
+    if (!this.fellLately(nowMs)) this.waitMs = FIRST_WAIT_MS;
     this.fellAtMs = nowMs;
     this.settle(nowMs, mbps);
   }
 
+  fellLately(nowMs) {
+    return nowMs - this.fellAtMs < 2 * LONGEST_WAIT_MS;
+  }
+
   settle(nowMs, mbps) {
-    Object.assign(this, { mbps, measured: true, test: null, testAtMs: nowMs + this.waitMs });
+    Object.assign(this, { mbps, full: true, test: null, testAtMs: nowMs + this.waitMs });
     this.waitMs = Math.min(2 * this.waitMs, LONGEST_WAIT_MS);
   }
 
@@ -86,23 +100,26 @@ export class Link {
       this.late = { lagMs, atMs: nowMs, bytes: this.bytes };
     } else if (lagMs - late.lagMs > LATER_MS && nowMs - late.atMs > WEIGH_MS) {
       const carried = mbpsOf(this.bytes - late.bytes, nowMs - late.atMs) / HEADROOM;
-      if (carried < sendingMbps && sendingMbps <= this.mbps) this.fall(nowMs, carried);
+      if (carried < sendingMbps) this.queuedAtMs = nowMs;
+      if (carried < sendingMbps && (sendingMbps <= this.mbps || !this.full)) this.fall(nowMs, carried);
       this.late = { lagMs, atMs: nowMs, bytes: this.bytes };
     }
     return lagMs - leastMs;
   }
 
-  // Some links let a burst through faster than they can keep up, so only the first test may end early.
+  // Some links let a burst through faster than they can keep up, so a test ends early only on one that has not been slow.
   measure(nowMs) {
     const { marks, wantedMbps, roundTripMs } = this.test;
     const spentMs = nowMs - marks[0].atMs;
     const recentMbps = this.rateOver(nowMs, RECENT_MS);
     marks.push({ atMs: nowMs, bytes: this.bytes, padding: this.padding });
-    if (!this.measured && spentMs > RECENT_MS && recentMbps > wantedMbps * HEADROOM) {
-      return Object.assign(this, { mbps: wantedMbps, measured: true, test: null });
+    const isTrusted = !this.full && !this.fellLately(nowMs);
+    if (isTrusted && spentMs > RECENT_MS && recentMbps > wantedMbps * HEADROOM) {
+      return Object.assign(this, { mbps: wantedMbps, test: null });
     }
     if (spentMs > TEST_MS) {
-      return this.settle(nowMs, Math.max(this.mbps, this.rateOver(nowMs, TEST_MS / 2) / HEADROOM));
+      const mbps = Math.max(this.mbps, this.rateOver(nowMs, TEST_MS / 2) / HEADROOM);
+      return mbps < wantedMbps ? this.settle(nowMs, mbps) : Object.assign(this, { mbps, full: false, test: null });
     }
     const spareMbps = Math.max(this.rateOver(nowMs, RECENT_MS / 2, "padding"), LEAST_SPARE * recentMbps);
     const room = bytesOf(spareMbps, QUEUE_MS + (roundTripMs < Infinity ? GROWTH * roundTripMs : 0));

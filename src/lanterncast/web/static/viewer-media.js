@@ -1,6 +1,8 @@
 // Plays the stream in a <video> element, which works over plain http and keeps sound and picture in step.
+//
+// WebKitGTK can deadlock on a seek that comes before its first picture is decoded. So the stream is moved to begin at 0.
 
-import { joinBytes } from "./viewer-webm.js";
+import { joinBytes, PACKET_MS } from "./viewer-webm.js";
 
 const Source = window.MediaSource || window.ManagedMediaSource;
 const KEEP_S = 10;
@@ -10,6 +12,7 @@ const NUDGE = /Apple/.test(navigator.vendor) ? 0 : 0.1; // WebKit freezes at eac
 const JUMP_S = 0.5;
 const JUMP_EVERY_MS = 3000;
 const FRESH_S = 0.2;
+const START_S = 0.05; // a browser starts by itself on a stream that begins this near to 0
 const LEAST_AHEAD_S = 0.25;
 const SAMPLE_PICTURES = 150;
 
@@ -25,6 +28,12 @@ export class MediaPlayer {
     video.disableRemotePlayback = true; // ManagedMediaSource does not open otherwise
     video.onerror = () => video.error && events.failed();
     video.ontimeupdate = () => this.watch();
+    video.onseeked = video.onloadeddata = () => {
+      this.decoded = true;
+      if (video.videoWidth && !this.blocked) events.shown();
+    };
+    video.onplaying = () => Object.assign(this, { playing: true, blocked: false });
+    video.onpause = () => this.heedPause();
   }
 
   start(header, hasSound) {
@@ -38,14 +47,15 @@ export class MediaPlayer {
       this.feed();
     };
     Object.assign(this, { source, buffer: null, waiting: [header], counted: { all: 0, dropped: 0 } });
-    Object.assign(this, { keyframesS: [], jumpedAtMs: -Infinity, nudge: 0 });
+    Object.assign(this, { keyframesS: [], jumpedAtMs: -Infinity, nudge: 0, playing: false });
+    Object.assign(this, { originMs: null, moved: false, decoded: false });
     source.addEventListener("sourceopen", open, { once: true });
     this.video.src = URL.createObjectURL(source);
     this.video.hidden = false;
   }
 
   stop() {
-    this.source = this.buffer = null;
+    Object.assign(this, { source: null, buffer: null, playing: false });
     this.video.hidden = true;
     this.video.removeAttribute("src");
     this.video.load();
@@ -53,8 +63,9 @@ export class MediaPlayer {
 
   // `offsetMs` is how long after its own time a picture should be shown; `pace` is below 1 while the air is slow.
   play(picture, offsetMs, pace) {
-    Object.assign(this, { offsetMs, pace });
-    if (picture.keyframe) this.keyframesS = [...this.keyframesS.slice(-9), picture.timeMs / 1000];
+    if (this.originMs === null) this.originMs = picture.timeMs - PACKET_MS - 1; // its sound may begin earlier
+    Object.assign(this, { offsetMs: offsetMs + this.originMs, pace });
+    if (picture.keyframe) this.keyframesS = [...this.keyframesS.slice(-9), (picture.timeMs - this.originMs) / 1000];
     if (this.waiting.push(picture.bytes) > MAX_WAITING) this.events.broken();
     else this.feed();
   }
@@ -64,16 +75,28 @@ export class MediaPlayer {
   }
 
   wake() {
-    this.blocked = false;
+    if (this.blocked) Object.assign(this, { blocked: false, jumpedAtMs: -Infinity });
     this.keepUp();
+  }
+
+  // The page never pauses, so the viewer or the system did, as when headphones are unplugged. But a browser may also
+  // pause a silent picture that nobody sees, and that should be playing when the viewer returns.
+  heedPause() {
+    const video = this.video;
+    if (!this.playing || !video.paused) return;
+    this.playing = false;
+    this.blocked = !video.error && !(video.muted && document.hidden);
+    if (this.blocked) this.events.paused();
   }
 
   feed() {
     const { buffer, video } = this;
-    if (!buffer || buffer.updating || video.error) return;
+    if (!buffer || buffer.updating || video.error || this.originMs === null) return;
     this.keepUp();
     const { buffered } = video;
     try {
+      if (!this.moved) buffer.timestampOffset = -this.originMs / 1000;
+      this.moved = true;
       if (buffered.length && video.currentTime - buffered.start(0) > 2 * KEEP_S) {
         buffer.remove(0, video.currentTime - KEEP_S);
       } else if (this.waiting.length) {
@@ -94,10 +117,11 @@ export class MediaPlayer {
     const startS = video.buffered.start(newest);
     const dueS = Math.min((performance.now() - this.offsetMs) / 1000, video.buffered.end(newest) - LEAST_AHEAD_S);
     const behindS = dueS - video.currentTime;
-    if (dueS < startS) return;
+    if (dueS < startS) return; // the first picture stands until it is due
     const keyS = this.keyframesS.filter((atS) => atS <= dueS).pop();
     const rested = performance.now() - this.jumpedAtMs > JUMP_EVERY_MS;
-    if (video.currentTime < startS - 0.01 || (rested && dueS - keyS < FRESH_S && behindS > JUMP_S + FRESH_S)) {
+    const beforeGap = startS > START_S && video.currentTime < startS - 0.01;
+    if (beforeGap || (this.decoded && rested && dueS - keyS < FRESH_S && behindS > JUMP_S + FRESH_S)) {
       video.currentTime = Math.max(startS, keyS || 0) + 0.001;
       this.jumpedAtMs = performance.now();
     }
@@ -105,6 +129,7 @@ export class MediaPlayer {
     else if (behindS * this.nudge < 0) this.nudge = 0;
     const rate = this.pace * (1 + this.nudge);
     if (Math.abs(video.playbackRate - rate) > 0.01) video.playbackRate = rate;
+    this.heedPause(); // its event may not have come yet
     if (video.paused && !this.blocked) video.play().catch((error) => this.refused(error));
   }
 

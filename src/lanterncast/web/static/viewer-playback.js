@@ -12,13 +12,14 @@ const UNSHOWN_PICTURES = 180; // a decoder that shows none of so many has failed
 const FORGIVE_MS = 30000;
 
 export class Playback {
-  // `events` has shown(), silenced(), and restart(), which must bring a new header.
+  // `events` has shown(), paused(), silenced(), and restart(), which must bring a new header.
   static async open(video, canvas, events) {
     const playback = new Playback(events);
     const own = {
       shown: () => ((playback.unshown = 0), events.shown()),
       failed: () => playback.fail(),
       overloaded: () => playback.recentLayers() > 1 && playback.distrust(playback.ways),
+      paused: events.paused,
       silenced: events.silenced,
       broken: events.restart,
     };
@@ -43,12 +44,14 @@ export class Playback {
   }
 
   start(header, hasSound) {
-    Object.assign(this, { recent: [], unshown: 0 });
+    Object.assign(this, { recent: [], unshown: 0, firstSentMs: null });
     this.way.player.start(header, hasSound);
   }
 
   play(picture, layers) {
     const atMs = performance.now();
+    if (this.firstSentMs === null) this.firstSentMs = picture.sentMs;
+    if (picture.sentMs === this.firstSentMs) this.recent = []; // those since the last keyframe are old, not late
     this.recent = this.recent.filter((earlier) => atMs - earlier.atMs < REMEMBER_MS);
     this.recent.push({ atMs, layers, lateMs: atMs - picture.timeMs });
     if (!this.mostLayers) return;

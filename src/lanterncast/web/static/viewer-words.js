@@ -14,7 +14,10 @@ export function usefulLayers({ ladder, limits: { chosen, saver, screen, device }
 
 export const wantedLayers = (view) => Math.min(usefulLayers(view), view.limits.link);
 
+const TOO_SLOW = "Your connection is too slow even for the lowest quality.";
+
 function limit(view) {
+  if (view.linkIsBelowBase) return TOO_SLOW;
   const { chosen, saver, device } = view.limits;
   const wanted = wantedLayers(view);
   const goal = chosen ? `the ${describe(view, chosen)} that you chose` : "more";
@@ -22,7 +25,7 @@ function limit(view) {
     if (view.status.ask !== "refused") return `Asking the mesh for ${describe(view, wanted)}.`;
     return chosen ? `The mesh has no room here for ${goal}.` : "The best that reaches this access point just now.";
   }
-  if (wanted < usefulLayers(view) && !view.measured) return "Measuring your connection…";
+  if (wanted < usefulLayers(view) && !view.linkIsFull) return "Measuring your connection…";
   if (view.layers !== wanted) return `Changing to ${describe(view, wanted)}.`;
   if (wanted < usefulLayers(view)) return `Your connection is too slow for ${goal}.`;
   if (wanted === chosen) return "As you chose.";
@@ -41,5 +44,6 @@ export function notice(view) {
   if (!view.limits.device) return "This device could not decode the picture. It will try again.";
   if (!view.status) return view.ladder.length ? "Reconnecting…" : "Connecting…";
   if (view.blocked) return "Tap to play";
-  return view.status.available ? "Waiting for a picture…" : "The stream is not reaching this access point.";
+  if (!view.status.available) return "The stream is not reaching this access point.";
+  return view.linkIsBelowBase ? TOO_SLOW : "Waiting for a picture…";
 }

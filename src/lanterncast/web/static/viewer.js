@@ -1,7 +1,7 @@
 // The viewer's page: keeps a WebSocket to the access point's relay, chooses how many layers to ask for,
 // and says what is being shown and why.
 
-import { element, embedded, fill, offerFullScreen, offerSound, remembered, write } from "./viewer-controls.js";
+import { element, embedded, fill, keepInAddress, offerFullScreen, offerSound, remembered, write } from "./viewer-controls.js";
 import { Link } from "./viewer-link.js";
 import { Playback } from "./viewer-playback.js";
 import { readPicture } from "./viewer-webm.js";
@@ -32,7 +32,8 @@ function screenLayers() {
 
 function ask() {
   if (!view.ladder.length) return;
-  view.measured = link.measured;
+  view.linkIsFull = link.full;
+  view.linkIsBelowBase = link.isBelow(performance.now(), mbpsAt(view, 1));
   view.limits = {
     chosen: document.hidden ? 1 : Math.min(state.chosen, view.ladder.length),
     saver: navigator.connection && navigator.connection.saveData ? 1 : Infinity,
@@ -57,9 +58,7 @@ function hearWords(message) {
   state.failures = 0;
   if (message.ladder) return greet(message);
   view.status = message;
-  if (message.wants === state.asked && message.ceiling < state.asked) {
-    link.fall(state.heardAt, mbpsAt(view, message.ceiling)); // the relay has seen the link back up
-  }
+  if (message.wants === state.asked && message.ceiling < state.asked) link.doubt(mbpsAt(view, message.ceiling));
   update();
 }
 
@@ -143,9 +142,15 @@ function shown() {
   if (resumed) render();
 }
 
+function paused() {
+  state.shownAt = -Infinity;
+  render();
+}
+
 function choose({ target }) {
   state.chosen = Number(target.value);
   remembered("layers", state.chosen);
+  keepInAddress("layers", state.chosen);
   link.testSoon();
   update();
 }
@@ -153,7 +158,7 @@ function choose({ target }) {
 async function main() {
   let silenced = null;
   document.body.classList.toggle("embedded", embedded);
-  const events = { shown, restart: reconnect, silenced: () => silenced() };
+  const events = { shown, paused, restart: reconnect, silenced: () => silenced() };
   playback = await Playback.open(element("video"), element("canvas"), events);
   if (!playback) return write("notice", "This browser cannot play VP9 video. Try a newer one.");
   silenced = offerSound(playback);

@@ -1,0 +1,82 @@
+"""What one of two head-ends knows of the other and of its own cables, and how each helps the other.
+
+Nothing here bears on safety. It decides when a hand-over is worth making, and keeps video flowing to a
+gateway that only the standby can reach, or whose cable was cut for a moment.
+"""
+
+from collections import deque
+from collections.abc import Iterator
+
+from msgspec.structs import replace
+
+from lanterncast.wire.cable import Feed, Forward, Grant, Word
+from lanterncast.wire.tenure import CLAIM_EVERY_FRAMES, Arbiters
+
+WORSE_FOR_TERMS = 3
+"""Both lose a gateway, or a camera, at about the same moment, and that should move nothing."""
+
+
+class Peer:
+    def __init__(self, arbiters: Arbiters) -> None:
+        self._arbiters = arbiters
+        self._silence_frames = arbiters.term_frames // 2
+        self._word: Word | None = None
+        self._answered: dict[str, int] = {}
+        """By arbiter, the frame of the newest claim that it has answered."""
+        self._forwarded: dict[str, int] = {}
+        self._feeds: deque[tuple[int, Feed]] = deque(maxlen=arbiters.term_frames)
+        self._as_good_frame = self._direct_frame = 0
+
+    def hear(self, message: Word | Grant, *, direct: bool = True) -> None:
+        if isinstance(message, Word):
+            self._word = message
+            self._direct_frame = message.frame if direct else self._direct_frame
+        else:
+            self._answered[message.arbiter] = message.frame
+
+    def word(self, frame: int) -> Word | None:
+        """The other's, unless it has fallen silent."""
+        return self._word if self._word and frame - self._word.frame <= self._silence_frames else None
+
+    def go_between(self, frame: int) -> str | None:
+        """The controller to try, while nothing comes on the other's own cable."""
+        if frame - self._direct_frame <= self._silence_frames:
+            return None
+        return min(self._arbiters.controllers & self._answering(frame), default=None)
+
+    def gateways(self, frame: int) -> frozenset[str]:
+        """Those that answer this head-end."""
+        return self._arbiters.gateways & self._answering(frame)
+
+    def fitness(self, frame: int, source_rank: int) -> tuple[int, ...]:
+        """The greater, the better a head-end would serve."""
+        led = self._arbiters.has_majority(self._answering(frame))
+        return min(1, len(self.gateways(frame))), -source_rank, int(led)
+
+    def is_fitter(self, frame: int, source_rank: int) -> bool:
+        """Whether the other has been so for a while. Call in every frame."""
+        word = self.word(frame)
+        if word is None or word.active or word.fitness <= self.fitness(frame, source_rank):
+            self._as_good_frame = frame
+        return frame - self._as_good_frame > WORSE_FOR_TERMS * self._arbiters.term_frames
+
+    def forwards(self, frame: int, feed: Feed) -> Iterator[Forward]:
+        """For each gateway that answers only the other: this feed, and those that it has just missed."""
+        self._feeds.append((frame, feed))
+        word = self.word(frame)
+        for gateway in sorted(word.gateways - self.gateways(frame)) if word else ():
+            had = max(self._answered.get(gateway, frame - 1), self._forwarded.get(gateway, -1))
+            self._forwarded[gateway] = frame
+            yield Forward(gateway, [feed for at, feed in self._feeds if at > had])
+
+    def missed_feed(self, grant: Grant) -> Feed | None:
+        """What a gateway missed, if it answers again after a short break. No relay could repair that gap."""
+        had, now = self._answered.get(grant.arbiter, grant.frame), grant.frame
+        was_cut = CLAIM_EVERY_FRAMES < now - had <= self._arbiters.term_frames
+        if not (was_cut and grant.arbiter in self._arbiters.gateways):
+            return None
+        packets = [packet for at, feed in self._feeds if had < at < now for packet in feed.packets]
+        return replace(self._feeds[-1][1], packets=packets) if packets else None
+
+    def _answering(self, frame: int) -> set[str]:
+        return {name for name, at in self._answered.items() if frame - at <= self._silence_frames}

@@ -1,0 +1,281 @@
+"""All the logic of one head-end's process, as `run` and `simulate` both drive it.
+
+A lone head-end is always active. Of two, only the one with the `Tenure` is, and each tenure begins with a new
+`HeadEnd`, as a restart would.
+
+Invariant: pictures, stamps and packets leave only in frames of a tenure. A tenure numbers them from its first
+frame, above all that came before, unless it holds a `Baton` that nobody else can have used.
+
+In a planned hand-over the active one takes no more pictures, and the standby starts its encoder. The active
+one sends what it has queued, resigns, and passes the baton. Relays then see nothing but a keyframe.
+
+One that has just taken over or woken may soon be lost again. So for a term its video queues in the gateways,
+where it outlives the tenure.
+"""
+
+from collections.abc import Iterable, Iterator
+
+from lanterncast.head_end.head_end import HeadEnd
+from lanterncast.head_end.peer import Peer
+from lanterncast.head_end.tenure import Standing, Tenure
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.plan import Ladder
+from lanterncast.video.keyframes import KeyframeRequest
+from lanterncast.video.packets import PictureRow
+from lanterncast.video.picture import PICTURES_PER_S, EncodedPicture, tick_at
+from lanterncast.wire.cable import (
+    CONTROLLER,
+    GATEWAY,
+    HEAD_END,
+    Alarm,
+    Baton,
+    Claim,
+    Commit,
+    Committed,
+    Detour,
+    Feed,
+    Forward,
+    Grant,
+    Message,
+    Word,
+)
+from lanterncast.wire.tenure import Arbiters
+
+KEPT_COMMITS = 4
+SHORT_BACKLOG_S = 0.08
+"""A hand-over waits for a backlog this short, so that its keyframe does not queue behind another."""
+PATIENCE_S = 1.0
+"""It waits no longer than this for that. A request that no standby can meet in twice the time is dropped."""
+
+Mail = tuple[str, Message]
+"""For one node, such as "gateway 17", or for all of a kind, such as "gateway"."""
+
+
+class Station:
+    """A lone head-end."""
+
+    def __init__(self, mesh: Mesh, nonce: int, first_frame: int) -> None:
+        self.head_end: HeadEnd | None = HeadEnd(mesh, nonce, first_frame)
+        """None while it stands by."""
+        self.source_rank = 0
+        """Which source it could show, counted from the one that the operator prefers."""
+        self._rows: list[PictureRow] = []
+        self._keyframe_requests: list[KeyframeRequest] = []
+
+    @property
+    def ladder(self) -> Ladder | None:
+        """What to encode for, or None while no pictures are wanted."""
+        return self.head_end.ladder if self.head_end else None
+
+    def hear(self, message: Message) -> list[Mail]:
+        if self.head_end and isinstance(message, Committed | Alarm):
+            self.head_end.hear(message)
+        return []
+
+    def tick(self, frame: int, pictures: Iterable[EncodedPicture]) -> list[Mail]:
+        """Put `take_rows` on record before any of the mail goes."""
+        return list(self._act(frame, pictures))
+
+    def hand_over(self, *, for_good: bool = False) -> None:
+        """Asks it to give way to the standby. `for_good`: its process is about to end."""
+
+    def is_needed(self) -> bool:
+        """Whether a process that has been asked to end should wait for a hand-over."""
+        return False
+
+    def take_rows(self) -> list[PictureRow]:
+        rows, self._rows = self._rows, []
+        return rows
+
+    def take_keyframe_requests(self) -> list[KeyframeRequest]:
+        requests, self._keyframe_requests = self._keyframe_requests, []
+        return requests
+
+    def _act(self, frame: int, pictures: Iterable[EncodedPicture]) -> Iterator[Mail]:
+        if (head_end := self.head_end) is None:
+            return
+        for picture in pictures:
+            head_end.add_picture(picture)
+        if feed := head_end.tick(frame):
+            yield GATEWAY, feed
+        if status := head_end.take_status():
+            yield CONTROLLER, status
+        self._rows += head_end.packetizer.rows
+        head_end.packetizer.rows.clear()
+        self._keyframe_requests += head_end.take_keyframe_requests()
+
+
+class PairedStation(Station):
+    """One of two."""
+
+    def __init__(self, mesh: Mesh, nonce: int, first_frame: int, seat: int, controllers: int) -> None:
+        super().__init__(mesh, nonce, first_frame)
+        self.head_end = None
+        arbiters = Arbiters.of(mesh, controllers)
+        self._mesh, self._seat, self._term_frames = mesh, seat, arbiters.term_frames
+        self._tenure, self._peer = Tenure(arbiters, seat, nonce, first_frame), Peer(arbiters)
+        self._commits: dict[int, Commit] = {}
+        self._frame = self._idle_since = first_frame
+        self._asked_frame: int | None = None
+        self._leaving = self._retiring = self._shooting = False
+        self._given: Baton | None = None
+        self._offered: Baton | None = None
+        self._held: list[EncodedPicture] = []
+        """Made while the other was leaving."""
+        self._number = self._picture_frame = self._resend_frame = 0
+        self._has_keyframe = False
+
+    @property
+    def ladder(self) -> Ladder | None:
+        if self.head_end:
+            return None if self._leaving else self.head_end.ladder
+        word = self._peer.word(self._frame)
+        return word.leaving_ladder if word else None
+
+    def hear(self, message: Message, *, direct: bool = True) -> list[Mail]:
+        match message:
+            case Detour(self._seat, inner):
+                return self.hear(inner, direct=False)
+            case Claim():
+                return list(self._to_peer([self._tenure.hear_claim(message)]))
+            case Grant() if message.seat == self._seat:
+                self._tenure.hear_grant(message)
+                missed = self._peer.missed_feed(message) if self.head_end else None
+                self._peer.hear(message)
+                return [(message.arbiter, missed)] if missed else []
+            case Word():
+                self._peer.hear(message, direct=direct)
+                self._offered = message.baton
+            case Forward(gateway, feeds):
+                return [(gateway, feed) for feed in feeds]
+            case Committed(commit):
+                self._commits[commit.plan.epoch] = commit
+                self._commits = dict(sorted(self._commits.items())[-KEPT_COMMITS:])
+        return super().hear(message)
+
+    def tick(self, frame: int, pictures: Iterable[EncodedPicture]) -> list[Mail]:
+        if self.head_end and frame - self._frame > self._term_frames // 3:
+            self.head_end.paced_from = frame + self._term_frames
+        self._frame, self._held = frame, [*self._held, *pictures][-PICTURES_PER_S:]
+        was_leaving = self._leaving
+        self._change_over(frame)
+        mail: list[Mail] = []
+        if head_end := self.head_end:
+            head_end.approved_epoch = self._tenure.approved_epoch
+            mail += self._act(frame, self._numbered(self._held))
+            self._held = []
+            self._leaving |= self._should_leave(frame, head_end)
+            for _, feed in mail[:1]:
+                if isinstance(feed, Feed):
+                    mail += self._to_peer(self._peer.forwards(frame, feed))
+        if (shooting := self.ladder is not None) and not self._shooting:
+            self._keyframe_requests.append(KeyframeRequest(tick_at(self._mesh.radio, frame), urgent=True))
+        self._shooting = shooting
+        claim = self._tenure.claim(frame, head_end.legacy if head_end else None)
+        if claim or self._leaving != was_leaving:
+            mail += self._to_peer(self._words(frame))
+        if claim:
+            mail += [*self._to_peer([claim]), (GATEWAY, claim), (CONTROLLER, claim)]
+        return mail
+
+    def hand_over(self, *, for_good: bool = False) -> None:
+        self._retiring |= for_good
+        if self.head_end and self._asked_frame is None:
+            self._asked_frame = self._frame
+
+    def is_needed(self) -> bool:
+        word = self._peer.word(self._frame)
+        return word is not None and not (word.active or word.retiring)
+
+    def _to_peer(self, messages: Iterable[Claim | Grant | Word | Forward | Committed]) -> Iterator[Mail]:
+        go_between = self._peer.go_between(self._frame)
+        for message in messages:
+            yield HEAD_END, message
+            if go_between:
+                yield go_between, Detour(1 - self._seat, message)
+
+    def _change_over(self, frame: int) -> None:
+        """Begins and ends tenures."""
+        tenure, head_end, word = self._tenure, self.head_end, self._peer.word(frame)
+        cabled = bool(self._peer.gateways(frame)) if frame >= self._term_frames else self._seat == 0
+        tenure.begin(frame, may_stand=cabled and not self._retiring)
+        if head_end and tenure.standing is Standing.ACTIVE and self._leaving and head_end.is_at_rest:
+            seqs = head_end.packetizer.next_seqs
+            self._given = Baton(frame, self._picture_frame, self._number, seqs, head_end.ladder)
+            tenure.resign(frame)
+        elif head_end and head_end.legacy is None and word and word.can_take_over(1):
+            tenure.resign(
+                frame
+            )  # It must wait for the controllers. The other remembers, and may not have to.
+        if head_end and tenure.standing is not Standing.ACTIVE:
+            self.head_end, self._idle_since = None, frame
+            self._leaving, self._asked_frame = False, None
+        elif not head_end and tenure.standing is Standing.ACTIVE:
+            self._take_over(frame)
+
+    def _take_over(self, frame: int) -> None:
+        """For a term after a baton was given, its giver cannot have been active again."""
+        baton = self._offered
+        if not (baton and self._idle_since <= baton.frame <= frame < baton.frame + self._term_frames):
+            baton = None
+        self._held = [picture for picture in self._held if baton and picture.frame > baton.picture_frame]
+        self._shooting &= baton is not None
+        self._number = baton.picture if baton else tick_at(self._mesh.radio, frame) + 1
+        self._has_keyframe, self._picture_frame = False, frame
+        # Within the first term only a claim of frame 0 can win, and it has no predecessor.
+        tenure, first_frame = self._tenure, frame * (frame >= self._term_frames)
+        seqs = baton.seqs if baton else ()
+        self.head_end = HeadEnd(
+            self._mesh, tenure.nonce, first_frame, tenure.inherited, first_seqs=seqs, paired=True
+        )
+        self.head_end.paced_from = first_frame + self._term_frames if first_frame and not baton else 0
+        for commit in self._commits.values():
+            self.head_end.hear(Committed(commit))
+
+    def _numbered(self, pictures: Iterable[EncodedPicture]) -> Iterator[EncodedPicture]:
+        for picture in () if self._leaving else pictures:
+            self._has_keyframe |= picture.keyframe
+            if self._has_keyframe:
+                self._number, self._picture_frame = self._number + 1, picture.frame
+                yield picture._replace(number=self._number - 1)
+
+    def _should_leave(self, frame: int, head_end: HeadEnd) -> bool:
+        radio, word = self._mesh.radio, self._peer.word(frame)
+        if self._peer.is_fitter(frame, self.source_rank) and self._asked_frame is None:
+            self._asked_frame = frame
+        if self._asked_frame is None:
+            return False
+        waited_frames = frame - self._asked_frame
+        if waited_frames > radio.frames(2 * PATIENCE_S):
+            self._asked_frame = None
+        quiet = head_end.packetizer.backlog_frames <= radio.frames(SHORT_BACKLOG_S)
+        ready = word is not None and word.can_take_over(head_end.epoch)
+        return ready and (quiet or waited_frames >= radio.frames(PATIENCE_S))
+
+    def _words(self, frame: int) -> Iterator[Word | Committed]:
+        head_end, word = self.head_end, self._peer.word(frame)
+        baton = self._given if self._given and frame < self._given.frame + self._term_frames else None
+        leaving = head_end.ladder if head_end and self._leaving else baton.ladder if baton else None
+        yield Word(
+            frame=frame,
+            active=head_end is not None,
+            retiring=self._retiring,
+            gateways=self._peer.gateways(frame),
+            fitness=self._peer.fitness(frame, self.source_rank),
+            epoch=max(self._commits, default=0),
+            remembers=self._tenure.arbiter.legacy is not None,
+            leaving_ladder=leaving,
+            baton=baton,
+        )
+        # One that was away needs the running commit, and no controller may be there to send it.
+        if word and word.epoch < max(self._commits, default=0) and frame >= self._resend_frame:
+            self._resend_frame = frame + self._term_frames
+            yield Committed(self._commits[max(self._commits)])
+
+
+def open_station(
+    mesh: Mesh, nonce: int, first_frame: int, *, seat: int, seats: int, controllers: int
+) -> Station:
+    if seats == 1:
+        return Station(mesh, nonce, first_frame)
+    return PairedStation(mesh, nonce, first_frame, seat, controllers)

@@ -1,0 +1,94 @@
+"""One of two head-ends, as it stands for the right to be active, holds it, and gives it up.
+
+Invariant: it is `ACTIVE` only in frames that a quorum's grants cover (`wire.tenure`). Each time that it
+stands it takes a new nonce, so a tenure has no gaps, and nobody else can have been active within one.
+
+When to stand, and who gives way to whom, decide only how soon somebody is active.
+"""
+
+from enum import Enum, auto
+
+from lanterncast.wire.cable import HEAD_END, Claim, Grant, Legacy
+from lanterncast.wire.tenure import CLAIM_EVERY_FRAMES, Arbiter, Arbiters
+
+
+class Standing(Enum):
+    STANDBY = auto()
+    CANDIDATE = auto()
+    ACTIVE = auto()
+
+
+class Tenure:
+    def __init__(self, arbiters: Arbiters, seat: int, nonce: int, first_frame: int) -> None:
+        self.standing = Standing.STANDBY
+        self.nonce = nonce
+        self.inherited: Legacy | None = None
+        """What its predecessors left, unless too few arbiters remembered."""
+        self.arbiter = Arbiter(f"{HEAD_END} {seat}", arbiters.term_frames, first_frame)
+        self._arbiters, self._seat = arbiters, seat
+        self._grants: dict[str, Grant] = {}
+        self._outranked = False
+        self._stood_frame = self._rest_until = self._next_claim = 0
+        self._said: tuple[Standing, int] | None = None
+
+    @property
+    def approved_epoch(self) -> int:
+        """The newest that a quorum knows it may stamp."""
+        known = {name: grant.legacy.epoch for name, grant in self._grants.items() if grant.legacy}
+        approved = (e for e in known.values() if self._is_quorum({n for n in known if known[n] >= e}))
+        return max(approved, default=0)
+
+    def hear_claim(self, claim: Claim) -> Grant:
+        """From the other head-end."""
+        self._outranked = claim.stands and (claim.legacy is not None or claim.seat < self._seat)
+        return self.arbiter.answer(claim)
+
+    def hear_grant(self, grant: Grant) -> None:
+        known = self._grants.get(grant.arbiter, grant)
+        ours = grant.nonce == self.nonce and self.standing is not Standing.STANDBY
+        if ours and grant.granted and grant.frame >= known.frame:
+            self._grants[grant.arbiter] = grant
+
+    def begin(self, frame: int, *, may_stand: bool) -> None:
+        """Call first in each frame. It settles `standing` for that frame."""
+        term = self._arbiters.term_frames
+        self._grants = {name: grant for name, grant in self._grants.items() if frame < grant.frame + term}
+        backed = self._is_quorum(set(self._grants))
+        if self.standing is Standing.STANDBY:
+            if may_stand and frame >= self._rest_until and self.arbiter.is_free(frame):
+                self.standing, self._stood_frame, self._outranked = Standing.CANDIDATE, frame, False
+                self.nonce += 1
+        elif self.standing is Standing.CANDIDATE and backed:
+            self.standing, self.inherited = Standing.ACTIVE, self._legacy()
+        elif self.standing is Standing.CANDIDATE:
+            blocks_the_other = len(self._grants) > 1 and frame >= self._stood_frame + term
+            if self._outranked or blocks_the_other or not may_stand:
+                self._stand_down(frame + (1 + self._seat) * term // 3)
+        elif not backed:
+            self._stand_down(frame + term // 3)
+
+    def resign(self, frame: int) -> None:
+        """Call before it has acted in this frame. It stays out for a whole term, as a new process would."""
+        self._stand_down(frame + self._arbiters.term_frames)
+
+    def claim(self, frame: int, legacy: Legacy | None) -> Claim | None:
+        """Call last in each frame. News goes out at once, and otherwise a claim every few frames."""
+        said = self.standing, legacy.epoch if legacy else 0
+        if said == self._said and 0 < frame < self._next_claim:
+            return None
+        self._said, self._next_claim = said, frame + CLAIM_EVERY_FRAMES
+        claim = Claim(self._seat, self.nonce, frame, self.standing is not Standing.STANDBY, legacy)
+        self.hear_grant(self.arbiter.answer(claim))
+        return claim
+
+    def _stand_down(self, rest_until: int) -> None:
+        self.standing, self._rest_until, self._grants = Standing.STANDBY, rest_until, {}
+
+    def _legacy(self) -> Legacy | None:
+        remembered = {name: grant.legacy for name, grant in self._grants.items() if grant.legacy}
+        if not self._is_quorum(set(remembered)):
+            return None
+        return max(remembered.values(), key=lambda legacy: (legacy.epoch, legacy.is_running))
+
+    def _is_quorum(self, names: set[str]) -> bool:
+        return self._arbiters.is_quorum(names, self._seat)

@@ -1,0 +1,241 @@
+"""Which field each heading of a listing holds: by the user's word, by its spelling, or by its values.
+
+Every format's records are read here, so whatever one format may spell or nest, all may.
+"""
+
+import math
+import re
+from collections.abc import Callable, Iterator, Mapping
+
+from lanterncast.maps.importing.fields import GATEWAY, degrees, lat_first, text_of
+from lanterncast.maps.importing.headings import (
+    BY_VALUES,
+    FIELDS,
+    FOREIGN,
+    GUESSED,
+    IGNORED,
+    MAX_DEPTH,
+    PLACES,
+    SHARES,
+    TOLD,
+    Meaning,
+    meaning_of,
+    plain,
+    says_percent,
+    vocabulary,
+    words_in,
+)
+from lanterncast.maps.importing.status import ABSENT, DOWN, NO, RADIO, UP, WIRED, YES, words_of
+from lanterncast.maps.importing.survey import Fields, Holds, Listing, Row, Survey
+
+_BLANK = vocabulary("null none nan n/a na #n/a nil - \N{EM DASH} \N{EN DASH} ? \\n")
+_NAMES = ("id", "name", "source", "target")
+_OF_LINKS = frozenset({"source", "target", "ends", "wired", "wireless", "etx", *SHARES})
+_OF_BOTH = frozenset({"type", "status", "online", "offline"})
+_READ = {"links": _OF_LINKS | _OF_BOTH, "sites": frozenset(FIELDS) - _OF_LINKS}
+_FLAGS = ("gateway", "online", "offline", "wired", "wireless")
+_MOST_KINDS = 40
+"""A heading with more different words than this holds names or remarks."""
+_SAYS_DOWN = NO | DOWN
+_OUT_OF_SERVICE = ABSENT | {"down", "dead"}
+_TERRAGRAPH_TYPES = {"1": "radio", "2": "cable"}
+"""Its links are known by their `a_node_name`, in whatever format they have been saved."""
+
+Meanings = Mapping[str, Meaning | None]
+Reader = Callable[[object], Iterator[tuple[str, str]]]
+Step = tuple[str, str, Reader]
+"""A heading, the field that it means, and how to read its values."""
+
+
+def read_listing(
+    survey: Survey, listing: Listing, holds: Holds, of_format: Meanings | None = None
+) -> list[Fields]:
+    """`of_format` has the headings that mean something else in this format, or nothing."""
+    meanings = _meanings(survey, listing, holds, of_format or {})
+    steps: list[list[Step]] = [[] for _ in listing.rows]
+    for heading, (name, _) in sorted(meanings.items(), key=lambda pair: pair[1].rank)[::-1]:
+        step = heading, name, _reader(heading, name)
+        for number in listing.headings[heading]:
+            steps[number].append(step)
+    listing.holds = holds
+    listing.fields = [_fields(row, own, listing.read) for row, own in zip(listing.rows, steps, strict=True)]
+    if "a_node_name" in listing.headings:
+        for fields in listing.fields:
+            if fields.get("type") in _TERRAGRAPH_TYPES:
+                fields["type"] = _TERRAGRAPH_TYPES[fields["type"]]
+    if listing.rows and listing not in survey.listings:
+        survey.listings.append(listing)
+    return listing.fields
+
+
+def told(survey: Survey, listing: Listing) -> dict[str, str]:
+    """The user's word for each heading. A key alone means the shortest path that ends in it."""
+    found = {}
+    for wanted, name in survey.columns.items():
+        paths = [(heading, heading.split(".", MAX_DEPTH)) for heading in listing.headings]
+        matches = [
+            (start + len(keys) - end, heading)
+            for heading, keys in paths
+            for start in range(len(keys))
+            for end in range(start + 1, len(keys) + 1)
+            if plain(".".join(keys[start:end])) == wanted
+            and (name in (IGNORED, "neighbours") or keys[end:] in ([], ["id"]))
+        ]
+        nearest = min((extra for extra, _ in matches), default=0)
+        for extra, heading in matches:
+            if extra == nearest or name in (IGNORED, "neighbours"):
+                found[heading] = name
+                survey.unheeded.pop(wanted, None)
+    return found
+
+
+def texts_under(listing: Listing, heading: str) -> list[str]:
+    """Those that are not blank."""
+    return [text for text in map(text_of, listing.values(heading)) if text and text.lower() not in _BLANK]
+
+
+def _meanings(survey: Survey, listing: Listing, holds: Holds, of_format: Meanings) -> dict[str, Meaning]:
+    users, meanings = told(survey, listing), {}
+    meaning: Meaning | None
+    for heading in listing.headings:
+        if heading in users:
+            meaning = Meaning(users[heading], TOLD)
+        elif heading in of_format:
+            meaning = of_format[heading]
+        else:
+            meaning = meaning_of(heading)
+            if meaning and (meaning.field not in _READ[holds] or not _fits(listing, heading, meaning)):
+                meaning = None
+            meaning = meaning or _by_values(listing, heading, holds)
+        if meaning and meaning.field in _READ[holds] - {"neighbours"}:
+            meanings[heading] = meaning
+    return _without_needless_guesses(meanings)
+
+
+def _without_needless_guesses(meanings: dict[str, Meaning]) -> dict[str, Meaning]:
+    sure, own, named = (
+        {name for name, rank in meanings.values() if rank < limit} for limit in (BY_VALUES, FOREIGN, math.inf)
+    )
+    kept = {}
+    for heading, (name, rank) in meanings.items():
+        is_half_a_place = any(name in place and not named >= place for place in PLACES)
+        is_outdone = (
+            name in sure if rank == BY_VALUES else rank >= FOREIGN and any(map(own.issuperset, PLACES))
+        )
+        if rank < BY_VALUES or not (is_half_a_place or is_outdone):
+            is_other_name = rank >= BY_VALUES and name == "id" and "name" in sure
+            kept[heading] = Meaning("name" if is_other_name else name, rank)
+    return kept
+
+
+def _fits(listing: Listing, heading: str, meaning: Meaning) -> bool:
+    """Whether the values bear a guess out."""
+    if meaning.rank < GUESSED:
+        return True
+    if meaning.field in ("coordinates", "ends") and any(map(_pair, listing.values(heading))):
+        return True
+    words = set(map(str.lower, texts := texts_under(listing, heading)))
+    match meaning.field:
+        case "online" | "offline" as name:
+            # A planning tool's file says of every link that it is not alive yet.
+            says_down = _SAYS_DOWN if name == "online" else YES
+            is_filled = len(texts) == len(listing.rows)
+            return words <= YES | NO | UP | DOWN and not (is_filled and words <= says_down)
+        case name if name in _FLAGS:
+            return words <= YES | NO
+        case "coordinates":
+            return 2 * sum(map(bool, map(lat_first, words))) > len(words)
+        case "x" | "y":  # A drawing's pixels are no metres, so only degrees are believed.
+            return all(abs(degrees(word) or 0) <= 180 for word in words) and "." in "".join(words)
+        case "access_points" | "asks":
+            return all(re.fullmatch(r"[1-5]" if meaning.field == "asks" else r"\d{1,2}", w) for w in words)
+    return meaning.field not in ("ends", "wkt")
+
+
+def _by_values(listing: Listing, heading: str, holds: Holds) -> Meaning | None:
+    """Under any heading, some words can only be a site's role, a link's type or a status."""
+    words = set[str]()
+    for value in listing.values(heading):
+        words.update(
+            item for item in (value if isinstance(value, list) else [value]) if isinstance(item, str)
+        )
+        if len(words) > _MOST_KINDS:
+            return None
+    words = {text for word in words if (text := text_of(word).lower().replace(" ghz", "ghz"))} - _BLANK
+    if holds == "sites" and words & GATEWAY and not any(len(words_of(word)) > 2 for word in words):
+        return Meaning("role", BY_VALUES)
+    if holds == "links" and words & WIRED and words & RADIO and words <= WIRED | RADIO:
+        return Meaning("type", BY_VALUES)
+    if words & _OUT_OF_SERVICE and words & UP and words <= UP | DOWN:
+        return Meaning("status", BY_VALUES)
+    return None
+
+
+def _reader(heading: str, name: str) -> Reader:
+    """What one of this heading's values says, as fields."""
+    words = words_in(heading)
+    lon_first = plain(heading.rpartition(".")[2]).startswith(("lon", "lng"))
+    is_geojson = words[-1:] == ["coordinates"]
+    in_percent = name in SHARES and says_percent(heading)
+    cable = min(WIRED.intersection(words), default="wired")
+
+    def read(value: object) -> Iterator[tuple[str, str]]:
+        if isinstance(value, list) and name in ("role", "type", "status"):
+            value = " ".join(map(text_of, value))
+        if pair := isinstance(value, list) and _pair(value):
+            if name == "ends":
+                yield from zip(("source", "target"), pair, strict=True)
+            elif name == "coordinates" and (lon_first or is_geojson):
+                yield from zip(("lon", "lat"), pair, strict=True)
+            elif name == "coordinates":
+                yield name, "; ".join(pair)
+        elif not (text := text_of(value)):
+            return
+        elif name in _NAMES:
+            yield name, text[:-2] if text.endswith(".0") and text[:-2].isdecimal() else text
+        elif (word := text.lower()) in _BLANK or (name == "gateway" and _is_address(text)):
+            return
+        elif name == "offline":
+            yield "online", "no" if word in YES | DOWN else "yes"
+        elif name in ("wired", "wireless"):
+            yield "cable", cable if word in (YES if name == "wired" else NO) else ""
+        elif name == "coordinates" and lon_first and (position := lat_first(text)):
+            yield from zip(("lat", "lon"), map(str, position), strict=True)
+        else:
+            yield name, f"{text}%" if in_percent and text[-1].isdigit() else text
+
+    return read
+
+
+def _fields(row: Row, worst_first: list[Step], read: dict[str, str]) -> Fields:
+    """A better heading overrules a worse one. But any may say that it is down, or give it one more name."""
+    fields, sources, aliases, cable = Fields(), dict[str, tuple[str, str]](), [], ""
+    for heading, meant, reader in worst_first:
+        for name, text in reader(row[heading]):
+            if name in ("id", "name"):
+                aliases.append(text)
+            if name in ("id", "name", "online", "cable"):
+                read.setdefault(heading, meant)
+            if name == "cable":
+                cable = text or cable
+            elif name != "online" or fields.get(name, "").lower() not in _SAYS_DOWN:
+                fields[name], sources[name] = text, (heading, meant)
+    read.update(sources.values())
+    if aliases:
+        fields["aliases"] = "\n".join(aliases)
+    if cable:
+        fields["type"] = cable
+    return fields
+
+
+def _pair(value: object) -> list[str]:
+    """A list of two values, or of two and a height. An end of a link may be an object that has the id."""
+    if not isinstance(value, list) or len(value) not in (2, 3):
+        return []
+    pair = [text_of(item.get("id", item.get("name")) if isinstance(item, dict) else item) for item in value]
+    return pair[:2] if all(pair[:2]) else []
+
+
+def _is_address(text: str) -> bool:
+    """Of the gateway that a node uses, which says nothing of its being one."""
+    return text.count(".") == 3 or ":" in text

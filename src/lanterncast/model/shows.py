@@ -1,0 +1,52 @@
+"""What a picture shows, as the head-end knows it and the record's `pictures` table keeps it."""
+
+from enum import IntEnum
+from typing import Literal, NamedTuple
+
+SOURCE_DOWN_S = 0.5
+"""A feed that comes over a network is often a few pictures late, and is not down for that."""
+MAX_SOURCES = 8
+
+Standing = Literal["up", "back", "frozen", "down"]
+"""A source is "back" while it is up after a failure, and not yet steady."""
+
+
+class Shows(IntEnum):
+    NEW = 0
+    PACED = 1
+    """The last picture again, because the source has fewer than 30 a second."""
+    REPEAT = 2
+    """The last picture in place of a new one, because the encoder was short of CPU."""
+    HELD = 3
+    """The last picture again, because the source has given nothing since."""
+    SLATE = 4
+
+
+class Lineup(NamedTuple):
+    """A head-end's sources, in order of preference."""
+
+    names: tuple[str, ...]
+    standings: tuple[Standing, ...]
+    on_air: int = 0
+    chosen: int | None = None
+    """By the operator."""
+
+    @property
+    def rank(self) -> int:
+        """0 while the most wanted source is on the air, and `MAX_SOURCES` while none that works is."""
+        if not self.standings or self.standings[self.on_air] in ("frozen", "down"):
+            return MAX_SOURCES
+        return sorted(range(len(self.names)), key=lambda at: at != self.chosen).index(self.on_air)
+
+
+class SourceState(NamedTuple):
+    state: Literal["up", "held", "slate", "none"]
+    """It is "none" while the head-end makes no pictures at all."""
+    for_s: float
+    """How long it has not been up."""
+    new_per_s: float
+    repeats_per_s: float
+    """New pictures that the encoder left out for want of CPU."""
+    lineup: Lineup | None = None
+    """The active head-end's, unless it replays a clip."""
+    standby_lineup: Lineup | None = None

@@ -1,0 +1,29 @@
+"""All that a relay knows when it boots."""
+
+from dataclasses import dataclass
+
+from lanterncast.model.mesh import Layer, Mesh, Radio
+from lanterncast.wire.site import SiteConfig
+
+
+@dataclass(frozen=True)
+class RelayConfig:
+    site: SiteConfig
+    radio: Radio
+    layers: tuple[Layer, ...]
+    gateway: bool
+    asks: tuple[int, ...]
+    """What each of its access points asks for while it has no viewers."""
+    neighbours: tuple[int, ...]
+    discipline: bool = True
+    """False leaves the clock uncorrected, to show that it then collides."""
+
+    @property
+    def index(self) -> int:
+        return self.site.relay
+
+    @staticmethod
+    def of(mesh: Mesh, site: SiteConfig, *, discipline: bool = True) -> "RelayConfig":
+        asks = tuple(mesh.access_points[position].asks for position in mesh.access_points_at[site.relay])
+        gateway, near = mesh.relays[site.relay].gateway, mesh.neighbours[site.relay]
+        return RelayConfig(site, mesh.radio, mesh.layers, gateway, asks, near, discipline)

@@ -1,0 +1,22 @@
+"""What a gateway does with the head-ends' messages: it takes their feed, and is one of their arbiters."""
+
+from lanterncast.relay.relay import Relay
+from lanterncast.wire.cable import GATEWAY, Claim, Detour, Feed, Grant, Message
+from lanterncast.wire.tenure import Bystander
+
+CLOCK_LAG_FRAMES = 4
+"""A relay's frame is the last that it has heard, and a head-end may be so many further on."""
+
+
+class Gateway:
+    def __init__(self, relay: Relay) -> None:
+        self._relay = relay
+        self._arbiter = Bystander(GATEWAY, relay.config.index, relay.config.radio)
+
+    def hear(self, message: Message) -> Grant | Detour | None:
+        """The answer goes to the head-ends. There is none until the relay knows the time."""
+        if isinstance(message, Feed):
+            self._relay.feed(message)
+        elif isinstance(message, Claim) and self._relay.frame:
+            return self._arbiter.answer(message, self._relay.frame + CLOCK_LAG_FRAMES)
+        return None

@@ -1,0 +1,55 @@
+"""From a radio's readings of its neighbours' packets to the relay's clock.
+
+A packet has only 16 bits of the frame number, and a clock may start any distance from the truth. The other
+bits come from a stamp's pulse.
+
+Invariant: a reading is taken only beside a stamp that has just come, or one that is far less than 16 bits of
+frames old by the clock. So a relay with an older stamp soon falls silent, and misleads nobody with it.
+"""
+
+import math
+
+from lanterncast.mac.radio import FIRSTS, HEARD, INBOX, READING, nearest
+from lanterncast.model.mesh import Radio
+from lanterncast.relay.clock import NOISE_BOUND_NS, RATE_BASELINE_NS, Clock
+from lanterncast.relay.clock_rate import GOOD_ENOUGH, RateFit
+
+FRESH_FRAMES = 1 << 14
+OFFSET_BASELINE_NS = 1_000_000_000
+"""Over a longer span, wander bends a fit by more than the readings' noise that it averages away."""
+
+
+class Timekeeping:
+    def __init__(self, radio: Radio, *, exact: bool) -> None:
+        self.clock = Clock(radio, exact=exact)
+        self.dated = exact
+        """Whether the clock's frame numbers mean anything yet."""
+        self._frame_ns = radio.frame_ns
+        self._fits: dict[tuple[int, int], RateFit] = {}
+        """By the neighbour's place, and the span."""
+
+    def hear(self, inbox: bytes | memoryview, heard: bytes, local_ns: int, pulse: int) -> None:
+        """`heard` holds the inbox's `HEARD` records, and `pulse` is that of its stamp."""
+        clock = self.clock
+        near = clock.frame_at(local_ns)
+        if not self.dated or abs(near - pulse) >= FRESH_FRAMES:
+            if not any(record[FIRSTS] for record in HEARD.iter_unpack(heard)):
+                return
+            near, self.dated = pulse, True
+        place, boot, packets, bound, rate, rate_bound, low_bits, nominal_ns, arrival_ns, apart_ns, *sums = (
+            READING.unpack_from(inbox, INBOX.size)
+        )
+        true_ns = nearest(low_bits, near) * self._frame_ns + round(nominal_ns)
+        noise_ns = NOISE_BOUND_NS / math.sqrt(packets)
+        if clock.rate_bound > GOOD_ENOUGH:
+            for span_ns in (RATE_BASELINE_NS, OFFSET_BASELINE_NS):
+                key = place, span_ns
+                if key not in self._fits or not self._fits[key].takes(boot, true_ns):
+                    self._fits[key] = RateFit(boot, true_ns, span_ns)
+                fit = self._fits[key]
+                fit.add(true_ns, apart_ns, packets, *sums)
+                fit.teach(clock, rate, rate_bound)
+            fitted_ns, fit_noise_ns = fit.predict(true_ns)
+            if fit_noise_ns < noise_ns:  # Arrival less apart is the sender's own reading, which has no noise.
+                arrival_ns, noise_ns = arrival_ns - apart_ns + fitted_ns, fit_noise_ns
+        clock.hear(true_ns, arrival_ns, noise_ns, bound)

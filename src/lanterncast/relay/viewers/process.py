@@ -1,0 +1,53 @@
+"""A process that serves the viewers of some relays, as their access points would.
+
+It gives way to every node, and no relay waits for it. So a crowd that is too large for the machine costs
+its own pictures, and never the air.
+"""
+
+import asyncio
+import socket
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from lanterncast.model.garbage import collect_in_short_pauses
+from lanterncast.model.mesh import Layer
+from lanterncast.net.config import Address
+from lanterncast.net.connections import listen, serve_near
+from lanterncast.net.processes import die_if_stuck, first_of, give_way
+from lanterncast.relay.viewers.door import Door
+from lanterncast.relay.viewers.server import ViewerServer
+from lanterncast.relay.viewers.showing import Muxer
+
+
+class Post(NamedTuple):
+    """Where one relay's viewers are served."""
+
+    address: Address
+    access_points: Sequence[str]
+    front: Address | None = None
+    """Where a viewer who asks for another access point is sent."""
+
+
+async def run_viewers(posts: Sequence[Post], layers: Sequence[Layer], secret: str) -> None:
+    listeners = [listen(post.address) for post in posts]
+    give_way()
+    die_if_stuck()
+    collect_in_short_pauses()
+    await serve_viewers(posts, listeners, layers, secret)
+
+
+async def serve_viewers(
+    posts: Sequence[Post], listeners: Sequence[socket.socket], layers: Sequence[Layer], secret: str
+) -> None:
+    """Until cancelled, which cuts every viewer off."""
+    door, muxer = Door(len(posts)), Muxer(layers)
+
+    async def serve(post: Post, listener: socket.socket) -> None:
+        server = ViewerServer(post.access_points, layers, muxer, door.connections, post.front)
+        relay = serve_near(post.address, secret, server.follow)
+        await first_of(door.admit(listener, server.http), relay, server.keep_telling())
+
+    with door:
+        async with asyncio.TaskGroup() as tasks:
+            for post, listener in zip(posts, listeners, strict=True):
+                tasks.create_task(serve(post, listener))

@@ -1,0 +1,43 @@
+"""Auditing the records of earlier runs beside this one, with CPU that nothing else wants."""
+
+import asyncio
+import logging
+import os
+import sys
+from collections.abc import Sequence
+from contextlib import suppress
+from pathlib import Path
+
+from lanterncast.net.processes import die_with_parent
+from lanterncast.testbed.folders import earlier_records
+
+_VERDICTS = {
+    0: "no promise was broken",
+    1: "A PROMISE WAS BROKEN",
+    3: "no promise was broken, but one is not shown",
+}
+
+log = logging.getLogger(__name__)
+
+
+def unaudited(out: Path) -> list[Path]:
+    """Those that have made way for the record at `out`, newest first."""
+    return [path for path in earlier_records(out) if not (path / "report.json").exists()]
+
+
+async def audit_in_turn(records: Sequence[Path]) -> None:
+    """Never returns, since a part of the run that ends is started again."""
+    os.nice(19)
+    with suppress(OSError):
+        os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+    for record in records:
+        audit = await asyncio.create_subprocess_exec(
+            *(sys.executable, "-m", "lanterncast", "audit", record),
+            stdout=asyncio.subprocess.DEVNULL,
+            stderr=asyncio.subprocess.PIPE,
+            preexec_fn=die_with_parent,
+        )
+        last_words = (await audit.communicate())[1].decode(errors="replace").strip().rpartition("\n")[2]
+        verdict = _VERDICTS.get(await audit.wait(), last_words or "it was cut short")
+        log.log(logging.WARNING if audit.returncode else logging.INFO, "audit of %s: %s", record, verdict)
+    await asyncio.Event().wait()

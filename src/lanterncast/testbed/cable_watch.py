@@ -1,0 +1,63 @@
+"""Cuts of the head-ends' cables that came from outside, for the record.
+
+A cut excuses an outage, so only what the cluster cannot have done to itself counts as one: a connection
+between two machines that ended, and stayed away, while the same two processes ran on.
+"""
+
+from collections.abc import Callable
+from functools import partial
+
+from lanterncast.model.hosts import is_loopback
+from lanterncast.model.world import Action, Cable, State
+from lanterncast.net.config import Cluster
+from lanterncast.testbed.faults import Faults
+from lanterncast.testbed.nodes import Node
+from lanterncast.testbed.roles import Role
+from lanterncast.wire.cable import GATEWAY, HEAD_END
+
+REDIAL_S = 0.3
+"""For a node to dial again, or for news of its death to arrive."""
+
+
+class CableWatch:
+    def __init__(
+        self, cluster: Cluster, faults: Faults, later: Callable[[float, Callable[[], None]], object]
+    ) -> None:
+        self._cluster, self._faults, self._later = cluster, faults, later
+        self._connected: set[Cable] = set()
+        self._cut: set[Cable] = set()
+
+    def hear(self, seat: int, peers: frozenset[str]) -> None:
+        """Whom a head-end is connected to now."""
+        world = self._faults.world
+        cables = {Cable(seat, relay): f"{GATEWAY} {relay}" for relay in world.mesh.gateways}
+        if seat == 0 and len(world.head_ends) > 1:
+            cables[Cable(0, None)] = f"{HEAD_END} 1"
+        for cable, name in cables.items():
+            if name in peers:
+                self._connected.add(cable)
+                if cable in self._cut and cable in world.cut_cables:
+                    self._faults.record_from_outside(Action("mend", cables=(cable,)), "it is connected again")
+                self._cut.discard(cable)
+            elif cable in self._connected:
+                self._connected.remove(cable)
+                self._later(REDIAL_S, partial(self._judge, cable, self._lives(cable)))
+
+    def _judge(self, cable: Cable, lives: list[int] | None) -> None:
+        hosts = {node.keeper.host(self._cluster) for node in self._ends(cable)}
+        networked = len(hosts) > 1 and not all(map(is_loopback, hosts))
+        news = cable not in self._connected and cable not in self._faults.world.cut_cables
+        if news and networked and lives and lives == self._lives(cable):
+            self._cut.add(cable)
+            self._faults.record_from_outside(Action("cut", cables=(cable,)), "its connection was lost")
+
+    def _lives(self, cable: Cable) -> list[int] | None:
+        """None unless both ends are live."""
+        ends = self._ends(cable)
+        live = all(node.state_on_record(self._faults.world) is State.LIVE for node in ends)
+        return [node.life for node in ends] if live else None
+
+    def _ends(self, cable: Cable) -> list[Node]:
+        kept, (seat, gateway) = self._faults.kept, cable
+        far = kept[Role("head-end", 1)][1] if gateway is None else self._faults.relays[gateway]
+        return [kept[Role("head-end", seat)][seat], far]

@@ -1,0 +1,57 @@
+"""Telling a camera that has frozen from a picture that is meant to be still.
+
+A sender may go on sending its camera's last picture. A feed counts as frozen if it moved in nearly every
+picture, and then stopped dead with no sound. Slides do not move so, and a speaker over a still is not silent.
+"""
+
+from collections import deque
+
+import numpy as np
+from numpy.typing import NDArray
+
+from lanterncast.model.shows import Shows
+from lanterncast.video.media import Moment
+from lanterncast.video.picture import PICTURES_PER_S
+
+STILL_TICKS = PICTURES_PER_S
+MOVING_TICKS = 2 * PICTURES_PER_S
+STRAY_SHARE = 0.25
+"""Of the pictures in either span. The sender's encoder goes on refining a still, and sends keyframes."""
+MOVED_LEVELS = 0.1
+"""The mean change of brightness from one picture to the next."""
+CHANGED_LEVELS, CHANGED_SHARE = 24, 0.002
+"""A change of content, as against one of coding: so much, in such a share of the picture."""
+SILENT_SAMPLE = 16
+"""-66 dB of full scale, which is below a live microphone's noise."""
+
+_STEP = 4
+
+
+class Freezing:
+    def __init__(self) -> None:
+        self.frozen = False
+        self._moved: deque[bool | None] = deque(maxlen=MOVING_TICKS + STILL_TICKS)
+        """None for a picture that only fills in for a slower rate."""
+        self._last: NDArray[np.int16] | None = None
+        self._anchor: NDArray[np.int16] | None = None
+        self._quiet_ticks = 0
+
+    def see(self, moment: Moment) -> None:
+        luma = moment.picture[: len(moment.picture) * 2 // 3 : _STEP, ::_STEP].astype(np.int16)
+        moved = self._last is None or bool(np.abs(luma - self._last).mean() > MOVED_LEVELS)
+        self._moved.append(moved if moment.shows == Shows.NEW else None)
+        self._last, self._quiet_ticks = luma, self._quiet_ticks + 1
+        if self._anchor is None or (np.abs(luma - self._anchor) > CHANGED_LEVELS).mean() > CHANGED_SHARE:
+            self._anchor, self._quiet_ticks = luma, 0
+        if moment.sound is not None and moment.sound.std() > SILENT_SAMPLE:
+            self._quiet_ticks = 0
+        moves = list(self._moved)
+        before, since = _share(moves[:-STILL_TICKS]), _share(moves[-STILL_TICKS:])
+        if self._quiet_ticks < STILL_TICKS or since > 1 - STRAY_SHARE:
+            self.frozen = False
+        elif len(moves) == self._moved.maxlen and before > 1 - STRAY_SHARE and since < STRAY_SHARE:
+            self.frozen = True
+
+
+def _share(moves: list[bool | None]) -> float:
+    return moves.count(True) / max(len(moves) - moves.count(None), 1)

@@ -1,0 +1,1 @@
+"""Taking video from a sender on another machine, who must know the key."""

@@ -1,0 +1,1 @@
+"""The front port, in a process that nothing else waits for."""

@@ -1,0 +1,164 @@
+"""The front port's socket: who is answered at once, who is handed to the HTTP server, and who is refused.
+
+Invariant: the work for one connection is a few system calls, unless its kind of request is within its
+ration. So a flood of one kind costs the others nothing but their place in the listen queue.
+"""
+
+import asyncio
+import logging
+import re
+import socket
+import ssl
+import time
+from collections import defaultdict, deque
+from collections.abc import Callable
+from contextlib import suppress
+from functools import lru_cache
+
+from aiohttp import web
+from aiohttp.http import HttpProcessingError
+from aiohttp.typedefs import Middleware
+
+from lanterncast.model.hosts import host_name, is_loopback
+from lanterncast.web.front.answers import BUSY, MAX_QUICK_BYTES, close_afterwards
+from lanterncast.web.front.entrance import Entrance
+from lanterncast.web.front.rations import Ration
+from lanterncast.web.front.snapshots import Snapshots
+from lanterncast.web.front.turnstile import Turnstile
+from lanterncast.web.operator.guard import add_headers
+
+OWN_RATIONS = ("/status", "/metrics", "/actions", "/source", "/page/state")
+"""Each is a kind of request. So is TLS, and all the rest are one more. Past its ration a request gets a
+snapshot if there is one, and otherwise 503."""
+MAX_OPEN = 2000
+"""A connection is cut once so many later ones have been handed to the HTTP server."""
+MAX_HEAD_BYTES = 8 << 10
+MAX_BODY_BYTES = 64 << 10
+SILENT_S = 5
+"""For so long the kernel keeps to itself a connection that has sent nothing."""
+
+_ACCEPTS_AT_A_TIME = 200
+_OUT_OF_FILES_S = 0.1
+_STRANGERS_FAULTS = (HttpProcessingError, ConnectionError)
+"""Logging them would let anyone fill the log with tracebacks."""
+_TLS_HELLO = b"\x16"
+_REQUEST = re.compile(r"([A-Z]+) (/[!-\"$->@-~]*)(?:\?([!-~]*))? HTTP/1\.[01]\r\n")
+_HOST = re.compile(r"\r\nhost: *([!-~]+) *\r\n", re.IGNORECASE)
+
+_http_log = logging.getLogger(f"{__name__}.http")
+_http_log.addFilter(
+    lambda record: not (record.exc_info and isinstance(record.exc_info[1], _STRANGERS_FAULTS))
+)
+
+
+class Door:
+    def __init__(
+        self,
+        entrance: Entrance,
+        snapshots: Snapshots | None,
+        guard: Middleware,
+        tls: ssl.SSLContext | None,
+        *,
+        on_loopback: bool,
+    ) -> None:
+        """Without `snapshots` it is for viewers only. With `tls`, the same port speaks that too."""
+        self._tls = tls
+        self._entrance, self._snapshots, self._on_loopback = entrance, snapshots, on_loopback
+        self._app = web.Application(middlewares=[close_afterwards, guard], client_max_size=MAX_BODY_BYTES)
+        self._app.on_response_prepare.append(add_headers)
+        self._app.add_routes(entrance.routes())
+        self._app.router.add_route("*", r"/{rest:[\s\S]*}", self._pass_on)
+        self._rations: dict[str, Ration] = defaultdict(Ration)
+        self._handed_over: deque[asyncio.Transport] = deque()
+
+    async def serve(self, listener: socket.socket) -> None:
+        """Until cancelled."""
+        listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, SILENT_S)
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 2 * MAX_QUICK_BYTES)
+        loop, knocked = asyncio.get_running_loop(), asyncio.Event()
+        runner = web.AppRunner(self._app, access_log=None, logger=_http_log, shutdown_timeout=0.5)
+        await runner.setup()
+        assert runner.server
+        loop.add_reader(listener, knocked.set)
+        turnstile = Turnstile(listener)
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                while await knocked.wait():
+                    knocked.clear()
+                    try:
+                        for _ in range(_ACCEPTS_AT_A_TIME):
+                            head = _peek(peer := listener.accept()[0])
+                            turnstile.count()
+                            if not self._answer_at_once(peer, head):
+                                tls = self._tls if head.startswith(_TLS_HELLO) else None
+                                tasks.create_task(self._hand_over(peer, runner.server, tls))
+                    except (BlockingIOError, ConnectionError):
+                        pass
+                    except OSError:
+                        self._cut_all_but(len(self._handed_over) // 2)
+                        await asyncio.sleep(_OUT_OF_FILES_S)
+        finally:
+            turnstile.close()
+            loop.remove_reader(listener)
+            await runner.cleanup()
+
+    async def _pass_on(self, request: web.Request) -> web.Response:
+        """What is not the viewers' is the operator's, or else a mistyped link."""
+        if self._snapshots and (answer := await self._snapshots.answer(request)).status != 404:
+            return answer
+        return await self._entrance.lost(request)
+
+    def _answer_at_once(self, peer: socket.socket, head: bytes) -> bool:
+        if (answer := self._quick_answer(head.decode("latin-1"))) is None:
+            return False
+        with peer, suppress(OSError):
+            if head:  # a request left unread would reset the answer
+                peer.recv(MAX_HEAD_BYTES, socket.MSG_DONTWAIT)
+            if head.startswith(b"HEAD "):
+                answer = answer[: answer.index(b"\r\n\r\n") + 4]
+            peer.send(answer, socket.MSG_DONTWAIT | socket.MSG_MORE)  # in one packet with the close
+        return True
+
+    def _quick_answer(self, head: str) -> bytes | None:
+        """None for a request that the HTTP server should have."""
+        request, named = _REQUEST.match(head), _HOST.search(head)
+        method, path, query = request.groups("") if request else ("", "", "")
+        host = named and _host_if_allowed(named[1], self._on_loopback)
+        plain = method in ("GET", "HEAD") and head.endswith("\r\n\r\n")
+        if plain and host and (answer := self._entrance.quick_answer(path, query, host)):
+            return answer
+        kind = "tls" if head.startswith(_TLS_HELLO.decode()) else path if path in OWN_RATIONS else ""
+        if self._rations[kind].take(time.monotonic()):
+            return None
+        return (plain and host and self._snapshots and self._snapshots.recent(path, query)) or BUSY
+
+    async def _hand_over(
+        self, peer: socket.socket, http: Callable[[], asyncio.Protocol], tls: ssl.SSLContext | None
+    ) -> None:
+        try:
+            transport, _ = await asyncio.get_running_loop().connect_accepted_socket(
+                http, peer, ssl=tls, ssl_handshake_timeout=SILENT_S if tls else None
+            )
+        except OSError:
+            peer.close()
+        else:
+            self._handed_over.append(transport)
+            self._cut_all_but(MAX_OPEN)
+
+    def _cut_all_but(self, newest: int) -> None:
+        while len(self._handed_over) > newest:
+            self._handed_over.popleft().abort()
+
+
+def _peek(peer: socket.socket) -> bytes:
+    try:
+        return peer.recv(MAX_HEAD_BYTES, socket.MSG_PEEK | socket.MSG_DONTWAIT)
+    except OSError:
+        return b""
+
+
+@lru_cache(64)
+def _host_if_allowed(authority: str, on_loopback: bool) -> str:
+    """Refusing the others is left to the guard."""
+    name = host_name(authority)
+    return name if is_loopback(name) or not on_loopback else ""

@@ -1,0 +1,149 @@
+"""The viewers' part of the front port: the way to each relay, and the sheet of links."""
+
+import asyncio
+import re
+import socket
+import time
+from collections.abc import Callable
+from urllib.parse import unquote
+
+import psutil
+from aiohttp import web
+from msgspec import Struct
+
+from lanterncast.model.errors import UserError
+from lanterncast.model.hosts import EVERY_HOST, host_name, is_loopback
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.world import State
+from lanterncast.net.config import Address, Cluster
+from lanterncast.relay.viewers.links import Names, path_to, relay_down, wrong_link
+from lanterncast.web import link_sheet
+from lanterncast.web.front.answers import as_bytes, busy
+from lanterncast.web.front.rations import Ration
+from lanterncast.web.operator.run import RunView
+
+GUESS_EVERY_S = 0.02
+"""For each 100 access points. Wrong links that come faster are offered no names."""
+MAX_SHEETS = 4
+"""That are being drawn or wait to be."""
+
+_PATH = re.compile(r"/(watch|view)(?:/|$)(.*)", re.IGNORECASE | re.DOTALL)
+_REDIRECT = (
+    b"HTTP/1.1 307 Temporary Redirect\r\nLocation: %b\r\nCache-Control: no-store\r\n"
+    b"Content-Length: 0\r\nConnection: close\r\n\r\n"
+)
+_RELAY_DOWN = as_bytes(relay_down())
+
+
+class Ways(Struct, frozen=True, array_like=True):
+    """All that a front port needs to know of the run."""
+
+    addresses: dict[int, tuple[str, int]] = {}
+    """Where the viewers of each relay are served, unless its machine is away."""
+    down: dict[int, State] = {}
+    """The relays that are not live."""
+
+    @staticmethod
+    def of(run: RunView) -> "Ways":
+        states = list(enumerate(run.world.relays))
+        found = ((relay, run.viewer_address(relay)) for relay, _ in states)
+        down: dict[int, State] = {relay: state for relay, state in states if state is not State.LIVE}
+        return Ways({relay: address for relay, address in found if address}, down)
+
+    @staticmethod
+    def planned(cluster: Cluster, mesh: Mesh) -> "Ways":
+        """By the cluster file, for as long as no run has said anything."""
+        places = enumerate(cluster.relays[site.id] for site in mesh.relays)
+        hosts = [group.viewer_host for group in cluster.groups]
+        return Ways({relay: (hosts[at.group], at.viewer_port) for relay, at in places if at.viewer_port})
+
+    def after(self, earlier: "Ways") -> "Ways":
+        """The relays of a machine that is away keep their addresses, and count as dead."""
+        away = dict.fromkeys(earlier.addresses.keys() - self.addresses.keys(), State.DEAD)
+        return Ways(earlier.addresses | self.addresses, self.down | away)
+
+
+class Entrance:
+    def __init__(self, mesh: Mesh, ways: Callable[[], Ways], host: str) -> None:
+        self._mesh, self._ways, self._host = mesh, ways, host
+        self._names = Names(mesh.access_point_index)
+        self._guess_at_s = 0.0
+        self._refusals = Ration()
+        """A player that is refused asks again at once. So a crowd is sent to wait at its relays' servers."""
+        self._drawing, self._sheets = asyncio.Lock(), 0
+
+    def routes(self) -> list[web.RouteDef]:
+        return [
+            web.get(r"/{door:(?i:watch|view)}{slash:/|$}{id:[\s\S]*}", self._to_relay),
+            web.get("/links", self._sheet),
+        ]
+
+    def quick_answer(self, path: str, query: str, host: str) -> bytes | None:
+        """For a link to an access point, what the routes would answer."""
+        if not (link := _PATH.match(path)) or (name := self._names.find(unquote(link[2]))) is None:
+            return None
+        location = self._location(link[1], name, query, host)
+        return _REDIRECT % location.encode() if location else _RELAY_DOWN
+
+    async def lost(self, request: web.Request) -> web.Response:
+        """For a path that nothing serves. Its last word may still be a name, as in /veiw/ap17."""
+        return wrong_link("", self._guess(request.path.rstrip("/").rpartition("/")[2]))
+
+    async def _to_relay(self, request: web.Request) -> web.Response:
+        door, typed = request.match_info["door"], request.match_info["id"]
+        if (name := self._names.find(typed)) is None:
+            return wrong_link(typed, self._guess(typed))
+        location = self._location(door, name, request.rel_url.raw_query_string, host_name(request.host))
+        return web.Response(status=307, headers={"Location": location}) if location else relay_down()
+
+    def _location(self, door: str, name: str, query: str, asked_host: str) -> str | None:
+        relay = self._mesh.access_points[self._mesh.access_point_index[name]].relay
+        door, ways = door.lower(), self._ways()
+        if relay not in ways.addresses or (door == "view" and relay in ways.down):
+            return None
+        if ways.down.get(relay) is State.DEAD and self._refusals.take(time.monotonic()):
+            return None
+        host, port = ways.addresses[relay]
+        address = Address(asked_host if host in EVERY_HOST else host, port)
+        return f"http://{address}{path_to(door, name)}{query and '?'}{query}"
+
+    def _guess(self, typed: str) -> list[str]:
+        if time.monotonic() < self._guess_at_s:
+            return []
+        self._guess_at_s = time.monotonic() + GUESS_EVERY_S * (len(self._mesh.access_points) // 100)
+        return self._names.nearest(typed)
+
+    def _served(self, request: web.Request, reached_as: str) -> list[str]:
+        """The hosts and ports by which a phone is known to get video. None, if relays are on loopback."""
+        if any(is_loopback(host) for host, _ in self._ways().addresses.values()):
+            return []
+        hosts, port = [self._host], request.get_extra_info("sockname", ("", 0))[1]
+        if self._host in EVERY_HOST:
+            family = socket.AF_INET6 if ":" in self._host else socket.AF_INET
+            hosts = [
+                at.address for card in psutil.net_if_addrs().values() for at in card if at.family == family
+            ]
+        places = [reached_as, *(str(Address(host, port)) for host in hosts)]
+        named = {place: host_name(place) for place in places}
+        return [place for place, host in named.items() if not is_loopback(host) and host not in EVERY_HOST]
+
+    async def _sheet(self, request: web.Request) -> web.Response:
+        reached_as = request.headers.get("X-Forwarded-Host", request.host)
+        scheme = request.headers.get("X-Forwarded-Proto", "http")  # Phones would not trust our own TLS.
+        address = request.query.get("address") or f"{scheme}://{reached_as}"
+        names, only = list(self._mesh.access_point_index), request.query.get("only", "")
+        if self._sheets >= MAX_SHEETS:
+            return busy()
+        parts = []
+        self._sheets += 1
+        try:
+            async with self._drawing:
+                for part in link_sheet.sheet(address, self._served(request, reached_as), names, only):
+                    parts.append(part)
+                    await asyncio.sleep(0)  # a city's codes take seconds
+        except UserError as error:
+            raise web.HTTPBadRequest(text=f"{error}\n") from error
+        finally:
+            self._sheets -= 1
+        headers = {"Content-Security-Policy": link_sheet.POLICY}
+        return web.Response(text="".join(parts), content_type="text/html", headers=headers)

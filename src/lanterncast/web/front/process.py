@@ -1,0 +1,117 @@
+"""A front port's process."""
+
+import asyncio
+import logging
+import signal
+import socket
+from collections.abc import Awaitable, Callable
+from functools import partial
+
+from lanterncast.model.errors import UserError
+from lanterncast.model.garbage import collect_rarely
+from lanterncast.model.hosts import is_loopback
+from lanterncast.model.mesh import Mesh
+from lanterncast.net.config import Address, Cluster
+from lanterncast.net.connections import REDIAL_S, dial, dial_once, listen
+from lanterncast.net.processes import die_if_stuck, first_of, give_way
+from lanterncast.net.transport import Channel
+from lanterncast.web.front.certificate import Certificate
+from lanterncast.web.front.door import Door
+from lanterncast.web.front.entrance import Entrance, Ways
+from lanterncast.web.front.snapshots import Snapshots
+from lanterncast.web.operator.guard import HEADERS, guard
+
+FRONT, PAGE = "front", "page"
+"""What it dials the conductor as: to hear the `Ways`, and for each of the operator's requests."""
+REBIND_S = 5
+
+log = logging.getLogger(__name__)
+
+
+def door_to(
+    mesh: Mesh,
+    ways: Callable[[], Ways],
+    dial_page: Callable[[], Awaitable[socket.socket]] | None,
+    host: str,
+    credential: str,
+    certificate: Certificate | None = None,
+) -> Door:
+    """Beyond loopback, actions need `credential`."""
+    on_loopback = is_loopback(host)
+    snapshots = dial_page and Snapshots(dial_page, HEADERS)
+    check = guard(on_loopback=on_loopback, credential=credential)
+    tls = certificate.context if certificate else None
+    return Door(Entrance(mesh, ways, host), snapshots, check, tls, on_loopback=on_loopback)
+
+
+async def run_front(cluster: Cluster, mesh: Mesh) -> None:
+    """On the air's machine. Asked to end, it waits for the conductor to say farewell to the page."""
+    listener, line = listen(cluster.front), _Line(cluster, mesh)
+    dial_page = partial(dial_once, cluster.conductor, cluster.secret, PAGE, near=True)
+    host, certificate = cluster.front.host, Certificate(cluster.secret)
+    door = door_to(mesh, lambda: line.ways, dial_page, host, cluster.page_credential, certificate)
+    if not is_loopback(host):
+        log.info(
+            "to act from another machine, open https://%s/; the certificate's SHA-256 is %s, curl's pin %s",
+            Address(host, listener.getsockname()[1]),
+            certificate.fingerprint,
+            certificate.pin,
+        )
+    stopping = asyncio.Event()
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stopping.set)
+
+    async def until_over() -> None:
+        await stopping.wait()
+        if line.channel.is_open:
+            await line.channel.until_closed()
+
+    following = line.follow(f"{FRONT} {listener.getsockname()[1]}", near=True)
+    await first_of(_serve(door, listener), following, until_over())
+
+
+async def run_side_front(cluster: Cluster, mesh: Mesh, host: str) -> None:
+    """On a relay machine, with the front port's number, for viewers only."""
+    line, address = _Line(cluster, mesh), Address(host, cluster.front.port)
+    door = door_to(mesh, lambda: line.ways, None, host, "")
+
+    async def serve_when_free() -> None:
+        warned = False
+        while True:
+            try:
+                listener = listen(address)
+            except UserError as error:
+                if not warned:
+                    log.warning("%s; until it can, this machine directs no viewers", error)
+                warned = True
+                await asyncio.sleep(REBIND_S)
+            else:
+                await _serve(door, listener)
+
+    await first_of(serve_when_free(), line.follow(FRONT, near=False))
+
+
+async def _serve(door: Door, listener: socket.socket) -> None:
+    give_way()
+    die_if_stuck()
+    collect_rarely()
+    await door.serve(listener)
+
+
+class _Line:
+    """While the conductor is out of reach, the last `Ways` stand."""
+
+    def __init__(self, cluster: Cluster, mesh: Mesh) -> None:
+        self.ways = Ways.planned(cluster, mesh)
+        self.channel = Channel[Ways](Ways, self._hear)
+        self._cluster = cluster
+
+    async def follow(self, name: str, *, near: bool) -> None:
+        while True:
+            connection = await dial(self._cluster.conductor, self._cluster.secret, name, near=near)
+            self.channel = Channel[Ways](Ways, self._hear)
+            await self.channel.open(connection)
+            await self.channel.until_closed()
+            await asyncio.sleep(REDIAL_S)
+
+    def _hear(self, ways: Ways) -> None:
+        self.ways = ways.after(self.ways)

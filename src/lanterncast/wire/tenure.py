@@ -1,0 +1,98 @@
+"""Which of two head-ends is active in a frame: the rules that every arbiter keeps.
+
+Invariant: no frame has two active head-ends, and no epoch is stamped that a successor would not learn of.
+
+Every gateway, controller and head-end is an *arbiter*. It grants one claim at a time, for a term that counts
+from the claim's own frame, so a late message or a paused process can only lose time. A head-end is active in
+a frame if grants from a *quorum* cover it. A quorum is that head-end together with one of these:
+
+- the other head-end;
+- all the gateways;
+- most controllers and one gateway.
+
+Any two quorums share an arbiter. So the stream outlives the other head-end and all the controllers at once.
+
+An active head-end's claims carry its `Legacy`, and it stamps a new epoch only once a quorum has that. So a
+successor learns of the epoch from any quorum that remembers. An arbiter has no disk. When it starts it waits
+out whatever it may have granted before, and remembers nothing until an active head-end has told it.
+"""
+
+from collections.abc import Set
+from typing import NamedTuple
+
+from lanterncast.model.mesh import Mesh, Radio
+from lanterncast.wire.cable import CONTROLLER, GATEWAY, HEAD_END, Claim, Detour, Grant, Legacy
+
+TERM_S = 0.3
+CLAIM_EVERY_FRAMES = 3
+
+
+def term_frames(radio: Radio) -> int:
+    """How long a grant lasts, which is also how long a standby waits for a silent head-end."""
+    return max(radio.frames(TERM_S), 6 * CLAIM_EVERY_FRAMES)
+
+
+class Arbiters(NamedTuple):
+    """By the names that they have on the cables."""
+
+    gateways: frozenset[str]
+    controllers: frozenset[str]
+    term_frames: int
+
+    @staticmethod
+    def of(mesh: Mesh, controllers: int) -> "Arbiters":
+        return Arbiters(
+            frozenset(f"{GATEWAY} {relay}" for relay in mesh.gateways),
+            frozenset(f"{CONTROLLER} {number}" for number in range(controllers)),
+            term_frames(mesh.radio),
+        )
+
+    def has_majority(self, names: Set[str]) -> bool:
+        return 2 * len(self.controllers & names) > len(self.controllers)
+
+    def is_quorum(self, names: Set[str], seat: int) -> bool:
+        return f"{HEAD_END} {seat}" in names and (
+            f"{HEAD_END} {1 - seat}" in names
+            or self.gateways <= names
+            or (self.has_majority(names) and not self.gateways.isdisjoint(names))
+        )
+
+
+class Arbiter:
+    def __init__(self, name: str, term_frames: int, first_frame: int) -> None:
+        """No claim that an earlier process of this node answered was made after `first_frame`."""
+        self.name = name
+        self.legacy: Legacy | None = None
+        self._term_frames = term_frames
+        self._nonce = 0
+        self._claimed, self._until = first_frame, first_frame + term_frames
+
+    def is_free(self, frame: int) -> bool:
+        """In frame 0 only head-end 0 claims, so there is no other's grant to wait out."""
+        return frame >= self._until or not (frame or self._claimed or self._nonce)
+
+    def answer(self, claim: Claim) -> Grant:
+        renews = claim.nonce == self._nonce and self._claimed <= claim.frame < self._until
+        granted = claim.stands and (renews or self.is_free(claim.frame))
+        if granted:
+            self._nonce, self._claimed = claim.nonce, claim.frame
+            self._until = claim.frame + self._term_frames
+            self.legacy = claim.legacy or self.legacy
+        elif renews:  # It has given up, and never stands under that nonce again.
+            self._until = claim.frame
+        return Grant(self.name, claim.seat, claim.nonce, claim.frame, granted, self.legacy)
+
+
+class Bystander:
+    """The arbiter in a gateway or a controller, which begins its wait with the first claim that it hears."""
+
+    def __init__(self, kind: str, number: int, radio: Radio) -> None:
+        self._name, self._term_frames = f"{kind} {number}", term_frames(radio)
+        self._arbiter: Arbiter | None = None
+
+    def answer(self, message: Claim | Detour, frame: int) -> Grant | Detour:
+        """For the head-end with the answer's `seat`. This node has seen `frame` since it started."""
+        if isinstance(message, Detour):
+            return message
+        self._arbiter = self._arbiter or Arbiter(self._name, self._term_frames, frame)
+        return self._arbiter.answer(message)

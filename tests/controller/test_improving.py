@@ -1,0 +1,156 @@
+"""When the leader searches, and what becomes of what it finds. The test stands in for the planner."""
+
+import pytest
+from msgspec.structs import replace
+
+from lanterncast.controller.effects import PlanDone
+from lanterncast.controller.improving import Improving
+from lanterncast.model.plan import Conditions, Plan
+from lanterncast.planner.local.climb import STYLES
+from lanterncast.wire.cable import Commit
+from tests.controller.control_room import GRID
+
+CALM = Conditions.of(GRID)
+ONE, SEVERAL = GRID.links_at([14]), GRID.links_at([8, 27])
+SERVED = (5,) * len(GRID.relays)
+
+
+class Leader:
+    def __init__(self, floor_mbps=4.0):
+        self.improving, self.frame, self.conditions, self.epoch = Improving(GRID), 0, CALM, 1
+        self.commit(floor_mbps)
+
+    def commit(self, floor_mbps):
+        self.epoch += 2
+        down_links = self.conditions.down_links
+        self.newest = Commit(Plan(self.epoch, 1, ()), "", 1, 1, down_links=down_links, floor_mbps=floor_mbps)
+        self.improving.remember(self.newest)
+
+    def lose(self, links):
+        """Returns the other start that the repair is given."""
+        self.conditions = replace(CALM, down_links=frozenset(links))
+        self.improving.disturbed(self.frame)
+        return self.improving.start_for_repair(self.frame, self.newest, self.conditions)
+
+    def job(self, mending=False, busy=()):
+        newest, now = self.newest, self.conditions
+        return self.improving.job(self.frame, newest, now, SERVED, set(busy), 0, mending=mending)
+
+    def finish(self, job, floor_mbps=None):
+        """With a rate, the job has found a new plan."""
+        plan = replace(job.plan, cycle_frames=2) if floor_mbps else job.plan
+        self.frame += 20
+        done = PlanDone(job, plan, 1, SERVED, floor_mbps or self.newest.floor_mbps, False)
+        self.improving.finished(self.frame, done)
+        return plan
+
+    def searches(self, frames):
+        """Those that begin within so many frames, if nothing is found."""
+        end, jobs = self.frame + frames, []
+        while self.frame < end:
+            self.frame += 1
+            if job := self.job():
+                jobs.append(job)
+                self.finish(job)
+        return [job for job in jobs if job.kind == "search"]
+
+
+def test_every_style_is_tried_at_once_and_searches_then_grow_rarer_but_never_end():
+    leader = Leader()
+    assert {job.style for job in leader.searches(300)} == set(range(len(STYLES)))
+    early, _, late = (len(leader.searches(6000)) for _ in range(3))
+    assert 0 < 2 * late < early
+
+
+def test_nothing_is_searched_for_while_everybody_has_everything():
+    assert not Leader(floor_mbps=6.0).searches(3000)
+
+
+def test_after_a_single_failure_the_search_waits_for_the_repair_and_for_a_while_takes_no_layer():
+    leader = Leader()
+    leader.searches(3000)
+    assert leader.lose(ONE) is None
+    assert leader.job(mending=True) is None
+    jobs = leader.searches(600)
+    assert (jobs[0].style, jobs[0].lossless, jobs[-1].lossless) == (0, True, False)
+
+
+def test_while_several_failures_are_mended_only_the_search_runs_and_the_next_repair_starts_from_its_find():
+    leader = Leader()
+    leader.lose(SEVERAL)
+    job = leader.job(mending=True)
+    assert job.kind == "search"
+    assert leader.job(mending=True, busy=["search"]) is None
+    leader.finish(replace(job, kind="repair"), 2.0)
+    found = leader.finish(job, 4.0)
+    assert leader.lose(SEVERAL | ONE) is found
+    again = leader.job(mending=True)
+    assert (again.earlier, again.lossless) == (found, False)
+
+
+def test_no_improvement_overtakes_a_search_or_comes_before_a_find_has_been_brought_up_to_date():
+    leader = Leader()
+    leader.finish(leader.job())
+    job = leader.job()
+    leader.frame += 1000
+    assert (job.kind, leader.job(busy=["search"])) == ("search", None)
+    found = leader.finish(job, 4.4)
+    again = leader.job()
+    assert (again.kind, again.earlier, again.enough_mbps) == ("search", found, 4.4)
+
+
+def test_a_search_goes_on_from_where_the_last_one_gave_up():
+    leader = Leader()
+    job = leader.job(mending=True)
+    leader.improving.finished(0, PlanDone(job, job.plan, 1, SERVED, 4.0, False, lead=(1, 2, 3)))
+    assert leader.job(mending=True).lead == (1, 2, 3)
+
+
+@pytest.mark.parametrize(
+    ("lossy_links", "rows", "pauses"),
+    [(GRID.links, 200, True), (GRID.links, 20, False), (GRID.links[:9], 200, False)],
+)
+def test_where_most_links_are_lossy_a_large_table_is_given_time_unless_a_link_fails(
+    lossy_links, rows, pauses
+):
+    def after_a_search():
+        leader = Leader()
+        leader.conditions = replace(CALM, losses=tuple((pair, 0.02) for pair in lossy_links))
+        job = leader.job(mending=True)
+        leader.improving.proposed(leader.frame, PlanDone(job, job.plan, 1, SERVED, 4.4, False, rows=rows))
+        return leader
+
+    waiting, struck = after_a_search(), after_a_search()
+    assert (not waiting.searches(190)) == pauses
+    assert waiting.searches(100)
+    struck.lose(SEVERAL)
+    assert struck.job(mending=True)
+
+
+def test_a_relay_that_has_lost_a_layer_is_spared_until_a_link_fails_however_lossy_links_come_and_go():
+    leader, weak = Leader(), GRID.links[0]
+    job = leader.job(mending=True)
+    leader.improving.proposed(0, PlanDone(job, job.plan, 1, SERVED, 4.4, False, losers=frozenset({7})))
+    for down_links, loss in ((frozenset({weak}), 0.3), (frozenset(), 0.2)):
+        leader.conditions = replace(CALM, down_links=down_links, losses=((weak, loss),))
+        assert leader.job().spared == {7}
+    leader.lose(ONE)
+    assert not leader.job().spared
+
+
+def test_relays_that_return_are_offered_the_plan_that_had_room_for_them_not_a_richer_one_without_them():
+    leader = Leader()
+    intact = leader.newest.plan
+    leader.lose(SEVERAL)
+    leader.commit(5.2)
+    leader.commit(4.8)
+    leader.frame += 1000
+    assert leader.lose(()) is intact
+
+
+def test_while_most_of_a_district_is_still_away_a_repair_starts_from_the_last_find_not_the_intact_plan():
+    leader = Leader()
+    leader.lose(SEVERAL | ONE)
+    leader.commit(3.2)
+    found = leader.finish(leader.job(mending=True), 3.6)
+    assert leader.lose(SEVERAL) is found

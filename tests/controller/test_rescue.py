@@ -1,0 +1,186 @@
+"""When the rescue is called for and when it is over, from reports written by hand."""
+
+import dataclasses
+
+import pytest
+from msgspec.structs import replace
+
+from lanterncast.controller import rescue
+from lanterncast.controller.beliefs import Beliefs
+from lanterncast.controller.installation import install
+from lanterncast.controller.reach import Reach
+from lanterncast.controller.rescue import Rescue
+from lanterncast.model.plan import Plan, Row
+from lanterncast.wire.cable import Light, LinksFact, LinkState, Report
+from tests.controller.facts import about, page
+from tests.simulation.stories import sketch
+
+#   g - a - b - c      The tree reaches b and c through a. Neither x nor c sends.
+#   |`- x -'
+#   `-- p - q
+MESH = sketch("gabc", "gxb", "gpq")
+G, A, B, C, X, P, Q = range(7)
+PARENTS, SENDERS = (None, G, A, B, G, G, P), (G, A, B, P)
+PLAN = Plan(1, 1, tuple(Row(parent, ((r,),) * (r in SENDERS)) for r, parent in enumerate(PARENTS)))
+LOSSY = LinkState(0.5, 1000)
+
+
+class Watch:
+    """A rescue starts as soon as it is called for, and ends as soon as it is over."""
+
+    def __init__(self, mesh=MESH):
+        self.frame, self.beliefs, self.fed, self.plan = 500, Beliefs(mesh), True, PLAN
+        self.start, self.starts = None, []
+        self.reach = Reach(mesh, self.beliefs)
+        self.rescue = Rescue(install(mesh), self.beliefs, self.reach)
+        self.after(200, *(self.page(relay) for relay in range(7)))
+
+    def after(self, frames, *facts):
+        """Whether a rescue is then running."""
+        for _ in range(frames):
+            self.frame += 1
+            self.beliefs.hear(self.frame, Report(G, self.frame, list(facts), fed_frame=self.frame * self.fed))
+            self.beliefs.update(self.frame)
+            self.reach.update(self.frame, self.plan)
+            if self.start is None and self.rescue.is_needed(self.frame, self.plan):
+                self.starts.append(self.frame)
+                self.start = self.frame
+            elif self.start is not None and self.rescue.is_over(self.frame, self.start):
+                self.start = None
+        return self.start is not None
+
+    def page(self, relay, light=Light.LIT, **how):
+        return page(MESH, relay, self.frame, dark=light, **how)
+
+    def insist(self, relay, seconds):
+        for _ in range(round(seconds / 0.4)):
+            self.after(40, self.page(relay, Light.OVERDUE))
+
+
+@pytest.mark.parametrize(("many", "failures", "called"), [(2, 2, True), (2, 1, False), (3, 2, False)])
+def test_several_failures_that_strand_many_call_for_it(many, failures, called, monkeypatch):
+    monkeypatch.setattr(rescue, "MANY_RELAYS", many)
+    watch = Watch()
+    assert watch.after(30, *(watch.page(A, lost=[B]), watch.page(P, lost=[Q]))[:failures]) == called
+
+
+def test_failures_that_are_over_as_soon_as_a_relay_can_restart_do_not(monkeypatch):
+    monkeypatch.setattr(rescue, "MANY_RELAYS", 2)
+    watch = Watch()
+    watch.after(20, watch.page(A, lost=[B]), watch.page(P, lost=[Q]))
+    watch.after(200, watch.page(A), watch.page(P))
+    assert watch.starts == []
+
+
+def test_a_relay_that_is_dark_waits_for_a_repair_and_one_that_is_overdue_does_not():
+    watch = Watch()
+    assert not watch.after(60, watch.page(Q, Light.DARK))
+    assert watch.after(1, watch.page(Q, Light.OVERDUE))
+
+
+@pytest.mark.parametrize(("relay", "calls"), [(X, False), (P, True)])
+def test_an_overdue_relay_with_no_viewers_calls_only_if_it_sends(relay, calls):
+    mesh = dataclasses.replace(MESH, access_points=tuple(p for p in MESH.access_points if p.relay != relay))
+    watch = Watch(mesh)
+    assert watch.after(1, watch.page(relay, Light.OVERDUE)) == calls
+
+
+def test_darkness_counts_only_while_there_is_video_to_be_had():
+    watch = Watch()
+    watch.fed = False
+    watch.after(35)
+    watch.insist(Q, 3)
+    watch.fed = True
+    watch.insist(Q, 0.8)
+    assert watch.starts == []
+    watch.insist(Q, 0.8)
+    assert len(watch.starts) == 1
+
+
+def test_a_break_in_the_video_does_not_put_it_off_for_one_that_was_dark_before():
+    watch = Watch()
+    watch.after(1, watch.page(Q, Light.DARK))
+    watch.fed = False
+    watch.after(40)
+    watch.fed = True
+    watch.after(10)
+    assert watch.after(1, watch.page(Q, Light.OVERDUE))
+
+
+def test_it_is_not_over_while_there_is_no_video():
+    watch = Watch()
+    assert watch.after(1, watch.page(Q, Light.OVERDUE))
+    watch.fed = False
+    assert watch.after(100)
+    watch.fed = True
+    assert watch.after(rescue.QUIET_FRAMES - 1) and not watch.after(2)
+
+
+def test_a_relay_that_nothing_can_serve_is_given_up_until_it_has_had_video():
+    watch = Watch()
+    watch.insist(Q, 30)
+    assert (len(watch.starts), watch.start) == (1, None)
+    watch.after(5, watch.page(Q))
+    assert watch.after(1, watch.page(Q, Light.OVERDUE))
+
+
+def test_it_lasts_while_relays_keep_joining_or_failures_keep_coming():
+    watch = Watch()
+    watch.after(20, watch.page(Q, Light.OVERDUE))
+    assert watch.after(10, watch.page(Q))
+    assert watch.after(30, watch.page(C, Light.BLANK))
+    assert watch.after(6, watch.page(C))
+    assert watch.after(6, watch.page(A, lost=[B]))
+    assert not watch.after(4)
+
+
+def test_nothing_that_flaps_can_hold_the_city_in_it():
+    watch = Watch()
+    watch.after(1, watch.page(Q, Light.OVERDUE))
+    flaps = ((watch.page(A, lost=[B][: flap % 2]), watch.page(C, Light(flap % 2))) for flap in range(40))
+    assert not any([watch.after(5, *facts) for facts in flaps][10:])
+
+
+def test_a_relay_that_the_plan_serves_only_over_an_unusable_link_is_stranded():
+    watch = Watch()
+    watch.after(1, about(MESH, B, A, watch.frame, LOSSY))
+    assert watch.reach.stranded == {B, C}
+
+
+def test_a_relay_behind_an_unusable_link_costs_nobody_a_layer():
+    watch = Watch()
+    for _ in range(10):
+        overdue = LinksFact(Q, watch.frame, 0, (LOSSY,), Light.OVERDUE)
+        watch.after(40, about(MESH, P, Q, watch.frame, LOSSY), overdue)
+    assert watch.starts == []
+
+
+def test_one_that_a_rescue_left_behind_an_unusable_link_calls_once_the_link_is_good():
+    watch = Watch()
+    watch.after(
+        40, about(MESH, P, Q, watch.frame, LOSSY), LinksFact(Q, watch.frame, 0, (LOSSY,), Light.OVERDUE)
+    )
+    watch.after(1, watch.page(C, Light.OVERDUE))
+    watch.after(300, watch.page(C))
+    assert len(watch.starts) == 1
+    watch.after(1, watch.page(P))
+    watch.insist(Q, 3)
+    assert len(watch.starts) == 2
+
+
+def test_nor_do_many_of_them(monkeypatch):
+    monkeypatch.setattr(rescue, "MANY_RELAYS", 2)
+    watch = Watch()
+    for _ in range(10):
+        dark = LinksFact(P, watch.frame, 0, (LOSSY,), Light.DARK), watch.page(Q, Light.DARK)
+        watch.after(40, about(MESH, G, P, watch.frame, LOSSY), *dark)
+    assert watch.starts == []
+
+
+def test_a_city_that_is_mostly_behind_unusable_links_stays_in_it_while_that_lasts():
+    watch = Watch()
+    assert not watch.after(200, replace(watch.page(G), links=(LOSSY,) * 3))
+    dark = (replace(watch.page(relay, Light.DARK), links=()) for relay in (A, X, P, Q))
+    assert watch.after(2000, *dark)
+    assert not watch.after(100, watch.page(G))
+    assert len(watch.starts) == 1

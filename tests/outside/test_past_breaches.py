@@ -1,0 +1,39 @@
+"""What the checker has found before. What the system still gets wrong is a strict xfail."""
+
+import pytest
+
+from tests.outside.draw import draw_trial
+from tests.outside.schedule import Schedule
+from tests.outside.trial import simulate
+from tests.outside.verdict import judge_folder
+
+
+class KnownBreachError(Exception):
+    pass
+
+
+def clauses_in(folder, seed, seconds):
+    """Of the trial's first seconds."""
+    mesh, schedule = draw_trial(seed)
+    simulate(folder, mesh, Schedule(schedule.header | {"seconds": seconds}, schedule.events).in_order())
+    return {breach.clause for breach in judge_folder(folder)[0]}
+
+
+def test_a_leaf_whose_only_link_loses_20_percent_has_the_base_layer(tmp_path):
+    assert not clauses_in(tmp_path / "trial", 2082365, 21)
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBreachError, reason="a known breach")
+@pytest.mark.parametrize(
+    ("seed", "seconds", "clause"),
+    [
+        pytest.param(2623001, 15, "rescue has-a-cause", id="bursts call a rescue while nobody is dark"),
+        pytest.param(1622003, 42, "rescue is-lifted", id="a rescue ends 2.15 s after 97 links are cut"),
+        pytest.param(622004, 32, "report repairs", id="an outage is charged to a later failure"),
+    ],
+)
+def test_a_known_breach(tmp_path, seed, seconds, clause):
+    clauses = clauses_in(tmp_path / "trial", seed, seconds)
+    assert clauses <= {clause}
+    if clauses:
+        raise KnownBreachError(clause)

@@ -1,0 +1,51 @@
+import random
+
+import pytest
+
+from lanterncast.controller.installation import install
+from lanterncast.maps.generate import SHAPES, generate_city
+from lanterncast.model.mesh import Layer, Radio
+from lanterncast.model.rules import broken_rules
+from lanterncast.model.score import stranded
+from lanterncast.planner.search.first_plan import find_plan
+from lanterncast.planner.turns import Turns
+from lanterncast.wire.site import SITE_BYTES, SiteConfig
+
+
+def disasters(mesh, dead):
+    return [mesh.links_at(random.Random(seed).sample(range(len(mesh.relays)), dead)) for seed in range(20)]
+
+
+@pytest.mark.parametrize("shape", SHAPES)
+def test_it_reaches_whoever_can_be_reached_after_failures_that_it_was_not_told_of(shape):
+    mesh = generate_city(150, seed=4, shape=shape)
+    plan, rescue = find_plan(mesh, steps=10), install(mesh).rescue
+    assert broken_rules(mesh, rescue) == []
+    assert Turns.of(rescue) == Turns.of(plan)
+    assert not any(stranded(mesh, rescue, links) for links in disasters(mesh, 40))
+    assert any(stranded(mesh, plan, links) for links in disasters(mesh, 40))
+
+
+def test_where_not_all_fit_it_serves_everyone_and_bears_more_than_an_ordinary_plan():
+    """Every relay interferes with every other, and there are slots for half of them."""
+    mesh = generate_city(120, seed=1, radio=Radio(slots=60, interference_m=50_000))
+    plan, rescue = find_plan(mesh, steps=20), install(mesh).rescue
+    assert broken_rules(mesh, rescue) == stranded(mesh, rescue, ()) == []
+    assert sum(bool(row.slots) for row in rescue.rows) >= 50
+    left = [sum(len(stranded(mesh, each, links)) for links in disasters(mesh, 12)) for each in (rescue, plan)]
+    assert left[0] < left[1]
+
+
+def test_where_not_even_a_backbone_fits_there_is_none():
+    assert install(generate_city(120, seed=1, radio=Radio(slots=12, interference_m=50_000))).rescue is None
+
+
+@pytest.mark.parametrize("base_slots", [1, 9, 30])
+def test_a_site_configuration_fits_its_bytes_and_reads_back(base_slots):
+    mesh = generate_city(
+        60, 2, "hub-and-spoke", radio=Radio(slots=600, guard_us=2), layers=(Layer(0.4, base_slots),)
+    )
+    for relay, near in enumerate(mesh.neighbours):
+        site = install(mesh).site(relay)
+        assert len(site.pack()) <= SITE_BYTES + len(near)
+        assert SiteConfig.unpack(site.pack()) == site

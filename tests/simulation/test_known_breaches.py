@@ -1,0 +1,82 @@
+"""What still fails the audit. Where `plan` warns of a disaster that breaks promise 4, that must hold."""
+
+import pytest
+
+from benchmarks.disasters import play
+from lanterncast.controller.recovery import recovery_warning
+from lanterncast.planner.search.first_plan import find_plan
+from lanterncast.testbed.simulation.random_runs import draw_run
+from lanterncast.testbed.simulation.swarm import run_seed
+from tests.simulation.lossy import Line
+from tests.simulation.stories import flap, running, sketch
+
+
+class KnownBreachError(Exception):
+    pass
+
+
+pytestmark = pytest.mark.xfail(strict=True, raises=KnownBreachError, reason="a known breach")
+
+
+def raise_if_late(breaches):
+    assert all(breach.startswith("promise 4") for breach in breaches)
+    if breaches:
+        raise KnownBreachError(breaches[0])
+
+
+@pytest.mark.parametrize(
+    "disaster",
+    [
+        pytest.param(("reboot", 1000, False), id="a reboot with a path of 81 hops"),
+        pytest.param(("reboot", 20074, True), id="a reboot with 40 hops and frames of 20 ms"),
+        pytest.param(("reboot", 850010, True), id="a reboot in a crowded frame"),
+        pytest.param(("mass", 850017, True), id="a mass failure in a crowded frame"),
+    ],
+)
+def test_a_disaster(disaster):
+    run = play(disaster)
+    assert run["warned"]
+    raise_if_late(run["breaches"])
+
+
+def test_a_cut_after_heavy_loss_with_few_rescue_slots():
+    """No warning foresees this one."""
+    raise_if_late(play(("loss", 895020, True))["breaches"])
+
+
+@pytest.mark.parametrize(
+    ("seed", "relays", "lossy"),
+    [
+        pytest.param(5100014, 60, True, id="a reboot under 15% loss in a crowded frame"),
+    ],
+)
+def test_a_run_of_the_swarm(seed, relays, lossy):
+    mesh, _, _ = draw_run(seed, relays, lossy=lossy)
+    assert recovery_warning(mesh, find_plan(mesh, steps=5))
+    raise_if_late(run_seed(seed, relays, lossy=lossy).problems)
+
+
+def test_a_gateway_reboots_while_the_other_head_end_and_the_controllers_are_lost(tmp_path):
+    """The survivor cannot tell whether it was only cut off, while the others went on to a newer epoch."""
+    with running(sketch("ga"), tmp_path, head_ends=2, clean=False) as city:
+        city.do("kill", head_ends=["standby"], controllers=["all"], relays=["g"])
+        city.wait(0.5)
+        city.do("restart", relays=["g"])
+        city.wait(4)
+    raise_if_late([str(breach) for breach in city.report.breaches])
+
+
+def test_each_head_end_is_lost_before_it_has_made_a_picture(tmp_path):
+    """A fault that follows the active one about leaves no video, however quick a takeover is."""
+    with running(sketch("ga"), tmp_path, head_ends=2, clean=False) as city:
+        flap(city, "isolate", lost_s=0.35, back_s=0.05, times=10)
+    raise_if_late([str(breach) for breach in city.report.breaches])
+
+
+def test_heavy_bursts_on_every_link_keep_breaking_the_base_layer(tmp_path):
+    with running(Line(hops=8, leaves=4).mesh(), tmp_path, clean=False) as city:
+        city.do("loss", rate=0.2, burst_ms=100)
+        city.wait(30)
+    assert city.report.breach_counts.keys() <= {"unasked-switches", "outage"}
+    if city.report.breaches:
+        raise KnownBreachError(city.report.breaches[0])

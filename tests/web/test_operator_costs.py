@@ -1,0 +1,77 @@
+"""Failures that overlap, as the operator's log tells them."""
+
+from dataclasses import replace
+
+import pytest
+
+from lanterncast.web.operator.log import Log
+from lanterncast.web.operator.monitor import Monitor
+from tests.web.staged_run import StagedRun
+from tests.web.test_operator_monitor import BY_HILL, BY_LANE, MESH, told, wait
+
+
+@pytest.fixture
+def watched():
+    monitor = Monitor(run := StagedRun(MESH, BY_HILL))
+    log = Log(monitor)
+    wait(monitor, 2, log)
+    yield run, log, lambda seconds: wait(monitor, seconds, log)
+    assert sum(cost.dark_ap_s for cost in log.costs()) == pytest.approx(monitor.darkness.total_s.sum())
+
+
+def test_darkness_that_is_reported_after_a_harmless_failure_goes_to_its_cause(watched):
+    run, log, pass_s = watched
+    run.do("cut", links=[("hill", "far")])
+    dark, run.served = run.served, [3, 3, 2, 3]
+    pass_s(0.3)
+    run.do("loss", rate=0.01, links=[("gate", "lane")])
+    run.served = [3, 3, 2, 3]
+    pass_s(0.4)
+    run.served, run.late_frames = dark, 80
+    pass_s(0.5)
+    run.late_frames = 0
+    run.commit(BY_LANE)
+    pass_s(6)
+    assert [line for line in told(log) if "dark" in line] == [
+        "Link hill to far cut: 1 dark for up to 1.2 s (outage): last",
+        "Up to 1.0% loss on 1 of the links: nobody went dark",
+    ]
+
+
+def test_a_failure_that_keeps_them_dark_takes_over_from_one_that_is_mended(watched):
+    run, log, pass_s = watched
+    run.do("kill", head_end=True)
+    pass_s(1)
+    run.do("cut", links=[("hill", "far"), ("far", "lane")])
+    pass_s(7)
+    run.do("restart", head_end=True)
+    pass_s(2)
+    assert [(cost.dark_access_points, cost.dark_ap_s, cost.still_dark) for cost in log.costs()] == [
+        (2, 16, 0),
+        (0, 0, 0),
+        (1, 2, 1),
+    ]
+    assert log.costs()[-1].failure == "Links hill to far, far to lane cut, as before"
+
+
+def test_a_relay_that_dies_in_the_dark_is_not_said_to_cost_nothing(watched):
+    run, log, pass_s = watched
+    run.do("kill", relays=["hill"])
+    pass_s(0.5)
+    run.do("kill", relays=["far"])
+    pass_s(2)
+    assert [(cost.worst_hit, cost.dark_ap_s) for cost in log.costs()] == [
+        (["near", "last"], 3),
+        (["last"], 2),
+    ]
+
+
+def test_a_roof_that_never_had_a_path_has_a_line_that_hides_no_other():
+    monitor = Monitor(run := StagedRun(replace(MESH, link_loss=(((1, 2), 0.5), ((2, 3), 0.5))), BY_HILL))
+    wait(monitor, 2, log := Log(monitor))
+    run.served = [3, 0, 0, 3]
+    wait(monitor, 1, log)
+    assert [(cost.failure, cost.worst_hit, cost.dark_ap_s) for cost in log.costs()] == [
+        ("No usable path since launch", ["last"], 3),
+        ("Video lost with no new failure", ["near"], 1),
+    ]

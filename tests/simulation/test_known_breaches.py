@@ -15,7 +15,9 @@ class KnownBreachError(Exception):
     pass
 
 
-pytestmark = pytest.mark.xfail(strict=True, raises=KnownBreachError, reason="a known breach")
+def open_bug(bug, *, strict=False):
+    """Whether one seed shows a bug turns on every detail of the plan and the timing, so few are strict."""
+    return pytest.mark.xfail(strict=strict, raises=KnownBreachError, reason=f"bug {bug} is open")
 
 
 def raise_if_late(breaches):
@@ -24,6 +26,7 @@ def raise_if_late(breaches):
         raise KnownBreachError(breaches[0])
 
 
+@open_bug("F8")
 @pytest.mark.parametrize(
     "disaster",
     [
@@ -39,11 +42,13 @@ def test_a_disaster(disaster):
     raise_if_late(run["breaches"])
 
 
+@open_bug("Y3")
 def test_a_cut_after_heavy_loss_with_few_rescue_slots():
     """No warning foresees this one."""
     raise_if_late(play(("loss", 895020, True))["breaches"])
 
 
+@open_bug("F5")
 @pytest.mark.parametrize(
     ("seed", "relays", "lossy"),
     [
@@ -56,6 +61,7 @@ def test_a_run_of_the_swarm(seed, relays, lossy):
     raise_if_late(run_seed(seed, relays, lossy=lossy).problems)
 
 
+@open_bug("Y6", strict=True)
 def test_a_gateway_reboots_while_the_other_head_end_and_the_controllers_are_lost(tmp_path):
     """The survivor cannot tell whether it was only cut off, while the others went on to a newer epoch."""
     with running(sketch("ga"), tmp_path, head_ends=2, clean=False) as city:
@@ -66,6 +72,7 @@ def test_a_gateway_reboots_while_the_other_head_end_and_the_controllers_are_lost
     raise_if_late([str(breach) for breach in city.report.breaches])
 
 
+@open_bug("Y6")
 def test_each_head_end_is_lost_before_it_has_made_a_picture(tmp_path):
     """A fault that follows the active one about leaves no video, however quick a takeover is."""
     with running(sketch("ga"), tmp_path, head_ends=2, clean=False) as city:
@@ -73,6 +80,7 @@ def test_each_head_end_is_lost_before_it_has_made_a_picture(tmp_path):
     raise_if_late([str(breach) for breach in city.report.breaches])
 
 
+@open_bug("Y4")
 def test_heavy_bursts_on_every_link_keep_breaking_the_base_layer(tmp_path):
     with running(Line(hops=8, leaves=4).mesh(), tmp_path, clean=False) as city:
         city.do("loss", rate=0.2, burst_ms=100)

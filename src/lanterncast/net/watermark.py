@@ -3,12 +3,29 @@
 Each controller has a watermark, and so has the head-end. It lives in the memory of the keeper, which forks
 each of that node's processes. So it outlives a crash. It can be lost, with the machine, but it cannot be
 old, and a new one knows that it is new.
+
+A head-end's keeper that ends in good order leaves its watermark in the machine's memory, for its successor
+alone. It would be old if the role ran on another machine meanwhile, so the gap may only be that of a restart.
 """
 
+import contextlib
+import hmac
 import mmap
+import os
+import time
+from collections.abc import Iterator
+from pathlib import Path
 
+import msgspec
+
+from lanterncast.net.config import Cluster
 from lanterncast.wire.store import Level
 
+MEMORY = Path("/dev/shm")
+RESTART_S = 600
+
+_PREFIX = "lanterncast-watermark-"
+_BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 _TRUSTED, _REVISION, _GENERATION = range(3)
 
 
@@ -32,3 +49,50 @@ class Watermark:
     def trust(self) -> None:
         """Call once it has risen to what a working cluster held at some moment since it was made."""
         self._words[_TRUSTED] = 1
+
+
+class _Bequest(msgspec.Struct):
+    level: Level
+    controllers: int
+    boot: str
+    left_s: float
+
+
+@contextlib.contextmanager
+def handed_on(watermark: Watermark, cluster: Cluster, role: str, *, leave: bool) -> Iterator[None]:
+    """Takes over what the role's last keeper left. If `leave`, no process may use `watermark` afterwards."""
+    path = MEMORY / (_PREFIX + hmac.new(cluster.secret.encode(), role.encode(), "sha256").hexdigest()[:32])
+    with contextlib.suppress(OSError, msgspec.DecodeError):
+        left = _take(path)
+        is_recent = left.boot == _BOOT_ID.read_text() and 0 <= _uptime_s() - left.left_s <= RESTART_S
+        if is_recent and left.controllers == len(cluster.controllers):
+            watermark.rise(left.level)
+            watermark.trust()
+    for other in MEMORY.glob(f"{_PREFIX}*"):
+        with contextlib.suppress(OSError):
+            if time.time() - other.lstat().st_mtime > RESTART_S:
+                other.unlink()
+    try:
+        yield
+    finally:
+        if leave and (level := watermark.level):
+            with contextlib.suppress(OSError), open(path, "xb", opener=_open_privately) as file:
+                bequest = _Bequest(level, len(cluster.controllers), _BOOT_ID.read_text(), _uptime_s())
+                file.write(msgspec.msgpack.encode(bequest))
+
+
+def _take(path: Path) -> _Bequest:
+    """It is gone before it is used, so that a keeper which is killed leaves nothing old behind."""
+    with open(path, "rb", opener=_open_privately) as file:
+        path.unlink()
+        if os.fstat(file.fileno()).st_uid != os.geteuid():
+            raise PermissionError(path)
+        return msgspec.msgpack.decode(file.read(), type=_Bequest)
+
+
+def _open_privately(path: str, flags: int) -> int:
+    return os.open(path, flags | os.O_NOFOLLOW | os.O_NONBLOCK, 0o600)
+
+
+def _uptime_s() -> float:
+    return time.clock_gettime(time.CLOCK_BOOTTIME)

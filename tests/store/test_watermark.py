@@ -1,0 +1,89 @@
+"""T1: an orderly stop keeps the witness's proof, and nothing makes that proof old."""
+
+import os
+from types import SimpleNamespace
+
+import pytest
+
+from lanterncast.net import watermark as module
+from lanterncast.net.watermark import RESTART_S, Watermark, handed_on
+from lanterncast.wire.store import Level
+
+REACHED = Level(77, 3)
+
+
+@pytest.fixture(autouse=True)
+def memory(tmp_path, monkeypatch):
+    monkeypatch.setattr(module, "MEMORY", tmp_path)
+    return tmp_path
+
+
+def keeper(rises_to=None, *, trusts=True, role="head-end", secret="ours", controllers=3, leave=True):
+    """The level that a keeper starts with."""
+    watermark, cluster = Watermark(), SimpleNamespace(secret=secret, controllers=range(controllers))
+    with handed_on(watermark, cluster, role, leave=leave):
+        inherited = watermark.level
+        if rises_to:
+            watermark.rise(rises_to)
+            if trusts:
+                watermark.trust()
+    return inherited
+
+
+def test_each_keeper_starts_where_the_last_one_stopped():
+    assert [keeper(REACHED), keeper(), keeper(Level(78, 3)), keeper()] == [
+        None,
+        REACHED,
+        REACHED,
+        Level(78, 3),
+    ]
+
+
+def test_a_keeper_that_leaves_nothing_does_not_bring_back_its_forerunners(memory):
+    keeper(REACHED)
+    keeper(Level(78, 3), leave=False)
+    assert not list(memory.iterdir())
+    assert keeper() is None
+
+
+def test_an_untrusted_watermark_stays_untrusted():
+    keeper(REACHED, trusts=False)
+    assert keeper() is None
+
+
+@pytest.mark.parametrize("other", [{"role": "head-end:1"}, {"secret": "theirs"}])
+def test_it_is_for_one_role_of_one_cluster(other):
+    keeper(REACHED)
+    assert (keeper(**other), keeper()) == (None, REACHED)
+
+
+def test_it_does_not_outlast_a_change_in_the_number_of_controllers():
+    keeper(REACHED)
+    assert (keeper(controllers=1), keeper()) == (None, None)
+
+
+def test_it_does_not_outlast_a_reboot(memory, monkeypatch):
+    keeper(REACHED)
+    (memory / "boot").write_text("another")
+    monkeypatch.setattr(module, "_BOOT_ID", memory / "boot")
+    assert keeper() is None
+
+
+def test_it_lasts_only_for_a_restart(monkeypatch):
+    keeper(REACHED)
+    later_s = module._uptime_s() + RESTART_S + 1
+    monkeypatch.setattr(module, "_uptime_s", lambda: later_s)
+    assert keeper() is None
+
+
+def test_what_nobody_came_for_is_cleared_away(memory):
+    keeper(REACHED, secret="theirs")
+    [left] = memory.iterdir()
+    os.utime(left, (0, 0))
+    keeper()
+    assert not left.exists()
+
+
+def test_a_machine_without_shared_memory_only_loses_the_proof(memory, monkeypatch):
+    monkeypatch.setattr(module, "MEMORY", memory / "absent")
+    assert (keeper(REACHED), keeper()) == (None, None)

@@ -68,24 +68,15 @@ def test_the_air_may_stand_still_for_three_seconds(stage, stall_s, counts):
     assert (report.longest_stall_s, report.breach_counts) == (stall_s, counts)
 
 
-@pytest.mark.parametrize(
-    ("frame", "fields", "unsteady"),
-    [
-        (1500, {"do": "pause", "head_end": True, "cause": "outside"}, False),
-        (1500, {"do": "cut", "cables": [[0, "r0"]], "cause": "outside"}, False),
-        (1590, {"do": "pause", "head_end": True, "cause": "outside"}, True),
-        (1500, {"do": "pause", "head_end": True}, True),
-        (1500, {"do": "pause", "controllers": [0], "cause": "outside"}, True),
-    ],
-)
-def test_only_a_network_fault_at_a_head_end_may_have_begun_before_it_was_recorded(
-    stage, frame, fields, unsteady
-):
+@pytest.mark.parametrize("fields", [{"do": "pause", "head_end": True}, {"do": "cut", "cables": [[0, "r0"]]}])
+@pytest.mark.parametrize(("frame", "unsteady"), [(1154, False), (1155, True)])
+def test_a_network_fault_at_a_head_end_frees_no_more_changes_than_another(stage, frame, fields, unsteady):
+    """Y2: one from outside freed those of the 4 s before it."""
     stage.version = VERSION
     stage.serve([3], *[(704 + 100 * k, 1 + k % 2) for k in range(5)])
     directory = stage.play().write()
     with (directory / "events.jsonl").open("a") as events:
-        events.write(json.dumps({"frame": frame, **fields}) + "\n")
+        events.write(json.dumps({"frame": frame, "cause": "outside", **fields}) + "\n")
     assert ("unasked-switches" in run_audit(directory).breach_counts) == unsteady
 
 

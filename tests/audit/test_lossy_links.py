@@ -5,6 +5,7 @@ from dataclasses import replace
 import pytest
 
 from lanterncast.audit import tables
+from tests.audit.stage import FIRST_PLAN, revised
 
 LAST_LINK = [["r2", "r3"]]
 
@@ -73,7 +74,19 @@ class TestLongBursts:
         assert ring.audit().longest_outage_s == 4.04
 
 
+@pytest.mark.parametrize(("lost", "counts"), [([], {"ragged-switch": 2}), ([(900, 119, 3, 2)], {})])
+def test_a_lossy_link_excuses_a_ragged_switch_only_if_it_has_lost_something(stage, lost, counts):
+    """W3."""
+    stage.event(200, "loss", rate=0.01, links=LAST_LINK)
+    stage.commit(900, revised(FIRST_PLAN, 2))
+    stage.play().packet(950, relay=1, layer=1).epoch = stage.packet(950, relay=1, layer=2).epoch = 1
+    stage.lost += lost
+    assert stage.audit().breach_counts == counts
+
+
 class TestSteadyUnderLoss:
+    """W3."""
+
     @staticmethod
     def flapping(stage, since, version=3, **loss):
         """Five changes from frame 800 on."""

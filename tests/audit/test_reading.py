@@ -84,13 +84,11 @@ def test_a_capped_record_keeps_its_figures_and_says_what_was_not_checked(stage):
 @pytest.mark.parametrize(
     ("spoil", "clause"),
     [
-        (lambda record: (record / "epochs/2.json").unlink(), "commit-changed"),
-        (lambda record: (record / "epochs/2.json").write_text("{"), "commit-changed"),
         (lambda record: shutil.copy(record / "epochs/1.json", record / "epochs/2.json"), "commit-changed"),
         (lambda record: (record / "commits.jsonl").write_text(""), "uncommitted-epoch"),
-        (lambda record: shutil.rmtree(record / "sent"), "served-unheard-video"),
-        (lambda record: shutil.rmtree(record / "pictures"), "served-unheard-video"),
-        (lambda record: shutil.rmtree(record / "served"), "outage"),
+        (lambda record: rewrite(record, "sent", lambda table: table[:0]), "served-unheard-video"),
+        (lambda record: rewrite(record, "pictures", lambda table: table[:0]), "served-unheard-video"),
+        (lambda record: rewrite(record, "served", lambda table: table[:0]), "outage"),
     ],
 )
 def test_missing_evidence_is_not_a_pass(record, spoil, clause):

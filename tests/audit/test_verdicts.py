@@ -34,6 +34,8 @@ def paced(stage, factor, mode="run"):
 
 
 class TestLaunch:
+    """W2."""
+
     def test_a_break_dated_just_before_the_count_began_is_not_launch(self, stage):
         stage.serve([3], (98, 0), (660, 2))
         report = stage.play().audit()
@@ -68,6 +70,8 @@ class TestAnExcusedOutageSaysWhy:
 
 
 class TestNotShown:
+    """W2."""
+
     @pytest.mark.parametrize(
         ("factor", "mode", "verdict"),
         [

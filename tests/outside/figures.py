@@ -27,6 +27,7 @@ TOLERANCE = {
     "longest_stall_s": 0.02,
 }
 STALL_S = 3
+LAUNCH_S = 10
 SHOWN_FACTOR = 0.9
 
 
@@ -94,14 +95,17 @@ def check_verdict(record: Record) -> Iterator[Breach]:
     """Promise 4 is not shown exactly where it is unbroken, and real air ran too slowly."""
     verdict, factor = record.report.get("verdicts", {}).get("4"), record.report["real_time_factor"]
     broken = any(breach["promise"] == 4 for breach in record.report["breaches"])
-    slow = factor is not None and factor < SHOWN_FACTOR
+    launch = [row["wall_s"] for row in record.pacing if row["frame"] <= record.first] or [0]
+    late = max(launch) - min(launch) > max(LAUNCH_S, record.first / record.second / SHOWN_FACTOR)
+    slow = late or (factor is not None and factor < SHOWN_FACTOR)
     if verdict != ("broken" if broken else "not shown" if slow else "kept"):
         yield Breach("report verdict", f"promise 4 is {verdict} at a factor of {factor}")
 
 
 def _longest_stall_s(record):
-    """The most wall time between two samples that their frames do not account for."""
-    counted = [row for row in record.pacing if record.first <= row["frame"] <= record.last + 1]
+    """The most wall time that frames do not account for, from launch until the run was stopped."""
+    firsts = {row["frame"]: row for row in reversed(record.pacing)}
+    counted = [firsts[frame] for frame in sorted(firsts)] + record.pacing[-1:]
     gaps = [
         b["wall_s"] - a["wall_s"] - (b["frame"] - a["frame"]) / record.second for a, b in pairwise(counted)
     ]

@@ -1,4 +1,4 @@
-"""Each of the checker's allowances covers its last frame, and not one more."""
+"""Each of the checker's allowances covers its last frame, and not one more (W3)."""
 
 import copy
 

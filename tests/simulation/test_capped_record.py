@@ -41,7 +41,7 @@ def test_plans_that_ran_only_before_the_oldest_transmission_go(tmp_path, monkeyp
     assert main(["report", str(record), "--out", str(tmp_path / "report.html")]) == 0
 
     (record / f"epochs/{min(kept)}.json").unlink()
-    assert "commit-changed" in run_audit(record).breach_counts
+    assert report.all_kept and run_audit(record).verdicts[2] == "not shown"
 
 
 def test_a_long_run_stays_within_its_cap_and_what_is_left_is_judged_as_if_uncut(tmp_path, monkeypatch):

@@ -7,7 +7,7 @@ from msgspec import structs
 
 from lanterncast.audit.extent import Extent
 from lanterncast.audit.history import frame_of
-from lanterncast.audit.report import Clause, Findings
+from lanterncast.audit.report import PROMISES_PROPER, Clause, Findings
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Ladder, Plan, Row, Turn, ladder_of, load_plan
@@ -82,7 +82,7 @@ class Commits:
         if plan is None and epoch < self._plans_from:
             self.rescues.update([epoch] * may_be_twin)
         elif plan is None:
-            add(Clause.COMMIT_CHANGES, frame, None, f"epoch {epoch} is lost: {self._unreadable[epoch]}")
+            self._findings.doubt(PROMISES_PROPER, f"the record lacks a plan: {self._unreadable[epoch]}")
         elif epoch in self.frames:
             for path in sorted(self._folder.glob(f"{epoch}.again-*.json")):
                 add(Clause.COMMIT_CHANGES, frame, None, f"epoch {epoch} has a second plan, {path.name}")

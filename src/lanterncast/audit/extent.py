@@ -11,15 +11,16 @@ from typing import Any
 
 from msgspec import Struct
 
+from lanterncast.audit.inventory import missing_files, stated_ends
 from lanterncast.audit.pictures import LATE_S
 from lanterncast.audit.spans import FOREVER, Span, intersect, subtract, union
 from lanterncast.audit.tables import TableReader
-from lanterncast.model.durable import whole_spans
+from lanterncast.model.durable import End, whole_spans
 from lanterncast.model.errors import UserError
 from lanterncast.model.files import decode_json, read_text
 from lanterncast.model.mesh import Radio
 from lanterncast.model.record import VERSION, RunInfo
-from lanterncast.model.tables import COLUMNS, FORGOTTEN, TRIMMED_PLANS, trimmed_before
+from lanterncast.model.tables import COLUMNS, FORGOTTEN, TRIMMED_PLANS, Table, trimmed_before
 from lanterncast.model.world import USABLE_LOSS
 
 OPTIONAL_LOGS = ("viewers.jsonl", "pacing.jsonl", "sources.jsonl")
@@ -54,6 +55,14 @@ class Extent:
         self.steady_under_loss = (stated.version if stated else VERSION) >= 3
         """Earlier releases did not promise that."""
 
+        self.trimmed_before = trimmed_before(directory)
+        self.plans_from = trimmed_before(directory, TRIMMED_PLANS) if self.trimmed_before else 0
+        """The epoch below which a size cap has removed the plans."""
+        self.start = trimmed_before(directory, FORGOTTEN) if self.trimmed_before else 0
+        """The first frame that is judged."""
+        ends = stated_ends(directory)
+        missing = {name: self._missing(name, ends) for name in COLUMNS}
+
         sent_end = self.tables["sent"].end
         air = union(air) if air else [(0, sent_end if main else FOREVER)]
         self.whole_end = FOREVER
@@ -62,7 +71,7 @@ class Extent:
         """The frame after the last that is judged."""
         horizon = max(sent_end, self.end)
         if not self.finished:
-            self.whole_end = self._common_end(main, air)
+            self.whole_end = min(self._common_end(main, air), *self._copied_ends(ends, missing))
             horizon = max(self.whole_end - radio.frames(LATE_S), 0)
             self.end = max(horizon - radio.frames(LATE_S), 0)
             if self.info.last_frame is not None:
@@ -70,16 +79,17 @@ class Extent:
             self.notes.append(
                 f"the run or its record was cut short, so only frames before {self.end} are judged"
             )
-        self.trimmed_before = trimmed_before(directory)
-        self.plans_from = trimmed_before(directory, TRIMMED_PLANS) if self.trimmed_before else 0
-        """The epoch below which a size cap has removed the plans."""
-        self.start = trimmed_before(directory, FORGOTTEN) if self.trimmed_before else 0
-        """The first frame that is judged."""
+        air = subtract(air, union(missing["sent"] + missing["lost"]))
         self.air = intersect(air, [(self.trimmed_before, horizon)])
         """The spans in which `sent` and `lost` are whole."""
         self.gaps = subtract([(self.trimmed_before, self.end)], air)
         """Where else they are not, apart from what a size cap took."""
         self.notes += self._air_notes()
+
+    @property
+    def gap_words(self) -> str:
+        spans = ", ".join(f"{start} to {end - 1}" for start, end in self.gaps)
+        return f"the record lacks the transmissions or losses of frames {spans}"
 
     def lines(self, name: str) -> Iterator[tuple[str, dict[str, Any]]]:
         """The objects in a JSON Lines file, up to where it is torn if it may be."""
@@ -112,6 +122,35 @@ class Extent:
             self.earlier = decode_json(read_text(self.directory / "report.json"), EarlierReport, "")
         return None
 
+    def _missing(self, name: Table, ends: dict[str, End]) -> list[Span]:
+        """Only in `sent` and `lost` may a finished record have gaps, since the rest is then judged alone."""
+        folder, of_the_air = self.directory / name, name in ("sent", "lost")
+        capped = bool(self.trimmed_before if of_the_air else self.start)
+        spans = missing_files(folder, self.tables[name], ends, capped=capped)
+        # A writer that states no ends leaves at least one file.
+        owes_files = self.finished and self.info.mode and not capped and (spans or not ends)
+        if not folder.is_dir() or (owes_files and not any(folder.rglob("*.parquet"))):
+            raise UserError(f"{self.directory} cannot be judged: the files of {name}/ are missing")
+        if spans and self.finished and not of_the_air:
+            where = f"frames {spans[0][0]} to {spans[0][1] - 1}"
+            raise UserError(f"{self.directory} cannot be judged: the file of {name}/ for {where} is missing")
+        return spans
+
+    def _copied_ends(self, ends: dict[str, End], missing: dict[Table, list[Span]]) -> Iterator[int]:
+        """Where each table or log stops that has less than its writer had saved."""
+        yield FOREVER
+        yield from (start for name in ("pictures", "served") for start, _ in missing[name])
+        for part, saved in ends.items():
+            name = part.partition("/")[0]
+            if name in self.tables:
+                table = self.tables[name]
+                newest = table.end - 1 if table.damaged_from == FOREVER else table.damaged_from - 1
+            else:
+                frames = (fields.get("frame") for _, fields in self.lines(name))
+                newest = max((frame for frame in frames if isinstance(frame, int)), default=-1)
+            if newest < saved.frame and saved.frame >= self.trimmed_before:
+                yield newest + 1
+
     def _common_end(self, main: list[Span], air: list[Span]) -> int:
         ends = [table.damaged_from for table in self.tables.values()]
         ends.append(self.tables["sent"].end if not air or air[-1][1] == FOREVER else air[-1][1])
@@ -134,5 +173,4 @@ class Extent:
         if self.start:
             yield f"and it removed all but the failures before frame {self.start}, so the figures begin there"
         if self.gaps:
-            spans = ", ".join(f"{start} to {end - 1}" for start, end in self.gaps)
-            yield f"transmissions were not recorded in frames {spans}: there {unchecked}"
+            yield f"{self.gap_words}: there {unchecked}"

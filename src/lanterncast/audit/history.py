@@ -20,8 +20,6 @@ from lanterncast.model.world import Action, Why, World
 
 SHORT_BURST_MS = 100
 """Loss in bursts up to this long is no failure."""
-UNNOTICED_S = 4.0
-"""A fault in a head-end's network is recorded only when a connection gives up, up to this much later."""
 
 Counts = tuple[int, ...]
 Line = tuple[str, dict[str, Any]]
@@ -54,8 +52,6 @@ class History:
         _check_causes(lines, findings)
         self.mesh, self.usable_loss, self.head_ends = mesh, info.usable_loss, info.head_ends
         events = sorted(_events(lines, mesh, info.head_ends), key=lambda entry: entry[0])
-        self.unnoticed = list(_unnoticed(lines, mesh, info.head_ends))
-        """When a fault may have begun before it was recorded. That excuses only layer changes."""
         self.start_frame = next((frame - mesh.radio.frames(e.at) for frame, e in events if e.at >= 0), None)
         """The frame of `at` 0, if there is an event to tell by."""
         controllers = max(info.controllers or 0, _controllers_needed(events, info.controllers is None))
@@ -97,11 +93,6 @@ class History:
         launch = [(0, 1)] if self.mesh.link_loss else []
         return union(launch + lasts + [(frame, frame + 1) for frame, _ in self.faults])
 
-    def lossy(self) -> list[Span]:
-        return union(
-            (start, end) for start, end, situation in lasting(self.situations) if situation.amiss.loss
-        )
-
     def _spans_by_relay(self, members: list[tuple[int, frozenset[int]]]) -> list[list[Span]]:
         spans: list[list[Span]] = [[] for _ in self.mesh.relays]
         for start, end, relays in lasting(members):
@@ -129,14 +120,6 @@ def _check_causes(lines: Iterable[Line], findings: Findings) -> None:
             who = ", ".join(nodes[:3]) + (f" and {len(nodes) - 3} more" if len(nodes) > 3 else "")
             clause, verb = (Clause.CRASH, "crashed") if cause == "crash" else (Clause.HANG, "hung")
             findings.add(clause, frame_of(fields, place), None, f"{who or 'a process'} {verb}")
-
-
-def _unnoticed(lines: Iterable[Line], mesh: Mesh, head_ends: int) -> Iterator[Span]:
-    outside = (line for line in lines if line[1].get("cause") == "outside")
-    for frame, event in _events(outside, mesh, head_ends):
-        paused = event.do == "pause" and (event.head_end or event.head_ends)
-        if paused or (event.do == "cut" and event.cables):
-            yield frame - mesh.radio.frames(UNNOTICED_S), frame
 
 
 def _events(

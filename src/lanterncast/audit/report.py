@@ -1,7 +1,7 @@
 """What an audit finds: breaches, and the figures of report.json."""
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from enum import Enum
 from typing import Literal
 
@@ -22,6 +22,9 @@ PROMISES = {
     -1: "No node crashes or hangs",
 }
 """The last two are not promises, but a run that misses one has no claim to its worst-served rate either."""
+
+
+PROMISES_PROPER = (1, 2, 3, 4)
 
 
 class Clause(Enum):
@@ -74,6 +77,15 @@ class Findings:
         self._mesh = mesh
         self._examples: dict[Clause, list[Breach]] = {clause: [] for clause in Clause}
         self.counts: Counter[Clause] = Counter()
+        self._doubts: dict[int, str] = {}
+
+    def doubt(self, promises: Iterable[int], why: str) -> None:
+        """The record cannot show that these were kept, though it may yet show that they were broken."""
+        self._doubts = dict.fromkeys(promises, why) | self._doubts
+
+    @property
+    def not_shown(self) -> str | None:
+        return "; ".join(dict.fromkeys(why for _, why in sorted(self._doubts.items()))) or None
 
     def add(self, clause: Clause, frame: int | None, relay: int | None, what: str) -> None:
         self.counts[clause] += 1
@@ -88,10 +100,8 @@ class Findings:
         """How many more breaches of this clause are worth describing."""
         return EXAMPLES_PER_CLAUSE - len(self._examples[clause])
 
-    def verdicts(self, *, shown: bool) -> dict[int, Verdict]:
-        """Unless the air kept up with the wall clock, promise 4 is at best not shown."""
-        unbroken: dict[int, Verdict] = dict.fromkeys(PROMISES, "kept")
-        unbroken[4] = "kept" if shown else "not shown"
+    def verdicts(self) -> dict[int, Verdict]:
+        unbroken: dict[int, Verdict] = {k: "not shown" if k in self._doubts else "kept" for k in PROMISES}
         return unbroken | {clause.value[0]: "broken" for clause, count in self.counts.items() if count}
 
     def breaches(self) -> list[Breach]:
@@ -169,10 +179,10 @@ class Report(Struct, kw_only=True):
     verdicts: dict[int, Verdict]
     """For each of `PROMISES`."""
     not_shown: str | None
-    """Why the record cannot show that promise 4 was kept."""
+    """Why the record cannot show that some promise was kept."""
     excused: list[Excuse]
     whole: bool
-    """False if the record lacks the run's start or end, or `sent` has gaps. `ok` is about what is left."""
+    """False if the record lacks the run's start or end, or some of `sent`. `ok` is about what is left."""
     first_frame: int | None
     last_frame: int
     cold_start_s: float | None
@@ -238,13 +248,22 @@ class Report(Struct, kw_only=True):
     def verdict(self) -> str:
         if not self.ok:
             return "A promise was broken"
-        words = "Every promise was kept" if self.all_kept else "Promise 4 is not shown; the others were kept"
-        return words + ("" if self.whole else " in the part of the record that is whole")
+        words = "Every promise was kept" if self.all_kept else f"{self._unshown}; nothing else was broken"
+        return words.capitalize() + ("" if self.whole else " in the part of the record that is whole")
+
+    @property
+    def _unshown(self) -> str:
+        *others, last = (str(number) for number, verdict in self.verdicts.items() if verdict == "not shown")
+        return (
+            f"promises {', '.join(others)} and {last} are not shown"
+            if others
+            else f"promise {last} is not shown"
+        )
 
     def caveats(self) -> Iterator[str]:
         """What must be read beside the verdict."""
-        if self.verdicts[4] == "not shown":
-            yield f"promise 4 is not shown: {self.not_shown}"
+        if "not shown" in self.verdicts.values():
+            yield f"{self._unshown}: {self.not_shown}"
         yield from map(str, self.excused)
         if self.backup_source_s:
             yield f"a backup source was on the air for {_amount(self.backup_source_s, 's')}"

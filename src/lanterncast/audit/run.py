@@ -20,9 +20,10 @@ from lanterncast.audit.ladders import worth_over_time
 from lanterncast.audit.outages import check_outages, find_outages
 from lanterncast.audit.pictures import Pictures
 from lanterncast.audit.repairs import Repairs, blame_of
-from lanterncast.audit.report import Clause, Findings, Repair, Report
+from lanterncast.audit.report import PROMISES_PROPER, Clause, Findings, Repair, Report
 from lanterncast.audit.schedule import ScheduleCheck
 from lanterncast.audit.service import Leeway, verified_service
+from lanterncast.audit.snapshot import may_be_growing, take_snapshot
 from lanterncast.audit.spans import FOREVER, Span, Steps, covers, intersect, subtract, union
 from lanterncast.audit.video import Video
 from lanterncast.audit.window import Sent
@@ -64,9 +65,15 @@ class Audit:
     """The report, and the timelines from which it was worked out."""
 
     def __init__(self, directory: Path, progress: Progress) -> None:
+        if may_be_growing(directory):
+            self._snapshot = take_snapshot(directory)
+            """It is removed with this object, which reads plans as they are asked for."""
+            directory = Path(self._snapshot.name)
         self.mesh = mesh = load_mesh(directory / "mesh.json", recorded=True)
         self._findings = findings = Findings(mesh)
         self._extent = extent = Extent(directory, mesh.radio)
+        if extent.gaps:
+            findings.doubt(PROMISES_PROPER, extent.gap_words)
         self.history = History(extent, mesh, findings)
         self.commits = Commits(extent, mesh, findings)
         self._pictures = Pictures(extent.tables["pictures"].read(), mesh, findings)
@@ -78,7 +85,7 @@ class Audit:
         start = end if self._first_frame is None else max(self._first_frame, extent.start)
         self.counted: Span = (min(start, end), end)
         losses = union((frame, frame + 1) for frame in extent.tables["lost"].frames.tolist())
-        calm = self._clear_of(self.history.unsettled() + self.history.lossy() + losses)
+        calm = self._clear_of(self.history.unsettled() + losses)
 
         self._transmissions = 0
         self._delays: list[int] = []
@@ -105,8 +112,7 @@ class Audit:
             for point in range(len(mesh.access_points))
         ]
         switches = [quality.unasked_switches(stretches) for stretches in self.stretches]
-        troubled = self.history.unsettled() + self.history.unnoticed
-        steady = self._clear_of(troubled) if extent.steady_under_loss else calm
+        steady = self._clear_of(self.history.unsettled()) if extent.steady_under_loss else calm
         quality.check_steadiness(mesh, switches, steady, findings)
         self._pacing = timing.Pacing(extent, mesh.radio, self.counted, findings)
         self.report = self._report(switches)
@@ -180,10 +186,10 @@ class Audit:
         never = "the run never began to count: some reachable access point never had the base layer"
         return Report(
             ok=not counts,
-            verdicts=self._findings.verdicts(shown=self._pacing.not_shown is None),
-            not_shown=self._pacing.not_shown,
+            verdicts=self._findings.verdicts(),
+            not_shown=self._findings.not_shown,
             excused=self._excused,
-            whole=extent.finished and not extent.gaps and not extent.start,
+            whole=extent.finished and not extent.gaps and not extent.trimmed_before,
             first_frame=None if self._first_frame is None else max(self._first_frame, extent.start),
             last_frame=self.counted[1] - 1,
             cold_start_s=None if self._first_frame is None else round(self._first_frame * frame_s, 3),

@@ -1,5 +1,6 @@
 """When the count began, and how well the air kept up with the wall clock."""
 
+from collections.abc import Iterator
 from contextlib import suppress
 
 import msgspec
@@ -9,14 +10,18 @@ from msgspec import Struct
 from lanterncast.audit.claims import Claims
 from lanterncast.audit.extent import Extent
 from lanterncast.audit.history import History
-from lanterncast.audit.outages import MAX_OUTAGE_S, find_outages
+from lanterncast.audit.outages import LAUNCH_S, MAX_OUTAGE_S, find_outages
 from lanterncast.audit.quality import WORST_WINDOW_S
 from lanterncast.audit.report import Clause, Findings
-from lanterncast.audit.spans import FOREVER, Span, subtract, union
+from lanterncast.audit.spans import Span, subtract, union
 from lanterncast.model.mesh import Radio
 
 MIN_REAL_TIME = 0.9
 """Viewers live by the wall clock. Below this they did not get what the record shows."""
+
+
+_Sample = tuple[float, int]
+"""A wall time in seconds, and the frame that had begun by then."""
 
 
 class _Pace(Struct):
@@ -38,18 +43,14 @@ class Pacing:
         self.real_time_factor = extent.earlier.real_time_factor
         """Air seconds per wall second over the worst 5 s, or over the whole span if that is shorter."""
         self.longest_stall_s = 0.0 if extent.info.mode == "simulate" else extent.earlier.longest_stall_s
-        samples = []
-        for _, fields in extent.lines("pacing.jsonl"):
-            with suppress(msgspec.ValidationError):
-                pace = msgspec.convert(fields, _Pace, strict=False)
-                samples.append((pace.wall_s, pace.frame))
-        samples = sorted(sample for sample in samples if sample[1] >= counted[0])
-        self._measure_factor([sample for sample in samples if sample[1] <= counted[1]])
-        # A stall may be the very thing that cut a run short.
-        last = counted[1] if extent.finished else FOREVER
-        self._check_stalls([sample for sample in samples if sample[1] <= last], findings)
-        self.not_shown = self._doubt(extent.info.mode)
-        """Why the record cannot show that promise 4 was kept."""
+        samples = list(_samples(extent))
+        launch = [sample for sample in samples if sample[1] <= counted[0] and not extent.start]
+        # The air after the count is judged too, since a standstill may be why the run was stopped.
+        factor = self._worst_factor([sample for sample in samples if sample[1] >= counted[0]])
+        self.real_time_factor = self.real_time_factor if factor is None else factor
+        self._check_stalls([sample for sample in samples if sample[1] >= extent.start], findings)
+        if why := self._doubt(extent.info.mode) or self._doubt_launch(launch):
+            findings.doubt([4], why)
 
     def _doubt(self, mode: str | None) -> str | None:
         factor = self.real_time_factor
@@ -59,15 +60,24 @@ class Pacing:
             return None
         return f"the air ran at {factor:g} of real time, so viewers did not get what the record shows"
 
-    def _measure_factor(self, samples: list[tuple[float, int]]) -> None:
-        if len(samples) > 1 and samples[0][0] < samples[-1][0]:
-            wall_s, frames = np.array(samples).T
-            window_s = min(WORST_WINDOW_S, wall_s[-1] - wall_s[0])
-            starts = np.concatenate([wall_s, wall_s - window_s]).clip(wall_s[0], wall_s[-1] - window_s)
-            fewest = np.min(np.interp(starts + window_s, wall_s, frames) - np.interp(starts, wall_s, frames))
-            self.real_time_factor = round(float(fewest * self._frame_s / window_s), 3)
+    def _doubt_launch(self, samples: list[_Sample]) -> str | None:
+        """A slow launch harms nobody if it is over within its allowance by the wall clock too."""
+        wall_s, frames = np.subtract(samples[-1], samples[0]) if samples else (0, 0)
+        air_s = frames * self._frame_s
+        if wall_s <= max(LAUNCH_S, air_s / MIN_REAL_TIME):
+            return None
+        return f"launch took {wall_s:.1f} s by the wall clock, for {air_s:.1f} s of air time"
 
-    def _check_stalls(self, samples: list[tuple[float, int]], findings: Findings) -> None:
+    def _worst_factor(self, samples: list[_Sample]) -> float | None:
+        if len(samples) < 2 or samples[0][0] == samples[-1][0]:
+            return None
+        wall_s, frames = np.array(samples).T
+        window_s = min(WORST_WINDOW_S, wall_s[-1] - wall_s[0])
+        starts = np.concatenate([wall_s, wall_s - window_s]).clip(wall_s[0], wall_s[-1] - window_s)
+        fewest = np.min(np.interp(starts + window_s, wall_s, frames) - np.interp(starts, wall_s, frames))
+        return round(float(fewest * self._frame_s / window_s), 3)
+
+    def _check_stalls(self, samples: list[_Sample], findings: Findings) -> None:
         """A stall is the wall time between two samples, less the air time between them."""
         if len(samples) > 1:
             wall_s, frames = np.array(samples).T
@@ -76,3 +86,16 @@ class Pacing:
             for at in np.flatnonzero(stalls_s > MAX_OUTAGE_S):
                 what = f"the air stood still for {stalls_s[at]:.2f} s of wall time"
                 findings.add(Clause.STALL, int(frames[at]), None, what)
+
+
+def _samples(extent: Extent) -> Iterator[_Sample]:
+    """A frame that lasts is sampled again and again, which counts only if no later frame has begun."""
+    samples = []
+    for _, fields in extent.lines("pacing.jsonl"):
+        with suppress(msgspec.ValidationError):
+            pace = msgspec.convert(fields, _Pace, strict=False)
+            samples.append((pace.wall_s, pace.frame))
+    newest = -1
+    for number, (wall_s, frame) in enumerate(sorted(samples), start=1):
+        if frame > newest or number == len(samples):
+            yield wall_s, (newest := max(frame, newest))

@@ -3,6 +3,7 @@
 Invariant: an empty file `whole/SHARE-A-B` exists only if everything that the share holds about frames A to
 B - 1 would survive a power cut. The mark is moved after the data and their folders have been synced, and
 no table is ever visible half written. A disk that is full or slow holds up the mark, and never the caller.
+`whole/SHARE-A.json` says how far each table and log had come by then, so that a partial copy can be told.
 """
 
 import logging
@@ -13,6 +14,8 @@ import threading
 from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 from typing import Literal, Protocol
+
+import msgspec
 
 FOREVER = 2**31 - 1
 """Later than any frame: 248 days of 10 ms. A mark that ends here belongs to a share that was closed."""
@@ -52,6 +55,14 @@ def whole_spans(directory: Path, share: Share) -> list[tuple[int, int]]:
     return sorted((int(mark[1]), int(mark[2])) for mark in marks if mark)
 
 
+class End(msgspec.Struct, frozen=True):
+    """How far a log, or one writer's part of a table, has come."""
+
+    frame: int
+    """The newest that it has a line or a row for."""
+    files: int = 1
+
+
 class Part(Protocol):
     """Something that one thread adds to while another saves it."""
 
@@ -72,11 +83,19 @@ class Saver:
     """
 
     def __init__(
-        self, directory: Path, share: Share, parts: Sequence[Part], first_frame: int, patient: bool
+        self,
+        directory: Path,
+        share: Share,
+        parts: Sequence[Part],
+        first_frame: int,
+        patient: bool,
+        ends: Callable[[], dict[str, End]] = dict,
     ) -> None:
+        self._ends, self._ends_name = ends, f"{share}-{first_frame}.json"
         self._folder, self._share, self._parts, self._patient = directory / "whole", share, parts, patient
         self._span = (first_frame, first_frame)
         self._marked: tuple[int, int] | None = None
+        self._marked_ends: dict[str, End] = {}
         self._failing = self._closed = False
         self._saving, self._woken = threading.Lock(), threading.Event()
         self._thread = threading.Thread(target=self._save_often, name=f"record-{share}", daemon=True)
@@ -97,10 +116,10 @@ class Saver:
 
     def save(self) -> None:
         with self._saving:
-            span = self._span
+            span, ends = self._span, self._ends()
             errors = [error for part in self._parts if (error := _attempt(part.save))]
             if not errors and span[0] == self._span[0]:
-                errors += filter(None, [_attempt(lambda: self._mark(span))])
+                errors += filter(None, [_attempt(lambda: self._mark(span, ends))])
             if errors and not self._failing:
                 why = errors[0].strerror or errors[0]
                 log.warning("cannot write the record (%s); the run goes on, and keeps trying", why)
@@ -123,15 +142,18 @@ class Saver:
                 return
             self.save()
 
-    def _mark(self, span: tuple[int, int]) -> None:
-        if span == self._marked:
+    def _mark(self, span: tuple[int, int], ends: dict[str, End]) -> None:
+        if (span, ends) == (self._marked, self._marked_ends):
             return
+        if not self._marked:
+            self._folder.mkdir(exist_ok=True)
+            sync(self._folder.parent)
+        write_durably(self._folder / self._ends_name, msgspec.json.encode(ends, order="sorted"))
         if self._marked and self._marked[0] == span[0]:
             self._path(self._marked).replace(self._path(span))
         else:
-            self._folder.mkdir(exist_ok=True)
-            sync(self._folder.parent)
             self._path(span).touch()
+        self._marked_ends = ends
         self._marked = span
         sync(self._folder)
 

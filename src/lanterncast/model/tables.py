@@ -13,7 +13,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
-from lanterncast.model.durable import sync, write_durably
+from lanterncast.model.durable import End, sync, write_durably
 
 Table = Literal["sent", "lost", "pictures", "served"]
 
@@ -90,6 +90,8 @@ class TableWriter:
         self._filling = _File(0)
         self._full: list[_File] = []
         self._lock = threading.Lock()
+        self.ends: dict[str, End] = {}
+        """Empty until it has been given a row."""
         (self._directory / table).mkdir(parents=True, exist_ok=True)
         # pyarrow's first array imports pandas, which in the middle of a run would hold up the caller's loop.
         pa.array(np.empty(0))
@@ -105,6 +107,9 @@ class TableWriter:
             file = self._filling
             file.batches.append(batch)
             file.rows += len(batch)
+            name = f"{self._table}/{self._part}"
+            newest = max(int(batch["frame"].max()), self.ends[name].frame if self.ends else 0)
+            self.ends = {name: End(newest, files=file.number + 1)}
             if file.rows >= FILE_ROWS or batch["frame"][-1] >= file.batches[0]["frame"][0] + FILE_FRAMES:
                 self.flush()
 

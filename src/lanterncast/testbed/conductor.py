@@ -244,8 +244,9 @@ class Conductor:
             running_s += self._released
             stuck_s = stuck_s + self._released if live.frame == frame else 0
             frame, factor = live.frame, live.real_time_factor
-            if stuck_s >= AIR_STUCK_S:
+            if stuck_s:  # So that a standstill is on record, however the run ends.
                 live.record.pace(frame, time.monotonic())
+            if stuck_s >= AIR_STUCK_S:
                 raise UserError(f"the air has been stuck in frame {frame} for {AIR_STUCK_S} s")
             if factor and factor < REAL_TIME and running_s > PACE_WINDOW_S and not said_slow:
                 said_slow = True
@@ -258,6 +259,8 @@ class Conductor:
         """
         live = self.live
         live.ending = True
+        if self._released:
+            live.record.pace(live.frame, time.monotonic())
         live.hub.send(Halt())
         with suppress(TimeoutError):
             async with asyncio.timeout(STOP_S):

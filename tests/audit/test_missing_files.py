@@ -1,0 +1,114 @@
+"""W3, W4: what a record lacks is never read as a promise kept, nor as one broken."""
+
+import shutil
+
+import pytest
+
+from lanterncast.audit import extent, run_audit
+from lanterncast.cli.main import main
+from lanterncast.model import tables
+from lanterncast.model.errors import UserError
+from tests.audit.stage import FIRST_PLAN, LAST_FRAME, revised
+from tests.audit.test_cut_short import Recording
+
+UNSHOWN = {1: "not shown", 2: "not shown", 3: "not shown", 4: "not shown", 0: "kept", -1: "kept"}
+
+
+@pytest.fixture
+def recording(stage, monkeypatch):
+    """Each table gets a new file every 200 frames. Each 100 lose a control packet and cost r5 a layer."""
+    monkeypatch.setattr(tables, "FILE_FRAMES", 150)
+    stage.commit(1100, revised(FIRST_PLAN, 2))
+    stage.lost += [(frame, 119, 2, 3) for frame in range(3, 1700, 100)]
+    stage.serve([5], *[(4 + 100 * k, 1 + k % 2) for k in range(1, 16)])
+    recording = Recording(stage.play())
+    yield recording
+    recording.close()
+
+
+def play(recording, start, end):
+    for frame in range(start, end, 100):
+        recording.write_main(frame, frame + 100), recording.write_air(frame, frame + 100)
+    recording.main._saver.save(), recording.air._saver.save()
+    return recording.stage.directory
+
+
+@pytest.fixture
+def record(recording):
+    play(recording, 0, 1700), recording.close()
+    assert run_audit(recording.stage.directory).all_kept
+    return recording.stage.directory
+
+
+@pytest.mark.parametrize("table", ["sent", "lost"])
+@pytest.mark.parametrize(
+    "which", [slice(1), slice(2, 3), slice(-2, None)], ids=["first", "third", "last two"]
+)
+def test_a_missing_file_of_the_air_is_a_gap_and_shows_nothing(record, table, which, capsys):
+    for path in sorted((record / table).iterdir())[which]:
+        path.unlink()
+    report = run_audit(record)
+    assert report.ok and report.air_gaps and not report.whole and report.verdicts == UNSHOWN
+    assert main(["audit", str(record)]) == 3
+    assert "Promises 1, 2, 3 and 4 are not shown: the record lacks the" in capsys.readouterr().out
+
+
+@pytest.mark.parametrize("table", ["pictures", "served"])
+@pytest.mark.parametrize("number", [0, 2, -1], ids=["first", "third", "last"])
+def test_without_a_file_of_pictures_or_of_claims_nothing_can_be_judged(record, table, number):
+    sorted((record / table).iterdir())[number].unlink()
+    with pytest.raises(UserError, match=f"the file of {table}/ for frames"):
+        run_audit(record)
+
+
+@pytest.mark.parametrize("table", tables.COLUMNS)
+@pytest.mark.parametrize("keep_folder", [False, True])
+def test_nor_without_a_whole_table(record, table, keep_folder):
+    shutil.rmtree(record / table)
+    if keep_folder:
+        (record / table).mkdir()
+    with pytest.raises(UserError, match=f"the files of {table}/ are missing"):
+        run_audit(record)
+
+
+@pytest.mark.parametrize("spoil", [lambda path: path.unlink(), lambda path: path.write_text("{")])
+def test_a_lost_plan_is_the_records_fault_and_not_the_stores(record, spoil):
+    spoil(record / "epochs/2.json")
+    report = run_audit(record)
+    assert report.ok and report.verdicts == UNSHOWN and "epochs/2.json" in report.not_shown
+
+
+def test_a_gap_hides_no_breach_beside_it(recording):
+    recording.stage.packet(1300, relay=1).bytes = 541
+    record = play(recording, 0, 1700)
+    recording.close()
+    sorted((record / "sent").iterdir())[2].unlink()
+    assert run_audit(record).verdicts == UNSHOWN | {1: "broken"}
+
+
+@pytest.mark.parametrize("early", ["commits.jsonl", *tables.COLUMNS])
+def test_a_backup_of_a_live_record_is_judged_as_far_as_its_oldest_part_goes(recording, tmp_path, early):
+    recording.stage.commits.insert(1, (700, revised(FIRST_PLAN, 2)))
+    recording.stage.commits[2] = (1100, revised(FIRST_PLAN, 3))
+    for packet in recording.stage.sent:
+        packet.epoch = 1 + (packet.frame >= 750) + (packet.frame >= 1150)
+    before = shutil.copytree(play(recording, 0, 900), tmp_path / "before")
+    backup = shutil.copytree(play(recording, 900, 1700), tmp_path / "backup")
+    shutil.move(backup / early, tmp_path / "too late")
+    shutil.move(before / early, backup / early)
+    report = run_audit(backup)
+    assert report.all_kept and not report.whole and 400 < report.last_frame < 900
+
+
+def test_a_live_record_is_judged_as_it_was_when_the_audit_began(recording, monkeypatch):
+    """The run goes on between the listing of the tables and their reading, and its cap deletes files."""
+    record = play(recording, 0, 900)
+
+    def go_on(directory):
+        tables.trim(play(recording, 900, 1700), 1)
+        return stated_ends(directory)
+
+    stated_ends = extent.stated_ends
+    monkeypatch.setattr(extent, "stated_ends", go_on)
+    report = run_audit(record)
+    assert report.all_kept and report.last_frame == 699 < LAST_FRAME

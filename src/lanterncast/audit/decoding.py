@@ -68,7 +68,7 @@ class Decoding:
 
     def finish(self, end_frame: int) -> None:
         self.advance(end_frame + self._pictures.late_frames)
-        self._end_chains(self._next - 1, self._latest, self._arrived < FOREVER)
+        self._end_chains(self._next - 1, self._arrived, self._latest, self._arrived < FOREVER)
         self._cut_at_kills()
 
     def _arrivals(self, batch: slice) -> Frames:
@@ -86,18 +86,19 @@ class Decoding:
         )
 
     def _link(self, batch: slice, arrivals: Frames) -> None:
-        good = np.concatenate([self._arrived[None], arrivals]) < FOREVER
+        previous = np.concatenate([self._arrived[None], arrivals])
+        good = previous < FOREVER
         whole = np.where(good[1:], arrivals, 0)
         latest = np.maximum.accumulate(np.concatenate([self._latest[None], whole]))
         changes = (good[1:] != good[:-1]).any(axis=(1, 2)) | self._apart[batch]
         for at in np.flatnonzero(changes | self._pictures.keyframe[batch].any(axis=1)):
             continued = good[at] & good[at + 1] & ~self._apart[batch.start + at]
-            self._end_chains(batch.start + at - 1, latest[at], good[at] & ~continued)
+            self._end_chains(batch.start + at - 1, previous[at], latest[at], good[at] & ~continued)
             # A keyframe can be whole before the pictures ahead of it, which were waiting for a resend.
             self._since = np.where(continued, np.minimum(self._since, arrivals[at]), arrivals[at])
         self._arrived, self._latest = arrivals[-1].copy(), latest[-1].copy()
 
-    def _end_chains(self, picture: int, latest: Frames, ended: NDArray[np.bool_]) -> None:
+    def _end_chains(self, picture: int, arrived: Frames, latest: Frames, ended: NDArray[np.bool_]) -> None:
         if not ended.any():
             return
         pictures, (layers, relays) = self._pictures, np.nonzero(ended)
@@ -106,10 +107,14 @@ class Decoding:
         decoded = self._hearing.decoded_any(
             pictures.first_key[recent], pictures.last_key[recent], layers, relays
         )
+        gateway = self._hearing.gateway
+        # The record does not show a gateway's cable, only when the picture had been on the air.
+        aired = arrived[:, ~gateway].min(axis=1, initial=deadline)
         for layer, relay, doubtful in zip(layers.tolist(), relays.tolist(), decoded.tolist(), strict=True):
-            # The record does not say when the cable brought a packet to a gateway.
-            last = deadline if self._hearing.gateway[relay] else int(latest[layer, relay])
-            chain = Chain(int(self._since[layer, relay]), last, deadline if doubtful else last)
+            last = int(aired[layer] if gateway[relay] else latest[layer, relay])
+            chain = Chain(
+                int(self._since[layer, relay]), last, deadline if doubtful or gateway[relay] else last
+            )
             self.chains[relay, layer + 1].append(chain)
 
     def _note_kills(self, batch: slice, arrivals: Frames) -> None:

@@ -259,7 +259,7 @@ class Conductor:
         """
         live = self.live
         live.ending = True
-        if self._released:
+        if self._released and self.interrupted:
             live.record.pace(live.frame, time.monotonic())
         live.hub.send(Halt())
         with suppress(TimeoutError):

@@ -2,22 +2,43 @@
 
 Each node dials those that come before it in that order, and by number, except that gateways have no cables
 to each other. A message for a peer that is away, or too far behind, is dropped: the protocol sends it again.
+
+Reports, statuses, commits, alarms and heartbeats go round a broken cable, by any path that works (`routes`).
+Video does not, and nor do claims and grants, by which a head-end judges its own cables.
 """
 
 import asyncio
 import socket
-from collections.abc import Callable
+from collections import deque
+from collections.abc import Callable, Mapping
 from functools import partial
-from itertools import takewhile
+from itertools import chain, takewhile
 
 from lanterncast.net.braid import Braid
 from lanterncast.net.config import Address, Cluster
 from lanterncast.net.connections import REDIAL_S, dial, listen, serve
 from lanterncast.net.reporting import Cabled, tell_conductor
+from lanterncast.net.routes import BEAT_S, MISSED_BEATS, Beat, Route, Routed, Routes
 from lanterncast.net.transport import Channel, packed
-from lanterncast.wire.cable import CONTROLLER, GATEWAY, HEAD_END, Message, is_among
+from lanterncast.wire.cable import (
+    CONTROLLER,
+    GATEWAY,
+    HEAD_END,
+    Alarm,
+    Committed,
+    HeadEndStatus,
+    Heartbeat,
+    Message,
+    Report,
+    is_among,
+)
 
 MAX_BACKLOG_BYTES = 256 << 10
+ROUTED = (Report, HeadEndStatus, Committed, Alarm, Heartbeat)
+KEPT_BEATS = 3 * MISSED_BEATS
+"""What was sent before a cut was noticed, and news of it had spread, goes again by the new route."""
+
+Carried = Message | Beat | Routed
 
 
 class Cables:
@@ -31,7 +52,10 @@ class Cables:
         self._cluster = cluster
         self._name = f"{kind} {index}"
         self._on_message = on_message
-        self._peers: dict[str, Channel[Message]] = {}
+        self._peers: dict[str, Channel[Carried]] = {}
+        self._routes = Routes(self._name)
+        self._detours: Mapping[str, Route] = {}
+        self._kept: deque[list[tuple[str, Message]]] = deque([[]], maxlen=KEPT_BEATS)
 
     async def run(self) -> None:
         """Keeps every cable of this node connected, until cancelled."""
@@ -42,20 +66,53 @@ class Cables:
         dialled = dict(takewhile(lambda place: place[0] != self._name, places.items()))
         listener = listen(places[self._name]) if self._name in places else None
         async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._keep_beating())
             if listener:
                 tasks.create_task(serve(listener, cluster.secret, self._admit))
             for name, address in dialled.items():
                 tasks.create_task(self._keep_dialling(name, address))
 
     def send(self, to: str, message: Message) -> None:
-        """To the peer of that name, or to every connected peer of that kind."""
+        """To the peer of that name, or to every peer of that kind."""
         if self.isolated:
             return
+        detours: Mapping[str, Route] = {}
+        if isinstance(message, ROUTED):
+            detours = self._detours
+            self._kept[-1].append((to, message))
+            self._send_round(detours, to, message)
         data = packed(message)
-        for name, channel in self._peers.items():
-            wanted = is_among(name, (to,)) and not is_among(name, self.cut)
-            if wanted and channel.unsent_bytes < MAX_BACKLOG_BYTES:
-                channel.send_packed(data)
+        for name in self._peers:
+            if is_among(name, (to,)) and name not in detours:
+                self._put(name, data)
+
+    def _send_round(self, detours: Mapping[str, Route], to: str, message: Message) -> None:
+        for name, route in detours.items():
+            if is_among(name, (to,)) and not self._is_blocked(name):
+                self._put(route[0], packed(Routed(self._name, route[1:], message)))
+
+    def _put(self, name: str, data: bytes) -> None:
+        channel = self._peers.get(name)
+        if channel and not self._is_blocked(name) and channel.unsent_bytes < MAX_BACKLOG_BYTES:
+            channel.send_packed(data)
+
+    def _is_blocked(self, name: str) -> bool:
+        return self.isolated or is_among(name, self.cut)
+
+    async def _keep_beating(self) -> None:
+        while True:
+            self.beat()
+            await asyncio.sleep(BEAT_S)
+
+    def beat(self) -> None:
+        """`run` calls this every `BEAT_S`."""
+        for name, beat in self._routes.beat(self._is_blocked).items():
+            self._peers[name].send(beat)
+        before, self._detours = self._detours, self._routes.detours
+        if opened := {name: route for name, route in self._detours.items() if route != before.get(name)}:
+            for to, message in chain.from_iterable(self._kept):
+                self._send_round(opened, to, message)
+        self._kept.append([])
 
     async def _keep_dialling(self, name: str, address: Address) -> None:
         own_name = self._cluster.caller_name(self._name)
@@ -70,21 +127,36 @@ class Cables:
             connection.close()
 
     async def _carry(self, name: str, connection: socket.socket) -> None:
-        channel = Braid[Message](Message, partial(self._receive, name))
+        channel = Braid[Carried](Carried, partial(self.receive, name))
+        near = connection.family == socket.AF_UNIX
         await channel.open(connection)
-        if name in self._peers:
-            self._peers[name].close()
-        self._peers[name] = channel
-        self._tell_peers()
+        self.plug(name, channel, near=near)
         await channel.until_closed()
         if self._peers.get(name) is channel:
             del self._peers[name]
+            self._routes.disconnect(name)
             self._tell_peers()
+
+    def plug(self, name: str, channel: Channel[Carried], *, near: bool) -> None:
+        """Whatever comes on the channel must be given to `receive`."""
+        if name in self._peers:
+            self._peers[name].close()
+        self._peers[name] = channel
+        self._routes.connect(name, near=near)
+        self._tell_peers()
 
     def _tell_peers(self) -> None:
         if not self._name.startswith(GATEWAY):
             tell_conductor(Cabled(frozenset(self._peers)))
 
-    def _receive(self, name: str, message: Message) -> None:
-        if not (self.isolated or is_among(name, self.cut)):
+    def receive(self, name: str, message: Carried) -> None:
+        if isinstance(message, Beat):
+            self._routes.hear(name, message)
+        elif self._is_blocked(name):
+            return
+        elif not isinstance(message, Routed):
             self._on_message(message)
+        elif ahead := message.ahead:
+            self._put(ahead[0], packed(Routed(message.sender, ahead[1:], message.message)))
+        elif not self._is_blocked(message.sender):
+            self._on_message(message.message)

@@ -1,0 +1,183 @@
+"""Reports, proofs and commits get through by any path that works (T2, T3, T4)."""
+
+import asyncio
+import itertools
+from collections import defaultdict, deque
+from functools import partial
+
+import pytest
+from msgspec.structs import replace
+
+from lanterncast.controller.beliefs import GATEWAY_SILENCE_FRAMES
+from lanterncast.model.plan import Plan
+from lanterncast.net.cables import Cables, Carried
+from lanterncast.net.config import LOOPBACK, Address, Cluster, ControllerPlace
+from lanterncast.net.connections import bind
+from lanterncast.net.routes import BEAT_S, MISSED_BEATS
+from lanterncast.net.transport import LENGTH, Channel
+from lanterncast.wire.cable import (
+    CONTROLLER,
+    GATEWAY,
+    HEAD_END,
+    Alarm,
+    Claim,
+    Commit,
+    Committed,
+    HeadEndStatus,
+    Heartbeat,
+    Report,
+    kind_of,
+)
+
+HEAD, LEADER = "head-end 0", "controller 0"
+CONTROLLERS, GATEWAYS = [f"controller {n}" for n in range(3)], ["gateway 4", "gateway 7"]
+NODES = [HEAD, *CONTROLLERS, *GATEWAYS]
+CABLES = [pair for pair in itertools.combinations(NODES, 2) if list(pair) != GATEWAYS]
+COMMITTED = Committed(Commit(Plan(3, 1, ()), "mesh", 10, 10), nonce=7)
+NOTICED_BEATS = MISSED_BEATS + 2
+
+
+class End(Channel):
+    """One direction of a cable."""
+
+    def __init__(self, wiring, sender, receiver):
+        super().__init__(Carried, partial(wiring.nodes[receiver].receive, sender))
+        self.wiring, self.way = wiring, (sender, receiver)
+
+    def send_packed(self, data):
+        if self.way not in self.wiring.cut:
+            self.wiring.in_flight.append(partial(self.take, data[LENGTH.size :]))
+
+
+class Wiring:
+    """The production `Cables` of six machines, with no sockets and no clock."""
+
+    def __init__(self):
+        self.nodes, self.heard, self.cut, self.in_flight = {}, defaultdict(list), set(), deque()
+        for name in NODES:
+            self.boot(name)
+
+    def boot(self, name):
+        kind, number = name.split()
+        self.nodes[name] = Cables(None, kind, int(number), lambda message: self.heard[name].append(message))
+        for pair in CABLES:
+            for one, other in (pair, pair[::-1]) if name in pair and set(pair) <= self.nodes.keys() else ():
+                self.nodes[one].plug(other, End(self, one, other), near=False)
+        self.beat(NOTICED_BEATS)
+
+    def sever(self, one, other):
+        self.cut |= {(one, other), (other, one)}
+
+    def beat(self, times):
+        for _ in range(times):
+            for node in self.nodes.values():
+                node.beat()
+            self.deliver()
+
+    def deliver(self):
+        while self.in_flight:
+            self.in_flight.popleft()()
+
+    def hearers(self, sender, to, message):
+        """Each as often as it gets the message."""
+        self.heard.clear()
+        self.nodes[sender].send(to, message)
+        self.deliver()
+        return sorted(name for name, heard in self.heard.items() for each in heard if each == message)
+
+    def assert_all_gets_through(self):
+        for gateway in GATEWAYS:
+            assert self.hearers(gateway, CONTROLLER, Report(4, 1, [])) == CONTROLLERS
+        assert self.hearers(HEAD, CONTROLLER, HeadEndStatus(7, 0, 0)) == CONTROLLERS
+        for name in CONTROLLERS:
+            assert self.hearers(name, HEAD_END, COMMITTED) == self.hearers(name, HEAD_END, Alarm(1)) == [HEAD]
+            assert self.hearers(name, CONTROLLER, Heartbeat(0, 1, 3)) == sorted({*CONTROLLERS} - {name})
+
+
+@pytest.mark.parametrize("ways", ["there", "back", "both"])
+@pytest.mark.parametrize("cable", CABLES, ids="+".join)
+def test_all_gets_through_once_whichever_cable_is_cut_and_when_it_is_mended(cable, ways):
+    """T2 is the cut between a controller and the head-end, and T3 that between one and a gateway."""
+    wiring = Wiring()
+    wiring.cut = {"there": {cable}, "back": {cable[::-1]}, "both": {cable, cable[::-1]}}[ways]
+    wiring.beat(NOTICED_BEATS)
+    wiring.assert_all_gets_through()
+    wiring.cut = set()
+    wiring.beat(NOTICED_BEATS)
+    wiring.assert_all_gets_through()
+
+
+def test_t4_a_head_end_that_reaches_no_controller_speaks_through_the_gateways():
+    wiring = Wiring()
+    for name in CONTROLLERS:
+        wiring.sever(HEAD, name)
+    wiring.beat(NOTICED_BEATS)
+    wiring.assert_all_gets_through()
+    wiring.sever(HEAD, GATEWAYS[0])
+    wiring.sever(LEADER, GATEWAYS[1])  # The leader's commits now cross three cables.
+    wiring.beat(NOTICED_BEATS + 1)
+    wiring.assert_all_gets_through()
+
+
+def test_t3_a_report_that_is_sent_into_a_cut_arrives_before_the_gateway_is_taken_for_dead():
+    wiring, report = Wiring(), Report(4, 1, [])
+    wiring.sever(LEADER, GATEWAYS[0])
+    assert LEADER not in wiring.hearers(GATEWAYS[0], CONTROLLER, report)
+    wiring.beat(int(GATEWAY_SILENCE_FRAMES / 100 / BEAT_S) - 1)
+    assert wiring.heard[LEADER] == [report]
+
+
+def test_t2_a_head_end_that_restarts_behind_a_cut_is_reached_though_its_old_views_were_newer():
+    wiring = Wiring()
+    for _ in range(5):
+        wiring.cut = {(name, HEAD) for name in NODES}
+        wiring.beat(NOTICED_BEATS)
+        wiring.cut = set()
+        wiring.beat(NOTICED_BEATS)
+    wiring.sever(HEAD, LEADER)
+    wiring.beat(NOTICED_BEATS)
+    wiring.sever(HEAD, CONTROLLERS[1])
+    wiring.boot(HEAD)
+    wiring.assert_all_gets_through()
+
+
+def test_a_leader_that_reaches_no_controller_is_not_heard_and_claims_take_no_detour():
+    wiring = Wiring()
+    for name in (HEAD, *CONTROLLERS[1:]):
+        wiring.sever(LEADER, name)
+    wiring.beat(NOTICED_BEATS)
+    assert wiring.hearers(LEADER, CONTROLLER, Heartbeat(0, 1, 3)) == []
+    assert wiring.hearers(HEAD, CONTROLLER, Claim(0, 1, 1, True)) == CONTROLLERS[1:]
+
+
+def test_a_node_that_the_scenario_isolates_is_neither_reached_nor_a_go_between():
+    wiring = Wiring()
+    wiring.sever(LEADER, GATEWAYS[0])
+    wiring.nodes[CONTROLLERS[1]].isolated = True
+    wiring.nodes[HEAD].cut = frozenset({CONTROLLER})
+    wiring.beat(NOTICED_BEATS)
+    assert wiring.hearers(GATEWAYS[0], CONTROLLER, Report(4, 1, [])) == [LEADER, CONTROLLERS[2]]
+    assert wiring.hearers(HEAD, CONTROLLER, HeadEndStatus(7, 0, 0)) == []
+    assert wiring.hearers(LEADER, HEAD_END, COMMITTED) == []
+
+
+def test_t4_on_real_connections_a_commit_and_a_status_pass_through_a_gateway():
+    async def story(head_end, controller, nowhere):
+        place = ControllerPlace(controller.host, controller.port, 0)
+        cluster = Cluster(nowhere, nowhere, nowhere, head_end, (place,), (), secret="secret", run_id="run")
+        heard, status = defaultdict(list), HeadEndStatus(7, 0, 0)
+        views = {HEAD: cluster, LEADER: replace(cluster, head_end=nowhere), f"{GATEWAY} 0": cluster}
+        nodes = {name: Cables(view, kind_of(name), 0, heard[name].append) for name, view in views.items()}
+        async with asyncio.timeout(60), asyncio.TaskGroup() as tasks:
+            running = [tasks.create_task(node.run()) for node in nodes.values()]
+            while not (heard[HEAD] and heard[LEADER]):
+                nodes[HEAD].send(CONTROLLER, status)
+                nodes[LEADER].send(HEAD_END, COMMITTED)
+                await asyncio.sleep(0.01)
+            for task in running:
+                task.cancel()
+        assert (heard[HEAD][0], heard[LEADER][0], heard[f"{GATEWAY} 0"]) == (COMMITTED, status, [])
+
+    far = Address("127.0.0.2", 0)
+    with bind(far) as one, bind(far) as other, bind(Address(LOOPBACK, 0)) as closed:
+        asyncio.run(story(*(Address(*held.getsockname()) for held in (one, other, closed))))

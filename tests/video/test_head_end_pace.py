@@ -6,7 +6,6 @@ from types import SimpleNamespace
 import av
 
 from lanterncast.head_end.paced_studio import MAX_PICTURES_BEHIND, PacedStudio
-from lanterncast.net.config import Settings
 from lanterncast.video import slices
 from tests.video.clips import SLOW_RADIO, SMALL_LAYERS
 
@@ -15,7 +14,7 @@ MESH = SimpleNamespace(radio=SLOW_RADIO, layers=SMALL_LAYERS[:2])
 
 def run(first_frame, frames):
     async def play():
-        studio = PacedStudio(MESH, Settings(encoding="live"))
+        studio = PacedStudio(MESH, None)
         pictures = []
         while not pictures:  # the air is held
             pictures = await studio.pictures(first_frame)

@@ -7,34 +7,22 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Ladder
 from lanterncast.model.shows import MAX_SOURCES
-from lanterncast.net.config import Cluster, Settings
 from lanterncast.net.reporting import Sourced, new_choices, tell_conductor
-from lanterncast.video.inlets import for_second_head_end
+from lanterncast.video.clip import Clip
 from lanterncast.video.keyframes import KeyframeRequest
 from lanterncast.video.picture import PICTURES_PER_S, EncodedPicture, tick_at
-from lanterncast.video.studio import Shot, listed, open_studio, prepare_studio
+from lanterncast.video.studio import Shot, Video, open_studio
 
 MAX_PICTURES_BEHIND = 7
 """An encoder that falls behind hurries. If even that is not enough, the air waits for it."""
 
 
-def preload(cluster: Cluster, mesh: Mesh, port_shift: int = 0) -> None:
-    settings = cluster.settings
-    prepare_studio(mesh.radio, mesh.layers, _videos(settings, port_shift), settings.encoding == "replay")
-
-
-def _videos(settings: Settings, port_shift: int) -> list[str]:
-    return [for_second_head_end(video) if port_shift else video for video in listed(settings.video)]
-
-
 class PacedStudio:
-    def __init__(self, mesh: Mesh, settings: Settings, port_shift: int = 0) -> None:
-        """`port_shift` is 1 for a second head-end on the first one's machine."""
+    def __init__(self, mesh: Mesh, video: Video, clip: Clip | None = None) -> None:
+        """With a clip it replays that."""
         self._radio = mesh.radio
         self._thread = ThreadPoolExecutor(1, "studio")
-        self._studio = self._thread.submit(
-            open_studio, mesh.radio, mesh.layers, _videos(settings, port_shift), settings.encoding == "replay"
-        )
+        self._studio = self._thread.submit(open_studio, mesh.radio, mesh.layers, video, clip or False)
         self._shots: deque[Future[Future[Shot]]] = deque()
         self._tick = -1
         self._number = 0

@@ -4,6 +4,7 @@ import asyncio
 import secrets
 import signal
 
+from lanterncast.head_end.launch import videos_of
 from lanterncast.head_end.paced_studio import PacedStudio
 from lanterncast.head_end.station import PATIENCE_S, Mail, Station, open_station
 from lanterncast.head_end.witness import bear_witness
@@ -14,6 +15,7 @@ from lanterncast.net.reporting import Active, tell_conductor
 from lanterncast.net.ticks import Pictures, Tick, ticks
 from lanterncast.net.transport import Channel
 from lanterncast.net.watermark import Watermark
+from lanterncast.video.clip import Clip
 from lanterncast.wire.cable import CONTROLLER, HEAD_END, Message
 
 RETIRING_S = 3 * PATIENCE_S
@@ -21,19 +23,18 @@ RETIRING_S = 3 * PATIENCE_S
 STILL_AIR_S = 0.5
 
 
-def port_shift(cluster: Cluster, seat: int) -> int:
-    """1 for a second head-end on the first one's machine, which must listen for its sources elsewhere."""
-    return seat * (cluster.head_ends[seat].host == cluster.head_end.host)
-
-
-async def run_head_end(cluster: Cluster, mesh: Mesh, seat: int, watermark: Watermark) -> None:
-    await _Shell(cluster, mesh, seat, watermark).run()
+async def run_head_end(
+    cluster: Cluster, mesh: Mesh, seat: int, watermark: Watermark, clip: Clip | None
+) -> None:
+    await _Shell(cluster, mesh, seat, watermark, clip).run()
 
 
 class _Shell:
-    def __init__(self, cluster: Cluster, mesh: Mesh, seat: int, watermark: Watermark) -> None:
+    def __init__(
+        self, cluster: Cluster, mesh: Mesh, seat: int, watermark: Watermark, clip: Clip | None
+    ) -> None:
         self._cluster, self._mesh, self._seat, self._watermark = cluster, mesh, seat, watermark
-        self._studio = PacedStudio(mesh, cluster.settings, port_shift(cluster, seat))
+        self._studio = PacedStudio(mesh, videos_of(cluster, seat), clip)
         self._cables = Cables(cluster, HEAD_END, seat, self._hear)
         self._hub = Channel[Tick](Tick, lambda tick: None)
         self._tasks = asyncio.TaskGroup()

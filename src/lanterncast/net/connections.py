@@ -13,7 +13,7 @@ import socket
 import ssl
 import struct
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import ExitStack, suppress
 from typing import Any
 
@@ -35,6 +35,7 @@ RESEND_AFTER_US = 20_000
 """Beyond the round trip, for a packet that has not been acknowledged."""
 
 _TCP_RTO_MIN_US, _TCP_DELACK_MAX_US = 45, 46
+_DEBIAN_OWN_NAME = "127.0.1.1"
 _NAME_BYTES = 64
 _ADMITTED = b"\n"
 _PEER_CREDENTIALS = struct.Struct("iII")
@@ -45,8 +46,8 @@ log = logging.getLogger(__name__)
 def bind(address: Address) -> socket.socket:
     """Holds the port. Until it listens, this cluster's own processes may bind the same port again."""
     try:
-        family, kind, _, _, place = socket.getaddrinfo(address.host, address.port, type=socket.SOCK_STREAM)[0]
-        bound = socket.socket(family, kind)
+        family, place = _listening_place(address)
+        bound = socket.socket(family)
     except (OSError, UnicodeError) as error:
         raise UserError(f"cannot listen on {address}: {error}") from error
     try:
@@ -58,6 +59,16 @@ def bind(address: Address) -> socket.socket:
     return bound
 
 
+def _listening_place(address: Address) -> tuple[socket.AddressFamily, Any]:
+    """Many systems list a machine's own name as loopback. The others know it by some other address."""
+    family, _, _, _, place = socket.getaddrinfo(address.host, address.port, type=socket.SOCK_STREAM)[0]
+    if is_loopback(str(place[0])) and not is_loopback(address.host):
+        own_name = address.host.lower().partition(".")[0] == socket.gethostname().lower().partition(".")[0]
+        if own_name or place[0] == _DEBIAN_OWN_NAME:
+            return socket.AF_INET, ("0.0.0.0", address.port)
+    return family, place
+
+
 def listen(address: Address) -> socket.socket:
     listener = bind(address)
     try:
@@ -67,6 +78,18 @@ def listen(address: Address) -> socket.socket:
         raise UserError(f"cannot listen on {address}: {error.strerror}") from error
     listener.setblocking(False)
     return listener
+
+
+def claim(address: Address, secret: str, role: str) -> socket.socket:
+    """For a role whose own children listen on `address`. A second copy is refused until this is closed."""
+    bind(Address(address.host, 0)).close()
+    held = socket.socket(socket.AF_UNIX)
+    try:
+        held.bind(_near_name((role, address.port), secret))
+    except OSError as error:
+        held.close()
+        raise UserError(f"cannot listen on {address}: {role} is already running on this machine") from error
+    return held
 
 
 def listens_at(own: Address, dialled: Address) -> bool:
@@ -99,7 +122,11 @@ async def serve(
             return
         finally:
             room.release()
-        await on_peer(name, connection)
+        try:
+            await on_peer(name, connection)
+        except* OSError as errors:  # One peer's trouble must not end the others' connections.
+            log.warning("dropped %s: %s", name.partition("@")[0], errors.exceptions[0])
+            connection.close()
 
     async def accept(door: socket.socket) -> None:
         room = asyncio.Semaphore(MAX_HANDSHAKES)
@@ -185,18 +212,9 @@ async def dial_once(
         )
     except socket.gaierror:
         found = await loop.getaddrinfo(address.host, address.port, type=socket.SOCK_STREAM)
-    family, place = found[0][0], found[0][4]
     with ExitStack() as on_failure:
-        if (near or address.host == LOOPBACK) and (connection := _connect_near(place, secret)):
-            on_failure.enter_context(connection)
-        else:
-            connection = on_failure.enter_context(socket.socket(family))
-            connection.setblocking(False)
-            try:
-                async with asyncio.timeout(CONNECT_S):
-                    await loop.sock_connect(connection, place)
-            except TimeoutError as error:
-                raise ConnectionError("unreachable") from error  # which is not the same as slow
+        beside = _connect_beside(found[0][4], secret) if near or address.host == LOOPBACK else None
+        connection = on_failure.enter_context(beside or await _connect_far(found))
         # Giving up on a slow peer here could follow its admission, and it would take that for our death.
         async with asyncio.timeout(None if near else handshake_s):
             connection = await _secure(connection, secret, on_failure, server=False)
@@ -206,12 +224,25 @@ async def dial_once(
     return connection
 
 
+async def _connect_far(found: Sequence[tuple[Any, ...]]) -> socket.socket:
+    """To the first of a name's addresses that answers."""
+    for family, *_, place in found:
+        with suppress(OSError), ExitStack() as on_failure:
+            connection = on_failure.enter_context(socket.socket(family))
+            connection.setblocking(False)
+            async with asyncio.timeout(CONNECT_S):
+                await asyncio.get_running_loop().sock_connect(connection, place)
+            on_failure.pop_all()
+            return connection
+    raise ConnectionError("unreachable")  # which is not the same as slow
+
+
 def dial_blocking(address: Address, secret: str, name: str, *, near: bool) -> socket.socket:
     """As `dial`, for a relay: starting an event loop would add a fifth to its memory."""
     while True:
         with suppress(OSError), ExitStack() as on_failure:
             place = socket.getaddrinfo(address.host, address.port, type=socket.SOCK_STREAM)[0][4]
-            if near and (connection := _connect_near(place, secret)):
+            if near and (connection := _connect_beside(place, secret)):
                 _tune(on_failure.enter_context(connection))
             else:
                 far = socket.create_connection((address.host, address.port), CONNECT_S)
@@ -241,6 +272,10 @@ async def _admit(connection: socket.socket, secret: str) -> tuple[str, socket.so
 
 def _near_name(place: Any, secret: str) -> str:
     return "\0lanterncast-" + hmac.digest(secret.encode(), f"near {place[:2]}".encode(), "sha256")[:16].hex()
+
+
+def _connect_beside(place: Any, secret: str) -> socket.socket | None:
+    return _connect_near(place, secret) or _connect_near(("0.0.0.0", place[1]), secret)
 
 
 def _connect_near(place: Any, secret: str) -> socket.socket | None:

@@ -18,7 +18,7 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.scenario import Disk
 from lanterncast.net.config import Address, Cluster
-from lanterncast.net.connections import bind, listens_at
+from lanterncast.net.connections import claim, listens_at
 from lanterncast.net.processes import run_loop
 from lanterncast.net.watermark import Watermark
 from lanterncast.relay.config import RelayConfig
@@ -63,7 +63,7 @@ async def run_keeper(cluster: Cluster, mesh: Mesh, role: Role, state_dir: Path) 
     if role.kind == "controller":
         await _ControllerKeeper(cluster, mesh, role, state_dir).run()
     else:
-        await _HeadEndKeeper(cluster, mesh, role).run()
+        await _HeadEndKeeper(cluster, mesh, role, state_dir).run()
 
 
 async def run_relays(cluster: Cluster, mesh: Mesh, role: Role, viewers_at: Mapping[int, Address]) -> None:
@@ -101,9 +101,9 @@ class _RelayKeeper(Keeper):
 
 
 class _HeadEndKeeper(Keeper):
-    def __init__(self, cluster: Cluster, mesh: Mesh, role: Role) -> None:
+    def __init__(self, cluster: Cluster, mesh: Mesh, role: Role, state_dir: Path) -> None:
+        from lanterncast.head_end import launch
         from lanterncast.head_end import process as head_end
-        from lanterncast.head_end.paced_studio import preload
 
         if cluster.settings.encoding == "auto":
             encoding = "live" if usable_cores() >= LIVE_ENCODING_CORES else "replay"
@@ -113,9 +113,9 @@ class _HeadEndKeeper(Keeper):
         self._run_head_end = head_end.run_head_end
         self._watermark = Watermark()
         self._seat, self._address = role.number, cluster.head_ends[role.number]
-        bind(Address(self._address.host, 0)).close()
+        self._claim = claim(self._address, cluster.secret, str(role))
         self.retiring_s = head_end.RETIRING_S * (len(cluster.head_ends) > 1)
-        preload(cluster, mesh, head_end.port_shift(cluster, role.number))
+        self._clip = launch.prepare(cluster, mesh, role.number, state_dir)
 
     def title(self, node: int) -> str:
         return f"head-end {node}" if node else "head-end"
@@ -128,7 +128,7 @@ class _HeadEndKeeper(Keeper):
             )
 
     def main(self, node: int, life: int, welcome: Welcome, line: socket.socket) -> None:
-        run_loop(self._run_head_end(self.cluster, self.mesh, node, self._watermark))
+        run_loop(self._run_head_end(self.cluster, self.mesh, node, self._watermark, self._clip))
 
 
 class _ControllerKeeper(Keeper):

@@ -11,6 +11,7 @@ import logging
 import math
 import os
 import shutil
+import zlib
 from collections.abc import Sequence
 from concurrent.futures import Future
 from pathlib import Path
@@ -56,7 +57,9 @@ class Clip:
         if not self._master:
             self._master = _make_master(video, picture_size(layers))
             _save(self._folder / "master", self._master)
-            _keep_newest(self._folder.parent, MAX_CACHED_CLIPS)
+        with contextlib.suppress(OSError):
+            os.utime(self._folder)
+        _keep_newest(self._folder.parent, MAX_CACHED_CLIPS)
         self._decoder = av.CodecContext.create("h264", "r")
         self._decoder.thread_count = 1
         self.ticks = len(self._master)
@@ -128,17 +131,20 @@ def _make_master(video: str | None, size: Size) -> Rows:
 
 def _load(path: Path) -> Rows:
     try:
-        return msgspec.msgpack.decode(path.read_bytes(), type=Rows)
+        checksum, data = msgspec.msgpack.decode(path.read_bytes(), type=tuple[int, bytes])
+        return msgspec.msgpack.decode(data, type=Rows) if checksum == zlib.crc32(data) else []
     except (OSError, msgspec.DecodeError):
         return []
 
 
 def _save(path: Path, rows: Rows) -> None:
+    """With a checksum, since a power cut can leave a file of the right length with blocks of zeros."""
+    data = msgspec.msgpack.encode(rows)
     partial = path.with_suffix(f".{os.getpid()}")
     with contextlib.suppress(OSError):
         path.parent.mkdir(parents=True, exist_ok=True)
         try:
-            partial.write_bytes(msgspec.msgpack.encode(rows))
+            partial.write_bytes(msgspec.msgpack.encode((zlib.crc32(data), data)))
             partial.replace(path)
         finally:
             partial.unlink(missing_ok=True)

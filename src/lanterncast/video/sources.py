@@ -128,7 +128,7 @@ class FileSource:
 
     def __init__(self, path: str, size: Size) -> None:
         self._inlet, self._size = Inlet(path), size
-        self.has_sound, self.is_up, self.seconds = False, False, 0.0
+        self.has_sound, self.is_up, self.seconds = True, False, 0.0  # One that is away may return with sound.
         with contextlib.suppress(av.FFmpegError, ValueError), self._inlet.connection() as container:
             self.has_sound = bool(container.streams.audio)
             self.seconds = (container.duration or 0) / av.time_base

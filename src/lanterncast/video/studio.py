@@ -13,6 +13,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import closing
 from typing import NamedTuple
 
+from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Layer, Radio
 from lanterncast.model.plan import Ladder
 from lanterncast.model.shows import Shows
@@ -27,7 +28,7 @@ from lanterncast.video.picture import GAP_S, PICTURES_PER_S
 from lanterncast.video.retakes import Retakes
 from lanterncast.video.sizes import picture_size
 from lanterncast.video.sound import SoundEncoder
-from lanterncast.video.sources import check_sources, open_source
+from lanterncast.video.sources import check_source, check_sources, open_source
 from lanterncast.video.switcher import Switcher
 
 MAX_PICTURES_IN_HAND = 5
@@ -132,23 +133,39 @@ class Studio(ABC):
         return shows
 
 
-def prepare_studio(radio: Radio, layers: Sequence[Layer], video: Video, replay: bool) -> None:
+def prepare_studio(radio: Radio, layers: Sequence[Layer], video: Video, replay: bool) -> Clip | None:
     """Raises a UserError for a video that will not do, and does the slow work, so that opening is quick."""
-    check_encodable(radio, layers)
     check_sources(listed(video))
-    if _can_be_replayed(video):
-        only = next(iter(listed(video)), None)
-        if replay:
-            with closing(_Replay(radio, layers, only)) as studio:
-                studio.rehearse()
-        else:  # An encoder opened here would only keep the city dark for longer after a restart.
-            open_source(only, picture_size(layers)).close()
+    if clip := prepare_again(radio, layers, video, replay):
+        with closing(_Replay(radio, layers, clip)) as studio:
+            studio.rehearse()
+    return clip
 
 
-def open_studio(radio: Radio, layers: Sequence[Layer], video: Video, replay: bool) -> Studio:
+def prepare_again(radio: Radio, layers: Sequence[Layer], video: Video, replay: bool) -> Clip | None:
+    """While viewers may be waiting. A file that is away cannot be replayed, so it is awaited live."""
+    check_encodable(radio, layers)
+    if not _can_be_replayed(video):
+        return None
+    only = next(iter(listed(video)), None)
+    if not replay:  # An encoder opened here would only keep the city dark for longer after a restart.
+        open_source(only, picture_size(layers)).close()
+        return None
+    try:
+        check_source(only)
+        return Clip(radio, layers, only)
+    except (UserError, OSError) as error:
+        log.warning("%s; it will be encoded live once it is back", error)
+        return None
+
+
+def open_studio(radio: Radio, layers: Sequence[Layer], video: Video, replay: bool | Clip) -> Studio:
+    """`replay` may be the clip that was prepared."""
     videos = listed(video) or (None,)
+    if isinstance(replay, Clip):
+        return _Replay(radio, layers, replay)
     if replay and _can_be_replayed(video):
-        return _Replay(radio, layers, videos[0])
+        return _Replay(radio, layers, Clip(radio, layers, videos[0]))
     return _Live(radio, layers, videos)
 
 
@@ -208,8 +225,8 @@ class _Replay(Studio):
     an urgent request cannot wait, so the pictures until then are encoded afresh.
     """
 
-    def __init__(self, radio: Radio, layers: Sequence[Layer], video: str | None) -> None:
-        self._clip = Clip(radio, layers, video)
+    def __init__(self, radio: Radio, layers: Sequence[Layer], clip: Clip) -> None:
+        self._clip = clip
         super().__init__(radio, layers, self._clip.has_sound)
         self._ladder = self._whole
         self._retakes = Retakes(self._clip, Encoder(radio, layers, self._sound_bytes_per_s))

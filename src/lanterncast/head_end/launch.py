@@ -1,0 +1,36 @@
+"""What a head-end's keeper does once, before it starts any head-end.
+
+A source that cannot be read is refused only at a cluster's first start with it, where it is a mistake of the
+operator's. From then on the show may be running, and a source that is away is a slate.
+"""
+
+import hmac
+from contextlib import suppress
+from pathlib import Path
+
+from lanterncast.model.mesh import Mesh
+from lanterncast.net.config import Cluster
+from lanterncast.video.clip import Clip
+from lanterncast.video.inlets import for_second_head_end
+from lanterncast.video.studio import listed, prepare_again, prepare_studio
+
+
+def videos_of(cluster: Cluster, seat: int) -> list[str]:
+    """A second head-end on the first one's machine must listen for its sources elsewhere."""
+    beside = seat and cluster.head_ends[seat].host == cluster.head_end.host
+    return [for_second_head_end(video) if beside else video for video in listed(cluster.settings.video)]
+
+
+def prepare(cluster: Cluster, mesh: Mesh, seat: int, state_dir: Path) -> Clip | None:
+    """Returns the clip to replay, if any. Each head-end inherits it, and so needs neither file nor cache."""
+    videos, replay = videos_of(cluster, seat), cluster.settings.encoding == "replay"
+    mark = state_dir / f"head-end-{seat}.sources"
+    checked = hmac.digest(cluster.secret.encode(), f"sources {videos}".encode(), "sha256")
+    with suppress(OSError):
+        if mark.read_bytes() == checked:
+            return prepare_again(mesh.radio, mesh.layers, videos, replay)
+    clip = prepare_studio(mesh.radio, mesh.layers, videos, replay)
+    with suppress(OSError):
+        state_dir.mkdir(mode=0o700, parents=True, exist_ok=True)
+        mark.write_bytes(checked)
+    return clip

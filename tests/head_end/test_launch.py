@@ -1,0 +1,75 @@
+"""What a head-end needs in order to start, at a cluster's first start and at later ones."""
+
+import shutil
+from contextlib import closing
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from lanterncast.head_end.launch import prepare
+from lanterncast.model.errors import UserError
+from lanterncast.model.shows import Shows
+from lanterncast.net.config import LOOPBACK, Address, Cluster, Settings
+from lanterncast.video.clip import Clip
+from lanterncast.video.studio import open_studio
+from tests.video.clips import SLOW_RADIO, SMALL_LAYERS, decode, write_video
+
+MESH = SimpleNamespace(radio=SLOW_RADIO, layers=SMALL_LAYERS[:1])
+
+
+@pytest.fixture
+def film(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    return Path(write_video(tmp_path / "film.mp4"))
+
+
+def cluster_of(film, encoding):
+    here = Address(LOOPBACK, 0)
+    return Cluster(here, here, here, here, (), (), Settings(str(film), encoding), secret="secret")
+
+
+def shown(film, clip, ticks=range(3)):
+    """By one life of the head-end."""
+    with closing(open_studio(MESH.radio, MESH.layers, str(film), clip or False)) as studio:
+        shots = [studio.shoot(tick) for tick in ticks]
+    assert len(decode([shot.layers for shot in shots])) == len(ticks)
+    return {shot.shows for shot in shots}
+
+
+def test_t9_t10_a_replay_restarts_without_its_file_or_its_cache_and_does_not_read_the_file_again(
+    film, tmp_path
+):
+    clip = prepare(cluster_of(film, "replay"), MESH, 0, tmp_path / "state")
+    film.unlink()
+    shutil.rmtree(tmp_path / "cache")
+    assert shown(film, clip) == {Shows.NEW}
+
+
+@pytest.mark.parametrize("encoding", ["live", "replay"])
+@pytest.mark.parametrize("damage", [Path.unlink, lambda film: film.write_bytes(b"half a copy")])
+def test_t9_a_keeper_that_restarts_without_its_source_shows_the_slate(film, tmp_path, encoding, damage):
+    cluster, state = cluster_of(film, encoding), tmp_path / "state"
+    prepare(cluster, MESH, 0, state)
+    damage(film)
+    assert shown(film, prepare(cluster, MESH, 0, state)) == {Shows.SLATE}
+    for another in (
+        replace(cluster, secret="another run's"),
+        cluster_of(tmp_path / "mistyped.mp4", encoding),
+    ):
+        with pytest.raises(UserError, match="cannot be read as video"):
+            prepare(another, MESH, 0, state)
+
+
+def test_t26_a_cached_clip_with_a_block_of_zeros_is_made_again(film, tmp_path):
+    whole = prepare(cluster_of(film, "replay"), MESH, 0, tmp_path / "state")
+    ladder, group = (1,), SimpleNamespace(start=0, ticks=30)
+    first, last = whole.stored(ladder, group), whole.picture(29)
+    assert first
+    for name, rows in (("master", whole._master), ("0+30", first)):
+        path = next(path for path in tmp_path.rglob(name) if path.parent.name != "drafts")
+        data, inside = path.read_bytes(), max((row[0] for row in rows[-1:]), key=len)
+        path.write_bytes(data.replace(inside, bytes(len(inside))))
+    again = Clip(MESH.radio, MESH.layers, str(film))
+    assert not again.stored(ladder, group) and (again.picture(29) == last).all()

@@ -153,6 +153,7 @@ def test_a_restart_that_cannot_be_carried_out_is_not_claimed_but_made_up_for(sta
     stage.faults.lose(KEEPER, "gone")
     [done], _ = stage.faults.carry_out([Action("restart", relays=(1,))])
     assert done.relays == () and stage.faults.world.relays[1] is State.DEAD
+    stage.begin_frame()
     stage.roster({})
     stage.wait()
     assert stage.faults.world.relays[1] is State.LIVE

@@ -8,8 +8,8 @@ import os
 import signal
 import socket
 import sys
-from collections.abc import Callable, Collection, Coroutine
-from contextlib import suppress
+from collections.abc import Callable, Collection, Coroutine, Iterator
+from contextlib import contextmanager, suppress
 from typing import Any
 
 from lanterncast.model.errors import UserError
@@ -46,6 +46,21 @@ def die_if_stuck() -> None:
     signal.signal(signal.SIGPROF, signal.SIG_DFL)
     signal.setitimer(signal.ITIMER_PROF, STUCK_S)
     asyncio.get_running_loop().call_later(STUCK_S / 10, die_if_stuck)
+
+
+@contextmanager
+def one_signal_for_all_children() -> Iterator[None]:
+    """For work that holds up the event loop while many children change.
+
+    A few hundred signals fill the loop's wake-up socket, and a SIGTERM behind them would be lost.
+    """
+    handler = signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+    try:
+        yield
+    finally:
+        signal.signal(signal.SIGCHLD, handler)
+        signal.siginterrupt(signal.SIGCHLD, False)
+        signal.raise_signal(signal.SIGCHLD)
 
 
 def signal_group(leader: int, number: signal.Signals) -> None:
@@ -103,11 +118,11 @@ def run_loop(main: Coroutine[Any, Any, object]) -> None:
     asyncio.run(guarded())
 
 
-def user_error_in(error: BaseException) -> str | None:
-    """The line to show for an error that is the user's to mend, even from inside a task group."""
+def _last_words(error: BaseException) -> Failed | None:
+    """For an error that is no fault of the program's, even from inside a task group."""
     if isinstance(error, BaseExceptionGroup):
-        return next(filter(None, map(user_error_in, error.exceptions)), None)
-    return str(error) if isinstance(error, UserError | OSError) else None
+        return next(filter(None, map(_last_words, error.exceptions)), None)
+    return Failed(str(error), isinstance(error, OSError)) if isinstance(error, UserError | OSError) else None
 
 
 def fork(name: str, main: Callable[[], object], notes: socket.socket) -> int:
@@ -130,8 +145,8 @@ def fork(name: str, main: Callable[[], object], notes: socket.socket) -> int:
             main()
             status = 0
     except BaseException as error:
-        if reason := user_error_in(error):
-            tell_conductor(Failed(reason))
+        if words := _last_words(error):
+            tell_conductor(words)
         else:
             log.exception("%s failed", name)
     finally:

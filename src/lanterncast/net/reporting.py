@@ -91,6 +91,8 @@ class Failed(Struct, frozen=True, tag=True, array_like=True):
     """A node's last words, when it cannot go on for a reason that the user can mend."""
 
     reason: str
+    may_pass: bool = False
+    """The system was short of something, such as files or memory."""
 
 
 class Scripted(Struct, frozen=True, tag=True, array_like=True):

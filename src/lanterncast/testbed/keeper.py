@@ -3,17 +3,18 @@
 It has done the slow imports once, so a node starts in the time of a fork. It carries out the conductor's
 orders with real signals, and waits until each has taken effect, so that any other change that the system
 reports must have come from outside. It starts a node only when told to. Its nodes carry on while the
-conductor is out of reach.
+conductor is out of reach. One that cannot be started is reported dead, and the others carry on.
 """
 
 import asyncio
+import logging
 import os
 import secrets
 import signal
 import socket
 from collections import deque
-from collections.abc import Iterable, Sequence
-from contextlib import suppress
+from collections.abc import Collection, Iterable, Sequence
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from functools import partial
 
@@ -25,7 +26,14 @@ from lanterncast.model.scenario import Disk
 from lanterncast.model.world import State
 from lanterncast.net.config import Cluster
 from lanterncast.net.connections import REDIAL_S, dial
-from lanterncast.net.processes import adopt_orphans, end_groups, first_of, fork, signal_group
+from lanterncast.net.processes import (
+    adopt_orphans,
+    end_groups,
+    first_of,
+    fork,
+    one_signal_for_all_children,
+    signal_group,
+)
 from lanterncast.net.reporting import Chosen, Scripted, read_notes
 from lanterncast.net.transport import Channel, framed, packed
 from lanterncast.testbed import keeper_messages as messages
@@ -33,6 +41,10 @@ from lanterncast.testbed.restarts import cause_of_end
 
 MAX_KEPT_NOTES = 20_000
 GOODBYE_S = 5
+
+_ANY_CHANGE = os.WEXITED | os.WSTOPPED | os.WCONTINUED
+
+log = logging.getLogger(__name__)
 
 
 @dataclass
@@ -56,6 +68,10 @@ class Keeper:
         self._name, self._nodes = name, nodes
         self._welcome: messages.Welcome | None = None
         self._children: dict[int, _Child] = {}
+        self._unborn: dict[int, int] = {}
+        """The life of each node that waits to be forked, in order."""
+        self._next_birth: asyncio.Handle | None = None
+        self._obeyed = 0
         self._conductor: Channel[messages.ToKeeper] | None = None
         self._welcomed = False
         self._stopping = asyncio.Event()
@@ -135,26 +151,43 @@ class Keeper:
                         self._pass_on(node, [message])
                 case messages.Welcome():
                     self._join(message)
-                case messages.Order(do="kill"):
-                    self._kill(message.nodes)
-                case messages.Order(do="pause"):
-                    self._pause(message.nodes)
-                case messages.Order(do="resume"):
-                    self._resume(message.nodes)
-                case messages.Order(do="restart"):
-                    self._kill(message.nodes)
-                    self.swap_disk(message.disk)
-                    self.misconfigured.difference_update(message.nodes)
-                    self.misconfigured.update(message.nodes * message.misconfigured)
-                    self._start(message.nodes, message.life)
+                case messages.Taken():
+                    raise UserError("another process already has this role in the run")
+                case messages.Order():
+                    with one_signal_for_all_children():
+                        self._carry_out(message)
+                    self._obeyed = message.number
+                    self._tell(packed(messages.Obeyed(message.number)))
                 case messages.SaveDisk():
-                    running = [node for node, child in self._children.items() if child.state is State.LIVE]
-                    self._pause(running)
-                    self.save_disk()
-                    self._resume(running)
-        except (UserError, OSError) as error:
+                    self._save_disk_at_rest()
+        except UserError as error:
             self._failure = UserError(f"{self._name}: {error}")
             self._stopping.set()
+
+    def _carry_out(self, order: messages.Order) -> None:
+        nodes = [node for node in order.nodes if node in self._nodes]
+        if order.do != "restart":
+            {"kill": self._kill, "pause": self._pause, "resume": self._resume}[order.do](nodes)
+            return
+        self._kill(nodes)
+        self.misconfigured.difference_update(nodes)
+        self.misconfigured.update(nodes * order.misconfigured)
+        try:
+            self.swap_disk(order.disk)
+        except OSError as error:
+            self._give_up(dict.fromkeys(nodes, order.life), error)
+        else:
+            self._unborn |= dict.fromkeys(self.in_starting_order(nodes), order.life)
+            self._start_in_turn()
+
+    def _save_disk_at_rest(self) -> None:
+        running = [node for node, child in self._children.items() if child.state is State.LIVE]
+        self._pause(running)
+        try:
+            self.save_disk()
+        except OSError as error:
+            log.warning("%s cannot keep a copy of its disk: %s", self._name, error)
+        self._resume(running)
 
     def _join(self, welcome: messages.Welcome) -> None:
         if welcome.agreement != self.cluster.agreement(self.mesh):
@@ -166,11 +199,12 @@ class Keeper:
             self._kill(self._nodes)
             self._kept.clear()
             self._scripted.clear()
-            self._welcome, self._told = welcome, 0
+            self._welcome, self._told, self._obeyed = welcome, 0, 0
             self.cluster = msgspec.structs.replace(self.cluster, run_id=welcome.run_id)
         unheard = list(self._kept)[max(len(self._kept) - (self._told - welcome.heard), 0) :]
         processes = {node: (child.life, child.state) for node, child in self._children.items()}
-        roster = packed(messages.Roster(processes, self.viewer_ports, self._told))
+        processes |= {node: (life, State.LIVE) for node, life in self._unborn.items()}
+        roster = packed(messages.Roster(processes, self.viewer_ports, self._told, self._obeyed))
         if self._conductor:
             self._conductor.send_packed(b"".join([*unheard, roster]))
         self._welcomed = True
@@ -181,27 +215,52 @@ class Keeper:
         if self._conductor and self._welcomed:
             self._conductor.send_packed(data)
 
-    def _start(self, nodes: Iterable[int], life: int) -> None:
-        for node in self.in_starting_order(nodes):
-            if self._welcome and node in self._nodes and not self._stopping.is_set():
-                ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
-                with theirs:
-                    main = partial(self.main, node, life, self._welcome, theirs)
-                    pid = fork(self.title(node), main, theirs)
-                ours.setblocking(False)
-                self._children[node] = _Child(pid, life, ours)
-                asyncio.get_running_loop().add_reader(ours, self._forward_notes, ours)
-                self._pass_on(node, self._scripted.get(node, {}).values())
+    def _start_in_turn(self) -> None:
+        """One in each turn of the loop, so that no order or note waits behind hundreds of forks."""
+        if self._next_birth:
+            self._next_birth.cancel()
+        if self._unborn:
+            self._start(next(iter(self._unborn)))
+            self._next_birth = asyncio.get_running_loop().call_soon(self._start_in_turn)
 
-    def _kill(self, nodes: Iterable[int]) -> None:
+    def _start(self, node: int) -> None:
+        life = self._unborn.pop(node)
+        if not self._welcome or self._stopping.is_set():
+            return
+        try:
+            ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+            with theirs, ExitStack() as on_failure:
+                on_failure.enter_context(ours)
+                pid = fork(self.title(node), partial(self.main, node, life, self._welcome, theirs), theirs)
+                on_failure.pop_all()
+        except OSError as error:
+            self._give_up({node: life}, error)
+            return
+        ours.setblocking(False)
+        self._children[node] = _Child(pid, life, ours)
+        asyncio.get_running_loop().add_reader(ours, self._forward_notes, ours)
+        self._pass_on(node, self._scripted.get(node, {}).values())
+
+    def _give_up(self, lives: dict[int, int], error: OSError) -> None:
+        """The conductor will order them started again, ever more slowly."""
+        for node, life in lives.items():
+            log.warning("cannot start %s: %s", self.title(node), error)
+            self._tell(packed(messages.Changed(node, life, State.DEAD)))
+
+    def _kill(self, nodes: Collection[int]) -> None:
+        for node in nodes:
+            self._unborn.pop(node, None)
         doomed = [self._children.pop(node) for node in nodes if node in self._children]
-        end_groups([child.pid for child in doomed])
+        with one_signal_for_all_children():
+            end_groups([child.pid for child in doomed])
         for child in doomed:
             self._forward_notes(child.line)
             asyncio.get_running_loop().remove_reader(child.line)
             child.line.close()
 
-    def _pause(self, nodes: Iterable[int]) -> None:
+    def _pause(self, nodes: Collection[int]) -> None:
+        for node in self._unborn.keys() & nodes:
+            self._start(node)
         children = [self._children[node] for node in nodes if node in self._children]
         for child in children:
             signal_group(child.pid, signal.SIGSTOP)
@@ -218,12 +277,15 @@ class Keeper:
                 self._pass_on(node, self._scripted.get(node, {}).values())
 
     def _notice_changes(self) -> None:
-        nodes = {child.pid: node for node, child in self._children.items()}
         with suppress(ChildProcessError):
-            while (change := os.waitpid(-1, os.WNOHANG | os.WUNTRACED | os.WCONTINUED))[0]:
-                pid, status = change
-                if pid in nodes:
-                    self._notice(nodes[pid], status)
+            if not os.waitid(os.P_ALL, 0, _ANY_CHANGE | os.WNOHANG | os.WNOWAIT):
+                return
+            nodes = {child.pid: node for node, child in self._children.items()}
+            with one_signal_for_all_children():
+                while (change := os.waitpid(-1, os.WNOHANG | os.WUNTRACED | os.WCONTINUED))[0]:
+                    pid, status = change
+                    if pid in nodes:
+                        self._notice(nodes[pid], status)
 
     def _notice(self, node: int, status: int) -> None:
         if os.WIFSTOPPED(status) or os.WIFCONTINUED(status):

@@ -34,12 +34,24 @@ class Welcome(_Message, frozen=True):
     """Where the others dial them."""
 
 
+class Taken(_Message, frozen=True):
+    """In place of `Welcome`: another keeper has this role, and still answers."""
+
+
 class Order(_Message, frozen=True):
     do: Literal["kill", "pause", "resume", "restart"]
     nodes: tuple[int, ...]
     disk: Disk = "kept"
     life: int = 0
     misconfigured: bool = False
+    number: int = 0
+    """Rises through a run. An order is given again on each new line until it is known to be obeyed."""
+
+
+class Obeyed(_Message, frozen=True):
+    """This `Order` has been carried out, and all before it."""
+
+    number: int
 
 
 class SaveDisk(_Message, frozen=True):
@@ -54,6 +66,7 @@ class Roster(_Message, frozen=True):
     viewer_ports: dict[int, int]
     told: int
     """How many notes and changes this keeper has sent in this run."""
+    obeyed: int = 0
 
 
 class Changed(_Message, frozen=True):
@@ -88,7 +101,7 @@ class Stop(_Message, frozen=True):
     """Conductor to launcher: the run is over, so end every role."""
 
 
-ToKeeper = Welcome | Order | Scripted | Chosen | SaveDisk
-FromKeeper = Roster | Changed | Note
+ToKeeper = Welcome | Taken | Order | Scripted | Chosen | SaveDisk
+FromKeeper = Roster | Obeyed | Changed | Note
 ToLauncher = Replace | Stop
 FromLauncher = Beat | Crashed

@@ -8,8 +8,9 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from lanterncast.net.config import Cluster
+from lanterncast.net.connections import DEAD_PEER_S, REDIAL_S
 from lanterncast.net.transport import Channel
-from lanterncast.testbed.keeper_messages import FromKeeper, Roster, ToKeeper, Welcome
+from lanterncast.testbed.keeper_messages import FromKeeper, Roster, Taken, ToKeeper, Welcome
 from lanterncast.testbed.roles import Role, roles_of
 
 
@@ -68,6 +69,10 @@ class Keepers:
 
         channel = Channel[FromKeeper](FromKeeper, hear)
         await channel.open(connection)
+        if not await self._comes_free(role, process):
+            channel.send(Taken())
+            await channel.until_closed()
+            return
         self.hang_up(role)
         if self._processes.get(role) != process:
             self._processes[role], self._heard[role] = process, 0
@@ -77,3 +82,11 @@ class Keepers:
         await channel.until_closed()
         if self._channels.get(role) is channel:
             self.hang_up(role)
+
+    async def _comes_free(self, role: Role, process: str) -> bool:
+        """The line to a keeper that has died closes by itself, so one that stays open is not taken over."""
+        for _ in range(round(2 * DEAD_PEER_S / REDIAL_S)):
+            if role not in self._channels or self._processes[role] == process:
+                return True
+            await asyncio.sleep(REDIAL_S)
+        return False

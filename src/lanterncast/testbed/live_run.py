@@ -4,7 +4,7 @@ import asyncio
 import logging
 import socket
 from collections import Counter, deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from functools import cached_property
 
 from msgspec.structs import replace
@@ -40,7 +40,15 @@ from lanterncast.testbed.ailments import Ailments
 from lanterncast.testbed.cable_watch import CableWatch
 from lanterncast.testbed.faults import Faults
 from lanterncast.testbed.fronts import Fronts
-from lanterncast.testbed.keeper_messages import LAUNCHER, Changed, FromKeeper, Replace, Roster, Welcome
+from lanterncast.testbed.keeper_messages import (
+    LAUNCHER,
+    Changed,
+    FromKeeper,
+    Obeyed,
+    Replace,
+    Roster,
+    Welcome,
+)
 from lanterncast.testbed.keepers import Keepers
 from lanterncast.testbed.launchers import Launchers
 from lanterncast.testbed.misconfiguring import complaint
@@ -215,13 +223,21 @@ class LiveRun:
         self.hub.send(air.Allow(allowed))
 
     def resolve(self, event: Event) -> Action:
-        running = [plan for plan in self.commits if plan.epoch <= self.running_epoch] or self.commits
+        self._keep_dead(event)
+        return self._resolve(
+            event, [p for p in self.commits if p.epoch <= self.running_epoch] or self.commits
+        )
+
+    def _resolve(self, event: Event, plans: Sequence[Plan]) -> Action:
         leader = self._last_leader if self.leader is None else self.leader
-        if event.do == "kill":
-            named = event.head_ends or ("active",) * event.head_end
-            dead = replace(event, do="restart", head_end=False, head_ends=named)
-            self.faults.keep_dead(self.world.resolve(dead, None, leader, self._last_active))
-        return self.world.resolve(event, running[-1] if running else None, leader, self._last_active)
+        return self.world.resolve(event, plans[-1] if plans else None, leader, self._last_active)
+
+    def _keep_dead(self, event: Event) -> Action:
+        if event.do != "kill":
+            return Action(event.do)
+        named = event.head_ends or ("active",) * event.head_end
+        dead = replace(event, do="restart", head_end=False, head_ends=named)
+        return self.faults.keep_dead(self._resolve(dead, ()))
 
     async def perform(self, event: Event) -> Action:
         if self.first_frame is None or self.ending:
@@ -230,15 +246,22 @@ class LiveRun:
             raise UserError("old disks are kept only for a scenario that uses them")
         if event.do == "hand_over" and len(self.world.working_head_ends()) < len(self.world.head_ends):
             raise UserError("a hand-over needs both head-ends, and one is down")
+        held = self._keep_dead(event)
         asked = self.resolve(replace(event, at=self.faults.at))
-        [action], in_force = self.faults.carry_out([asked])
-        await in_force.wait()
+        action = self.faults.within_reach(asked)
         if action != asked and not (action.relays or action.controllers or action.head_end):
             away = ", ".join(f"{role} ({why})" for role, why in self.out_of_reach.items())
             raise UserError(
                 f"cannot {self.faults.in_words(asked)} now; out of reach: {away or 'its process'}"
             )
-        return action
+        [action], in_force = self.faults.carry_out([action])
+        await in_force.wait()
+        return replace(
+            action,
+            relays=action.relays + held.relays,
+            controllers=action.controllers + held.controllers,
+            head_ends=action.head_ends + held.head_ends,
+        )
 
     def hear_commit(self, commit: Commit, seen_frame: int | None) -> None:
         """A stored plan for another mesh is no part of this run."""
@@ -358,16 +381,19 @@ class LiveRun:
                 if state is State.DEAD and cause == "crash" and self.first_frame is None:
                     self.fail(f"a process of {role} has crashed")
                 self.faults.hear_keeper(role, message)
+            case Obeyed(number):
+                self.faults.orders.confirm(role, number)
             case Roster() if not self.ending:
                 self._take_roster(role, message)
 
-    def fail(self, reason: str) -> None:
-        """Ends a run that is still starting. One that counts carries on with what it has."""
+    def fail(self, reason: str) -> bool:
+        """Ends a run that is still starting, and says if it did. One that counts carries on."""
         if self.first_frame is None:
             self.failure = self.failure or reason
             self.changed.set()
         elif not self.ending:
             log.error("%s", reason)
+        return self.first_frame is None
 
     def _take_roster(self, role: Role, roster: Roster) -> None:
         self._viewer_ports.update(roster.viewer_ports)

@@ -3,7 +3,7 @@
 from collections.abc import Container, Iterable, Iterator
 from dataclasses import dataclass, field
 
-from lanterncast.model.scenario import Cause, Verb
+from lanterncast.model.scenario import Cause, Disk, Verb
 from lanterncast.model.world import Action, State, World
 from lanterncast.testbed.air_messages import Switch
 from lanterncast.testbed.restarts import BackOff
@@ -22,6 +22,10 @@ class Node:
     cause: Cause = "outside"
     """Of its last failure, and so of its recovery."""
     back_off: BackOff = field(default_factory=BackOff)
+    started_with: tuple[Disk, bool] = ("kept", False)
+    """Its disk, and whether it is misconfigured."""
+    owed_disk: Disk = "kept"
+    """As ordered of a keeper that died before it had obeyed."""
 
     attached: bool = False
     """A relay's present process has reached its shard."""
@@ -38,16 +42,20 @@ class Node:
         return f"{self.keeper.kind} {self.number}"
 
     def state(self, out_of_reach: Container[Role]) -> State:
-        shard_is_away = self.is_relay and Role("shard", self.keeper.number) in out_of_reach
-        held_up = self.stalled or shard_is_away or self.keeper in out_of_reach
+        held_up = self.stalled or self.is_away(out_of_reach)
         return State.PAUSED if held_up and self.process is State.LIVE else self.process
+
+    def is_away(self, out_of_reach: Container[Role]) -> bool:
+        shard_is_away = self.is_relay and Role("shard", self.keeper.number) in out_of_reach
+        return shard_is_away or self.keeper in out_of_reach
 
     def state_on_record(self, world: World) -> State:
         if self.keeper.kind == "head-end":
             return world.head_ends[self.number]
         return world.relays[self.number] if self.is_relay else world.controllers[self.number]
 
-    def begin_life(self, life: int) -> None:
+    def begin_life(self, life: int, disk: Disk, misconfigured: bool) -> None:
+        self.started_with, self.owed_disk = (disk, misconfigured), "kept"
         self.process, self.life, self.stalled, self.attached = State.LIVE, life, False, False
 
     def end_life(self) -> None:
@@ -65,7 +73,9 @@ class Node:
                 self._booted_life = self.life
 
 
-def action_on(nodes: Iterable[Node], verb: Verb, at: float) -> Action:
+def action_on(
+    nodes: Iterable[Node], verb: Verb, at: float, disk: Disk = "kept", misconfigured: bool = False
+) -> Action:
     numbers: dict[str, list[int]] = {"relays": [], "controller": [], "head-end": []}
     for node in nodes:
         numbers[node.keeper.kind].append(node.number)
@@ -75,4 +85,6 @@ def action_on(nodes: Iterable[Node], verb: Verb, at: float) -> Action:
         relays=tuple(numbers["relays"]),
         controllers=tuple(numbers["controller"]),
         head_ends=tuple(numbers["head-end"]),
+        disk=disk,
+        misconfigured=misconfigured,
     )

@@ -7,6 +7,7 @@ import signal
 import socket
 import time
 from collections.abc import Callable, Collection, Coroutine
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -16,10 +17,18 @@ import psutil
 from lanterncast.net.braid import Braid
 from lanterncast.net.config import Cluster
 from lanterncast.net.connections import dial
-from lanterncast.net.processes import adopt_orphans, end_groups, first_of, fork, run_loop, signal_group
+from lanterncast.net.processes import (
+    adopt_orphans,
+    end_groups,
+    first_of,
+    fork,
+    one_signal_for_all_children,
+    run_loop,
+    signal_group,
+)
 from lanterncast.net.reporting import Failed, read_notes
 from lanterncast.testbed import keeper_messages as messages
-from lanterncast.testbed.restarts import BackOff, cause_of_end, when
+from lanterncast.testbed.restarts import LONGEST_WAIT_S, BackOff, cause_of_end, when
 
 GRACE_S = 5
 
@@ -33,10 +42,15 @@ class _Part:
     name: str
     main: Main
     is_role: bool
-    """The hub and the recorder are not, and the run cannot go on without them."""
+    """The hub is not, and the run cannot go on without it."""
+    first_started_s: float = field(default_factory=time.monotonic)
     starts: int = 0
     stopped: bool = False
     back_off: BackOff = field(default_factory=BackOff)
+
+    def could_not_start(self, failure: Failed | None) -> bool:
+        young = time.monotonic() - self.first_started_s < LONGEST_WAIT_S
+        return failure is not None and self.starts == 1 and (young or not failure.may_pass)
 
 
 class Supervisor:
@@ -47,16 +61,17 @@ class Supervisor:
         self._strangers = {child.pid for child in psutil.Process().children()}
         self._conductor = Braid[messages.ToLauncher](messages.ToLauncher, self._obey)
         self._over = False
-        self._on_failure: Callable[[str], None] = lambda reason: None
+        self._on_failure: Callable[[str], bool] = lambda reason: False
 
     def start(self, name: str, main: Main, *, is_role: bool) -> None:
         self._parts.append(_Part(name, main, is_role))
         self._fork(self._parts[-1])
 
-    async def run(self, cluster: Cluster, on_failure: Callable[[str], None], *, near: bool) -> None:
+    async def run(self, cluster: Cluster, on_failure: Callable[[str], bool], *, near: bool) -> None:
         """Until the conductor has ended the run, and every role has ended.
 
         `on_failure` hears of a part that cannot be started again, or could not be started in the first place.
+        It returns whether that is the end of this launcher. If it is not, a role is tried again.
         """
         self._on_failure = on_failure
         asyncio.get_running_loop().add_signal_handler(signal.SIGCHLD, self._notice_changes)
@@ -105,12 +120,22 @@ class Supervisor:
         return [pid for pid, (part, _) in self._running.items() if part.is_role]
 
     def _fork(self, part: _Part) -> None:
-        if self._over:
-            return
         ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with theirs:
             self._running[fork(f"lc {part.name}", lambda: run_loop(part.main()), theirs)] = part, ours
         part.starts += 1
+
+    def _restart_later(self, part: _Part, why: str) -> None:
+        def restart() -> None:
+            try:
+                if not self._over:
+                    self._fork(part)
+            except OSError as error:
+                self._restart_later(part, f"cannot start {part.name}: {error}")
+
+        wait_s = part.back_off.next_wait_s()
+        log.warning("%s; starting it again %s", why, when(wait_s))
+        asyncio.get_running_loop().call_later(wait_s, restart)
 
     def _notice_changes(self) -> None:
         for pid, (part, _) in list(self._running.items()):
@@ -124,18 +149,18 @@ class Supervisor:
         part, line = self._running.pop(pid)
         with line:
             notes, _ = read_notes(line)
-        reason = msgspec.msgpack.decode(notes[0], type=Failed).reason if notes else None
-        if not part.is_role or (reason and part.starts == 1):
-            self._on_failure(reason or f"the process of {part.name} has ended")
-        elif not self._over:
+        failure = msgspec.msgpack.decode(notes[0], type=Failed) if notes else None
+        why = failure.reason if failure else f"{part.name} has ended"
+        if not part.is_role:
+            self._on_failure(failure.reason if failure else f"the process of {part.name} has ended")
+        elif not (part.could_not_start(failure) and self._on_failure(why)) and not self._over:
             if status and cause_of_end(status) == "crash":  # A keeper ends in good order on SIGTERM.
                 self._conductor.send(messages.Crashed(part.name))
+            self._restart_later(part, why)
             # Its nodes have been sent SIGKILL, but hold their ports and disks until they are gone.
-            children = {child.pid for child in psutil.Process().children()}
-            end_groups({pid, *children - self._strangers - self._running.keys()})
-            wait_s = part.back_off.next_wait_s()
-            log.warning("%s; starting it again %s", reason or f"{part.name} has ended", when(wait_s))
-            asyncio.get_running_loop().call_later(wait_s, self._fork, part)
+            with one_signal_for_all_children(), suppress(OSError):
+                children = {child.pid for child in psutil.Process().children()}
+                end_groups({pid, *children - self._strangers - self._running.keys()})
 
 
 def _ask_to_end(pids: Collection[int]) -> None:

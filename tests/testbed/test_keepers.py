@@ -1,0 +1,181 @@
+"""Real keepers and supervisors, with nodes that only sleep and the test standing in for the conductor."""
+
+import asyncio
+import errno
+import os
+import signal
+import socket
+import sys
+import time
+
+import pytest
+
+from lanterncast.model.errors import UserError
+from lanterncast.model.mesh import load_mesh
+from lanterncast.model.world import State
+from lanterncast.net.config import LOOPBACK, Settings
+from lanterncast.net.connections import listen, serve
+from lanterncast.net.processes import adopt_orphans, first_of
+from lanterncast.net.transport import Channel
+from lanterncast.testbed import keeper as keeper_module
+from lanterncast.testbed import keepers as keepers_module
+from lanterncast.testbed import supervisor as supervisor_module
+from lanterncast.testbed.keeper import Keeper
+from lanterncast.testbed.keeper_messages import Changed, Obeyed, Order, Roster, Taken, ToKeeper, Welcome
+from lanterncast.testbed.keepers import Keepers
+from lanterncast.testbed.layout import on_this_machine
+from lanterncast.testbed.roles import Role
+from lanterncast.testbed.supervisor import Supervisor
+
+RELAYS = Role("relays", 0)
+
+
+@pytest.fixture
+def city(ladder):
+    mesh = load_mesh(ladder)
+    with on_this_machine(mesh, 1, Settings(), LOOPBACK, 0) as cluster:
+        yield cluster, mesh
+    adopt_orphans(False)
+
+
+class Sleepers(Keeper):
+    def __init__(self, city, nodes):
+        super().__init__(*city, str(RELAYS), range(nodes))
+
+    def title(self, node):
+        return f"sleeper {node}"
+
+    def main(self, node, life, welcome, line):
+        time.sleep(600)
+
+
+def conduct(city, keeper, story):
+    """`story` gets a way to give orders, and one to await a kind of message. A keeper's error is raised."""
+    cluster, mesh = city
+
+    async def run():
+        heard = asyncio.Queue()
+        keepers = Keepers(cluster, lambda role, message: heard.put_nowait(message), lambda role: None)
+        keepers.welcome(Welcome("run", cluster.agreement(mesh)))
+
+        async def hear(kind):
+            while not isinstance(message := await heard.get(), kind):
+                pass
+            return message
+
+        async def play():
+            await hear(Roster)
+            await story(lambda order: keepers.send(RELAYS, order), hear)
+
+        await first_of(serve(listen(cluster.conductor), cluster.secret, keepers.admit), keeper, play())
+
+    asyncio.run(run())
+
+
+def test_a_node_that_cannot_be_forked_is_reported_dead_and_the_others_live(city, monkeypatch):
+    """T12."""
+    keeper = Sleepers(city, 2)
+
+    def no_fork(*_):
+        raise OSError(errno.EAGAIN, "too many processes")
+
+    async def story(give, hear):
+        give(Order("restart", (0,), life=1, number=1))
+        await hear(Obeyed)
+        monkeypatch.setattr(keeper_module, "fork", no_fork)
+        give(Order("restart", (1,), life=2, number=2))
+        assert await hear(Changed) == Changed(1, 2, State.DEAD)
+        os.kill(keeper._children[0].pid, 0)
+
+    conduct(city, keeper.run(), story)
+
+
+def test_an_order_does_not_wait_behind_a_crowd_of_forks(city):
+    """T16."""
+    keeper, alive_at_resume = Sleepers(city, 30), []
+    resume = keeper._resume
+    keeper._resume = lambda nodes: (alive_at_resume.append(len(keeper._children)), resume(nodes))
+
+    async def story(give, hear):
+        give(Order("restart", (0,), life=1, number=1))
+        give(Order("pause", (0,), number=2))
+        give(Order("restart", tuple(range(1, 30)), life=2, number=3))
+        give(Order("resume", (0,), number=4))
+        give(Order("kill", (29,), number=5))
+        give(Order("pause", (28,), number=6))
+        while (await hear(Obeyed)).number < 6 or keeper._unborn:
+            give(Order("kill", (), number=7))
+        assert alive_at_resume[0] < 10
+        assert sorted(keeper._children) == list(range(29)) and keeper._children[28].state is State.PAUSED
+
+    conduct(city, keeper.run(), story)
+
+
+def test_a_mass_kill_does_not_flood_the_keeper_with_signals(city, monkeypatch):
+    """Y7: past a few hundred, each gave a traceback, and a SIGTERM was lost."""
+    keeper, faults, end_groups = Sleepers(city, 1), [], keeper_module.end_groups
+
+    def end_very_many(leaders):
+        for _ in range(5000):
+            signal.raise_signal(signal.SIGCHLD)
+        end_groups(leaders)
+
+    async def story(give, hear):
+        give(Order("kill", (0,), number=1))
+        await hear(Obeyed)
+
+    monkeypatch.setattr(sys, "unraisablehook", faults.append)
+    monkeypatch.setattr(keeper_module, "end_groups", end_very_many)
+    conduct(city, keeper.run(), story)
+    assert not faults
+
+
+def test_a_second_keeper_does_not_take_the_role_from_one_that_answers(city, monkeypatch):
+    """T11."""
+    monkeypatch.setattr(keepers_module, "DEAD_PEER_S", 0.05)
+
+    async def story():
+        lost, heard = [], asyncio.Queue()
+        keepers = Keepers(city[0], lambda *_: None, lost.append)
+        keepers.welcome(Welcome("run", ""))
+        tasks = []
+        for process, answer in (("first", Welcome), ("second", Taken)):
+            ours, theirs = socket.socketpair()
+            tasks.append(asyncio.create_task(keepers.admit(f"{RELAYS} {process}", theirs)))
+            await (channel := Channel(ToKeeper, heard.put_nowait)).open(ours)
+            tasks.append(asyncio.create_task(channel.until_closed()))
+            assert isinstance(await heard.get(), answer)
+        assert not lost
+
+    asyncio.run(story())
+
+
+@pytest.mark.parametrize(
+    ("error", "young_s", "ends_the_launcher"),
+    [(OSError, 600, False), (UserError, 0, False), (OSError, 0, True)],
+    ids=["soon, beside the air", "refused, beside the air", "late, on another machine"],
+)
+def test_a_role_that_fails_once_in_a_run_is_started_again(
+    city, tmp_path, monkeypatch, error, young_s, ends_the_launcher
+):
+    """T12."""
+    monkeypatch.setattr(supervisor_module, "LONGEST_WAIT_S", young_s)
+    supervisor, failed, mark = Supervisor(), tmp_path / "failed", tmp_path / "started again"
+
+    async def work():
+        if not failed.exists():
+            failed.touch()
+            raise error("for a moment")
+        mark.touch()
+        await asyncio.Event().wait()
+
+    async def until_started_again():
+        while not mark.exists():
+            await asyncio.sleep(0.01)
+
+    supervisor.start("relays:0", work, is_role=True)
+    try:
+        supervising = supervisor.run(city[0], lambda reason: ends_the_launcher, near=True)
+        asyncio.run(asyncio.wait_for(first_of(supervising, until_started_again()), 60))
+    finally:
+        supervisor.close()

@@ -1,0 +1,126 @@
+"""What is confirmed happens, and what is refused does not. The test stands in for the air and the keepers."""
+
+import asyncio
+
+import pytest
+
+from lanterncast.model.errors import UserError
+from lanterncast.model.mesh import load_mesh
+from lanterncast.model.scenario import Event
+from lanterncast.model.world import Action, State
+from lanterncast.net.config import LOOPBACK, Settings
+from lanterncast.testbed.keeper_messages import Changed, Roster
+from lanterncast.testbed.layout import on_this_machine
+from lanterncast.testbed.live_run import LiveRun
+from lanterncast.testbed.roles import Role
+from tests.testbed.test_faults import KEEPER, SHARD, Stage
+
+CONTROLLER = Role("controller", 0)
+
+
+@pytest.fixture
+def city(ladder):
+    mesh = load_mesh(ladder)
+    with on_this_machine(mesh, 3, Settings(), LOOPBACK, 0, shards=len(mesh.relays)) as cluster:
+        yield mesh, cluster
+
+
+@pytest.fixture
+def stage(city):
+    return Stage(*city)
+
+
+def come_back(stage, role, node, life, state, obeyed):
+    """Returns the orders that the keeper is then given."""
+    stage.faults.lose(role, "gone")
+    stage.orders.clear()
+    stage.faults.take_roster(role, Roster({node: (life, state)} if life else {}, {}, 0, obeyed))
+    stage.begin_frame()
+    while stage.timers:
+        stage.wait()
+    return [(order.do, order.disk) for order in stage.orders]
+
+
+@pytest.mark.parametrize(
+    ("verbs", "reported", "wanted"),
+    [(["pause", "resume"], State.PAUSED, State.LIVE), (["pause"], State.LIVE, State.PAUSED)],
+)
+def test_an_order_that_was_lost_with_its_line_is_given_again(stage, verbs, reported, wanted):
+    """D10."""
+    life = stage.life
+    stage.order(*verbs)
+    assert come_back(stage, KEEPER, 1, life, reported, stage.orders[-2].number) == [(verbs[-1], "kept")]
+    assert stage.faults.world.relays[1] is wanted
+
+
+def test_an_order_that_was_obeyed_is_not_given_again(stage):
+    """D10: here the relay has since been continued from outside."""
+    life = stage.life
+    stage.order("pause")
+    assert come_back(stage, KEEPER, 1, life, State.LIVE, stage.orders[-1].number) == []
+    assert stage.faults.world.relays[1] is State.LIVE
+
+
+@pytest.mark.parametrize("same_keeper", [True, False])
+def test_a_lost_restart_still_empties_the_disk(stage, same_keeper):
+    """D10."""
+    stage.faults.take_roster(CONTROLLER, Roster({}, {}, 0))
+    stage.faults.carry_out(
+        [Action("kill", controllers=(0,)), Action("restart", controllers=(0,), disk="empty")]
+    )
+    stage.begin_frame()
+    obeyed = stage.orders[-2].number * same_keeper
+    assert come_back(stage, CONTROLLER, 0, None, None, obeyed) == [("restart", "empty")]
+
+
+def test_a_scenarios_resume_waits_for_a_keeper_that_is_away(stage):
+    """D10."""
+    life = stage.life
+    stage.order("pause")
+    obeyed = stage.orders[-1].number
+    stage.faults.lose(KEEPER, "gone")
+    stage.order("resume")
+    assert come_back(stage, KEEPER, 1, life, State.PAUSED, obeyed) == [("resume", "kept")]
+    assert stage.faults.world.relays[1] is State.LIVE
+
+
+async def counting(city):
+    """A run whose air puts everything in force at once, and the orders that it gives."""
+    mesh, cluster = city
+    live, orders = LiveRun(cluster, mesh), []
+    live.faults._on_event = lambda *_: None
+    live.faults._to_hub = lambda _: asyncio.get_running_loop().call_soon(live.faults.in_force, 0, 1)
+    live.faults.orders._to_keeper = lambda role, order: orders.append(order)
+    live.first_frame = 1
+    live.faults.take_roster(KEEPER, Roster({}, {}, 0))
+    return live, orders
+
+
+@pytest.mark.parametrize(("first", "then"), [("kill", "restart"), ("pause", "resume")])
+@pytest.mark.parametrize("away", [SHARD, KEEPER], ids=str)
+def test_an_action_that_is_refused_is_not_carried_out(city, first, then, away):
+    """W10."""
+
+    async def story():
+        live, orders = await counting(city)
+        await live.perform(Event(0, first, relays=("b0",)))
+        before, given = live.world.relays[1], len(orders)
+        live.faults.lose(away, "gone")
+        with pytest.raises(UserError, match="out of reach"):
+            await live.perform(Event(0, then, relays=("b0",)))
+        live.faults.regain(away)
+        await asyncio.sleep(0)
+        assert (live.world.relays[1], len(orders)) == (before, given)
+
+    asyncio.run(story())
+
+
+def test_a_kill_that_calls_off_a_restart_says_so(city):
+    """W10."""
+
+    async def story():
+        live, orders = await counting(city)
+        live.faults.hear_keeper(KEEPER, Changed(1, orders[-1].life, State.DEAD))
+        assert (await live.perform(Event(0, "kill", relays=("b0",)))).relays == (1,)
+
+    asyncio.run(story())

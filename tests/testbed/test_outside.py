@@ -139,15 +139,14 @@ sys.exit(main())
     assert run.story() == [(verb, relay, cause) for verb, cause in story]
 
 
-@pytest.mark.parametrize("part", ["hub", "recorder"])
-def test_the_run_ends_with_an_error_without_its(part, start, ladder):
+def test_the_run_ends_with_an_error_without_its_hub(start, ladder):
     run = start("run", ladder, *LEAN).until_ready()
     family = run.family()
 
-    run.named(f"lc {part}").kill()
+    run.named("lc hub").kill()
 
     assert run.wait() == 2
-    assert part in run.stderr.splitlines()[-1]
+    assert "hub" in run.stderr.splitlines()[-1]
     assert not still_running(family)
 
 

@@ -48,13 +48,15 @@ class Physics(_Message, frozen=True):
 
 
 class AskSnapshot(_Message, frozen=True):
-    """A joining shard to the hub, and the hub to the recorder."""
+    """A joining shard to the hub, and the hub to a replica that is in step."""
 
 
 class Snapshot(_Message, frozen=True):
-    """The recorder's answer, which the hub passes on with every `Advance` since."""
+    """One piece of the answer. The hub passes them on, and then every `Advance` since."""
 
-    air: bytes
+    deflated: bytes
+    first: bool
+    last: bool
 
 
 class Advance(_Message, frozen=True):
@@ -159,7 +161,7 @@ class Allow(_Message, frozen=True):
 
 
 ToReplica = Physics | AskSnapshot | Snapshot | Advance | Lead | Excuse | Halt
-FromShard = Batch | RadioNews | AskSnapshot
+FromShard = Batch | RadioNews | AskSnapshot | Snapshot
 FromRecorder = Recorded | Snapshot
 FromConductor = Apply | Leave | Release | Allow | Halt
 ToConductor = Began | RadioNews | ShardNews | FollowerNews | Pictures | Halt

@@ -238,9 +238,7 @@ class Conductor:
         while True:
             await asyncio.sleep(1)
             if not live.hub.is_open:
-                raise UserError(
-                    live.failure or "the air's hub or its recorder has died, so the run cannot go on"
-                )
+                raise UserError(live.failure or "the air's hub has died, so the run cannot go on")
             running_s += self._released
             stuck_s = stuck_s + self._released if live.frame == frame else 0
             frame, factor = live.frame, live.real_time_factor

@@ -5,7 +5,8 @@ is played only when its wall-clock time has come, every shard has given its batc
 and nobody who follows the air is too far behind. A batch is asked for two frames before it is played, so
 the trip to the shards and back overlaps the frame between.
 
-The air goes on without a shard that has gone. It joins again from a snapshot of the recorder's replica.
+The air goes on without a shard that has gone. It joins again from a snapshot of the recorder's replica, and
+a new recorder from a shard's.
 """
 
 import asyncio
@@ -14,9 +15,12 @@ import math
 import socket
 import time
 from collections import defaultdict, deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
+from lanterncast.mac.state import KEPT_S
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.net.braid import Braid
@@ -26,6 +30,7 @@ from lanterncast.net.processes import first_of
 from lanterncast.net.ticks import Tick
 from lanterncast.net.transport import Channel, packed
 from lanterncast.testbed import air_messages as air
+from lanterncast.testbed.feeds import Feed
 from lanterncast.testbed.followers import STALL_S, Followers
 from lanterncast.testbed.portions import Divider
 from lanterncast.wire.cable import HEAD_END
@@ -55,10 +60,8 @@ async def run_hub(cluster: Cluster, mesh: Mesh, physics: air.Physics) -> None:
 @dataclass
 class _Shard:
     number: int
-    channel: Braid[air.FromShard]
+    feed: Feed
     far: bool
-    in_step: bool = False
-    """It has been sent a snapshot, and gets every frame since."""
     answered: float = math.inf
     """The newest frame for which it has given a batch. Nobody waits for one that has yet to join."""
     batches: dict[int, bytes] = field(default_factory=dict)
@@ -75,15 +78,15 @@ class Hub:
         self._frame_s = mesh.radio.frame_ms / 1000
         self._frame = 0
         self._changed = asyncio.Event()
-        self._joined = {air.RECORDER: asyncio.Event(), air.CONDUCTOR: asyncio.Event()}
-        self._released = self._halting = False
+        self._has_conductor = asyncio.Event()
+        self._released = self._begun = self._halting = False
         self._waited_s: dict[str, float] = defaultdict(float)
 
         self._shards: dict[int, _Shard] = {}
         self._divider = Divider([set(map(cluster.group_of, near)) for near in mesh.neighbours])
-        self._joining: deque[tuple[_Shard, list[bytes]]] = deque()
-        """Those that await a snapshot, each with the frames that have been sent since it asked."""
-        self._recorder = Braid[air.FromRecorder](air.FromRecorder, self._hear_recorder)
+        self._recorder = Feed(Braid[air.FromRecorder](air.FromRecorder, self._hear_recorder))
+        self._kept_frames, self._recorder_whole_from = mesh.radio.frames(KEPT_S) + 1, 0
+        """One that began from a far shard's snapshot lacks some packets, until they are too old to send."""
         self._recorded = air.Recorded(0, 0, 0)
 
         self._conductor = Channel[air.FromConductor](air.FromConductor, self._hear_conductor)
@@ -109,8 +112,11 @@ class Hub:
             batch = await self._gather()
             await self._wait_for(lambda: None if self.followers.keep_up_with(self._frame) else HEAD_END)
             await self._wait_for(self._late_for_the_record)
-            if not self._recorder.is_open:
-                raise UserError("the recorder has died, so the record would be incomplete")
+            self._find_donors()
+            if not any(feed.can_give for feed in (self._recorder, *self._feeds())):
+                raise UserError(
+                    "the recorder has died while no shard was in step, so the air's state is lost"
+                )
             self._frame += 1
             if self._frame % _WAITS_EVERY_FRAMES == 0 and self._waited_s:
                 waits = (
@@ -125,14 +131,13 @@ class Hub:
         role, _, number = name.partition(" ")
         if role == "shard" and number.isdecimal() and int(number) < len(self._cluster.groups):
             await self._serve_shard(int(number), connection)
-        elif name in self._joined and not self._joined[name].is_set():
-            channel = self._recorder if name == air.RECORDER else self._conductor
-            await channel.open(connection)
-            if name == air.RECORDER:
-                channel.send(self._physics)
-            self._joined[name].set()
-            await channel.until_closed()
-            self._halting |= name == air.CONDUCTOR
+        elif name == air.RECORDER:
+            await self._serve_recorder(connection)
+        elif name == air.CONDUCTOR and not self._has_conductor.is_set():
+            await self._conductor.open(connection)
+            self._has_conductor.set()
+            await self._conductor.until_closed()
+            self._halting = True
         elif follower := self._cluster.name_in_run(name):
             await self.followers.serve(follower, connection)
         else:
@@ -140,7 +145,7 @@ class Hub:
         self._changed.set()
 
     def _begin(self, batch: bytes, wall_s: float) -> None:
-        applies = self._take_applies()
+        applies, self._begun = self._take_applies(), True
         commands = [command for apply in applies for command in apply.commands]
         whole = packed(air.Advance(self._frame, batch, commands))
         portion_of = self._divider.divide(batch) if any(s.far for s in self._shards.values()) else None
@@ -154,12 +159,10 @@ class Hub:
             # Not before: the conductor wakes a paused head-end only once this frame has begun.
             self.followers.rest(applies[-1].resting, and_no_others=True)
         for shard in sorted(self._shards.values(), key=lambda shard: -shard.needed_lead):  # slowest first
-            if shard.in_step:
-                shard.channel.send_packed(advance(shard))
+            if shard.feed.takes_frames:
+                shard.feed.send_frame(advance(shard))
         self.followers.tick(self._frame)
-        self._recorder.send_packed(whole)
-        for shard, missed in self._joining:
-            missed.append(advance(shard))
+        self._recorder.send_frame(whole)
         self._conductor.send(air.Began(self._frame, wall_s, len(applies), self._recorded))
 
     def _take_applies(self) -> list[air.Apply]:
@@ -186,11 +189,11 @@ class Hub:
                 lead_frames = max(lead_frames - 1, 0)
             if lead_frames != shard.lead_frames:
                 shard.lead_frames, shard.lead_since = lead_frames, self._frame
-                shard.channel.send(air.Lead(lead_frames))
+                shard.feed.channel.send(air.Lead(lead_frames))
 
     async def _gather(self) -> bytes:
         def late() -> list[int]:
-            return [number for number, shard in self._shards.items() if shard.answered < self._frame]
+            return [n for n, s in self._shards.items() if s.answered < self._frame or s.feed.is_swamped]
 
         if not await self._wait_for(lambda: next((f"shard {number}" for number in late()), None), STALL_S):
             for number in late():
@@ -198,9 +201,10 @@ class Hub:
         return b"".join(self._shards[number].batches.pop(self._frame, b"") for number in sorted(self._shards))
 
     def _late_for_the_record(self) -> str | None:
-        if self._halting or not self._recorder.is_open:
+        if self._halting:
             return None
-        if self._frame >= self._recorded.frame + RECORDER_LAG_FRAMES:
+        lags = self._recorder.can_give and self._frame >= self._recorded.frame + RECORDER_LAG_FRAMES
+        if lags or self._recorder.is_swamped:
             return air.RECORDER
         return air.CONDUCTOR if self._frame >= self._allowed_frame else None
 
@@ -221,36 +225,61 @@ class Hub:
 
     async def _halt(self, batch: bytes) -> None:
         if self._frame:
-            self._recorder.send(air.Advance(self._frame, batch, []))
-        self._recorder.send(air.Halt())
-        await self._wait_for(lambda: air.RECORDER if self._recorder.is_open else None)
+            self._recorder.send_frame(packed(air.Advance(self._frame, batch, [])))
+        recorder = self._recorder.channel
+        recorder.send(air.Halt())
+        await self._wait_for(lambda: air.RECORDER if recorder.is_open else None)
         self._conductor.send(air.Halt())
         await self._conductor.until_closed()
 
     async def _serve_shard(self, number: int, connection: socket.socket) -> None:
-        for joined in self._joined.values():
-            await joined.wait()
+        await self._has_conductor.wait()
         far = self._cluster.groups[number].shard.host != self._cluster.hub.host
         channel = Braid[air.FromShard](air.FromShard, lambda told: self._hear_shard(number, shard, told))
-        shard = _Shard(number, channel, far)
-        await shard.channel.open(connection)
+        shard = _Shard(number, Feed(channel), far)
+        await channel.open(connection)
         self._leave(number)
         self._shards[number] = shard
-        shard.channel.send(self._physics)
-        await shard.channel.until_closed()
+        channel.send(self._physics)
+        await first_of(channel.until_closed(), shard.feed.run())
         if self._shards.get(number) is shard:
             self._leave(number)
 
+    async def _serve_recorder(self, connection: socket.socket) -> None:
+        channel = Braid[air.FromRecorder](air.FromRecorder, self._hear_recorder)
+        await channel.open(connection)
+        self._recorder.channel.close()
+        self._recorder = feed = Feed(channel)
+        feed.in_step, feed.wants_snapshot = not self._begun, self._begun
+        channel.send(self._physics)
+        self._find_donors()
+        await first_of(channel.until_closed(), feed.run())
+
+    def _feeds(self) -> Iterator[Feed]:
+        return (shard.feed for shard in self._shards.values())
+
+    def _find_donors(self) -> None:
+        if self._recorder.needs_donor:
+            donors = [shard for shard in self._shards.values() if shard.feed.can_give]
+            if donor := min(donors, key=lambda shard: shard.far, default=None):
+                self._recorder.take_from(donor.feed)
+                self._recorder_whole_from = self._frame + self._kept_frames * donor.far
+        elif self._recorder.can_give and self._frame >= self._recorder_whole_from:
+            for feed in self._feeds():
+                if feed.needs_donor:
+                    self._divider.start_afresh()
+                    feed.take_from(self._recorder)
+
     def _leave(self, number: int, *, stalled: bool = False) -> None:
         if shard := self._shards.pop(number, None):
-            shard.channel.close()
+            shard.feed.channel.close()
             self._conductor.send(air.ShardNews(number, "stalled" if stalled else "left"))
 
     def _hear_shard(self, number: int, shard: _Shard, message: air.FromShard) -> None:
         if self._shards.get(number) is not shard:
             return
         match message:
-            case air.Batch(frame, orders) if shard.in_step:
+            case air.Batch(frame, orders) if shard.feed.in_step:
                 if shard.answered == math.inf:
                     self._conductor.send(air.ShardNews(number, "joined"))
                 shard.answered = frame
@@ -260,19 +289,17 @@ class Hub:
             case air.RadioNews():
                 self._conductor.send(message)
             case air.AskSnapshot():
-                self._joining.append((shard, []))
-                self._divider.start_afresh()
-                self._recorder.send(message)
+                shard.feed.wants_snapshot = True
+                self._find_donors()
+            case air.Snapshot():
+                shard.feed.pass_on(message)
 
     def _hear_recorder(self, message: air.FromRecorder) -> None:
         if isinstance(message, air.Recorded):
-            self._recorded = message
+            self._recorded = replace(message, epoch=max(message.epoch, self._recorded.epoch))
             self._changed.set()
-        elif self._joining:
-            shard, missed = self._joining.popleft()
-            for each in (packed(message), *missed):
-                shard.channel.send_packed(each)
-            shard.in_step = True
+        else:
+            self._recorder.pass_on(message)
 
     def _hear_conductor(self, message: air.FromConductor) -> None:
         match message:
@@ -289,5 +316,5 @@ class Hub:
                 self.followers.news = Tick(0, message.isolated, message.cut, message.hand_overs)
                 self.followers.rest(message.resting, and_no_others=False)
                 for shard in self._shards.values() if message.excused else ():
-                    shard.channel.send(air.Excuse(message.excused))
+                    shard.feed.channel.send(air.Excuse(message.excused))
         self._changed.set()

@@ -5,7 +5,8 @@ in a batch before, so its bytes are only referred to. No radio forwards a coded 
 header, so only the shards of its sender's neighbours get those bytes.
 
 Invariant: what a shard rebuilds differs from the batch only in bytes that none of its relays can hear. So its
-air plays the same as any other, but a snapshot must come from an air that has had whole batches.
+air plays the same as any other, but a shard's snapshot must come from an air that has had whole batches for
+as long as it keeps packets.
 """
 
 import zlib

@@ -1,5 +1,6 @@
 """A replica of the air that owns no relays, and writes `sent` and `lost` off the frame's critical path."""
 
+import asyncio
 from pathlib import Path
 
 from lanterncast.model.mesh import Mesh
@@ -12,11 +13,13 @@ REPORT_EVERY_FRAMES = 5
 
 
 async def run_recorder(cluster: Cluster, mesh: Mesh, directory: Path, cap_bytes: int | None) -> None:
+    """Never returns, since a part of the run that ends is started again."""
     recorder = _Recorder(mesh, directory, cap_bytes)
     try:
         await recorder.follow(cluster, RECORDER, cluster.hub.host)
     finally:
         recorder.close_record()
+    await asyncio.Event().wait()
 
 
 class _Recorder(Replica):

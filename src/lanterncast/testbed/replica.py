@@ -1,5 +1,6 @@
 """One copy of the air, kept in step by the hub. Shards and the recorder are built on it."""
 
+import asyncio
 import zlib
 from collections.abc import Sequence
 
@@ -8,8 +9,10 @@ from lanterncast.model.mesh import Mesh
 from lanterncast.net.braid import Braid
 from lanterncast.net.config import Cluster
 from lanterncast.net.connections import dial
+from lanterncast.net.processes import first_of
 from lanterncast.testbed import air_messages as messages
 from lanterncast.testbed.air.air import Air
+from lanterncast.testbed.feeds import PIECE_BYTES, until_drained
 from lanterncast.testbed.portions import Rebuilder
 
 
@@ -31,13 +34,16 @@ class Replica:
         self.hub = Braid[messages.ToReplica](messages.ToReplica, self._hear)
         self.lead_frames = 0
         self._mismatched, self._rebuilder = False, Rebuilder()
+        self._pieces: list[bytes] = []
+        self._snapshots = asyncio.Queue[bytes]()
 
     async def follow(self, cluster: Cluster, name: str, host: str) -> None:
         """Returns when the hub ends the run, hangs up or goes away."""
         connection = await dial(cluster.hub, cluster.secret, name, near=host == cluster.hub.host)
         self.hub = Braid[messages.ToReplica](messages.ToReplica, self._hear)
+        self._snapshots = asyncio.Queue()
         await self.hub.open(connection)
-        await self.hub.until_closed()
+        await first_of(self.hub.until_closed(), self._send_snapshots())
         if self._mismatched:
             raise UserError(f"{name}: this machine's mesh is not the one that the air runs")
 
@@ -62,6 +68,22 @@ class Replica:
     def halt(self) -> None:
         self.hub.close()
 
+    async def _send_snapshots(self) -> None:
+        while snapshot := memoryview(await self._snapshots.get()):
+            for start in range(0, len(snapshot), PIECE_BYTES):
+                piece = zlib.compress(snapshot[start : start + PIECE_BYTES], 1)
+                self.hub.send(messages.Snapshot(piece, start == 0, start + PIECE_BYTES >= len(snapshot)))
+                await until_drained(self.hub)
+
+    def _take_piece(self, piece: messages.Snapshot) -> None:
+        if piece.first:
+            self._pieces.clear()
+        self._pieces.append(zlib.decompress(piece.deflated))
+        if piece.last:
+            self.air.restore(b"".join(self._pieces))
+            self._pieces.clear()
+            self.restored()
+
     def _hear(self, message: messages.ToReplica) -> None:
         match message:
             case messages.Advance():
@@ -79,10 +101,9 @@ class Replica:
             case messages.Halt():
                 self.halt()
             case messages.AskSnapshot():
-                self.hub.send(messages.Snapshot(zlib.compress(self.air.snapshot(), 1)))
+                self._snapshots.put_nowait(self.air.snapshot())
             case messages.Snapshot():
-                self.air.restore(zlib.decompress(message.air))
-                self.restored()
+                self._take_piece(message)
             case messages.Physics(run_id, fingerprint, seed, offset_ms, drift_ppm):
                 self._mismatched = fingerprint != self._mesh.digest
                 if self._mismatched:

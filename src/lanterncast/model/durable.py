@@ -6,6 +6,7 @@ no table is ever visible half written. A disk that is full or slow holds up the 
 `whole/SHARE-A.json` says how far each table and log had come by then, so that a partial copy can be told.
 """
 
+import errno
 import logging
 import os
 import re
@@ -21,6 +22,7 @@ FOREVER = 2**31 - 1
 """Later than any frame: 248 days of 10 ms. A mark that ends here belongs to a share that was closed."""
 SAVE_S = 1.0
 MAX_UNSAVED_ROWS = 3_000_000
+NO_ROOM = (errno.ENOSPC, errno.EDQUOT)
 
 Share = Literal["air", "main"]
 """The air's share is `sent` and `lost`. The main one is all the rest."""

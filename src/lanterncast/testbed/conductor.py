@@ -183,11 +183,22 @@ class Conductor:
             relays = enumerate(live.world.relays)
             return [r for r, state in relays if state is State.LIVE and not live.faults.relays[r].attached]
 
+        def is_ready() -> bool:
+            return live.planned and not unattached()
+
+        def awaits_store() -> bool:
+            """The log and the page say for whom, and starting again would not bring them."""
+            return self._job.open_ended and not live.planned and live.store_waits is not None
+
         patience_s = START_S + self._cluster.settings.first_plan_seconds
-        if not await self._wait_wall(lambda: live.planned and not unattached(), patience_s):
+        while not (is_ready() or self.interrupted):
+            await self._wait_wall(lambda: not awaits_store(), float("inf"))
+            if await self._wait_wall(lambda: is_ready() or awaits_store(), patience_s):
+                continue
             if live.planned:
                 raise UserError(f"{len(unattached())} relays did not reach their shard in {patience_s:g} s")
-            raise UserError(f"the controllers committed no plan in {patience_s:g} s")
+            why = f": {live.store_waits}" if live.store_waits else ""
+            raise UserError(f"the controllers committed no plan in {patience_s:g} s{why}")
         if not self.interrupted:
             live.hub.send(Release())
             self._released = True

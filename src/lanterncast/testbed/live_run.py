@@ -183,11 +183,11 @@ class LiveRun:
 
     @property
     def store_waits(self) -> Awaited | None:
-        """For whom, unless some controller finds the store working. `str` makes a clause of it."""
+        """For whom, unless a majority finds the store working. `str` makes a clause of it."""
         world, everyone = self.world, range(len(self.world.controllers))
         present = [c for c in everyone if world.controllers[c] is State.LIVE and c not in world.isolated]
         views = [awaited for c in present if (awaited := self._awaited.get(c))]
-        if len(views) < len(present):
+        if present and (not views or 2 * (len(present) - len(views)) > len(everyone)):
             return None
         nobody = Awaited(tuple(everyone), False, NO_MAJORITY)
         return min(views, key=lambda awaited: len(awaited.controllers), default=nobody)

@@ -4,6 +4,7 @@ Each role imports only what it needs, once it has been forked: what the relays' 
 into every relay.
 """
 
+import errno
 import fcntl
 import math
 import shutil
@@ -14,13 +15,14 @@ from typing import Literal, NamedTuple, get_args
 
 import msgspec
 
+from lanterncast.model.durable import NO_ROOM
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.scenario import Disk
 from lanterncast.net.config import Address, Cluster
 from lanterncast.net.connections import claim, listens_at
 from lanterncast.net.processes import run_loop
-from lanterncast.net.watermark import Watermark
+from lanterncast.net.watermark import Watermark, handed_on
 from lanterncast.relay.config import RelayConfig
 from lanterncast.testbed.keeper import Keeper
 from lanterncast.testbed.keeper_messages import Welcome
@@ -59,11 +61,15 @@ def roles_of(cluster: Cluster) -> list[Role]:
     return [Role(kind, n) for kind in get_args(Kind) for n in range(counts.get(kind, len(cluster.groups)))]
 
 
-async def run_keeper(cluster: Cluster, mesh: Mesh, role: Role, state_dir: Path) -> None:
+async def run_keeper(
+    cluster: Cluster, mesh: Mesh, role: Role, state_dir: Path, *, apart: bool = False
+) -> None:
+    """`apart`: some controller is another launcher's, so the next start may have to do without it."""
     if role.kind == "controller":
         await _ControllerKeeper(cluster, mesh, role, state_dir).run()
     else:
-        await _HeadEndKeeper(cluster, mesh, role, state_dir).run()
+        with handed_on(watermark := Watermark(), cluster, str(role), leave=apart):
+            await _HeadEndKeeper(cluster, mesh, role, state_dir, watermark).run()
 
 
 async def run_relays(cluster: Cluster, mesh: Mesh, role: Role, viewers_at: Mapping[int, Address]) -> None:
@@ -101,7 +107,9 @@ class _RelayKeeper(Keeper):
 
 
 class _HeadEndKeeper(Keeper):
-    def __init__(self, cluster: Cluster, mesh: Mesh, role: Role, state_dir: Path) -> None:
+    def __init__(
+        self, cluster: Cluster, mesh: Mesh, role: Role, state_dir: Path, watermark: Watermark
+    ) -> None:
         from lanterncast.head_end import launch
         from lanterncast.head_end import process as head_end
 
@@ -111,7 +119,7 @@ class _HeadEndKeeper(Keeper):
             cluster = msgspec.structs.replace(cluster, settings=settings)
         super().__init__(cluster, mesh, str(role), role.nodes(cluster, mesh))
         self._run_head_end = head_end.run_head_end
-        self._watermark = Watermark()
+        self._watermark = watermark
         self._seat, self._address = role.number, cluster.head_ends[role.number]
         self._claim = claim(self._address, cluster.secret, str(role))
         self.retiring_s = head_end.RETIRING_S * (len(cluster.head_ends) > 1)
@@ -141,8 +149,13 @@ class _ControllerKeeper(Keeper):
         self._disk = state_dir / f"controller-{role.number}"
         self._watermark = Watermark()
         self._old_disk = self._disk.with_suffix(".old")
-        self._disk.mkdir(mode=0o700, parents=True, exist_ok=True)
-        self._lock = self._disk.with_suffix(".lock").open("w")
+        try:
+            self._disk.mkdir(mode=0o700, parents=True, exist_ok=True)
+            self._lock = self._disk.with_suffix(".lock").open("w")
+        except OSError as error:
+            if error.errno in (*NO_ROOM, errno.EROFS):  # The store waits that out.
+                return
+            raise
         try:
             fcntl.lockf(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except OSError as error:

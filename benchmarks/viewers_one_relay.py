@@ -25,11 +25,11 @@ import psutil
 
 from benchmarks.viewer_crowd import watch_all
 from benchmarks.viewers import compare_with_source
+from lanterncast.mac.radio import MAX_ORDER_FRAMES
 from lanterncast.model.garbage import collect_in_short_pauses
 from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
 from lanterncast.net.config import Address
 from lanterncast.net.connections import connect_near
-from lanterncast.relay.relay import LISTENER_ORDER_FRAMES
 from lanterncast.relay.viewers.line import Poller, ViewerLine
 from lanterncast.relay.viewers.process import Post, serve_viewers
 from lanterncast.video.packets import Packetizer
@@ -71,7 +71,7 @@ def relay(number):
 
 def relays(radio, count):
     wakes = [*map(relay, range(count))]
-    recent = deque(maxlen=LISTENER_ORDER_FRAMES if count > 1 else 1)
+    recent = deque(maxlen=MAX_ORDER_FRAMES if count > 1 else 1)
     while True:
         frame, packets = radio.recv()
         recent.append(packets)

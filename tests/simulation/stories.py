@@ -60,16 +60,23 @@ def two_ways_round(slow_hops, quick_hops):
 
 
 @contextmanager
-def running(mesh, directory, *, seed=1, controllers=3, head_ends=1, reserve=True, clean=True, **options):
-    """Yields a simulation in which everyone has the base layer. Afterwards its `report` is the audit's."""
+def unaudited(mesh, directory, *, seed=1, controllers=3, head_ends=1, drift_ppm=20, reserve=True, **options):
+    """Yields a simulation in which everyone has the base layer."""
     with RecordWriter(directory, mesh, mode="simulate", controllers=controllers) as record:
         planner = PlannerOptions(reserve=reserve)
-        scenario = Scenario(seconds=60, seed=seed, controllers=controllers, head_ends=head_ends)
+        scenario = Scenario(60, seed, controllers=controllers, head_ends=head_ends, drift_ppm=drift_ppm)
         city = Simulation(mesh, scenario, record, Options(planner=planner, **options))
         city.warm_up()
         city.wait(1)
         yield city
         city.finish()
+
+
+@contextmanager
+def running(mesh, directory, *, clean=True, **options):
+    """The same, and afterwards its `report` is the audit's."""
+    with unaudited(mesh, directory, **options) as city:
+        yield city
     city.report = run_audit(directory)
     assert not clean or city.report.ok, [str(breach) for breach in city.report.breaches]
 

@@ -1,7 +1,7 @@
 import pytest
 
 from lanterncast.model.mesh import Radio
-from tests.simulation.stories import running, sketch
+from tests.simulation.stories import layers_at, running, sketch
 
 
 @pytest.mark.parametrize(
@@ -17,3 +17,14 @@ def test_a_raise_is_granted_if_there_is_airtime_and_otherwise_waits_and_is_refus
         assert relay.ask_state(0) == at_once
         city.wait(3.5)
         assert relay.ask_state(0) == later
+
+
+def test_f14_a_raise_is_refused_in_time_while_a_neighbour_keeps_changing_a_higher_ask(tmp_path):
+    with running(sketch("gabc", asks=1, radio=Radio(slots=12)), tmp_path) as city:
+        states = []
+        for step in range(6):
+            city.do("viewers", ap="at-c", counts=[0, 0, 1, step % 2])
+            city.wait(1.1)
+            states.append(city.relay(3).ask_state(0))
+        assert layers_at(city, "c") < 3
+    assert states == ["waiting"] * 2 + ["refused"] * 4

@@ -32,6 +32,7 @@ def reboot_with_one_relay_from_another_mesh(directory, monkeypatch):
 def test_a_relay_set_up_from_a_mesh_with_one_more_link_stays_silent_and_is_named(
     tmp_path, monkeypatch, caplog
 ):
+    """Bug D6. The next test is this one without the cure."""
     city, wrong = reboot_with_one_relay_from_another_mesh(tmp_path, monkeypatch)
     assert city.report.collisions == 0
     assert city.misconfigured == {wrong}
@@ -57,6 +58,7 @@ def test_one_that_a_scenario_misconfigures_counts_as_down_until_it_is_set_up_aga
 
 @pytest.mark.parametrize("offset_ms", [20_000, 800_000, 86_400_000])
 def test_clocks_may_start_up_to_a_day_apart(offset_ms, tmp_path):
+    """Bug D5."""
     events = Event(1, "kill", relays=("busiest",) * 30), Event(2, "restart", relays=("all",))
     with RecordWriter(tmp_path, TOWN, mode="simulate") as record:
         city = Simulation(TOWN, Scenario(6, offset_ms=offset_ms, events=events), record)

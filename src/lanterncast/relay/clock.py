@@ -23,6 +23,8 @@ NOISE_BOUND_NS = 400
 WANDER_BOUND = 0.1e-6
 """The rate wanders by at most this much times (1 + seconds), which is above 4 sigma of a random walk."""
 RATE_BASELINE_NS = 4_000_000_000
+FASTEST_DRIFT = 1e-3
+"""Only the count of frames rests on this, and only while nothing is heard."""
 BOUND_STEPS = 255
 """A packet carries the bound as one byte, in steps of the limit."""
 
@@ -51,7 +53,17 @@ class Clock:
         """One or two earlier copies to measure the rate against: when, offset and bound."""
 
     def frame_at(self, local_ns: int) -> int:
-        return round((local_ns - self._offset_ns) / self._frame_ns)
+        """The earliest that it can be, which is the true one while the relay may send.
+
+        So however long the relay has heard nobody, its frame never steps back when it does, and nothing that
+        it has dated lies in the future.
+        """
+        since_ns = local_ns - self._offset_ns - self._anchor_ns
+        if not self.exact:
+            by_rate_ns = since_ns / (1 + self.rate)
+            by_rate_ns -= self._bound_at(self._anchor_ns + round(by_rate_ns))
+            since_ns = max(by_rate_ns, since_ns - abs(since_ns) * FASTEST_DRIFT)
+        return round((self._anchor_ns + since_ns) / self._frame_ns)
 
     def timing(self, frame: int) -> tuple[int, int]:
         """When a frame starts, and how long it is, by the local clock."""

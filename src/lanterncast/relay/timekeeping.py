@@ -4,14 +4,14 @@ A packet has only 16 bits of the frame number, and a clock may start any distanc
 bits come from a stamp's pulse.
 
 Invariant: a reading is taken only beside a stamp that has just come, or one that is far less than 16 bits of
-frames old by the clock. So a relay with an older stamp soon falls silent, and misleads nobody with it.
+frames old by the clock. A relay with an older stamp is silent, and so misleads nobody with it.
 """
 
 import math
 
 from lanterncast.mac.radio import FIRSTS, HEARD, INBOX, READING, nearest
 from lanterncast.model.mesh import Radio
-from lanterncast.relay.clock import NOISE_BOUND_NS, RATE_BASELINE_NS, Clock
+from lanterncast.relay.clock import BOUND_STEPS, NOISE_BOUND_NS, RATE_BASELINE_NS, Clock
 from lanterncast.relay.clock_rate import GOOD_ENOUGH, RateFit
 
 FRESH_FRAMES = 1 << 14
@@ -27,6 +27,11 @@ class Timekeeping:
         self._frame_ns = radio.frame_ns
         self._fits: dict[tuple[int, int], RateFit] = {}
         """By the neighbour's place, and the span."""
+
+    def may_send(self, frame: int, pulse: int) -> bool:
+        """Whether the clock will last that frame, with a stamp of this pulse."""
+        clock = self.clock
+        return clock.exact or (clock.steps_before(frame + 1) <= BOUND_STEPS and frame - pulse < FRESH_FRAMES)
 
     def hear(self, inbox: bytes | memoryview, heard: bytes, local_ns: int, pulse: int) -> None:
         """`heard` holds the inbox's `HEARD` records, and `pulse` is that of its stamp."""

@@ -1,0 +1,109 @@
+"""Relays that come back after minutes or days, when 16 bits of the frame number no longer say when it is."""
+
+import numpy as np
+import pytest
+
+from lanterncast.mac import fields
+from lanterncast.model.mesh import Radio
+from lanterncast.relay.timekeeping import Timekeeping
+from tests.simulation.stories import layers_at, sketch, unaudited
+
+WRAP_FRAMES = 1 << 16
+LEAVES = "cdefhi"
+STAR = sketch("gab", *(f"b{leaf}" for leaf in LEAVES))
+SPURS = [["b", leaf] for leaf in LEAVES]
+
+
+def skip(city, frames):
+    """So many frames pass in which nobody thinks or sends, and every oscillator runs on."""
+    air = city._air
+    air.frame, air._held = air.frame + frames, 0
+    air._clocks.offset_ns += air._clocks.rate * frames * city.mesh.radio.frame_ns
+
+
+def longest_lease(city):
+    """The furthest ahead that any relay believes that its epoch runs."""
+    relays = map(city.relay, range(len(city.mesh.relays)))
+    return max(end for relay in relays for _, end in relay._leases._spans.values()) - city.frame
+
+
+def test_d4_a_lease_heard_just_before_a_long_pause_is_not_taken_for_a_later_one(tmp_path):
+    with unaudited(STAR, tmp_path) as city:
+        city.do("cut", links=SPURS)
+        city.wait(1)
+        city.do("mend", links=SPURS)
+        for leaf in LEAVES:  # Some have heard a lease, and not yet thought.
+            city.wait(0.01)
+            city.do("pause", relays=[leaf])
+        skip(city, WRAP_FRAMES // 2 + 1000)
+        city.wait(0.5)
+        city.do("resume", relays=["all"])
+        city.wait(1)
+        assert longest_lease(city) <= city.commits[1].longest_lease_frames
+
+
+@pytest.mark.parametrize("wraps", [0.6, 1.2])
+def test_d5_a_clock_that_has_gained_minutes_does_not_date_a_neighbours_lease(wraps, tmp_path, monkeypatch):
+    """The first packets that it hears have no room for a stamp, and so only 16 bits of the frame number."""
+    with unaudited(STAR, tmp_path, drift_ppm=1000) as city:
+        city.do("cut", links=SPURS)
+        city.wait(1)
+        rates = city._air._clocks.rate
+        fastest = max((city.mesh.relay_index[leaf] for leaf in LEAVES), key=rates.__getitem__)
+        skip(city, round(wraps * WRAP_FRAMES / rates[fastest]))
+        city.wait(1)
+        leaf, stamp = city.relay(fastest), city._air._radios.each[fastest][["stamp", "stamp_rest"]].item()
+        with monkeypatch.context() as patch:
+            patch.setattr(leaf, "step", lambda inbox, step=leaf.step: step(without_stamps(inbox, stamp)))
+            city.do("mend", links=SPURS)
+            city.wait(0.3)
+        city.wait(2)
+        assert longest_lease(city) <= city.commits[1].longest_lease_frames
+        assert city.dark() == [] and city._air.collisions == 0
+
+
+def without_stamps(inbox, old_stamp):
+    head = np.frombuffer(inbox := bytearray(inbox), fields.INBOX, 1)
+    head["stamp"], head["stamp_rest"] = old_stamp
+    at = fields.INBOX_BYTES + fields.READING_BYTES + 5 * fields.BACKLOG_BYTES
+    np.frombuffer(inbox, fields.HEARD, head["heard"][0], at)["firsts"] = 0
+    return inbox
+
+
+@pytest.mark.parametrize("hours", [2, 24])
+def test_f6_after_a_long_cut_fast_and_slow_clocks_alike_have_video_within_three_seconds(hours, tmp_path):
+    with unaudited(STAR, tmp_path, drift_ppm=1000) as city:
+        assert city._air._clocks.rate.max() > 500e-6 and city._air._clocks.rate.min() < -500e-6
+        city.do("cut", links=SPURS)
+        city.wait(1.5)
+        skip(city, city.mesh.radio.frames(hours * 3600))
+        city.wait(2)
+        city.do("mend", links=SPURS)
+        city.wait(2.9)
+        assert all(layers_at(city, leaf) for leaf in LEAVES)
+
+
+def test_d5_a_relay_whose_clock_outlasts_its_stamp_is_silent():
+    """With short frames and a wide guard it can. One that booted beside it would take the wrong high bits."""
+    time = Timekeeping(Radio(frame_ms=1, slots=4, guard_us=200), exact=False)
+    time.clock.hear(0, 0, 100, 0)
+    time.clock.learn_rate(0, 0, 1e-7)
+    frame = WRAP_FRAMES // 2
+    assert time.may_send(frame, pulse=frame - 100) and not time.may_send(frame, pulse=0)
+
+
+def test_t25_video_goes_on_when_seqs_pass_32_bits_and_the_radios_addresses_47(tmp_path):
+    with unaudited(sketch("gab", asks=4), tmp_path) as city:
+        city.do("kill", head_end=True)
+        skip(city, (1 << 32) // 4 - city.frame - 350)  # The top layer is numbered from four times the frame.
+        city.first_frame = city.frame
+        city._air._radios.span[:] = (1 << 47) - 1_500_000
+        city.do("restart", head_end=True)
+        city.wait(2.5)
+        stream = city.relay(2)._streams.layers[3]
+        assert stream.newest_seq() < 1 << 32 and city._air._radios.span[0] < 1 << 47
+        city.do("loss", rate=0.01)
+        for _ in range(30):
+            city.wait(0.1)
+            assert layers_at(city, "b") == 4
+        assert stream.newest_seq() > 1 << 32 and city._air._radios.span[0] > 1 << 47

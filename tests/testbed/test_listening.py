@@ -9,6 +9,7 @@ from lanterncast.maps.generate import generate_city
 from lanterncast.model.errors import UserError
 from lanterncast.net.config import LOOPBACK, Address, Cluster, Settings
 from lanterncast.net.connections import bind, dial_once, listen, serve
+from lanterncast.net.processes import run_loop
 from lanterncast.testbed.roles import Role, run_keeper
 
 FAR = "127.0.0.2"
@@ -74,6 +75,25 @@ def test_t27_an_error_on_one_connection_does_not_end_the_server():
         raise ConnectionResetError
 
     assert len(admitted_by(listen(Address(FAR, 0)), FAR, FAR, on_peer=fail)) == 2
+
+
+def test_t27_a_server_that_is_ended_just_as_a_caller_arrives_ends_cleanly():
+    async def story(listener):
+        server = asyncio.create_task(serve(listener, "secret", None))
+        await asyncio.sleep(0.01)
+        accepting = asyncio.all_tasks() - known - {server, asyncio.current_task()}
+        with socket.create_connection(listener.getsockname()):
+            await asyncio.sleep(0)  # The loop has now seen the caller, and runs this first.
+            for task in (*accepting, server):
+                task.cancel()
+            await asyncio.wait([server])
+
+    async def main():
+        known.update(asyncio.all_tasks())
+        await story(listen(Address(FAR, 0)))
+
+    known = set()
+    run_loop(main())
 
 
 def test_t11_a_second_keeper_of_the_head_end_is_refused_before_it_calls_the_conductor(tmp_path):

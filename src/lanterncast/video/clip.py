@@ -63,7 +63,7 @@ class Clip:
         self._decoder = av.CodecContext.create("h264", "r")
         self._decoder.thread_count = 1
         self.ticks = len(self._master)
-        self.has_sound = bool(self._master[0][1])
+        self.has_sound = video is not None
 
     def picture(self, position: int) -> Picture:
         (frame,) = self._decoder.decode(av.Packet(self._master[position][0]))

@@ -18,6 +18,8 @@ _BASE = struct.Struct("<IB")
 """Tick, and number of sound packets."""
 BASE_BYTES = _BASE.size
 _LENGTH = struct.Struct("<H")
+_SILENT_PACKET = b"\xfc\xff\xfe"
+"""Opus: 20 ms of stereo, with the flag for silence."""
 
 
 class Playable(NamedTuple):
@@ -25,6 +27,13 @@ class Playable(NamedTuple):
     video: bytes
     """One VP9 superframe that shows one picture."""
     sound: list[bytes]
+
+    def with_sound(self, wanted: bool) -> "Playable":
+        """For a viewer whose stream began with a sound track, or without one."""
+        if wanted == bool(self.sound):
+            return self
+        count = first_sound_packet(self.tick + 1) - first_sound_packet(self.tick)
+        return self._replace(sound=[_SILENT_PACKET] * count * wanted)
 
     @property
     def time_ms(self) -> int:

@@ -33,6 +33,7 @@ log = logging.getLogger(__name__)
 
 class Source(Protocol):
     has_sound: bool
+    """It has, or may come to have. A viewer's tracks are fixed when it connects, so silence is sent too."""
     is_live: bool
     """It goes on whether or not it is read."""
     is_up: bool
@@ -124,13 +125,12 @@ class _PatternSource:
 class FileSource:
     """Plays in a loop, from near where it would be had it played since tick 0. A thread reads ahead."""
 
-    is_live = False
+    has_sound, is_live = True, False
 
     def __init__(self, path: str, size: Size) -> None:
         self._inlet, self._size = Inlet(path), size
-        self.has_sound, self.is_up, self.seconds = True, False, 0.0  # One that is away may return with sound.
+        self.is_up, self.seconds = False, 0.0
         with contextlib.suppress(av.FFmpegError, ValueError), self._inlet.connection() as container:
-            self.has_sound = bool(container.streams.audio)
             self.seconds = (container.duration or 0) / av.time_base
         self._reader = ThreadPoolExecutor(1, "source")
         self._ahead: deque[Future[Moment | None]] = deque()
@@ -169,8 +169,7 @@ class _LiveSource:
     It is down once all that came has been shown, if the sender has gone or has been silent for a while.
     """
 
-    has_sound = True  # the next connection may have some
-    is_live = True
+    has_sound = is_live = True
 
     def __init__(self, video: str, size: Size) -> None:
         self._video, self._size, self._inlet = video, size, Inlet(video)

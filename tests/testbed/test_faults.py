@@ -118,6 +118,7 @@ def test_the_shard_noticing_a_crash_before_the_keeper_does_not_hide_its_cause(st
 
 @pytest.mark.parametrize("news", [("crashed", "closed"), ("closed", "crashed")], ids="-".join)
 def test_a_shards_crash_is_on_record_whichever_news_of_it_comes_first(stage, news):
+    """Z2."""
     for each in news:
         stage.faults.blame_crash(SHARD) if each == "crashed" else stage.faults.lose(SHARD, "gone")
     stage.faults.regain(SHARD)

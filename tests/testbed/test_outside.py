@@ -91,6 +91,7 @@ def test_a_crash_is_healed_and_fails_the_run(victim, start, ladder):
 
 
 def test_a_shards_crash_is_recorded_when_the_launcher_sees_it_before_the_hub(start, ladder):
+    """Z2."""
     run = start("run", ladder, *LEAN).until_ready()
     hub, crashed = run.named("lc hub"), run.named("lc shard:0")
 

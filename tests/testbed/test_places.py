@@ -36,6 +36,7 @@ def claim(tmp_path, monkeypatch):
 
 
 def test_a_runs_ports_outlast_a_changed_mesh_and_other_runs_and_two_runs_never_share_any(claim, monkeypatch):
+    """Z4: a viewer's address moved when another run started between a crash and the restart."""
     with ExitStack() as held:
         first, beside = claim(1, held=held), claim(2, held=held)
     between = claim(3)

@@ -119,15 +119,17 @@ def test_the_head_end_and_controllers_come_back_from_every_fault(start, ladder, 
 
 
 def test_relays_that_trust_their_own_clocks_collide(start, ladder):
+    """Z4: a mesh that collides may never bring everyone video, so this does not wait for the count."""
     run = start("run", ladder, "--no-clock-discipline", *LEAN)
     eventually(lambda: run.status().get("collisions"), "a collision")
-    run.until_ready()
+    run.let_frames_pass(250)  # The last 2 s of a run that never counted are not judged.
     run.process.terminate()
     run.wait()
 
     audit = start("audit", run.record, "--json", kind=Command)
     assert audit.wait() == 1
-    assert json.loads(audit.stdout)["collisions"] > 0
+    report = json.loads(audit.stdout)
+    assert report["collisions"] > 0 and report["verdicts"]["1"] == "broken"
 
 
 def test_a_second_run_on_the_same_state_goes_on_from_its_epoch(start, ladder, tmp_path):

@@ -10,15 +10,7 @@ import pytest
 
 from lanterncast.relay.viewers import pages
 from tests.video.clips import TONE_HZ, loudest_hz
-from tests.viewers.browsers import (
-    PROGRAMS,
-    desk,
-    installed,
-    listen,
-    open_browser,
-    outlasting_one_hang,
-    running,
-)
+from tests.viewers.browsers import PROGRAMS, desk, installed, listen, open_browser, running
 from tests.viewers.chromium import ELSEWHERE
 from tests.viewers.rooftop import Rooftop, eventually, tick_in
 
@@ -58,7 +50,6 @@ def see_and_hear(env, left=0, top=0, width=640, height=360):
 
 
 @pytest.mark.parametrize("name", PROGRAMS)
-@outlasting_one_hang
 def test_a_browser_plays_picture_and_sound_over_plain_http(roof, name):
     if not installed(*PROGRAMS[name]):
         pytest.skip(f"needs {name}, its driver, Xvfb and PulseAudio")
@@ -72,7 +63,6 @@ def test_a_browser_plays_picture_and_sound_over_plain_http(roof, name):
 
 
 @pytest.mark.parametrize("name", PROGRAMS)
-@outlasting_one_hang
 def test_a_browser_whose_video_fails_plays_on_the_canvas_with_no_sound_decoder(roof, name):
     if not installed(*PROGRAMS[name]):
         pytest.skip(f"needs {name}, its driver, Xvfb and PulseAudio")

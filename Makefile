@@ -1,14 +1,17 @@
 PYTHON ?= python3
 BIN := .venv/bin
+PYTEST := $(BIN)/pytest -q --dist worksteal --durations 5
 
 .PHONY: demo test lint lock
 
 demo: .venv/installed .venv/compiled
 	$(BIN)/lanterncast demo
 
+# Tests that only need CPU come first, and fill the caches. Those that need real time then get four cores each.
 # `-n auto` counts the cores of the machine, and not those that a container or taskset allows.
 test: .venv/tools .venv/compiled
-	$(BIN)/pytest -q -n $(shell nproc) --maxprocesses 12 --dist worksteal
+	$(PYTEST) -m 'not real_time' -n $$(nproc) --maxprocesses 24; failed=$$?; \
+	$(PYTEST) -m real_time -n $$((($$(nproc) + 3) / 4)) --maxprocesses 8 && exit $$failed
 
 lint: .venv/tools
 	$(BIN)/ruff check .

@@ -10,6 +10,8 @@ from lanterncast.controller.planner_worker import PlannerWorker
 from lanterncast.model.errors import UserError
 from lanterncast.model.plan import Conditions, Plan
 
+pytestmark = pytest.mark.real_time
+
 ENDLESS, BUGGY, FATAL, IMPOSSIBLE = range(100, 104)
 
 

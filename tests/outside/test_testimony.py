@@ -3,6 +3,8 @@
 import json
 import shutil
 
+import pytest
+
 from tests.outside.crowd import Viewer
 from tests.outside.record import Record
 from tests.outside.ring import RING, clauses_of, keep_rows
@@ -11,6 +13,7 @@ from tests.outside.trial import play
 from tests.outside.verdict import judge_folder
 
 
+@pytest.mark.real_time
 def test_a_real_run_is_believed_only_as_far_as_its_viewers_agree(tmp_path):
     trial = tmp_path / "trial"
     schedule = Schedule(

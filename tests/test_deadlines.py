@@ -47,7 +47,7 @@ def test_a_hung_test_fails_by_name_loses_its_processes_and_the_rest_go_on(tmp_pa
     done = run_suite(tmp_path, HANGS)
 
     assert done.returncode == 1 and "FAILED test_it.py::test_that_hangs" in done.stdout
-    assert (tmp_path / "went-on").exists()
+    assert "in test_that_hangs" in done.stderr and (tmp_path / "went-on").exists()
     child = int((tmp_path / "child").read_text())
     assert not psutil.pid_exists(child) or psutil.Process(child).status() == psutil.STATUS_ZOMBIE
 

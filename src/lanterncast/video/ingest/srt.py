@@ -3,6 +3,7 @@
 libsrt checks the passphrase in its handshake, and encrypts the stream with it.
 """
 
+import atexit
 import ctypes
 import logging
 import socket
@@ -94,8 +95,18 @@ def call(host: str, port: int, passphrase: str, stream_id: str) -> SrtSender:
     return SrtSender(handle)
 
 
+@cache
+def _start_up() -> None:
+    """It starts a thread, so it must not come before the head-end's fork.
+
+    Left running at exit, that thread races the library's destructors, and the process aborts or hangs.
+    """
+    library().srt_startup()
+    atexit.register(library().srt_cleanup)
+
+
 def _socket(passphrase: str) -> int:
-    library().srt_startup()  # It starts a thread, so it must not come before the head-end's fork.
+    _start_up()
     handle = _checked(library().srt_create_socket())
     _set(handle, _PASSPHRASE, passphrase)
     return handle

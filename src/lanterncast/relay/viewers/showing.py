@@ -32,6 +32,8 @@ class Place(NamedTuple):
     """The last picture that it was sent, or had to go without."""
     cluster_ms: int | None = None
     """When its last keyframe's cluster began; None until it has had the header."""
+    has_sound: bool | None = None
+    """As its header said. That holds even if a head-end with another source takes over."""
 
 
 class Muxed(NamedTuple):
@@ -59,9 +61,10 @@ class Muxer:
                     seen[at] = layer
 
 
-def _mux(layers: tuple[bytes, ...], keyframe: bool, cluster_ms: int | None) -> Muxed:
+def _mux(layers: tuple[bytes, ...], keyframe: bool, cluster_ms: int | None, has_sound: bool | None) -> Muxed:
     """Raises ValueError for bytes that no encoder made."""
     picture = slices.playable(layers)
+    picture = picture if has_sound is None else picture.with_sound(has_sound)
     cluster_ms = picture.sound_time_ms if cluster_ms is None else cluster_ms
     data = (webm.cluster(cluster_ms) if keyframe else b"") + webm.blocks(picture, keyframe, cluster_ms)
     return Muxed(data, cluster_ms, bool(picture.sound))
@@ -83,7 +86,7 @@ class Showing:
 
     def _advance(self, place: Place, most: int) -> tuple[Place, bytes]:
         """Each picture goes once, and early only if it is the next and no layer to come would be of use."""
-        (websocket, layers, number, cluster_ms), parts = place, list[bytes]()
+        (websocket, layers, number, cluster_ms, has_sound), parts = place, list[bytes]()
         for picture in self._pictures:
             keyframe, follows = picture.keyframe, picture.number == number + 1
             useful = most if keyframe else min(most, layers * follows)
@@ -96,7 +99,7 @@ class Showing:
             if not shown:
                 continue
             try:
-                muxed = self._muxer.mux(shown, keyframe, None if keyframe else cluster_ms)
+                muxed = self._muxer.mux(shown, keyframe, None if keyframe else cluster_ms, has_sound)
             except ValueError:
                 log.debug("picture %d is malformed", number)
                 layers = 0
@@ -104,9 +107,9 @@ class Showing:
             if cluster_ms is None:
                 header = webm.header(self._muxer.size, muxed.has_sound)
                 parts.append(message(BINARY, HEADER + header) if websocket else header)
-            data, cluster_ms, _ = muxed
+            data, cluster_ms, has_sound = muxed
             parts.append(message(BINARY, bytes([layers]) + self._note + data) if websocket else data)
-        return Place(websocket, layers, number, cluster_ms), b"".join(parts)
+        return Place(websocket, layers, number, cluster_ms, has_sound), b"".join(parts)
 
     @cached_property
     def _note(self) -> bytes:

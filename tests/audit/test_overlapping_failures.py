@@ -129,3 +129,13 @@ class TestOnlyPlansThatRanCount:
         (self.repaired(ring).play().write() / "trimmed-before-frame-1200").touch()
         audit = examine(ring.directory)
         assert [epoch for _, epoch in audit.running] == [1, 3]
+
+
+def test_a_break_just_after_a_short_failure_is_not_charged_to_one_that_had_yet_to_come(stage):
+    """Y7."""
+    stage.event(700, "cut", links=[["r2", "r3"]])
+    stage.event(720, "mend", links=[["r2", "r3"]])
+    stage.event(760, "cut", links=[["r1", "r2"]])
+    stage.event(790, "mend", links=[["r1", "r2"]])
+    blame = examine(stage.play().write())._blame
+    assert [blame.for_loss(3, 1, start, 804) for start in (730, 749, 750)] == [0, 0, 2]

@@ -11,7 +11,9 @@ was due, which can be before the failure that stopped it. It is the first of the
 5. the gravest of those seconds, and of two alike the later, since a repair can disturb anyone;
 6. an older one that broke its path down the tree, or else made a link on it lossy.
 
-A later failure takes over a spell by the first three alone.
+The first three are looked for as the break begins, then in the second before it, since pictures that were
+under way outlast their path, and only then in the second after it. A later failure takes over a spell by
+those three alone.
 """
 
 from bisect import bisect_right
@@ -29,6 +31,8 @@ WINDOW_S = 3.0
 """For how long a failure is suspected of what begins after it."""
 LEAD_S = 1.0
 """A picture may take this long to come, so its break can be dated this long before the failure."""
+PROMPT_S = 0.1
+"""A picture that takes longer than this was held up by something earlier."""
 
 NOBODY = -1
 """Failures are numbered from 0, in order. What was amiss from launch is nobody's doing."""
@@ -135,6 +139,8 @@ class Blame:
         at, moments = self._at(start), self._moments
         ahead = moments[at : self._at(min(end - 1, start + self._lead)) + 1]
         behind = moments[self._at(start - self._window) : at][::-1]
+        prompt = self._at(start + self._mesh.radio.frames(PROMPT_S)) + 1 - at
+        just_before = behind[: at - self._at(start - self._lead)]
         recent = [
             m
             for m in [ahead[0], *behind, *ahead[1:]]
@@ -142,7 +148,10 @@ class Blame:
         ]
         since = min((moment.failure for moment in recent), default=_UNHURT)
         suspects = chain(
-            (self._cause(moment, relay, layer) for moment in ahead),
+            (
+                self._cause(moment, relay, layer)
+                for moment in [*ahead[:prompt], *just_before, *ahead[prompt:]]
+            ),
             (self._on_tree(moment, since).get(relay) for moment in ahead + behind if recent),
             (max(recent, key=self._gravity).failure for _ in recent[:1]),
             (self._on_tree(ahead[0], 0, lossy=lossy).get(relay) for lossy in (False, True)),

@@ -6,6 +6,7 @@ import stat
 import tempfile
 from pathlib import Path
 
+from lanterncast.model.durable import NO_ROOM
 from lanterncast.model.errors import UserError
 
 
@@ -25,5 +26,9 @@ def cache_folder() -> Path:
 
 def _writable(folder: Path) -> Path:
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-    tempfile.TemporaryFile(dir=folder).close()
+    try:
+        tempfile.TemporaryFile(dir=folder).close()
+    except OSError as error:
+        if error.errno not in NO_ROOM:  # What it holds is still of use.
+            raise
     return folder

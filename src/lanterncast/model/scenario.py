@@ -15,7 +15,8 @@ from lanterncast.model.mesh import Mesh, link
 MAX_CONTROLLERS = 9
 MAX_HEAD_ENDS = 2
 MAX_SECONDS = 30 * 24 * 3600
-MAX_VIEWERS = 1_000_000
+MAX_VIEWERS = 1_000_000_000
+"""At one access point. It bounds the sum, since the counts past the top layer are recorded as one."""
 
 Verb = Literal[
     "viewers", "kill", "pause", "resume", "restart", "cut", "mend", "isolate", "rejoin", "loss", "hand_over"
@@ -49,7 +50,7 @@ class Event(Struct, frozen=True, omit_defaults=True):
     at: Annotated[float, Meta(ge=0, le=MAX_SECONDS)]
     do: Verb
     ap: str | None = None
-    counts: tuple[Annotated[int, Meta(ge=0, le=MAX_VIEWERS)], ...] | None = None
+    counts: tuple[Annotated[int, Meta(ge=0)], ...] | None = None
     relays: tuple[str, ...] | None = None
     controllers: tuple[int | str, ...] | None = None
     head_end: bool = False
@@ -133,10 +134,19 @@ def parse_event(
     return event
 
 
+def parse_action(fields: dict[str, Any], mesh: Mesh, controllers: int, head_ends: int) -> Event:
+    """An event for now. A file may have added fields, but here one could only be a wish that goes unmet."""
+    event = parse_event(fields | {"at": 0}, mesh, controllers, "action", head_ends)
+    for name in sorted(fields.keys() - {"frame", "cause", *Event.__struct_fields__}):
+        raise UserError(f"action: {event.do} takes no {name!r}")
+    return event
+
+
 def _convert(fields: dict[str, Any], shape: type[S], where: Path | str) -> S:
     """Other tools may add fields, but a near miss is a typo that would silently change the meaning."""
     for name in sorted(fields.keys() - {"frame", *shape.__struct_fields__}):
-        for meant in difflib.get_close_matches(name.lower(), shape.__struct_fields__, n=1, cutoff=0.75):
+        unitless = [field for field in shape.__struct_fields__ if field.rpartition("_")[0] == name.lower()]
+        for meant in unitless or difflib.get_close_matches(name.lower(), shape.__struct_fields__, 1, 0.75):
             raise UserError(f"{where}: unknown field {name!r}; did you mean {meant!r}?")
     try:
         return msgspec.convert(fields, shape, strict=False)
@@ -146,6 +156,10 @@ def _convert(fields: dict[str, Any], shape: type[S], where: Path | str) -> S:
 
 def _missing_or_extra(event: Event) -> Iterator[str]:
     takes = FIELDS[event.do]
+    if sum(event.counts or ()) > MAX_VIEWERS:
+        yield f"an access point has at most {MAX_VIEWERS:,} viewers"
+    if event.do == "restart" and event.misconfigured and event.relays is None:
+        yield "only 'relays' can be 'misconfigured'"
     given = [
         name
         for name, default in zip(Event.__struct_fields__[2:], Event.__struct_defaults__, strict=True)

@@ -21,7 +21,7 @@ from lanterncast.maps.roles import roles
 from lanterncast.model.errors import UserError
 from lanterncast.model.files import decode_json
 from lanterncast.model.plan import Plan, relays_below
-from lanterncast.model.scenario import parse_event
+from lanterncast.model.scenario import parse_action
 from lanterncast.model.score import received_layers
 from lanterncast.model.terms import TERMS
 from lanterncast.web.operator import metrics
@@ -145,9 +145,7 @@ class _Front:
         try:
             fields = decode_json((await request.read()).decode(errors="replace"), dict[str, Any], "action")
             world = self._run.world
-            event = parse_event(
-                fields | {"at": 0}, self._mesh, len(world.controllers), "action", len(world.head_ends)
-            )
+            event = parse_action(fields, self._mesh, len(world.controllers), len(world.head_ends))
             action = await self._run.perform(event)
         except UserError as error:
             raise web.HTTPBadRequest(text=f"{error}\n") from error

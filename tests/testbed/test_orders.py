@@ -1,6 +1,7 @@
 """What is confirmed happens, and what is refused does not. The test stands in for the air and the keepers."""
 
 import asyncio
+from unittest.mock import Mock
 
 import pytest
 
@@ -91,7 +92,7 @@ async def counting(city):
     live.faults._on_event = lambda *_: None
     live.faults._to_hub = lambda _: asyncio.get_running_loop().call_soon(live.faults.in_force, 0, 1)
     live.faults.orders._to_keeper = lambda role, order: orders.append(order)
-    live.first_frame = 1
+    live.first_frame, live.record = 1, Mock()
     live.faults.take_roster(KEEPER, Roster({}, {}, 0))
     return live, orders
 

@@ -69,6 +69,7 @@ def test_earlier_records_are_numbered_and_one_in_use_is_left_alone(tmp_path):
     out = tmp_path / "record"
     for number in (1, 2, 3):
         (make_way_for_record(out) / "epochs" / str(number)).mkdir(parents=True)
+        (out / "commits.jsonl").touch()
     with held(out), pytest.raises(UserError, match="another run"):
         make_way_for_record(out)
     assert sorted(str(path.relative_to(tmp_path)) for path in tmp_path.glob("*/epochs/*")) == [
@@ -82,6 +83,7 @@ def test_restarts_leave_only_the_newest_records_that_fit_and_never_delete_a_scen
         make_way_for_record(out)
         cap_earlier_records(out, 250_000)
         (out / "epochs").mkdir(parents=True)
+        (out / "commits.jsonl").touch()
         (out / "epochs" / "1.json").write_bytes(bytes(100_000))
         if number != 2:
             (out / OPEN_ENDED).touch()

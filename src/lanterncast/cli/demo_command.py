@@ -54,5 +54,4 @@ def run(args: argparse.Namespace) -> int:
         job = Job(
             Scenario(args.seconds or MAX_SECONDS), out, kept_cap_bytes if args.out else CAP_BYTES, invite
         )
-        ending = run_here(args, mesh, job, state=scratch / "store", shards=None)
-        return options.audit_and_report(ending, job, as_json=args.json)
+        return run_here(args, mesh, job, state=scratch / "store", shards=None)

@@ -6,16 +6,19 @@ was asked for is imported.
 
 import argparse
 import importlib
-import io
 import json
 import logging
 import mmap
 import os
 import resource
+import signal
 import sys
 import traceback
+from contextlib import suppress
 
+from lanterncast.cli.output import outlive_readers
 from lanterncast.model.errors import UserError
+from lanterncast.model.interrupts import interrupted_by
 
 COMMANDS = {
     "demo": "run a built-in city, sized to this machine, and watch video cross it",
@@ -41,15 +44,12 @@ LIBRARY_BYTES = 256 << 20
 
 def main(argv: list[str] | None = None) -> int:
     """Only a command's own verdict exits 1. Left alone, Python would give that code to every fault."""
-    if isinstance(sys.stdout, io.TextIOWrapper):
-        sys.stdout.reconfigure(errors="backslashreplace")
+    outlive_readers()
     argv = sys.argv[1:] if argv is None else argv
     try:
-        _make_room_for_libraries()
-        args = _parse(argv)
-        logging.basicConfig(format="%(asctime)s %(message)s", datefmt="%H:%M:%S")
-        logging.getLogger("lanterncast").setLevel(logging.DEBUG if args.verbose else logging.INFO)
-        return int(args.run(args))
+        heeds_ctrl_c = signal.getsignal(signal.SIGINT) is signal.default_int_handler
+        with interrupted_by([signal.SIGINT] * heeds_ctrl_c):
+            return _run(argv)
     except KeyboardInterrupt:
         return 130
     except MemoryError:
@@ -61,8 +61,19 @@ def main(argv: list[str] | None = None) -> int:
         cause = f"could not go on{_memory_limit()}: {error!r}"
     print(f"lanterncast: {cause}", file=sys.stderr)
     if "--json" in argv:
-        print(json.dumps({"error": cause}))
+        with suppress(OSError):
+            print(json.dumps({"error": cause}), flush=True)
     return 2
+
+
+def _run(argv: list[str]) -> int:
+    _make_room_for_libraries()
+    args = _parse(argv)
+    logging.basicConfig(format="%(asctime)s %(message)s", datefmt="%H:%M:%S")
+    logging.getLogger("lanterncast").setLevel(logging.DEBUG if args.verbose else logging.INFO)
+    code = int(args.run(args))
+    print(end="", flush=True)
+    return code
 
 
 def _make_room_for_libraries() -> None:

@@ -54,10 +54,11 @@ def run(args: argparse.Namespace) -> int:
         raise UserError("the air's role needs --out, a folder for the record")
     cluster = replace(cluster, page_credential=page_credential_in(args.folder))
     job = options.job_from(args, mesh, len(cluster.controllers), len(cluster.head_ends))
-    ending = conduct(cluster, mesh, roles, state_dir, dataclasses.replace(job, is_service=job.open_ended))
-    if ending.suspended and ending.counted:
-        log.info("the next run will audit this one; `lanterncast audit %s` does so now", ending.record)
-        if args.json:
-            print(json.dumps({"ended": args.roles}))
-        return 0
-    return options.audit_and_report(ending, job, as_json=args.json)
+    job = dataclasses.replace(job, is_service=job.open_ended)
+    with conduct(cluster, mesh, roles, state_dir, job) as ending:
+        if not (ending.suspended and ending.counted):
+            return options.audit_and_report(ending, job, as_json=args.json)
+    log.info("the next run will audit this one; `lanterncast audit %s` does so now", ending.out)
+    if args.json:
+        print(json.dumps({"ended": args.roles}))
+    return 0

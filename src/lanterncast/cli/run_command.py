@@ -2,6 +2,7 @@
 
 import argparse
 import sys
+from contextlib import ExitStack
 from pathlib import Path
 
 from lanterncast.cli import cluster_options as options
@@ -11,7 +12,7 @@ from lanterncast.model.mesh import Mesh, load_mesh
 from lanterncast.model.scenario import MAX_CONTROLLERS, MAX_HEAD_ENDS
 from lanterncast.net.config import MAX_GROUPS
 from lanterncast.testbed.job import Job
-from lanterncast.testbed.launcher import Ending, conduct
+from lanterncast.testbed.launcher import conduct
 from lanterncast.testbed.layout import on_this_machine
 from lanterncast.testbed.roles import roles_of
 
@@ -44,26 +45,28 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(args: argparse.Namespace) -> int:
     mesh = load_mesh(args.mesh)
     job = options.job_from(args, mesh, args.controllers, args.head_ends)
-    ending = run_here(args, mesh, job, args.state, args.shards)
-    return options.audit_and_report(ending, job, as_json=args.json)
+    return run_here(args, mesh, job, args.state, args.shards)
 
 
-def run_here(
-    args: argparse.Namespace, mesh: Mesh, job: Job, state: Path | None, shards: int | None
-) -> Ending:
+def run_here(args: argparse.Namespace, mesh: Mesh, job: Job, state: Path | None, shards: int | None) -> int:
+    """The audit comes when the ports and the store are free for the next run."""
     settings = options.settings_from(args, mesh)
-    with (
-        on_this_machine(
-            mesh,
-            job.scenario.controllers,
-            settings,
-            args.host,
-            args.port,
-            shards,
-            head_ends=job.scenario.head_ends,
-        ) as cluster,
-        options.state_dir(state) as state_dir,
-    ):
-        if not is_loopback(cluster.front.host):
-            print(f"The credential for the operator's actions is {cluster.page_credential}", file=sys.stderr)
-        return conduct(cluster, mesh, roles_of(cluster), state_dir, job)
+    with ExitStack() as record:
+        with (
+            on_this_machine(
+                mesh,
+                job.scenario.controllers,
+                settings,
+                args.host,
+                args.port,
+                shards,
+                head_ends=job.scenario.head_ends,
+            ) as cluster,
+            options.state_dir(state) as state_dir,
+        ):
+            if not is_loopback(cluster.front.host):
+                print(
+                    f"The credential for the operator's actions is {cluster.page_credential}", file=sys.stderr
+                )
+            ending = record.enter_context(conduct(cluster, mesh, roles_of(cluster), state_dir, job))
+        return options.audit_and_report(ending, job, as_json=args.json)

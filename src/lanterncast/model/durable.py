@@ -10,9 +10,9 @@ import errno
 import logging
 import os
 import re
-import shutil
 import threading
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Literal, Protocol
 
@@ -37,6 +37,15 @@ def sync(path: Path) -> None:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+
+
+def make_folder(path: Path) -> None:
+    """With those above it, so that they survive a power cut. If it is there, the disk is not written to."""
+    if not path.is_dir():
+        make_folder(path.parent)
+        path.mkdir(exist_ok=True)
+        with suppress(PermissionError):  # a folder that may be written to but not read
+            sync(path.parent)
 
 
 def write_durably(path: Path, content: bytes | memoryview) -> None:
@@ -72,7 +81,7 @@ class Part(Protocol):
     def unsaved_rows(self) -> int: ...
 
     def save(self) -> None:
-        """Makes all that was added before the call durable. After an `OSError` it may be tried again."""
+        """Makes all that was added before the call durable. After an error it may be tried again."""
 
     def drop_unsaved(self) -> None: ...
 
@@ -119,11 +128,11 @@ class Saver:
     def save(self) -> None:
         with self._saving:
             span, ends = self._span, self._ends()
-            errors = [error for part in self._parts if (error := _attempt(part.save))]
+            errors = [error for part in self._parts if (error := attempt(part.save))]
             if not errors and span[0] == self._span[0]:
-                errors += filter(None, [_attempt(lambda: self._mark(span, ends))])
+                errors += filter(None, [attempt(lambda: self._mark(span, ends))])
             if errors and not self._failing:
-                why = errors[0].strerror or errors[0]
+                why = getattr(errors[0], "strerror", None) or repr(errors[0])
                 log.warning("cannot write the record (%s); the run goes on, and keeps trying", why)
             self._failing = bool(errors)
 
@@ -147,9 +156,7 @@ class Saver:
     def _mark(self, span: tuple[int, int], ends: dict[str, End]) -> None:
         if (span, ends) == (self._marked, self._marked_ends):
             return
-        if not self._marked:
-            self._folder.mkdir(exist_ok=True)
-            sync(self._folder.parent)
+        make_folder(self._folder)
         write_durably(self._folder / self._ends_name, msgspec.json.encode(ends, order="sorted"))
         if self._marked and self._marked[0] == span[0]:
             self._path(self._marked).replace(self._path(span))
@@ -163,83 +170,10 @@ class Saver:
         return self._folder / f"{self._share}-{span[0]}-{span[1]}"
 
 
-def _attempt(action: Callable[[], None]) -> OSError | None:
+def attempt(action: Callable[[], None]) -> Exception | None:
+    """Whatever goes wrong with one save, there must be another."""
     try:
         action()
-    except OSError as error:
+    except Exception as error:
         return error
     return None
-
-
-class TextFiles:
-    """Small files, written at once for whoever is watching and synced later. What does not fit waits."""
-
-    def __init__(self, directory: Path) -> None:
-        self._directory = directory
-        self._unwritten: dict[str, bytearray] = {}
-        self._unsynced: set[str] = set()
-        self._replacements: dict[str, bytes] = {}
-        self._lock = threading.Lock()
-        self.unsaved_rows = 0
-
-    def append(self, name: str, content: bytes) -> None:
-        with self._lock:
-            self._unwritten.setdefault(name, bytearray()).extend(content)
-            self.unsaved_rows += 1
-            _attempt(lambda: self._write(name))
-
-    def replace(self, name: str, content: bytes) -> None:
-        """Takes effect at the next `save`, since the old content must last until the new is safe."""
-        with self._lock:
-            self._replacements[name] = content
-
-    def shorten(self, name: str, shortened: Callable[[Iterable[bytes]], Iterable[bytes]]) -> None:
-        """Replaces the first lines of a file: as many as `shortened` reads. It is for the saving thread."""
-        path, shorter = self._directory / name, self._directory / f".{name}"
-        try:
-            with path.open("rb") as old, shorter.open("wb") as new:
-                new.writelines(shortened(old))
-                shutil.copyfileobj(old, new)
-                new.flush()
-                os.fsync(new.fileno())
-                with self._lock:  # only for what has been appended meanwhile
-                    shutil.copyfileobj(old, new)
-                    new.flush()
-                    shorter.replace(path)
-                    self._unsynced.add(name)
-        finally:
-            shorter.unlink(missing_ok=True)
-
-    def save(self) -> None:
-        with self._lock:
-            for name in list(self._unwritten):
-                self._write(name)
-            unsynced, self._unsynced = self._unsynced, set()
-            replacements, self._replacements = self._replacements, {}
-            self.unsaved_rows = 0
-        try:
-            paths = [self._directory / name for name in unsynced]
-            for path in (*paths, *{path.parent for path in paths}):
-                sync(path)
-            for name, content in replacements.items():
-                write_durably(self._directory / name, content)
-        except OSError:
-            with self._lock:
-                self._unsynced |= unsynced
-                self._replacements = replacements | self._replacements
-            raise
-
-    def drop_unsaved(self) -> None:
-        """A line that is partly written keeps its end, so that later ones can be read."""
-        with self._lock:
-            for waiting in self._unwritten.values():
-                del waiting[waiting.find(b"\n") + 1 :]
-            self.unsaved_rows = 0
-
-    def _write(self, name: str) -> None:
-        waiting = self._unwritten[name]
-        with (self._directory / name).open("ab", buffering=0) as file:
-            self._unsynced.add(name)
-            while waiting:
-                del waiting[: file.write(bytes(waiting))]
-        del self._unwritten[name]

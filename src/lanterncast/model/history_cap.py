@@ -14,14 +14,19 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from msgspec import DecodeError, Struct, json
 
-from lanterncast.model.durable import TextFiles, write_durably
+from lanterncast.model.durable import write_durably
 from lanterncast.model.tables import (
     FORGOTTEN,
+    LOGS,
     TRIMMED_PLANS,
+    Table,
+    files_of,
     last_frame_of,
     raise_mark,
+    size_of,
     trimmed_before,
 )
+from lanterncast.model.text_files import TextFiles
 
 MOST_SHARE, KEPT_SHARE = 0.5, 0.4
 """Of the cap. Past the first, it is cut back to the second."""
@@ -50,8 +55,8 @@ class HistoryCap:
         directory = self._directory
         if (air_from := trimmed_before(directory)) == self._air_from:
             return
-        tables = [*directory.glob("pictures/*.parquet"), *directory.glob("served/*.parquet")]
-        size = sum(path.stat().st_size for path in (*tables, *directory.glob("*.jsonl")))
+        tables = [*files_of(directory, "pictures"), *files_of(directory, "served")]
+        size = sum(map(size_of, (*tables, *(directory / name for name in LOGS))))
         if size > MOST_SHARE * self._cap_bytes:
             start, end = trimmed_before(directory, FORGOTTEN), max(map(last_frame_of, tables), default=0)
             frame = end - round((end - start) * KEPT_SHARE * self._cap_bytes / size)
@@ -65,9 +70,9 @@ class HistoryCap:
     def _forget_before(self, frame: int) -> None:
         directory, plans_from = self._directory, trimmed_before(self._directory, TRIMMED_PLANS)
         raise_mark(directory, FORGOTTEN, frame)
-        for path in _ended_before(directory / "pictures", frame):
+        for path in _ended_before(directory, "pictures", frame):
             path.unlink()
-        _fold_served(_ended_before(directory / "served", frame))
+        _fold_served(_ended_before(directory, "served", frame))
 
         def subject(line: _Line) -> Hashable | None:
             """An old line gives way to a later one on the same subject. One without a subject stays."""
@@ -75,13 +80,14 @@ class HistoryCap:
                 return line.epoch % 4 if line.epoch < plans_from else None
             return (line.ap or "") if line.do in (None, "viewers") else None
 
-        for path in directory.glob("*.jsonl"):
-            self._texts.shorten(path.name, lambda lines: _folded(lines, frame, subject))
+        for name in LOGS:
+            if (directory / name).exists():
+                self._texts.shorten(name, lambda lines: _folded(lines, frame, subject))
 
 
-def _ended_before(folder: Path, frame: int) -> list[Path]:
+def _ended_before(directory: Path, table: Table, frame: int) -> list[Path]:
     """In the order of writing. The newest file may still grow, so it is never among them."""
-    paths = sorted(folder.glob("*.parquet"), key=lambda path: int(path.stem.rpartition("-")[2]))
+    paths = sorted(files_of(directory, table), key=lambda path: int(path.stem.rpartition("-")[2]))
     return [path for path in paths[:-1] if last_frame_of(path) < frame]
 
 

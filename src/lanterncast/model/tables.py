@@ -13,7 +13,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
-from lanterncast.model.durable import End, sync, write_durably
+from lanterncast.model.durable import End, make_folder, sync, write_durably
 
 Table = Literal["sent", "lost", "pictures", "served"]
 
@@ -43,6 +43,9 @@ COLUMNS: dict[Table, dict[str, str]] = {
     },
     "served": {"frame": "int64", "relay": "int32", "layers": "int32"},
 }
+FOLDERS = ("epochs", *COLUMNS)
+"""Those that a record begins with."""
+LOGS = ("commits.jsonl", "events.jsonl", "pacing.jsonl", "sources.jsonl", "viewers.jsonl")
 NULLABLE = ("seq", "seq_from")
 """Columns in which -1 in memory stands for null in the file."""
 
@@ -92,7 +95,6 @@ class TableWriter:
         self._lock = threading.Lock()
         self.ends: dict[str, End] = {}
         """Empty until it has been given a row."""
-        (self._directory / table).mkdir(parents=True, exist_ok=True)
         # pyarrow's first array imports pandas, which in the middle of a run would hold up the caller's loop.
         pa.array(np.empty(0))
 
@@ -166,6 +168,7 @@ class TableWriter:
             with suppress(FileNotFoundError):  # a cap may have taken it
                 file.path.replace(path)  # first, so that no row is ever in two files
         file.path = path
+        make_folder(path.parent)
         write_durably(path, memoryview(encoded.getvalue()))
         file.saved_batches = count
 
@@ -176,8 +179,22 @@ def first_frame_of(path: Path) -> int | None:
     return int(named[1]) if named else None
 
 
+def files_of(directory: Path, table: Table) -> list[Path]:
+    """Only those that a `TableWriter` has named. Anything else in a record's folder is left alone."""
+    paths = directory.glob(f"{table}/*.parquet")
+    return [path for path in paths if re.fullmatch(r"\d{10}-\d{10}-\w+-\d+", path.stem)]
+
+
 def last_frame_of(path: Path) -> int:
     return int(path.name.split("-")[1])
+
+
+def size_of(path: Path) -> int:
+    """0 for a file that has gone, as one that is being written or trimmed may have."""
+    try:
+        return path.stat().st_size
+    except FileNotFoundError:
+        return 0
 
 
 def trimmed_before(directory: Path, kind: str = TRIMMED) -> int:
@@ -192,15 +209,16 @@ def trim(directory: Path, cap_bytes: int) -> None:
     The plans that ran only before what is left go with them.
     Several processes may do so at once. The mark is made first, so no record lacks rows without saying so.
     """
-    sizes: dict[Path, int] = {}
-    for path in directory.rglob("*"):
-        with suppress(FileNotFoundError):
-            sizes[path] = path.stat().st_size
     last_frames = {
-        path: last_frame_of(path)
-        for path in sizes
-        if path.suffix == ".parquet" and path.parent.name in ("sent", "lost")
+        path: last_frame_of(path) for table in ("sent", "lost") for path in files_of(directory, table)
     }
+    others = [
+        *files_of(directory, "pictures"),
+        *files_of(directory, "served"),
+        *directory.glob("epochs/*.json"),
+    ]
+    others += (directory / name for name in (*FOLDERS, "whole", *LOGS, "mesh.json", "run.json"))
+    sizes = {path: size_of(path) for path in (*last_frames, *others, *directory.glob("whole/*"))}
     newest = max((last for path, last in last_frames.items() if path.parent.name == "sent"), default=0)
     excess = sum(sizes.values()) - cap_bytes
     for path, last in sorted(last_frames.items(), key=lambda entry: (entry[1], entry[0])):
@@ -217,7 +235,7 @@ def trim(directory: Path, cap_bytes: int) -> None:
 def _trim_plans(directory: Path) -> None:
     """A relay's epoch never falls, so the lowest is in the oldest file. A second plan for an epoch stays."""
     with suppress(FileNotFoundError):
-        oldest = [path for path in directory.glob("sent/*.parquet") if first_frame_of(path) is not None]
+        oldest = files_of(directory, "sent")
         epochs = pq.read_table(min(oldest), columns=["epoch"])["epoch"].to_numpy() if oldest else np.zeros(0)
         lowest = int(epochs[epochs > 0].min()) if epochs.any() else 0
         for path in directory.glob("epochs/*.json"):

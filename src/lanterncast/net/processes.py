@@ -17,6 +17,7 @@ from lanterncast.net.reporting import Failed, report_through, tell_conductor
 
 STUCK_S = 6
 
+_HANDLED = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGCHLD)
 _PR_SET_PDEATHSIG = 1
 _PR_SET_NAME = 15
 _PR_SET_CHILD_SUBREAPER = 36
@@ -133,7 +134,14 @@ def fork(name: str, main: Callable[[], object], notes: socket.socket) -> int:
     """
     parent = os.getpid()
     _flush_output()
-    if child := os.fork():
+    # Until the child has its own handlers, a signal for it would be passed to its parent's loop.
+    mask, child = signal.pthread_sigmask(signal.SIG_BLOCK, _HANDLED), None
+    try:
+        child = os.fork()
+    finally:
+        if child != 0:
+            signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+    if child:
         os.setpgid(child, child)
         return child
     status = 1
@@ -165,8 +173,9 @@ def _leave_parent(name: str, kept_fd: int) -> None:
     os.setpgid(0, 0)
     _prctl(_PR_SET_NAME, name.encode(), 0, 0, 0)
     signal.set_wakeup_fd(-1)
-    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGCHLD):
+    for number in _HANDLED:
         signal.signal(number, signal.SIG_DFL)
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, _HANDLED)
     signal.signal(signal.SIGTTOU, signal.SIG_IGN)
     os.closerange(3, kept_fd)
     os.closerange(kept_fd + 1, os.sysconf("SC_OPEN_MAX"))

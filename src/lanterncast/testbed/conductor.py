@@ -3,13 +3,13 @@
 import asyncio
 import gc
 import logging
-import shutil
 import socket
 import time
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AsyncExitStack, ExitStack, suppress
 from itertools import count
+from pathlib import Path
 
 from lanterncast.controller.installation import install
 from lanterncast.controller.store.reader import committed
@@ -21,8 +21,8 @@ from lanterncast.net.config import Address, Cluster
 from lanterncast.net.connections import dial, listen, serve
 from lanterncast.net.processes import first_of
 from lanterncast.testbed.air_messages import CONDUCTOR, Halt, Release
-from lanterncast.testbed.folders import OPEN_ENDED, held, restarts_before
-from lanterncast.testbed.job import Job
+from lanterncast.testbed.folders import OPEN_ENDED, empty_record, followed, held, restarts_before
+from lanterncast.testbed.job import Job, last_frame_of_any_run
 from lanterncast.testbed.keeper_messages import SaveDisk, Stop, Welcome
 from lanterncast.testbed.live_run import PACE_WINDOW_S, LiveRun
 from lanterncast.testbed.roles import Role
@@ -46,17 +46,23 @@ log = logging.getLogger(__name__)
 
 
 class Conductor:
-    def __init__(self, cluster: Cluster, mesh: Mesh, job: Job) -> None:
+    def __init__(self, cluster: Cluster, mesh: Mesh, job: Job, afterwards: ExitStack) -> None:
+        """`kept_record` is good until `afterwards` is closed."""
         self.live = LiveRun(cluster, mesh)
+        self.kept_record: Path | None = None
+        """Leads to the record, even if the next run moves it. None until there is room for its folder."""
+        self.ran_out = False
+        """A run without a scenario has lasted as long as one can, so another must follow."""
+        self._afterwards = afterwards
         self.interrupted = self.suspended = False
         self._cluster, self._mesh, self._job = cluster, mesh, job
         self._url = ""
-        self._closing = ExitStack()
+        self._closing, self._lock = ExitStack(), ExitStack()
         self._released = False
 
     def interrupt(self, *, suspend: bool) -> None:
         """`suspend`: another run will follow, so the other machines should wait for it."""
-        self.interrupted, self.suspended = True, suspend
+        self.interrupted, self.suspended, self.ran_out = True, suspend, False
         self.live.changed.set()
 
     async def run(self) -> None:
@@ -75,7 +81,7 @@ class Conductor:
             async with page:  # Its farewell needs the lines to be served still.
                 await self._conduct()
 
-        with self._closing:
+        with self._lock, self._closing:
             page = AsyncExitStack()
             serve_page = await page.enter_async_context(operator_server(live))
             roles = serve(listen(cluster.conductor), cluster.secret, admit)
@@ -99,9 +105,9 @@ class Conductor:
                 cap_bytes=self._job.cap_bytes,
             )
         )
-        self._closing.enter_context(held(self._job.out))
+        self._hold_record()
         if self._job.open_ended:
-            (self._job.out / OPEN_ENDED).touch()
+            record.mark(OPEN_ENDED)
             live.restarts = restarts_before(self._job.out)
         sites = tuple(installation.site(relay).pack() for relay in range(len(self._mesh.relays)))
         agreement, head_ends = self._cluster.agreement(self._mesh), self._cluster.head_ends
@@ -111,13 +117,17 @@ class Conductor:
         except BaseException:
             await self._stop(everywhere=live.first_frame is None)
             raise
-        await self._stop(everywhere=not self.suspended)
+        await self._stop(everywhere=not (self.suspended or self.ran_out))
+
+    def _hold_record(self) -> None:
+        if not self.kept_record and self._job.out.is_dir():
+            self._lock.enter_context(held(self._job.out))
+            self.kept_record = self._afterwards.enter_context(followed(self._job.out))
 
     def _discard_empty_record(self) -> None:
         """If the air never ran, the same command may be tried again."""
         if hasattr(self.live, "record") and not self._released:
-            for path in self._job.out.iterdir():
-                shutil.rmtree(path) if path.is_dir() else path.unlink()
+            empty_record(self._job.out)
 
     async def _gather_roles(self) -> None:
         cluster, live = self._cluster, self.live
@@ -173,7 +183,7 @@ class Conductor:
         live.first_frame = live.frame + 1
         live.record.start_counting(live.first_frame)
         log.info("ready %.1f s after launch: every reachable access point has video", self._wall_s())
-        self._job.on_ready(self._url)
+        asyncio.get_running_loop().run_in_executor(None, self._job.on_ready, self._url)  # It may print.
         await self._count(live.first_frame)
 
     async def _start_air(self) -> None:
@@ -220,6 +230,9 @@ class Conductor:
         live, scenario, frames = self.live, self._job.scenario, self._mesh.radio.frames
         events = deque(scenario.events)
         last_frame, linger = first_frame + max(frames(scenario.seconds), 1) - 1, frames(LINGER_S)
+        last_frame = (
+            min(last_frame, last_frame_of_any_run(self._mesh.radio)) if self._job.open_ended else last_frame
+        )
         live.has_old_disks = any(event.disk == "old" for event in events)
         if live.has_old_disks:
             live.keepers.send_all(SaveDisk())
@@ -243,6 +256,7 @@ class Conductor:
             live.expect_event(next_due())
             await self._next_frame()
         live.record.stop_counting(last_frame)
+        self.ran_out = self._job.open_ended and not self.interrupted
 
     async def _watch_air(self) -> None:
         live, frame, running_s, stuck_s, said_slow = self.live, 0, 0, 0, False
@@ -250,6 +264,7 @@ class Conductor:
             await asyncio.sleep(1)
             if not live.hub.is_open:
                 raise UserError(live.failure or "the air's hub has died, so the run cannot go on")
+            self._hold_record()
             running_s += self._released
             stuck_s = stuck_s + self._released if live.frame == frame else 0
             frame, factor = live.frame, live.real_time_factor

@@ -16,6 +16,7 @@ from lanterncast.model.errors import UserError
 OPEN_ENDED = "open-ended"
 """An empty file in the record of a run without a scenario. Only such a record is ever deleted."""
 
+_FOLDERS, _COMMITS = ("epochs", "sent", "lost", "pictures", "served", "whole"), "commits.jsonl"
 _SCRATCH_PREFIX = "lanterncast-scratch-"
 _UNCLAIMED_S = 60
 """A scratch folder is locked well within this time of being made."""
@@ -35,10 +36,36 @@ def held(folder: Path) -> Iterator[None]:
         os.close(descriptor)
 
 
+@contextmanager
+def followed(folder: Path) -> Iterator[Path]:
+    """A path that leads to this folder even after it has been moved."""
+    descriptor = os.open(folder, os.O_PATH | os.O_DIRECTORY)
+    try:
+        yield Path(f"/proc/{os.getpid()}/fd/{descriptor}")
+    finally:
+        os.close(descriptor)
+
+
+def is_record(folder: Path) -> bool:
+    """Of any release, or what a power cut has left of one that was being begun or emptied."""
+    ours = [folder / name for name in _FOLDERS if (folder / name).is_dir()]
+    if not ours or (folder / _COMMITS).is_file():
+        return bool(ours)
+    return len(ours) == len(list(folder.iterdir())) and not any(any(path.iterdir()) for path in ours)
+
+
+def empty_record(folder: Path) -> None:
+    """In such an order that what is left is always known for a record, and can make way for the next."""
+    last = (folder / _COMMITS, folder / "epochs")
+    first = [path for path in (*folder.glob("*"), *folder.glob("epochs/*")) if path not in last]
+    for path in (*first, *last):
+        shutil.rmtree(path) if path.is_dir() else path.unlink(missing_ok=True)
+
+
 def make_way_for_record(out: Path) -> Path:
     """Where the new record goes. An earlier one at `out` moves to `out.1`, or the next number."""
-    if not (out / "epochs").is_dir():
-        return out
+    if not is_record(out):
+        return out.resolve() if out.is_symlink() else out  # Its target may have made way, and be gone.
     out = out.resolve()
     try:
         with held(out):
@@ -69,7 +96,7 @@ def earlier_records(out: Path) -> list[Path]:
     inside = out.name.startswith("later.")
     numbered = _numbered(out.with_name("later") if inside else out) if out.parent.is_dir() else {}
     records = [numbered[number] for number in sorted(numbered, reverse=True)] + [out.parent] * inside
-    return [path for path in records if path != out and (path / "epochs").is_dir()]
+    return [path for path in records if path != out and is_record(path)]
 
 
 def restarts_before(out: Path) -> tuple[float, ...]:

@@ -21,7 +21,7 @@ from lanterncast.net.config import (
 )
 from lanterncast.net.connections import bind, listen
 from lanterncast.testbed.machine import usable_cores
-from lanterncast.testbed.viewer_ports import claim_viewer_ports
+from lanterncast.testbed.viewer_ports import claim_among_runs, claim_viewer_ports
 
 DEFAULT_PORT = 8800
 RELAYS_PER_SHARD = 125
@@ -51,7 +51,7 @@ def on_this_machine(
             return Address(*held.enter_context(bind(Address(LOOPBACK, 0))).getsockname())
 
         groups = min(shards or shard_count(len(mesh.relays), usable_cores()), len(mesh.relays))
-        front = _front(host, port)
+        front = _front(host, port, held)
         held.enter_context(bind(front))  # or one of the relays may be given it as a free one
         ports = claim_viewer_ports(front, [site.id for site in mesh.relays], held)
         yield Cluster(
@@ -132,12 +132,14 @@ def _districts(mesh: Mesh, groups: int) -> tuple[int, ...]:
     return tuple(ranks[relay] * groups // len(ranks) for relay in range(len(ranks)))
 
 
-def _front(host: str, port: int | None) -> Address:
+def _front(host: str, port: int | None, held: ExitStack) -> Address:
     """The port asked for; with none, the usual one if it is free, or else any."""
+    if port in (None, DEFAULT_PORT) and not claim_among_runs(f"front-{DEFAULT_PORT}", held) and port is None:
+        port = 0
     try:
         listen(Address(host, DEFAULT_PORT if port is None else port)).close()
     except UserError:
         if port is not None:
             raise
-        return _front(host, 0)
+        return _front(host, 0, held)
     return Address(host, DEFAULT_PORT if port is None else port)

@@ -5,6 +5,7 @@ import logging
 import socket
 from collections import Counter, deque
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
 from functools import cached_property
 
 from msgspec.structs import replace
@@ -64,6 +65,7 @@ LAG_S = 0.5
 """How far the air may run ahead of the conductor."""
 LATE_S = 0.05
 """How far it may run past an event that is due, or one whose processes have yet to be signalled."""
+WRITTEN_S = 2
 
 log = logging.getLogger(__name__)
 
@@ -256,12 +258,21 @@ class LiveRun:
             )
         [action], in_force = self.faults.carry_out([action])
         await in_force.wait()
+        await self._until_written()
         return replace(
             action,
             relays=action.relays + held.relays,
             controllers=action.controllers + held.controllers,
             head_ends=action.head_ends + held.head_ends,
         )
+
+    async def _until_written(self) -> None:
+        """So that whoever is answered finds the event on record, unless the disk is held up."""
+        is_written = self.record.written()
+        with suppress(TimeoutError):
+            async with asyncio.timeout(WRITTEN_S):
+                while not is_written():
+                    await asyncio.sleep(0.002)
 
     def hear_commit(self, commit: Commit, seen_frame: int | None) -> None:
         """A stored plan for another mesh is no part of this run."""

@@ -3,6 +3,7 @@
 import math
 import os
 import resource
+from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -14,16 +15,43 @@ BYTES_PER_RELAY = 4_300_000
 FILES_PER_RELAY = 2
 SPARE_FILES = 128
 WANTED_FILES = 65_536
+GROUPS, OWN_GROUPS = Path("/sys/fs/cgroup"), Path("/proc/self/cgroup")
 
 
 def usable_cores() -> int:
-    """Those that this process may run on, or fewer if its container has a quota."""
+    """Those that this process may run on, or fewer if its container or its unit has a quota."""
     cores = len(os.sched_getaffinity(0))
-    try:
-        quota_us, period_us = Path("/sys/fs/cgroup/cpu.max").read_text().split()
-        return max(1, min(cores, math.ceil(int(quota_us) / int(period_us))))
-    except (OSError, ValueError):
-        return cores
+    for group in _control_groups("cpu"):
+        for names in (["cpu.max"], ["cpu.cfs_quota_us", "cpu.cfs_period_us"]):
+            with suppress(OSError, ValueError):
+                quota_us, period_us = (
+                    int(word) for name in names for word in (group / name).read_text().split()
+                )
+                cores = min(cores, math.ceil(quota_us / period_us)) if quota_us > 0 else cores
+    return cores
+
+
+def _free_memory() -> int:
+    """Cached files count as free, since they make way."""
+    free: int = psutil.virtual_memory().available
+    for group in _control_groups("memory"):
+        for limit, used, prefix in (("max", "current", ""), ("limit_in_bytes", "usage_in_bytes", "total_")):
+            with suppress(OSError, ValueError):
+                most, now = (int((group / f"memory.{name}").read_text()) for name in (limit, used))
+                figures = dict(line.split() for line in (group / "memory.stat").read_text().splitlines())
+                cached = sum(int(figures.get(f"{prefix}{kind}_file", 0)) for kind in ("active", "inactive"))
+                free = min(free, max(most - now + cached, 0))
+    return free
+
+
+def _control_groups(resource_name: str) -> Iterator[Path]:
+    """The folders of this process's own and of all above it, in either version of cgroups."""
+    with suppress(OSError):
+        for line in OWN_GROUPS.read_text().splitlines():
+            _, resources, place = line.split(":", 2)
+            if not resources or resource_name in resources.split(","):
+                own = Path(place.lstrip("/"))
+                yield from (GROUPS / resources / each for each in (own, *own.parents))
 
 
 def passing_ports() -> range:
@@ -37,9 +65,7 @@ def passing_ports() -> range:
 
 def check_memory(relays: int) -> None:
     """Refuses a run that would only end with the system killing processes at random."""
-    available = psutil.virtual_memory().available
-    with suppress(OSError, ValueError):
-        available = min(available, int(Path("/sys/fs/cgroup/memory.max").read_text()))
+    available = _free_memory()
     if (needed := relays * BYTES_PER_RELAY) > available:
         raise UserError(
             f"{relays} relays need {needed / 1e9:.1f} GB of memory, and {available / 1e9:.1f} GB is free;"

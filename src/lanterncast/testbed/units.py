@@ -33,6 +33,8 @@ def unit_name(host: str) -> str:
 
 def unit_text(host: str, command: Sequence[str]) -> str:
     words = " ".join(_quoted(word).replace("$", "$$") for word in command)
+    if "$" in command[0]:  # systemd expands the program's name among its arguments, but not as a path.
+        words = f"{_quoted('@' + command[0])} {words}"
     return _UNIT.format(host=_quoted(host), user=getpass.getuser(), command=words)
 
 

@@ -28,17 +28,21 @@ Memory = dict[int, dict[str, int]]
 """By front port, with the last used last: the port of each relay."""
 
 
+def claim_among_runs(name: str, held: ExitStack) -> bool:
+    """False if another run has it. Holding a port does not keep another run from holding it."""
+    with suppress(OSError), ExitStack() as claiming:
+        claiming.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0lanterncast-{name}")
+        held.enter_context(claiming.pop_all())
+        return True
+    return False
+
+
 def claim_viewer_ports(front: Address, relays: Sequence[str], held: ExitStack) -> dict[str, int]:
     """By id. Once no port is left, a relay gets 0."""
 
     @cache
     def claim(block: int) -> bool:
-        """Holding a port does not keep another run from holding it."""
-        with suppress(OSError), ExitStack() as claiming:
-            claiming.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0lanterncast-ports-{block}")
-            held.enter_context(claiming.pop_all())
-            return True
-        return False
+        return claim_among_runs(f"ports-{block}", held)
 
     def is_free(port: int) -> bool:
         if port not in passing and port != front.port and claim(_block(port)):

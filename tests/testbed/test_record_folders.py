@@ -1,0 +1,120 @@
+"""What `--out` may move, and what becomes of a record when the next run comes."""
+
+import json
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+
+from lanterncast.model.mesh import load_mesh
+from lanterncast.model.record import RecordWriter
+from lanterncast.testbed import folders
+from lanterncast.testbed.folders import make_way_for_record
+from tests.testbed.rig import LEAN, eventually, write_scenario
+
+RELEASED = Path(__file__).parent.parent / "released"
+
+
+def begin_record(out, ladder):
+    RecordWriter(make_way_for_record(out), load_mesh(ladder), mode="run").close()
+
+
+@pytest.mark.parametrize("files", [["epochs/good.json"], ["epochs/1.json", "mesh.json"], ["commits.jsonl"]])
+def test_a_folder_that_only_resembles_a_record_is_not_moved(tmp_path, files):
+    """D13."""
+    for path in (paths := [tmp_path / "harbor" / name for name in files]):
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.touch()
+    make_way_for_record(tmp_path / "harbor")
+    assert all(path.exists() for path in paths)
+
+
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
+def test_a_released_record_makes_way(tmp_path, release):
+    out = shutil.copytree(RELEASED / release / "record", tmp_path / "record")
+    assert not make_way_for_record(out).exists()
+
+
+def test_a_power_cut_at_any_point_of_discarding_a_record_does_not_block_the_next(
+    tmp_path, ladder, monkeypatch
+):
+    """T28."""
+    out, cuts = tmp_path / "record", []
+    begin_record(out, ladder)
+    (out / "epochs/1.json").touch()
+
+    def cutting(remove):
+        def remove_and_cut(*args, **kwargs):
+            remove(*args, **kwargs)
+            cuts.append(shutil.copytree(out, tmp_path / f"cut{len(cuts)}"))
+
+        return remove_and_cut
+
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "unlink", cutting(os.unlink)), patch.setattr(os, "rmdir", cutting(os.rmdir))
+        folders.empty_record(out)
+    assert len(cuts) > 10 and not any(out.iterdir())
+    for left in cuts:
+        begin_record(left, ladder)
+
+
+def test_a_record_that_has_lost_its_plans_makes_way(tmp_path, ladder):
+    """T28."""
+    begin_record(out := tmp_path / "record", ladder)
+    (out / "epochs").rmdir()
+    begin_record(out, ladder)
+    assert (tmp_path / "record.1/run.json").exists()
+
+
+def test_a_link_to_a_record_survives_a_start_that_got_no_further_than_making_way(tmp_path, ladder):
+    """T20."""
+    (target := tmp_path / "big disk/record").mkdir(parents=True)
+    (link := tmp_path / "record").symlink_to(target)
+    begin_record(link, ladder)
+    make_way_for_record(link)
+    begin_record(link, ladder)
+    assert (link / "run.json").exists() and (tmp_path / "big disk/record.1/run.json").exists()
+
+
+def with_patch(lines):
+    return "-c", f"{lines}\nfrom lanterncast.cli.main import main\nraise SystemExit(main())"
+
+
+NEXT_RUN_COMES = """
+import sys, pathlib
+from lanterncast.cli import cluster_options as options
+from lanterncast.testbed.folders import make_way_for_record
+audit = options.audit_and_report
+def audit_late(*args, **kwargs):
+    make_way_for_record(pathlib.Path(sys.argv[-1]))
+    return audit(*args, **kwargs)
+options.audit_and_report = audit_late
+"""
+
+
+def test_a_run_audits_its_record_though_the_next_has_moved_it(start, ladder, tmp_path):
+    """D13."""
+    scenario = write_scenario(tmp_path, 0.5, controllers=1)
+    run = start("run", ladder, *LEAN, "--scenario", scenario, program=with_patch(NEXT_RUN_COMES))
+    assert run.wait() == 0, run.stderr
+    assert json.loads(Path(f"{run.record}.1/report.json").read_text())["ok"] and not run.record.exists()
+
+
+FIRST_RUN_IS_SHORT = """
+from lanterncast.testbed import conductor
+ends = iter([300])
+conductor.last_frame_of_any_run = lambda radio: next(ends, 10**9)
+"""
+
+
+def test_a_run_without_a_scenario_is_followed_by_another_when_its_counters_run_out(start, ladder):
+    """T25."""
+    run = start("run", ladder, *LEAN, program=with_patch(FIRST_RUN_IS_SHORT))
+    earlier = Path(f"{run.record}.1")
+    eventually(lambda: run.status().get("ready") and earlier.exists(), "the second run")
+    run.let_frames_pass(130)
+
+    assert run.stop()["ok"]
+    assert json.loads((earlier / "run.json").read_text())["last_frame"] == 300
+    assert run.epochs()[-1] > max(int(path.stem) for path in (earlier / "epochs").iterdir())

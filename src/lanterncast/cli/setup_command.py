@@ -5,30 +5,22 @@ import json
 import logging
 import shlex
 import sys
-from contextlib import suppress
 from pathlib import Path
 
 from lanterncast.cli import cluster_options as options
 from lanterncast.cli.arguments import between
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import load_mesh, mesh_json
+from lanterncast.model.mesh import load_mesh
 from lanterncast.model.scenario import MAX_CONTROLLERS, MAX_HEAD_ENDS
 from lanterncast.net.config import (
-    CLUSTER_FILE,
     MAX_GROUPS,
-    MESH_FILE,
     PAGE_CREDENTIAL_FILE,
-    Cluster,
-    load_cluster,
     page_credential_in,
-    save_cluster,
 )
-from lanterncast.testbed.folders import next_numbered
-from lanterncast.testbed.layout import DEFAULT_PORT, hosts_of_gateways, on_machines
+from lanterncast.testbed.cluster_folder import UNITS_FOLDER, cluster_in, write_cluster_folder
+from lanterncast.testbed.layout import DEFAULT_PORT, hosts_of_gateways, moved_relays, on_machines
 from lanterncast.testbed.roles import roles_of
 from lanterncast.testbed.units import unit_name, unit_text
-
-UNITS_FOLDER = "systemd"
 
 log = logging.getLogger(__name__)
 
@@ -73,7 +65,7 @@ def run(args: argparse.Namespace) -> int:
     head_ends = args.head_end or [args.air]
     if len(head_ends) > MAX_HEAD_ENDS:
         raise UserError(f"a cluster has at most {MAX_HEAD_ENDS} head-ends")
-    earlier = _earlier(args.out)
+    earlier = cluster_in(args.out)
     cluster = on_machines(
         mesh,
         options.settings_from(args, mesh),
@@ -84,22 +76,20 @@ def run(args: argparse.Namespace) -> int:
         first_port=args.first_port,
         earlier=earlier,
     )
-    args.out.mkdir(mode=0o700, parents=True, exist_ok=bool(earlier))
-    if earlier:
-        _set_aside(args.out)
-    (args.out / MESH_FILE).write_bytes(mesh_json(mesh))
-    save_cluster(cluster, args.out)
-    page_credential_in(args.out)
-
     words = {args.air: ["air"]}
     for role in roles_of(cluster):
         words.setdefault(role.host(cluster), []).append(str(role))
-    folder = args.out.resolve()
-    (folder / UNITS_FOLDER).mkdir()
+    folder, units = args.out.resolve(), {}
     for host, some in words.items():
         record = ["--out", str(folder / "record")] if host == args.air else []
         start = [sys.executable, "-m", "lanterncast", "node", str(folder), *some, *record]
-        (folder / UNITS_FOLDER / unit_name(host)).write_text(unit_text(host, start))
+        units[unit_name(host)] = unit_text(host, start)
+    if aside := write_cluster_folder(args.out, cluster, mesh, units):
+        log.info("the files that were replaced are in %s", aside)
+    page_credential_in(args.out)
+
+    if earlier and (moved := moved_relays(cluster, earlier)):
+        log.warning("warning: viewers of %d relays, such as %s, need new addresses", len(moved), moved[0])
     if len(set(head_ends)) == 1:
         remedy = "give --head-end two hosts"
         log.warning("warning: the whole city is dark while %s is down; %s", head_ends[0], remedy)
@@ -120,24 +110,3 @@ def run(args: argparse.Namespace) -> int:
         print(f"The operator's page will be at http://{cluster.front}/")
         print(f"Its actions need the credential in {args.out / PAGE_CREDENTIAL_FILE}.")
     return 0
-
-
-def _earlier(folder: Path) -> Cluster | None:
-    if not folder.exists():
-        return None
-    if not (folder / CLUSTER_FILE).exists():
-        raise UserError(f"{folder} already exists, and is not a cluster's folder")
-    cluster = load_cluster(folder)
-    with suppress(UserError):  # An older file places relays by position, so it needs its mesh as it was.
-        cluster = cluster.placed(load_mesh(folder / MESH_FILE))
-    return cluster
-
-
-def _set_aside(folder: Path) -> None:
-    """They may have been edited by hand. The credentials and the store stay."""
-    aside = next_numbered(folder / "earlier")
-    aside.mkdir()
-    for name in (CLUSTER_FILE, MESH_FILE, UNITS_FOLDER):
-        with suppress(FileNotFoundError):
-            (folder / name).rename(aside / name)
-    log.info("relays keep their viewers' ports; the files that were replaced are in %s", aside)

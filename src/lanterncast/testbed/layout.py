@@ -1,9 +1,9 @@
 """Placing the roles: on this machine for `run`, or on several for `setup`."""
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
-from itertools import count
+from itertools import count, filterfalse
 
 from msgspec.structs import replace
 
@@ -82,35 +82,59 @@ def on_machines(
     first_port: int,
     earlier: Cluster | None = None,
 ) -> Cluster:
-    """Ports run upward from `first_port`, and none is used twice, so any roles may share a machine."""
+    """Ports run upward from `first_port`, and none is used twice, so any roles may share a machine.
+
+    Of an `earlier` cluster, each machine keeps its seat, since its store is kept by that number, and viewers
+    keep their addresses.
+    """
     if len(groups) > len(mesh.relays):
         raise UserError(f"{len(groups)} groups of relays are more than the mesh's {len(mesh.relays)} relays")
-    ports = count(first_port)
+    before, old_groups = (earlier.relays, earlier.groups) if earlier else ({}, ())
+    controllers = _in_their_seats(
+        controllers, [place.host for place in earlier.controllers] if earlier else []
+    )
+    groups = _in_their_seats(groups, [place.host for place in old_groups])
+    viewer_hosts = {place.host: place.viewer_host for place in old_groups}
+    kept = {name: place.viewer_port for name, place in before.items() if place.viewer_port > first_port}
+    ports = filterfalse(set(kept.values()).__contains__, count(first_port))
+
     front, hub, conductor = (Address(air, next(ports)) for _ in range(3))
     source, *standby = [Address(host, next(ports)) for host in head_ends]
     members = tuple(ControllerPlace(host, next(ports), next(ports)) for host in controllers)
-    shards = [Address(host, next(ports)) for host in groups]
-    places = tuple(GroupPlace(at, at.host, at.host) for at in shards)
-    relays = _place_relays(mesh, groups, next(ports), earlier)
+    places = tuple(GroupPlace(Address(h, next(ports)), h, viewer_hosts.get(h, h)) for h in groups)
+    homes = _groups_of_relays(mesh, len(groups), before if len(old_groups) == len(groups) else {})
+    relays = {name: RelayPlace(group, kept.get(name) or next(ports)) for name, group in homes.items()}
+    if next(ports) > 1 << 16:
+        raise UserError(f"there are too few ports above --first-port for {len(mesh.relays)} relays")
     cluster = Cluster(front, hub, conductor, source, members, places, settings, new_secret(), relays=relays)
     return replace(cluster, standby=next(iter(standby), None)).placed(mesh)
 
 
-def _place_relays(
-    mesh: Mesh, hosts: Sequence[str], first_port: int, earlier: Cluster | None
-) -> dict[str, RelayPlace]:
-    """A relay keeps its earlier port unless a role now has it, and its group if the hosts are the same."""
-    before = earlier.relays if earlier else {}
-    groups = sectors = dict(zip((site.id for site in mesh.relays), _districts(mesh, len(hosts)), strict=True))
-    if earlier and [place.host for place in earlier.groups] == list(hosts):
-        kept = {name: before[name].group if name in before else group for name, group in sectors.items()}
-        groups = kept if set(kept.values()) == set(sectors.values()) else sectors
-    ports = {name: place.viewer_port for name, place in before.items() if place.viewer_port >= first_port}
-    unused = count(max(ports.values(), default=first_port - 1) + 1)
-    places = {name: RelayPlace(group, ports.get(name) or next(unused)) for name, group in groups.items()}
-    if next(unused) > 1 << 16:
-        raise UserError(f"there are too few ports above --first-port for {len(mesh.relays)} relays")
-    return places
+def _in_their_seats(hosts: Sequence[str], earlier: Sequence[str]) -> list[str]:
+    """The same hosts. Each that had one of these seats has it again, and the rest fill the others."""
+    rest, seats = list(hosts), dict[int, str]()
+    for seat, host in enumerate(earlier[: len(hosts)]):
+        if host in rest:
+            seats[seat] = rest.pop(rest.index(host))
+    return [seats.get(seat) or rest.pop(0) for seat in range(len(hosts))]
+
+
+def _groups_of_relays(mesh: Mesh, groups: int, before: Mapping[str, RelayPlace]) -> dict[str, int]:
+    """A relay stays in its group, unless that would leave some group empty."""
+    sectors = dict(zip((site.id for site in mesh.relays), _districts(mesh, groups), strict=True))
+    kept = {name: before[name].group if name in before else group for name, group in sectors.items()}
+    return kept if set(kept.values()) == set(sectors.values()) else sectors
+
+
+def moved_relays(cluster: Cluster, earlier: Cluster) -> list[str]:
+    """Those whose viewers need another address."""
+
+    def address(of: Cluster, name: str) -> tuple[str, int]:
+        hosts = dict(enumerate(group.viewer_host for group in of.groups))
+        return hosts.get(of.relays[name].group, ""), of.relays[name].viewer_port
+
+    stayers = (name for name in cluster.relays if name in earlier.relays)
+    return [name for name in stayers if address(cluster, name) != address(earlier, name)]
 
 
 def hosts_of_gateways(cluster: Cluster, mesh: Mesh) -> set[str]:

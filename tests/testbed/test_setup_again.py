@@ -1,0 +1,88 @@
+"""`setup` on a folder that is in use costs nothing that the folder holds."""
+
+import errno
+import json
+from pathlib import Path
+
+import pytest
+
+from lanterncast.cli.main import main
+from lanterncast.net.config import load_cluster
+
+
+@pytest.fixture
+def setup(ladder, tmp_path):
+    def setup(controllers="abc", relays="pq", *more, code=0):
+        words = ["--air", "hall", "--controllers", *controllers, "--relays", *relays, *more]
+        assert main(["setup", str(ladder), "--out", str(tmp_path / "cluster"), *words]) == code
+        return None if code else load_cluster(tmp_path / "cluster")
+
+    return setup
+
+
+def addresses(cluster):
+    return {
+        name: (cluster.groups[at.group].viewer_host, at.viewer_port) for name, at in cluster.relays.items()
+    }
+
+
+@pytest.mark.parametrize(("given", "seated"), [("bcd", "dbc"), ("cba", "abc"), ("edcba", "abced")])
+def test_a_controller_keeps_its_seat_and_so_its_store(setup, tmp_path, given, seated):
+    """D16."""
+    setup("abc")
+    assert "".join(place.host for place in setup(given).controllers) == seated
+    assert "controller:2" in (tmp_path / "cluster/systemd/lanterncast-c.service").read_text()
+
+
+@pytest.mark.parametrize(
+    "words", [("abc", "pq"), ("abc", "qp"), ("abcde", "pq"), ("abc", "pq", "--head-end", "x", "y")], ids=str
+)
+def test_viewers_keep_their_addresses(setup, tmp_path, caplog, words):
+    """E13."""
+    setup()
+    edited = json.loads((path := tmp_path / "cluster/cluster.json").read_text())
+    edited["groups"][0]["viewer_host"] = "watch.example"
+    path.write_text(json.dumps(edited))
+    before = addresses(load_cluster(path.parent))
+
+    cluster = setup(*words)
+
+    assert addresses(cluster) == before and "new addresses" not in caplog.text
+    roles = [
+        cluster.front,
+        cluster.hub,
+        cluster.conductor,
+        *cluster.head_ends,
+        *(g.shard for g in cluster.groups),
+    ]
+    roles += (at for place in cluster.controllers for at in (place.cable, place.store))
+    ports = [at.port for at in roles] + [port for _, port in before.values()]
+    assert len(set(ports)) == len(ports)
+
+
+def test_it_says_so_when_viewers_must_move(setup, caplog):
+    """E13."""
+    setup(), setup("abc", "pr")
+    assert "viewers of 3 relays" in caplog.text
+
+
+@pytest.mark.parametrize("again", [False, True], ids=["new", "again"])
+@pytest.mark.parametrize("name", ["mesh.json", "cluster.json", "lanterncast-p.service"])
+def test_a_full_disk_leaves_the_folder_as_it_was(setup, tmp_path, monkeypatch, name, again):
+    """D18."""
+    opened, folder = Path.open, tmp_path / "cluster"
+
+    def open_with_no_room(path, mode="r", *args, **kwargs):
+        file = opened(path, mode, *args, **kwargs)
+        if path.name == name and "w" in mode:
+            file.close()
+            raise OSError(errno.ENOSPC, "No space left on device")
+        return file
+
+    first = setup() if again else None
+    files = {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+    with monkeypatch.context() as full:
+        full.setattr(Path, "open", open_with_no_room)
+        setup("abd", code=2)
+    assert files == {path: path.read_bytes() for path in files}
+    assert setup("abd").secret == (first or load_cluster(folder)).secret

@@ -9,7 +9,7 @@ import pytest
 
 from lanterncast.model.mesh import load_mesh
 from lanterncast.model.record import RecordWriter
-from lanterncast.testbed import folders
+from lanterncast.testbed import backlog, folders
 from lanterncast.testbed.folders import make_way_for_record
 from tests.testbed.rig import LEAN, eventually, write_scenario
 
@@ -118,3 +118,30 @@ def test_a_run_without_a_scenario_is_followed_by_another_when_its_counters_run_o
     assert run.stop()["ok"]
     assert json.loads((earlier / "run.json").read_text())["last_frame"] == 300
     assert run.epochs()[-1] > max(int(path.stem) for path in (earlier / "epochs").iterdir())
+
+
+def test_a_record_that_somebody_has_renamed_is_kept_even_if_its_name_ends_in_digits(tmp_path, ladder):
+    """D17."""
+    out = tmp_path / "record"
+    for run in range(6):
+        begin_record(out, ladder)
+        (out / folders.OPEN_ENDED).touch()
+        folders.cap_earlier_records(out, 1)
+        if run == 1:
+            (tmp_path / "record.1").rename(tmp_path / "record.50"), out.rename(tmp_path / "record.70")
+    names = {path.name for path in tmp_path.glob("record*")}
+    assert names == {"record.50", "record.70", "record.73", "record"}
+
+
+@pytest.mark.parametrize(
+    ("ended_in", "reported", "is_due"), [(900, 900, False), (900, 300, True), (None, 300, True)]
+)
+def test_a_report_from_the_middle_of_a_run_does_not_stand_for_its_audit(
+    tmp_path, ladder, ended_in, reported, is_due
+):
+    """W19."""
+    begin_record(out := tmp_path / "record", ladder)
+    (out / "run.json").write_text(json.dumps({"last_frame": ended_in}))
+    (out / "report.json").write_text(json.dumps({"ok": True, "last_frame": reported}))
+    begin_record(out, ladder)
+    assert backlog.unaudited(out) == [tmp_path / "record.1"] * is_due

@@ -21,7 +21,15 @@ from lanterncast.net.config import Address, Cluster
 from lanterncast.net.connections import dial, listen, serve
 from lanterncast.net.processes import first_of
 from lanterncast.testbed.air_messages import CONDUCTOR, Halt, Release
-from lanterncast.testbed.folders import OPEN_ENDED, empty_record, followed, held, restarts_before
+from lanterncast.testbed.folders import (
+    OPEN_ENDED,
+    empty_record,
+    followed,
+    held,
+    is_inside_another,
+    numbered_mark,
+    restarts_before,
+)
 from lanterncast.testbed.job import Job, last_frame_of_any_run
 from lanterncast.testbed.keeper_messages import SaveDisk, Stop, Welcome
 from lanterncast.testbed.live_run import PACE_WINDOW_S, LiveRun
@@ -106,6 +114,8 @@ class Conductor:
             )
         )
         self._hold_record()
+        if is_inside_another(self._job.out):
+            record.mark(numbered_mark(self._job.out))
         if self._job.open_ended:
             record.mark(OPEN_ENDED)
             live.restarts = restarts_before(self._job.out)

@@ -70,6 +70,8 @@ def make_way_for_record(out: Path) -> Path:
     try:
         with held(out):
             earlier = next_numbered(out)
+            with suppress(OSError):
+                (out / numbered_mark(earlier)).touch()
             out.rename(earlier)
     except BlockingIOError:
         raise UserError(f"another run is writing its record in {out}") from None
@@ -79,6 +81,15 @@ def make_way_for_record(out: Path) -> Path:
         return inside
     log.info("the earlier record is now in %s", earlier)
     return out
+
+
+def numbered_mark(record: Path) -> str:
+    """An empty file in a record that a run has given this number. One that somebody has renamed lacks it."""
+    return f"numbered-{record.name.rpartition('.')[2]}"
+
+
+def is_inside_another(record: Path) -> bool:
+    return record.name.startswith("later.")
 
 
 def next_numbered(path: Path) -> Path:
@@ -93,7 +104,7 @@ def _numbered(path: Path) -> dict[int, Path]:
 def earlier_records(out: Path) -> list[Path]:
     """Those that have made way for the record at `out`, newest first."""
     out = out.resolve()
-    inside = out.name.startswith("later.")
+    inside = is_inside_another(out)
     numbered = _numbered(out.with_name("later") if inside else out) if out.parent.is_dir() else {}
     records = [numbered[number] for number in sorted(numbered, reverse=True)] + [out.parent] * inside
     return [path for path in records if path != out and is_record(path)]
@@ -109,7 +120,10 @@ def restarts_before(out: Path) -> tuple[float, ...]:
 
 def cap_earlier_records(out: Path, cap_bytes: int) -> None:
     """Deletes the oldest that restarts have left, until the rest fit in `cap_bytes`. The newest stays."""
-    records = [r for r in earlier_records(out) if (r / OPEN_ENDED).exists() and r != out.resolve().parent]
+    numbered = (
+        r for r in earlier_records(out) if r != out.resolve().parent and (r / numbered_mark(r)).exists()
+    )
+    records = [record for record in numbered if (record / OPEN_ENDED).exists()]
     total = 0
     for record in records:
         total += sum(path.lstat().st_size for path in record.rglob("*"))

@@ -134,7 +134,7 @@ def test_a_cap_neither_trips_over_nor_deletes_what_somebody_has_put_in_the_recor
     (copy := tmp_path / stray.format(oldest.name)).parent.mkdir(parents=True, exist_ok=True)
     shutil.copy(oldest, copy)
 
-    trim(tmp_path, sum(path.stat().st_size for path in own))
+    trim(tmp_path, sum(path.stat().st_size for path in (*own, oldest.parent)))
     assert all(path.exists() for path in own)
     trim(tmp_path, 1)
     assert set(tmp_path.rglob("*.parquet")) == {newest, copy}

@@ -11,8 +11,8 @@ from lanterncast.testbed.launcher import _forked
 def test_the_callers_handler_is_put_back(number):
     before = signal.signal(number, signal.SIG_IGN)
     try:
-        with _forked([]):
-            assert signal.getsignal(number) is signal.default_int_handler
+        with pytest.raises(KeyboardInterrupt), _forked([]):
+            signal.raise_signal(number)
         assert signal.getsignal(number) is signal.SIG_IGN
     finally:
         signal.signal(number, before)

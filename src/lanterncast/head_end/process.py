@@ -12,8 +12,7 @@ from lanterncast.model.mesh import Mesh
 from lanterncast.net.cables import Cables
 from lanterncast.net.config import Cluster
 from lanterncast.net.reporting import Active, tell_conductor
-from lanterncast.net.ticks import Pictures, Tick, ticks
-from lanterncast.net.transport import Channel
+from lanterncast.net.ticks import PictureLine, Tick, ticks
 from lanterncast.net.watermark import Watermark
 from lanterncast.video.clip import Clip
 from lanterncast.wire.cable import CONTROLLER, HEAD_END, Message
@@ -36,7 +35,7 @@ class _Shell:
         self._cluster, self._mesh, self._seat, self._watermark = cluster, mesh, seat, watermark
         self._studio = PacedStudio(mesh, videos_of(cluster, seat), clip)
         self._cables = Cables(cluster, HEAD_END, seat, self._hear)
-        self._hub = Channel[Tick](Tick, lambda tick: None)
+        self._hub = PictureLine()
         self._tasks = asyncio.TaskGroup()
         self._witnessing: asyncio.Task[None] | None = None
         self._station: Station | None = None
@@ -51,11 +50,8 @@ class _Shell:
             )
             tasks.create_task(self._cables.run())
             self._cut(frozenset())
-            async for tick in ticks(self._cluster, f"{HEAD_END} {self._seat}", self._use_line):
+            async for tick in ticks(self._cluster, f"{HEAD_END} {self._seat}", self._hub.use):
                 await self._play(tick)
-
-    def _use_line(self, line: Channel[Tick]) -> None:
-        self._hub = line
 
     def _hear(self, message: Message) -> None:
         if self._station:
@@ -82,7 +78,7 @@ class _Shell:
         mail = station.tick(frame, pictures)
         if self._hub.is_open:  # No packet is sent unrecorded.
             if rows := station.take_rows():
-                self._hub.send(Pictures(list(rows)))
+                self._hub.send(rows)
             self._post(mail)
         for request in station.take_keyframe_requests():
             studio.request_keyframe(request)

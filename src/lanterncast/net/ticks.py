@@ -1,8 +1,9 @@
 """Air time, as the head-end and the controllers learn it from the hub."""
 
 import asyncio
+import secrets
 from collections import deque
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterable
 
 from msgspec import Struct
 
@@ -12,6 +13,10 @@ from lanterncast.net.connections import REDIAL_S, dial
 from lanterncast.net.transport import Channel
 
 MAX_BACKLOG_TICKS = 32
+KEPT_FRAMES = 256
+"""Of those with pictures. The hub gives no ticks for so long to a head-end that it does not hear."""
+
+Row = tuple[int, int, int, int, int, int, bool, int, int]
 
 
 class Tick(Struct, frozen=True, array_like=True):
@@ -27,8 +32,34 @@ class Tick(Struct, frozen=True, array_like=True):
 class Pictures(Struct, frozen=True, tag=True, array_like=True):
     """Head-end to conductor, through the hub, before any of their packets goes to a gateway."""
 
-    rows: list[tuple[int, int, int, int, int, int, bool, int, int]]
+    rows: list[Row]
     """As in the record's `pictures` table."""
+    process: int = 0
+    number: int = 0
+    """It counts from 1 in each process, so that the hub passes each on once."""
+
+
+class PictureLine:
+    """A head-end's line to the hub. Rows that were lost with one connection go again on the next."""
+
+    def __init__(self) -> None:
+        self._line = Channel[Tick](Tick, lambda tick: None)
+        self._process, self._number = secrets.randbits(62), 0
+        self._sent: deque[Pictures] = deque(maxlen=KEPT_FRAMES)
+
+    @property
+    def is_open(self) -> bool:
+        return self._line.is_open
+
+    def use(self, line: Channel[Tick]) -> None:
+        self._line = line
+        for pictures in self._sent:
+            line.send(pictures)
+
+    def send(self, rows: Iterable[Row]) -> None:
+        self._number += 1
+        self._sent.append(Pictures(list(rows), self._process, self._number))
+        self._line.send(self._sent[-1])
 
 
 async def ticks(

@@ -47,6 +47,8 @@ class Followers:
         self._to_conductor, self._on_change = to_conductor, on_change
         self._followers: dict[str, _Follower] = {}
         self._resting: set[str] = set()
+        self._recorded: dict[str, tuple[int, int]] = {}
+        """By head-end, the last pictures that it has sent."""
         self._frame = 0
 
     @property
@@ -105,7 +107,9 @@ class Followers:
 
     def _hear(self, name: str, follower: _Follower, message: int | Pictures) -> None:
         if isinstance(message, Pictures):
-            if name in self._head_ends:
+            process, number = self._recorded.get(name, (None, 0))
+            if name in self._head_ends and (message.process != process or message.number > number):
+                self._recorded[name] = message.process, message.number
                 self._to_conductor(message)
             return
         if follower.stalled:

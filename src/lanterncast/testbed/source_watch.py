@@ -29,7 +29,9 @@ class SourceWatch:
 
     def hear(self, rows: Iterable[Sequence[int]]) -> None:
         for row in map(PictureRow._make, rows):
-            if row.layer == 1:
+            if row.layer == 1 and not (
+                self._recent and row.frame < self._recent[-1].frame
+            ):  # Some come late.
                 self._recent.append(row)
                 if self._first_frame is None:
                     self._first_frame = row.frame

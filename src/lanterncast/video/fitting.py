@@ -13,6 +13,8 @@ from lanterncast.video.pattern import Picture
 from lanterncast.video.sizes import Size
 
 _TRANSPOSE = ("transpose", "cclock_flip")
+_BT_709, _UNSTATED = 1, 2
+"""Their numbers in `colorspace`."""
 
 
 class Deinterlacer:
@@ -39,23 +41,28 @@ class Deinterlacer:
 class Fitter:
     """Turns a picture upright and scales it into the frame, with black bars if its shape differs."""
 
-    def __init__(self, size: Size, pixel_shape: float) -> None:
-        self._size, self._pixel_shape = size, pixel_shape
+    def __init__(self, size: Size) -> None:
+        self._size = size
         self._kind: tuple[object, ...] = ()
         self._graph = av.filter.Graph()
         self._peak_nits = 0
 
-    def fit(self, frame: av.VideoFrame) -> Picture:
+    def fit(self, frame: av.VideoFrame, pixel_shape: float) -> Picture:
+        is_hd = frame.width >= 1280 or frame.height > 576
+        if frame.colorspace == _UNSTATED and is_hd and not frame.format.is_rgb:
+            frame.colorspace = _BT_709  # As players take it. FFmpeg's scaler would take it for BT.601.
         peak_nits = hdr.peak_nits(frame)
         self._peak_nits = peak_nits and max(peak_nits, self._peak_nits)
-        if (kind := (*_kind(frame), frame.rotation, frame.color_trc, self._peak_nits)) != self._kind:
-            self._kind, self._graph = kind, self._build(frame)
+        if (
+            kind := (*_kind(frame), frame.rotation, frame.color_trc, self._peak_nits, pixel_shape)
+        ) != self._kind:
+            self._kind, self._graph = kind, self._build(frame, pixel_shape)
         self._graph.vpush(frame)
         return np.ascontiguousarray(self._graph.vpull().to_ndarray(), np.uint8)
 
-    def _build(self, frame: av.VideoFrame) -> av.filter.Graph:
+    def _build(self, frame: av.VideoFrame, pixel_shape: float) -> av.filter.Graph:
         width, height = self._size
-        shape = frame.width * self._pixel_shape / frame.height
+        shape = frame.width * pixel_shape / frame.height
         if _TRANSPOSE in (turns := _turns(frame)):
             shape = 1 / shape
         sides = (min(width, height * shape), min(height, width / shape))

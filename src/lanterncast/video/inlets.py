@@ -4,18 +4,23 @@ import contextlib
 import ipaddress
 import re
 import socket
-from collections.abc import Iterator
+import time
+import warnings
+from collections.abc import Iterator, Sequence
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 from urllib.parse import parse_qs, urlsplit
 
 import av
 from av.container import InputContainer
+from av.stream import Stream
 
 from lanterncast.model.errors import UserError
+from lanterncast.video.fetching import fetch
 from lanterncast.video.ingest import srt
 from lanterncast.video.ingest.door import Door, Sender
 from lanterncast.video.ingest.rtmp import RtmpDoor
+from lanterncast.video.ingest.udp import UdpDoor
 
 LISTEN = "listen:"
 LISTEN_SCHEMES = ("rtmp", "srt", "tcp", "udp")
@@ -25,7 +30,16 @@ READ_TIMEOUT_S = 3
 SECOND_HEAD_END_PORTS = 100
 """A second head-end on the first one's machine listens so many ports higher."""
 
-_QUICK_START = {"analyzeduration": "1000000", "fpsprobesize": "0"}
+CAMERA_POLL_S = 0.005
+
+_FOLLOW_TRACKS = {"merge_pmt_versions": "1"}
+"""For MPEG-TS whose tracks move to other ids."""
+_QUICK_START = _FOLLOW_TRACKS | {"analyzeduration": "1000000", "fpsprobesize": "0"}
+_TIMEOUT_US = str(READ_TIMEOUT_S * 1_000_000)
+_NON_BLOCKING = {"fflags": "+4"}
+"""AVFMT_FLAG_NONBLOCK, which has no name there. No timeout can end a blocking read of a camera."""
+
+warnings.filterwarnings("ignore", category=av.UnusedOptionWarning)  # A format is known only once it is open.
 
 
 class Endpoint(NamedTuple):
@@ -52,7 +66,7 @@ class Inlet:
     @contextlib.contextmanager
     def connection(self) -> Iterator[InputContainer]:
         with contextlib.ExitStack() as stack:
-            if self._video.startswith((f"{LISTEN}rtmp:", f"{LISTEN}srt:")):
+            if self._video.startswith((f"{LISTEN}rtmp:", f"{LISTEN}srt:", f"{LISTEN}udp:")):
                 self._door = self._door or _door(endpoint(self._video))
                 container = _read(stack.enter_context(self._door.next_sender()))
             elif self._video.startswith("srt:"):
@@ -69,6 +83,21 @@ class Inlet:
             self._door.close()
         if self._called:
             self._called.hang_up()
+
+
+def packets(container: InputContainer, streams: Sequence[Stream]) -> Iterator["av.Packet[Any]"]:
+    """Until the end. A camera that gives none for `READ_TIMEOUT_S` raises TimeoutError."""
+    heard_s = time.monotonic()
+    while streams:
+        try:
+            for packet in container.demux(*streams):
+                yield packet
+                heard_s = time.monotonic()
+            return
+        except BlockingIOError:
+            if time.monotonic() - heard_s > READ_TIMEOUT_S:
+                raise TimeoutError("timed out") from None
+            time.sleep(CAMERA_POLL_S)
 
 
 def is_live(video: str | None) -> bool:
@@ -178,6 +207,8 @@ def _bound(place: Endpoint) -> socket.socket:
 def _door(place: Endpoint) -> Door:
     if place.scheme == "srt":
         return srt.SrtDoor(place.host, place.port, place.key)
+    if place.scheme == "udp":
+        return UdpDoor(_bound(place), READ_TIMEOUT_S)
     return RtmpDoor(_bound(place), place.key or None)
 
 
@@ -187,17 +218,13 @@ def _read(sender: Sender) -> InputContainer:
 
 def _open_with_ffmpeg(video: str) -> InputContainer:
     if video.startswith(LISTEN):
-        url, timeout_us = video.removeprefix(LISTEN), str(READ_TIMEOUT_S * 1_000_000)
-        options = _QUICK_START | {"rw_timeout": timeout_us}
-        if url.startswith("udp:"):
-            options |= {"timeout": timeout_us, "localaddr": endpoint(video).host, "overrun_nonfatal": "1"}
-        else:
-            options["listen"] = "1"
-        return av.open(url, container_options=options, timeout=(None, READ_TIMEOUT_S))
+        options = _QUICK_START | {"rw_timeout": _TIMEOUT_US, "listen": "1"}
+        return av.open(video.removeprefix(LISTEN), container_options=options, timeout=(None, READ_TIMEOUT_S))
+    timeout = OPEN_TIMEOUT_S, READ_TIMEOUT_S
     if _is_camera(video):
-        return av.open(video, format="v4l2")
+        return av.open(video, format="v4l2", container_options=_NON_BLOCKING, timeout=timeout)
     if is_live(video):
-        return av.open(video, timeout=(OPEN_TIMEOUT_S, READ_TIMEOUT_S))
+        return fetch(video, _FOLLOW_TRACKS, timeout)
     if Path(video).exists() and not Path(video).is_file():
         raise ValueError("not a regular file")
-    return av.open(f"file:{video}")
+    return av.open(f"file:{video}", container_options=_FOLLOW_TRACKS)

@@ -5,26 +5,29 @@ import logging
 import threading
 import time
 from collections import deque
-from collections.abc import Generator, Iterator, Sequence
+from collections.abc import Generator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from itertools import islice
 from typing import Protocol
 
 import av
-from av.container import InputContainer
 
 from lanterncast.model.errors import UserError
 from lanterncast.model.shows import MAX_SOURCES, SOURCE_DOWN_S, Shows
 from lanterncast.video import inlets
 from lanterncast.video.inlets import LISTEN, Inlet, cause_of, is_live, name_of
-from lanterncast.video.media import Moment, Sound, moments, sounds, video_stream
+from lanterncast.video.media import Moment, Sound
 from lanterncast.video.pattern import Pattern, slate
 from lanterncast.video.picture import PICTURES_PER_S
 from lanterncast.video.sizes import Size
+from lanterncast.video.timeline import Timeline
+from lanterncast.video.tracks import Tracks, moments
 
 RETRY_S = 0.2
-BUFFER_MOMENTS = PICTURES_PER_S
+MAX_CHECKED_PACKETS = 30_000
 READ_AHEAD_MOMENTS = PICTURES_PER_S // 2
+SHORT_LAP_MOMENTS, KEPT_LAP_MOMENTS = PICTURES_PER_S // 2, 3 * PICTURES_PER_S
+"""Opening a file costs more than a few pictures last, so a still is shown from memory for a while."""
 DOWN_AFTER_TICKS = round(SOURCE_DOWN_S * PICTURES_PER_S)
 SLATE_AFTER_TICKS = PICTURES_PER_S
 
@@ -52,7 +55,7 @@ def open_source(video: str | None, size: Size, is_backup: bool = False) -> Sourc
         return _LiveSource(video, size)
     if is_backup:
         with contextlib.suppress(av.FFmpegError, ValueError), Inlet(video).connection() as container:
-            if len(first := list(islice(moments(container, size), 2))) == 1:
+            if len(first := list(islice(moments(container, size), 2))) == 1 and isinstance(first[0], Moment):
                 return _Slate(first[0])
     return FileSource(video, size)
 
@@ -88,11 +91,12 @@ def check_source(video: str | None) -> None:
         return
     try:
         with Inlet(video).connection() as container:
-            if video_stream(container) is None:
+            tracks = Tracks(container, Size(160, 90), is_feed=is_live(video))
+            if not tracks.manner.has_picture:
                 raise UserError(f"{name_of(video)}: has no video")
-            if next(moments(container, Size(160, 90)), None) is None:
+            if not any(tracks.has_had_picture for _ in islice(tracks.read(), MAX_CHECKED_PACKETS)):
                 raise UserError(f"{name_of(video)}: no picture in it can be decoded")
-    except (av.FFmpegError, ValueError) as error:
+    except (av.FFmpegError, ValueError, OSError) as error:
         raise UserError(f"{name_of(video)}: cannot be read as video: {cause_of(error)}") from error
 
 
@@ -133,8 +137,8 @@ class FileSource:
         with contextlib.suppress(av.FFmpegError, ValueError), self._inlet.connection() as container:
             self.seconds = (container.duration or 0) / av.time_base
         self._reader = ThreadPoolExecutor(1, "source")
-        self._ahead: deque[Future[Moment | None]] = deque()
-        self._laps: Generator[Moment | None, None, None] | None = None
+        self._ahead: deque[Future[Moment | Sound | None]] = deque()
+        self._laps: Generator[Moment | Sound | None, None, None] | None = None
 
     def moment(self, tick: int) -> Moment:
         self._laps = self._laps or self._loop(tick // PICTURES_PER_S % self.seconds if self.seconds else 0)
@@ -142,24 +146,27 @@ class FileSource:
             self._ahead.append(self._reader.submit(self._laps.__next__))
         moment = self._ahead.popleft().result()
         self.is_up = moment is not None
-        return moment or Moment(slate(self._size, tick), None, Shows.SLATE)
+        return moment if isinstance(moment, Moment) else Moment(slate(self._size, tick), moment, Shows.SLATE)
 
     def close(self) -> None:
         self._reader.shutdown(cancel_futures=True)
         if self._laps:
             self._laps.close()
 
-    def _loop(self, start_s: float) -> Generator[Moment | None, None, None]:
+    def _loop(self, start_s: float) -> Generator[Moment | Sound | None, None, None]:
         """Damage ends a lap early. Yields None while the file gives nothing, as when it has been removed."""
         while True:
-            moment = None
+            lap: list[Moment | Sound] = []
             with contextlib.suppress(av.FFmpegError, ValueError), self._inlet.connection() as container:
                 if start_s:
                     container.seek((container.start_time or 0) + int(start_s * av.time_base))
                 for moment in moments(container, self._size):
+                    lap += [moment] * (len(lap) < SHORT_LAP_MOMENTS)
                     yield moment
-            if moment is None and not start_s:
+            if not (lap or start_s):
                 yield None
+            elif len(lap) < SHORT_LAP_MOMENTS and not start_s:
+                yield from lap * (KEPT_LAP_MOMENTS // len(lap))
             start_s = 0
 
 
@@ -174,7 +181,8 @@ class _LiveSource:
     def __init__(self, video: str, size: Size) -> None:
         self._video, self._size, self._inlet = video, size, Inlet(video)
         self.is_up, self._silent_ticks = False, DOWN_AFTER_TICKS
-        self._waiting: deque[Moment | Sound] = deque()
+        self._timelines: deque[Timeline] = deque(maxlen=2)
+        """The last connection's plays out before the present one's."""
         self._changed = threading.Condition()
         self._closed = False
         self._last: Moment | None = None
@@ -184,9 +192,11 @@ class _LiveSource:
 
     def moment(self, tick: int) -> Moment:
         with self._changed:
-            came = self._waiting.popleft() if self._waiting else None
+            while self._timelines and self._timelines[0].is_over:
+                self._timelines.popleft()
+            came = self._timelines[0].take() if self._timelines else None
             self._silent_ticks += 1
-            self.is_up = isinstance(came, Moment) or self._silent_ticks <= DOWN_AFTER_TICKS
+            self.is_up = isinstance(came, Moment) or (self.is_up and self._silent_ticks <= DOWN_AFTER_TICKS)
             self._changed.notify()
         if isinstance(came, Moment):
             self._last, self._last_tick = came, tick
@@ -205,9 +215,7 @@ class _LiveSource:
         while not self._closed:
             try:
                 with self._inlet.connection() as container:
-                    for moment in self._read(container):
-                        if not self._offer(moment):
-                            break
+                    self._read(Tracks(container, self._size, is_feed=True))
             except Exception as error:  # whatever a sender does, the next one must find us listening
                 self._report(cause_of(error))
             with self._changed:
@@ -215,32 +223,31 @@ class _LiveSource:
             time.sleep(RETRY_S)
         self._inlet.close()
 
-    def _read(self, container: InputContainer) -> Iterator[Moment | Sound]:
-        if video_stream(container) is None:
-            self._report("it sends only sound" if container.streams.audio else "it sends no video or sound")
-            yield from sounds(container)
-            return
-        pictures = moments(container, self._size)
-        if first := next(pictures, None):
-            log.info("video from %s has started", name_of(self._video))
-            self._reported = ""
-            yield first
-            yield from pictures
-        self._report("it ended" if first else "no picture in it can be decoded")
+    def _read(self, tracks: Tracks) -> None:
+        timeline, manner, began_s, started = tracks.timeline, tracks.manner, time.monotonic(), False
+        with self._changed:
+            self._changed.wait_for(lambda: self._closed or manner.is_live or len(self._timelines) < 2)
+            self._timelines.append(timeline)
+        try:
+            for _ in tracks.read(self._changed):
+                if tracks.has_had_picture and not started:
+                    log.info("video from %s has started", name_of(self._video))
+                    self._reported, started = "", True
+                elif not started and manner.has_sound and time.monotonic() > began_s + SOURCE_DOWN_S:
+                    self._report("it sends only sound")
+                with self._changed:
+                    self._silent_ticks *= not started
+                    self._changed.wait_for(lambda: self._closed or not timeline.is_full)
+                    if self._closed:
+                        return
+        finally:
+            timeline.ended = True
+        if started or not manner.has_sound:
+            self._report("it ended" if started else "no picture in it can be decoded")
+        else:
+            self._report("it sends only sound")
 
     def _report(self, cause: str) -> None:
         if cause != self._reported and not self._closed:
             log.warning("no video from %s (%s)", name_of(self._video), cause)
             self._reported = cause
-
-    def _offer(self, moment: Moment | Sound) -> bool:
-        with self._changed:
-            if self._video.startswith(("http://", "https://")):  # it comes as fast as we read
-                self._changed.wait_for(lambda: self._closed or len(self._waiting) < BUFFER_MOMENTS)
-            elif len(self._waiting) >= BUFFER_MOMENTS:
-                for _ in range(BUFFER_MOMENTS // 2):
-                    self._waiting.popleft()
-            self._waiting.append(moment)
-            if isinstance(moment, Moment):
-                self._silent_ticks = 0
-            return not self._closed

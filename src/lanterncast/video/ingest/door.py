@@ -54,12 +54,16 @@ class Door:
             present = self._sender
             if self._closed or (present and time.monotonic() - present.heard_s < SILENT_S):
                 return False
-            if present:
-                present.hang_up()
+            self.let_in(sender)
+            return True
+
+    def let_in(self, sender: Sender) -> None:
+        with self._changed:
+            if self._sender:
+                self._sender.hang_up()
             sender.heard_s = time.monotonic()
             self._sender, self._is_new = sender, True
             self._changed.notify_all()
-            return True
 
     @contextlib.contextmanager
     def next_sender(self) -> Iterator[Sender]:

@@ -35,6 +35,12 @@ WARN_EVERY_S = 5
 _VERSION, _GREETING_BYTES = b"\x03", 1536
 _CHUNK_BYTES, _WINDOW_BYTES = 60_000, 2_500_000
 _FLV_HEADER = b"FLV\x01\x05" + (9).to_bytes(4) + bytes(4)
+_OPENING_MESSAGES = 10
+_STAND_INS: dict[int, list[bytes]] = {
+    Kind.SOUND: [bytes.fromhex("af00 1210"), bytes.fromhex("2f00")],
+    Kind.VIDEO: [bytes.fromhex("1700000000 0142001effe000")],
+}
+"""Tags for AAC, MP3 and H.264 that hold no sound or picture. The real settings replace theirs."""
 
 log = logging.getLogger(__name__)
 
@@ -134,13 +140,27 @@ class _Caller(Sender):
             self._status("status", "NetStream.Publish.Start", "")
             self._deadline_s, self._messages.max_bytes = None, MAX_MESSAGE_BYTES
             self._socket.settimeout(None)
-            return _FLV_HEADER
+            return self._opening()
+        message = self._media()
+        return flv_tag(message) if message else b""
+
+    def _opening(self) -> bytes:
+        """A container knows only the tracks that it finds as it opens, so one that is late gets stand-ins."""
+        first, missing = list[Message](), dict(_STAND_INS)
+        while missing and len(first) < _OPENING_MESSAGES and (message := self._media()):
+            first.append(message)
+            missing.pop(message.kind, None)
+        stand_ins = [Message(kind, body) for kind, bodies in missing.items() for body in bodies]
+        return _FLV_HEADER + b"".join(map(flv_tag, stand_ins + first))
+
+    def _media(self) -> Message | None:
+        """None at the end."""
         while True:
             message = self._message()
             if message.kind in (Kind.SOUND, Kind.VIDEO) and message.body:
-                return flv_tag(message)
+                return message
             if message.kind == Kind.COMMAND and message.body.startswith(encode_values("deleteStream")):
-                return b""
+                return None
 
     def _message(self) -> Message:
         message = self._messages.message()

@@ -1,0 +1,175 @@
+"""Whatever FFmpeg can read: which of its tracks are played, and their way onto a `Timeline`."""
+
+import time
+from collections.abc import Iterator, Sequence
+from contextlib import AbstractContextManager, nullcontext
+from typing import TypeVar
+
+import av
+import numpy as np
+from av.audio.stream import AudioStream
+from av.container import InputContainer
+from av.format import Flags
+from av.stream import Discard, Disposition
+from av.video.stream import VideoStream
+
+from lanterncast.video.fitting import Deinterlacer, Fitter
+from lanterncast.video.inlets import packets
+from lanterncast.video.media import Moment, Sound
+from lanterncast.video.picture import PICTURES_PER_S
+from lanterncast.video.sizes import Size
+from lanterncast.video.slices import SAMPLES_PER_S
+from lanterncast.video.timeline import CUSHION_S, MAX_SKEW_S, Manner, Timeline
+
+DECODER_THREADS = 3
+DECODER_LAG_PICTURES = 8
+PICTURE_LAG_S = (30, 600)
+"""The least and the most of a file's sound that is read in search of the next picture."""
+SPLICE_S, LONGEST_PAUSE_S = 10.0, 3600.0
+"""A longer step in a file's timestamps is a splice. The first is for formats that are made to be spliced."""
+
+Track = TypeVar("Track", VideoStream, AudioStream)
+
+
+def moments(container: InputContainer, size: Size) -> Iterator[Moment | Sound]:
+    """Of a file. Pictures are repeated or left out to make 30 a second."""
+    tracks = Tracks(container, size, is_feed=False)
+    for _ in tracks.read():
+        while (moment := tracks.timeline.take()) is not None:
+            yield moment
+
+
+class Tracks:
+    def __init__(self, container: InputContainer, size: Size, *, is_feed: bool) -> None:
+        """A feed that has a known length, or comes in segments, is read at its own speed, like a file."""
+        self._container, self._fitter = container, Fitter(size)
+        playable = [
+            stream for stream in container.streams.video if not stream.disposition & Disposition.attached_pic
+        ]
+        self._videos, self._audios = self._chosen(playable), self._chosen(container.streams.audio)
+        for stream in container.streams:
+            if stream not in (*self._videos, *self._audios):
+                stream.discard = Discard.all
+        self._stated_shapes = {video.index: _stated_shape(video) for video in self._videos}
+        waits = container.format.name in ("hls", "dash") or (container.size or 0) > 0
+        self._is_live = is_feed and not waits
+        spliced = container.format.flags & Flags.ts_discont.value
+        rate = min((float(video.average_rate or PICTURES_PER_S) for video in self._videos), default=1)
+        self.manner = Manner(
+            is_live=self._is_live,
+            has_picture=bool(self._videos),
+            has_sound=bool(self._audios),
+            max_step_s=MAX_SKEW_S if self._is_live else SPLICE_S if spliced else LONGEST_PAUSE_S,
+            picture_lag_s=float(np.clip(DECODER_LAG_PICTURES / rate, *PICTURE_LAG_S)),
+        )
+        self.timeline = Timeline(self.manner)
+        self.has_had_picture = False
+        self._by_arrival = self._is_live and container.format.flags & Flags.no_timestamps.value
+        self._arrival_s = 0.0
+        self._stamps, self._resampler = _Stamps(), _Resampler()
+
+    def read(self, lock: AbstractContextManager[object] = nullcontext()) -> Iterator[None]:  # noqa: B008
+        """Yields after each packet, and at the end. It changes the timeline only under the lock."""
+        deinterlacer, shape = Deinterlacer(), 1.0
+        for decoder in (video.codec_context for video in self._videos):
+            decoder.thread_type, decoder.thread_count = "AUTO", DECODER_THREADS
+        for packet in packets(self._container, [*self._videos, *self._audios]):
+            try:
+                frames = packet.decode()
+            except av.FFmpegError:  # Damaged packets are passed over.
+                continue
+            for frame in frames:
+                if isinstance(frame, av.AudioFrame):
+                    self._add_sound(frame, lock)
+                elif isinstance(frame, av.VideoFrame) and isinstance(video := packet.stream, VideoStream):
+                    shape = float(
+                        self._stated_shapes[video.index] or video.codec_context.sample_aspect_ratio or 1
+                    )
+                    frame.pts = self._stamps.best(frame)
+                    for picture in deinterlacer.push(frame):
+                        self._add_picture(picture, shape, lock)
+            yield
+        for picture in deinterlacer.flush():
+            self._add_picture(picture, shape, lock)
+        self.timeline.ended = True
+        yield
+
+    def _chosen(self, streams: Sequence[Track]) -> list[Track]:
+        """As ffmpeg chooses. FLV has one stream for each codec of a track, of which one sends at a time."""
+        known = [stream for stream in streams if stream.codec_context is not None]
+        if not known:
+            return []
+        best = max(known, key=_merit)
+        return (
+            [stream for stream in known if stream.id == best.id]
+            if "flv" in self._container.format.name
+            else [best]
+        )
+
+    def _add_picture(self, frame: av.VideoFrame, shape: float, lock: AbstractContextManager[object]) -> None:
+        stamp_s, length_s = frame.time, float((frame.duration or 0) * (frame.time_base or 0))
+        if self._by_arrival:  # FFmpeg makes up 25 a second. A burst is spread out a little.
+            now_s, length_s = time.monotonic(), 0
+            stamp_s = self._arrival_s = min(
+                max(now_s, self._arrival_s + 1 / PICTURES_PER_S), now_s + CUSHION_S
+            )
+        if not 0 < length_s <= self.manner.max_step_s:
+            length_s = 1 / PICTURES_PER_S
+        with lock:
+            tick = self.timeline.place_picture(stamp_s, length_s)
+        if tick is not None:
+            picture = self._fitter.fit(frame, shape)
+            with lock:
+                self.timeline.put_picture(tick, picture)
+            self.has_had_picture = True
+
+    def _add_sound(self, frame: av.AudioFrame, lock: AbstractContextManager[object]) -> None:
+        for stamp_s, samples in self._resampler.parts(frame):
+            with lock:
+                self.timeline.add_sound(stamp_s, samples)
+
+
+def _merit(stream: VideoStream | AudioStream) -> tuple[bool, int, int]:
+    if isinstance(stream, VideoStream):
+        size = stream.codec_context.width * stream.codec_context.height
+    else:
+        size = stream.codec_context.layout.nb_channels
+    rate = stream.metadata.get("variant_bitrate", "")
+    return bool(stream.disposition & Disposition.default), size, int(rate) if rate.isdecimal() else 0
+
+
+def _stated_shape(video: VideoStream) -> float | None:
+    """Of a pixel, if the container overrules the pictures. Theirs may change at any of them."""
+    stated = video.sample_aspect_ratio
+    return float(stated) if stated and stated != video.codec_context.sample_aspect_ratio else None
+
+
+class _Stamps:
+    """AVI keeps no times of showing, and FFmpeg makes them up out of order. Those of decoding then serve."""
+
+    def __init__(self) -> None:
+        self._last: list[int | None] = [None, None]
+        self._faults = [0, 0]
+
+    def best(self, frame: av.VideoFrame) -> int | None:
+        stamps = [frame.pts, frame.dts]
+        for at, (stamp, last) in enumerate(zip(stamps, self._last, strict=True)):
+            self._faults[at] += stamp is not None and last is not None and stamp <= last
+        self._last = stamps
+        return frame.dts if frame.pts is None or self._faults[0] > self._faults[1] else frame.pts
+
+
+class _Resampler:
+    def __init__(self) -> None:
+        self._kind: tuple[object, ...] = ()
+        self._resampler = av.AudioResampler()
+
+    def parts(self, frame: av.AudioFrame) -> Iterator[tuple[float | None, Sound]]:
+        """Each after its timestamp. The resampler is shown none, since it would smooth over a step."""
+        kind = (frame.format.name, frame.layout.name, frame.sample_rate)
+        if kind != self._kind:
+            self._kind, self._resampler = kind, av.AudioResampler("s16", "stereo", SAMPLES_PER_S)
+        stamp_s, frame.pts = frame.time, None
+        for part in self._resampler.resample(frame):
+            yield stamp_s, part.to_ndarray().reshape(-1, 2).astype(np.int16, copy=False)
+            stamp_s = None

@@ -1,0 +1,27 @@
+"""A failure that the running plan cannot bear, while no new plan can be committed."""
+
+import pytest
+
+from tests.simulation.stories import running, sketch
+
+
+def longest_outage_s(directory, disk=None):
+    """All controllers die, and one may come back with this `disk`. Then the only feeder of a branch dies."""
+    with running(sketch("gacd", "gbec"), directory, reserve=False) as city:
+        city.do("kill", controllers=["all"])
+        if disk:
+            city.do("restart", controllers=[0], disk=disk)
+        city.wait(1)
+        city.do("kill", relays=["a"])
+        city.wait(4)
+    return city.report.longest_outage_s
+
+
+@pytest.mark.parametrize("disk", ["kept", "empty"])
+def test_f15_a_controller_that_started_alone_and_knows_no_commit_calls_the_rescue(disk, tmp_path):
+    assert 0 < longest_outage_s(tmp_path, disk) < 3
+
+
+@pytest.mark.xfail(strict=True, reason="bug F15 is open: only a controller calls the rescue")
+def test_f15_the_base_layer_returns_with_no_controller_at_all(tmp_path):
+    assert longest_outage_s(tmp_path) < 3

@@ -1,6 +1,6 @@
 """Tortures real store processes with random faults, and checks that no acknowledged commit is ever lost.
 
-    python -m benchmarks.store_faults [--seconds 120] [--controllers 3] [--seed 0] [--etcd PATH]
+    python -m benchmarks.store_faults [--seconds 120] [--controllers 3] [--seed 0] [--reruns 30] [--etcd PATH]
 
 Every live controller tries to commit the next epoch all the time. Each round strikes a few random blows,
 milliseconds to a second apart: either to a minority, and then the rest must still commit, or to any number,
@@ -8,6 +8,7 @@ though only a minority loses its disk. Half the rounds may also reboot machines,
 goes. Often a bare majority is healed first: it must commit if it has kept its disks and either its own memory
 or the head-end's, and is free to otherwise. Then all must commit again. Every fourth round begins with a
 power cut to most or all controllers' machines, of which only enough for a majority return.
+Then come the damaged disks and changed numbers of controllers of `store_reruns`.
 A seed repeats the blows, but not their timing.
 """
 
@@ -28,6 +29,7 @@ from pathlib import Path
 
 import psutil
 
+from benchmarks.store_reruns import rerun
 from benchmarks.store_rig import PATIENCE_S, Rig, commit_of, running_rig
 from lanterncast.controller.effects import StoreRead, StoreSwapped
 from lanterncast.controller.store.reader import committed
@@ -222,6 +224,7 @@ def main() -> int:
     parser.add_argument("--controllers", type=int, default=3)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--rows", type=int, default=100, help="in each plan")
+    parser.add_argument("--reruns", type=int, default=30)
     parser.add_argument("--etcd", type=Path)
     parser.add_argument("--keep", action="store_true", help="keep the logs even if all is well")
     args = parser.parse_args()
@@ -242,6 +245,12 @@ def main() -> int:
         if waits_s:
             median_s, worst_s = statistics.median(waits_s), max(waits_s)
             print(f"{who} commits after {median_s:.2f} s (median), {worst_s:.2f} s (worst of {len(waits_s)})")
+    (folder / "reruns").mkdir()
+    story, lapses = asyncio.run(rerun(folder / "reruns", args.reruns, args.seed, args.etcd))
+    (folder / "reruns" / "story").write_text("\n".join(story) + "\n")
+    goes_on, runs = sum("goes on" in line for line in story), sum(line.startswith("run") for line in story)
+    print(f"{goes_on} of {runs} reruns went on, {len(story) - runs} files harmed, {len(lapses)} breaches")
+    breaches += lapses
     if breaches or args.keep:
         print(*breaches[:10], f"logs are in {folder}", sep="\n")
     else:

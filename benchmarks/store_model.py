@@ -4,23 +4,26 @@
 
 The rules are the product's own. etcd is taken to be a correct Raft: a cluster commits while a majority of its
 members run. Any step may be put off for ever, which covers pauses, partitions and machines that stay away.
-Any crash, the head-end's too, may be a power cut, and controller 0 may come back with an empty disk or with
-any version that was ever written. An announcer never dies, which only gives it more chances to be late.
-A founding is one step, because its founder proves that all its waits were going on as it asked the witness.
+Any crash, the head-end's too, may be a power cut, and controller 0 may come back with an empty or damaged
+disk, or any version that was ever written. An announcer never dies, which only gives it more chances to be
+late. A founding is one step, because its founder proves that all its waits were going on as it asked the
+witness. Then `store_seats_model` is run, for changed numbers of seats and damage to most disks.
 """
 
 import argparse
 import itertools
 import sys
-from collections import deque
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from msgspec import Struct
 from msgspec.structs import replace
 
+from benchmarks.store_search import Breach, search
+from benchmarks.store_seats_model import SeatsModel
 from lanterncast.controller.store import rules
-from lanterncast.controller.store.rules import REVISIONS_PER_GENERATION, Founding, Running, Salvaged, Waiting
+from lanterncast.controller.store.keys import REVISIONS_PER_GENERATION
+from lanterncast.controller.store.rules import Founding, Running, Salvaged, Waiting
 from lanterncast.wire.store import Level
 
 SEATS = range(3)
@@ -49,6 +52,7 @@ class Seat(Struct, frozen=True, cache_hash=True):
     watermark: Level | None
     """None while it is not trusted."""
     admitted_to: int | None = None
+    damage: str = ""
 
 
 class Cluster(Struct, frozen=True, cache_hash=True):
@@ -75,6 +79,7 @@ class State(Struct, frozen=True):
     disk_lost: bool = False
 
     def with_seat(self, seat: int, **changes: object) -> "State":
+        changes = ({"damage": ""} if "held" in changes else {}) | changes
         seats = (*self.seats[:seat], replace(self.seats[seat], **changes), *self.seats[seat + 1 :])
         return replace(self, seats=seats)
 
@@ -90,10 +95,6 @@ class State(Struct, frozen=True):
 
 
 Step = tuple[tuple[object, ...], State]
-
-
-class Breach(Exception):
-    pass
 
 
 class Model:
@@ -146,20 +147,22 @@ class Model:
                 for held in versions if seat == FORGETFUL else ():
                     restored = replace(crashed.with_seat(seat, held=held, mark=Level()), disk_lost=True)
                     yield (verb, seat, "and restore", held), restored
+                    if not held.revision:
+                        yield (verb, seat, "and damage it"), restored.with_seat(seat, damage="garbled")
 
     def _wait(self, state: State) -> Iterator[Step]:
         statuses = {
-            seat: Waiting(str(seat), Salvaged(own.held.revision, False, own.watermark, own.mark))
+            seat: Waiting(str(seat), Salvaged(own.held.revision, own.damage, own.watermark, own.mark))
             for seat, own in enumerate(state.seats)
             if own.cluster is None
         }
         running = {own.cluster for own in state.seats if own.cluster is not None}
         for seat, status in statuses.items():
             if (admitted_to := state.seats[seat].admitted_to) is not None:
-                yield ("rejoin", seat), _started(state, seat, admitted_to, Version())
+                yield ("rejoin", seat), _started(state, seat, admitted_to)
             for index in running:
                 if rules.offered_founding(status, {0: Running(state.clusters[index].founding)}):
-                    yield ("join", seat), _started(state, seat, index, state.clusters[index].seed)
+                    yield ("join", seat), _started(state, seat, index)
         for present in (*PAIRS, SEATS):
             if statuses.keys() >= set(present):
                 yield from self._found(state, {seat: statuses[seat] for seat in present})
@@ -179,10 +182,7 @@ class Model:
                     )
                     after = replace(state.spend("foundings"), clusters=(*state.clusters, cluster))
                     for founder in statuses:
-                        yield (
-                            ("found", founder, founding),
-                            _started(after, founder, len(state.clusters), seed),
-                        )
+                        yield ("found", founder, founding), _started(after, founder, len(state.clusters))
 
     def _work(self, state: State, index: int, cluster: Cluster) -> Iterator[Step]:
         if cluster.halves_left:
@@ -232,23 +232,12 @@ class Model:
         cluster = Cluster(Founding("", (None,) * len(SEATS)), first, (first,), first, halves_left=0)
         seats = tuple(Seat(0, first, Level(0, 1), cluster.level) for _ in SEATS)
         start = State(seats, (cluster,), (cluster.level,) * bounds.head_ends, first, bounds)
-        came_from: dict[State, Step | None] = {start: None}
-        queue = deque([start])
-        while queue:
-            state = queue.popleft()
+
+        def steps(state: State) -> Iterator[Step]:
             clusters = (self._work(state, *each) for each in enumerate(state.clusters))
-            try:
-                for label, after in itertools.chain(self._crash(state), self._wait(state), *clusters):
-                    if after not in came_from:
-                        came_from[after] = label, state
-                        queue.append(after)
-            except Breach as breach:
-                story = [str(breach)]
-                while step := came_from[state]:
-                    story.append(" ".join(map(str, step[0])))
-                    state = step[1]
-                raise Breach("\n".join(reversed(story))) from None
-        return len(came_from)
+            return itertools.chain(self._crash(state), self._wait(state), *clusters)
+
+        return search(start, steps)
 
 
 def _half_done(state: State, index: int) -> State:
@@ -277,11 +266,11 @@ def _ended_wait(state: State, seat: int) -> State:
     return state
 
 
-def _started(state: State, seat: int, index: int, held: Version) -> State:
+def _started(state: State, seat: int, index: int) -> State:
     own, level = state.seats[seat], Level(0, state.clusters[index].founding.generation)
     watermark = own.watermark and own.watermark.joined(level)
     return _ended_wait(state, seat).with_seat(
-        seat, cluster=index, held=held, mark=own.mark.joined(level), watermark=watermark, admitted_to=None
+        seat, cluster=index, mark=own.mark.joined(level), watermark=watermark, admitted_to=None
     )
 
 
@@ -291,6 +280,7 @@ def main() -> int:
         parser.add_argument(f"--{name.replace('_', '-')}", type=int, default=default)
     try:
         print(f"{Model().explore(Bounds(**vars(parser.parse_args()))):,} states, and no breach")
+        print(f"{SeatsModel().explore(runs=3, faults=1):,} states with changed seats, and no breach")
     except Breach as breach:
         print(breach)
         return 1

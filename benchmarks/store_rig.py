@@ -9,6 +9,7 @@ import contextlib
 import functools
 import logging
 import os
+import re
 import shutil
 import signal
 import socket
@@ -19,7 +20,7 @@ from pathlib import Path
 import msgspec
 
 from lanterncast.controller.effects import Head, ReadStore, StoreFailed, StoreRead, StoreSwapped, SwapStore
-from lanterncast.controller.store.binary import find_etcd
+from lanterncast.controller.store.binary import Binary, find_etcd
 from lanterncast.controller.store.disk import copy_disk
 from lanterncast.controller.store.store import Store
 from lanterncast.head_end.witness import bear_witness
@@ -78,7 +79,7 @@ class Seat:
 class Rig:
     def __init__(self, folder: Path, count: int, binary: Path | None = None) -> None:
         self.folder = folder
-        self.binary = binary or find_etcd()
+        self.binary = Binary(binary) if binary else find_etcd()
         self.seats: dict[int, Seat] = {}
         self.ports = [bind(Address(LOOPBACK, 0)) for _ in range(count)]
         self.all = range(count)
@@ -176,6 +177,16 @@ class Rig:
             while not (commit := await self.try_commit(seat, mark, rows)):
                 await asyncio.sleep(0.01)
         return commit
+
+    async def outcome(self) -> Commit | str | None:
+        """The newest commit that the store starts with, or else the line with which it stops."""
+        while True:
+            logs = "".join(map(Path.read_text, self.folder.glob("*.log")))
+            if stop := re.search("UserError: (.*)\n", logs):
+                return stop[1]
+            if isinstance(read := await self.read(self.all[-1]), StoreRead):
+                return read.commit
+            await asyncio.sleep(0.01)
 
     def _be(self, seat: int, connection: socket.socket) -> None:
         sys.stderr = self.log(seat).open("a", buffering=1)

@@ -1,10 +1,16 @@
+import asyncio
+import shutil
+
 import pytest
 
+from lanterncast.controller.store import binary
 from lanterncast.controller.store.binary import find_etcd
 from lanterncast.controller.store.disk import Disk
 from lanterncast.model.errors import UserError
 
-find_afresh = find_etcd.__wrapped__
+
+def find_afresh():
+    return find_etcd.__wrapped__().path
 
 
 def fake_etcd(folder, version):
@@ -21,8 +27,19 @@ def empty_machine(tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
 
 
-@pytest.mark.parametrize(("version", "good_enough"), [("3.4.23", True), ("3.10.0", True), ("3.4.9", False)])
-def test_the_etcd_on_path_comes_first_unless_it_is_too_old(tmp_path, version, good_enough):
+@pytest.mark.parametrize(
+    ("version", "good_enough"),
+    [
+        ("3.4.23", True),
+        ("3.10.0", True),
+        ("3.4.9", False),
+        ("3.5.0", False),
+        ("3.5.2", False),
+        ("3.6.0", False),
+    ],
+)
+def test_the_etcd_on_path_comes_first_unless_it_is_too_old_or_known_to_fail(tmp_path, version, good_enough):
+    """D7."""
     on_path = fake_etcd(tmp_path / "bin", version)
     cached = fake_etcd(tmp_path / "cache/lanterncast/etcd/bin", "3.4.16")
     assert find_afresh() == (on_path if good_enough else cached)
@@ -31,7 +48,7 @@ def test_the_etcd_on_path_comes_first_unless_it_is_too_old(tmp_path, version, go
 @pytest.mark.parametrize(
     ("version", "doubt"),
     [
-        ("3.6.0-rc.1", "not been tested"),
+        ("3.6.1", "not been tested"),
         ("3.5.3", ""),
     ],
 )
@@ -39,6 +56,28 @@ def test_a_doubtful_etcd_is_used_with_a_warning(tmp_path, caplog, version, doubt
     on_path = fake_etcd(tmp_path / "bin", version)
     assert find_afresh() == on_path
     assert [doubt in line for line in caplog.messages] == [True] * bool(doubt)
+
+
+def test_an_etcd_that_is_deleted_during_a_run_is_put_back_without_the_network(tmp_path, monkeypatch):
+    """T21."""
+    monkeypatch.delattr(binary, "_install")
+    cached = fake_etcd(tmp_path / "cache/lanterncast/etcd/bin", "3.4.16")
+    text, found = cached.read_text(), find_etcd.__wrapped__()
+    shutil.rmtree(tmp_path / "cache")
+    assert asyncio.run(found.program()).read_text() == text
+
+
+def test_a_torn_etcd_is_installed_again_from_nothing_that_was_torn_with_it(tmp_path, monkeypatch):
+    """T21. Like the real installer, this one trusts the packages that it finds beside its prefix."""
+    whole, installer = fake_etcd(tmp_path / "channel", "3.4.16"), tmp_path / "installer"
+    installer.write_text(
+        '#!/bin/sh\nPATH=/usr/bin:/bin; pkgs="$(dirname "$3")/rattler/pkgs"; mkdir -p "$pkgs" "$3/bin"\n'
+        f'[ -e "$pkgs/etcd" ] || cp {whole} "$pkgs"; ln "$pkgs/etcd" "$3/bin"\n'
+    )
+    installer.chmod(0o755)
+    monkeypatch.setattr("sys.executable", str(installer))
+    find_afresh().write_bytes(b"")
+    assert find_afresh().read_text() == whole.read_text()
 
 
 def test_a_cache_that_cannot_be_made_gives_one_line(tmp_path, monkeypatch):

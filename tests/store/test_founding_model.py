@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.store_model import Bounds, Breach, Model
+from benchmarks.store_seats_model import SeatsModel
 from lanterncast.wire.store import Level
 
 
@@ -99,3 +100,41 @@ LOST, WAITS, REUSED = "has lost what was shown", "still wait", "is no newer than
 def test_the_model_catches(mutant, bounds, breach):
     with pytest.raises(Breach, match=breach):
         mutant().explore(bounds)
+
+
+FEW_SEATS = (1, 2, 3)
+
+
+def test_nothing_shown_is_lost_as_the_number_of_controllers_changes_and_disks_are_damaged():
+    """D2, D3."""
+    assert SeatsModel().explore(runs=3, faults=2, counts=FEW_SEATS) > 2_000
+
+
+class SeatsNotRecorded(SeatsModel):
+    """The rules of release 0.2.0."""
+
+    def salvaged(self, folder):
+        return replace(super().salvaged(folder), seats=0, mark_seats=0)
+
+
+class DamageTakenForEmptiness(SeatsModel):
+    def salvaged(self, folder):
+        return replace(super().salvaged(folder), damage="")
+
+
+class NewSeatsMarkedOnMostDisks(SeatsModel):
+    def founding(self, statuses, seats, witnessed):
+        founding = super().founding(statuses, seats, witnessed)
+        return founding and replace(founding, reseats=False)
+
+
+class SeedNotKept(SeatsModel):
+    keeps_seed = False
+
+
+@pytest.mark.parametrize(
+    "mutant", [SeatsNotRecorded, DamageTakenForEmptiness, NewSeatsMarkedOnMostDisks, SeedNotKept]
+)
+def test_the_model_of_seats_catches(mutant):
+    with pytest.raises(Breach, match=LOST):
+        mutant().explore(runs=3, faults=1, counts=FEW_SEATS)

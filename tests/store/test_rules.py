@@ -1,4 +1,5 @@
 from lanterncast.controller.store import rules
+from lanterncast.controller.store.keys import REVISIONS_PER_GENERATION
 from lanterncast.controller.store.rules import Founding, Running, Salvaged, Waiting
 from lanterncast.wire.store import Level
 
@@ -8,7 +9,7 @@ LEADERLESS = Running(OURS)
 
 def salvaged(wait, disk=1, watermark=None, generation=0):
     level = None if watermark is None else Level(watermark, generation)
-    return Waiting(wait, Salvaged(revision=disk, damaged=False, watermark=level))
+    return Waiting(wait, Salvaged(revision=disk, watermark=level))
 
 
 def founding(statuses, seats=3):
@@ -31,7 +32,7 @@ def test_a_majority_founds_only_if_some_disk_is_as_high_as_a_majority_of_waterma
 
 
 def test_a_new_cluster_outranks_one_that_only_a_watermark_remembers():
-    second_generation = 2 * rules.REVISIONS_PER_GENERATION
+    second_generation = 2 * REVISIONS_PER_GENERATION
     present = {0: salvaged("a", second_generation, 5, generation=2), 1: salvaged("b", 1, 5, generation=3)}
     assert founding(present).generation == 4
     assert founding({0: salvaged("a", second_generation)}, seats=1).generation == 3
@@ -81,3 +82,35 @@ def test_an_election_among_all_members_is_never_cut_short():
 def test_a_member_of_a_stillborn_cluster_gives_way_to_a_working_one():
     working = Running(Founding("theirs", ("x", "b", "c")), has_leader=True)
     assert rules.reason_to_stop(LEADERLESS, {0: LEADERLESS, 1: working}, 3)[1] == 0
+
+
+def test_a_majority_with_a_proof_need_not_wait_for_one_that_answers_but_offers_nothing():
+    """T5: its disk is hung, or it sees too few of the others to read it."""
+    for third in (Waiting("c"), LEADERLESS):
+        statuses = {0: salvaged("a", 7, 7), 1: salvaged("b", 7, 7), 2: third}
+        assert founding(statuses).waits == ("a", "b", None)
+        assert 0 < rules.founders_turn_s(0, statuses, 3) < rules.founders_turn_s(1, statuses, 3)
+        assert rules.founders_turn_s(2, statuses, 3) is None
+
+
+def test_without_a_proof_that_one_is_named():
+    """T5."""
+    assert rules.awaited({0: salvaged("a"), 1: salvaged("b"), 2: Waiting("c")}, 3, 1).controllers == (2,)
+
+
+def test_a_member_that_names_a_leader_which_most_have_left_is_not_believed():
+    """T5: etcd on a hung disk says what it last knew."""
+    stuck = Running(OURS, has_leader=True, leads=True)
+    statuses = {0: LEADERLESS, 1: Waiting("x"), 2: stuck}
+    assert not rules.sponsors(statuses, 3)
+    assert rules.reason_to_stop(LEADERLESS, statuses, 3)[1] <= 1
+    assert rules.sponsors(statuses | {0: Running(OURS, starting=True)}, 3) == [2]
+
+
+def test_full_disks_are_named_once_they_leave_no_majority():
+    """D8."""
+    full = Waiting("x", trouble="No space left on device")
+    assert rules.awaited({0: full, 1: Waiting("b"), 2: Waiting("c")}, 3, 1) is None
+    assert str(rules.awaited({0: full, 1: Waiting("b"), 2: full}, 3, 1)) == (
+        "the store waits for controllers 0, 2: No space left on device"
+    )

@@ -1,6 +1,7 @@
 """Finding etcd: the one on PATH, or else conda-forge's, installed into a cache folder."""
 
 import asyncio
+import contextlib
 import fcntl
 import functools
 import logging
@@ -12,41 +13,95 @@ import sys
 from pathlib import Path
 
 from lanterncast.model.cache import cache_folder
+from lanterncast.model.durable import sync
 from lanterncast.model.errors import UserError
 from lanterncast.net.processes import die_with_parent
 
 OLDEST_VERSION, FIRST_UNTESTED_VERSION = (3, 4, 10), (3, 6)
-TESTED_VERSIONS = "etcd >=3.4.16,<3.6"
+UNFIT_VERSIONS = ((3, 5, 0), (3, 5, 1), (3, 5, 2), (3, 6, 0))
+"""By etcd's own reports, the first three can skip a committed write, and the last crashes on old data."""
+FIT = "etcd 3.4.10 or later, other than 3.5.0 to 3.5.2 and 3.6.0"
+TESTED_VERSIONS = "etcd >=3.4.16,<3.6,!=3.5.0,!=3.5.1,!=3.5.2"
 INSTALL_S = 600
 
 log = logging.getLogger(__name__)
 
 
+class NoEtcd(UserError):
+    pass
+
+
+class Binary:
+    """The etcd that a launcher has found. The cache may be cleared, or a package removed, while it runs."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self._file = path.open("rb")
+        self._size = os.fstat(self._file.fileno()).st_size
+        self._spare = Path(f"/proc/{os.getpid()}/fd/{self._file.fileno()}")
+        """Reaches the file even when it has been deleted, and from a fork that has closed its descriptors."""
+
+    async def program(self) -> Path:
+        """Raises `NoEtcd` if there is none, and none can be had."""
+        with contextlib.suppress(OSError):
+            if self.path.stat().st_size == self._size:
+                return self.path
+        self.path = await asyncio.to_thread(_find, self._spare)
+        with contextlib.suppress(OSError):
+            self._size = self.path.stat().st_size
+        return self.path
+
+    async def able_to_read(self, data: Path, written_by: tuple[int, int]) -> Path:
+        program = await self.program()
+        version = await asyncio.to_thread(_version, program)
+        if not version:
+            raise UserError(f"{program} does not start")
+        if version < written_by:
+            raise UserError(
+                f"{data} was written by etcd {_dotted(written_by)}, and {program} is only "
+                f"{_dotted(version)}; nothing has been changed, so put a newer etcd on PATH for one start"
+            )
+        return program
+
+
 @functools.cache
-def find_etcd() -> Path:
+def find_etcd() -> Binary:
+    return Binary(_find())
+
+
+def _find(spare: Path | None = None) -> Path:
     on_path = shutil.which("etcd")
-    if on_path and (version := _version(Path(on_path))) >= OLDEST_VERSION:
+    if on_path and _is_fit(version := _version(Path(on_path))):
         if version >= FIRST_UNTESTED_VERSION:
-            log.warning("%s is etcd %d.%d.%d, which has not been tested with lanterncast", on_path, *version)
+            log.warning(
+                "%s is etcd %s, which has not been tested with lanterncast", on_path, _dotted(version)
+            )
         return Path(on_path).absolute()
     cache = cache_folder()
     prefix = cache / "etcd"
     binary = prefix / "bin" / "etcd"
     try:
-        cache.mkdir(parents=True, exist_ok=True)
         with (cache / "etcd.lock").open("w") as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)
-            if not _is_usable(binary):
-                why = f"{on_path} is not etcd 3.4.10 or later" if on_path else "No etcd on PATH"
-                print(f"{why}: installing conda-forge's into {prefix}", file=sys.stderr, flush=True)
-                _install(prefix)
+            if _is_fit(_version(binary)):
+                return binary
+            if spare and _is_fit(_version(spare)):
+                _put_in_place(spare, binary)
+            else:
+                why = f"{on_path} is not {FIT}" if on_path else "No etcd on PATH"
+                print(f"{why}: installing one into {prefix}", file=sys.stderr, flush=True)
+                _install(cache / "etcd.new", binary)
     except OSError as error:
-        raise UserError(f"cannot install etcd into {prefix}: {error.strerror}; put one on PATH") from error
+        raise NoEtcd(f"cannot install etcd into {prefix}: {error.strerror}; put one on PATH") from error
     return binary
 
 
-def _is_usable(binary: Path) -> bool:
-    return _version(binary) >= OLDEST_VERSION
+def _is_fit(version: tuple[int, ...]) -> bool:
+    return version >= OLDEST_VERSION and version not in UNFIT_VERSIONS
+
+
+def _dotted(version: tuple[int, ...]) -> str:
+    return ".".join(map(str, version))
 
 
 def _version(binary: Path) -> tuple[int, ...]:
@@ -67,10 +122,24 @@ def etcd_environment() -> dict[str, str]:
     return environment
 
 
-def _install(prefix: Path) -> None:
-    """In a process of its own, since rattler leaves threads behind and the caller goes on to fork."""
-    shutil.rmtree(prefix, ignore_errors=True)
-    command = [sys.executable, "-m", __name__, str(prefix)]
+def _put_in_place(source: Path, binary: Path) -> None:
+    """It has its name only once it is whole on the disk."""
+    binary.parent.mkdir(parents=True, exist_ok=True)
+    draft = binary.with_suffix(".tmp")
+    draft.unlink(missing_ok=True)
+    shutil.copy(source, draft)
+    sync(draft)
+    draft.replace(binary)
+
+
+def _install(workshop: Path, binary: Path) -> None:
+    """In a process of its own, since rattler leaves threads behind and the caller goes on to fork.
+
+    Nothing that an earlier attempt has fetched is used, since a power cut may have torn it.
+    """
+    shutil.rmtree(workshop, ignore_errors=True)
+    made = workshop / "etcd" / "bin" / "etcd"
+    command = [sys.executable, "-m", __name__, str(workshop / "etcd")]
     try:
         run = subprocess.run(
             command, capture_output=True, text=True, timeout=INSTALL_S, preexec_fn=die_with_parent
@@ -78,8 +147,12 @@ def _install(prefix: Path) -> None:
         cause = run.stderr.strip().rpartition("\n")[2].strip() or "it does not run here"
     except subprocess.TimeoutExpired:
         cause = f"no answer in {INSTALL_S} s"
-    if not _is_usable(prefix / "bin" / "etcd"):
-        raise UserError(f"cannot install etcd from conda-forge ({cause}); put etcd 3.4.10 or later on PATH")
+    try:
+        if not _is_fit(_version(made)):
+            raise NoEtcd(f"cannot install etcd from conda-forge ({cause}); put {FIT} on PATH")
+        _put_in_place(made, binary)
+    finally:
+        shutil.rmtree(workshop, ignore_errors=True)
 
 
 async def _fetch(prefix: str) -> None:

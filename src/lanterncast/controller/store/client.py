@@ -35,13 +35,14 @@ class Client:
         self._settled: Version | None = None
         self._last_read = StoreRead(0, None, None)
 
-    async def seed(self, contents: Contents, base_revision: int) -> None:
+    async def seed(self, contents: Contents, base_revision: int, seats: int) -> None:
         """Fills a newly founded cluster. Every founder tries, and only the first has any effect."""
         if not await self._range(keys.REVISION):
+            seed = keys.rebased(contents, base_revision, seats)
             await self._write(
                 "kv/txn",
                 compare=[{"key": keys.REVISION, "target": "VERSION", "version": 0}],
-                success=[_put(key, value) for key, value in keys.rebased(contents, base_revision).items()],
+                success=[_put(key, value) for key, value in seed.items()],
             )
 
     async def open(self) -> None:

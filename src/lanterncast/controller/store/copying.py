@@ -6,13 +6,13 @@ has ended. So a controller that has waited for `Disk.flush` has a disk that stan
 
 import asyncio
 import logging
+from collections.abc import Callable
 
 from lanterncast.controller.store import keys
 from lanterncast.controller.store.client import changes_in
-from lanterncast.controller.store.disk import Disk
+from lanterncast.controller.store.disk import Disk, Unwritable
 from lanterncast.controller.store.etcd import Etcd, EtcdError
 from lanterncast.controller.store.keys import Contents, revision_of
-from lanterncast.model.errors import UserError
 
 LAG_POLL_S = 0.002
 
@@ -20,8 +20,8 @@ log = logging.getLogger(__name__)
 
 
 class Copying:
-    def __init__(self, etcd: Etcd, disk: Disk) -> None:
-        self._etcd, self._disk = etcd, disk
+    def __init__(self, etcd: Etcd, disk: Disk, on_learnt: Callable[[Contents], None]) -> None:
+        self._etcd, self._disk, self._on_learnt = etcd, disk, on_learnt
         self._contents: Contents = {}
         self._etcd_revision = self._kept_revision = 0
         self._turn = asyncio.Lock()
@@ -35,6 +35,7 @@ class Copying:
                 if revision_of(self._contents) < revision:
                     changes, self._etcd_revision = await changes_in(self._etcd, self._etcd_revision)
                     self._contents = keys.trimmed(self._contents | changes)
+                    self._on_learnt(changes)
                 if self._kept_revision < revision <= revision_of(self._contents):
                     await self._write()
             await asyncio.sleep(LAG_POLL_S * (self._kept_revision < revision))
@@ -49,7 +50,7 @@ class Copying:
             raise EtcdError("the member has ended")
         try:
             await self._disk.keep(self._contents)
-        except UserError as error:
+        except Unwritable as error:
             if not self.trouble:
                 log.warning("the store cannot be written: %s", error)
             self.trouble = str(error)

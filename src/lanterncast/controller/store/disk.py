@@ -1,142 +1,187 @@
-"""What a controller keeps on disk.
+"""A controller's folder, and all writing to it.
 
-`salvage` is the newest store contents that this controller has learnt. `member/` is the scratch space of one
-etcd member, which runs once, and is never read again. `etcd/` is an earlier release's store. `mark`
-is a level that the store has reached, written down when memory would not do (see `rules`).
+`salvage` is the newest store contents that this controller has learnt. `mark` is a level that the store has
+reached, written down when memory would not do (see `rules`). `member/` is the scratch space of one etcd
+member, which runs once, and is never read again. `etcd/` is an earlier release's store.
+
+Invariant: a folder has a salvage before it has a mark, so one with only a mark has lost something.
+Every write is made in turn by one thread, so a slow or hung disk holds up nothing but its own writes.
 """
 
 import asyncio
+import contextlib
+import errno
 import fcntl
-import logging
 import os
 import shutil
-import zlib
+import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import msgspec
-
+from lanterncast.controller.store import files
+from lanterncast.controller.store.files import MARK, SALVAGE, Damage, Mark
 from lanterncast.controller.store.keys import Contents, revision_of
+from lanterncast.model.durable import sync
 from lanterncast.model.errors import UserError
 from lanterncast.wire.store import Level
 
-CHECKSUM = b"checksum"
-"""A key of the salvage file, which covers the others. Files of 0.1.0 and 0.2.0 lack it."""
+RELEASED_DATA = "etcd"
+LOG_BYTES = 64_000_000
+"""etcd does not start unless it can set so much aside."""
+HUNG_S = 3
 
-log = logging.getLogger(__name__)
+_NO_ROOM = (errno.ENOSPC, errno.EDQUOT, errno.EROFS)
+
+
+class Unwritable(Exception):
+    """The disk is full or failing. That is no damage, and may pass."""
 
 
 class Disk:
     def __init__(self, folder: Path) -> None:
         self.folder = folder.absolute()
         self.scratch = self.folder / "member"
-        self.released_data = self.folder / "etcd"
         self.sockets = self.folder / "sockets"
-        self._salvage = self.folder / "salvage"
-        self._mark = self.folder / "mark"
         self._writer = ThreadPoolExecutor(1)
+        self._busy_since_s: float | None = None
+        self._folder_fd: int | None = None
         try:
-            self.sockets.mkdir(parents=True, exist_ok=True)
-            self.sockets.chmod(0o700)
-            self._sockets_fd = os.open(self.sockets, os.O_RDONLY)
-            fcntl.flock(self._sockets_fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError as error:
-            raise UserError(f"{folder}: in use by another controller") from error
+            self._claim()
         except OSError as error:
-            raise UserError(f"{folder}: {error.strerror}") from error
-        for stale in self.sockets.iterdir():
-            stale.unlink()
+            if error.errno not in _NO_ROOM:
+                raise UserError(f"{folder}: {error.strerror}") from error
 
     def close(self) -> None:
         self._writer.shutdown()
-        os.close(self._sockets_fd)
+        if self._folder_fd is not None:
+            os.close(self._folder_fd)
 
     def socket(self, name: str) -> str:
         """A path short enough for a Unix socket, however deep the folder lies."""
-        return f"/proc/self/fd/{self._sockets_fd}/{name}"
+        return f"/proc/self/fd/{self._folder_fd}/{self.sockets.name}/{name}"
 
     @property
     def has_log(self) -> bool:
         """etcd makes its log once it knows which member it is."""
         return (self.scratch / "member" / "wal").is_dir()
 
-    def wipe_member(self) -> None:
-        """Renames first, so that a crash cannot leave half of a member's data."""
-        doomed = self.folder / "etcd.tmp"
-        shutil.rmtree(doomed, ignore_errors=True)
-        for data in filter(Path.exists, (self.scratch, self.released_data)):
-            data.rename(doomed)
-            shutil.rmtree(doomed)
+    @property
+    def stall(self) -> str | None:
+        since_s = self._busy_since_s
+        return f"{self.folder} does not answer" if since_s and time.monotonic() > since_s + HUNG_S else None
 
-    def salvage(self) -> Contents | None:
-        """None if the file is damaged."""
-        try:
-            contents = msgspec.msgpack.decode(self._salvage.read_bytes(), type=Contents)
-        except FileNotFoundError:
-            return {}
-        except msgspec.DecodeError as error:
-            log.warning("%s: %s", self._salvage, error)
-            return None
-        if contents.pop(CHECKSUM, None) not in (None, _checksum(contents)):
-            log.warning("%s: its checksum is wrong", self._salvage)
-            return None
-        return contents
+    async def make_room(self) -> None:
+        """For a new etcd. No other may be running."""
+        await self._do(self.folder, self._make_room)
 
-    def keep(self, contents: Contents) -> asyncio.Future[None]:
-        """Makes `contents` the salvage, durably, unless that is newer. A slow disk holds up nothing else."""
-        return asyncio.wrap_future(self._writer.submit(self._keep, contents))
+    async def copy_to_scratch(self, data: Path) -> None:
+        await self.make_room()
+        await self._do(self.scratch, lambda: _copy_tree(data, self.scratch))
+
+    async def keep(self, contents: Contents) -> None:
+        """Makes `contents` the salvage, durably, unless that is newer."""
+        await self._do(self.folder / SALVAGE, lambda: self._keep(contents))
+
+    async def raise_mark(self, level: Level, seats: int) -> None:
+        await self._do(self.folder / MARK, lambda: self._raise_mark(level, seats))
+
+    async def drop_released_data(self) -> None:
+        """Call once a majority of disks, and this one, have contents from a working cluster."""
+        await self._do(self.folder / RELEASED_DATA, self._drop_released_data)
 
     async def flush(self) -> None:
-        """Returns once no `keep` is under way, even one whose caller has given up."""
-        await asyncio.wrap_future(self._writer.submit(lambda: None))
+        """Returns once no write is under way, even one whose caller has given up."""
+        await self._do(self.folder, lambda: None)
+
+    async def _do(self, path: Path, work: Callable[[], None]) -> None:
+        def timed() -> None:
+            self._busy_since_s = time.monotonic()
+            try:
+                work()
+            except OSError as error:
+                raise Unwritable(f"{path}: {error.strerror}") from error
+            finally:
+                self._busy_since_s = None
+
+        await asyncio.wrap_future(self._writer.submit(timed))
+
+    def _claim(self) -> None:
+        if self._folder_fd is not None:
+            return
+        if not self.folder.is_dir():
+            self.folder.mkdir(mode=0o700, parents=True)
+        descriptor = os.open(self.folder, os.O_RDONLY)
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError as error:
+            os.close(descriptor)
+            raise UserError(f"{self.folder}: in use by another controller") from error
+        self._folder_fd = descriptor
+
+    def _make_room(self) -> None:
+        self._claim()
+        with contextlib.suppress(FileNotFoundError):
+            shutil.rmtree(self.scratch)
+        if shutil.disk_usage(self.folder).free < LOG_BYTES:
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        self.sockets.mkdir(exist_ok=True)
+        self.sockets.chmod(0o700)
+        for stale in self.sockets.iterdir():
+            stale.unlink()
 
     def _keep(self, contents: Contents) -> None:
-        held = self.salvage()
-        if held is not None and revision_of(held) >= revision_of(contents):
-            return
-        _write(self._salvage, contents | {CHECKSUM: _checksum(contents)})
-
-    @property
-    def mark(self) -> Level:
-        """A damaged one counts as lost, like the rest of a disk that has forgotten."""
         try:
-            return msgspec.msgpack.decode(self._mark.read_bytes(), type=Level)
-        except (FileNotFoundError, msgspec.DecodeError):
-            return Level()
+            if revision_of(files.read_salvage(self.folder) or {}) >= revision_of(contents):
+                return
+        except Damage:
+            (self.folder / SALVAGE).replace(self.folder / f"{SALVAGE}.damaged")
+        _replace_durably(self.folder / SALVAGE, files.packed_salvage(contents))
 
-    def raise_mark(self, level: Level) -> None:
-        if (risen := self.mark.joined(level)) != self.mark:
-            _write(self._mark, risen)
+    def _raise_mark(self, level: Level, seats: int) -> None:
+        if not any((self.folder / name).exists() for name in (SALVAGE, MARK)):
+            _replace_durably(self.folder / SALVAGE, files.packed_salvage({}))
+        old = Mark(0, 0)
+        with contextlib.suppress(Damage):
+            old = files.read_mark(self.folder) or old
+        risen, seats = old.level.joined(level), seats if level.generation >= old.generation else old.seats
+        if (risen, seats) != (old.level, old.seats):
+            _replace_durably(self.folder / MARK, files.packed_mark(risen, seats))
 
-
-def _checksum(contents: Contents) -> bytes:
-    return zlib.crc32(msgspec.msgpack.encode(contents)).to_bytes(4)
-
-
-def _write(path: Path, value: object) -> None:
-    try:
-        _replace_durably(path, msgspec.msgpack.encode(value))
-    except OSError as error:
-        raise UserError(f"{path}: {error.strerror}") from error
+    def _drop_released_data(self) -> None:
+        """Renames first, so that a crash cannot leave half of it."""
+        data, doomed = self.folder / RELEASED_DATA, self.folder / f"{RELEASED_DATA}.tmp"
+        shutil.rmtree(doomed, ignore_errors=True)
+        if data.exists():
+            data.rename(doomed)
+            shutil.rmtree(doomed)
 
 
 def _replace_durably(path: Path, data: bytes) -> None:
     draft = path.with_suffix(".tmp")
-    with draft.open("wb") as file:
-        file.write(data)
-        file.flush()
-        os.fsync(file.fileno())
+    draft.write_bytes(data)
+    sync(draft)
     draft.replace(path)
-    folder_fd = os.open(path.parent, os.O_RDONLY)
-    try:
-        os.fsync(folder_fd)
-    finally:
-        os.close(folder_fd)
+    sync(path.parent)
+
+
+def _copy_tree(source: Path, destination: Path) -> None:
+    """Unlike `shutil.copytree`, it stops at the first error and raises just that."""
+    destination.mkdir(mode=0o700, exist_ok=True)
+    for path in source.iterdir():
+        if path.is_dir():
+            _copy_tree(path, destination / path.name)
+        elif path.suffix != ".tmp":
+            shutil.copyfile(path, destination / path.name)
 
 
 def copy_disk(source: Path, destination: Path) -> None:
     """Makes `destination` a copy of the folder of a controller that is stopped or dead."""
+
+    def passed_over(folder: str, names: list[str]) -> list[str]:
+        scratch = ["sockets", "member"] if Path(folder) == source else []
+        return scratch + [name for name in names if name.endswith(".tmp")]
+
     shutil.rmtree(destination, ignore_errors=True)
     if source.exists():
-        passed_over = shutil.ignore_patterns("sockets", "member", "*.tmp")
         shutil.copytree(source, destination, ignore=passed_over)

@@ -35,6 +35,8 @@ _FLAGS = (
     "--log-level=error",
 )
 
+_DISK_ERRORS = ("no space left", "quota exceeded", "file too large", "read-only file", "input/output error")
+
 Json = dict[str, Any]
 """In etcd's answers 64-bit numbers are strings, bytes are base64, and zeros and empty lists are left out."""
 
@@ -61,6 +63,10 @@ class Etcd:
     @property
     def last_words(self) -> str:
         return f"exit status {self._process.returncode}; last complaint: {self._complaint[:300] or 'none'}"
+
+    @property
+    def lacked_room(self) -> bool:
+        return any(words in self._complaint for words in _DISK_ERRORS)
 
     async def call(self, method: str, **request: object) -> Json:
         """Has no deadline of its own. etcd answers nothing until it has caught up with a leader."""
@@ -91,15 +97,13 @@ class Etcd:
 
 @contextlib.asynccontextmanager
 async def running_etcd(
-    binary: Path, disk: Disk, data: Path, seat: int, seats: Sequence[int], *flags: str
+    binary: Path, disk: Disk, seat: int, seats: Sequence[int], *flags: str
 ) -> AsyncIterator[Etcd]:
-    """Ends in SIGKILL, which etcd must be able to bear anyway."""
-    for left_behind in (CLIENT_SOCKET, peer_socket(seat)):
-        (disk.sockets / left_behind).unlink(missing_ok=True)
+    """Ends in SIGKILL, which etcd must be able to bear anyway. The disk must have made room."""
     process = await asyncio.create_subprocess_exec(
         binary,
         f"--name=controller{seat}",
-        f"--data-dir={data}",
+        f"--data-dir={disk.scratch}",
         f"--listen-client-urls=unix://{CLIENT_SOCKET}",
         f"--advertise-client-urls=unix://{CLIENT_SOCKET}",
         f"--listen-peer-urls={peer_url(seat)}",

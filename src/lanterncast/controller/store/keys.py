@@ -17,11 +17,14 @@ REVISION = b"revision"
 """What every swap compares and raises. Absent until the cluster has been seeded."""
 BASE_REVISION = b"base-revision"
 """Where this cluster's revisions begin: far above anything that an earlier cluster reached."""
+SEATS = b"seats"
+"""How many controllers this cluster has. Releases 0.1.0 and 0.2.0 did not say."""
 HEAD = b"head"
 EPOCHS = b"epoch/"
 
 KEPT_EPOCHS = 32
 MAX_REQUEST_BYTES = 8 << 20
+REVISIONS_PER_GENERATION = 1 << 32
 
 
 class Version(Struct, frozen=True):
@@ -52,14 +55,15 @@ def epoch_key(epoch: int) -> bytes:
     return EPOCHS + b"%012d" % epoch
 
 
-def rebased(contents: Contents, base_revision: int) -> Contents:
+def rebased(contents: Contents, base_revision: int, seats: int) -> Contents:
     """The seed of a new cluster. It outranks whatever an earlier one left unsettled on an absent disk."""
     base = b"%d" % base_revision
+    cluster = {BASE_REVISION: base, SEATS: b"%d" % seats}
     if HEAD not in contents:
-        return {BASE_REVISION: base, REVISION: b"0"}
+        return cluster | {REVISION: b"0"}
     version = msgspec.msgpack.decode(contents[HEAD], type=Version)
     head = msgspec.msgpack.encode(msgspec.structs.replace(version, revision=base_revision))
-    return contents | {BASE_REVISION: base, REVISION: base, HEAD: head}
+    return contents | cluster | {REVISION: base, HEAD: head}
 
 
 def trimmed(contents: Contents) -> Contents:

@@ -4,20 +4,19 @@ import asyncio
 import contextlib
 import itertools
 import socket
-from collections.abc import Collection, Coroutine
+from collections.abc import Callable, Collection, Coroutine
 from typing import Any
 
 from lanterncast.controller.store.client import Client
 from lanterncast.controller.store.copying import Copying
-from lanterncast.controller.store.disk import Disk
+from lanterncast.controller.store.disk import Disk, Unwritable
 from lanterncast.controller.store.etcd import Etcd, EtcdError, peer_socket
-from lanterncast.controller.store.keys import Contents
+from lanterncast.controller.store.keys import REVISIONS_PER_GENERATION, Contents
 from lanterncast.controller.store.peers import Admission, AskToKeep, AskToRise, Peers
 from lanterncast.controller.store.roll import POLL_S
-from lanterncast.controller.store.rules import REVISIONS_PER_GENERATION, Running, majority
+from lanterncast.controller.store.rules import Running, majority
 from lanterncast.controller.store.seating import Seating
 from lanterncast.controller.store.witness import Witnesses
-from lanterncast.model.errors import UserError
 from lanterncast.net.watermark import Watermark
 from lanterncast.wire.store import Level
 
@@ -50,9 +49,10 @@ class Member:
         peers: Peers,
         seat: int,
         admission: Admission,
+        on_learnt: Callable[[Contents], None],
     ) -> None:
         self.etcd = etcd
-        self.status = Running(admission.founding)
+        self.status = Running(admission.founding, starting=True)
         self.client = Client(etcd, self._settle)
         self.is_open = False
         self._disk = disk
@@ -62,7 +62,7 @@ class Member:
         self._seat = seat
         self._seats = len(admission.founding.waits)
         self._member_id = admission.member_id
-        self._copying = Copying(etcd, disk)
+        self._copying = Copying(etcd, disk, on_learnt)
         self._seating = Seating(etcd, self._seats)
         self._admitting = asyncio.Lock()
         self._compacted = 0
@@ -70,7 +70,7 @@ class Member:
     @property
     def disk_trouble(self) -> str | None:
         """etcd can go on in space that it has set aside, while this disk counts toward no commit."""
-        return self._copying.trouble
+        return self._copying.trouble or self._disk.stall
 
     async def open(self, seed: Contents | None) -> None:
         """Returns once the member has caught up with a leader."""
@@ -82,7 +82,8 @@ class Member:
                     announced = True
                 await self.etcd.call("maintenance/status")
                 if seed is not None:
-                    await self.client.seed(seed, self.status.founding.generation * REVISIONS_PER_GENERATION)
+                    base_revision = self.status.founding.generation * REVISIONS_PER_GENERATION
+                    await self.client.seed(seed, base_revision, self._seats)
                 await self.client.open()
                 self.is_open = True
             except EtcdError:
@@ -90,32 +91,35 @@ class Member:
 
     async def probe(self) -> None:
         """Brings `status` up to date. A leader also drops the history that has built up."""
-        leader, own_id, revision = None, None, 0
+        leader, own_id, revision, was_open = None, None, 0, self.is_open
         with contextlib.suppress(EtcdError, TimeoutError):
-            if self.is_open:
+            if was_open:
                 async with asyncio.timeout(PROBE_S):
                     answer = await self.etcd.call("maintenance/status")
                 leader, own_id = answer.get("leader"), answer["header"]["member_id"]
                 revision = int(answer["header"]["revision"])
                 async with asyncio.timeout(PROBE_S):
                     await self._copying.retry()
-        self.status = Running(self.status.founding, bool(leader), bool(leader) and leader == own_id)
+        leads = bool(leader) and leader == own_id
+        self.status = Running(self.status.founding, bool(leader), leads, starting=not was_open)
         if self.status.leads and revision >= self._compacted + COMPACT_EVERY:
             self._compacted = revision
             with contextlib.suppress(EtcdError, TimeoutError):
                 async with asyncio.timeout(PROBE_S):
                     await self.etcd.call("kv/compaction", revision=revision)
 
-    def rise(self, question: AskToRise) -> bool:
+    async def rise(self, question: AskToRise) -> bool:
         """Refused once the member has ended, when the watermark may have been read for a founding."""
         if self.etcd.ended.done() or question.cluster != self.status.founding.cluster:
             return False
         level = Level(question.revision, self.status.founding.generation)
         if question.on_disk:
             try:
-                self._disk.raise_mark(level)
-            except UserError:
-                return False  # The disk is full. The witness may yet answer.
+                await self._disk.raise_mark(level, self._seats)
+            except Unwritable:
+                return False  # The witness may yet answer.
+            if self.etcd.ended.done():
+                return False
         self._watermark.rise(level)
         return True
 
@@ -131,6 +135,9 @@ class Member:
         """Announces, and returns, a level no lower than any that was reached before this call."""
         level = Level(await self.client.catch_up(), self.status.founding.generation)
         self._watermark.trust()
+        if level.revision:
+            with contextlib.suppress(Unwritable):
+                await self._disk.drop_released_data()
         return level
 
     async def _settle(self, revision: int) -> None:
@@ -147,12 +154,14 @@ class Member:
             await asyncio.sleep(POLL_S if self._witnesses.present else 0)
             await self._raise(AskToRise(founding.cluster, revision, on_disk=True), self._seats)
 
+        if founding.reseats and not revision:
+            await mark_every_disk()
         await _first(1, [self._witnesses.tell(Level(revision, founding.generation)), mark_every_disk()])
         await self._raise(AskToRise(founding.cluster, revision), majority(self._seats))
 
     async def _raise(self, question: AskToRise, count: int) -> None:
         """Returns once that many members, this one among them, have risen."""
-        while not self.rise(question):
+        while not await self.rise(question):
             if self.etcd.ended.done():
                 raise EtcdError("the member has ended")
             await asyncio.sleep(POLL_S)

@@ -16,6 +16,7 @@ from lanterncast.controller.store.rules import Founding
 from lanterncast.net.config import Cluster
 from lanterncast.net.connections import dial_once
 from lanterncast.net.transport import packed, receive
+from lanterncast.wire.store import Level
 
 QUESTION, TUNNEL, READER = "question", "tunnel", "reader"
 """What a connection is for: the first word of the name that its dialler gives."""
@@ -34,6 +35,8 @@ class AskAdmission(Struct, frozen=True, tag=True):
 class AskSalvage(Struct, frozen=True, tag=True):
     wait: str
     """Answered only during that wait, or, if it is the asker's, by a member of the cluster that ends it."""
+    highest: Level | None = None
+    """From a founder that has heard every controller: what their disks have reached."""
 
 
 class AskToRise(Struct, frozen=True, tag=True):

@@ -1,19 +1,22 @@
 """Every commit, in order, for the record: the reader, and the end of it in each controller.
 
 Invariant: a commit is dated by when a member of the store was seen to hold it, however long the news takes
-to reach the reader. The controller that wrote it looks before it acts on it, so its date is never late.
+to reach the reader. A majority have dated it before it is settled, and a controller tells the reader before
+it acts on it, so a date is not late even if the writer dies.
 """
 
 import asyncio
 import contextlib
 import logging
 import socket
-from collections.abc import AsyncGenerator, AsyncIterator
+import sys
+from collections.abc import AsyncGenerator, AsyncIterator, Iterator
 
+import msgspec
 from msgspec import Struct
 
 from lanterncast.controller.store.client import Client
-from lanterncast.controller.store.keys import KEPT_EPOCHS, Entry
+from lanterncast.controller.store.keys import EPOCHS, KEPT_EPOCHS, Contents, Entry
 from lanterncast.controller.store.peers import READER
 from lanterncast.net.config import Cluster
 from lanterncast.net.connections import REDIAL_S, dial
@@ -29,8 +32,9 @@ log = logging.getLogger(__name__)
 class Sighting(Struct, frozen=True, array_like=True):
     entry: Entry
     frame: int | None
-    """In which this member first read it from the store; None if it did not know the time."""
-    by_writer: bool
+    """In which this member first saw it in the store; None if it did not know the time."""
+    proposed: int | None = None
+    """From its writer alone: the frame in which it asked to commit. An earlier date is a stale clock's."""
 
 
 async def committed(cluster: Cluster) -> AsyncGenerator[tuple[Commit, int | None], None]:
@@ -83,9 +87,9 @@ async def earliest_dates(arrivals: asyncio.Queue[Sighting]) -> AsyncIterator[tup
             settled = list(held)
         else:
             entry, before = sighting.entry, held.get(sighting.entry)
-            if before is None or sighting.by_writer or (sighting.frame or 0) < (before.frame or 0):
+            if before is None or not (sighting.proposed or 0) <= (before.frame or 0) <= (sighting.frame or 0):
                 held[entry] = sighting
-            is_final = sighting.by_writer or not sighting.frame or entry.epoch <= newest
+            is_final = sighting.proposed is not None or not sighting.frame or entry.epoch <= newest
             settled = [other for other in held if other.epoch <= entry.epoch] if is_final else []
         for entry in settled:
             newest = max(newest, entry.epoch)
@@ -99,10 +103,10 @@ class Readers:
     def __init__(self, run_id: str) -> None:
         self.frame: int | None = None
         """Air time, as this controller knows it."""
-        self.writing: int | None = None
-        """The last epoch that this controller has tried to commit."""
         self._run_id = run_id
-        self._dates: dict[int, tuple[int | None, bool]] = {}
+        self._dates: dict[Entry, int | None] = {}
+        self._proposals: dict[int, int | None] = {}
+        """The epoch that this controller is trying to commit, and since when."""
         self._sent_epochs: dict[Channel[None], int] = {}
 
     async def serve(self, connection: socket.socket) -> None:
@@ -114,14 +118,34 @@ class Readers:
         finally:
             del self._sent_epochs[channel]
 
+    @contextlib.contextmanager
+    def proposing(self, commit: Commit | None) -> Iterator[None]:
+        """Its writer dates a commit only once it is settled."""
+        self._proposals = {commit.plan.epoch: self.frame} if commit else {}
+        try:
+            yield
+        finally:
+            self._proposals = {}
+
+    def learn(self, changes: Contents) -> None:
+        """Of what this controller's member holds, whether or not it is settled yet."""
+        for key in sorted(key for key in changes if key.startswith(EPOCHS)):
+            if (entry := msgspec.msgpack.decode(changes[key], type=Entry)).epoch not in self._proposals:
+                self._dates.setdefault(entry, self.frame)
+        for entry in list(self._dates)[: -2 * KEPT_EPOCHS]:
+            del self._dates[entry]
+
     async def update(self, client: Client) -> None:
         channels = list(self._sent_epochs)
-        entries = await client.entries_after(min([*self._sent_epochs.values(), max(self._dates, default=0)]))
-        dates = {entry.epoch: (self.frame, entry.epoch == self.writing) for entry in entries} | self._dates
-        self._dates = dict(sorted(dates.items())[-KEPT_EPOCHS:])
+        unsent = [*self._sent_epochs.values(), *(epoch - 1 for epoch in self._proposals)]
+        entries = await client.entries_after(min(unsent, default=sys.maxsize))
+        sightings = [
+            Sighting(entry, self._dates.setdefault(entry, self.frame), self._proposals.pop(entry.epoch, None))
+            for entry in entries
+        ]
         inherited = max((entry.epoch for entry in entries if entry.run_id != self._run_id), default=0)
         for channel in self._sent_epochs.keys() & channels:
-            for entry in entries:
-                if entry.epoch >= inherited and entry.epoch > self._sent_epochs[channel]:
-                    channel.send(Sighting(entry, *dates[entry.epoch]))
-                    self._sent_epochs[channel] = entry.epoch
+            for sighting in sightings:
+                if sighting.entry.epoch >= max(inherited, self._sent_epochs[channel] + 1):
+                    channel.send(sighting)
+                    self._sent_epochs[channel] = sighting.entry.epoch

@@ -1,50 +1,93 @@
-"""What a waiting controller's disk holds. Releases 0.1.0 and 0.2.0 left it in the data of an etcd member."""
+"""What a waiting controller's disk holds.
+
+Invariant: reading changes nothing, and a disk that has served and yields nothing is damaged, never empty.
+"""
 
 import asyncio
+import contextlib
 import logging
+from collections.abc import Iterator
 from pathlib import Path
 
-from lanterncast.controller.store.client import changes_in
-from lanterncast.controller.store.disk import Disk
-from lanterncast.controller.store.etcd import Etcd, EtcdError, running_etcd
-from lanterncast.controller.store.keys import Contents, revision_of, trimmed
-from lanterncast.controller.store.rules import Salvaged
-from lanterncast.wire.store import Level
+from msgspec import structs
 
-ATTEMPTS = 3
-ATTEMPT_S = 60
-POLL_S = 0.005
+from lanterncast.controller.store import files
+from lanterncast.controller.store.binary import Binary
+from lanterncast.controller.store.disk import RELEASED_DATA, Disk
+from lanterncast.controller.store.files import MARK, SALVAGE, Damage, Mark
+from lanterncast.controller.store.keys import REVISIONS_PER_GENERATION, SEATS, Contents, revision_of
+from lanterncast.controller.store.released import ReleasedData
+from lanterncast.controller.store.rules import Salvaged
+from lanterncast.model.scenario import MAX_CONTROLLERS
+from lanterncast.wire.store import Level
 
 log = logging.getLogger(__name__)
 
 
-async def salvage(binary: Path, disk: Disk, seat: int, watermark: Level | None) -> Salvaged:
-    """Runs etcd by itself on any such data, with no tunnel open, and moves its contents to the salvage."""
-    damaged, data = disk.salvage() is None, disk.released_data
-    if (data / "member" / "wal").is_dir():
-        for _ in range(ATTEMPTS):
-            async with running_etcd(binary, disk, data, seat, [seat], "--force-new-cluster") as etcd:
-                contents = await _contents(etcd)
-            if contents is not None:
-                await disk.keep(contents)
-                disk.wipe_member()
-                damaged = damaged and not contents
-                break
-        else:
-            if (data / "served").exists():  # Or else that member was killed as it started.
-                log.warning("etcd cannot read %s: %s", data, etcd.last_words)
-                damaged = True
-    return Salvaged(revision_of(disk.salvage() or {}), damaged, watermark, disk.mark)
+async def salvage(binary: Binary, disk: Disk, seat: int, seats: int) -> tuple[Salvaged, Contents]:
+    """Controller 0 also reads the folders, beside its own, of controllers that the store no longer has."""
+    own, contents = await _read(binary, disk, disk.folder, seat)
+    copies, retired = [contents], {}
+    for other, folder in _neighbours(disk.folder, seat).items() if seat == 0 else ():
+        if other >= seats:
+            retired[other], contents = await _read(binary, disk, folder, other)
+            copies.append(contents)
+    return structs.replace(own, retired=retired), files.newest_of(copies)
 
 
-async def _contents(etcd: Etcd) -> Contents | None:
-    try:
-        async with asyncio.timeout(ATTEMPT_S):
-            while not etcd.ended.done():
-                try:
-                    return trimmed((await changes_in(etcd, 0))[0])
-                except EtcdError:
-                    await asyncio.sleep(POLL_S)
-    except TimeoutError:
-        pass
+def stray_folder(own: Path, seat: int, highest: Level) -> Path | None:
+    """One beside `own` that has got further than every controller's, as if they had been renumbered."""
+    for other, folder in _neighbours(own, seat).items():
+        with contextlib.suppress(Damage):
+            if (
+                (not highest.revision and ReleasedData(folder, other).has_served)
+                or revision_of(files.read_salvage(folder) or {}) > highest.revision
+                or (files.read_mark(folder) or Mark(0, 0)).generation > highest.generation
+            ):
+                return folder
     return None
+
+
+def _neighbours(own: Path, seat: int) -> dict[int, Path]:
+    stem = own.name.removesuffix(str(seat))
+    folders = {other: own.with_name(f"{stem}{other}") for other in range(MAX_CONTROLLERS) if other != seat}
+    return {other: folder for other, folder in folders.items() if folder.is_dir()}
+
+
+async def _read(binary: Binary, disk: Disk, folder: Path, seat: int) -> tuple[Salvaged, Contents]:
+    harms: dict[str, str] = {}
+
+    @contextlib.contextmanager
+    def reading(part: str) -> Iterator[None]:
+        try:
+            yield
+        except Damage as damage:
+            log.warning("the store in %s is damaged: %s", folder, damage)
+            harms[part] = str(damage)
+
+    kept, mark, in_etcd = None, None, Contents()
+    released = await asyncio.to_thread(ReleasedData, folder, seat)
+    with reading(RELEASED_DATA):
+        in_etcd = await released.contents(binary, disk)
+    with reading(MARK):
+        mark = await asyncio.to_thread(files.read_mark, folder)
+    with reading(SALVAGE):
+        kept = await asyncio.to_thread(files.read_salvage, folder)
+        if mark and not released.exists:
+            _check_nothing_is_missing(mark, kept)
+    if in_etcd and not (mark and mark.seats):
+        harms.pop(SALVAGE, None)  # Under an earlier release it was only the seed of that data.
+    if in_etcd or SEATS in (kept or {}):
+        harms.pop(MARK, None)  # The contents need no mark to show that they are whole.
+    contents, mark = max(in_etcd, kept or {}, key=revision_of), mark or Mark(0, 0)
+    # A folder of an earlier release shows at least that the store had this seat.
+    seats = int(contents.get(SEATS, 0)) or max(released.seats, (seat + 1) * bool(contents or harms))
+    damage = ", and ".join(harms.values())
+    return Salvaged(revision_of(contents), damage, None, mark.level, seats, mark.seats), contents
+
+
+def _check_nothing_is_missing(mark: Mark, kept: Contents | None) -> None:
+    if kept is None:
+        raise Damage(f"it has served, but has no {SALVAGE}")
+    if not mark.seats and revision_of(kept) // REVISIONS_PER_GENERATION < mark.generation:
+        raise Damage("it has served under release 0.2.0, but has no etcd/")

@@ -6,7 +6,6 @@
 import asyncio
 import contextlib
 import logging
-import secrets
 import socket
 import time
 from collections.abc import Callable
@@ -14,10 +13,12 @@ from pathlib import Path
 
 from lanterncast.controller.effects import ReadStore, StoreFailed, StoreRead, StoreSwapped, SwapStore
 from lanterncast.controller.store import rules
-from lanterncast.controller.store.disk import Disk
-from lanterncast.controller.store.etcd import EtcdError, peer_socket, running_etcd
+from lanterncast.controller.store.binary import Binary, NoEtcd
+from lanterncast.controller.store.disk import Disk, Unwritable
+from lanterncast.controller.store.etcd import EtcdError, running_etcd
 from lanterncast.controller.store.keys import Contents, revision_of
-from lanterncast.controller.store.member import ADMISSION_S, Member
+from lanterncast.controller.store.member import Member
+from lanterncast.controller.store.mouths import tunnel_mouths
 from lanterncast.controller.store.peers import (
     QUESTION,
     READER,
@@ -33,8 +34,8 @@ from lanterncast.controller.store.peers import (
 )
 from lanterncast.controller.store.reader import Readers
 from lanterncast.controller.store.roll import POLL_S, Roll
-from lanterncast.controller.store.rules import Founding, Status, Waiting
-from lanterncast.controller.store.salvage import salvage
+from lanterncast.controller.store.rules import Running, Status
+from lanterncast.controller.store.waiting import RETRY_S, TRANSFER_S, Place, Wait, WayIn
 from lanterncast.controller.store.waits import report_waits
 from lanterncast.controller.store.witness import Witnesses
 from lanterncast.model.errors import UserError
@@ -46,8 +47,6 @@ from lanterncast.wire.store import WITNESS, Awaited, Level
 
 DEADLINE_S = 1.0
 WATCH_S = 0.25
-EAGER_POLL_S = 0.005
-TRANSFER_S = 10
 MAX_FALSE_STARTS = 10
 NO_SYNC = "--unsafe-no-fsync"
 """Safe here, since no member's data is read again. A start would otherwise wait for some fifty syncs."""
@@ -56,7 +55,9 @@ log = logging.getLogger(__name__)
 
 
 class Store:
-    def __init__(self, cluster: Cluster, seat: int, folder: Path, watermark: Watermark, binary: Path) -> None:
+    def __init__(
+        self, cluster: Cluster, seat: int, folder: Path, watermark: Watermark, binary: Binary
+    ) -> None:
         self.peers = Peers(cluster)
         """Set `peers.isolated` to cut this controller's member off."""
         self._cluster = cluster
@@ -69,29 +70,34 @@ class Store:
         self._witnesses = Witnesses(self.peers, len(cluster.head_ends))
         self._roll = Roll(self.peers, self._others)
         self.readers = Readers(cluster.run_id)
-        self._waiting = Waiting(secrets.token_hex(8))
+        self._place = Place(seat, self._seats, binary, self._disk, watermark, self._witnesses, self._roll)
+        self._wait = Wait(self._place)
+        self._way_in: WayIn | None = None
+        """From the end of a wait until its member has ended."""
         self._member: Member | None = None
         self._opened = asyncio.Event()
         self._left_because = ""
 
     @property
     def status(self) -> Status:
-        return self._member.status if self._member else self._waiting
+        if self._member:
+            return self._member.status
+        return Running(self._way_in.admission.founding, starting=True) if self._way_in else self._wait.status
 
     async def perform(self, request: ReadStore | SwapStore) -> StoreRead | StoreSwapped | StoreFailed:
         """Answers within `DEADLINE_S`."""
-        answer: StoreRead | StoreSwapped | StoreFailed = StoreFailed(refused=False)
         with contextlib.suppress(EtcdError, TimeoutError):
             async with asyncio.timeout(DEADLINE_S):
                 while not (self._member and self._member.is_open):
                     await self._opened.wait()
                 client = self._member.client
-                if isinstance(request, SwapStore) and request.commit:
-                    self.readers.writing = request.commit.plan.epoch
-                answer = await (client.swap(request) if isinstance(request, SwapStore) else client.read())
-                # The record hears of a commit before anything can act on it.
-                await self.readers.update(client)
-        return answer
+                swap = request if isinstance(request, SwapStore) else None
+                with self.readers.proposing(swap.commit if swap else None):
+                    answer = await (client.swap(swap) if swap else client.read())
+                    # The record hears of a commit before anything can act on it.
+                    await self.readers.update(client)
+                return answer
+        return StoreFailed(refused=False)
 
     async def run(self, on_wait: Callable[[Awaited | None], None] = lambda awaited: None) -> None:
         """Until cancelled. `on_wait` hears whom the store waits for, and None when that is over."""
@@ -103,110 +109,84 @@ class Store:
                 tasks.create_task(
                     report_waits(self._seat, self._seats, lambda: self.status, roll, self._witnesses, on_wait)
                 )
-                for other in self._others:
-                    tasks.create_task(self._keep_tunnel_mouth(other, tasks))
-                false_starts = 0
-                while True:
-                    way_in = await self._wait()
-                    complaint = await self._serve(way_in)
-                    false_starts = false_starts + 1 if complaint else 0
-                    if false_starts and false_starts % MAX_FALSE_STARTS == 0:
-                        if isinstance(way_in, Founding):
-                            raise UserError(f"{self._binary} does not start: {complaint}")
-                        log.warning("controller %d cannot rejoin the store: %s", self._seat, complaint)
+                await self._take_part(tasks)
 
     async def report_member(self, tell: Callable[[str | None], None]) -> None:
         """Until cancelled. `tell` hears why this member takes no part in the store, and None when it does."""
         told: str | None = ""
         while True:
-            trouble: str | None = self._left_because or "it has not joined a majority"
+            trouble: str | None = self._disk.stall or self._left_because or "it has not joined a majority"
             if self._member and self._member.status.has_leader:
                 trouble, self._left_because = self._member.disk_trouble, ""
             if trouble != told:
                 tell(told := trouble)
             await asyncio.sleep(WATCH_S)
 
-    async def _wait(self) -> Admission | Founding:
-        self._roll.forget()
-        known, changed_s = None, 0.0
+    async def _take_part(self, tasks: asyncio.TaskGroup) -> None:
+        false_starts = 0
         while True:
-            statuses = await self._roll.call() | {self._seat: self._waiting}
-            if statuses != known:
-                known, changed_s = statuses, time.monotonic()
-            if offer := rules.offered_founding(self._waiting, statuses):
-                if await self._fetch_salvage(offer[0], self._waiting.wait):
-                    return offer[1]
-            elif sponsors := rules.sponsors(statuses):
-                sponsor, question = secrets.choice(sponsors), AskAdmission(self._seat)
-                admission = await self._roll.ask_while_there(sponsor, question, Admission, ADMISSION_S + 1)
-                if isinstance(admission, Admission):
-                    return admission
-            elif not self._waiting.salvaged and rules.should_salvage(statuses, self._seats):
-                salvaged = await salvage(self._binary, self._disk, self._seat, self._watermark.level)
-                self._waiting = Waiting(self._waiting.wait, salvaged)
-                continue
-            elif self._seat == min(statuses) and (founding := await self._found(statuses)):
-                return founding
-            # One change is soon followed by the next, and a long wait should cost little.
-            await asyncio.sleep(min(max((time.monotonic() - changed_s) / 4, EAGER_POLL_S), POLL_S))
-
-    async def _found(self, statuses: rules.Statuses) -> Founding | None:
-        cluster = secrets.token_hex(4)
-        founding = rules.founding(cluster, statuses, self._seats)
-        if not founding and rules.all_salvaged(statuses):
-            founding = rules.founding(cluster, statuses, self._seats, await self._witnesses.level())
-        if not founding:
-            return None
-        if rules.mostly_damaged(statuses, self._seats):
-            raise UserError(
-                f"most controllers' stores are damaged, so epochs could be lost; to start afresh, remove "
-                f"{self._disk.folder} and the other controllers' folders"
-            )
-        # Each answer also proves that its wait has lasted until all the others had begun.
-        for other in self._others:
-            if (wait := founding.waits[other]) and not await self._fetch_salvage(other, wait):
-                return None
-        return founding
-
-    async def _fetch_salvage(self, seat: int, wait: str) -> bool:
-        contents = await self._roll.ask_while_there(seat, AskSalvage(wait), Contents, TRANSFER_S)
-        if contents is not None:
-            await self._disk.keep(contents)
-        return contents is not None
-
-    async def _serve(self, way_in: Admission | Founding) -> str | None:
-        """Runs a member until it ends. If etcd ended by itself before it was of any use, says why."""
-        if isinstance(way_in, Founding):
-            admission, seed = Admission(way_in), self._disk.salvage() or {}
-            flags = ["--initial-cluster-state=new", f"--initial-cluster-token={way_in.cluster}"]
-            log.debug("controller %d founds the store at revision %#x", self._seat, revision_of(seed))
-        else:
-            admission, seed = way_in, None
-            flags = ["--initial-cluster-state=existing"]
-            log.info("controller %d rejoins the store", self._seat)
-        self._disk.wipe_member()
-        level = Level(generation=admission.founding.generation)
-        self._watermark.rise(level)
-        self._disk.raise_mark(level)
-        seats, disk = range(self._seats), self._disk
-        async with running_etcd(self._binary, disk, disk.scratch, self._seat, seats, NO_SYNC, *flags) as etcd:
-            member = self._member = Member(
-                etcd, self._disk, self._watermark, self._witnesses, self.peers, self._seat, admission
-            )
-            self._waiting = Waiting(secrets.token_hex(8))
             try:
-                async with asyncio.TaskGroup() as tasks:
-                    using = tasks.create_task(self._use(member, seed))
-                    reason = await self._watch(member)
-                    using.cancel()
-                false_start = etcd.ended.done() and not member.is_open
-            finally:
-                self._member = None
-                self._opened.clear()
-        await disk.flush()
-        log.info("controller %d leaves the store: %s", self._seat, reason)
+                way_in = await self._wait.way_in()
+                complaint = await self._serve(way_in, tasks)
+            except (Unwritable, NoEtcd) as trouble:
+                if str(trouble) != self._left_because:
+                    log.warning("controller %d can take no part in the store: %s", self._seat, trouble)
+                self._wait.trouble = self._left_because = str(trouble)
+                await asyncio.sleep(RETRY_S)
+                continue
+            false_starts = false_starts + 1 if complaint else 0
+            if false_starts and false_starts % MAX_FALSE_STARTS == 0:
+                if way_in.seed is not None:
+                    raise UserError(f"{self._binary.path} does not start: {complaint}")
+                log.warning("controller %d cannot rejoin the store: %s", self._seat, complaint)
+
+    async def _serve(self, way_in: WayIn, tasks: asyncio.TaskGroup) -> str | None:
+        """Runs a member until it ends. If etcd ended by itself before it was of any use, says why."""
+        (admission, seed), disk, seat = way_in, self._disk, self._seat
+        if seed is None:
+            flags = ["--initial-cluster-state=existing"]
+            log.info("controller %d rejoins the store", seat)
+        else:
+            flags = ["--initial-cluster-state=new", f"--initial-cluster-token={admission.founding.cluster}"]
+            log.debug("controller %d founds the store at revision %#x", seat, revision_of(seed))
+
+        def tunnel_out(other: int, local: socket.socket) -> None:
+            if self._member:
+                tasks.create_task(self._member.tunnel_out(other, local, self._roll.answering))
+            else:
+                local.close()
+
+        async with contextlib.AsyncExitStack() as running:
+            self._way_in, self._wait = way_in, Wait(self._place)
+            running.callback(self._leave)
+            level = Level(generation=admission.founding.generation)
+            self._watermark.rise(level)
+            if seed and admission.founding.reseats:  # Or the mark would vouch for folders that may now go.
+                await disk.keep(seed)
+            await disk.raise_mark(level, self._seats)
+            running.enter_context(tunnel_mouths(disk, self._others, tunnel_out))
+            program, seats = await self._binary.program(), range(self._seats)
+            etcd = await running.enter_async_context(
+                running_etcd(program, disk, seat, seats, NO_SYNC, *flags)
+            )
+            member = self._member = Member(
+                etcd, disk, self._watermark, self._witnesses, self.peers, seat, admission, self.readers.learn
+            )
+            running.callback(self._leave)  # At once, since an etcd on a hung disk is slow to die.
+            async with asyncio.TaskGroup() as duties:
+                using = duties.create_task(self._use(member, seed))
+                reason = await self._watch(member)
+                using.cancel()
+            false_start = etcd.ended.done() and not member.is_open
+        if false_start and etcd.lacked_room:
+            raise Unwritable(f"{disk.folder}: {etcd.last_words}")
+        log.info("controller %d leaves the store: %s", seat, reason)
         self._left_because = reason
         return reason if false_start else None
+
+    def _leave(self) -> None:
+        self._way_in = self._member = None
+        self._opened.clear()
 
     async def _use(self, member: Member, seed: Contents | None) -> None:
         await member.open(seed)
@@ -238,18 +218,6 @@ class Store:
             await asyncio.wait([member.etcd.ended], timeout=WATCH_S if member.status.has_leader else POLL_S)
         return f"etcd ended: {member.etcd.last_words}"
 
-    async def _keep_tunnel_mouth(self, seat: int, tasks: asyncio.TaskGroup) -> None:
-        with socket.socket(socket.AF_UNIX) as listener:
-            listener.bind(self._disk.socket(peer_socket(seat)))
-            listener.listen()
-            listener.setblocking(False)
-            while True:
-                local, _ = await asyncio.get_running_loop().sock_accept(listener)
-                if self._member:
-                    tasks.create_task(self._member.tunnel_out(seat, local, self._roll.answering))
-                else:
-                    local.close()
-
     async def _on_connection(self, name: str, connection: socket.socket) -> None:
         purpose, _, label = name.partition(" ")
         if purpose == READER:
@@ -276,8 +244,10 @@ class Store:
             case AskAdmission(seat):
                 return await self._member.admit(seat) if self._member else None
             case AskToRise():
-                return self._member.rise(question) if self._member else None
+                return await self._member.rise(question) if self._member else None
             case AskToKeep():
                 return await self._member.keep(question) if self._member else None
             case AskSalvage(wait):
-                return (self._disk.salvage() or {}) if rules.may_hand_over(status, self._seat, wait) else None
+                if not rules.may_hand_over(status, self._seat, wait):
+                    return None
+                return (self._way_in.seed or {}) if self._way_in else await self._wait.hand_over(question)

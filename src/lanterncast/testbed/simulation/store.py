@@ -15,7 +15,8 @@ from msgspec.structs import replace
 
 from lanterncast.controller.effects import ReadStore, StoreFailed, StoreRead, StoreSwapped, SwapStore
 from lanterncast.controller.store import rules
-from lanterncast.controller.store.rules import REVISIONS_PER_GENERATION, Founding, Running, Salvaged, Waiting
+from lanterncast.controller.store.keys import REVISIONS_PER_GENERATION
+from lanterncast.controller.store.rules import Founding, Running, Salvaged, Waiting
 from lanterncast.model.scenario import Disk
 from lanterncast.testbed.simulation import costs
 from lanterncast.testbed.simulation.agenda import Agenda
@@ -47,7 +48,7 @@ class _Member:
 
     @property
     def status(self) -> rules.Status:
-        salvaged = Salvaged(self.disk.held.revision, False, self.watermark, self.disk.mark)
+        salvaged = Salvaged(self.disk.held.revision, "", self.watermark, self.disk.mark)
         return Running(self.founding) if self.founding else Waiting("now", salvaged)
 
 

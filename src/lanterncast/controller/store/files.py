@@ -1,0 +1,134 @@
+"""The two files that hold a controller's part of the store, and the checks on what is read from them.
+
+Invariant: no changed bit in a plan, an epoch or a revision is taken for what was written. Each file has a
+checksum. What 0.1.0 and 0.2.0 wrote has none, but says every number twice, and zlib checks each plan.
+"""
+
+import zlib
+from collections import Counter
+from collections.abc import Iterable
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+from msgspec import Struct, structs
+
+from lanterncast.controller.store import keys
+from lanterncast.controller.store.keys import REVISIONS_PER_GENERATION, Contents, Entry, Version, revision_of
+from lanterncast.model.errors import UserError
+from lanterncast.wire.store import Level
+
+SALVAGE, MARK = "salvage", "mark"
+CHECKSUM = b"checksum"
+"""A key of the salvage file, which covers the others."""
+
+_Shape = TypeVar("_Shape")
+
+
+class Damage(Exception):
+    """Says what is wrong."""
+
+
+class Mark(Struct, frozen=True, forbid_unknown_fields=True):
+    """Release 0.2.0 wrote only the first two fields."""
+
+    revision: int
+    generation: int
+    seats: int = 0
+    """Of the cluster of that generation."""
+    checksum: bytes = b""
+
+    @property
+    def level(self) -> Level:
+        return Level(self.revision, self.generation)
+
+
+def packed_salvage(contents: Contents) -> bytes:
+    return msgspec.msgpack.encode(contents | {CHECKSUM: _checksum(contents)})
+
+
+def packed_mark(level: Level, seats: int) -> bytes:
+    mark = Mark(level.revision, level.generation, seats)
+    return msgspec.msgpack.encode(structs.replace(mark, checksum=_checksum(mark)))
+
+
+def read_salvage(folder: Path) -> Contents | None:
+    """None if there is no such file. Raises `Damage`."""
+    contents = _read(folder / SALVAGE, Contents)
+    if contents is None:
+        return None
+    if (checksum := contents.pop(CHECKSUM, None)) is None:
+        check_agreement(contents, SALVAGE)
+    elif checksum != _checksum(contents):
+        raise Damage(f"{SALVAGE} has a wrong checksum")
+    return contents
+
+
+def read_mark(folder: Path) -> Mark | None:
+    """None if there is no such file. Raises `Damage`."""
+    mark = _read(folder / MARK, Mark)
+    if mark and (mark.seats or mark.checksum):
+        if mark.checksum != _checksum(structs.replace(mark, checksum=b"")):
+            raise Damage(f"{MARK} has a wrong checksum")
+    elif mark and not 0 <= mark.revision // REVISIONS_PER_GENERATION <= mark.generation:
+        raise Damage(f"{MARK} contradicts itself")
+    return mark
+
+
+def check_agreement(contents: Contents, source: str) -> None:
+    """Raises `Damage` unless the parts of these contents, which have no checksum, bear each other out."""
+    try:
+        agrees = _agrees(dict(contents))
+    except (KeyError, ValueError, OverflowError, zlib.error, msgspec.DecodeError):
+        agrees = False
+    if not agrees:
+        raise Damage(f"{source} contradicts itself")
+
+
+def _agrees(rest: Contents) -> bool:
+    revision, base = int(rest.pop(keys.REVISION)), int(rest.pop(keys.BASE_REVISION))
+    rest.pop(keys.SEATS, None)
+    if not rest:
+        return revision == 0
+    version = msgspec.msgpack.decode(rest.pop(keys.HEAD), type=Version)
+    entries = {key: msgspec.msgpack.decode(value, type=Entry) for key, value in rest.items()}
+    return (
+        revision == version.revision
+        and base == revision - revision % REVISIONS_PER_GENERATION
+        and version.head.epoch == max((entry.epoch for entry in entries.values()), default=0)
+        and all(key == keys.epoch_key(entry.epoch) for key, entry in entries.items())
+        and all(entry.epoch == entry.commit().plan.epoch for entry in entries.values())
+    )
+
+
+def newest_of(copies: Iterable[Contents]) -> Contents:
+    """The highest revision. Copies of it that differ in their last plan are put to a vote."""
+
+    def last_plan(contents: Contents) -> bytes:
+        epochs = [key for key in contents if key.startswith(keys.EPOCHS)]
+        return msgspec.msgpack.decode(contents[max(epochs)], type=Entry).packed_commit if epochs else b""
+
+    ranked = sorted(copies, key=revision_of)
+    newest = [contents for contents in ranked if revision_of(contents) == revision_of(ranked[-1])]
+    [(plan, votes)] = Counter(map(last_plan, newest)).most_common(1)
+    if 2 * votes <= len(newest):
+        raise UserError(
+            "the controllers' folders hold different plans under one revision, so they are not all of one "
+            "store; nothing has been changed, and the store goes on once the strangers are moved aside"
+        )
+    return next(contents for contents in newest if last_plan(contents) == plan)
+
+
+def _read(path: Path, shape: type[_Shape]) -> _Shape | None:
+    try:
+        return msgspec.msgpack.decode(path.read_bytes(), type=shape)
+    except FileNotFoundError:
+        return None
+    except OSError as error:
+        raise Damage(f"{path.name} cannot be read: {error.strerror}") from error
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise Damage(f"{path.name} is garbled") from error
+
+
+def _checksum(value: Contents | Mark) -> bytes:
+    return zlib.crc32(msgspec.msgpack.encode(value)).to_bytes(4)

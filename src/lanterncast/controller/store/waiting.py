@@ -1,0 +1,153 @@
+"""One wait of a controller that has no member: it lasts until there is a way into a cluster.
+
+Invariant: during a wait the disk gains nothing and loses nothing. `rules` says when each way is safe.
+"""
+
+import asyncio
+import contextlib
+import secrets
+import time
+from typing import NamedTuple
+
+from msgspec import structs
+
+from lanterncast.controller.store import files, rules
+from lanterncast.controller.store.binary import Binary, NoEtcd
+from lanterncast.controller.store.disk import Disk, Unwritable
+from lanterncast.controller.store.keys import Contents
+from lanterncast.controller.store.member import ADMISSION_S
+from lanterncast.controller.store.peers import Admission, AskAdmission, AskSalvage
+from lanterncast.controller.store.roll import POLL_S, Roll
+from lanterncast.controller.store.rules import Founding, Salvaged, Statuses, Waiting
+from lanterncast.controller.store.salvage import salvage, stray_folder
+from lanterncast.controller.store.witness import Witnesses
+from lanterncast.model.errors import UserError
+from lanterncast.net.watermark import Watermark
+from lanterncast.wire.store import Level
+
+EAGER_POLL_S = 0.005
+RETRY_S = 1
+TRANSFER_S = 10
+
+
+class Place(NamedTuple):
+    """What a controller has in every wait."""
+
+    seat: int
+    seats: int
+    binary: Binary
+    disk: Disk
+    watermark: Watermark
+    witnesses: Witnesses
+    roll: Roll
+
+
+class WayIn(NamedTuple):
+    admission: Admission
+    seed: Contents | None = None
+    """None for a cluster that already works."""
+
+
+class Wait:
+    def __init__(self, place: Place) -> None:
+        self.trouble = ""
+        """Why this controller's last try at running a member has failed."""
+        self._contents: Contents = {}
+        self._objection = ""
+        self._place = place
+        self._name = secrets.token_hex(8)
+        self._salvaged: Salvaged | None = None
+        self._possible_since_s: float | None = None
+
+    @property
+    def status(self) -> Waiting:
+        return Waiting(self._name, self._salvaged, self._place.disk.stall or self.trouble, self._objection)
+
+    async def hand_over(self, question: AskSalvage) -> Contents | None:
+        own, seat = self._place.disk.folder, self._place.seat
+        if question.highest:
+            stray = await asyncio.to_thread(stray_folder, own, seat, question.highest)
+            self._objection = (
+                ""
+                if stray is None
+                else (
+                    f"{stray} is newer than every controller's own folder, as if they had been renumbered; "
+                    f"put it in the place of {own.name}, or move it away to give up its epochs"
+                )
+            )
+            if stray:
+                return None
+        return self._contents
+
+    async def way_in(self) -> WayIn:
+        """Raises `Unwritable`, and may then be called again; or `UserError`, if the store cannot go on."""
+        place, known, changed_s, retry_s = self._place, None, 0.0, 0.0
+        place.roll.forget()
+        await place.disk.flush()
+        while True:
+            if self.trouble and time.monotonic() >= retry_s:
+                retry_s = time.monotonic() + RETRY_S
+                with contextlib.suppress(Unwritable, NoEtcd):
+                    await self._get_ready()
+                    self.trouble = ""
+            statuses = await place.roll.call() | {place.seat: self.status}
+            if statuses != known:
+                known, changed_s = statuses, time.monotonic()
+            if way_in := await self._look(statuses):
+                return way_in
+            # One change is soon followed by the next, and a long wait should cost little.
+            await asyncio.sleep(min(max((time.monotonic() - changed_s) / 4, EAGER_POLL_S), POLL_S))
+
+    async def _look(self, statuses: Statuses) -> WayIn | None:
+        place = self._place
+        possible_since_s, self._possible_since_s = self._possible_since_s, None
+        if offer := rules.offered_founding(self.status, statuses):
+            await self._get_ready()
+            seed = await self._fetch(offer[0], AskSalvage(self._name))
+            return None if seed is None else WayIn(Admission(offer[1]), seed)
+        if sponsors := rules.sponsors(statuses, place.seats):
+            await self._get_ready()
+            sponsor, question = secrets.choice(sponsors), AskAdmission(place.seat)
+            admission = await place.roll.ask_while_there(sponsor, question, Admission, ADMISSION_S + 1)
+            return WayIn(admission) if admission else None
+        if not self._salvaged and rules.should_salvage(statuses, place.seats):
+            salvaged, self._contents = await salvage(place.binary, place.disk, place.seat, place.seats)
+            self._salvaged = structs.replace(salvaged, watermark=place.watermark.level)
+        elif (turn_s := rules.founders_turn_s(place.seat, statuses, place.seats)) is not None:
+            refusal, founding = rules.refusal(statuses, place.seats), await self._founding(statuses)
+            if refusal or founding:
+                self._possible_since_s = possible_since_s or time.monotonic()
+                if time.monotonic() >= self._possible_since_s + turn_s:
+                    if not founding:
+                        raise UserError(f"{place.disk.folder.parent}: {refusal}")
+                    return await self._found(founding, rules.highest_revision(statuses))
+        return None
+
+    async def _get_ready(self) -> None:
+        await self._place.disk.make_room()
+        await self._place.binary.program()
+
+    async def _founding(self, statuses: Statuses) -> Founding | None:
+        """A witness may know of a revision that was never shown, so it is also tried without."""
+        cluster, seats = secrets.token_hex(4), self._place.seats
+        witnessed = await self._place.witnesses.level()
+        return rules.founding(cluster, statuses, seats, witnessed) or rules.founding(cluster, statuses, seats)
+
+    async def _found(self, founding: Founding, revision: int) -> WayIn | None:
+        await self._get_ready()
+        highest = Level(revision, founding.generation - 1) if all(founding.waits) else None
+        # Each answer also proves that its wait has lasted until all the others had begun.
+        asking = (
+            self._fetch(seat, AskSalvage(wait, highest)) for seat, wait in enumerate(founding.waits) if wait
+        )
+        answers = await asyncio.gather(*asking)
+        copies = [copy for copy in answers if copy is not None]
+        return WayIn(Admission(founding), files.newest_of(copies)) if len(copies) == len(answers) else None
+
+    async def _fetch(self, seat: int, question: AskSalvage) -> Contents | None:
+        if seat == self._place.seat:
+            return await self.hand_over(question)
+        contents: Contents | None = await self._place.roll.ask_while_there(
+            seat, question, Contents, TRANSFER_S
+        )
+        return contents

@@ -1,0 +1,65 @@
+"""etcd as a controller's child: how it starts and ends, and who can reach it."""
+
+import asyncio
+
+import psutil
+import pytest
+from msgspec import structs
+
+from benchmarks.store_rig import PATIENCE_S, running_rig
+from lanterncast.controller.store.peers import AskStatus, Peers
+from lanterncast.controller.store.rules import Running, Status, Waiting
+from tests.store.stories import (
+    assert_holds,
+    status,
+    with_controllers,
+)
+
+pytestmark = pytest.mark.real_time
+
+
+def test_an_etcd_that_cannot_start_is_named_in_one_line(tmp_path):
+    broken = tmp_path / "etcd"
+    broken.write_text("#!/bin/sh\necho 'flag provided but not defined: -max-wals' >&2\nexit 2\n")
+    broken.chmod(0o755)
+
+    async def story():
+        async with asyncio.timeout(PATIENCE_S), running_rig(tmp_path, 1, broken) as rig:
+            assert not await rig.try_commit(0)
+            while "UserError" not in (log := rig.log(0).read_text()):
+                await asyncio.sleep(0.05)
+            assert f"UserError: {broken} does not start" in log and "-max-wals" in log
+
+    asyncio.run(story())
+
+
+@with_controllers(3)
+async def test_an_etcd_that_crashes_alone_is_replaced(rig):
+    commit = await rig.commit(1, mark=7)
+    [etcd] = psutil.Process(rig.seats[1].pid).children()
+    etcd.kill()
+    await assert_holds(rig, commit, 1)
+
+
+@with_controllers(1)
+async def test_the_one_open_port_answers_only_to_the_secret(rig):
+    assert isinstance(await status(rig, 0), Running | Waiting)
+    stranger = Peers(structs.replace(rig.cluster, secret="another secret"))
+    assert await stranger.ask(0, AskStatus(), Status, PATIENCE_S) is None
+    assert await Peers(rig.cluster).ask(0, "not a question", Status, PATIENCE_S) is None
+    [etcd] = psutil.Process(rig.seats[0].pid).children()
+    assert etcd.net_connections("inet") == []
+    await rig.commit(0)
+
+
+def test_proxy_and_etcd_variables_are_not_obeyed(tmp_path, monkeypatch):
+    async def story():
+        async with running_rig(tmp_path / ("a deep folder, " * 10), 1) as rig:
+            await rig.commit(0)
+            [etcd] = psutil.Process(rig.seats[0].pid).children()
+            assert not {"HTTP_PROXY", "ETCD_NAME"} & etcd.environ().keys()
+
+    monkeypatch.setenv("HTTP_PROXY", "not an address")
+    monkeypatch.setenv("ETCD_NAME", "other")
+    (tmp_path / ("a deep folder, " * 10)).mkdir()
+    asyncio.run(story())

@@ -1,0 +1,153 @@
+"""The folders of releases 0.1.0 and 0.2.0, on real processes."""
+
+import asyncio
+import re
+import shutil
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from benchmarks.store_rig import Order, commit_of
+from lanterncast.controller.effects import Head, StoreRead, SwapStore
+from lanterncast.controller.store.files import read_mark
+from tests.store.stories import (
+    assert_holds,
+    etcd_that_may_lack_room,
+    outcome,
+    run_of,
+    stored_bytes,
+    until_logged,
+)
+
+pytestmark = pytest.mark.real_time
+
+
+def test_a_store_left_by_the_first_release_goes_on_from_its_last_epoch(tmp_path):
+    (tmp_path / "controller0").mkdir()
+    shutil.copy(Path(__file__).with_name("released.salvage"), tmp_path / "controller0" / "salvage")
+
+    async def story(rig):
+        assert (await rig.commit(1)).plan.epoch == 3
+        await assert_holds(rig, commit_of(2, mark=7), 2)
+
+    run_of(3, tmp_path, story)
+
+
+def database(disk, data="etcd"):
+    return disk / data / "member" / "snap" / "db"
+
+
+async def until_saved(rig, *words):
+    for path in (database(rig.disk(seat), "member") for seat in rig.all):
+        while not (path.exists() and all(word in path.read_bytes() for word in words)):
+            await asyncio.sleep(0.02)
+
+
+def released_store(folder, count):
+    """Leaves the contents in etcd's own data, as 0.2.0 did. Returns the last commit."""
+
+    async def story(rig):
+        commit = await rig.commit(0, mark=7)
+        # etcd saves in batches, so the commit is whole on disk once a later write has begun to appear.
+        await until_saved(rig, b"packed_commit", b"clusterVersion")
+        head = Head("a later write", 2, 0, commit.plan.epoch)
+        while not isinstance(seen := await rig.read(0), StoreRead) or seen.head != head:
+            if isinstance(seen, StoreRead):
+                await rig.seats[0].order(Order(SwapStore(seen.revision, head, None)))
+        await until_saved(rig, b"a later write")
+        return commit
+
+    commit = run_of(count, folder, story)
+    for disk in folder.glob("controller?"):
+        (disk / "salvage").unlink()
+        (disk / "mark").write_bytes(msgspec.msgpack.encode(read_mark(disk).level))
+        (disk / "member").rename(disk / "etcd")
+        (disk / "etcd" / "served").touch()
+        for spare_log in disk.rglob("*.tmp"):
+            spare_log.unlink()
+    return commit
+
+
+def test_a_store_that_an_earlier_release_left_in_etcds_own_data_goes_on(tmp_path):
+    commit = released_store(tmp_path, 1)
+
+    async def story(rig):
+        await assert_holds(rig, commit, 0)
+        while (rig.disk(0) / "etcd").exists():
+            await rig.commit(0)
+
+    run_of(1, tmp_path, story)
+
+
+def flip_a_bit_of_each_plan(disk):
+    data = bytearray(database(disk).read_bytes())
+    for copy in re.finditer(b"packed_commit", bytes(data)):
+        data[copy.end() + 40] ^= 2
+    database(disk).write_bytes(data)
+
+
+def lose_log(disk):
+    shutil.rmtree(disk / "etcd" / "member" / "wal")
+
+
+def lose_database(disk):
+    database(disk).write_bytes(b"")
+
+
+def lose_data(disk):
+    shutil.rmtree(disk / "etcd")
+
+
+def test_a_flipped_bit_on_one_disk_of_three_changes_nothing(tmp_path):
+    """D1."""
+    commit = released_store(tmp_path, 3)
+    flip_a_bit_of_each_plan(tmp_path / "controller0")
+
+    async def story(rig):
+        assert await outcome(rig) == commit
+        assert "contradicts itself" in rig.log(0).read_text()
+
+    run_of(3, tmp_path, story)
+
+
+@pytest.mark.parametrize("harm", [flip_a_bit_of_each_plan, lose_log, lose_database, lose_data])
+def test_data_that_has_served_and_lost_something_is_damaged_and_left_as_it_is(tmp_path, harm):
+    """D1, D2."""
+    released_store(tmp_path, 1)
+    harm(tmp_path / "controller0")
+    before = stored_bytes(tmp_path)
+    assert "stores are damaged" in run_of(1, tmp_path, outcome)
+    assert stored_bytes(tmp_path) == before
+
+
+def test_fewer_controllers_are_refused_without_the_other_folders(tmp_path):
+    """D3."""
+    released_store(tmp_path, 3)
+    for seat in (1, 2):
+        shutil.rmtree(tmp_path / f"controller{seat}")
+    assert "the store had 3 controllers" in run_of(1, tmp_path, outcome)
+
+
+def test_data_of_a_newer_etcd_is_not_called_damaged_and_is_left_as_it_is(tmp_path):
+    """D7."""
+    released_store(tmp_path, 1)
+    path = database(tmp_path / "controller0")
+    path.write_bytes(re.sub(rb"clusterVersion3\.\d", b"clusterVersion3.9", path.read_bytes()))
+    before = stored_bytes(tmp_path)
+    assert "was written by etcd 3.9" in run_of(1, tmp_path, outcome)
+    assert stored_bytes(tmp_path) == before
+
+
+def test_data_on_a_full_disk_is_not_called_damaged(tmp_path):
+    """D8."""
+    commit = released_store(tmp_path, 1)
+    full, etcd = tmp_path / "full", etcd_that_may_lack_room(tmp_path)
+    full.touch()
+
+    async def story(rig):
+        await until_logged(rig, 0, "no space left")
+        full.unlink()
+        assert await outcome(rig) == commit
+
+    run_of(1, tmp_path, story, binary=etcd)

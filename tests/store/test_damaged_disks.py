@@ -62,9 +62,8 @@ def test_damaged_marks_do_not_condemn_whole_contents(tmp_path):
 def fill(disk):
     """No file can be replaced there."""
     for obstacle in (disk / "salvage.tmp", disk / "mark.tmp"):
-        while not obstacle.is_dir():
-            with contextlib.suppress(FileExistsError):  # The last commit is still being written.
-                obstacle.mkdir()
+        obstacle.unlink(missing_ok=True)  # A write was cut short.
+        obstacle.mkdir()
 
 
 def free(disk):

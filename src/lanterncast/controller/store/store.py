@@ -35,7 +35,7 @@ from lanterncast.controller.store.peers import (
 from lanterncast.controller.store.reader import Readers
 from lanterncast.controller.store.roll import POLL_S, Roll
 from lanterncast.controller.store.rules import Running, Status
-from lanterncast.controller.store.waiting import RETRY_S, TRANSFER_S, Place, Wait, WayIn
+from lanterncast.controller.store.waiting import TRANSFER_S, Place, Wait, WayIn
 from lanterncast.controller.store.waits import report_waits
 from lanterncast.controller.store.witness import Witnesses
 from lanterncast.model.errors import UserError
@@ -131,8 +131,8 @@ class Store:
             except (Unwritable, NoEtcd) as trouble:
                 if str(trouble) != self._left_because:
                     log.warning("controller %d can take no part in the store: %s", self._seat, trouble)
-                self._wait.trouble = self._left_because = str(trouble)
-                await asyncio.sleep(RETRY_S)
+                self._left_because = str(trouble)
+                self._wait.stand_aside(str(trouble))
                 continue
             false_starts = false_starts + 1 if complaint else 0
             if false_starts and false_starts % MAX_FALSE_STARTS == 0:

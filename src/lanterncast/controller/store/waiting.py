@@ -4,7 +4,6 @@ Invariant: during a wait the disk gains nothing and loses nothing. `rules` says 
 """
 
 import asyncio
-import contextlib
 import secrets
 import time
 from typing import NamedTuple
@@ -12,8 +11,8 @@ from typing import NamedTuple
 from msgspec import structs
 
 from lanterncast.controller.store import files, rules
-from lanterncast.controller.store.binary import Binary, NoEtcd
-from lanterncast.controller.store.disk import Disk, Unwritable
+from lanterncast.controller.store.binary import Binary
+from lanterncast.controller.store.disk import Disk
 from lanterncast.controller.store.keys import Contents
 from lanterncast.controller.store.member import ADMISSION_S
 from lanterncast.controller.store.peers import Admission, AskAdmission, AskSalvage
@@ -50,18 +49,24 @@ class WayIn(NamedTuple):
 
 class Wait:
     def __init__(self, place: Place) -> None:
-        self.trouble = ""
-        """Why this controller's last try at running a member has failed."""
+        self._trouble, self._retry_s = "", 0.0
+        """Why this controller's last try at running a member has failed, and when it may try again."""
         self._contents: Contents = {}
         self._objection = ""
         self._place = place
         self._name = secrets.token_hex(8)
         self._salvaged: Salvaged | None = None
+        self._may_read = True
+        """An earlier release's data cannot be read without room, so that too is tried only now and then."""
         self._possible_since_s: float | None = None
 
     @property
     def status(self) -> Waiting:
-        return Waiting(self._name, self._salvaged, self._place.disk.stall or self.trouble, self._objection)
+        return Waiting(self._name, self._salvaged, self._place.disk.stall or self._trouble, self._objection)
+
+    def stand_aside(self, trouble: str) -> None:
+        """For a while it only says what its disk holds, so that the others can go on without it."""
+        self._trouble, self._retry_s = trouble, time.monotonic() + RETRY_S
 
     async def hand_over(self, question: AskSalvage) -> Contents | None:
         own, seat = self._place.disk.folder, self._place.seat
@@ -80,16 +85,15 @@ class Wait:
         return self._contents
 
     async def way_in(self) -> WayIn:
-        """Raises `Unwritable`, and may then be called again; or `UserError`, if the store cannot go on."""
-        place, known, changed_s, retry_s = self._place, None, 0.0, 0.0
+        """Raises `Unwritable` or `NoEtcd`, and may then be called again; or another `UserError`."""
+        place, known, changed_s = self._place, None, 0.0
         place.roll.forget()
         await place.disk.flush()
         while True:
-            if self.trouble and time.monotonic() >= retry_s:
-                retry_s = time.monotonic() + RETRY_S
-                with contextlib.suppress(Unwritable, NoEtcd):
-                    await self._get_ready()
-                    self.trouble = ""
+            if self._trouble and time.monotonic() >= self._retry_s:
+                self._may_read = True
+                await self._get_ready()
+                self._trouble = ""
             statuses = await place.roll.call() | {place.seat: self.status}
             if statuses != known:
                 known, changed_s = statuses, time.monotonic()
@@ -101,16 +105,17 @@ class Wait:
     async def _look(self, statuses: Statuses) -> WayIn | None:
         place = self._place
         possible_since_s, self._possible_since_s = self._possible_since_s, None
-        if offer := rules.offered_founding(self.status, statuses):
+        if not self._trouble and (offer := rules.offered_founding(self.status, statuses)):
             await self._get_ready()
             seed = await self._fetch(offer[0], AskSalvage(self._name))
             return None if seed is None else WayIn(Admission(offer[1]), seed)
-        if sponsors := rules.sponsors(statuses, place.seats):
+        if not self._trouble and (sponsors := rules.sponsors(statuses, place.seats)):
             await self._get_ready()
             sponsor, question = secrets.choice(sponsors), AskAdmission(place.seat)
             admission = await place.roll.ask_while_there(sponsor, question, Admission, ADMISSION_S + 1)
             return WayIn(admission) if admission else None
-        if not self._salvaged and rules.should_salvage(statuses, place.seats):
+        if not self._salvaged and self._may_read and rules.should_salvage(statuses, place.seats):
+            self._may_read = False
             salvaged, self._contents = await salvage(place.binary, place.disk, place.seat, place.seats)
             self._salvaged = structs.replace(salvaged, watermark=place.watermark.level)
         elif (turn_s := rules.founders_turn_s(place.seat, statuses, place.seats)) is not None:

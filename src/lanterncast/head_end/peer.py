@@ -38,11 +38,16 @@ class Peer:
         """The other's, unless it has fallen silent."""
         return self._word if self._word and frame - self._word.frame <= self._silence_frames else None
 
-    def go_between(self, frame: int) -> str | None:
-        """The controller to try, while nothing comes on the other's own cable."""
+    def go_betweens(self, frame: int) -> list[str]:
+        """While nothing comes on the other's own cable: a controller that answers both, or else all."""
         if frame - self._direct_frame <= self._silence_frames:
-            return None
-        return min(self._arbiters.controllers & self._answering(frame), default=None)
+            return []
+        ours, word = self.controllers(frame), self.word(frame)
+        return sorted(ours & word.controllers)[:1] if word and ours & word.controllers else sorted(ours)
+
+    def controllers(self, frame: int) -> frozenset[str]:
+        """Those that answer this head-end."""
+        return self._arbiters.controllers & self._answering(frame)
 
     def gateways(self, frame: int) -> frozenset[str]:
         """Those that answer this head-end."""

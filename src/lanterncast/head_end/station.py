@@ -188,10 +188,10 @@ class PairedStation(Station):
         return word is not None and not (word.active or word.retiring)
 
     def _to_peer(self, messages: Iterable[Claim | Grant | Word | Forward | Committed]) -> Iterator[Mail]:
-        go_between = self._peer.go_between(self._frame)
+        go_betweens = self._peer.go_betweens(self._frame)
         for message in messages:
             yield HEAD_END, message
-            if go_between:
+            for go_between in go_betweens:
                 yield go_between, Detour(1 - self._seat, message)
 
     def _change_over(self, frame: int) -> None:
@@ -266,6 +266,7 @@ class PairedStation(Station):
             remembers=self._tenure.arbiter.legacy is not None,
             leaving_ladder=leaving,
             baton=baton,
+            controllers=self._peer.controllers(frame),
         )
         # One that was away needs the running commit, and no controller may be there to send it.
         if word and word.epoch < max(self._commits, default=0) and frame >= self._resend_frame:

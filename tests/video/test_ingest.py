@@ -15,7 +15,7 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.shows import Shows
 from lanterncast.video.ingest import chunks, rtmp, srt
 from lanterncast.video.inlets import check_form, for_second_head_end, name_of, public_name
-from lanterncast.video.sources import open_source
+from lanterncast.video.sources import check_source, open_source
 from tests.testbed.rig import PATIENCE_S, eventually
 from tests.video.clips import free_port
 from tests.video.test_sources import SIZE, until
@@ -175,3 +175,9 @@ def test_garbage_is_only_ever_called_not_rtmp(data):
     with pytest.raises(chunks.NotRtmp):
         while True:
             assert len(unchunker.message().body) <= len(data)
+
+
+@needs_srt
+def test_e19_a_lone_srt_source_that_cannot_be_fetched_is_refused():
+    with pytest.raises(UserError, match=r"^srt://127.0.0.1:\d+: cannot be read as video"):
+        check_source(f"srt://127.0.0.1:{free_port()}")

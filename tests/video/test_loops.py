@@ -1,14 +1,19 @@
-"""A file's laps (E5)."""
+"""A file's laps, and its place in them."""
 
+import itertools
+import threading
 from contextlib import closing
 
 import av
+import pytest
 
 from lanterncast.model.shows import Shows
 from lanterncast.video.clip import Clip
-from lanterncast.video.sources import READ_AHEAD_MOMENTS, open_source
+from lanterncast.video.film import READ_AHEAD_MOMENTS
+from lanterncast.video.sources import open_source
+from tests.testbed.rig import eventually
 from tests.video.clips import SLOW_RADIO, SMALL_LAYERS, write_video
-from tests.video.test_sources import SIZE
+from tests.video.test_sources import SIZE, seconds_shown
 
 
 def test_e5_a_still_is_not_opened_and_decoded_for_each_tick(tmp_path, monkeypatch):
@@ -25,3 +30,29 @@ def test_e5_a_replay_does_not_play_the_start_of_its_file_twice(tmp_path, monkeyp
     greys = [int(clip.picture(at)[70, 110]) for at in range(clip.ticks)]
     assert greys == sorted(greys)
     assert [clip.shows(at) for at in range(clip.ticks)] == [Shows.NEW] * 36 + [Shows.PACED] * 24
+
+
+@pytest.mark.parametrize(("name", "sound_from_s"), [("film.mp4", None), ("film.mp4", 0), ("film.mkv", 0)])
+def test_e15_head_ends_show_the_same_picture_whenever_they_started_and_whichever_ticks_they_missed(
+    tmp_path, name, sound_from_s
+):
+    """The film has one keyframe."""
+    film = write_video(tmp_path / name, seconds=2, sound_from_s=sound_from_s)
+
+    def shown_at(ticks):
+        with closing(open_source(film, SIZE)) as source:
+            return [seconds_shown(source.moment(tick)) for tick in ticks][-1]
+
+    steady = shown_at(range(281))
+    for ticks in ([280], range(100, 281), range(0, 281, 4), [0, 1, 2, 280]):
+        assert shown_at(ticks) == pytest.approx(steady, abs=0.05)
+
+
+def test_t30_a_film_whose_storage_hangs_is_down_and_holds_nobody_up(tmp_path, monkeypatch):
+    film, answers, really_open = write_video(tmp_path / "film.mp4"), threading.Event(), av.open
+    monkeypatch.setattr(av, "open", lambda *what, **how: answers.wait(20) and really_open(*what, **how))
+    with closing(open_source(film, SIZE, is_backup=True, patience_s=0.01)) as source:
+        assert {source.moment(tick).shows for tick in range(300)} == {Shows.SLATE} and not source.is_up
+        answers.set()
+        ticks = itertools.count(300)
+        eventually(lambda: source.moment(next(ticks)).shows == Shows.NEW and source.is_up, "the film")

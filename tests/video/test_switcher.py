@@ -7,7 +7,10 @@ import numpy as np
 import pytest
 
 from lanterncast.model.errors import UserError
+from lanterncast.model.mesh import Radio
 from lanterncast.model.shows import Shows
+from lanterncast.net.reporting import Sourced
+from lanterncast.testbed.source_watch import SourceWatch
 from lanterncast.video.media import Moment
 from lanterncast.video.pattern import Pattern
 from lanterncast.video.sizes import Size
@@ -149,3 +152,25 @@ def test_a_feed_with_a_backup_may_be_away_at_launch_but_a_file_may_not(tmp_path)
     ):
         with pytest.raises(UserError, match=cause):
             check_sources(videos)
+
+
+def test_w21_a_frozen_camera_that_twitches_stays_off_the_air(feeds, switcher):
+    for moves, ticks in ((True, 90), (False, 100), (True, 30)):
+        feeds[0].moves = moves
+        play(switcher, ticks)
+    feeds[0].moves = False
+    assert set(play(switcher, 2 * STEADY_TICKS)) == {1}
+
+
+def test_w20_a_head_end_that_starts_later_is_told_which_camera_froze(feeds, switcher):
+    play(switcher, 90)
+    feeds[0].moves = False
+    play(switcher, 60)
+    conductor, restarted = SourceWatch(Radio()), Switcher(feeds, "abc")
+    assert conductor.hear_lineup(0, Sourced(switcher.lineup, standing_by=False))
+    restarted.suspect(conductor.chosen.frozen)
+    assert set(play(restarted, 2 * STEADY_TICKS)) == {1}
+    feeds[0].moves = True
+    assert play(restarted, STEADY_TICKS + 10)[-1] == 0
+    restarted.suspect(conductor.chosen.frozen)  # The news is stale by now.
+    assert set(play(restarted, 10)) == {0}

@@ -6,7 +6,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Ladder
-from lanterncast.model.shows import MAX_SOURCES
+from lanterncast.model.shows import MAX_SOURCES, SOURCE_DOWN_S
 from lanterncast.net.reporting import Sourced, new_choices, tell_conductor
 from lanterncast.video.clip import Clip
 from lanterncast.video.keyframes import KeyframeRequest
@@ -22,7 +22,9 @@ class PacedStudio:
         """With a clip it replays that."""
         self._radio = mesh.radio
         self._thread = ThreadPoolExecutor(1, "studio")
-        self._studio = self._thread.submit(open_studio, mesh.radio, mesh.layers, video, clip or False)
+        self._studio = self._thread.submit(
+            open_studio, mesh.radio, mesh.layers, video, clip or False, SOURCE_DOWN_S
+        )
         self._shots: deque[Future[Future[Shot]]] = deque()
         self._tick = -1
         self._number = 0
@@ -77,6 +79,7 @@ class PacedStudio:
         if switcher := self._studio.result().switcher:
             for chosen in new_choices():
                 self._thread.submit(switcher.choose, chosen.source)
+                self._thread.submit(switcher.suspect, chosen.frozen)
             news = Sourced(switcher.lineup, standing_by), self._tick // PICTURES_PER_S
             if news != self._told and news[0].lineup.standings:
                 self._told = news

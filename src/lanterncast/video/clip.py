@@ -25,12 +25,13 @@ from lanterncast.model.cache import cache_folder
 from lanterncast.model.mesh import Layer, Radio
 from lanterncast.model.plan import Ladder
 from lanterncast.model.shows import Shows
+from lanterncast.video.film import FileSource
 from lanterncast.video.layer import Coded, Job, kept_draft
 from lanterncast.video.media import Moment, Sound
 from lanterncast.video.pattern import Picture
 from lanterncast.video.picture import PICTURES_PER_S
 from lanterncast.video.sizes import Size, picture_size
-from lanterncast.video.sources import FileSource, Source, open_source
+from lanterncast.video.sources import Source, open_source
 
 CLIP_SECONDS = 5
 """Of the built-in picture."""
@@ -118,20 +119,21 @@ def _make_master(video: str | None, size: Size) -> Rows:
     coder.width, coder.height, coder.pix_fmt = *size, "yuv420p"
     coder.options = {"preset": "ultrafast", "tune": "zerolatency", "g": "1", "qp": "14"}
     with contextlib.closing(open_source(video, size)) as source:
-        length_s = source.seconds if isinstance(source, FileSource) else CLIP_SECONDS
+        source.moment(0)  # A file's length is known from then on.
+        lap_ticks = source.lap_ticks if isinstance(source, FileSource) else CLIP_SECONDS * PICTURES_PER_S
+        length_s = lap_ticks / PICTURES_PER_S
         seconds = min(math.ceil(round(length_s, 1)) or MAX_CLIP_SECONDS, MAX_CLIP_SECONDS)
         part = f"the first {seconds} s of " if length_s > seconds else f"{seconds} s of "
         log.info("encoding %s%s once, to replay it in a loop", part, video or "the built-in picture")
         rows = []
-        for picture, sound, shows in _laps(source, seconds * PICTURES_PER_S):
+        for picture, sound, shows in _laps(source, lap_ticks, seconds * PICTURES_PER_S):
             (packet,) = coder.encode(av.VideoFrame.from_ndarray(picture, "yuv420p"))
             rows.append([bytes(packet), b"" if sound is None else sound.tobytes(), bytes([shows])])
         return rows
 
 
-def _laps(source: Source, ticks: int) -> Iterator[Moment]:
+def _laps(source: Source, lap_ticks: int, ticks: int) -> Iterator[Moment]:
     """Whole laps of a file. Its last picture then holds, since a loop is made of whole seconds."""
-    lap_ticks = round(source.seconds * PICTURES_PER_S) if isinstance(source, FileSource) else 0
     played = ticks - ticks % lap_ticks if 0 < lap_ticks <= ticks else ticks
     for tick in range(played):
         yield (last := source.moment(tick))

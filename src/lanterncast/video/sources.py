@@ -1,12 +1,12 @@
-"""Where the pictures come from: the built-in picture, a still, a file, or a live feed."""
+"""Where the pictures come from: the built-in picture, a file, or a live feed."""
 
-import contextlib
 import logging
+import multiprocessing
 import threading
 import time
 from collections import deque
-from collections.abc import Generator, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from collections.abc import Sequence
+from concurrent.futures import ProcessPoolExecutor
 from itertools import islice
 from typing import Protocol
 
@@ -15,19 +15,17 @@ import av
 from lanterncast.model.errors import UserError
 from lanterncast.model.shows import MAX_SOURCES, SOURCE_DOWN_S, Shows
 from lanterncast.video import inlets
+from lanterncast.video.film import FileSource
 from lanterncast.video.inlets import LISTEN, Inlet, cause_of, is_live, name_of
-from lanterncast.video.media import Moment, Sound
+from lanterncast.video.media import Moment
 from lanterncast.video.pattern import Pattern, slate
 from lanterncast.video.picture import PICTURES_PER_S
 from lanterncast.video.sizes import Size
 from lanterncast.video.timeline import Timeline
-from lanterncast.video.tracks import Tracks, moments
+from lanterncast.video.tracks import Tracks
 
 RETRY_S = 0.2
 MAX_CHECKED_PACKETS = 30_000
-READ_AHEAD_MOMENTS = PICTURES_PER_S // 2
-SHORT_LAP_MOMENTS, KEPT_LAP_MOMENTS = PICTURES_PER_S // 2, 3 * PICTURES_PER_S
-"""Opening a file costs more than a few pictures last, so a still is shown from memory for a while."""
 DOWN_AFTER_TICKS = round(SOURCE_DOWN_S * PICTURES_PER_S)
 SLATE_AFTER_TICKS = PICTURES_PER_S
 
@@ -47,17 +45,15 @@ class Source(Protocol):
     def close(self) -> None: ...
 
 
-def open_source(video: str | None, size: Size, is_backup: bool = False) -> Source:
-    """A backup that is one still picture is the operator's slate."""
+def open_source(
+    video: str | None, size: Size, is_backup: bool = False, patience_s: float | None = None
+) -> Source:
+    """The last two bear only on a file."""
     if video is None:
         return _PatternSource(size)
     if is_live(video):
         return _LiveSource(video, size)
-    if is_backup:
-        with contextlib.suppress(av.FFmpegError, ValueError), Inlet(video).connection() as container:
-            if len(first := list(islice(moments(container, size), 2))) == 1 and isinstance(first[0], Moment):
-                return _Slate(first[0])
-    return FileSource(video, size)
+    return FileSource(video, size, is_backup=is_backup, patience_s=patience_s)
 
 
 def check_forms(videos: Sequence[str]) -> None:
@@ -87,8 +83,14 @@ def check_source(video: str | None) -> None:
         return
     inlets.check_form(video)
     inlets.check_here(video)
-    if video.startswith((LISTEN, "srt:")):  # libsrt's threads would not survive the head-end's fork
-        return
+    if video.startswith("srt:"):  # libsrt's threads would not survive the head-end's fork
+        with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as apart:
+            apart.submit(_check_pictures, video).result()
+    elif not video.startswith(LISTEN):
+        _check_pictures(video)
+
+
+def _check_pictures(video: str) -> None:
     try:
         with Inlet(video).connection() as container:
             tracks = Tracks(container, Size(160, 90), is_feed=is_live(video))
@@ -98,19 +100,6 @@ def check_source(video: str | None) -> None:
                 raise UserError(f"{name_of(video)}: no picture in it can be decoded")
     except (av.FFmpegError, ValueError, OSError) as error:
         raise UserError(f"{name_of(video)}: cannot be read as video: {cause_of(error)}") from error
-
-
-class _Slate:
-    has_sound, is_live, is_up = False, False, True
-
-    def __init__(self, still: Moment) -> None:
-        self._moment = Moment(still.picture, None, Shows.SLATE)
-
-    def moment(self, tick: int) -> Moment:
-        return self._moment
-
-    def close(self) -> None:
-        pass
 
 
 class _PatternSource:
@@ -124,50 +113,6 @@ class _PatternSource:
 
     def close(self) -> None:
         pass
-
-
-class FileSource:
-    """Plays in a loop, from near where it would be had it played since tick 0. A thread reads ahead."""
-
-    has_sound, is_live = True, False
-
-    def __init__(self, path: str, size: Size) -> None:
-        self._inlet, self._size = Inlet(path), size
-        self.is_up, self.seconds = False, 0.0
-        with contextlib.suppress(av.FFmpegError, ValueError), self._inlet.connection() as container:
-            self.seconds = (container.duration or 0) / av.time_base
-        self._reader = ThreadPoolExecutor(1, "source")
-        self._ahead: deque[Future[Moment | Sound | None]] = deque()
-        self._laps: Generator[Moment | Sound | None, None, None] | None = None
-
-    def moment(self, tick: int) -> Moment:
-        self._laps = self._laps or self._loop(tick // PICTURES_PER_S % self.seconds if self.seconds else 0)
-        while len(self._ahead) < READ_AHEAD_MOMENTS:
-            self._ahead.append(self._reader.submit(self._laps.__next__))
-        moment = self._ahead.popleft().result()
-        self.is_up = moment is not None
-        return moment if isinstance(moment, Moment) else Moment(slate(self._size, tick), moment, Shows.SLATE)
-
-    def close(self) -> None:
-        self._reader.shutdown(cancel_futures=True)
-        if self._laps:
-            self._laps.close()
-
-    def _loop(self, start_s: float) -> Generator[Moment | Sound | None, None, None]:
-        """Damage ends a lap early. Yields None while the file gives nothing, as when it has been removed."""
-        while True:
-            lap: list[Moment | Sound] = []
-            with contextlib.suppress(av.FFmpegError, ValueError), self._inlet.connection() as container:
-                if start_s:
-                    container.seek((container.start_time or 0) + int(start_s * av.time_base))
-                for moment in moments(container, self._size):
-                    lap += [moment] * (len(lap) < SHORT_LAP_MOMENTS)
-                    yield moment
-            if not (lap or start_s):
-                yield None
-            elif len(lap) < SHORT_LAP_MOMENTS and not start_s:
-                yield from lap * (KEPT_LAP_MOMENTS // len(lap))
-            start_s = 0
 
 
 class _LiveSource:

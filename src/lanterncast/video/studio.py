@@ -159,14 +159,16 @@ def prepare_again(radio: Radio, layers: Sequence[Layer], video: Video, replay: b
         return None
 
 
-def open_studio(radio: Radio, layers: Sequence[Layer], video: Video, replay: bool | Clip) -> Studio:
-    """`replay` may be the clip that was prepared."""
+def open_studio(
+    radio: Radio, layers: Sequence[Layer], video: Video, replay: bool | Clip, patience_s: float | None = None
+) -> Studio:
+    """`replay` may be the clip that was prepared. A file is waited for no longer than `patience_s`."""
     videos = listed(video) or (None,)
     if isinstance(replay, Clip):
         return _Replay(radio, layers, replay)
     if replay and _can_be_replayed(video):
         return _Replay(radio, layers, Clip(radio, layers, videos[0]))
-    return _Live(radio, layers, videos)
+    return _Live(radio, layers, videos, patience_s)
 
 
 def listed(video: Video) -> tuple[str, ...]:
@@ -178,8 +180,11 @@ def _can_be_replayed(video: Video) -> bool:
 
 
 class _Live(Studio):
-    def __init__(self, radio: Radio, layers: Sequence[Layer], videos: Sequence[str | None]) -> None:
-        sources = [open_source(video, picture_size(layers), at > 0) for at, video in enumerate(videos)]
+    def __init__(
+        self, radio: Radio, layers: Sequence[Layer], videos: Sequence[str | None], patience_s: float | None
+    ) -> None:
+        size = picture_size(layers)
+        sources = [open_source(video, size, at > 0, patience_s) for at, video in enumerate(videos)]
         self._source = self.switcher = Switcher(sources, [public_name(video) for video in videos])
         super().__init__(radio, layers, self._source.has_sound)
         self._keyframes = KeyframeSchedule()

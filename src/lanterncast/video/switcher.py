@@ -6,7 +6,7 @@ never learn of a change, so viewers' streams do not break.
 """
 
 import logging
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 
 from lanterncast.model.shows import Lineup, Shows, Standing
 from lanterncast.video.freezing import Freezing
@@ -25,17 +25,17 @@ class _Input:
         self.source = source
         self.standing: Standing = "down"
         self.doubt_ticks = 0
-        self._freezing = Freezing() if source.is_live and has_rivals else None
+        self.freezing = Freezing() if source.is_live and has_rivals else None
 
     def moment(self, tick: int, chosen: bool) -> Moment:
         """The operator's choice is not taken for frozen, since a still picture may be meant."""
         moment, was_up = self.source.moment(tick), self.standing != "down"
-        if self._freezing and moment.shows < Shows.HELD:
-            self._freezing.see(moment)
+        if self.freezing and moment.shows < Shows.HELD:
+            self.freezing.see(moment)
         if not self.source.is_up:
             self.standing = "down"
             self.doubt_ticks = STEADY_TICKS if was_up or self.doubt_ticks else 0
-        elif self._freezing and self._freezing.frozen and not chosen:
+        elif self.freezing and self.freezing.frozen and not chosen:
             self.standing, self.doubt_ticks = "frozen", STEADY_TICKS
         else:
             self.doubt_ticks = max(self.doubt_ticks - 1, 0)
@@ -57,6 +57,11 @@ class Switcher:
         elif chosen != self.lineup.chosen:
             self._inputs[chosen].doubt_ticks = 0
         self.lineup = self.lineup._replace(chosen=chosen)
+
+    def suspect(self, frozen: Container[int]) -> None:
+        for at, each in enumerate(self._inputs):
+            if each.freezing and at in frozen:
+                each.freezing.suspect()
 
     def moment(self, tick: int) -> Moment:
         """A file that works is read only while it is on the air. A feed must be drained and judged always."""

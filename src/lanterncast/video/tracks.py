@@ -1,5 +1,6 @@
 """Whatever FFmpeg can read: which of its tracks are played, and their way onto a `Timeline`."""
 
+import math
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import AbstractContextManager, nullcontext
@@ -31,16 +32,18 @@ SPLICE_S, LONGEST_PAUSE_S = 10.0, 3600.0
 Track = TypeVar("Track", VideoStream, AudioStream)
 
 
-def moments(container: InputContainer, size: Size) -> Iterator[Moment | Sound]:
-    """Of a file. Pictures are repeated or left out to make 30 a second."""
-    tracks = Tracks(container, size, is_feed=False)
+def moments(container: InputContainer, size: Size, start_s: float = -math.inf) -> Iterator[Moment | Sound]:
+    """Of a file, from that timestamp on. Pictures are repeated or left out to make 30 a second."""
+    tracks = Tracks(container, size, is_feed=False, start_s=start_s)
     for _ in tracks.read():
         while (moment := tracks.timeline.take()) is not None:
             yield moment
 
 
 class Tracks:
-    def __init__(self, container: InputContainer, size: Size, *, is_feed: bool) -> None:
+    def __init__(
+        self, container: InputContainer, size: Size, *, is_feed: bool, start_s: float = -math.inf
+    ) -> None:
         """A feed that has a known length, or comes in segments, is read at its own speed, like a file."""
         self._container, self._fitter = container, Fitter(size)
         playable = [
@@ -65,7 +68,9 @@ class Tracks:
         self.timeline = Timeline(self.manner)
         self.has_had_picture = False
         self._by_arrival = self._is_live and container.format.flags & Flags.no_timestamps.value
-        self._arrival_s = 0.0
+        self._arrival_s, self._start_s = 0.0, start_s
+        self._early = start_s > -math.inf
+        """The sound has yet to reach the start."""
         self._stamps, self._resampler = _Stamps(), _Resampler()
 
     def read(self, lock: AbstractContextManager[object] = nullcontext()) -> Iterator[None]:  # noqa: B008
@@ -115,6 +120,10 @@ class Tracks:
             )
         if not 0 < length_s <= self.manner.max_step_s:
             length_s = 1 / PICTURES_PER_S
+        if stamp_s is not None and stamp_s < self._start_s and not self.has_had_picture:
+            stamp_s, length_s = self._start_s, stamp_s + length_s - self._start_s
+            if length_s < 0.5 / PICTURES_PER_S:  # A seek lands on a keyframe, which may be seconds early.
+                return
         with lock:
             tick = self.timeline.place_picture(stamp_s, length_s)
         if tick is not None:
@@ -124,7 +133,8 @@ class Tracks:
             self.has_had_picture = True
 
     def _add_sound(self, frame: av.AudioFrame, lock: AbstractContextManager[object]) -> None:
-        for stamp_s, samples in self._resampler.parts(frame):
+        self._early = self._early and (frame.time is None or frame.time < self._start_s)
+        for stamp_s, samples in () if self._early else self._resampler.parts(frame):
             with lock:
                 self.timeline.add_sound(stamp_s, samples)
 

@@ -235,6 +235,7 @@ def test_every_relay_machine_directs_every_viewer_even_without_the_airs_machine(
 
 
 def test_the_airs_service_stops_without_an_audit_and_the_next_run_makes_it(start, folder):
+    """T22."""
     first, machines = start_all(start, folder)
     first.let_frames_pass(100)
     first.process.terminate()

@@ -36,7 +36,7 @@ def claim(tmp_path, monkeypatch):
 
 
 def test_a_runs_ports_outlast_a_changed_mesh_and_other_runs_and_two_runs_never_share_any(claim, monkeypatch):
-    """Z4: a viewer's address moved when another run started between a crash and the restart."""
+    """E4. Z4: a viewer's address moved when another run started between a crash and the restart."""
     with ExitStack() as held:
         first, beside = claim(1, held=held), claim(2, held=held)
     between = claim(3)
@@ -71,6 +71,7 @@ def places(cluster_folder, mesh_file):
 
 
 def test_setup_run_again_moves_no_relay_and_keeps_both_credentials(ladder, tmp_path):
+    """E4."""
     out, smaller = tmp_path / "cluster", without(ladder, "b0")
     assert main(["setup", str(without(ladder, "a1")), "--out", str(out), *HOSTS]) == 0
     before, secrets = places(out, out / "mesh.json"), (load_cluster(out).secret, page_credential_in(out))
@@ -102,6 +103,7 @@ def test_a_released_folder_keeps_its_ports_when_it_is_brought_up_to_date(tmp_pat
 
 
 def test_machines_must_agree_on_all_of_the_mesh_and_on_the_groups(ladder, tmp_path):
+    """E4."""
     assert main(["setup", str(ladder), "--out", str(tmp_path / "cluster"), *HOSTS]) == 0
     mesh = load_mesh(ladder)
     cluster = load_cluster(tmp_path / "cluster").placed(mesh)

@@ -88,6 +88,7 @@ def test_running_out_of_memory_is_not_a_broken_promise(start, ladder, tmp_path, 
 
 @pytest.mark.parametrize(("fault", "cause"), [(MemoryError, "out of memory"), (KeyError, "KeyError")])
 def test_no_fault_of_the_programs_own_exits_as_a_broken_promise(fault, cause, monkeypatch, capsys):
+    """W12."""
     monkeypatch.setattr("lanterncast.cli.audit_command.run", Mock(side_effect=fault))
     assert main(["audit", "record", "--json"]) == 2
     assert cause in json.loads(capsys.readouterr().out)["error"]

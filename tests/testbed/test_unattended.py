@@ -78,6 +78,7 @@ def test_earlier_records_are_numbered_and_one_in_use_is_left_alone(tmp_path):
 
 
 def test_restarts_leave_only_the_newest_records_that_fit_and_never_delete_a_scenarios(tmp_path):
+    """T22."""
     out = tmp_path / "record"
     for number in range(1, 9):
         make_way_for_record(out)
@@ -139,6 +140,7 @@ def test_setup_does_not_warn_when_the_gateways_are_apart(ladder, tmp_path, caplo
 
 @pytest.mark.parametrize("video", ["clips/show.mp4", "/dev/video0", "listen:rtmp://127.0.0.1:1935/live"])
 def test_setup_names_the_video_so_that_a_unit_finds_it_from_any_folder(ladder, tmp_path, monkeypatch, video):
+    """T20."""
     monkeypatch.chdir(tmp_path)
     hosts = ["--air", "hall", "--controllers", "hall", "--relays", "hall"]
     assert main(["setup", str(ladder), "--out", "cluster", "--video", video, *hosts]) == 0

@@ -4,6 +4,7 @@ import subprocess
 import sys
 
 import pytest
+from msgspec import structs
 
 from lanterncast.cli.main import main
 from lanterncast.maps.generate import generate_city
@@ -50,6 +51,20 @@ def test_it_starts_from_the_plan_that_it_is_given(simulate, tmp_path):
     assert main([*simulate, str(tmp_path / "record"), "--plan", str(plan)]) == 0
     first = json.loads((tmp_path / "record" / "epochs" / "1.json").read_text())
     assert first["relays"] == json.loads(plan.read_text())["relays"]
+
+
+def test_w13_it_says_when_the_plan_that_it_was_given_was_replaced(simulate, tmp_path, capsys):
+    (plan := tmp_path / "plan.json").write_bytes(plan_json(find_plan(CITY, method="shortest-path"), CITY))
+    assert main([*simulate, str(tmp_path / "record"), "--plan", str(plan)]) == 0
+    assert (tmp_path / "record" / "epochs" / "3.json").exists()
+    assert "plan.json was only the first plan" in capsys.readouterr().err
+
+
+def test_w13_whole_layers_refuses_a_plan_that_thins_one(simulate, tmp_path, capsys):
+    thinned = structs.replace(find_plan(CITY, method="shortest-path"), ladder=(*CITY.whole_ladder[:-1], 1))
+    (plan := tmp_path / "plan.json").write_bytes(plan_json(thinned, CITY))
+    assert main([*simulate, str(tmp_path / "record"), "--plan", str(plan), "--whole-layers"]) == 2
+    assert "thins a layer" in capsys.readouterr().err
 
 
 def test_a_plan_that_breaks_a_rule_is_refused_before_anything_is_written(simulate, tmp_path, capsys):

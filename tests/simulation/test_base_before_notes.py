@@ -1,0 +1,21 @@
+"""Notes may take a few slots from the base layer at each hop, and along a path that adds up."""
+
+from lanterncast.mac.radio import ALERT
+from lanterncast.wire.facts import head
+from lanterncast.wire.notes import ASKS
+from tests.simulation.stories import quick_line, running
+
+
+def test_y3_a_storm_of_alerts_along_senders_with_one_slot_darkens_nobody(tmp_path, monkeypatch):
+    """As after a mass failure in a crowded frame. These facts are too short for a gateway to read."""
+    line, plan = quick_line(30, slots=1)
+
+    def storm(relay):
+        return lambda frame: [(ALERT, ASKS, head(relay, frame, page, 0, 0)) for page in range(12)]
+
+    with running(line, tmp_path, first_plan=plan, controllers=1) as city:
+        city.do("kill", controllers=[0])
+        for relay in range(1, 31):
+            monkeypatch.setattr(city.relay(relay)._reports, "take", storm(relay))
+        city.wait(4)
+    assert city.report.dark_ap_s == 0

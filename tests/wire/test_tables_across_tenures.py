@@ -1,0 +1,51 @@
+"""Bug D20: a head-end floods an epoch's rows, and loses its place before it can stamp that epoch."""
+
+import pytest
+
+from lanterncast.head_end.head_end import HeadEnd
+from lanterncast.model.plan import Plan, Row
+from lanterncast.wire.cable import Commit, Committed, Legacy, Stamp
+from lanterncast.wire.tables import Table
+from tests.simulation.stories import quick_line
+
+MESH, FIRST = quick_line(150)
+MOVED = 7
+FLOODED = 5
+
+
+def commit(epoch):
+    """One row moves in the epoch that is only flooded, and then moves back."""
+    rows = list(FIRST.rows)
+    if epoch == FLOODED:
+        rows[MOVED] = Row(MOVED - 1, ((115,),), rows[MOVED].turns)
+    return Committed(Commit(Plan(epoch, 3, tuple(rows)), MESH.fingerprint, 20, 20, keyframe=True))
+
+
+def chunks_of_a_tenure(batches):
+    """It inherits epoch 1, and hears each batch of commits at once. Returns each announcement."""
+    head_end, frame, said = HeadEnd(MESH, 1, 100, Legacy(1, Stamp(1, 0, 110, 0))), 100, []
+    for epochs in batches:
+        for epoch in epochs:
+            head_end.hear(commit(epoch))
+        for _ in range(50):
+            feed = head_end.tick(frame := frame + 1)
+        said.append(feed.chunks)
+    return said
+
+
+@pytest.mark.parametrize(
+    "heard",
+    [[[1], [7]], [[1], [3], [7]], [[1], [3, 5, 7]]],
+    ids=["the successor misses it", "it misses it after another", "it hears it and skips it"],
+)
+def test_d20_a_row_of_that_epoch_is_never_taken_for_a_later_ones(heard):
+    table = Table(MESH.radio, len(MESH.relays), len(MESH.layers), MOVED)
+    for chunks in chunks_of_a_tenure([[1], [FLOODED]]) + chunks_of_a_tenure(heard):
+        for chunk in chunks:
+            table.accept(chunk)
+    assert table.own_slots(7) == FIRST.rows[MOVED].slots
+
+
+def test_a_head_end_that_has_heard_every_commit_still_floods_only_the_changes():
+    first, later = chunks_of_a_tenure([[1], [3, 5, 7]])
+    assert len(later) == 1 + len(first) > 2

@@ -83,11 +83,20 @@ def listens_at(own: Address, dialled: Address) -> bool:
     )
 
 
+async def accept(listener: socket.socket) -> socket.socket:
+    """The loop's own `sock_accept` raises in a callback if it is cancelled just as a caller arrives."""
+    while True:
+        with suppress(BlockingIOError):
+            connection, _ = listener.accept()
+            connection.setblocking(False)
+            return connection
+        await _until_readable(listener)
+
+
 async def serve(
     listener: socket.socket, secret: str, on_peer: Callable[[str, socket.socket], Awaitable[None]]
 ) -> None:
     """Runs `on_peer(name, connection)` for each peer that is admitted, near or far, until cancelled."""
-    loop = asyncio.get_running_loop()
     peers = asyncio.TaskGroup()
 
     async def greet(connection: socket.socket, room: asyncio.Semaphore) -> None:
@@ -101,12 +110,12 @@ async def serve(
             room.release()
         await on_peer(name, connection)
 
-    async def accept(door: socket.socket) -> None:
+    async def keep_accepting(door: socket.socket) -> None:
         room = asyncio.Semaphore(MAX_HANDSHAKES)
         while True:
             await room.acquire()
             try:
-                connection, _ = await loop.sock_accept(door)
+                connection = await accept(door)
             except OSError:
                 room.release()
                 await asyncio.sleep(REDIAL_S)
@@ -122,14 +131,13 @@ async def serve(
             doors.append(near)
         async with peers:
             for door in doors:
-                peers.create_task(accept(door))
+                peers.create_task(keep_accepting(door))
 
 
 async def serve_near(
     address: Address, secret: str, on_peer: Callable[[socket.socket], Awaitable[None]]
 ) -> None:
     """As `serve`, for `connect_near` only. `address` is no more than a name."""
-    loop = asyncio.get_running_loop()
 
     async def greet(connection: socket.socket) -> None:
         try:
@@ -146,7 +154,7 @@ async def serve_near(
         async with asyncio.TaskGroup() as peers:
             while True:
                 try:
-                    peers.create_task(greet((await loop.sock_accept(near))[0]))
+                    peers.create_task(greet(await accept(near)))
                 except OSError:
                     await asyncio.sleep(REDIAL_S)
 

@@ -63,7 +63,8 @@ def test_a_real_viewer_is_counted_on_record_while_it_watches(start, ladder):
     assert changes == [("at-b2", [0, 1]), ("at-b2", [0, 0])]
 
 
-def test_a_viewer_server_that_hangs_is_shown_holds_up_nothing_and_is_replaced_when_it_dies(start, ladder):
+def test_a_viewer_server_that_is_stopped_holds_up_nothing_and_is_replaced(start, ladder):
+    """T32."""
     run = start("run", ladder, *LEAN).until_ready()
     server, url = run.named("lc viewers:0.0"), f"{run.url}/watch/at-b2"
 
@@ -73,8 +74,7 @@ def test_a_viewer_server_that_hangs_is_shown_holds_up_nothing_and_is_replaced_wh
     with urllib.request.urlopen(url, timeout=PATIENCE_S) as stream:
         stream.read(4)
         server.suspend()
-        eventually(lambda: down() == ["relay b2 to its viewers"], "the page to tell")
-    server.kill()
+        eventually(lambda: not server.is_running(), "its launcher to end it")
     eventually(lambda: not down(), "another server")
 
     assert len(list(itertools.islice(pictures(url), 10))) == 10

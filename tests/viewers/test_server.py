@@ -13,7 +13,7 @@ import urllib.request
 import zlib
 from contextlib import ExitStack, suppress
 from types import SimpleNamespace
-from urllib.parse import quote
+from urllib.parse import quote, urljoin, urlsplit
 
 import aiohttp
 import av
@@ -23,6 +23,7 @@ import pytest
 from lanterncast.net.transport import Deframer, packed
 from lanterncast.relay.viewers.audience import FRESH_PICTURES, STALE_S, Audience, Viewer
 from lanterncast.relay.viewers.line import News, Picture, Poller, ViewerLine
+from lanterncast.relay.viewers.links import Names, path_to
 from lanterncast.relay.viewers.outlet import Outlet
 from lanterncast.relay.viewers.showing import Muxer, Place
 from lanterncast.video.packets import Packetizer
@@ -161,6 +162,18 @@ def test_a_wrong_request_is_told_so(roof, method, path, status):
         urllib.request.urlopen(urllib.request.Request(roof.url(path), method=method))
     assert answer.value.code == status
     assert roof.counts == {}
+
+
+def test_e22_a_players_link_may_end_a_sentence(roof):
+    with connect(roof, b"GET /watch/ap0?layers=2. HTTP/1.1\r\nHost: roof\r\n\r\n") as viewer:
+        assert viewer.recv(12).endswith(b" 200")
+        eventually(lambda: roof.ask() == 2)
+
+
+@pytest.mark.parametrize("name", [".", ".."])
+def test_e22_a_name_of_dots_survives_a_browser(name):
+    followed = urlsplit(urljoin("http://roof/links", path_to("view", name))).path
+    assert Names([".", ".."]).find(followed.removeprefix("/view/")) == name
 
 
 def test_mangled_requests_harm_nobody(roof, caplog):

@@ -7,12 +7,16 @@ from collections import Counter
 from urllib.parse import urlsplit
 
 import pytest
+from aiohttp import ClientSession
 
 from lanterncast.maps.generate import generate_city
 from lanterncast.model.world import State
+from lanterncast.net.config import Address
+from lanterncast.net.connections import listen
 from lanterncast.planner.search.first_plan import find_plan
 from lanterncast.web.front import door, rations, snapshots, turnstile
 from lanterncast.web.front.entrance import Ways
+from lanterncast.web.front.process import door_to
 from lanterncast.web.operator import port as page
 from tests.web.staged_run import StagedRun, serving
 
@@ -141,3 +145,22 @@ def test_idle_connections_give_way_to_newer_ones(front, monkeypatch):
 def test_a_mangled_request_leaves_nothing_in_the_log(front, caplog):
     assert ask(front, "GET / HTTP/1.1\r\nno colon\r\n\r\n")[9:12] == "400"
     assert not [record for record in caplog.records if record.levelname == "ERROR"]
+
+
+def test_status_is_json_even_while_the_conductor_is_out_of_reach():
+    """W25: programs poll it for `ready` from the moment that they start a run."""
+
+    async def refused():
+        raise ConnectionRefusedError
+
+    async def poll():
+        with listen(Address("127.0.0.1", 0)) as listener:
+            serving = asyncio.create_task(door_to(MESH, Ways, refused, "127.0.0.1", "").serve(listener))
+            async with ClientSession(f"http://127.0.0.1:{listener.getsockname()[1]}") as client:
+                status = await (await client.get("/status")).json()
+            serving.cancel()
+            await asyncio.wait([serving])
+        return status
+
+    starting = {"ready": False, "frame": 0, "epoch": 0, "dark_access_points": len(MESH.access_points)}
+    assert asyncio.run(poll()).items() >= starting.items()

@@ -149,6 +149,12 @@ def test_a_majority_that_nobody_leads_fires_an_alert(seen):
     assert firing(seen, "well", **nobody) == {"NoLeader"}
 
 
+def test_w26_darkness_whose_reason_keeps_changing_fires_an_alert(seen):
+    reason = 'access_points_dark_by_reason{{reason="{}"}}'.format
+    turns = {reason("outage"): [1, 0] * (SCRAPES // 2), reason("cut off"): [0, 1] * (SCRAPES // 2)}
+    assert firing(seen, "well", access_points_dark=[1] * SCRAPES, **turns) == {"AccessPointsDark"}
+
+
 def test_an_air_that_stands_still_fires_an_alert(seen):
     assert firing(seen, "well", frames_go_on=False) == {"AirStopped"}
 

@@ -322,6 +322,26 @@ def test_an_air_that_stands_still_is_not_live(run, monitor, log):
     assert look(monitor, log)["health"]["text"] == "Live"
 
 
+def test_w6_while_the_air_stands_still_every_figure_says_that_nobody_has_video(run, monitor, log):
+    monitor.sample(waited_s=2.5)
+    seen, points = look(monitor, log), len(MESH.access_points)
+    assert (seen["dark_access_points"], seen["real_time_factor"], seen["lowest_mbps"]) == (points, 0, 0)
+    assert [(group["why"], group["count"]) for group in seen["dark"]] == [("air stopped", points)]
+    assert verdict(monitor, 0).gets == 0 and broken(monitor) == []
+    figures = {f"access_points_dark {points}", "real_time_factor 0", "lowest_rate_bytes_per_second 0"}
+    assert {f"lanterncast_{figure}.0" for figure in figures} <= set(metrics_text(monitor).splitlines())
+    monitor.sample(waited_s=1)
+    wait(monitor, 0.1, log)
+    assert look(monitor, log)["dark_access_points"] == 0 and broken(monitor) == ["Base layer in 3 s"]
+
+
+def test_t32_a_stopped_viewer_server_is_not_live(run, monitor, log):
+    run.ailing = [Ailment("server", "viewers:0.0")]
+    wait(monitor, 0.1, log)
+    assert look(monitor, log)["health"] == {"state": "failing", "text": "A server for viewers has stopped"}
+    assert told(log) == ["Server viewers:0.0 stopped"]
+
+
 def test_a_rate_is_explained_by_every_thinned_layer_that_it_holds(run, monitor, log):
     thin = plan(Row(None, ((0,), (1,), (3,))), Row(0, ((5,), (6,))), Row(1), Row(0))
     run.commit(replace(thin, ladder=(1, 1, 1)))

@@ -43,6 +43,7 @@ def ask(run):
         return response
 
     with serving(run, SECRET) as address:
+        request.port = int(address.rpartition(":")[2])
         yield request
 
 
@@ -152,6 +153,7 @@ def test_the_same_port_takes_the_credential_over_tls_with_a_certificate_that_nev
 
 @pytest.mark.parametrize("offered", ["", f"Bearer {SECRET}"])
 def test_in_the_clear_from_another_machine_the_credential_is_neither_asked_for_nor_taken(offered):
+    """G1."""
     ends = {"peername": ("192.0.2.7", 50000), "sockname": ("192.0.2.1", 8800)}
     headers = JSON | {"Host": "mesh.example", "Authorization": offered}
     request = make_mocked_request("POST", "/actions", headers, transport=Mock(get_extra_info=ends.get))

@@ -2,23 +2,30 @@
 
 A launcher does nothing but watch its roles and beat, so it is heard even from a machine that is overloaded.
 That is what tells a slow machine, which the air waits for, from a paused or lost one, which it leaves behind.
+
+The air never waits for the processes that serve viewers, so it cannot notice one that is stopped. That too is
+heard from its launcher, which is told to replace it.
 """
 
 import asyncio
 import socket
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from lanterncast.model.hosts import is_loopback
 from lanterncast.net.braid import Braid
 from lanterncast.net.config import Cluster
-from lanterncast.testbed.keeper_messages import BEAT_S, Crashed, FromLauncher, ToLauncher
+from lanterncast.net.processes import STUCK_S
+from lanterncast.testbed.keeper_messages import BEAT_S, Crashed, FromLauncher, Replace, ToLauncher
 from lanterncast.testbed.roles import Role, roles_of
+from lanterncast.web.operator.run import Ailment
 
 SILENT_BEATS = 6
 """The air stands still for so long when a machine goes."""
 SILENT_BEATS_HERE = 9
 """A launcher on the conductor's own machine is more likely to be short of CPU than gone."""
+SERVERS = ("viewers:", "front", "side-front")
+"""How the names of the processes that serve viewers begin."""
 
 
 @dataclass(eq=False)
@@ -27,6 +34,8 @@ class _Launcher:
     silent_beats: int
     roles: tuple[str, ...] = ()
     missed_beats: int = 0
+    stopped_beats: dict[str, int] = field(default_factory=dict)
+    """For how long each of its `SERVERS` has been stopped."""
 
 
 class Launchers:
@@ -41,6 +50,13 @@ class Launchers:
     def send_all(self, message: ToLauncher) -> None:
         for launcher in self._launchers:
             launcher.channel.send(message)
+
+    def ailments(self) -> list[Ailment]:
+        return [
+            Ailment("server", name, for_s=beats * BEAT_S)
+            for launcher in self._launchers
+            for name, beats in launcher.stopped_beats.items()
+        ]
 
     async def admit(self, connection: socket.socket) -> None:
         here = connection.family == socket.AF_UNIX or is_loopback(connection.getsockname()[0])
@@ -69,6 +85,11 @@ class Launchers:
             return
         self._give_up(set(message.stopped), "its process has been stopped from outside")
         launcher.roles, launcher.missed_beats = message.roles, 0
+        servers = (name for name in message.stopped if name.startswith(SERVERS))
+        launcher.stopped_beats = {name: launcher.stopped_beats.get(name, 0) + 1 for name in servers}
+        for name, beats in launcher.stopped_beats.items():
+            if beats % round(STUCK_S / BEAT_S) == 0:
+                launcher.channel.send(Replace(name))
 
     def _give_up(self, names: set[str], why: str) -> None:
         for name in sorted(names & self._roles.keys()) if names else ():

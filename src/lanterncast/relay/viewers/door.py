@@ -14,6 +14,7 @@ from contextlib import suppress
 from itertools import count
 from typing import cast
 
+from lanterncast.net.connections import accept
 from lanterncast.relay.viewers.outlet import Outlet, Outlets
 
 MAX_CONNECTIONS = 16_000
@@ -175,8 +176,8 @@ class Door:
         async with asyncio.TaskGroup() as tasks:
             for accepted in count(1):
                 try:
-                    peer, (address, *_) = await loop.sock_accept(listener)
-                except OSError:  # out of descriptors, or the peer has already gone
+                    peer, address = await _next_peer(listener)
+                except OSError:  # out of descriptors
                     await asyncio.sleep(ACCEPT_RETRY_S)
                     continue
                 if self._room.make_place(address):
@@ -188,3 +189,12 @@ class Door:
                 paced_s = max(paced_s, loop.time() - ACCEPT_BURST / ACCEPTS_PER_S) + 1 / ACCEPTS_PER_S
                 if accepted % ACCEPTS_AT_A_TIME == 0:
                     await asyncio.sleep(paced_s - loop.time())
+
+
+async def _next_peer(listener: socket.socket) -> tuple[socket.socket, str]:
+    while True:
+        peer = await accept(listener)
+        try:
+            return peer, peer.getpeername()[0]
+        except OSError:  # It has already gone.
+            peer.close()

@@ -15,6 +15,8 @@ from lanterncast.net.config import Address
 
 LONGEST_GUESS = 64
 """No more of a wrong name than this is compared or shown."""
+TRAILING = "/.,;:!) "
+"""What a link picks up from the sentence around it."""
 
 _STYLE = (
     "body{margin:0 auto;padding:4vmin 20px;max-width:30em;background:#0d1220;color:#eef1f8;"
@@ -42,7 +44,8 @@ class Names:
 
     def find(self, typed: str) -> str | None:
         alike = self._alike.get(_loosely(typed), [])
-        return typed if typed in alike else alike[0] if len(alike) == 1 else None
+        exact = (name for name in (typed, typed.removesuffix("!")) if name in alike)
+        return next(exact, alike[0] if len(alike) == 1 else None)
 
     def nearest(self, typed: str) -> list[str]:
         close = difflib.get_close_matches(_loosely(typed)[:LONGEST_GUESS], self._alike, cutoff=0.5)
@@ -50,11 +53,12 @@ class Names:
 
 
 def _loosely(name: str) -> str:
-    return unicodedata.normalize("NFKC", name).casefold().rstrip("/.,;:!) ").strip()
+    return unicodedata.normalize("NFKC", name).casefold().rstrip(TRAILING).strip()
 
 
 def path_to(door: str, name: str) -> str:
-    return f"/{door}/{quote(name, safe='')}"
+    """Browsers take a last word of one or two dots for a folder, however it is escaped."""
+    return f"/{door}/{quote(name, safe='')}{'!' * (name in ('.', '..'))}"
 
 
 def wrong_link(typed: str, nearest: Iterable[str]) -> web.Response:

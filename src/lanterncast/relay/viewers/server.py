@@ -24,7 +24,7 @@ from lanterncast.relay.viewers import pages
 from lanterncast.relay.viewers.audience import Audience, Viewer
 from lanterncast.relay.viewers.door import Connection
 from lanterncast.relay.viewers.line import MAX_WAITING_PICTURES, Counts, News
-from lanterncast.relay.viewers.links import Names, elsewhere, relay_down, wrong_link
+from lanterncast.relay.viewers.links import TRAILING, Names, elsewhere, relay_down, wrong_link
 from lanterncast.relay.viewers.pacer import Pacer
 from lanterncast.relay.viewers.showing import BINARY, PADDING, PONG, TEXT, Muxer, Place, message
 from lanterncast.video.sizes import picture_size
@@ -180,7 +180,7 @@ class ViewerServer:
                 return relay_down()
         if door == "view":
             return pages.static("viewer.html")
-        wants = self._parse_layers(request.query.get("layers", str(len(self._layers))))
+        wants = self._parse_layers(request.query.get("layers", str(len(self._layers))).rstrip(TRAILING))
         if not wants:
             return pages.plain(400, "layers must be a whole number from 1 up")
         if request.method == hdrs.METH_HEAD:

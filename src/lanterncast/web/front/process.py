@@ -38,7 +38,7 @@ def door_to(
 ) -> Door:
     """Beyond loopback, actions need `credential`."""
     on_loopback = is_loopback(host)
-    snapshots = dial_page and Snapshots(dial_page, HEADERS)
+    snapshots = dial_page and Snapshots(dial_page, HEADERS, len(mesh.access_points))
     check = guard(on_loopback=on_loopback, credential=credential)
     tls = certificate.context if certificate else None
     return Door(Entrance(mesh, ways, host), snapshots, check, tls, on_loopback=on_loopback)

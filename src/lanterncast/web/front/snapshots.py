@@ -8,6 +8,7 @@ the same while they wait get one answer, which was made after they asked.
 import asyncio
 import http.client
 import io
+import json
 import socket
 import time
 from collections.abc import Awaitable, Callable
@@ -28,12 +29,16 @@ _PASSED_ON = (hdrs.CONTENT_TYPE, hdrs.ALLOW)
 
 
 class Snapshots:
-    def __init__(self, dial: Callable[[], Awaitable[socket.socket]], headers: dict[str, str]) -> None:
+    def __init__(
+        self, dial: Callable[[], Awaitable[socket.socket]], headers: dict[str, str], access_points: int
+    ) -> None:
         """`dial` gives a connection to the operator's app. `headers` go with every answer."""
         self._dial, self._headers = dial, headers
         self._actions, self._monitoring, self._page = (asyncio.Lock() for _ in range(3))
         self._waiting: dict[str, asyncio.Task[_Answer]] = {}
         self._recent: dict[str, tuple[float, bytes]] = {}
+        self._status = json.dumps({"frame": 0, "epoch": 0, "dark_access_points": access_points}).encode()
+        """The last that the conductor gave."""
 
     def recent(self, path: str, query: str) -> bytes | None:
         until_s, answer = self._recent.get(_target(path, query), (0, None))
@@ -62,15 +67,26 @@ class Snapshots:
         try:
             status, headers, content = await self._exchange(method, target, body)
         except (OSError, EOFError):
-            status, headers, content = 503, {hdrs.CONTENT_TYPE: "text/plain"}, b"The run is out of reach.\n"
+            status, headers, content = self._out_of_reach(target)
         finally:
             rest_s = min(REST * (time.monotonic() - began_s), LONGEST_REST_S)
             asyncio.get_running_loop().call_later(rest_s, turn.release)
         answer = status, self._headers | headers, content
+        if target == "/status" and status == 200:
+            self._status = content
         if method == hdrs.METH_GET and status == 200 and len(content) < MAX_QUICK_BYTES:
             self._recent = {key: kept for key, kept in self._recent.items() if kept[0] > began_s}
             self._recent[target] = time.monotonic() + SNAPSHOT_S, as_bytes(_response(answer))
         return answer
+
+    def _out_of_reach(self, target: str) -> _Answer:
+        """As at launch, when programs already poll `/status` for `ready`."""
+        if target != "/status":
+            return 503, {hdrs.CONTENT_TYPE: "text/plain"}, b"The run is out of reach.\n"
+        last = json.loads(self._status)
+        health = {"state": "failing" if last["frame"] else "starting", "text": "The run is out of reach"}
+        content = json.dumps(last | {"ready": False, "health": health}).encode()
+        return 503, {hdrs.CONTENT_TYPE: "application/json"}, content
 
     async def _exchange(self, method: str, target: str, body: bytes) -> _Answer:
         reader, writer = await asyncio.open_connection(sock=await self._dial())

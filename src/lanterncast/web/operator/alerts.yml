@@ -21,11 +21,11 @@ groups:
         annotations:
           summary: The air plays no frames, so nobody has video.
       - alert: LanterncastAccessPointsDark
-        expr: lanterncast_access_points_dark_by_reason > 0 and ignoring (reason) lanterncast_ready == 1
+        expr: lanterncast_access_points_dark > 0 and lanterncast_ready == 1
         for: 15s
         labels: {severity: critical}
         annotations:
-          summary: "Access points without video ({{ $labels.reason }}): {{ $value }}."
+          summary: "Access points without video: {{ $value }}. /status says why."
       - alert: LanterncastGatewayDown
         expr: sum without (state) (lanterncast_gateways{state!="live"}) > 0 and lanterncast_ready == 1
         for: 15s

@@ -7,12 +7,14 @@ from numpy.typing import NDArray
 from lanterncast.model.world import Why, World
 
 WHYS = tuple(Why)
+AIR_STOPPED = "air stopped"
+"""One more reason, which takes no air time and so adds to no total."""
 
 
 class DarkGroup(Struct, frozen=True):
     """The access points that are dark now for one reason."""
 
-    why: Why
+    why: str
     count: int
     longest_s: float
     access_points: list[str]
@@ -62,5 +64,5 @@ class Darkness:
             if len(dark):
                 dark = dark[np.argsort(-self.spell_s[dark], kind="stable")]
                 names = [points[point].id for point in dark[:most_named].tolist()]
-                groups.append(DarkGroup(why, len(dark), round(float(self.spell_s[dark[0]]), 1), names))
+                groups.append(DarkGroup(why.value, len(dark), round(float(self.spell_s[dark[0]]), 1), names))
         return groups

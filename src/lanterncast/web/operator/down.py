@@ -12,7 +12,7 @@ MOST_NAMED = 3
 _WORDS = {State.DEAD: "down", State.PAUSED: "paused"}
 _REMEDIES = {"cut": "mended", "isolated": "rejoined", "too lossy": "usable", "broken": "mended"}
 MISCONFIGURED = "silent, because the site configuration was made for another mesh"
-_AILMENTS = {"cable": "broken", "store member": "out"}
+_AILMENTS = {"cable": "broken", "store member": "out", "server": "stopped"}
 SOURCE_WORDS = {
     "held": "viewers see its last picture",
     "slate": "viewers see a slate",
@@ -22,7 +22,7 @@ SOURCE_WORDS = {
 
 class Fault(NamedTuple):
     kind: str
-    """source, head-end, cable, gateway, relay, link, controller, store member or role (shard or keeper)."""
+    """source, head-end, cable, gateway, relay, link, controller, store member, server or role."""
     name: str
     state: str
 

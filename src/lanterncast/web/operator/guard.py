@@ -5,7 +5,8 @@ listens on loopback alone, for a program on this machine or for the operator's p
 neither asked for nor accepted where it would cross a network in the clear.
 
 A page from another site fails three ways. It cannot send JSON without a preflight, which is never granted.
-Its browser names it in `Origin`. And if it points its own name at loopback, that name is in `Host`.
+Its browser names it in `Origin`. And if it points its own name at loopback, that name is in `Host`, with this
+very port, which a proxy's public address does not have. Posing as a proxy only makes it need the credential.
 """
 
 import hmac
@@ -23,23 +24,27 @@ HEADERS = {
     "X-Content-Type-Options": "nosniff",
     "Cache-Control": "no-store",
 }
-_PROXY_HEADERS = ("Forwarded", "X-Forwarded-For", "X-Real-IP")
+_PROXY_HEADERS = ("Forwarded", "Via", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto", "X-Real-IP")
+_EXPOSED = " What you sent as a credential has crossed the network in the clear, so replace it."
 
 
 def guard(*, on_loopback: bool, credential: str) -> Middleware:
     @web.middleware
     async def check(request: web.Request, handler: Handler) -> web.StreamResponse:
-        if on_loopback and not is_loopback(host_name(request.host)):
+        proxied = any(name in request.headers for name in _PROXY_HEADERS)
+        foreign = not is_loopback(host_name(request.host))
+        if on_loopback and foreign and (not proxied or _names_this_port(request)):
             raise web.HTTPForbidden(text="This port answers only to localhost and loopback addresses.\n")
         if request.method not in ("GET", "HEAD"):
             origin = request.headers.get("Origin")
-            if origin not in (None, f"http://{request.host}", f"https://{request.host}"):
+            if not proxied and origin not in (None, f"http://{request.host}", f"https://{request.host}"):
                 raise web.HTTPForbidden(text="Other sites cannot send actions.\n")
             if request.content_type != "application/json":
                 raise web.HTTPUnsupportedMediaType(text="Send an action as application/json.\n")
-            local = on_loopback and not any(name in request.headers for name in _PROXY_HEADERS)
+            local = on_loopback and not proxied
             if not local and not _is_private(request):
-                raise web.HTTPForbidden(text=f"Send actions to https://{request.host}/actions.\n")
+                exposed = _EXPOSED * ("Authorization" in request.headers)
+                raise web.HTTPForbidden(text=f"Send actions to https://{request.host}/actions.{exposed}\n")
             if not local and not _holds(request, credential):
                 raise web.HTTPUnauthorized(
                     text="This action needs the page's credential.\n",
@@ -61,7 +66,15 @@ def _is_private(request: web.Request) -> bool:
         return True
     here = request.get_extra_info("sockname", ("",))[0]
     near = request.remote == here or is_loopback(request.remote or "")
-    return near and request.headers.get("X-Forwarded-Proto") != "http"
+    schemes = request.headers.get("X-Forwarded-Proto", "").split(",")
+    schemes += [hop.get("proto", "") for hop in request.forwarded]
+    return near and "http" not in (scheme.strip().lower() for scheme in schemes)
+
+
+def _names_this_port(request: web.Request) -> bool:
+    _, colon, port = request.host.rpartition("]")[2].rpartition(":")
+    named = port if colon else "443" if request.secure else "80"
+    return named == str(request.get_extra_info("sockname", ("", 0))[1])
 
 
 def _holds(request: web.Request, credential: str) -> bool:

@@ -40,7 +40,7 @@ def _cluster(monitor: Monitor) -> Iterator[Metric]:
     )
     yield _metric("start_time_seconds", "When this run began, since 1970.", monitor.started_s)
     yield _metric("frames_total", "Frames that the air has played.", run.frame)
-    yield _metric("real_time_factor", "Air seconds per wall second, lately.", run.real_time_factor)
+    yield _metric("real_time_factor", "Air seconds per wall second, lately.", monitor.real_time_factor)
     newest = run.commits[-1].epoch if run.commits else 0
     yield _metric("committed_epoch", "The newest epoch in the store.", newest)
     yield _metric("running_epoch", "The newest epoch on the air.", run.running_epoch)
@@ -55,6 +55,7 @@ def _cluster(monitor: Monitor) -> Iterator[Metric]:
         "store_members_out", "Live controllers that take no part in the store.", ailing["store member"]
     )
     yield _metric("cables_broken", "Cables that carry nothing.", ailing["cable"] + len(world.cut_cables))
+    yield _metric("servers_stopped", "Viewer servers and front ports that are stopped.", ailing["server"])
     yield _metric("store_waiting", "1 while the store waits for somebody.", run.store_waits is not None)
     yield _metric("head_end_up", "1 while a head-end is live.", bool(world.working_head_ends()))
     out = len(world.head_ends) - len(world.working_head_ends())
@@ -93,11 +94,13 @@ def _audience(monitor: Monitor) -> Iterator[Metric]:
     darkness, points, whys = monitor.darkness, len(monitor.homes), [why.value for why in WHYS]
     yield _metric("access_points", "Access points in the mesh.", points)
     yield _metric("access_points_reachable", "Access points with a path.", points - monitor.unreachable_count)
-    yield _metric("access_points_dark", "Access points without video, reachable or not.", darkness.count)
-    counts, totals = (dict(zip(whys, each, strict=True)) for each in (darkness.counts(), darkness.total_s))
+    counts, totals = monitor.dark_now(), dict(zip(whys, darkness.total_s, strict=True))
+    yield _metric(
+        "access_points_dark", "Access points without video, reachable or not.", sum(counts.values())
+    )
     yield _metric("access_points_dark_by_reason", "Access points without video now.", counts, "reason")
     yield _metric("dark_seconds_total", "Time without video, summed over access points.", totals, "reason")
-    longest_s = darkness.spell_s.max(initial=0)
+    longest_s = darkness.spell_s.max(initial=0) + monitor.still_s * monitor.air_has_stopped
     yield _metric("longest_dark_seconds", "The longest that anyone who is dark now has been so.", longest_s)
     short = _numbered(monitor.short())
     meaning = "Reachable access points that ask for a layer and lack it whole."

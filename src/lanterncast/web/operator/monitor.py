@@ -10,13 +10,14 @@ from typing import Literal
 
 import numpy as np
 from msgspec import Struct
+from numpy.typing import NDArray
 
 from lanterncast.audit.quality import WORST_WINDOW_S
 from lanterncast.audit.timing import MIN_REAL_TIME
 from lanterncast.model.plan import Ladder, Plan, ladder_of, whole_layers
 from lanterncast.model.score import rate_table
 from lanterncast.model.world import State, asks_of
-from lanterncast.web.operator.darkness import Darkness
+from lanterncast.web.operator.darkness import AIR_STOPPED, WHYS, DarkGroup, Darkness
 from lanterncast.web.operator.run import Ailment, RunView
 from lanterncast.web.operator.sources import failed
 from lanterncast.wire.store import NO_MAJORITY
@@ -27,6 +28,8 @@ MIN_COUNTED_S = 10
 OUTAGE_LIMIT_S = 3
 LAUNCH_LIMIT_S = 10
 RESTARTS_WINDOW_S = 600
+STILL_S = 2
+"""An air that has played no frame for so long has stopped, and leaves everyone dark."""
 
 
 class Point(Struct, array_like=True):
@@ -86,6 +89,7 @@ class Monitor:
         self._outage_s = np.zeros(len(self.homes))
         self._overdue_s = np.zeros(len(self.homes))
         self._base_was_late = False
+        self._longest_still_s = 0.0
         self._slowest = 1.0
         """The lowest real-time factor over a span that was all counted."""
         self._scripted: dict[int, tuple[int, ...]] = {}
@@ -108,6 +112,28 @@ class Monitor:
     def rates_mbps(self) -> list[float]:
         """What 0, 1, 2, ... layers carry now."""
         return self.mesh.rates_mbps(self.ladder)
+
+    @property
+    def air_has_stopped(self) -> bool:
+        """Relays report in air time, so their last word stands although viewers get nothing."""
+        return self.still_s > STILL_S and not self.run.ending
+
+    @property
+    def real_time_factor(self) -> float | None:
+        """The run's own window ends at the last frame."""
+        return 0.0 if self.air_has_stopped else self.run.real_time_factor
+
+    def dark_now(self) -> dict[str, int]:
+        """How many access points are dark for each reason."""
+        counts = {why.value: int(count) for why, count in zip(WHYS, self.darkness.counts(), strict=True)}
+        return counts | {AIR_STOPPED: (len(self.homes) - self.darkness.count) * self.air_has_stopped}
+
+    def dark_groups(self, most_named: int | None) -> list[DarkGroup]:
+        groups = self.darkness.groups(most_named)
+        if self.air_has_stopped and (rest := np.flatnonzero(~self.darkness.now).tolist()):
+            names = [self.mesh.access_points[point].id for point in rest[:most_named]]
+            groups.append(DarkGroup(AIR_STOPPED, len(rest), round(self.still_s, 1), names))
+        return groups
 
     @property
     def unreachable_count(self) -> int:
@@ -161,9 +187,13 @@ class Monitor:
     def seconds(self, frames: int) -> float:
         return frames * self.mesh.radio.frame_ms / 1000
 
+    def gets(self) -> NDArray[np.intp]:
+        """The layers that each access point's relay hands its viewers."""
+        return self.served[self.homes] * (not self.air_has_stopped)
+
     def short(self) -> list[int]:
         """For each layer, the reachable access points that ask for it and do not get it whole now."""
-        has = np.minimum(self.served[self.homes], whole_layers(self.mesh, self.ladder))
+        has = np.minimum(self.gets(), whole_layers(self.mesh, self.ladder))
         reachable, layers = self.reachable[self.homes], range(1, len(self.mesh.layers) + 1)
         return [int((reachable & (has < layer) & (self.asks >= layer)).sum()) for layer in layers]
 
@@ -194,6 +224,7 @@ class Monitor:
         if run.first_frame is not None:
             if self.seconds(self.frame - run.first_frame) > WORST_WINDOW_S:
                 self._slowest = min(self._slowest, run.real_time_factor or 1)
+            self._longest_still_s = max(self._longest_still_s, self.still_s * self.air_has_stopped)
             self._follow_rates()
             self._extend_history()
 
@@ -205,9 +236,11 @@ class Monitor:
         collisions, plans, ready = self.run.collisions, self._plans_checked, self.run.first_frame is not None
         outage = f"longest outage {self.longest_outage_s:.1f} s"
         excused = ", while there was no controller majority" * (self.longest_outage_s > OUTAGE_LIMIT_S + 1e-6)
+        stood = f"the air stood still for {self._longest_still_s:.1f} s"
+        late = (outage if ready else "late at launch") * self._base_was_late
         base = promise(
             "Base layer in 3 s",
-            (outage if ready else "late at launch") if self._base_was_late else "",
+            late or stood * (self._longest_still_s > OUTAGE_LIMIT_S),
             outage + excused if ready else "starting",
             "What relays say they serve, sampled ten times a second. The audit times it to the frame.",
             ready,
@@ -275,7 +308,7 @@ class Monitor:
             self._base_was_late |= bool(self._overdue_s.max(initial=0) > OUTAGE_LIMIT_S + 1e-6)
 
     def _follow_rates(self) -> None:
-        has, reachable = self.served[self.homes], self.reachable[self.homes]
+        has, reachable = self.gets(), self.reachable[self.homes]
         rates = np.array(rate_table(self.mesh, self.ladder))[self.asks, has]
         self._reachable_s += self.counted_s * reachable
         self._megabits += self.counted_s * reachable * rates

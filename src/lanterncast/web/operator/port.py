@@ -205,6 +205,7 @@ class _Front:
             "plan_epoch": plan.epoch if plan else 0,
             "controllers": world.controllers,
             "isolated": world.isolated,
+            "isolated_head_ends": sorted(world.isolated_head_ends),
             "cut_cables": len(world.cut_cables),
             "lives": {relay: monitor.life(relay) for relay in monitor.down_relays},
             "cut": world.cut,

@@ -50,7 +50,7 @@ def thinning(mesh: Mesh, ladder: Ladder, layers: int | None = None) -> str | Non
 
 def verdict(monitor: Monitor, access_point: int) -> Verdict:
     relay, asks = monitor.mesh.access_points[access_point].relay, int(monitor.asks[access_point])
-    gets, darkness = min(asks, int(monitor.served[relay])), monitor.darkness
+    gets, darkness = min(asks, int(monitor.gets()[access_point])), monitor.darkness
     reason, culprit = _reason(monitor, relay, asks, gets, WHYS[darkness.why[access_point]])
     if thinned := thinning(monitor.mesh, monitor.ladder, gets):
         reason += f" Of what it gets, {thinned}."
@@ -63,6 +63,8 @@ def verdict(monitor: Monitor, access_point: int) -> Verdict:
 def _reason(monitor: Monitor, relay: int, asks: int, gets: int, why: Why) -> tuple[str, int | None]:
     mesh, plan, world = monitor.mesh, monitor.plan, monitor.run.world
     name = mesh.relays[relay].id
+    if monitor.air_has_stopped:
+        return "The air has stopped, so nobody has video.", None
     if relay in monitor.down_relays:
         return f"Its relay, {name}, is {monitor.life(relay)}.", relay
     if why is Why.HEAD_END_DOWN:

@@ -21,7 +21,6 @@ from lanterncast.web.operator.sources import backup_on_air, described
 
 SLOW = 0.95
 """Of real time."""
-STILL_S = 2
 MOST_REPEATS_PER_S = 3
 MOST_RESTARTS = 2
 
@@ -44,12 +43,13 @@ def health(monitor: Monitor, log: Log) -> Health:
     down += len(monitor.source_failed_s)
     source, restarts = monitor.source, monitor.recent_restarts
     failing = (
-        (monitor.still_s > STILL_S, "The air has stopped"),
+        (monitor.air_has_stopped, "The air has stopped"),
         (not world.working_head_ends(), "Head-end down"),
         (dark and world.unfed_gateways(), "A gateway gets no video"),
         (not world.reachable(), "No gateway is live"),
         (dark and any(a.unfed_gateway is not None for a in monitor.ailments), "A gateway gets no video"),
         (dark, f"{dark:,} of {len(monitor.homes):,} dark"),
+        (any(a.kind == "server" for a in monitor.ailments), "A server for viewers has stopped"),
         (source.state != "up", f"No source: {SOURCE_WORDS.get(source.state)}"),
         (not monitor.majority, "No controller majority"),
         (run.store_waits, "The store waits"),
@@ -117,13 +117,13 @@ def status(monitor: Monitor, log: Log, most_named: int | None = None) -> dict[st
         "new_pictures_per_s": round(monitor.source.new_per_s, 1),
         "recent_restarts": monitor.recent_restarts,
         "store_waits_for": run.store_waits,
-        "real_time_factor": run.real_time_factor,
+        "real_time_factor": monitor.real_time_factor,
         "collisions": run.collisions,
         "access_points": len(monitor.homes),
-        "dark_access_points": darkness.count,
+        "dark_access_points": sum(monitor.dark_now().values()),
         "unreachable_access_points": monitor.unreachable_count,
         "dark_ap_s": round(float(darkness.total_s.sum()), 1),
-        "dark": darkness.groups(most_named),
+        "dark": monitor.dark_groups(most_named),
         "down": down,
         "short": monitor.short(),
         "viewers": int(monitor.viewers.sum()),

@@ -11,6 +11,7 @@ const REASONS = {
   "cut off": "cut off from every gateway",
   lossy: "every path is too lossy",
   outage: "reachable, but no video",
+  "air stopped": "the air has stopped",
 };
 
 export function showPulse({ state, text }) {

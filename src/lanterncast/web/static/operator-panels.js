@@ -36,7 +36,7 @@ function remedies(mesh, state) {
     lives.includes("paused") && { do: "resume", ...everyNode },
     state.cut.length && { do: "mend", links: ["all"] },
     state.cut_cables && { do: "mend", cables: ["all"] },
-    (state.isolated.length || lives.includes("isolated")) && { do: "rejoin", controllers: ["all"], head_end: true },
+    (state.isolated.length || state.isolated_head_ends.length) && { do: "rejoin", controllers: ["all"], head_end: true },
     ...(state.lossy ? usualLosses(mesh) : []),
   ].filter(Boolean);
 }
@@ -67,7 +67,7 @@ export function showVitals({ mesh, state, mayAct }, commands) {
 
 export function showWatched({ mesh, state, watched }, commands) {
   const point = mesh.access_points[watched];
-  const address = point && `/view/${encodeURIComponent(point.id)}`;
+  const address = point && `/view/${encodeURIComponent(point.id).replace(/^\.\.?$/, "$&!")}`;
   let absence = "";
   if (!point) absence = "This mesh has no access point.";
   else if (state.ended) absence = "The run has ended.";

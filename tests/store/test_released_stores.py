@@ -1,15 +1,18 @@
 """The folders of releases 0.1.0 and 0.2.0, on real processes."""
 
 import asyncio
+import os
 import re
 import shutil
 from pathlib import Path
 
+import aiohttp
 import msgspec
 import pytest
 
 from benchmarks.store_rig import Order, commit_of
 from lanterncast.controller.effects import Head, StoreRead, SwapStore
+from lanterncast.controller.store.etcd import CLIENT_SOCKET
 from lanterncast.controller.store.files import read_mark
 from tests.store.stories import (
     assert_holds,
@@ -38,17 +41,27 @@ def database(disk, data="etcd"):
     return disk / data / "member" / "snap" / "db"
 
 
+async def put(disk, key, value):
+    folder_fd = os.open(disk, os.O_RDONLY)
+    connector = aiohttp.UnixConnector(f"/proc/self/fd/{folder_fd}/sockets/{CLIENT_SOCKET}")
+    async with aiohttp.ClientSession(connector=connector, raise_for_status=True) as session:
+        await session.post("http://etcd/v3/kv/put", data=msgspec.json.encode({"key": key, "value": value}))
+    os.close(folder_fd)
+
+
 async def until_saved(rig, *words):
     for path in (database(rig.disk(seat), "member") for seat in rig.all):
         while not (path.exists() and all(word in path.read_bytes() for word in words)):
             await asyncio.sleep(0.02)
 
 
-def released_store(folder, count):
+def released_store(folder, count, extra=None):
     """Leaves the contents in etcd's own data, as 0.2.0 did. Returns the last commit."""
 
     async def story(rig):
         commit = await rig.commit(0, mark=7)
+        for key, value in (extra or {}).items():
+            await put(rig.disk(0), key, value)
         # etcd saves in batches, so the commit is whole on disk once a later write has begun to appear.
         await until_saved(rig, b"packed_commit", b"clusterVersion")
         head = Head("a later write", 2, 0, commit.plan.epoch)
@@ -60,6 +73,8 @@ def released_store(folder, count):
 
     commit = run_of(count, folder, story)
     for disk in folder.glob("controller?"):
+        contents = msgspec.msgpack.decode((disk / "salvage").read_bytes()) | (extra or {})
+        (folder / "contents").write_bytes(msgspec.msgpack.encode(contents))
         (disk / "salvage").unlink()
         (disk / "mark").write_bytes(msgspec.msgpack.encode(read_mark(disk).level))
         (disk / "member").rename(disk / "etcd")
@@ -151,3 +166,20 @@ def test_data_on_a_full_disk_is_not_called_damaged(tmp_path):
         assert await outcome(rig) == commit
 
     run_of(1, tmp_path, story, binary=etcd)
+
+
+@pytest.mark.parametrize("place", ["etcd/", "salvage"])
+def test_a_store_goes_on_after_release_0_2_has_used_a_newer_folder(tmp_path, place):
+    """D21. That release took the checksum for one more key, and kept it wherever it kept the rest."""
+    stale = {b"checksum": b"old!", b"seats": b"5"}
+    commit = released_store(tmp_path, 1, stale)
+    if place == "salvage":
+        (tmp_path / "controller0" / "salvage").write_bytes((tmp_path / "contents").read_bytes())
+        lose_data(tmp_path / "controller0")
+
+    async def story(rig):
+        assert await outcome(rig) == commit
+        return await rig.commit(0)
+
+    commit = run_of(1, tmp_path, story)
+    assert run_of(1, tmp_path, outcome) == commit

@@ -4,6 +4,7 @@ Invariant: no changed bit in a plan, an epoch or a revision is taken for what wa
 checksum. What 0.1.0 and 0.2.0 wrote has none, but says every number twice, and zlib checks each plan.
 """
 
+import contextlib
 import zlib
 from collections import Counter
 from collections.abc import Iterable
@@ -52,16 +53,17 @@ def packed_mark(level: Level, seats: int) -> bytes:
     return msgspec.msgpack.encode(structs.replace(mark, checksum=_checksum(mark)))
 
 
-def read_salvage(folder: Path) -> Contents | None:
-    """None if there is no such file. Raises `Damage`."""
+def read_salvage(folder: Path, *, is_released: bool = False) -> Contents | None:
+    """None if there is no such file. Raises `Damage`. `is_released`: 0.2.0 was the last to use the folder."""
     contents = _read(folder / SALVAGE, Contents)
     if contents is None:
         return None
-    if (checksum := contents.pop(CHECKSUM, None)) is None:
-        check_agreement(contents, SALVAGE)
-    elif checksum != _checksum(contents):
-        raise Damage(f"{SALVAGE} has a wrong checksum")
-    return contents
+    checksum = contents.pop(CHECKSUM, None)
+    if checksum == _checksum(contents):
+        return contents
+    if checksum is None or is_released:
+        return as_released(contents, SALVAGE)
+    raise Damage(f"{SALVAGE} has a wrong checksum")
 
 
 def read_mark(folder: Path) -> Mark | None:
@@ -75,19 +77,20 @@ def read_mark(folder: Path) -> Mark | None:
     return mark
 
 
-def check_agreement(contents: Contents, source: str) -> None:
-    """Raises `Damage` unless the parts of these contents, which have no checksum, bear each other out."""
-    try:
-        agrees = _agrees(dict(contents))
-    except (KeyError, ValueError, OverflowError, zlib.error, msgspec.DecodeError):
-        agrees = False
-    if not agrees:
-        raise Damage(f"{source} contradicts itself")
+def as_released(contents: Contents, source: str) -> Contents:
+    """Raises `Damage` unless the parts of what an earlier release has written bear each other out.
+
+    One that is run on a newer folder carries that folder's own keys along, and they go stale.
+    """
+    contents = {key: value for key, value in contents.items() if key not in (CHECKSUM, keys.SEATS)}
+    with contextlib.suppress(KeyError, ValueError, OverflowError, zlib.error, msgspec.DecodeError):
+        if _agrees(dict(contents)):
+            return contents
+    raise Damage(f"{source} contradicts itself")
 
 
 def _agrees(rest: Contents) -> bool:
     revision, base = int(rest.pop(keys.REVISION)), int(rest.pop(keys.BASE_REVISION))
-    rest.pop(keys.SEATS, None)
     if not rest:
         return revision == 0
     version = msgspec.msgpack.decode(rest.pop(keys.HEAD), type=Version)

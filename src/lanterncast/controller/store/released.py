@@ -53,9 +53,7 @@ class ReleasedData:
             async with running_etcd(program, disk, self._seat, [self._seat], "--force-new-cluster") as etcd:
                 contents = await _contents(etcd)
             if contents is not None:
-                contents.pop(files.CHECKSUM, None)  # 0.2.0 takes a newer salvage's for one more key.
-                files.check_agreement(contents, f"{RELEASED_DATA}/")
-                return trimmed(contents)
+                return trimmed(files.as_released(contents, f"{RELEASED_DATA}/"))
             if etcd.lacked_room:
                 raise Unwritable(f"{disk.folder}: {etcd.last_words}")
         raise Damage(f"etcd cannot read {RELEASED_DATA}/: {etcd.last_words}")

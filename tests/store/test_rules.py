@@ -114,3 +114,11 @@ def test_full_disks_are_named_once_they_leave_no_majority():
     assert str(rules.awaited({0: full, 1: Waiting("b"), 2: full}, 3, 1)) == (
         "the store waits for controllers 0, 2: No space left on device"
     )
+
+
+def test_a_newcomer_that_stalls_is_replaced_before_etcd_would_try_again_and_a_slow_one_gets_longer():
+    """T18."""
+    newcomer, working = Running(OURS, starting=True), Running(OURS, has_leader=True)
+    statuses = {0: newcomer, 1: working, 2: working}
+    patience_s = [rules.reason_to_stop(newcomer, statuses, 3, 0, tries)[1] for tries in (0, 1, 2, 99)]
+    assert patience_s == [2, 4, 8, rules.LEFT_OUT_S]

@@ -22,6 +22,7 @@ QUESTION, TUNNEL, READER = "question", "tunnel", "reader"
 """What a connection is for: the first word of the name that its dialler gives."""
 
 DIAL_S = 1
+IDLE_LINES = 4
 
 
 class AskStatus(Struct, frozen=True, tag=True):
@@ -62,6 +63,7 @@ class Admission(Struct, frozen=True):
 
 
 Question = AskStatus | AskAdmission | AskSalvage | AskToRise | AskToKeep
+_Line = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 
 
 class Peers:
@@ -69,6 +71,8 @@ class Peers:
         self._cluster = cluster
         self._isolated = False
         self._open: set[asyncio.WriteTransport] = set()
+        self._idle: dict[int, list[_Line]] = {}
+        self._exchanges: set[asyncio.Task[Any]] = set()
 
     @property
     def isolated(self) -> bool:
@@ -82,14 +86,41 @@ class Peers:
                 transport.abort()
 
     async def ask(self, seat: int, question: Question, shape: Any, within_s: float) -> Any:
-        """An answer of that shape, or None."""
+        """An answer of that shape, or None. If the caller gives up, the line is still kept for the next."""
+        exchange = asyncio.create_task(self._exchange(seat, question, shape, within_s))
+        self._exchanges.add(exchange)
+        exchange.add_done_callback(self._exchanges.discard)
+        return await asyncio.shield(exchange)
+
+    async def _exchange(self, seat: int, question: Question, shape: Any, within_s: float) -> Any:
+        """A new connection costs three round trips more, which far controllers cannot afford in a commit."""
+        idle = self._idle.setdefault(seat, [])
         with contextlib.suppress(OSError):
             async with asyncio.timeout(within_s):
-                reader, writer = await asyncio.open_connection(sock=await self._dial(seat, QUESTION))
-                with self.cuttable(writer.transport):
-                    writer.write(packed(question))
-                    return await receive(reader, shape | None)
+                while idle:
+                    with contextlib.suppress(OSError):  # Its other end may have restarted.
+                        return await self._ask_on(idle.pop(), idle, question, shape)
+                line = await asyncio.open_connection(sock=await self._dial(seat, QUESTION))
+                return await self._ask_on(line, idle, question, shape)
         return None
+
+    async def _ask_on(self, line: _Line, idle: list[_Line], question: Question, shape: Any) -> Any:
+        reader, writer = line
+        self._open.add(writer.transport)
+        try:
+            if self._isolated or writer.is_closing():
+                raise ConnectionAbortedError
+            writer.write(packed(question))
+            answer = await receive(reader, shape | None)
+        except BaseException:
+            writer.transport.abort()
+            raise
+        finally:
+            self._open.remove(writer.transport)
+        idle.append(line)
+        if len(idle) > IDLE_LINES:
+            idle.pop(0)[1].transport.abort()
+        return answer
 
     async def tunnel_to(self, seat: int, label: str, local: socket.socket) -> None:
         """Carries one of the local member's connections to that seat, until either end closes."""

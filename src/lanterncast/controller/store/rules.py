@@ -44,6 +44,7 @@ from lanterncast.wire.store import NO_MAJORITY, Awaited, Level
 
 STRAGGLER_S = 0.4
 TURN_S = STUCK_S = 1
+START_S = 2
 LEADERLESS_S = 5
 LEFT_OUT_S = 20
 
@@ -272,16 +273,19 @@ def awaited(statuses: Statuses, seats: int, witnesses_there: int, witnesses: int
 
 
 def reason_to_stop(
-    own: Running, statuses: Statuses, seats: int, stragglers: int = 0
+    own: Running, statuses: Statuses, seats: int, stragglers: int = 0, slow_starts: int = 0
 ) -> tuple[str, float] | None:
     """For a member without a leader: why it should stop, and for how many seconds that must stay true.
 
     `stragglers` have neither answered nor refused, so they may be members that are only slow.
+    `slow_starts`: so many of this controller's members in a row have ended before they could serve.
     """
     running = [status for status in statuses.values() if isinstance(status, Running)]
     for status in _led(statuses, seats).values():
         if status.founding != own.founding:
             return "the others have formed another cluster", 0
+        if own.starting:  # If its first proposal is lost, etcd serves nobody for over 5 s.
+            return "this member is slow to start", min(START_S << min(slow_starts, 4), LEFT_OUT_S)
         return "the others have a leader that does not reach this member", LEFT_OUT_S
     if len(statuses) < majority(seats):
         return None

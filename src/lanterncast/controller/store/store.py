@@ -35,7 +35,7 @@ from lanterncast.controller.store.peers import (
 from lanterncast.controller.store.reader import Readers
 from lanterncast.controller.store.roll import POLL_S, Roll
 from lanterncast.controller.store.rules import Running, Status
-from lanterncast.controller.store.waiting import TRANSFER_S, Place, Wait, WayIn
+from lanterncast.controller.store.waiting import Place, Wait, WayIn
 from lanterncast.controller.store.waits import report_waits
 from lanterncast.controller.store.witness import Witnesses
 from lanterncast.model.errors import UserError
@@ -77,6 +77,7 @@ class Store:
         self._member: Member | None = None
         self._opened = asyncio.Event()
         self._left_because = ""
+        self._slow_starts = 0
 
     @property
     def status(self) -> Status:
@@ -177,6 +178,7 @@ class Store:
                 using = duties.create_task(self._use(member, seed))
                 reason = await self._watch(member)
                 using.cancel()
+            self._slow_starts = 0 if member.is_open else self._slow_starts + 1
             false_start = etcd.ended.done() and not member.is_open
         if false_start and etcd.lacked_room:
             raise Unwritable(f"{disk.folder}: {etcd.last_words}")
@@ -210,7 +212,9 @@ class Store:
                 self._roll.forget()
             else:
                 statuses = await self._roll.call() | {self._seat: member.status}
-                verdict = rules.reason_to_stop(member.status, statuses, self._seats, self._roll.stragglers)
+                verdict = rules.reason_to_stop(
+                    member.status, statuses, self._seats, self._roll.stragglers, self._slow_starts
+                )
             if verdict != held:
                 held, since = verdict, time.monotonic()
             if verdict and time.monotonic() - since >= verdict[1]:
@@ -230,9 +234,9 @@ class Store:
             with contextlib.suppress(OSError):
                 reader, writer = await asyncio.open_connection(sock=connection)
                 with self.peers.cuttable(writer.transport):
-                    async with asyncio.timeout(TRANSFER_S):
-                        writer.write(packed(await self._answer(await receive(reader, Question))))
-                        await reader.read(1)
+                    while True:
+                        answer = await self._answer(await receive(reader, Question))
+                        writer.write(packed(answer))
         else:
             connection.close()
 

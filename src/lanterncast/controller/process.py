@@ -43,7 +43,9 @@ class _Shell:
     def __init__(self, cluster: Cluster, mesh: Mesh, index: int, store: Store) -> None:
         self._cluster = cluster
         self._index = index
-        self._controller = Controller(index, len(cluster.controllers), install(mesh), cluster.run_id)
+        self._controller = Controller(
+            index, len(cluster.controllers), install(mesh), cluster.run_id, cluster.settings.planned_with
+        )
         self._cables = Cables(cluster, "controller", index, self._hear)
         self._arbiter = Bystander(CONTROLLER, index, mesh.radio)
         self._store = store

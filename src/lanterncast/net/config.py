@@ -85,6 +85,14 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True):
     discipline: bool = True
     """Off only to show that undisciplined clocks collide."""
 
+    @property
+    def planned_with(self) -> str:
+        """The options that change what plan is made, where they are not the defaults."""
+        method = [f"--method {self.method}"] * (self.method != "search")
+        return " ".join(
+            method + ["--no-reserve"] * (not self.reserve) + ["--whole-layers"] * self.whole_layers
+        )
+
 
 class Cluster(Struct, frozen=True, forbid_unknown_fields=True):
     front: Address

@@ -13,6 +13,7 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.shows import Shows
 from lanterncast.net.config import LOOPBACK, Address, Cluster, Settings
 from lanterncast.video.clip import Clip
+from lanterncast.video.slices import playable
 from lanterncast.video.studio import open_studio
 from tests.video.clips import SLOW_RADIO, SMALL_LAYERS, decode, write_video
 
@@ -60,6 +61,21 @@ def test_t9_a_keeper_that_restarts_without_its_source_shows_the_slate(film, tmp_
     ):
         with pytest.raises(UserError, match="cannot be read as video"):
             prepare(another, MESH, 0, state)
+
+
+def test_t31_e14_a_keeper_restarts_without_a_backup_and_a_film_that_returns_is_heard(film, tmp_path):
+    backup = Path(write_video(tmp_path / "backup.mp4"))
+    cluster = replace(cluster_of(film, "live"), settings=Settings((str(film), str(backup)), "live"))
+    prepare(cluster, MESH, 0, tmp_path)
+    film.unlink()
+    backup.unlink()
+    assert prepare(cluster, MESH, 0, tmp_path) is None
+    with closing(open_studio(MESH.radio, MESH.layers, cluster.settings.video, False)) as studio:
+        assert studio.shoot(0).shows == Shows.SLATE
+        write_video(tmp_path / "copy.mp4", sound_from_s=0)
+        (tmp_path / "copy.mp4").rename(film)
+        *_, last = (studio.shoot(tick) for tick in range(1, 40))
+    assert last.shows == Shows.NEW and playable(last.layers).sound
 
 
 def test_t26_a_cached_clip_with_a_block_of_zeros_is_made_again(film, tmp_path):

@@ -77,6 +77,7 @@ def test_a_replay_encodes_each_ladder_once(monkeypatch):
 
 
 def test_a_replay_replaces_its_repeats_even_if_it_can_never_encode_in_real_time(monkeypatch):
+    """W15."""
     monkeypatch.setattr("lanterncast.video.clip.CLIP_SECONDS", 1)
     monkeypatch.setattr("lanterncast.video.studio.REPEAT_PICTURES_BEHIND", 0)
 

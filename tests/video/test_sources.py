@@ -63,6 +63,7 @@ def test_a_phones_upright_video_stands_upright_between_bars(tmp_path):
     ("degrees", "mirrored"), [*itertools.product((0, 90, 180, 270), (False, True)), (30, False)]
 )
 def test_every_orientation_is_shown_as_ffmpeg_shows_it(tmp_path, degrees, mirrored):
+    """E1: a mirrored clip was upside down."""
     video = write_video(tmp_path / "turned.mp4", seconds=0.1, rotation=degrees, mirrored=mirrored)
     fitted = "scale=160:90:force_original_aspect_ratio=decrease:force_divisible_by=2,pad=160:90:-1:-1"
     command = f"ffmpeg -v error -i {video} -vf {fitted} -frames 1 -pix_fmt yuv420p -f rawvideo -".split()
@@ -174,6 +175,7 @@ def test_ffmpeg_feeds_the_head_end_is_killed_and_returns(tmp_path, url, muxer):
     ("url", "muxer"), [("rtmp://127.0.0.1:{}/live", "flv"), ("tcp://127.0.0.1:{}", "mpegts")]
 )
 def test_a_feed_with_only_sound_is_heard_over_the_slate_and_named_in_the_log(url, muxer, caplog):
+    """E2: it was hung up on as ended."""
     url = url.format(free_port())
     command = f"ffmpeg -v error -re -f lavfi -i sine={TONE_HZ} -c:a aac -f {muxer} {url}".split()
     with closing(open_source(f"listen:{url}", SIZE)) as source:

@@ -60,12 +60,15 @@ class LayerEncoder:
         """The last picture, and the last that libvpx made. They differ after a draft or a failed try."""
         self._viewer: _Viewer | None = None
         """Only while the layer touches up."""
+        self._flat = False
+        """libvpx has missed a block since the last keyframe."""
 
     def encode(self, job: Job, lower: Future[Coded] | None) -> Coded:
         rate = self._rate
         rate.resize(job.ladder[self._index])
         limit = rate.budget.limit(job.keyframe, job.until)
         if job.keyframe:
+            self._flat = False
             self._viewer = _Viewer() if touches_up(job.ladder)[self._index] else None
             coded = self._keyframe(job, lower.result() if lower else None, limit)
             self.keyframe_coarseness = coded.coarseness
@@ -110,11 +113,16 @@ class LayerEncoder:
         careful = not (job.quick or needs_below) and all(touches_up(job.ladder)[self._index + 1 :])
         speed = KEYFRAME_SPEED if job.keyframe else CAREFUL_SPEED if careful else SPEED
         self._vp9.set_effort(quantizer(coarseness), speed)
-        frame = self._vp9.encode(
+        picture, deblock = (
             in_part(job.picture, start.decoded, self._size, beyond),
-            None if start is self._held else start.decoded,
-            deblock=job.keyframe or not needs_below,
+            job.keyframe or not needs_below,
         )
+        frame = self._vp9.encode(
+            picture, None if start is self._held else start.decoded, deblock, flat=self._flat
+        )
+        if not self._flat and self._vp9.has_missed_a_block(picture):
+            self._flat = True
+            frame = self._vp9.encode(picture, start.decoded, deblock, flat=True)
         frame = vp9.in_layer(frame, self._index + 1, needs_below)
         frames = (*start.frames, frame) if needs_below else (frame,)
         data = slices.pack_layer(frame, self._size.width)

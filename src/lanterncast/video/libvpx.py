@@ -49,12 +49,14 @@ _ONLY_LAST = 1 << 17 | 1 << 21 | 1 << 22 | 1 << 23
 _IN_NO_FRAME = 2
 _FINEST_CHROMA = -15
 """At the coarsest quantizers, grey would otherwise take on a tint."""
+_BLOCK, _SAMPLE_STEP, _WRONG_LEVELS = 32, 8, 24
 
 
 class _Control(IntEnum):
     SET_REFERENCE = 1
     CPU_USED = 13
     TILE_COLUMNS = 33
+    CONTENT = 43
     COLOR_SPACE = 46
     CHROMA_OFFSET = 67
     LOOP_FILTER_OFF = 69
@@ -121,6 +123,7 @@ class Vp9Encoder:
         self._size = size
         self._context = (c_int64 * 32)()
         self._time = self._speed = 0
+        self._flat = False
         codec = c_void_p(library.vpx_codec_vp9_cx())
         self._config = config = _Config()
         library.vpx_codec_enc_config_default(codec, byref(config), 0)
@@ -163,8 +166,13 @@ class Vp9Encoder:
     def encode_keyframe(self, picture: Picture) -> bytes:
         return self._encode(picture, _FORCE_KEYFRAME)
 
-    def encode(self, picture: Picture, reference: Picture | None, deblock: bool = True) -> bytes:
-        """Predicts from `reference`, which by default is the last frame."""
+    def encode(
+        self, picture: Picture, reference: Picture | None, deblock: bool = True, *, flat: bool = False
+    ) -> bytes:
+        """Predicts from `reference`, which by default is the last frame. `flat`: as for a screen."""
+        if flat != self._flat:
+            self._flat = flat
+            self._control(_Control.CONTENT, int(flat))
         if reference is not None:
             self._control(_Control.SET_REFERENCE, byref(_Reference(_LAST, self._wrap(reference))))
         self._control(_Control.LOOP_FILTER_OFF, 0 if deblock else _IN_NO_FRAME)
@@ -172,14 +180,27 @@ class Vp9Encoder:
 
     def decoded(self) -> Picture:
         """The last frame, exactly as a decoder will have it."""
-        image = self._library.vpx_codec_get_preview_frame(self._context).contents
         picture = np.empty((self._size.height * 3 // 2, self._size.width), np.uint8)
-        for plane, address, stride in zip(
-            planes(picture, self._size), image.planes, image.stride, strict=False
-        ):
-            memory = (c_char * (len(plane) * stride)).from_address(address)
-            plane[:] = np.frombuffer(memory, np.uint8).reshape(-1, stride)[:, : plane.shape[1]]
+        for at, plane in enumerate(planes(picture, self._size)):
+            plane[:] = self._decoded_plane(at, *plane.shape)
         return picture
+
+    def has_missed_a_block(self, picture: Picture) -> bool:
+        """In real time, libvpx now and then leaves out a flat block that has changed from dark to light, or
+        back, at any quantizer. It does not when it takes the picture for a screen's."""
+        (width, height), step = self._size, _SAMPLE_STEP
+        error = self._decoded_plane(0, height, width)[::step, ::step] - picture[:height:step, ::step].astype(
+            np.int16
+        )
+        wrong = np.abs(error) > _WRONG_LEVELS
+        for axis, length in enumerate(error.shape):
+            wrong = np.logical_and.reduceat(wrong, range(0, length, _BLOCK // step), axis)
+        return bool(wrong.any())
+
+    def _decoded_plane(self, at: int, rows: int, columns: int) -> Picture:
+        image = self._library.vpx_codec_get_preview_frame(self._context).contents
+        memory = (c_char * (rows * image.stride[at])).from_address(image.planes[at])
+        return np.frombuffer(memory, np.uint8).reshape(rows, -1)[:, :columns]
 
     def close(self) -> None:
         self._library.vpx_codec_destroy(self._context)

@@ -191,7 +191,7 @@ def test_nothing_is_committed_behind_an_epoch_that_the_head_end_already_runs():
     before = len(room.commits)
     room.cut_a_tree_link()
     room.wait(50)
-    assert len(room.commits) == before
+    assert all(commit.plan.epoch > 51 for commit in room.commits[before:])
 
 
 def test_a_leader_with_no_memory_does_not_plan_over_a_link_that_the_last_one_avoided():

@@ -72,6 +72,11 @@ class Cables:
             for name, address in dialled.items():
                 tasks.create_task(self._keep_dialling(name, address))
 
+    @property
+    def kin(self) -> int:
+        """As `Routes.kin`."""
+        return self._routes.kin
+
     def send(self, to: str, message: Message) -> None:
         """To the peer of that name, or to every peer of that kind."""
         if self.isolated:

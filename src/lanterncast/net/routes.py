@@ -95,6 +95,11 @@ class Routes:
             self._routes = {name: route for name, route in (routes | self._search(kin)).items() if route[1:]}
         return self._routes
 
+    @property
+    def kin(self) -> int:
+        """How many nodes of this one's kind, itself included, it reaches through that kind alone."""
+        return len(self._search(name for name in self._views if kind_of(name) == kind_of(self._name)))
+
     def _search(self, among: Iterable[str]) -> dict[str, Route]:
         views = {name: self._views[name].hears for name in among}
         routes: dict[str, Route] = {self._name: ()}

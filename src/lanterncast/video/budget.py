@@ -9,6 +9,8 @@ from lanterncast.video.packets import BUSY_SLOTS, OF_SLOTS, OFFSET_BYTES, RECORD
 from lanterncast.video.picture import PICTURES_PER_S, TARGET_SHARE, budget_bytes_per_s
 
 MAX_QUEUE_S = 0.3
+MOST_OF_DRAIN = 0.98
+"""Under 60 kbps the records' headers leave less than `TARGET_SHARE`, yet its queue must drain."""
 BASE_KEYFRAME_SHARE, KEYFRAME_SHARE = 0.2, 0.27
 """Large keyframes give the best picture for the bytes, but the base must leave time for repairs."""
 KEYFRAME_SLACK = 1.15
@@ -36,7 +38,8 @@ class Budget:
     def resize(self, slots: int) -> None:
         if slots != self.slots:
             starting, self.slots, carried = not self.slots, slots, slots * self._slot_bytes
-            self._even, self._drain = carried * TARGET_SHARE, carried * self._usable_share
+            self._drain = carried * self._usable_share
+            self._even = min(carried * TARGET_SHARE, (self._drain - RECORD.size) * MOST_OF_DRAIN)
             # The slots shrink a little later than the budget, so they take away some of the queue first.
             self._queue = self._debt = min(self._queue, MAX_QUEUE_S * PICTURES_PER_S * self._drain)
             if starting:  # a head-end holds its first keyframe back for as long as it takes to send

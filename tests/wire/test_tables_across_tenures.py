@@ -1,4 +1,4 @@
-"""Bug D20: a head-end floods an epoch's rows, and loses its place before it can stamp that epoch."""
+"""Bug D19: a head-end floods an epoch's rows, and loses its place before it can stamp that epoch."""
 
 import pytest
 

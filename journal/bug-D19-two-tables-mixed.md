@@ -1,4 +1,4 @@
-# D20: after a takeover, relays ran one epoch's rows under another's number
+# D19: after a takeover, relays ran one epoch's rows under another's number
 
 **Found by** an independent tester, a model, on real processes: thousands of collisions, which went on after every fault had ended.
 
@@ -9,6 +9,8 @@ arbiters hear of it, so its successor could inherit an older epoch and never see
 
 **Wrong guess.** Sending a tenure's second table whole would not do. The successor may be told of an older commit first, and skip the flooded one in its third.
 
-**Test.** tests/wire/test_tables_across_tenures.py, in three orders.
+**Another cure** was built too: to hold an epoch's rows back until the arbiters know of it. It passed on real processes, and was taken out again, since it adds state to the head-end and makes fewer takeovers seamless.
+
+**Tests.** tests/wire/test_tables_across_tenures.py, in three orders, and `test_d19_…` in tests/head_end/test_takeover.py.
 
 **Cost.** A head-end that misses a commit floods a whole table once. Rows that a skipped commit moved and the next moved back are flooded too.

@@ -124,6 +124,29 @@ def test_a_relay_that_nothing_can_serve_is_given_up_until_it_has_had_video():
     assert watch.after(1, watch.page(Q, Light.OVERDUE))
 
 
+def cured_and_dark_again(*relays):
+    """A rescue lights them, and the plan that ends it does not."""
+    watch = Watch()
+    watch.after(1, *(watch.page(relay, Light.OVERDUE) for relay in relays))
+    assert not watch.after(60, *map(watch.page, relays))
+    watch.after(1, *(watch.page(relay, Light.DARK) for relay in relays))
+    for _ in range(5):
+        watch.after(40, *(watch.page(relay, Light.OVERDUE) for relay in relays))
+    return watch
+
+
+def test_f21_a_district_that_one_rescue_lit_may_call_the_next():
+    assert len(cured_and_dark_again(B, C).starts) == 2
+
+
+def test_f21_a_lone_relay_that_one_lit_may_call_the_next_once_something_else_has_failed():
+    watch = cured_and_dark_again(C)
+    assert len(watch.starts) == 1
+    watch.after(5, watch.page(A, lost=[B]))
+    watch.insist(C, 0.4)
+    assert len(watch.starts) == 2
+
+
 def test_it_lasts_while_relays_keep_joining_or_failures_keep_coming():
     watch = Watch()
     watch.after(20, watch.page(Q, Light.OVERDUE))

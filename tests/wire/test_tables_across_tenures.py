@@ -38,7 +38,7 @@ def chunks_of_a_tenure(batches):
     [[[1], [7]], [[1], [3], [7]], [[1], [3, 5, 7]]],
     ids=["the successor misses it", "it misses it after another", "it hears it and skips it"],
 )
-def test_d20_a_row_of_that_epoch_is_never_taken_for_a_later_ones(heard):
+def test_d19_a_row_of_that_epoch_is_never_taken_for_a_later_ones(heard):
     table = Table(MESH.radio, len(MESH.relays), len(MESH.layers), MOVED)
     for chunks in chunks_of_a_tenure([[1], [FLOODED]]) + chunks_of_a_tenure(heard):
         for chunk in chunks:

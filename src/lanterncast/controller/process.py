@@ -73,6 +73,7 @@ class _Shell:
             async for tick in ticks(self._cluster, f"controller {self._index}"):
                 self._frame = self._store.readers.frame = tick.frame
                 self._isolate(self._index in tick.isolated)
+                self._controller.note_reach(self._cables.kin)
                 self._step(None)
 
     def _isolate(self, isolated: bool) -> None:

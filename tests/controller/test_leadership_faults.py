@@ -1,0 +1,46 @@
+"""Who leads, and what is committed, after a cut among the controllers or the loss of most of their disks."""
+
+import pytest
+
+from lanterncast.controller.effects import Head, ReadStore, StoreRead, SwapStore
+from lanterncast.controller.leadership import Leadership
+from lanterncast.wire.cable import Heartbeat
+from tests.controller.control_room import GRID, ControlRoom
+
+
+@pytest.mark.parametrize(("leader_is_back", "stands"), [(True, False), (False, True)])
+def test_a_follower_that_is_cut_off_from_the_other_controllers_asks_for_no_swap(leader_is_back, stands):
+    """F13. Its own member answers every read, and a swap would go through once the cut is mended."""
+    follower, swaps = Leadership(1, 3, "run", GRID.radio), []
+    for frame in range(500):
+        follower.reaches_majority = not 109 <= frame < 400
+        if frame < 100 or (leader_is_back and frame >= 415):
+            follower.hear(frame, Heartbeat(controller=0, term=1, epoch=0))
+        for effect in follower.tick(frame, cabled=True):
+            if isinstance(effect, ReadStore):
+                effects = follower.answer(frame, StoreRead(7, Head("run", 1, 0, 0), None), cabled=True)
+                swaps += [frame for effect in effects if isinstance(effect, SwapStore)]
+    assert [400 < frame < 440 for frame in swaps] == [True] * stands
+
+
+@pytest.mark.parametrize("third_disk", ["kept", "empty"])
+def test_after_most_disks_are_lost_repairs_go_on_above_every_epoch_that_there_has_been(third_disk, caplog):
+    """T6."""
+    room = ControlRoom()
+    room.light_up()
+    room.do("kill", 0)
+    room.wait(100)
+    room.cut_a_tree_link()
+    room.wait(100)
+    room.do("kill", 1, 2)
+    lost = len(room.commits)
+    room.do("restart", 0, 1, 2)
+    for seat, disk in enumerate([third_disk, "empty", "empty"]):
+        room.store.swap_disk(seat, disk)
+    room.wait(300)
+    child, parent = room.cut_a_tree_link(first=5)
+    room.wait(100)
+    epochs = [commit.plan.epoch for commit in room.commits]
+    assert epochs[lost:] and epochs == sorted(set(epochs))
+    assert room.head_end.epoch == epochs[-1] and room.newest.plan.rows[child].parent != parent
+    assert "have lost commits" in caplog.text

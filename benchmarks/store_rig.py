@@ -14,7 +14,7 @@ import shutil
 import signal
 import socket
 import sys
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Container
 from pathlib import Path
 
 import msgspec
@@ -206,10 +206,12 @@ class Rig:
 
 
 @contextlib.asynccontextmanager
-async def running_rig(folder: Path, count: int, binary: Path | None = None) -> AsyncIterator[Rig]:
+async def running_rig(
+    folder: Path, count: int, binary: Path | None = None, absent: Container[int] = ()
+) -> AsyncIterator[Rig]:
     rig = Rig(folder, count, binary)
     try:
-        await rig.start(*rig.all)
+        await rig.start(*(seat for seat in rig.all if seat not in absent))
         rig.start_head_end()
         yield rig
     finally:

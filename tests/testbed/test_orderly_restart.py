@@ -1,0 +1,24 @@
+"""The store's proof across an orderly stop of every role."""
+
+from tests.testbed.rig import Command
+from tests.testbed.test_machines import MACHINES, folder, start_air, start_all  # noqa: F401
+
+AT_ONCE = "import lanterncast.testbed.conductor as c; c.LATECOMERS_S = 0; import lanterncast.__main__"
+
+
+def test_two_of_three_controllers_go_on_after_every_role_has_ended_with_the_run(start, folder):  # noqa: F811
+    """T1."""
+    first, machines = start_all(start, folder)
+    first.let_frames_pass(300)
+    machines.pop("controller:2").close()
+    first.until_recorded("pause", controllers=[2])
+    first.stop()
+    assert [machine.wait() for machine in machines.values()] == [0] * (len(MACHINES) - 1)
+
+    for names in machines:
+        machine = start("node", folder, *names.split(), kind=Command)
+        for name in names.split():
+            machine.named(f"lc {name}")
+    second = start_air(start, folder, program=("-c", AT_ONCE)).until_ready()
+    second.stop()
+    assert second.epochs()[:2] == first.epochs()[-2:] or second.epochs()[0] > first.epochs()[-1]

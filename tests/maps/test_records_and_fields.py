@@ -38,11 +38,13 @@ def table(heading, *cells, names=PLACES):
     ],
 )
 def test_each_map_gives_its_links_and_gateways(name, joined, fed):
+    """J2 and J4."""
     assert (links(fault(name)), gateways(fault(name))) == (joined, fed)
 
 
 @pytest.mark.parametrize("name", ["nested-position.json", "wrapped.json"])
 def test_sites_are_found_under_any_key_and_positions_in_any_object(name):
+    """J4."""
     oak, elm = (mesh := fault(name)).relays
     assert links(mesh) == {"oak-elm"} and math.hypot(oak.x - elm.x, oak.y - elm.y) == pytest.approx(
         333, abs=2

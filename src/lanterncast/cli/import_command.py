@@ -12,7 +12,7 @@ import msgspec
 from lanterncast.cli.arguments import between
 from lanterncast.cli.map_options import in_words, mesh_counts, write_output
 from lanterncast.maps.importing import ImportOptions, Note, import_mesh
-from lanterncast.maps.importing.headings import FIELDS, IGNORED
+from lanterncast.maps.importing.headings import FIELDS, IGNORED, MERCATOR
 from lanterncast.model.garbage import collect_rarely
 from lanterncast.model.mesh import DEFAULT_LAYERS, mesh_json
 
@@ -90,6 +90,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="drop links that carry less than this share of packets (default: %(default)s)",
     )
     add("--keep-offline", action="store_true", help="keep sites and links that are offline or planned")
+    add("--units", choices=("m", "km", "ft", MERCATOR), help="of x and y, where a file does not say")
     add("--swap", action="store_true", help="exchange latitude and longitude throughout")
     add(
         "--access-points",
@@ -131,6 +132,7 @@ def run(args: argparse.Namespace) -> int:
         min_quality=args.min_quality,
         keep_offline=args.keep_offline,
         swap=args.swap,
+        units=args.units or "",
         radio_types=tuple(args.radio),
         columns=tuple(args.column),
         records=tuple(args.records),

@@ -4,6 +4,8 @@ The mesh's plane touches the Earth at the origin, so lengths are true to 0.02% w
 at any latitude and across the 180th meridian.
 """
 
+import math
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -41,6 +43,11 @@ def to_degrees(metres: Points, origin: Origin) -> Points:
         height = (np.sqrt(along**2 - (up @ up) * ((above**2).sum(axis=1) - 1)) - along) / (up @ up)
     x, y, z = (above + height[:, None] * up).T
     return np.asarray(np.degrees([np.arctan2(y, x), np.arctan2(z, _POLAR_SHARE * np.hypot(x, y))]).T)
+
+
+def from_mercator(x: float, y: float) -> tuple[float, float]:
+    """Longitude and latitude from the web maps' projection, EPSG:3857."""
+    return math.degrees(x / _RADIUS_M), math.degrees(math.atan(math.sinh(y / _RADIUS_M)))
 
 
 def _frame(origin: Origin) -> tuple[Points, Points]:

@@ -10,7 +10,8 @@ from scipy.spatial import KDTree
 
 from lanterncast.maps.generate import MAX_ACCESS_POINTS, RANGE_M
 from lanterncast.maps.importing.headings import plain
-from lanterncast.maps.importing.joining import join, settle_ids
+from lanterncast.maps.importing.joining import settle_ids
+from lanterncast.maps.importing.linking import Links
 from lanterncast.maps.importing.placing import place, place_among_neighbours, sketch
 from lanterncast.maps.importing.reading import read_files
 from lanterncast.maps.importing.survey import MAX_LINKS, Note, Position, Roof, Survey
@@ -34,6 +35,8 @@ class ImportOptions(Struct, frozen=True, kw_only=True):
     min_quality: float = 0.05
     keep_offline: bool = False
     swap: bool = False
+    units: str = ""
+    """Of x and y, where a file does not say."""
     radio_types: tuple[str, ...] = ()
     columns: tuple[tuple[str, str], ...] = ()
     """A field, and the heading that holds it."""
@@ -53,6 +56,7 @@ def import_mesh(paths: Sequence[Path], options: ImportOptions | None = None) -> 
         statuses={plain(status): in_service for status, in_service in options.statuses},
         keep_offline=options.keep_offline,
         records={plain(path): holds for holds, path in options.records},
+        units=options.units,
         by_range=bool(options.range_m),
     )
     for name, heading in options.columns:
@@ -61,16 +65,18 @@ def import_mesh(paths: Sequence[Path], options: ImportOptions | None = None) -> 
         survey.unheeded[plain(path)] = f"--records: no file has a list at {path!r}, for {holds}"
     read_files(survey, paths)
     names, roofs = settle_ids(survey), survey.roofs
-    losses, wired = join(survey, names, min_quality=options.min_quality)
+    found = Links(survey, names, options.min_quality)
+    losses, wired = found.losses, found.wired
     working = _working(survey, {end for pair in (*losses, *wired) for end in pair}, options)
     if not working:
         raise UserError(f"{paths[0]}: every site is offline or planned; --keep-offline keeps them")
 
     places, origin = place(survey, working, swap=options.swap)
     _note_shared(survey, places)
-    if options.range_m or not survey.spans:
-        radio = _within_range(survey, places, options.range_m, paths[0])
-    elif not (radio := set(losses)):
+    by_range = options.range_m or not survey.spans
+    radio = _within_range(survey, places, options.range_m, paths[0]) - found.weak if by_range else set(losses)
+    found.note_dropped(radio)
+    if not radio and not by_range:
         raise _no_radio_link(survey, paths[0])
     neighbours = _neighbours(len(roofs), radio)
     parts = _parts(working, neighbours)

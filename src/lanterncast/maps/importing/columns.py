@@ -7,7 +7,7 @@ import math
 import re
 from collections.abc import Callable, Iterator, Mapping
 
-from lanterncast.maps.importing.fields import GATEWAY, degrees, lat_first, text_of
+from lanterncast.maps.importing.fields import degrees, lat_first, text_of
 from lanterncast.maps.importing.headings import (
     BY_VALUES,
     FIELDS,
@@ -19,21 +19,38 @@ from lanterncast.maps.importing.headings import (
     SHARES,
     TOLD,
     Meaning,
+    is_personal,
+    is_remark,
     meaning_of,
     plain,
     says_percent,
+    unit_in,
     vocabulary,
     words_in,
 )
-from lanterncast.maps.importing.status import ABSENT, DOWN, NO, RADIO, UP, WIRED, YES, words_of
 from lanterncast.maps.importing.survey import Fields, Holds, Listing, Row, Survey
+from lanterncast.maps.importing.words import (
+    ABSENT,
+    DOWN,
+    GATEWAY,
+    NO,
+    RADIO,
+    UP,
+    WIRED,
+    YES,
+    cable_in,
+    in_service,
+    is_absent,
+    words_of,
+)
 
 _BLANK = vocabulary("null none nan n/a na #n/a nil - \N{EM DASH} \N{EN DASH} ? \\n")
 _NAMES = ("id", "name", "source", "target")
-_OF_LINKS = frozenset({"source", "target", "ends", "wired", "wireless", "etx", *SHARES})
+_OF_LINKS = frozenset({"source", "target", "ends", "wired", "wireless", "etx", "time", *SHARES})
 _OF_BOTH = frozenset({"type", "status", "online", "offline"})
 _READ = {"links": _OF_LINKS | _OF_BOTH, "sites": frozenset(FIELDS) - _OF_LINKS}
 _FLAGS = ("gateway", "online", "offline", "wired", "wireless")
+_ADDRESS = vocabulary("address street city town zip zipcode postcode postal county country")
 _MOST_KINDS = 40
 """A heading with more different words than this holds names or remarks."""
 _SAYS_DOWN = NO | DOWN
@@ -58,7 +75,10 @@ def read_listing(
         for number in listing.headings[heading]:
             steps[number].append(step)
     listing.holds = holds
-    listing.fields = [_fields(row, own, listing.read) for row, own in zip(listing.rows, steps, strict=True)]
+    listing.fields = [
+        _fields(row, own, listing.read, holds) for row, own in zip(listing.rows, steps, strict=True)
+    ]
+    _add_free_text(survey, listing, meanings)
     if "a_node_name" in listing.headings:
         for fields in listing.fields:
             if fields.get("type") in _TERRAGRAPH_TYPES:
@@ -94,6 +114,20 @@ def texts_under(listing: Listing, heading: str) -> list[str]:
     return [text for text in map(text_of, listing.values(heading)) if text and text.lower() not in _BLANK]
 
 
+def _add_free_text(survey: Survey, listing: Listing, meanings: dict[str, Meaning]) -> None:
+    """It never reaches the mesh."""
+    spoken_for = meanings.keys() | told(survey, listing).keys()
+    for heading in listing.headings:
+        if heading not in spoken_for and is_remark(heading, titles=listing.holds == "links"):
+            for number in listing.headings[heading]:
+                if text := text_of(listing.rows[number][heading]):
+                    fields = listing.fields[number]
+                    fields["remarks"] = f"{fields.get('remarks', '')}{text}\n"
+    for row, fields in zip(listing.rows, listing.fields, strict=True):
+        if listing.holds == "sites" and "aliases" not in fields:
+            fields["record"] = repr(row)
+
+
 def _meanings(survey: Survey, listing: Listing, holds: Holds, of_format: Meanings) -> dict[str, Meaning]:
     users, meanings = told(survey, listing), {}
     meaning: Meaning | None
@@ -116,11 +150,16 @@ def _without_needless_guesses(meanings: dict[str, Meaning]) -> dict[str, Meaning
     sure, own, named = (
         {name for name, rank in meanings.values() if rank < limit} for limit in (BY_VALUES, FOREIGN, math.inf)
     )
+    chosen = {name for name, rank in meanings.values() if rank == TOLD} & {"status", "type"}
     kept = {}
     for heading, (name, rank) in meanings.items():
+        if name in chosen and rank != TOLD:
+            continue
         is_half_a_place = any(name in place and not named >= place for place in PLACES)
         is_outdone = (
-            name in sure if rank == BY_VALUES else rank >= FOREIGN and any(map(own.issuperset, PLACES))
+            name in sure - {"status", "type"}
+            if rank == BY_VALUES
+            else rank >= FOREIGN and any(map(own.issuperset, PLACES))
         )
         if rank < BY_VALUES or not (is_half_a_place or is_outdone):
             is_other_name = rank >= BY_VALUES and name == "id" and "name" in sure
@@ -130,6 +169,8 @@ def _without_needless_guesses(meanings: dict[str, Meaning]) -> dict[str, Meaning
 
 def _fits(listing: Listing, heading: str, meaning: Meaning) -> bool:
     """Whether the values bear a guess out."""
+    if plain(heading.rpartition(".")[2]) == "state" and _is_region(listing, heading):
+        return False
     if meaning.rank < GUESSED:
         return True
     if meaning.field in ("coordinates", "ends") and any(map(_pair, listing.values(heading))):
@@ -152,6 +193,15 @@ def _fits(listing: Listing, heading: str, meaning: Meaning) -> bool:
     return meaning.field not in ("ends", "wkt")
 
 
+def _is_region(listing: Listing, heading: str) -> bool:
+    """A `state` may be part of an address."""
+    texts = set(texts_under(listing, heading))
+    is_address = not _ADDRESS.isdisjoint(word for other in listing.headings for word in words_in(other))
+    are_codes = all(re.fullmatch("[A-Z]{2,3}", text) for text in texts)
+    known = (text for text in texts if in_service(text) is not None and text != "OK")
+    return (is_address or are_codes) and not any(known)
+
+
 def _by_values(listing: Listing, heading: str, holds: Holds) -> Meaning | None:
     """Under any heading, some words can only be a site's role, a link's type or a status."""
     words = set[str]()
@@ -162,7 +212,8 @@ def _by_values(listing: Listing, heading: str, holds: Holds) -> Meaning | None:
         if len(words) > _MOST_KINDS:
             return None
     words = {text for word in words if (text := text_of(word).lower().replace(" ghz", "ghz"))} - _BLANK
-    if holds == "sites" and words & GATEWAY and not any(len(words_of(word)) > 2 for word in words):
+    are_roles = words & GATEWAY and not any(len(words_of(word)) > 2 for word in words)
+    if holds == "sites" and are_roles and not is_personal(heading):
         return Meaning("role", BY_VALUES)
     if holds == "links" and words & WIRED and words & RADIO and words <= WIRED | RADIO:
         return Meaning("type", BY_VALUES)
@@ -174,9 +225,10 @@ def _by_values(listing: Listing, heading: str, holds: Holds) -> Meaning | None:
 def _reader(heading: str, name: str) -> Reader:
     """What one of this heading's values says, as fields."""
     words = words_in(heading)
-    lon_first = plain(heading.rpartition(".")[2]).startswith(("lon", "lng"))
-    is_geojson = words[-1:] == ["coordinates"]
-    in_percent = name in SHARES and says_percent(heading)
+    key = plain(heading.rpartition(".")[2])
+    lon_first = key.startswith(("lon", "lng")) or bool(re.search("l(on|ng).*lat", key))
+    is_geojson = words[-1:] == ["coordinates"] and not re.search("lat.*l(on|ng)", key)
+    unit = unit_in(heading) if name in ("x", "y") else "%" * (name in SHARES and says_percent(heading))
     cable = min(WIRED.intersection(words), default="wired")
 
     def read(value: object) -> Iterator[tuple[str, str]]:
@@ -202,23 +254,23 @@ def _reader(heading: str, name: str) -> Reader:
         elif name == "coordinates" and lon_first and (position := lat_first(text)):
             yield from zip(("lat", "lon"), map(str, position), strict=True)
         else:
-            yield name, f"{text}%" if in_percent and text[-1].isdigit() else text
+            yield name, text + unit if text[-1] in "0123456789)-" else text
 
     return read
 
 
-def _fields(row: Row, worst_first: list[Step], read: dict[str, str]) -> Fields:
-    """A better heading overrules a worse one. But any may say that it is down, or give it one more name."""
+def _fields(row: Row, worst_first: list[Step], read: dict[str, str], holds: Holds) -> Fields:
+    """A better heading overrules a worse one. But any may say that it is down or a cable, or add a name."""
     fields, sources, aliases, cable = Fields(), dict[str, tuple[str, str]](), [], ""
     for heading, meant, reader in worst_first:
         for name, text in reader(row[heading]):
             if name in ("id", "name"):
                 aliases.append(text)
-            if name in ("id", "name", "online", "cable"):
+            if name in ("id", "name", "online", "cable") or _rules_out(name, text, holds):
                 read.setdefault(heading, meant)
             if name == "cable":
                 cable = text or cable
-            elif name != "online" or fields.get(name, "").lower() not in _SAYS_DOWN:
+            elif not _rules_out(name, fields.get(name, ""), holds):
                 fields[name], sources[name] = text, (heading, meant)
     read.update(sources.values())
     if aliases:
@@ -226,6 +278,14 @@ def _fields(row: Row, worst_first: list[Step], read: dict[str, str]) -> Fields:
     if cable:
         fields["type"] = cable
     return fields
+
+
+def _rules_out(name: str, text: str, holds: Holds) -> bool:
+    if name == "status":
+        return in_service(text) is False
+    if name == "type":
+        return (holds == "links" and bool(cable_in(text))) or is_absent(text)
+    return name == "online" and text.lower() in _SAYS_DOWN
 
 
 def _pair(value: object) -> list[str]:

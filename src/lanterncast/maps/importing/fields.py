@@ -3,15 +3,28 @@
 import re
 import unicodedata
 
-from lanterncast.maps.importing.headings import SHARES, vocabulary
-from lanterncast.maps.importing.status import ABSENT, DOWN, NO, RADIO, UP, WIRED, YES, words_of
+from lanterncast.maps.earth import from_mercator
+from lanterncast.maps.importing.headings import MERCATOR, METRES_IN, SHARES
 from lanterncast.maps.importing.survey import UNREADABLE, Fields, Position, Roof, Span, Survey
+from lanterncast.maps.importing.words import (
+    DOWN,
+    GATEWAY,
+    NO,
+    RADIO,
+    UP,
+    YES,
+    cable_in,
+    is_absent,
+    plainly_filed_under,
+    says_gateway,
+    words_of,
+)
 from lanterncast.model.errors import UserError
 
-GATEWAY = vocabulary("gateway gateways gw supernode supernodes uplink pop")
 _LARGEST = 1e9
 _DECIMAL = re.compile(r"-?[0-9]{1,8}(\.[0-9]+)?")
 _NUMBER, _MARK = r"(\d+(?:\.\d+)?)", "[ °o:'\"\N{PRIME}\N{RIGHT SINGLE QUOTATION MARK}”]"
+_LATITUDE = re.compile(r"^[NS] ?\d|\d\W{0,3}[NS]$")
 _ANGLE = re.compile(f"([-NSEW]?) ?{_NUMBER}(?:{_MARK}+{_NUMBER})?(?:{_MARK}+{_NUMBER})?{_MARK}*([NSEW]?)")
 
 
@@ -52,7 +65,10 @@ def degrees(text: str) -> float | None:
 def lon_lat(lon: object, lat: object) -> Position | None:
     if isinstance(lon, float) and isinstance(lat, float) and abs(lon) + abs(lat) < _LARGEST:
         return lon, lat
-    east, north = degrees(text_of(lon)), degrees(text_of(lat))
+    first, second = text_of(lon), text_of(lat)
+    if _LATITUDE.search(first) and not _LATITUDE.search(second):
+        first, second = second, first
+    east, north = degrees(first), degrees(second)
     return None if east is None or north is None else (east, north)
 
 
@@ -74,13 +90,15 @@ def flag(fields: Fields, name: str, where: str, *, default: bool) -> bool:
 
 
 def roof_of(survey: Survey, fields: Fields, where: str, position: Position | None = None) -> Roof:
-    roof = Roof(fields.get("id") or fields.get("name", ""), where, position)
+    if "status" not in fields and (remarks := fields.get("remarks", "") + _aside(fields.get("name", ""))):
+        fields = plainly_filed_under(remarks) | fields
+    roof = Roof(fields.get("id") or fields.get("name", ""), where, position, record=fields.get("record", ""))
     roof.aliases = tuple(fields["aliases"].split("\n")) if "aliases" in fields else ()
     roof.gateway = flag(fields, "gateway", where, default=False)
-    role = words_of(fields.get("role", ""), fields.get("type", ""))
-    if "gateway" not in fields and role & GATEWAY:
+    roles = fields.get("role", ""), fields.get("type", "")
+    if "gateway" not in fields and any(map(says_gateway, roles)):
         roof.gateway_because = "Gateways, by their role or type"
-    roof.online = flag(fields, "online", where, default=True) and not role & ABSENT
+    roof.online = flag(fields, "online", where, default=True) and not any(map(is_absent, roles))
     roof.status = fields.get("status", "")
     roof.access_points, roof.asks = _count(fields, "access_points", where), _count(fields, "asks", where)
     if position is None and fields.keys() & {"lat", "lon"}:
@@ -89,7 +107,7 @@ def roof_of(survey: Survey, fields: Fields, where: str, position: Position | Non
         roof.position = lat_first(fields["coordinates"])
         survey.note("assumed", "Where one field holds both coordinates, latitude comes first (--swap)")
     elif position is None and fields.keys() >= {"x", "y"}:
-        roof.position, roof.in_metres = _metres(fields["x"], fields["y"], where), True
+        _place_by_x_and_y(survey, roof, fields["x"], fields["y"])
     if roof.position is None and fields.keys() & {"lat", "lon", "x", "y", "coordinates"}:
         survey.note("dropped", UNREADABLE, where)
     return roof
@@ -106,17 +124,19 @@ def span_of(
     ends = (fields["source"], fields["target"]) if fields.keys() >= {"source", "target"} else None
     kind, status = fields.get("type", "").lower(), fields.get("status", "")
     words = words_of(kind, status)
-    if words & WIRED and not words_of(kind) & WIRED:
+    if cable_in(status) and not cable_in(kind):
         kind = status.lower()
-    wired = bool(words & WIRED) or kind in wired_types
+    wired = bool(cable_in(kind)) or kind in wired_types
     if kind in survey.wired_types | survey.radio_types:
         wired = kind in survey.wired_types
     elif kind and not wired and not words & (RADIO | UP | DOWN):
         text = f"Links of type {fields['type']!r} are radio (if not: --wired TYPE)"
         survey.note("assumed", text, named(ends, where))
-    online = flag(fields, "online", where, default=True) and not words_of(kind) & (ABSENT | {"down", "dead"})
+    online = flag(fields, "online", where, default=True) and not is_absent(kind)
     measures = {name: fields[name] for name in (*SHARES, "etx") if name in fields}
-    return Span(where, ends, line, wired, online, measures=measures, status=status, kind=kind)
+    span = Span(where, ends, line, wired, online, measures=measures, status=status, kind=kind)
+    span.title, span.time = fields.get("remarks", ""), fields.get("time", "")
+    return span
 
 
 def named(ends: tuple[str, str] | None, where: str) -> str:
@@ -131,7 +151,31 @@ def _count(fields: Fields, name: str, where: str) -> int | None:
     return int(match[1])
 
 
-def _metres(x: str, y: str, where: str) -> Position | None:
+def _aside(name: str) -> str:
+    """What follows a name in brackets or after a dash, as in "Mill (planned)"."""
+    return "".join(re.findall(r"[(\[].*| [-\u2013\u2014] .*", name[:200]))
+
+
+def _place_by_x_and_y(survey: Survey, roof: Roof, x: str, y: str) -> None:
+    """Each may end in its unit."""
+    (x, x_unit), (y, y_unit) = (_with_unit(text) for text in (x, y))
+    x_unit, y_unit = x_unit or y_unit or survey.units, y_unit or x_unit or survey.units
+    roof.position, roof.unit = _lengths(x, y, roof.where), "metres" if x_unit else "unstated"
+    if roof.position and MERCATOR in (x_unit, y_unit):
+        roof.position, roof.unit = from_mercator(*roof.position), "degrees"
+        survey.note("changed", "x and y, from Web Mercator to true metres")
+    elif roof.position and x_unit:
+        roof.position = roof.position[0] * METRES_IN[x_unit], roof.position[1] * METRES_IN[y_unit]
+        if METRES_IN[x_unit] != 1:
+            survey.note("changed", f"x and y, from {x_unit} to metres")
+
+
+def _with_unit(text: str) -> tuple[str, str]:
+    found = re.fullmatch(r"(.*\d\)?-?) ?([a-z]+)", text[:60].lower())
+    return (found[1], found[2]) if found and found[2] in (*METRES_IN, MERCATOR) else (text, "")
+
+
+def _lengths(x: str, y: str, where: str) -> Position | None:
     """Lengths, unlike degrees, may have marks that group their thousands."""
 
     def plain(text: str) -> str:

@@ -5,10 +5,10 @@ from typing import NamedTuple
 
 from lanterncast.maps.importing.columns import Meanings, read_listing
 from lanterncast.maps.importing.fields import roof_of, span_of, text_of
-from lanterncast.maps.importing.headings import FOREIGN, OF_FORMAT, Meaning
+from lanterncast.maps.importing.headings import FOREIGN, OF_FORMAT, Meaning, words_in
 from lanterncast.maps.importing.records import Object, Records, flatten, list_of, part, vertex
-from lanterncast.maps.importing.status import filed_under
 from lanterncast.maps.importing.survey import Fields, Listing, Position, Row, Survey
+from lanterncast.maps.importing.words import filed_under, plainly_filed_under
 from lanterncast.model.errors import UserError
 
 Shape = list[Position | None]
@@ -51,6 +51,8 @@ def read_features(survey: Survey, features: Iterable[Feature], file: str, name: 
         survey.add(roof_of(survey, each.filed | fields, each.where, shape[0] if shape else None))
     for fields, (each, shape) in zip(read_listing(survey, listing(lines), "links"), lines, strict=True):
         line = tuple(filter(None, shape)) if all(shape) else ()
+        if any(len(other) == 1 for other in each.shapes or ()):
+            fields.pop("remarks", None)  # They are about the site that it is drawn from.
         survey.add(span_of(survey, each.filed | fields, each.where, line))
 
 
@@ -63,7 +65,9 @@ def read_geojson(survey: Survey, records: Records) -> None:
     system = text_of(part(part(records.holder, "crs"), "properties").get("name"))
     if system and not system.upper().endswith(("CRS84", ":4326", "/4326", ":4258", ":4269")):
         raise UserError(f"{records.file}: its coordinates are in {system!r}; save it as WGS 84 (EPSG:4326)")
-    filed = filed_under(records.name)
+    filed = plainly_filed_under(text_of(records.holder.get("name"))) | filed_under(
+        " ".join(words_in(records.name))
+    )
     features = (
         Feature(
             flatten(survey, part(member, "properties"))

@@ -2,13 +2,14 @@
 
 from lanterncast.maps.importing.choosing import has_positions, headings_for, names_in
 from lanterncast.maps.importing.columns import Meanings, read_listing, texts_under
-from lanterncast.maps.importing.fields import GATEWAY, roof_of, span_of, text_of
+from lanterncast.maps.importing.fields import roof_of, span_of, text_of
 from lanterncast.maps.importing.headings import OF_FORMAT, Meaning, words_in
 from lanterncast.maps.importing.meshviewer import is_meshviewer, read_meshviewer
 from lanterncast.maps.importing.quality import BABEL_UNIT, OLSR_UNIT, settle_qualities
 from lanterncast.maps.importing.records import Records, list_of, names_links
-from lanterncast.maps.importing.status import filed_under, settle_statuses
+from lanterncast.maps.importing.status import settle_statuses
 from lanterncast.maps.importing.survey import Fields, Roof, Span, Survey
+from lanterncast.maps.importing.words import filed_under
 from lanterncast.model.errors import UserError
 
 _OLSR_ROUTERS, _OLSR_NETWORKS = ("local", "node"), ("lan", "attached")
@@ -31,7 +32,7 @@ def read_graph(survey: Survey, sites: list[Records], links: list[Records], place
     roofs = [roof for nodes in sites for roof in _roofs(survey, nodes, places, protocol, networks)]
     spans = [span for edges in links for span in _spans(survey, edges, protocol, metric, networks)]
     _name_by_position(survey, roofs, spans)
-    settle_qualities(survey, spans, etx_unit=BABEL_UNIT if protocol == "babel" else OLSR_UNIT)
+    settle_qualities(survey, spans, etx_unit={"babel": BABEL_UNIT, "olsr": OLSR_UNIT}.get(protocol))
     survey.add(*roofs, *spans)
 
 
@@ -56,9 +57,7 @@ def _roofs(
         "pop_node" in nodes.headings
     ):  # Terragraph numbers its statuses, and its planning tools leave all down.
         meanings = {**meanings, "status": None}
-    filed = filed_under(" ".join(words_in(nodes.name))) | (
-        {"role": nodes.key} if nodes.key in GATEWAY else {}
-    )
+    filed = filed_under(" ".join(words_in(nodes.name))) | filed_under(nodes.key)
     listed = [filed | fields for fields in read_listing(survey, nodes, "sites", meanings)]
     if at:
         return _one_at_each_place(survey, nodes, listed, *at)

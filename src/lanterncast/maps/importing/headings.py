@@ -69,6 +69,7 @@ SPELLINGS = {
     "quality_back": "nlq neighborlinkquality neighbourlinkquality targettq",
     "loss": "loss packetloss linkloss lossrate",
     "etx": "etx tcedgecost",
+    "time": "time timestamp datetime date when ts measuredat sampledat",
 }
 _HINTS = {
     "coordinates": "location loc position pos geo point lonlat lnglat longlat",
@@ -100,9 +101,27 @@ _BAGS = _FILLERS | vocabulary(
     " identification overview config stats statistics metrics custom"
 )
 """The names of objects that only gather a record's own fields."""
-_PEOPLE = vocabulary("owner host contact")
+_REMARKS = vocabulary("description desc comment comments note notes remark remarks beschreibung bemerkung")
+_PEOPLE = vocabulary(
+    "owner host contact admin administrator user member operator manager maintainer installer tenant resident"
+    " customer subscriber volunteer landlord person author"
+)
 _VALUE_KEYS = ("id", "value", "name", "slug", "label")
 """The keys under which an object holds the one value that it stands for."""
+METRES_IN = {
+    spelling: metres
+    for metres, spellings in {
+        1: "m metre metres meter meters",
+        1000: "km kilometre kilometres kilometer kilometers",
+        0.3048: "ft feet foot usft ftus",
+        0.9144: "yd yard yards",
+        1609.344: "mi mile miles",
+        0.01: "cm",
+        0.001: "mm",
+    }.items()
+    for spelling in spellings.split()
+}
+MERCATOR = "mercator"
 _SIDES = vocabulary(f"{_SOURCE_SIDES} {_TARGET_SIDES}")
 
 
@@ -123,11 +142,13 @@ def meaning_of(heading: str) -> Meaning | None:
     """The field that a heading names, whatever its case, spacing and unit."""
     if plain(heading).endswith(("db", "dbm")) and re.search(r"(?i)loss|quality", heading[:200]):
         return None
-    if "." in heading and plain(heading.partition(".")[0]) in _PEOPLE:
+    if "." in heading and plain(heading.partition(".")[0]) in _PEOPLE - {"admin"}:
+        return None
+    words = words_in(heading)
+    if is_personal(heading) and words[-1] in ("name", "id", "label", "title"):
         return None
     if usual := _look_up(plain(_without_remarks(heading)), _USUAL):
         return usual
-    words = words_in(heading)
     if guess := _guess(words, _FILLERS) or _guess_from_path(heading):
         return Meaning(guess.field, GUESSED + guess.rank % GUESSED + len(words))
     last = _guess(words[-1:], _FILLERS) or _guess(words_in(heading.rpartition(".")[2]), _FILLERS)
@@ -135,6 +156,37 @@ def meaning_of(heading: str) -> Meaning | None:
         is_placed = any(word.startswith("geo") or _is_position(word) for word in words[:-1])
         return Meaning(last.field, last.rank + len(words) + (GUESSED if is_placed else FOREIGN))
     return None
+
+
+def is_personal(heading: str) -> bool:
+    """Whether it may be about a person. `hostname` is a machine's, but "Host name" may be a householder's."""
+    words = words_in(heading)
+    is_machine = plain(heading) == "hostname" and " " not in heading.strip()
+    is_end = "host" in words and not _SIDES.isdisjoint(words)
+    return not (_PEOPLE.isdisjoint(words) or is_machine or is_end)
+
+
+def unit_in(heading: str) -> str:
+    """The unit of length or the projection that a heading names, if any."""
+    if re.search(r"(?i)merc|3857|900913", heading[:200]):
+        return MERCATOR
+    words = re.findall(r"[a-z]+", re.sub(r"(?<=[a-zXY])(?=[A-Z][a-z])", " ", heading[:200]).lower())
+    return next((word for word in words[::-1] if word in METRES_IN), "")
+
+
+def without_side(heading: str, side: str) -> str:
+    """`lat` for `lat_a` or `from.lat`, if the side is "source". Empty unless it is about that end."""
+    words, sides = words_in(heading), (_SOURCE_SIDES if side == "source" else _TARGET_SIDES).split()
+    if sum(word in sides for word in words) != 1:
+        return ""
+    return " ".join([*(word for word in words if word not in sides), *re.findall(r"\(.*\)", heading[:200])])
+
+
+def is_remark(heading: str, *, titles: bool) -> bool:
+    """Whether it holds free text about its record. A link's name is such a title, and is no id."""
+    key = plain(heading.rpartition(".")[2])
+    is_own = _BAGS.issuperset(words_in(heading.rpartition(".")[0]))
+    return is_own and (key in _REMARKS or (titles and key in ("name", "title", "label", "linkname")))
 
 
 def says_percent(heading: str) -> bool:
@@ -171,7 +223,10 @@ def _is_position(word: str) -> bool:
 
 
 def _look_up(word: str, table: dict[str, Meaning]) -> Meaning | None:
-    units = r"(?<=[xy])m$|(deg|degrees|dd|wgs84|pct|percent)$"
+    units = rf"(in)?({'|'.join(METRES_IN)}|(web)?merc(ator)?|(epsg)?3857)$|^(web)?merc(ator)?"
+    if (bare := table.get(re.sub(units, "", word))) and bare.field in ("x", "y"):
+        return bare
+    units = r"(deg|degrees|dd|wgs84|pct|percent)$"
     return table.get(word) or table.get(re.sub(units, "", word))
 
 

@@ -5,16 +5,16 @@ import unicodedata
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from decimal import Decimal
-from itertools import count, pairwise
+from itertools import count, groupby, pairwise
 
 import numpy as np
 from msgspec.structs import replace
 from scipy.spatial import KDTree
 
 from lanterncast.maps.earth import Points, in_space
+from lanterncast.maps.importing.contacts import contacts_among
 from lanterncast.maps.importing.survey import Position, Roof, Span, Survey
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import Link, link
 
 MAX_ID_CHARACTERS = 100
 END_REACH_M = 25
@@ -25,9 +25,6 @@ SAME_ROOF_M = 2
 """How near each other sites stand for a drawn line to mean any of them."""
 
 _CONTROL = re.compile(r"[\x00-\x1f\x7f-\x9f]")
-_CONTACT = re.compile(
-    r"\w ?(@|[(\[]at[)\]]) ?[\w-]+\.\w|\+\d[\d ()/-]{7}|\b\d{3}\)?[ -]\d{3}[ -]\d{4}\b|\b0\d{2,4}[ /]\d{6}"
-)
 
 
 class Names:
@@ -40,11 +37,11 @@ class Names:
             self._tiers[0][roof.id].add(position)
             for alias in roof.aliases:
                 self._tiers[1][alias].add(position)
-            self._tiers[2][_loosely(roof.id)].add(position)
+            self._tiers[2][loosely(roof.id)].add(position)
 
     def find(self, survey: Survey, name: str, where: str) -> int | None:
         found = self._tiers[0].get(name) or self._tiers[1].get(name)
-        if not found and (found := self._tiers[2].get(_loosely(name))):
+        if not found and (found := self._tiers[2].get(loosely(name))):
             survey.note("assumed", "Names mean the site whose id differs only in how it is written", name)
         if found and len(found) > 1:
             found = {site for site in found if self._roofs[site].online} or {min(found)}
@@ -64,10 +61,11 @@ def settle_ids(survey: Survey) -> Names:
     survey.roofs = list(distinct.values())
     names, taken, seen = Names(survey.roofs), {roof.id for roof in survey.roofs}, set[str]()
     fresh = (name for number in count(1) if (name := f"site-{number}") not in taken)
-    for roof in survey.roofs:
+    contacts = contacts_among([name for name in taken if len(name) <= MAX_ID_CHARACTERS])
+    for roof in sorted(survey.roofs, key=lambda roof: not roof.online):
         if not roof.id or len(roof.id) > MAX_ID_CHARACTERS or _CONTROL.search(roof.id):
             why = "Sites with no usable id, given one"
-        elif _CONTACT.search(roof.id):
+        elif roof.id in contacts:
             why = "Sites whose id looks like an email address or a phone number, given another"
         elif roof.id in seen:
             why = "Sites with the id of an earlier, different site, given another"
@@ -79,37 +77,15 @@ def settle_ids(survey: Survey) -> Names:
     return names
 
 
-def join(survey: Survey, names: Names, *, min_quality: float) -> tuple[dict[Link, float], set[Link]]:
-    """The radio links in service, with their loss, and the wired ones, as positions in `survey.roofs`.
-
-    Of several radios between two sites the best counts, and of the two directions the worse.
-    """
-    roofs, drawing = survey.roofs, _Drawing(survey.roofs, survey.spans)
-    labels, wired, best = dict[Link, str](), dict[Link, str](), dict[tuple[int, int], float]()
+def joined_by(survey: Survey, names: Names) -> Iterator[tuple[int, int, Span]]:
+    """Each two sites that a span joins, as positions in `survey.roofs`."""
+    drawing = _Drawing(survey.roofs, survey.spans)
     for span in survey.spans:
         for a, b in _pairs(survey, names, drawing, span):
-            label, kept = f"{roofs[a].id} to {roofs[b].id}", wired if span.wired else labels
             if a == b:
-                survey.note("dropped", "Links from a site to itself", roofs[a].id)
-            elif not survey.keep_offline and not (span.online and roofs[a].online and roofs[b].online):
-                survey.note("dropped", "Links that are offline or planned, or end at a site that is", label)
+                survey.note("dropped", "Links from a site to itself", survey.roofs[a].id)
             else:
-                if link(a, b) in kept:
-                    survey.note("dropped", "Repeats of a link, in either direction", label)
-                kept.setdefault(link(a, b), label)
-                if span.quality is not None:
-                    for way in [(a, b), (b, a)] if span.both_ways else [(a, b)]:
-                        best[way] = max(best.get(way, 0), span.quality)
-    for label in wired.values():
-        survey.note("dropped", "Cable, VPN and other links off the mesh's channel (--radio TYPE)", label)
-    radio = {}
-    for (a, b), label in labels.items():
-        quality = min(best.get((a, b), 1), best.get((b, a), 1))
-        if quality < min_quality:
-            survey.note("dropped", f"Links with a quality below {min_quality:g} (--min-quality)", label)
-        else:
-            radio[a, b] = round(1 - quality, 4)
-    return radio, set(wired)
+                yield a, b, span
 
 
 def _pairs(survey: Survey, names: Names, drawing: "_Drawing", span: Span) -> Iterator[tuple[int, int]]:
@@ -159,15 +135,16 @@ class _Drawing:
         (first, first_m), *between, (last, last_m) = map(self._nearest.__getitem__, span.line)
         if not (first_m <= END_REACH_M and last_m <= END_REACH_M):
             return []
-        bends = dict.fromkeys(site for site, away_m in between if away_m <= BEND_REACH_M)
-        return [first, *(site for site in bends if site not in (first, last)), last]
+        bends = (site for site, away_m in between if away_m <= BEND_REACH_M)
+        stops = [site for site, _ in groupby((first, *bends, last))]
+        return stops if stops[1:] else [first, last]
 
 
 def _in_space(positions: Iterable[Position]) -> Points:
     return in_space(np.array(list(positions)).reshape(-1, 2))
 
 
-def _loosely(name: str) -> str:
+def loosely(name: str) -> str:
     name = unicodedata.normalize("NFKC", name)
     if re.fullmatch(r"'?\d{1,20}([.,]00?|([.,]\d{1,20})?E\+\d\d)?", name):  # As spreadsheets write numbers.
         return str(Decimal(name.lstrip("'").replace(",", ".")).normalize())

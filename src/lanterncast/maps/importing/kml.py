@@ -9,8 +9,8 @@ from xml.etree import ElementTree
 
 from lanterncast.maps.importing.fields import lon_lat
 from lanterncast.maps.importing.geojson import Feature, Shape, read_features
-from lanterncast.maps.importing.status import filed_under
 from lanterncast.maps.importing.survey import Fields, Row, Survey
+from lanterncast.maps.importing.words import filed_under, plainly_filed_under
 from lanterncast.model.errors import UserError
 from lanterncast.model.files import MAX_FILE_BYTES
 
@@ -73,6 +73,8 @@ def _placemarks(root: ElementTree.Element) -> Iterator[tuple[ElementTree.Element
             continue
         if element.tag == "Folder":
             filed = filed | filed_under(element.findtext("name", ""))
+        elif element.tag == "Document":
+            filed = filed | plainly_filed_under(element.findtext("name", ""))
         todo += [(child, filed) for child in reversed(element) if len(child) or child.tag == "Placemark"]
 
 

@@ -2,6 +2,7 @@
 
 from lanterncast.maps.importing.columns import Meanings, read_listing
 from lanterncast.maps.importing.fields import degrees, roof_of, span_of, text_of
+from lanterncast.maps.importing.headings import GUESSED, POSITION, meaning_of
 from lanterncast.maps.importing.records import Records, part
 from lanterncast.maps.importing.survey import Fields, Span, Survey
 
@@ -12,11 +13,18 @@ _HOPS = dict.fromkeys(("gateway", "gateway_nexthop", "mac", "source_addr", "targ
 
 def is_meshviewer(nodes: Records, links: Records) -> bool:
     signs = {"is_online", "is_gateway", "gateway_nexthop", "source_tq"}
-    return "node_id" in nodes.headings and not signs.isdisjoint(nodes.headings | links.headings)
+    is_flat = any(_means(heading, *POSITION) and not heading.startswith(_READ) for heading in nodes.headings)
+    return (
+        "node_id" in nodes.headings and not is_flat and not signs.isdisjoint(nodes.headings | links.headings)
+    )
 
 
 def read_meshviewer(survey: Survey, nodes: Records, links: Records) -> None:
-    others: Meanings = {heading: None for heading in nodes.headings if not heading.startswith(_READ)}
+    others: Meanings = {
+        heading: None
+        for heading in nodes.headings
+        if not (heading.startswith(_READ) or _means(heading, "status", "access_points", "asks"))
+    }
     roofs = [
         roof_of(survey, fields, where)
         for fields, where in zip(read_listing(survey, nodes, "sites", others), nodes.wheres, strict=True)
@@ -49,6 +57,10 @@ def read_meshviewer(survey: Survey, nodes: Records, links: Records) -> None:
             roof.gateway_because = "Gateways, as each has its own tunnel or a next hop outside the file"
         survey.add(roof)
     survey.add(*(span for span in spans if not servers.intersection(span.ends or ())))
+
+
+def _means(heading: str, *fields: str) -> bool:
+    return bool((meaning := meaning_of(heading)) and meaning.field in fields and meaning.rank < GUESSED)
 
 
 def _span(survey: Survey, fields: Fields, where: str) -> Span:

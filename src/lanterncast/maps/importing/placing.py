@@ -17,12 +17,15 @@ COMPANY_M = 5_000
 """A distant site with another this near it is a village, and no mistake."""
 ANTARCTIC_LAT = -60
 RING_M = 300
+UTM_EASTINGS_M = (100_000, 900_000)
+STRETCHED_M = 2_000_000
+"""From this far north or south, Web Mercator is wrong by over 5%."""
 
 
 def place(survey: Survey, roofs: dict[int, Roof], *, swap: bool) -> tuple[dict[int, Position], Origin | None]:
     """Metres east and north of the origin, for each site whose own position can be believed."""
     given = {site: roof.position for site, roof in roofs.items() if roof.position}
-    if len(units := {roofs[site].in_metres for site in given}) > 1:
+    if len(units := {roofs[site].unit != "degrees" for site in given}) > 1:
         raise UserError("some sites have x and y, and others latitude and longitude; use one or the other")
     if UNREADABLE in survey.notes and len(unread := survey.notes[UNREADABLE].items) > len(given):
         raise UserError(f"{unread[0]}: this position, like most, is not two numbers such as 52.52 and 13.405")
@@ -30,8 +33,10 @@ def place(survey: Survey, roofs: dict[int, Roof], *, swap: bool) -> tuple[dict[i
         return {}, None
     points = np.array(list(given.values()))[:, :: -1 if swap else 1]
     if units == {True}:
-        if not _look_like_degrees(points):
-            survey.note("assumed", "x and y are metres")
+        is_stated = all(roofs[site].unit == "metres" for site in given)
+        if is_stated or not _look_like_degrees(points):
+            if not is_stated:
+                _presume_metres(survey, points, roofs[next(iter(given))].where)
             return dict(zip(given, map(tuple, points.tolist()), strict=True)), None
         survey.note("assumed", "x and y are longitude and latitude, being too close together for metres")
     sites, ids = np.array(list(given)), np.array([roofs[site].id for site in given], dtype=object)
@@ -90,6 +95,18 @@ def _rings(root: int, neighbours: list[list[int]]) -> dict[int, Position]:
         for child in children[site]:
             wedges[child], start = (hops + 1, start), start + leaves[child]
     return places
+
+
+def _presume_metres(survey: Survey, points: Points, where: str) -> None:
+    """Coordinates far from 0 are on some projection, and the web maps' one stretches distances."""
+    x, y = np.median(points, axis=0).tolist()
+    if abs(y) > STRETCHED_M and not UTM_EASTINGS_M[0] <= x <= UTM_EASTINGS_M[1]:
+        raise UserError(
+            f"{where}: x and y near {x:.0f} and {y:.0f} could be Web Mercator, whose metres are not true;"
+            " give --units mercator, --units m or --units ft"
+        )
+    doubt = ", though this far out they may be feet or Mercator" * (math.hypot(x, y) > UTM_EASTINGS_M[0])
+    survey.note("assumed", f"x and y are metres{doubt} (--units)")
 
 
 def _look_like_degrees(points: Points) -> bool:

@@ -10,6 +10,7 @@ from statistics import median_low
 
 from lanterncast.maps.importing.fields import degrees, named
 from lanterncast.maps.importing.survey import Span, Survey
+from lanterncast.model.errors import UserError
 
 OLSR_UNIT, BABEL_UNIT = 1024, 256
 """What each writes for an ETX of 1, when it writes whole numbers."""
@@ -19,21 +20,25 @@ TOP_RATING = 10
 """Qualities that go no higher are marks, and no share of anything."""
 
 
-def settle_qualities(survey: Survey, spans: Sequence[Span], *, etx_unit: int = OLSR_UNIT) -> None:
+def settle_qualities(survey: Survey, spans: Sequence[Span], *, etx_unit: int | None = None) -> None:
     """Takes one file's links. A link is as good as its worse direction."""
-    spans = [span for span in spans if span.measures and not span.wired]
+    every, spans = spans, [span for span in spans if span.measures and not span.wired]
+    unmeasured = [span for span in every if span.ends and not span.measures] if spans else []
+    _ungroup_costs(survey, spans)
 
-    def bare(*names: str) -> list[float]:
-        texts = (span.measures.get(name, "") for span in spans for name in names)
+    def bare(*names: str, among: Sequence[Span] = spans) -> list[float]:
+        texts = (span.measures.get(name, "") for span in among for name in names)
         return [value for text in texts if (value := _number(text)) is not None and value > 0]
 
     of_quality = _quality_scale(survey, bare("quality", "quality_back"))
-    loss_top = 100 if max(bare("loss"), default=0) > 1 else 1
+    loss_top = 100 if spans and max(bare("loss", among=every), default=0) > 1 else 1
     if loss_top > 1:
         survey.note("assumed", "Losses are percentages, as some are above 1")
-    if min(bare("etx"), default=0) < LEAST_SCALED_ETX:
+    if min(costs := bare("etx"), default=0) < LEAST_SCALED_ETX:
         etx_unit = 1
     else:
+        is_babel = any(cost == LEAST_SCALED_ETX or BABEL_UNIT <= cost < OLSR_UNIT for cost in costs)
+        etx_unit = etx_unit or (BABEL_UNIT if is_babel else OLSR_UNIT)
         survey.note("assumed", f"A cost of {etx_unit} is an ETX of 1")
     for span in spans:
         read = span.measures.get
@@ -43,13 +48,40 @@ def settle_qualities(survey: Survey, spans: Sequence[Span], *, etx_unit: int = O
             span.quality = 1 - loss
         elif known:
             span.quality, span.both_ways = min(known), span.both_ways or len(known) == 2
-        elif (tries := _tries(read("etx", ""))) is not None:
+        elif (tries := _tries(read("etx", ""))) is not None and tries >= 1:
             # An ETX counts the tries for a packet and its acknowledgement, so it holds the loss twice.
             span.quality, span.both_ways = 1 / math.sqrt(max(1, tries / etx_unit)), True
         else:
             text = "Links whose quality is neither 0 to 1 nor on a known scale are good"
             survey.note("assumed", text, named(span.ends, span.where))
         span.measures = {}
+    all_both_ways = all(span.both_ways for span in spans)
+    for span in (span for span in unmeasured if span.quality is None and not span.time):
+        span.quality, span.both_ways = 1, all_both_ways
+
+
+def _ungroup_costs(survey: Survey, spans: Sequence[Span]) -> None:
+    """`1,024` is a little over 1, or OLSR's whole number. The file's other costs tell which."""
+    costs = [span for span in spans if "etx" in span.measures]
+    marked = [span for span in costs if re.fullmatch(r"[1-9]\d{0,2}([.,']\d{3})+", span.measures["etx"])]
+    if not marked:
+        return
+    texts = {span.measures["etx"] for span in marked}
+    grouped = [int(re.sub(r"\D", "", text)) for text in texts]
+    others = (_number(text) for text in {span.measures["etx"] for span in costs} - texts)
+    least = min((cost for cost in others if cost and cost > 0), default=math.inf)
+    has_comma = any("," in text for text in texts)
+    if least < LEAST_SCALED_ETX or (least >= OLSR_UNIT and min(grouped) < OLSR_UNIT):
+        return
+    if least < OLSR_UNIT or any("'" in text for text in texts) or (has_comma and min(grouped) == OLSR_UNIT):
+        survey.note("assumed", "Marks in costs group their thousands")
+        for span in marked:
+            span.measures["etx"] = re.sub(r"\D", "", span.measures["etx"])
+    elif has_comma or min(grouped) == OLSR_UNIT == int(median_low(grouped)):
+        raise UserError(
+            f"{marked[0].where}: the mark in the cost {marked[0].measures['etx']!r} could mean decimals or"
+            " thousands; write 1.25 or 1250"
+        )
 
 
 def _quality_scale(survey: Survey, values: list[float]) -> Callable[[float], float]:
@@ -71,8 +103,10 @@ def _share(text: str, scale: Callable[[float], float]) -> float | None:
 
 
 def _tries(cost: str) -> float | None:
-    """OLSR gives a broken link the cost INFINITE, or a huge number."""
-    return math.inf if re.fullmatch(r"inf\w*|\d{10,}", cost.lower()) else _number(cost)
+    """OLSR gives a broken link the cost INFINITE, or a huge number, and Babel gives it 65535."""
+    return (
+        math.inf if re.fullmatch(r"inf\w*|∞|\d{10,}|65 ?535([.,]0+)?|0xffff", cost.lower()) else _number(cost)
+    )
 
 
 def _number(text: str) -> float | None:

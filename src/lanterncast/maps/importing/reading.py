@@ -6,6 +6,8 @@ from itertools import accumulate
 from pathlib import Path
 
 from lanterncast.maps.importing.documents import read_json
+from lanterncast.maps.importing.ends import read_ends
+from lanterncast.maps.importing.joining import loosely
 from lanterncast.maps.importing.kml import read_kml
 from lanterncast.maps.importing.neighbours import check_no_links_were_missed, read_neighbours
 from lanterncast.maps.importing.quality import settle_qualities
@@ -20,6 +22,10 @@ _ADVICE = {
     **dict.fromkeys((".shp", ".dbf", ".gpkg"), "save the layer as GeoJSON (WGS 84) first"),
     **dict.fromkeys((".zip", ".gz", ".bz2", ".xz"), "unpack it first"),
 }
+_XML = re.compile(r"\s*<(?![^<\n]*\n[^<\n]*[,;\t|][^<\n]*\n[^<]*$)")
+_JSON = re.compile(r"\s*(\{|\[\s*[{\]])")
+_BRACED_TITLE = re.compile(r"\s*\{[^\n]*\}[^\n{}]*\n\s*(?!\"[^\"\n]*\"\s*:)[\w\"#]")
+"""A table's title may start with either bracket."""
 _GRAPH_LANGUAGE = re.compile(r"^\s*(?:(graph\s*\[)|(?:strict )?(?:di)?graph\b[^\n{,;]*\{)", re.MULTILINE)
 
 
@@ -45,10 +51,17 @@ def read_files(survey: Survey, paths: Sequence[Path]) -> None:
         raise UserError(empty_handed[0])
     if not survey.spans and not survey.by_range:
         check_no_links_were_missed(survey)
+    has_sites = bool(survey.roofs)
+    read_ends(survey)
     _account(survey)
-    if not survey.roofs:
-        for name, where in {end: span.where for span in survey.spans for end in span.ends or ()}.items():
-            survey.add(Roof(name, where))
+    if not has_sites:
+        named = {end: span.where for span in survey.spans for end in span.ends or ()}
+        known = {loosely(roof.id) for roof in survey.roofs}
+        for name, where in named.items():
+            if loosely(name) not in known:
+                known.add(loosely(name))
+                survey.add(Roof(name, where))
+        if named:
             survey.note("assumed", "The sites are those that the links name, as no file lists any")
     if not survey.roofs:
         dropped = "".join(f". {note.text}" for note in survey.notes.values() if note.kind == "dropped")
@@ -101,9 +114,9 @@ def _read_file(survey: Survey, path: Path) -> None:
     suffix = path.suffix.lower()
     if suffix in _ADVICE:
         raise UserError(f"{path}: {_ADVICE[suffix]}")
-    if suffix in (".kml", ".kmz", ".xml") or (text := read_text(path).lstrip(" ")).lstrip().startswith("<"):
+    if suffix in (".kml", ".kmz", ".xml") or _XML.match(text := read_text(path).lstrip(" ")):
         read_kml(survey, path)
-    elif suffix.endswith("json") or re.match(r"\s*(\{|\[\s*[{\]])", text):
+    elif suffix.endswith("json") or (_JSON.match(text) and not _BRACED_TITLE.match(text)):
         read_json(survey, text, path)
     elif graph := _GRAPH_LANGUAGE.search(text[:2000]):
         kind = "GML, the Graph Modelling Language" if graph[1] else "Graphviz's DOT"

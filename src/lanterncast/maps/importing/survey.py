@@ -34,7 +34,8 @@ class Roof(Struct):
     id: str
     where: str
     position: Position | None = None
-    in_metres: bool = False
+    unit: Literal["degrees", "metres", "unstated"] = "degrees"
+    """Of the position. Only x and y can leave it unstated."""
     gateway: bool = False
     online: bool = True
     access_points: int | None = None
@@ -44,6 +45,8 @@ class Roof(Struct):
     status: str = ""
     gateway_because: str = ""
     """Why it seems to be a gateway, although its file does not mark it as one."""
+    record: str = ""
+    """All that its file says, if that gives it no id: nothing else tells it from another on its mast."""
 
 
 class Span(Struct):
@@ -62,6 +65,10 @@ class Span(Struct):
     """What its file says of its quality, until the scale is known."""
     status: str = ""
     kind: str = ""
+    title: str = ""
+    """Its name and description, which may say what it is."""
+    time: str = ""
+    """Of the reading."""
 
 
 class Note(Struct):
@@ -130,6 +137,8 @@ class Survey:
     keep_offline: bool = False
     records: dict[str, str] = field(default_factory=dict)
     """What the user says a JSON list holds, by its path in its plain form."""
+    units: str = ""
+    """What the user says that x and y are in, where a file does not."""
     by_range: bool = False
     """Whether the user has asked for sites to be linked by distance."""
     unheeded: dict[str, str] = field(default_factory=dict)

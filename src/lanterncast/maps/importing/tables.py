@@ -11,6 +11,7 @@ from lanterncast.maps.importing.fields import lon_lat, text_of
 from lanterncast.maps.importing.geojson import Feature, read_features
 from lanterncast.maps.importing.headings import FOREIGN, GUESSED, PLACES
 from lanterncast.maps.importing.survey import Listing, Position, Row, Survey, headings_found
+from lanterncast.maps.importing.words import plainly_filed_under
 from lanterncast.model.errors import UserError
 
 MAX_TITLE_LINES = 50
@@ -29,7 +30,13 @@ def read_csv(survey: Survey, text: str, path: Path) -> None:
             raise UserError(f"{path}, line {above + 1}: two columns are called {heading!r}")
     of_links = {found.field for found in meanings.values()} >= {"source", "target"}
     shapes = sorted((found.rank, heading) for heading, found in meanings.items() if found.field == "wkt")
-    table = Listing(str(path))
+    table, ends = (
+        Listing(str(path)),
+        [h for h, found in meanings.items() if found.field in ("source", "target")],
+    )
+    titles = [line for line in islice(io.StringIO(text), above) if line.strip(f'{_DELIMITERS} "\r\n')]
+    if titles:
+        survey.note("unread", "Lines above a table's header", f"{path}, before line {above + 1}")
     try:
         for row in rows:
             where = f"{path}, line {above + rows.line_num}"
@@ -39,22 +46,47 @@ def read_csv(survey: Survey, text: str, path: Path) -> None:
                 )
             if any(cell.count("\n") > 1 and cell.count(delimiter) >= 2 * len(headings) - 2 for cell in row):
                 raise UserError(f"{where}: a quote mark opened above has swallowed whole rows; close it")
-            if row != headings and _is_record(survey, row, where):
+            if _is_record(survey, row, where):
                 table.add(dict(zip_longest(headings, row[: len(headings)], fillvalue="")), where)
     except csv.Error as error:
         raise UserError(f"{path}, line {above + rows.line_num}: {error}") from error
+    table = _without_headers(survey, table, ends if of_links else [])
     if of_links and not table.rows:
         raise UserError(f"{path}: there is no link in it; leave it out to link sites by distance")
     features = (
         _feature(row, where, shapes[0][1] if shapes else None, of_links=of_links)
         for row, where in zip(table.rows, table.wheres, strict=True)
     )
-    read_features(survey, features, str(path))
+    filed = plainly_filed_under("".join(titles))
+    read_features(survey, (feature._replace(filed=filed) for feature in features), str(path))
+
+
+def _without_headers(survey: Survey, table: Listing, ends: list[str]) -> Listing:
+    """Joined files repeat their header. But sites called `node1` and `node2` may have a link, too."""
+    repeats = [all(heading == cell for heading, cell in row.items()) for row in table.rows]
+    names = {
+        text_of(row[end]) for row, again in zip(table.rows, repeats, strict=True) if not again for end in ends
+    }
+    names_sites = not names.union(roof.id for roof in survey.roofs).isdisjoint(map(text_of, ends))
+    if names_sites and not any(repeats):
+        survey.note(
+            "assumed", "A table's first line is its header and no link, though it names a site", table.file
+        )
+    kept = Listing(table.file)
+    for row, where, again in zip(table.rows, table.wheres, repeats, strict=True):
+        if again and not (names_sites and len(row) == len(ends)):
+            survey.note("dropped", "Rows that repeat their table's header", where)
+        else:
+            kept.add(row, where)
+    return kept
 
 
 def _is_record(survey: Survey, row: list[str], where: str) -> bool:
     filled = filter(None, map(text_of, row))
-    if not (first := next(filled, "")) or (first.startswith("#") and not any(filled)):
+    if not (first := next(filled, "")):
+        return False
+    if first.startswith("#") and not any(filled):
+        survey.note("dropped", "Rows that are comments", where)
         return False
     if first.lower().rstrip(":") in ("total", "totals", "grand total", "sum"):
         survey.note("dropped", "Rows of totals", where)
@@ -97,9 +129,16 @@ def _find_header(survey: Survey, text: str, path: Path) -> tuple[int, str]:
         for cells in csv.reader([line], delimiter=delimiter, skipinitialspace=True)
     ]
     readings.sort(key=lambda reading: -len(reading[2]))
-    for above, delimiter, names, cells in readings:
-        if any(names >= needed for needed in ({"source", "target"}, *PLACES)) and cells[1:]:
-            return above, delimiter
+    headers = [
+        (above, delimiter, len(cells))
+        for above, delimiter, names, cells in readings
+        if any(names >= needed for needed in ({"source", "target"}, *PLACES)) and cells[1:]
+    ]
+    for above, delimiter, _, cells in readings:
+        if (above, delimiter, len(cells)) in headers:  # A record may look more like a header than its header.
+            return min(
+                line for line, mark, width in headers if mark == delimiter and width >= len(cells)
+            ), delimiter
         if survey.fields_named(cells, GUESSED) & {"lat", "lon"}:
             problem = f"{path}, line {above + 1}: positions need both a lat and a lon column"
             raise _refusal(problem, lines[above : above + 1])

@@ -1,0 +1,50 @@
+"""Which ids look like an email address or a phone number. Ids become viewers' addresses, so they are public.
+
+Countries group their numbers in every way, so any long group of digits counts unless it is a machine's name.
+"""
+
+import re
+import unicodedata
+from collections.abc import Collection
+
+_EMAIL = re.compile(r"\w ?(@|[(\[{]at[)\]}]) ?[\w-]+ ?(\.|[(\[{]dot[)\]}]) ?\w|\w at [\w-]+ dot \w")
+_OCTET = r"(25[0-5]|2[0-4]\d|1\d\d|[1-9]?\d)"
+_NO_PHONE = re.compile(
+    r"(?<![\d+])(?<!\d[ .-])("
+    rf"{_OCTET}(?P<dot>[.-]){_OCTET}(?P=dot){_OCTET}(?P=dot){_OCTET}(/\d\d?)?"  # An IP address,
+    r"|[\da-f]{2}([:-][\da-f]{2}){5,7}|[\da-f]{4}(\.[\da-f]{4}){2}"  # a MAC address,
+    r"|[\da-f]{8}(-[\da-f]{4}){3}-[\da-f]{12}"  # a UUID,
+    r"|(19|20)\d\d[./-][01]\d[./-][0-3]\d( \d\d:\d\d)?|[0-3]?\d[./-][0-3]?\d[./-](19|20)\d\d"  # a date,
+    r"|-?\d{1,3}\.\d+[ ,_/]+-?\d{1,3}\.\d+"  # or a position.
+    r")(?![.-]?\d)"
+)
+_GROUPS = re.compile(r"\d+(?:[ ()./_-]{1,3}\d+)+")
+_LONG_DIGITS = 9
+_SHORT = re.compile(r"(?<!\d)(\d{3,4}[ .-]\d{4}|\d\d([ .-]\d\d){3}|\d{3} \d\d \d{2,3}|0\d+[ /-]\d{5,})\b")
+_ANNOUNCED = re.compile(r"(\+|\b(tel|telefon|phone|mob|mobile?|cell|call|fax)[\W_]*)\(?(\d[ ()./-]{0,3}){7}")
+_BARE = re.compile(r"(?<![^\W_])\d{9,15}(?![^\W_])")
+_DIALLED = re.compile(r"0[1-9]\d{7,9}|00[1-9]\d{10,12}|1?[2-9]\d\d[2-9]\d{6}")
+
+
+def contacts_among(ids: Collection[str]) -> set[str]:
+    """Ungrouped digits are serial numbers, unless most runs of that length could be dialled."""
+    texts = {name: _plain(name) for name in ids}
+    bare = {name: _BARE.findall(text) for name, text in texts.items()}
+    votes = dict[int, int]()
+    for digits in (digits for runs in bare.values() for digits in runs):
+        votes[len(digits)] = votes.get(len(digits), 0) + (1 if _DIALLED.fullmatch(digits) else -1)
+    return {
+        name
+        for name, text in texts.items()
+        if _is_contact(text) or any(_DIALLED.fullmatch(run) and votes[len(run)] > 0 for run in bare[name])
+    }
+
+
+def _plain(name: str) -> str:
+    text = unicodedata.normalize("NFKC", name).lower()
+    return _NO_PHONE.sub("#", re.sub("[\u2010-\u2015\u2212\u00b7]", "-", text))
+
+
+def _is_contact(text: str) -> bool:
+    grouped = (sum(map(str.isdigit, group)) >= _LONG_DIGITS for group in _GROUPS.findall(text))
+    return any(grouped) or any(pattern.search(text) for pattern in (_EMAIL, _SHORT, _ANNOUNCED))

@@ -7,25 +7,71 @@
 True
 """
 
+import math
 from collections.abc import Iterable, Mapping
 from pathlib import Path
+from typing import Any
 
+from lanterncast.model import checks, rules
+from lanterncast.model import score as scoring
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Link, Mesh, link
 from lanterncast.model.mesh import load_mesh as load
 from lanterncast.model.plan import Conditions, Plan, Row, load_plan, plan_json
-from lanterncast.model.rules import broken_rules
-from lanterncast.model.score import Score, score
-from lanterncast.planner.bound.floor import Bound, floor_bound
-from lanterncast.planner.local.improve import improve
-from lanterncast.planner.local.repair import repair
-from lanterncast.planner.search.first_plan import find_plan as plan
+from lanterncast.model.score import Score
+from lanterncast.planner.best_plan import best_plan
+from lanterncast.planner.bound import floor as bounding
+from lanterncast.planner.bound.floor import Bound
+from lanterncast.planner.local import improve as improving
+from lanterncast.planner.local import repair as repairing
 
 __all__ = [
     "Bound", "Conditions", "Mesh", "Plan", "Row", "Score", "UserError",
     "broken_rules", "conditions", "floor_bound", "improve", "load", "load_plan", "plan", "repair",
     "save_plan", "score",
 ]  # fmt: skip
+
+
+def plan(mesh: Mesh, conditions: Conditions | None = None, **options: Any) -> Plan:
+    """The fairest plan found. `options` are `find_plan`'s, such as `seconds`, `steps` and `seed`."""
+    _check(mesh, conditions, options)
+    return best_plan(mesh, conditions, **options)
+
+
+def repair(mesh: Mesh, plan: Plan, conditions: Conditions, *, whole_layers: bool = False) -> Plan:
+    """A plan that serves everyone over the links that are up, or `plan` itself if it does."""
+    _check(mesh, conditions, {}, plan)
+    return repairing.repair(mesh, plan, conditions or Conditions.of(mesh), whole_layers=whole_layers)
+
+
+def improve(mesh: Mesh, plan: Plan, conditions: Conditions, *, steps: int, seed: int, **options: Any) -> Plan:
+    """A better plan, or `plan` itself. Call it until it returns that."""
+    _check(mesh, conditions, {"steps": steps, "seed": seed}, plan)
+    checks.check_relays(mesh, options.get("spared", ()), "each spared relay")
+    if options.get("earlier") is not None:
+        checks.check_plan(mesh, options["earlier"])
+    return improving.improve(mesh, plan, conditions or Conditions.of(mesh), steps=steps, seed=seed, **options)
+
+
+def score(mesh: Mesh, plan: Plan, conditions: Conditions | None = None) -> Score:
+    """What a valid plan gives the reachable access points. With none of those, its rates are 0."""
+    _check(mesh, conditions, {}, plan)
+    return scoring.score(mesh, plan, conditions)
+
+
+def floor_bound(mesh: Mesh, conditions: Conditions | None = None, **options: Any) -> Bound:
+    """A rate that no valid plan can pass. `options` are `seconds`, `whole_layers` and what is `reached`."""
+    _check(mesh, conditions, options)
+    checks.check_whole(options.get("reached", 0), "reached", most=len(mesh.layers))
+    checks.check_number(options.get("reached_mbps", 0), "reached_mbps", most=math.inf)
+    return bounding.floor_bound(mesh, conditions, **options)
+
+
+def broken_rules(mesh: Mesh, plan: Plan) -> list[str]:
+    """One line for each breach; an empty list for a valid plan."""
+    checks.check_mesh(mesh)
+    checks.check_shape(plan)
+    return rules.broken_rules(mesh, plan)
 
 
 def conditions(
@@ -38,30 +84,54 @@ def conditions(
     losses: Mapping[tuple[str, str], float] | None = None,
 ) -> Conditions:
     """What has failed, and any asks, viewers (1 each) and link losses that differ from the mesh file's."""
+    checks.check_mesh(mesh)
+    if isinstance(dead_relays, str):
+        raise UserError(f"dead_relays is a list of names; write [{dead_relays!r}]")
     usual = Conditions.of(mesh)
     dead = [_position(mesh.relay_index, name, "relay") for name in dead_relays]
     down, lost = mesh.links_at(dead) | {_link(mesh, names) for names in cut_links}, dict(usual.losses)
     for names, share in (losses or {}).items():
-        if not 0 <= share <= 1:
-            raise UserError(f"the link from {names[0]!r} to {names[1]!r} cannot lose a share of {share}")
+        checks.check_number(share, f"the loss of link {names!r}", most=1)
         lost[_link(mesh, names)] = share
     asked, watching = list(usual.asks), list(usual.viewers)
     for name, layers in (asks or {}).items():
-        if not 1 <= layers <= len(mesh.layers):
-            raise UserError(f"access point {name!r} asks for {layers} layers, not 1 to {len(mesh.layers)}")
+        checks.check_whole(layers, f"the ask of access point {name!r}", least=1, most=len(mesh.layers))
         asked[_position(mesh.access_point_index, name, "access point")] = layers
     for name, count in (viewers or {}).items():
-        if count < 0:
-            raise UserError(f"access point {name!r} cannot have {count} viewers")
+        checks.check_whole(count, f"the viewers of access point {name!r}")
         watching[_position(mesh.access_point_index, name, "access point")] = count
-    return Conditions(tuple(asked), tuple(watching), down, tuple(sorted(i for i in lost.items() if i[1])))
+    lossy = tuple(sorted(item for item in lost.items() if item[1]))
+    return Conditions(tuple(asked), tuple(watching), down, lossy, frozenset(dead))
 
 
 def save_plan(path: Path | str, mesh: Mesh, plan: Plan) -> None:
-    Path(path).write_bytes(plan_json(plan, mesh))
+    checks.check_mesh(mesh)
+    checks.check_shape(plan)
+    if len(plan.rows) != len(mesh.relays):
+        raise UserError(f"the plan has {len(plan.rows)} rows for {len(mesh.relays)} relays")
+    checks.check_relays(mesh, {row.parent or 0 for row in plan.rows}, "each parent")
+    try:
+        Path(path).write_bytes(plan_json(plan, mesh))
+    except OSError as error:
+        raise UserError(f"{path}: {error.strerror}") from error
+
+
+def _check(mesh: Mesh, conditions: Conditions | None, options: Mapping[str, Any], *plans: Plan) -> None:
+    checks.check_mesh(mesh)
+    if conditions is not None:
+        checks.check_conditions(mesh, conditions)
+    for each in plans:
+        checks.check_plan(mesh, each)
+    if options.get("steps") is not None:
+        checks.check_whole(options["steps"], "steps")
+    if options.get("seconds") is not None:
+        checks.check_number(options["seconds"], "seconds", most=math.inf)
+    checks.check_whole(options.get("seed", 0), "seed", least=-(1 << 128), most=1 << 128)
 
 
 def _link(mesh: Mesh, names: tuple[str, str]) -> Link:
+    if isinstance(names, str) or len(names) != 2:
+        raise UserError(f"a link is a pair of relays' names, not {names!r}")
     a, b = (_position(mesh.relay_index, name, "relay") for name in names)
     if b not in mesh.neighbours[a]:
         raise UserError(f"no link joins {names[0]!r} and {names[1]!r}")

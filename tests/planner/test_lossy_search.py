@@ -6,6 +6,7 @@ from pathlib import Path
 
 from lanterncast import api
 from lanterncast.cli.main import main
+from lanterncast.model.mesh import Radio
 from lanterncast.model.plan import Plan, Row
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import received_layers, score
@@ -63,6 +64,7 @@ def test_a_link_that_is_not_usable_gets_the_base_only_from_slots_left_over():
 
 def test_a_tree_that_hangs_on_an_unusable_link_scores_only_the_base_there():
     mesh = lossy(drawn(TRIANGLE, {2: 2}, slots=9), {(0, 2): 0.7})
+    mesh = replace(mesh, radio=Radio(slots=9, slot_bytes=1290))  # The API refuses rates that no slot carries.
     plan = Plan(1, 3, (Row(None, ((0,), (1,)), ((0, 8),)), Row(0, (), ((1, 8),)), Row(0, (), ((2, 8),))))
     assert score(mesh, plan).floor_mbps == score(mesh, plan, api.conditions(mesh)).floor_mbps == 1
     mended = api.conditions(mesh, losses={("r2", "r0"): 0})

@@ -16,7 +16,7 @@ from lanterncast.model.rules import broken_rules
 from lanterncast.model.terms import TERMS
 from lanterncast.planner.what_if import Loss, Prospect, likely_roof, prospect, score_under_loss, worst_losses
 from lanterncast.web.report.page import check_replaceable
-from lanterncast.web.report.plan import WORDS, answers, plan_figures, plan_page
+from lanterncast.web.report.plan import WORDS, answers, plan_figures, plan_page, warnings
 
 MAX_SECONDS = 3600
 RULES_SHOWN = 10
@@ -85,6 +85,7 @@ def run(args: argparse.Namespace) -> int:
         found = {
             "page": str(out),
             "score": score_under_loss(mesh, plan),
+            "warnings": warnings(mesh, plan),
             "losses": losses,
             "prospects": prospects,
         }
@@ -107,6 +108,8 @@ def _print(mesh: Mesh, plan: Plan, losses: list[Loss], prospects: list[Prospect]
     console = Console(markup=False, emoji=False, highlight=False, width=None if sys.stdout.isatty() else 160)
     for name, value in plan_figures(mesh, plan):
         console.print(f"{name:<22}{value}")
+    for warning in warnings(mesh, plan):
+        console.print(warning, soft_wrap=True)
     for answer in answers(mesh, plan, losses, prospects):
         console.print(f"\n{answer.title}", style="bold")
         console.print(answer.note)

@@ -8,18 +8,18 @@ from pathlib import Path
 from msgspec import structs
 
 from lanterncast.cli.progress import progress_bar
-from lanterncast.controller.recovery import recovery_warning, worst_recovery_s
+from lanterncast.controller.recovery import worst_recovery_s
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh, load_mesh
 from lanterncast.model.plan import Conditions, Plan, plan_json
-from lanterncast.model.rules import broken_rules
-from lanterncast.model.score import Score, control_share, mean_rate_mbps, unusable_links
+from lanterncast.model.score import Score, control_share, mean_rate_mbps, reachable
 from lanterncast.model.world import USABLE_LOSS
+from lanterncast.planner.best_plan import best_plan
 from lanterncast.planner.bound.floor import Bound, floor_bound
 from lanterncast.planner.methods import METHODS
-from lanterncast.planner.search.first_plan import find_plan, warm_up
+from lanterncast.planner.search.first_plan import PlannerBug, warm_up
 from lanterncast.planner.what_if import score_under_loss
-from lanterncast.web.report.plan import thinning
+from lanterncast.web.report.plan import thinning, warnings
 
 DEFAULT_SECONDS = 10
 BOUND_SHARE, MOST_BOUND_SECONDS = 0.25, 5
@@ -66,22 +66,23 @@ def run(args: argparse.Namespace) -> int:
     with progress_bar() as bar:
         task = bar.add_task("loading the search (the first time, compiling it)", total=None)
         warm_up()
-        plan = find_plan(
-            mesh,
-            seconds=seconds,
-            steps=args.steps,
-            seed=args.seed,
-            reserve=not args.no_reserve,
-            method=args.method,
-            base_for_all=not args.no_reserve,
-            whole_layers=args.whole_layers,
-            ordered=not args.unordered,
-            progress=lambda spent, mbps: bar.update(
-                task, description=f"searching: {mbps:g} Mbps", completed=spent, total=1
-            ),
-        )
-        for breach in broken_rules(mesh, plan):
-            bar.console.print(f"lanterncast: no plan written, because of a bug: {breach}", markup=False)
+        try:
+            plan = best_plan(
+                mesh,
+                seconds=seconds,
+                steps=args.steps,
+                seed=args.seed,
+                reserve=not args.no_reserve,
+                method=args.method,
+                base_for_all=not args.no_reserve,
+                whole_layers=args.whole_layers,
+                ordered=not args.unordered,
+                progress=lambda spent, mbps: bar.update(
+                    task, description=f"searching: {mbps:g} Mbps", completed=spent, total=1
+                ),
+            )
+        except PlannerBug as fault:
+            bar.console.print(f"lanterncast: no plan written, because of a bug: {fault}", markup=False)
             return 1
         args.out.write_bytes(plan_json(plan, mesh))
         bar.remove_task(task)
@@ -98,7 +99,9 @@ def _as_text(mesh: Mesh, plan: Plan, result: Score, bound: Bound, out: Path) -> 
     verdict = "proven best" if bound.mbps <= result.floor_mbps else f"at most {bound.mbps:g}"
     lines = [
         f"{result.floor_mbps:g} Mbps, {verdict}: each of {result.access_points} access points gets that, "
-        "or all that it asks for",
+        "or all that it asks for"
+        if result.access_points
+        else "0 Mbps: no access point has a usable path to a gateway",
         *([bound.reason] if bound.relays else []),
         f"ladder {list(result.ladder)}: {thinning(mesh, result.ladder)}",
         f"floor {result.floor} in whole layers; short by layer {list(result.short)}; "
@@ -106,27 +109,42 @@ def _as_text(mesh: Mesh, plan: Plan, result: Score, bound: Bound, out: Path) -> 
         f"{result.senders} of {len(mesh.relays)} relays send; tree depth {result.depth}; "
         f"base wraps {result.base_wraps}",
         f"control: cycle of {plan.cycle_frames} frames, {control_share(mesh, plan):.1%} of the slots",
-        recovery_warning(mesh, plan)
-        or f"worst recovery of the base layer: {worst_recovery_s(mesh, plan):g} s, if everything reboots",
+        *(
+            warnings(mesh, plan)
+            or [
+                f"worst recovery of the base layer: {worst_recovery_s(mesh, plan):g} s, if everything reboots"
+            ]
+        ),
     ]
-    joined, reachable = set(mesh.hops()), set(mesh.hops(unusable_links(Conditions.of(mesh))))
-    for why, relays in (
-        ("left out, with no path to a gateway", set(range(len(mesh.relays))) - joined),
-        (f"not counted, behind links that lose over {USABLE_LOSS:.0%}", joined - reachable),
-    ):
+    reasons = (
+        "left out, with no path to a gateway",
+        f"not counted, behind links that lose over {USABLE_LOSS:.0%}",
+    )
+    for why, (relays, points) in zip(reasons, _uncounted(mesh), strict=True):
         if relays:
-            points = sum(len(mesh.access_points_at[relay]) for relay in relays)
-            lines.append(f"{why}: {len(relays)} relays and {points} access points")
+            lines.append(f"{why}: {relays} relays and {points} access points")
     return "\n".join([*lines, f"wrote {out}"])
 
 
+def _uncounted(mesh: Mesh) -> list[tuple[int, int]]:
+    """How many relays and access points have no path, and how many have no usable one."""
+    joined = set(mesh.hops())
+    groups = set(range(len(mesh.relays))) - joined, joined - set(reachable(mesh, Conditions.of(mesh)))
+    return [(len(group), sum(len(mesh.access_points_at[relay]) for relay in group)) for group in groups]
+
+
 def _as_json(mesh: Mesh, plan: Plan, result: Score, bound: Bound) -> str:
+    no_path, unusable = _uncounted(mesh)
     return json.dumps(
         {name: value for name, value in structs.asdict(result).items() if name != "rank"}
         | {
             "cycle_frames": plan.cycle_frames,
             "control_share": control_share(mesh, plan),
-            "relays_without_path": len(mesh.relays) - len(mesh.hops()),
+            "relays_without_path": no_path[0],
+            "access_points_without_path": no_path[1],
+            "relays_behind_unusable_links": unusable[0],
+            "access_points_behind_unusable_links": unusable[1],
+            "warnings": warnings(mesh, plan),
             "worst_recovery_s": worst_recovery_s(mesh, plan),
             "floor_bound": bound.floor,
             "floor_mbps_bound": bound.mbps,

@@ -11,7 +11,7 @@ from lanterncast.maps.roles import roles
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh, Origin
 from lanterncast.model.plan import Plan, ladder_of
-from lanterncast.model.score import received_layers
+from lanterncast.planner.what_if import layers_under_loss
 
 
 def places_on_earth(mesh: Mesh, origin: Origin) -> list[list[float]]:
@@ -24,7 +24,7 @@ def places_on_earth(mesh: Mesh, origin: Origin) -> list[list[float]]:
 
 def geojson(mesh: Mesh, plan: Plan, origin: Origin) -> bytes:
     """A point for each relay and a line for each link. A link in the tree runs from parent to child."""
-    places, received = places_on_earth(mesh, origin), received_layers(mesh, plan)
+    places, received = places_on_earth(mesh, origin), layers_under_loss(mesh, plan)
     ladder, losses = ladder_of(mesh, plan), dict(mesh.link_loss)
     rates_mbps = mesh.rates_mbps(ladder)
     features = []

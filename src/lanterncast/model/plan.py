@@ -49,6 +49,8 @@ class Conditions(Struct, frozen=True):
     """For each access point; only breaks ties."""
     down_links: frozenset[Link] = frozenset()
     losses: Losses = ()
+    dead_relays: frozenset[int] = frozenset()
+    """Their links are in `down_links` too. This tells a dead gateway from one that still serves its own."""
 
     @staticmethod
     def of(mesh: Mesh) -> "Conditions":

@@ -6,8 +6,8 @@ import numpy as np
 from scipy import sparse
 
 from lanterncast.model.mesh import Mesh
-from lanterncast.model.plan import MAX_CYCLE_FRAMES, Ladder, Plan, Row, ladder_of
-from lanterncast.model.score import received_layers
+from lanterncast.model.plan import MAX_CYCLE_FRAMES, Conditions, Ladder, Plan, Row, ladder_of
+from lanterncast.model.score import reachable, received_layers, unusable_links
 
 
 def broken_rules(mesh: Mesh, plan: Plan) -> list[str]:
@@ -36,6 +36,16 @@ def broken_rules(mesh: Mesh, plan: Plan) -> list[str]:
     ids = [site.id for site in mesh.relays]
     return broken + [
         f"relays {ids[a]!r} and {ids[b]!r} interfere and share a slot" for a, b in _clashes(mesh, plan)
+    ]
+
+
+def left_dark(mesh: Mesh, plan: Plan, conditions: Conditions) -> list[str]:
+    """One line for each relay with a reachable access point that the tree brings no base layer."""
+    received = received_layers(mesh, plan, unusable_links(conditions))
+    return [
+        f"relay {mesh.relays[relay].id!r} is reachable, but gets no base layer"
+        for relay in reachable(mesh, conditions)
+        if mesh.access_points_at[relay] and not received[relay]
     ]
 
 

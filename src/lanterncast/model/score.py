@@ -40,6 +40,23 @@ def unusable_links(conditions: Conditions) -> frozenset[Link]:
     return conditions.down_links | {pair for pair, loss in conditions.losses if loss > USABLE_LOSS}
 
 
+def reachable(mesh: Mesh, conditions: Conditions) -> dict[int, int]:
+    """The relays that usable links join to a live gateway, with their hops."""
+    return mesh.hops(unusable_links(conditions), conditions.dead_relays)
+
+
+def served_layers(mesh: Mesh, plan: Plan, conditions: Conditions) -> list[int]:
+    """For each relay, the layers that it can count on: none unless it is reachable.
+
+    A link that is not usable carries the base layer at most.
+    """
+    clear = faint = received_layers(mesh, plan, conditions.down_links)
+    if (unusable := unusable_links(conditions)) != conditions.down_links:
+        clear = received_layers(mesh, plan, unusable)
+    joined = reachable(mesh, conditions)
+    return [(clear[relay] or min(1, faint[relay])) * (relay in joined) for relay in range(len(clear))]
+
+
 def rate_table(mesh: Mesh, ladder: Ladder) -> list[list[float]]:
     """By layers asked for and layers received: the rate of an access point."""
     mbps, whole = mesh.rates_mbps(ladder), whole_layers(mesh, ladder)
@@ -59,19 +76,14 @@ def shortfall(mesh: Mesh, counted: Iterable[tuple[float, int]]) -> Shortfall:
 
 
 def score(mesh: Mesh, plan: Plan, conditions: Conditions | None = None) -> Score:
-    """A link that is not usable makes nobody reachable, and carries the base layer at most."""
+    """With no reachable access point, nothing is served, so the floor and the rates are 0."""
     conditions = conditions or Conditions.of(mesh)
     top, ladder = len(mesh.layers), ladder_of(mesh, plan)
-    received = received_layers(mesh, plan, conditions.down_links)
-    unusable = unusable_links(conditions)
-    if unusable != conditions.down_links:
-        clear = received_layers(mesh, plan, unusable)
-        received = [layers or min(1, faint) for layers, faint in zip(clear, received, strict=True)]
-    reachable = mesh.hops(unusable)
+    received, joined = served_layers(mesh, plan, conditions), reachable(mesh, conditions)
     points: Counter[tuple[int, int]] = Counter()
     viewers: Counter[tuple[int, int]] = Counter()
     for point, asks, watching in zip(mesh.access_points, conditions.asks, conditions.viewers, strict=True):
-        if point.relay in reachable:
+        if point.relay in joined:
             served = min(asks, top), min(asks, received[point.relay])
             points[served] += 1
             viewers[served] += watching
@@ -93,8 +105,8 @@ def score(mesh: Mesh, plan: Plan, conditions: Conditions | None = None) -> Score
         depth[child] = depth[parent] + 1
     return Score(
         short=short,
-        floor=next((layer for layer, count in enumerate(short) if count), top),
-        floor_mbps=min((rates[asks][got] for asks, got in points), default=mesh.layers[-1].mbps),
+        floor=next((layer for layer, count in enumerate(short) if count), top * bool(points)),
+        floor_mbps=min((rates[asks][got] for asks, got in points), default=0.0),
         viewers_short=lacking(viewers, whole),
         access_points=points.total(),
         mean_mbps=round(sum(mbps[got] * n for (_, got), n in points.items()) / max(1, points.total()), 3),
@@ -111,7 +123,7 @@ def mean_rate_mbps(mesh: Mesh, scored: Score) -> float:
     """On the scale of `floor_mbps`, and so never below it. `mean_mbps` is what is really sent."""
     top = mesh.layers[-1].mbps
     lacking = sum((top + negated) * count for negated, count in scored.rank[0])
-    return round(top - lacking / max(1, scored.access_points), 3)
+    return round(top - lacking / scored.access_points, 3) if scored.access_points else 0.0
 
 
 def tree_links(mesh: Mesh, plan: Plan, down_links: Container[Link] = ()) -> Iterator[tuple[int, int]]:

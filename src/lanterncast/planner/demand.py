@@ -20,6 +20,7 @@ def asking(mesh: Mesh, conditions: Conditions, weights: tuple[int, ...] | None =
     counts = (
         np.bincount(asks * size + _homes[mesh], weights, (top + 1) * size).astype(np.int64).reshape(-1, size)
     )
+    counts[:, list(conditions.dead_relays)] = 0
     for layer in range(top, 0, -1):
         counts[layer - 1] += counts[layer]
     return counts

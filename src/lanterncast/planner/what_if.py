@@ -9,13 +9,14 @@ from scipy.sparse.csgraph import connected_components, shortest_path
 
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions, Plan, ladder_of
-from lanterncast.model.score import Score, heard_layers, score, unusable_links
+from lanterncast.model.score import Score, heard_layers, score, served_layers, unusable_links
+from lanterncast.planner.best_plan import best_plan
 from lanterncast.planner.graphs import Flags, Ints
 from lanterncast.planner.local.dependence import dependants
 from lanterncast.planner.local.draft import Draft
 from lanterncast.planner.local.repair import repair
 from lanterncast.planner.local.table import links_of, without
-from lanterncast.planner.search.first_plan import find_plan
+from lanterncast.planner.time_reach import MISFIT, guard_shares
 
 ROOFS_WEIGHED = 300
 
@@ -49,15 +50,27 @@ class Prospect(Struct, frozen=True):
     """The access points that the worst single death would leave with no path."""
 
 
+def as_carried(mesh: Mesh, plan: Plan) -> Plan:
+    """The plan without what cannot really be sent.
+
+    A layer above the base stops at a sender that lacks the slots to make good its listeners' losses, and
+    every layer at one that the time does not reach.
+    """
+    calm, rows = Conditions.of(mesh), []
+    needs = Draft(mesh, plan, calm, doubt=1).air.need[:, 1:]
+    for row, need, share in zip(plan.rows, needs, guard_shares(mesh, plan, calm), strict=True):
+        lacking = (layer for layer in range(1, len(row.slots)) if len(row.slots[layer]) < need[layer])
+        rows.append(structs.replace(row, slots=row.slots[: 0 if share > MISFIT else next(lacking, None)]))
+    return structs.replace(plan, rows=tuple(rows))
+
+
 def score_under_loss(mesh: Mesh, plan: Plan) -> Score:
-    """A layer above the base stops at a sender that lacks the slots to make good its listeners' losses."""
-    if not mesh.link_loss:
-        return score(mesh, plan)
-    rows = []
-    for row, needs in zip(plan.rows, Draft(mesh, plan, Conditions.of(mesh)).air.need[:, 1:], strict=True):
-        lacking = (layer for layer in range(1, len(row.slots)) if len(row.slots[layer]) < needs[layer])
-        rows.append(structs.replace(row, slots=row.slots[: next(lacking, None)]))
-    return score(mesh, structs.replace(plan, rows=tuple(rows)))
+    return score(mesh, as_carried(mesh, plan))
+
+
+def layers_under_loss(mesh: Mesh, plan: Plan) -> list[int]:
+    """For each relay, the layers that `score_under_loss` counts."""
+    return served_layers(mesh, as_carried(mesh, plan), Conditions.of(mesh))
 
 
 def worst_losses(mesh: Mesh, plan: Plan, count: int, *, whole_layers: bool = False) -> list[Loss]:
@@ -77,9 +90,10 @@ def worst_losses(mesh: Mesh, plan: Plan, count: int, *, whole_layers: bool = Fal
     by_video = np.argsort(-lost_mbps, kind="stable")[: np.count_nonzero(hurt)]
     losses = []
     for relay in list(dict.fromkeys(by_base.tolist() + by_video.tolist()))[:count]:
-        conditions = structs.replace(Conditions.of(mesh), down_links=mesh.links_at([relay]))
+        down, dead = mesh.links_at([relay]), frozenset({relay})
+        conditions = structs.replace(Conditions.of(mesh), down_links=down, dead_relays=dead)
         repaired = repair(mesh, plan, conditions, whole_layers=whole_layers)
-        floor, mbps = _floor_without(mesh, repaired, conditions, relay)
+        after = score(mesh, repaired, conditions)
         losses.append(
             Loss(
                 relay=mesh.relays[relay].id,
@@ -88,8 +102,8 @@ def worst_losses(mesh: Mesh, plan: Plan, count: int, *, whole_layers: bool = Fal
                 reduced=int(hurt[relay] - no_base[relay]),
                 lost_mbps=round(float(lost_mbps[relay]), 1),
                 rows_changed=sum(new != old for new, old in zip(repaired.rows, plan.rows, strict=True)),
-                floor_after=floor,
-                mbps_after=mbps,
+                floor_after=after.floor,
+                mbps_after=after.floor_mbps,
             )
         )
     return losses
@@ -109,7 +123,7 @@ def prospect(
         sites = list(mesh.relays)
         sites[roof] = structs.replace(sites[roof], gateway=True)
         mesh = replace(mesh, relays=tuple(sites))
-    plan = find_plan(mesh, seconds=seconds, seed=seed, reserve=reserve, whole_layers=whole_layers)
+    plan = best_plan(mesh, seconds=seconds, seed=seed, reserve=reserve, whole_layers=whole_layers)
     return Prospect(
         None if roof is None else mesh.relays[roof].id, score_under_loss(mesh, plan), most_cut_off(mesh)
     )
@@ -146,10 +160,3 @@ def _depending(mesh: Mesh, sends: Flags, worth: Ints) -> Ints:
     """For each relay, the worth of the others that a flood through these senders reaches only through it."""
     usable = without(links_of(mesh), unusable_links(Conditions.of(mesh)))
     return dependants(usable, sends, np.zeros_like(sends), worth)
-
-
-def _floor_without(mesh: Mesh, plan: Plan, conditions: Conditions, dead: int) -> tuple[int, float]:
-    """0 if nobody is left. A score would take a dead gateway for one that still serves its own."""
-    after = score(mesh, plan, conditions)
-    own = len(mesh.access_points_at[dead]) if mesh.relays[dead].gateway else 0
-    return (after.floor, after.floor_mbps) if after.access_points > own else (0, 0.0)

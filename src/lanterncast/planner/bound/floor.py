@@ -14,7 +14,7 @@ from msgspec import Struct
 
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions, Ladder, rungs
-from lanterncast.model.score import unusable_links
+from lanterncast.model.score import reachable
 from lanterncast.planner.bound.crowds import Load, heavy_crowds, turn_slots
 from lanterncast.planner.demand import asking
 from lanterncast.planner.graphs import Ints
@@ -79,8 +79,8 @@ class _City:
     def __init__(self, mesh: Mesh, conditions: Conditions) -> None:
         self._mesh, self._links = mesh, without(links_of(mesh), conditions.down_links)
         self._live = flood(self._links, np.ones(len(mesh.relays), np.int64), 1) > 0
-        reachable = np.isin(np.arange(len(mesh.relays)), list(mesh.hops(unusable_links(conditions))))
-        self._asking = asking(mesh, conditions) * reachable
+        counted = np.isin(np.arange(len(mesh.relays)), list(reachable(mesh, conditions)))
+        self._asking = asking(mesh, conditions) * counted
         self._places = np.array([(site.x, site.y) for site in mesh.relays])
 
     def loads(self, ladder: Ladder, floor: int, deadline: float) -> Iterator[Load]:

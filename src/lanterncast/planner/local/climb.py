@@ -13,10 +13,9 @@ from lanterncast.model.plan import Ladder, rungs
 from lanterncast.planner.graphs import Dice, Ints, new_dice
 from lanterncast.planner.local.airtime import give_back, write
 from lanterncast.planner.local.draft import Draft
-from lanterncast.planner.local.losses import POOR_LOSS
+from lanterncast.planner.local.network import CHEAP_LOSS, POOR_LOSS
 from lanterncast.planner.search.budget import Budget
 from lanterncast.planner.search.cover import Cover, connected
-from lanterncast.planner.search.first_plan import CHEAP_LOSS
 from lanterncast.planner.search.problem import Problem
 from lanterncast.planner.search.reserve import add_standbys, ring_tolerance
 from lanterncast.planner.search.schedule import SQUEEZE_EVICTIONS, Schedule

@@ -2,21 +2,40 @@
 
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions, Plan
+from lanterncast.model.score import score
 from lanterncast.planner.local.draft import Draft
-from lanterncast.planner.local.room import Effort, make_room
+from lanterncast.planner.local.network import DOUBT
+from lanterncast.planner.local.room import NO_LAYER, Effort, make_room
 
 FIRMLY = Effort(0, 4, take_idle=True, take_rings=True, thin_from=2, take_standbys=True, take_above=1)
+UNTHINNED = FIRMLY._replace(thin_from=NO_LAYER, take_above=NO_LAYER)
 MOST_ROUNDS = 4
 """A sender that gives way leaves its listeners to others, whose needs then rise."""
 
 
-def with_headroom(mesh: Mesh, plan: Plan, conditions: Conditions, *, whole_layers: bool = False) -> Plan:
-    """`plan` itself if no sender lacks a slot that can be found."""
-    draft = Draft(mesh, plan, conditions, whole_layers=whole_layers)
-    if not draft.loss.any():
+def with_headroom(
+    mesh: Mesh, plan: Plan, conditions: Conditions, *, whole_layers: bool = False, exact: bool = False
+) -> Plan:
+    """Completes a first plan. It is `plan` itself if no sender lacks a slot that can be found.
+
+    Standbys are kept only if they cost no rate, and so is the room for `DOUBT` if the losses are `exact`.
+    """
+    if not conditions.losses:
         return plan
-    fit(draft)
-    return draft.finish()
+
+    def fitted(effort: Effort, doubt: float) -> Plan:
+        draft = Draft(mesh, plan, conditions, whole_layers=whole_layers, shun="idle dear", doubt=doubt)
+        fit(draft, effort)
+        fit(draft)
+        return draft.finish()
+
+    best, hoped_mbps = fitted(FIRMLY, DOUBT), score(mesh, plan, conditions).floor_mbps
+    for effort, doubt in [(UNTHINNED, DOUBT), *[(FIRMLY, 1), (UNTHINNED, 1)] * exact]:
+        if (mbps := score(mesh, best, conditions).floor_mbps) >= hoped_mbps:
+            break
+        if score(mesh, other := fitted(effort, doubt), conditions).floor_mbps > mbps:
+            best = other
+    return best
 
 
 def fit(draft: Draft, effort: Effort = FIRMLY, shortcuts: int = 0) -> None:
@@ -34,6 +53,7 @@ def fit(draft: Draft, effort: Effort = FIRMLY, shortcuts: int = 0) -> None:
             return
         refused.update(relay for relay in lacking if not _find_headroom(draft, relay, effort))
         draft.grow_tree()
+    draft.weigh_losses()
 
 
 def _find_headroom(draft: Draft, relay: int, effort: Effort) -> bool:

@@ -60,13 +60,14 @@ def rebuild_reserve(judge: Judge, like: Draft | None) -> bool:
 def _guard(draft: Draft, layer: int, effort: Effort, misses: int, enough: int) -> bool:
     """Adds senders, for the worst failures first, until `misses` of them have found no room."""
     standbys, everyone = Standbys(draft), draft.counted.astype(np.int64)
-    effort, tried = effort._replace(tolerated=standbys.tolerated(layer)), set[frozenset[Link]]()
+    effort, tried = effort._replace(tolerated=standbys.tolerated(layer)), set[tuple[int, frozenset[Link]]]()
     while misses and not draft.is_full() and standbys.gaps(layer) > enough:
-        failure = next((links for links in standbys.failures(layer) if links not in tried), None)
-        if failure is None:
+        untried = (each for each in standbys.failures(layer) if (len(each[0].to), each[1]) not in tried)
+        if (found := next(untried, None)) is None:
             break
-        tried.add(failure)
-        left, checkpoint = without(draft.links, failure), draft.checkpoint()
+        links, failure = found
+        tried.add((len(links.to), failure))
+        left, checkpoint = without(links, failure), draft.checkpoint()
         at_risk = flood(left, everyone, 1) * everyone * (draft.heard() >= layer)
         if not grant(draft, layer, at_risk, effort, links=left):
             misses -= 1

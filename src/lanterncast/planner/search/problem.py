@@ -16,7 +16,8 @@ from lanterncast.model.plan import Conditions, Ladder
 from lanterncast.model.score import Shortfall, rate_table, shortfall
 from lanterncast.planner import demand
 from lanterncast.planner.graphs import NO_FAILURE, Flags, Floats, Graph, Ints, count_hops
-from lanterncast.planner.local.losses import DOUBT, slots_needed
+from lanterncast.planner.local.losses import slots_needed
+from lanterncast.planner.local.network import DOUBT
 from lanterncast.planner.local.reach import Links
 from lanterncast.planner.search.routes import Routes
 from lanterncast.planner.turns import Turns

@@ -5,6 +5,8 @@ remaining senders still join a gateway to everyone. Each failure is tried in tur
 first, and whatever it darkens is lit again from the edge.
 """
 
+from dataclasses import replace
+
 import numpy as np
 
 from lanterncast.model.native import native
@@ -39,6 +41,17 @@ def add_standbys(
         for relay in links.around(sender).tolist():
             if relay in stranded and len(links.around(relay)) > 1:
                 mender.mend((sender, relay))
+
+
+def add_base_standbys(schedule: Schedule, dice: Dice) -> None:
+    """Over the search's links, and then over the usable ones that it goes round: those beat darkness."""
+    add_standbys(schedule, 1, dice)
+    problem, every = schedule.problem, schedule.problem.routes.with_every_usable()
+    if (every.used != problem.routes.used).any():
+        wide = Schedule(replace(problem, routes=every), schedule.level, schedule.held)
+        add_standbys(wide, 1, dice)
+        schedule.level = np.minimum(wide.level, problem.received(wide.level))
+        schedule.held = wide.held & (schedule.level > 0)[:, None]
 
 
 class _Mender:

@@ -5,11 +5,12 @@ from typing import NamedTuple
 
 import numpy as np
 
-from lanterncast.controller.recovery import worst_recovery_s
+from lanterncast.controller.recovery import recovery_warning, worst_recovery_s
 from lanterncast.model.mesh import Mesh
-from lanterncast.model.plan import Ladder, Plan
-from lanterncast.model.score import control_share, mean_rate_mbps, received_layers
-from lanterncast.planner.what_if import Loss, Prospect, most_cut_off, score_under_loss
+from lanterncast.model.plan import Conditions, Ladder, Plan
+from lanterncast.model.score import control_share, mean_rate_mbps, reachable
+from lanterncast.planner.time_reach import guard_warning
+from lanterncast.planner.what_if import Loss, Prospect, layers_under_loss, most_cut_off, score_under_loss
 from lanterncast.web.report.charts import Chart
 from lanterncast.web.report.map import draw_map, tree_order
 from lanterncast.web.report.page import (
@@ -47,6 +48,11 @@ def thinning(mesh: Mesh, ladder: Ladder) -> str:
         if slots < whole
     ]
     return ", ".join(thinned) or "no layer thinned"
+
+
+def warnings(mesh: Mesh, plan: Plan) -> list[str]:
+    """What every form of `plan` and `explain` must say beside its figures."""
+    return list(dict.fromkeys(filter(None, (guard_warning(mesh, plan), recovery_warning(mesh, plan)))))
 
 
 def plan_figures(mesh: Mesh, plan: Plan) -> list[tuple[str, str]]:
@@ -113,7 +119,7 @@ def answers(mesh: Mesh, plan: Plan, losses: list[Loss], prospects: list[Prospect
 
 
 def plan_page(mesh: Mesh, plan: Plan, losses: list[Loss], prospects: list[Prospect]) -> str:
-    joined, received = mesh.hops(), received_layers(mesh, plan)
+    joined, received = reachable(mesh, Conditions.of(mesh)), layers_under_loss(mesh, plan)
     hints = [
         f"{site.id}: layers in {layers}, out {len(row.slots)}; {counted(len(points), 'access point')}"
         for site, layers, row, points in zip(
@@ -125,13 +131,13 @@ def plan_page(mesh: Mesh, plan: Plan, losses: list[Loss], prospects: list[Prospe
     }
     labels |= {relay: loss.relay for loss in losses if (relay := mesh.relay_index[loss.relay]) not in labels}
     sections = [
-        section("What it gives", "", tiles(plan_figures(mesh, plan))),
+        section("What it gives", " ".join(warnings(mesh, plan)), tiles(plan_figures(mesh, plan))),
         section(
             "The tree",
             "Relays by the layers that they receive, and links by the layers that they pass on. Diamonds are"
             " gateways; rings mark the relays named below.",
             draw_map(mesh, plan, [k if r in joined else -1 for r, k in enumerate(received)], hints, labels),
-            layers_legend(len(mesh.layers), "nothing", "no path"),
+            layers_legend(len(mesh.layers), "nothing", "no usable path"),
         ),
         *(
             section(answer.title, answer.note, *[table(answer.headings, answer.rows)] * bool(answer.rows))

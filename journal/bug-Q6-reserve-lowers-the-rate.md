@@ -1,0 +1,19 @@
+# Q6: the reserve lowered the lowest rate
+
+**Found by** earlier outside checks, made by models.
+
+**How it showed.** `--no-reserve` gave a higher rate in 5 cities of 18. With equal steps, so did 36 of 600 random lossy meshes, and a textbook tree beat the
+search on 11.
+
+**Cause.** A search with a reserve first tries each rung for every access point, which spends its steps and leaves it other senders to start from. Sizing for
+loss then thinned the ladder before it took a standby.
+
+**Fix.** planner/best_plan.py sets a plan below the top rate beside the search with no reserve and the textbook trees. A winner among those gets its reserve by
+the local steps, which never lower the rate. Sizing also tries giving up standbys first. With equal steps the promise now holds by construction.
+
+**Test.** `test_neither_the_reserve_nor_the_search_gives_a_lower_rate_than_a_plainer_plan` in tests/planner/test_lossy_cities.py.
+
+**Left.** With `--seconds`, the second search gets only the time that is left. `--no-reserve` also lets relays with no access point go without the base layer,
+which is no part of the reserve and can be worth a slot. A cluster's first plan is the plain search's, which its improvements then lift.
+
+**Cost.** With `--steps`, a plan below the top rate takes about twice as long.

@@ -1,0 +1,13 @@
+# Q7: `--json` and `explain` dropped the warning of a slow recovery
+
+**Found by** an independent tester, a model (`planning/plan-json-hides-warnings.py`).
+
+**How it showed.** On a ring of 90 the text warned of 3.8 s. The JSON and `explain` said 2.6 s and nothing else.
+
+**Cause.** Each form chose its own lines.
+
+**Fix.** One list of `warnings` goes into the text, the JSON and the page of both commands. The JSON also counts the access points that are left out.
+
+**Test.** `test_every_form_gives_the_warning_of_a_slow_recovery` in tests/planner/test_true_answers.py.
+
+**Cost.** None.

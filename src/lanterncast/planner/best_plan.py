@@ -1,0 +1,64 @@
+"""The plan that `lanterncast plan` and the API give: the search's, unless a plainer way finds a higher rate.
+
+A search that also serves the asks to come, and guesses its senders' losses, can stop short. So it is set
+beside one with no reserve and the textbook trees, and one of those that wins gets what reserve still fits.
+"""
+
+import time
+from contextlib import suppress
+from typing import Any
+
+from lanterncast.model.errors import UserError
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.plan import Conditions, Plan
+from lanterncast.model.score import score
+from lanterncast.planner.local.draft import Draft
+from lanterncast.planner.local.judge import Judge
+from lanterncast.planner.local.rebuild import rebuild_reserve
+from lanterncast.planner.methods import METHODS, Method
+from lanterncast.planner.search.first_plan import Progress, find_plan, vetted, warm_up
+from lanterncast.planner.time_reach import MISFIT, guard_shares, guard_warning
+
+
+def best_plan(
+    mesh: Mesh,
+    conditions: Conditions | None = None,
+    *,
+    seconds: float | None = None,
+    reserve: bool = True,
+    method: Method = "search",
+    whole_layers: bool = False,
+    progress: Progress | None = None,
+    **options: Any,
+) -> Plan:
+    """Takes `find_plan`'s arguments. It also raises UserError if the guard is too short for the mesh."""
+    warm_up()
+    now, began = conditions or Conditions.of(mesh), time.monotonic()
+    options |= {"mesh": mesh, "conditions": now, "whole_layers": whole_layers}
+    best = first = find_plan(seconds=seconds, reserve=reserve, method=method, progress=progress, **options)
+
+    def merit(plan: Plan) -> tuple[bool, float]:
+        return bool(guard_shares(mesh, plan, now).max() <= MISFIT), score(mesh, plan, now).floor_mbps
+
+    for plainer in [each for each in METHODS[::-1] if method == "search" and (reserve or each != method)]:
+        left = None if seconds is None else seconds - (time.monotonic() - began)
+        in_time, mbps = merit(best)
+        if in_time and (mbps == mesh.layers[-1].mbps or (left is not None and left <= 0)):
+            break
+        with suppress(UserError):
+            rival = find_plan(seconds=left and max(0, left), reserve=False, method=plainer, **options)
+            best = max(best, rival, key=merit)
+    if not merit(best)[0]:
+        raise UserError(guard_warning(mesh, best, now))
+    if reserve and best is not first:
+        best = vetted(mesh, _with_reserve(mesh, best, now, whole_layers), now)
+    return best
+
+
+def _with_reserve(mesh: Mesh, plan: Plan, conditions: Conditions, whole_layers: bool) -> Plan:
+    for _ in mesh.relays:
+        draft = Draft(mesh, plan, conditions, whole_layers=whole_layers, shun="idle dear")
+        if not rebuild_reserve(Judge(draft, reserve=True), None):
+            break
+        plan = draft.finish()
+    return plan

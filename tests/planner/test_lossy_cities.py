@@ -1,0 +1,176 @@
+"""What every plan must give on lossy meshes, on drawn cases and on seeded cities."""
+
+import random
+from itertools import combinations, pairwise
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from lanterncast import api
+from lanterncast.maps.generate import SHAPES, generate_city
+from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Mesh, Radio, Site, link
+from lanterncast.model.plan import Conditions, Row
+from lanterncast.model.score import received_layers, score, tree_links, unusable_links
+from lanterncast.planner.local.improve import improve
+from lanterncast.planner.local.repair import repair
+from lanterncast.planner.methods import METHODS
+from lanterncast.planner.search import first_plan
+from lanterncast.planner.search.first_plan import find_plan
+from lanterncast.planner.what_if import score_under_loss
+from tests.planner.test_improve import settled, unguarded
+from tests.planner.test_lossy_search import lossy
+from tests.planner.test_repair import down, planned, repaired
+from tests.planner.test_search import drawn
+
+STREET = [(0, 1), (1, 2), (1, 3), (3, 4), (2, 4), (2, 5), (5, 6)]
+
+
+@pytest.mark.parametrize("reserve", [True, False])
+@pytest.mark.parametrize("method", METHODS)
+def test_a_district_behind_a_weak_link_is_served_round_its_own_weak_link(method, reserve):
+    """Q1."""
+    mesh = lossy(drawn(STREET, dict.fromkeys(range(7), 2), slots=40), {(0, 1): 0.18, (1, 2): 0.15})
+    plan = find_plan(mesh, steps=10, method=method, reserve=reserve)
+    assert received_layers(mesh, plan) == [2] * 7
+    assert plan.rows[2].parent == 4
+
+
+def test_a_poor_link_carries_the_base_where_the_way_round_has_no_room_and_goes_on_doing_so():
+    """Q1: the first plan, the repair and the improvements agree."""
+    mesh = lossy(drawn([(0, 1), (1, 2), (2, 3), (0, 3)], {2: 1, 3: 1}, slots=3), {(0, 3): 0.15})
+    plan = find_plan(mesh, steps=10)
+    assert all(received_layers(mesh, plan))
+    assert all(received_layers(mesh, settled(mesh, plan, Conditions.of(mesh))))
+
+
+def test_a_repair_takes_a_poor_link_before_it_leaves_anybody_dark():
+    """Q1."""
+    links = [(0, 1), (1, 2), (2, 3), (0, 3), (1, 3)]
+    mesh = lossy(drawn(links, {2: 1, 3: 1}, slots=3), {(0, 3): 0.15})
+    cut = replace(Conditions.of(mesh), down_links=frozenset({(1, 3)}))
+    assert score(mesh, repair(mesh, find_plan(mesh, steps=10), cut), cut).missing[0] == 0
+
+
+@pytest.mark.parametrize(
+    ("relays", "shape", "seed", "share"),
+    [(60, "strip", 105, 0.4), (300, "ring", 49, 1), *((60, shape, 3, 1) for shape in SHAPES)],
+)
+def test_every_reachable_access_point_of_a_lossy_city_gets_more_than_the_base(relays, shape, seed, share):
+    """Q1."""
+    mesh = generate_city(relays, shape=shape, seed=seed, lossy_share=share)
+    assert score(mesh, find_plan(mesh, steps=20)).floor_mbps > mesh.layers[0].mbps
+
+
+def test_a_plan_that_leaves_somebody_dark_is_never_returned(monkeypatch):
+    """Q1."""
+
+    def silenced(mesh, plan, *_, **__):
+        return replace(plan, rows=tuple(Row(row.parent, (), row.turns) for row in plan.rows))
+
+    monkeypatch.setattr(first_plan, "with_headroom", silenced)
+    with pytest.raises(first_plan.PlannerBug, match="'r1' is reachable, but gets no base layer"):
+        find_plan(drawn([(0, 1)], {1: 1}, slots=9), steps=0)
+
+
+def tangle(seed):
+    """A small mesh with a tight or a roomy frame, many of whose links lose the same."""
+    dice = random.Random(seed)
+    size = dice.randint(4, 18)
+    links = {link(relay, dice.randrange(max(0, relay - 4), relay)) for relay in range(1, size)}
+    links |= {pair for pair in combinations(range(size), 2) if dice.random() < 1.5 / size}
+    share, losses = dice.choice([0.15, 0.4, 0.9]), [0.02, 0.05, 0.08, 0.11, 0.11, 0.15, 0.18, 0.2, 0.3]
+    slots = dice.choice([6, 10, 16, 32, 32, 60, 120, 120, 240])
+    radio = Radio(slots=slots, interference_m=dice.choice([1, 500, 1200]))
+    sites = tuple(
+        Site(f"r{n}", dice.randint(0, 1500), dice.randint(0, 1500), n == 0 or dice.random() < 0.05)
+        for n in range(size)
+    )
+    points = tuple(AccessPoint(f"a{n}", n, dice.randint(1, 5)) for n in range(size) if dice.random() < 0.8)
+    lost = tuple((pair, dice.choice(losses)) for pair in sorted(links) if dice.random() < share)
+    return Mesh("tangle", radio, DEFAULT_LAYERS, sites, tuple(sorted(links)), points, None, lost)
+
+
+def has_cleaner_way(mesh, relay, loss):
+    return relay in mesh.hops({pair for pair, lost in mesh.link_loss if lost >= loss})
+
+
+@pytest.mark.parametrize("loss", [0.08, 0.15, 0.2])
+@pytest.mark.parametrize("method", METHODS)
+def test_standbys_use_any_usable_link_and_improving_keeps_them(method, loss):
+    """Q5."""
+    ring = drawn([*pairwise(range(6)), (0, 5)], dict.fromkeys(range(6), 2), slots=40)
+    mesh = lossy(ring, {(3, 4): loss})
+    plan = find_plan(mesh, steps=10, method=method)
+    assert not unguarded(mesh, plan)
+    assert not unguarded(mesh, settled(mesh, plan, Conditions.of(mesh)))
+    bare = find_plan(mesh, steps=10, method=method, reserve=False)
+    assert not unguarded(mesh, settled(mesh, bare, Conditions.of(mesh)))
+
+
+def test_two_equal_lossy_links_make_no_short_cut():
+    """Q5."""
+    links = [(0, 1), (1, 2), (0, 3), (3, 4), (2, 4), (2, 5)]
+    mesh = lossy(drawn(links, dict.fromkeys(range(6), 2), slots=40), {(0, 1): 0.11, (1, 2): 0.11})
+    assert [find_plan(mesh, steps=10, method=method).rows[2].parent for method in METHODS] == [4] * 3
+
+
+@pytest.mark.parametrize("mesh", [*map(tangle, (19, 22, 49, 58, 69)), generate_city(60, 56, lossy_share=1)])
+def test_nobody_with_a_cleaner_way_is_fed_over_a_dear_link(mesh):
+    """Q5."""
+    losses = dict(mesh.link_loss)
+    for parent, child in tree_links(mesh, api.plan(mesh, steps=20, seed=1)):
+        loss = losses.get(link(parent, child), 0)
+        assert loss <= 0.07 or loss > 0.2 or not has_cleaner_way(mesh, child, loss)
+
+
+@pytest.mark.parametrize("seed", [22, 70, 97, 106, 118, 169, 177, 275, 318])
+def test_neither_the_reserve_nor_the_search_gives_a_lower_rate_than_a_plainer_plan(seed):
+    """Q6."""
+    mesh = tangle(seed)
+    plainer = (api.plan(mesh, steps=20, seed=1, reserve=False, method=method) for method in METHODS)
+    best = max(score(mesh, plan).floor_mbps for plan in plainer)
+    assert score(mesh, api.plan(mesh, steps=20, seed=1)).floor_mbps >= best
+
+
+@pytest.mark.xfail(strict=True, reason="Q6: a repair takes those slots first")
+def test_a_cut_off_district_keeps_its_slots_while_others_are_free():
+    """Q6: relay 7 must send in place of relay 5, while relays 1 to 4 are cut off."""
+    links = [*pairwise(range(5)), (0, 5), (5, 6), (0, 7), (6, 7)]
+    mesh = drawn(links, dict.fromkeys(range(8), 2), slots=13)
+    rows = [(None, 0), (0, 2), (1, 4), (2, 6), (3, None), (0, 8), (5, None), (0, None)]
+    plan = planned(mesh, [(above, () if at is None else ((at,), (at + 1,))) for above, at in rows])
+    after = repaired(mesh, plan, down(mesh, [1, 5]))
+    assert after.rows[:6] == plan.rows[:6]
+    assert after.rows[7].slots in (((10,), (11,)), ((11,), (10,)))
+
+
+def test_the_margin_for_noisy_estimates_costs_no_rate_where_the_losses_are_given():
+    """Q1: these senders need 114 of the 119 slots, and 121 with the margin."""
+    street = drawn(STREET, dict.fromkeys(range(7), 5), slots=120, layers=(1, 2, 2, 4, 6))
+    mesh = lossy(street, {(0, 1): 0.18, (1, 2): 0.15})
+    assert score_under_loss(mesh, find_plan(mesh, steps=10)).floor == 5
+    assert score_under_loss(mesh, find_plan(mesh, steps=10, exact_losses=False)).floor == 4
+
+
+@pytest.mark.parametrize(
+    "mesh",
+    [
+        generate_city(20, 8, "strip", lossy_share=0.4),
+        api.load(Path(__file__).with_name("two-lossy-links.mesh.json")),
+        *map(tangle, range(90, 105)),
+    ],
+)
+def test_improving_settles_and_never_lowers_the_rate_or_takes_from_the_spared(mesh):
+    """Q3."""
+    calm, everybody = Conditions.of(mesh), frozenset(range(len(mesh.relays)))
+    plan = repair(mesh, find_plan(mesh, steps=40), calm)
+    for seed in range(1, 30):
+        if (better := improve(mesh, plan, calm, steps=20, seed=seed, spared=everybody)) is plan:
+            return
+        assert repair(mesh, better, calm) is better
+        assert score(mesh, better).floor_mbps >= score(mesh, plan).floor_mbps
+        had, has = (received_layers(mesh, each, unusable_links(calm)) for each in (plan, better))
+        assert all(has[point.relay] >= min(point.asks, had[point.relay]) for point in mesh.access_points)
+        plan = better
+    pytest.fail("it never settles")

@@ -1,0 +1,105 @@
+"""`plan`, `explain`, `export` and the API count only what can be served, and all give the same warnings."""
+
+import json
+from dataclasses import replace
+from itertools import pairwise
+from pathlib import Path
+
+import pytest
+
+from lanterncast import api
+from lanterncast.cli.main import main
+from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Mesh, Radio, Site, mesh_json
+from lanterncast.planner.search.first_plan import find_plan
+from tests.simulation.stories import running
+
+PLAN = ["plan", "mesh.json", "--out", "plan.json", "--steps", "10", "--bound-seconds", "0"]
+EXPLAIN = ["explain", "mesh.json", "plan.json", "--no-gateway"]
+
+
+def street(relays, *, losses=(), watched=None, ring=False, **radio):
+    sites = tuple(Site(f"r{relay}", 350 * relay, 0, relay == 0) for relay in range(relays))
+    links = (*pairwise(range(relays)), *[(0, relays - 1)] * ring)
+    points = tuple(AccessPoint(f"ap{relay}", relay, 5) for relay in watched or range(relays))
+    return Mesh("street", Radio(**radio), DEFAULT_LAYERS, sites, links, points, link_loss=tuple(losses))
+
+
+@pytest.fixture
+def command(tmp_path, monkeypatch, capsys):
+    monkeypatch.chdir(tmp_path)
+
+    def run(mesh, *arguments, code=0):
+        Path("mesh.json").write_bytes(mesh_json(mesh))
+        assert main(list(arguments)) == code
+        return "".join(capsys.readouterr())
+
+    return run
+
+
+def test_a_guard_too_short_for_the_mesh_is_refused_and_the_advised_one_lights_everybody(command, tmp_path):
+    """Q2."""
+    said = command(street(10, guard_us=0.4), *PLAN, code=2)
+    assert "With guard_us 0.4, relay 'r8' is too far" in said
+    assert not Path("plan.json").exists()
+    cured = street(10, guard_us=float(said.partition("A guard of ")[2].split()[0]))
+    assert "guard" not in command(cured, *PLAN)
+    with running(cured, tmp_path / "record") as city:
+        assert all(city.layers(relay) for relay in range(10))
+
+
+def test_a_plan_from_elsewhere_gets_no_credit_beyond_the_time(command):
+    """Q2."""
+    mesh = street(10, guard_us=0.4)
+    api.save_plan("plan.json", mesh, find_plan(mesh, steps=0))
+    found = json.loads(command(mesh, *EXPLAIN, "--json"))
+    assert found["score"]["floor_mbps"] == 0
+    assert "guard_us" in found["warnings"][0]
+
+
+def test_no_rate_is_claimed_for_nobody(command):
+    """Q2."""
+    mesh = street(3, losses=[((0, 1), 0.3)], watched=[1, 2])
+    assert command(mesh, *PLAN).startswith("0 Mbps: no access point has a usable path")
+    found = json.loads(command(mesh, *PLAN, "--json"))
+    assert (found["floor_mbps"], found["floor"], found["access_points_behind_unusable_links"]) == (0, 0, 2)
+
+
+def test_a_dead_gateway_serves_not_even_its_own_access_points():
+    """Q2."""
+    mesh = street(3)
+    dead = api.conditions(mesh, dead_relays=["r0"])
+    found = api.score(mesh, api.repair(mesh, api.plan(mesh, steps=0), dead), dead)
+    assert (found.access_points, found.floor_mbps, found.mean_mbps) == (0, 0, 0)
+
+
+def test_maps_show_nothing_behind_an_unusable_link(command):
+    """Q2."""
+    mesh = street(3, losses=[((1, 2), 0.6)])
+    command(mesh, *PLAN)
+    command(mesh, "export", "mesh.json", "plan.json", "--out", "map.geojson")
+    relays = [
+        feature["properties"] for feature in json.loads(Path("map.geojson").read_text())["features"][:3]
+    ]
+    assert [(relay["receives"], relay["mbps"]) for relay in relays] == [(5, 6), (5, 6), (0, 0)]
+    command(mesh, *EXPLAIN)
+    assert "r2: layers in 0" in Path("plan.html").read_text()
+
+
+def test_every_form_gives_the_warning_of_a_slow_recovery(command):
+    """Q7."""
+    mesh = street(60, frame_ms=40, slot_bytes=2040)
+    (warning,) = json.loads(command(mesh, *PLAN, "--json"))["warnings"]
+    assert warning.startswith("The base layer cannot always be back in 3 s")
+    assert warning in command(mesh, *PLAN)
+    assert warning in command(mesh, *EXPLAIN, "--top", "1")
+    assert warning in Path("plan.html").read_text()
+    assert json.loads(command(mesh, *EXPLAIN, "--top", "1", "--json"))["warnings"] == [warning]
+
+
+def test_the_mean_rate_is_never_below_the_lowest(command):
+    """Q8: those who ask for little count as having the top rate in both."""
+    mesh = street(3)
+    mesh = replace(mesh, access_points=tuple(AccessPoint(p.id, p.relay, 1) for p in mesh.access_points))
+    assert "mean rate 6 Mbps" in command(mesh, *PLAN)
+    lines = [" ".join(line.split()) for line in command(mesh, *EXPLAIN).splitlines()]
+    assert {"Lowest rate 6 Mbps", "Mean rate 6 Mbps"} <= set(lines)

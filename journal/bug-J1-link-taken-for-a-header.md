@@ -9,6 +9,7 @@ it a title.
 
 **Fix.** The header is the first line that can be one and is as wide as the best. A repeated header is a link if it has only ends and names a site. Titles,
 comments and repeated headers are all noted.
+A later tester found links made up by distance beside a `neighbours` column of one numeric id a row. That now stops the import.
 
 **Test.** `test_a_link_that_looks_like_a_header_is_a_link` and the next in tests/maps/test_rows_and_numbers.py.
 

@@ -164,3 +164,11 @@ def test_links_alone_make_no_second_site_of_a_name_in_capitals(imported):
     """J4."""
     mesh, notes = imported("from,to\noak,elm\nOAK,ash\n")
     assert (links(mesh), noted(notes, "how it is written")) == ({"oak-elm", "oak-ash"}, ["OAK"])
+
+
+def test_no_link_is_made_up_beside_numbers_that_may_be_neighbours(imported):
+    """J1."""
+    table = "id,lat,lon,neighbours\n11,52.5,13.4,13\n12,52.501,13.4,13\n13,52.51,13.4,11\n"
+    with pytest.raises(UserError, match="'neighbours' names other sites; give --column"):
+        imported(table)
+    assert links(imported(table, columns=(("neighbours", "neighbours"),))[0]) == {"11-13", "12-13"}

@@ -157,3 +157,11 @@ def test_a_persons_name_is_no_id(imported, place, person):
     mesh, _ = imported(f"{place},{person},lat,lon\noak,Ann Smith,40.5,-74.4\nelm,Bob Jones,40.503,-74.4\n")
     assert b"Smith" not in mesh_json(mesh)
     assert list(mesh.relay_index) == ["oak", "elm"]
+
+
+def test_a_blank_among_ticks_is_out_of_service(imported):
+    """J2."""
+    assert list(imported(sites_with("installed", "x", "x", ""))[0].relay_index) == ["oak", "elm"]
+    mesh, notes = imported(sites_with("installed", "yes", "yes", ""))
+    assert len(mesh.relays) == 3
+    assert any("A blank under 'installed'" in note.text for note in notes)

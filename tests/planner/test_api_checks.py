@@ -1,12 +1,13 @@
 """Q4: every way into the API makes the checks that files get."""
 
+import json
 from dataclasses import replace
 
 import pytest
 from msgspec import structs
 
 from lanterncast import api
-from lanterncast.model.mesh import AccessPoint, Layer, Radio
+from lanterncast.model.mesh import AccessPoint, Layer, Radio, mesh_json, parse_mesh
 from tests.planner.test_true_answers import street
 
 MESH = street(9, losses=[((relay, relay + 1), 0.02) for relay in range(8)])
@@ -94,3 +95,10 @@ def test_options_of_the_wrong_type_are_refused(plan):
     ):
         with pytest.raises(api.UserError):
             api.improve(MESH, plan, CALM, **{"steps": 0, "seed": 0} | wrong)
+
+
+def test_a_mesh_file_may_leave_its_radio_out_and_is_always_written_with_one():
+    """E10: docs/formats.md gives the radio defaults."""
+    file = json.loads(mesh_json(MESH))
+    del file["radio"]
+    assert json.loads(mesh_json(parse_mesh(json.dumps(file)))) == json.loads(mesh_json(MESH))

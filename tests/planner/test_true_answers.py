@@ -2,15 +2,17 @@
 
 import json
 from dataclasses import replace
-from itertools import pairwise
+from itertools import count, pairwise
 from pathlib import Path
 
 import pytest
 
 from lanterncast import api
 from lanterncast.cli.main import main
-from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Mesh, Radio, Site, mesh_json
+from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Layer, Mesh, Radio, Site, mesh_json
+from lanterncast.planner.bound import floor
 from lanterncast.planner.search.first_plan import find_plan
+from lanterncast.planner.search.schedule import Schedule
 from tests.simulation.stories import running
 
 PLAN = ["plan", "mesh.json", "--out", "plan.json", "--steps", "10", "--bound-seconds", "0"]
@@ -103,3 +105,22 @@ def test_the_mean_rate_is_never_below_the_lowest(command):
     assert "mean rate 6 Mbps" in command(mesh, *PLAN)
     lines = [" ".join(line.split()) for line in command(mesh, *EXPLAIN).splitlines()]
     assert {"Lowest rate 6 Mbps", "Mean rate 6 Mbps"} <= set(lines)
+
+
+def test_layers_of_thousands_of_slots_are_not_tried_a_slot_at_a_time(command, monkeypatch):
+    """Q9: there are 53,000 rungs, of which 39 fit."""
+
+    def limited(real):
+        calls = count()
+
+        def call(*arguments):
+            assert next(calls) < 1000
+            return real(*arguments)
+
+        return call
+
+    monkeypatch.setattr(Schedule, "refit", limited(Schedule.refit))
+    monkeypatch.setattr(floor, "heavy_crowds", limited(floor.heavy_crowds))
+    layers = tuple(Layer(0.4 + 1000 * k, 4096 if k else 1) for k in range(14))
+    mesh = replace(street(4, slots=120), layers=layers)
+    assert "proven best" in command(mesh, *PLAN)

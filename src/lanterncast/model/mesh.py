@@ -221,7 +221,7 @@ class _AccessPointEntry(Struct):
 class _MeshFile(Struct, kw_only=True, omit_defaults=True):
     name: str = ""
     origin: Origin | None = None
-    radio: Radio
+    radio: Radio = msgspec.field(default_factory=Radio)
     layers: Annotated[list[Layer], Meta(min_length=1, max_length=MAX_LAYERS)]
     relays: Annotated[list[Site], Meta(min_length=1, max_length=MAX_RELAYS)]
     links: list[tuple[str, str]]

@@ -51,6 +51,7 @@ _OF_BOTH = frozenset({"type", "status", "online", "offline"})
 _READ = {"links": _OF_LINKS | _OF_BOTH, "sites": frozenset(FIELDS) - _OF_LINKS}
 _FLAGS = ("gateway", "online", "offline", "wired", "wireless")
 _ADDRESS = vocabulary("address street city town zip zipcode postcode postal county country")
+_TICKS = vocabulary("x ✓ ✔")
 _MOST_KINDS = 40
 """A heading with more different words than this holds names or remarks."""
 _SAYS_DOWN = NO | DOWN
@@ -79,6 +80,7 @@ def read_listing(
         _fields(row, own, listing.read, holds) for row, own in zip(listing.rows, steps, strict=True)
     ]
     _add_free_text(survey, listing, meanings)
+    _settle_blank_flags(survey, listing, meanings)
     if "a_node_name" in listing.headings:
         for fields in listing.fields:
             if fields.get("type") in _TERRAGRAPH_TYPES:
@@ -126,6 +128,19 @@ def _add_free_text(survey: Survey, listing: Listing, meanings: dict[str, Meaning
     for row, fields in zip(listing.rows, listing.fields, strict=True):
         if listing.holds == "sites" and "aliases" not in fields:
             fields["record"] = repr(row)
+
+
+def _settle_blank_flags(survey: Survey, listing: Listing, meanings: dict[str, Meaning]) -> None:
+    """In a column of ticks, a blank is no. Among words it says nothing."""
+    for heading in (heading for heading, meaning in meanings.items() if meaning.field == "online"):
+        said = {text.lower() for text in texts_under(listing, heading)}
+        for number in listing.headings[heading] if said and said <= YES | UP else ():
+            if not text_of(listing.rows[number][heading]):
+                if said <= _TICKS:
+                    listing.fields[number]["online"] = "no"
+                means = "out of service" if said <= _TICKS else "nothing"
+                text = f"A blank under {heading[:40]!r} means {means} (--column ignore=HEADING)"
+                survey.note("assumed", text, listing.wheres[number])
 
 
 def _meanings(survey: Survey, listing: Listing, holds: Holds, of_format: Meanings) -> dict[str, Meaning]:

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from lanterncast.maps.importing.columns import read_listing, texts_under, told
 from lanterncast.maps.importing.fields import span_of, text_of
 from lanterncast.maps.importing.headings import TOLD, Meaning, meaning_of
-from lanterncast.maps.importing.records import flatten
+from lanterncast.maps.importing.records import flatten, names_links
 from lanterncast.maps.importing.survey import Listing, Row, Span, Survey
 from lanterncast.model.errors import UserError
 
@@ -36,7 +36,11 @@ def check_no_links_were_missed(survey: Survey) -> None:
         keyed = [
             ".".join(keys[:at]) for at, key in enumerate(keys) if at and key in names and not key.isdecimal()
         ]
-        if keyed or _target(survey, *_listed(survey, sites, heading, names), names, least=math.inf):
+        links, owners = _listed(survey, sites, heading, names)
+        # Numbers under `neighbours` may be counts, but hardly if every one is another site's id.
+        may_be_ids = _means(heading, "neighbours") and not names_links(heading)
+        least = max(1, len(owners)) if may_be_ids else math.inf
+        if keyed or _target(survey, links, owners, names, least):
             raise UserError(
                 f"{sites}: {[*keyed, heading][0][:60]!r} names other sites;"
                 f" give --column neighbours=HEADING {otherwise}"

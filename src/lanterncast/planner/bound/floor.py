@@ -6,6 +6,7 @@ What is ruled out is a number of slots, so the proof holds for every way of shar
 """
 
 import math
+from bisect import bisect_left
 from collections.abc import Iterator
 from time import monotonic
 
@@ -66,7 +67,9 @@ def floor_bound(
         top, f"{top_mbps:g} Mbps was not ruled out" if higher else "there is no higher rate", mbps=top_mbps
     )
     city = _City(mesh, conditions or Conditions.of(mesh))
-    for ladder, layers in reversed(higher):
+    # There may be thousands of rungs, so halving finds the lowest that the quickest proof rules out.
+    easy = bisect_left(higher, True, key=lambda rung: city.forced(*rung).slots > mesh.radio.slots)
+    for ladder, layers in reversed(higher[: easy + 1]):
         loads = city.loads(ladder, layers, deadline)
         load = next((load for load in loads if load.slots > mesh.radio.slots), None)
         if load is None:
@@ -85,7 +88,7 @@ class _City:
 
     def loads(self, ladder: Ladder, floor: int, deadline: float) -> Iterator[Load]:
         """Ever dearer lower bounds on the slots that so many layers of this ladder need."""
-        yield self._forced(ladder, floor)
+        yield self.forced(ladder, floor)
         if monotonic() >= deadline:
             return
         from lanterncast.planner.bound.relaxation import Relaxation  # ortools is slow to import.
@@ -117,7 +120,7 @@ class _City:
             if monotonic() + GLANCE_S < deadline:
                 yield around(centre, 2 * DISTRICT_RELAYS).linear(share(0.6), 1e-3)
 
-    def _forced(self, ladder: Ladder, floor: int) -> Load:
+    def forced(self, ladder: Ladder, floor: int) -> Load:
         """The heaviest crowd of relays that stand on every path to someone who asks."""
         mesh, slots = self._mesh, np.zeros(len(self._live))
         for size, asked in zip(ladder[:floor], self._asking[1:], strict=False):

@@ -201,7 +201,7 @@ class LiveRun:
         return self.source.at(self.frame)
 
     def choose_source(self, source: int | None) -> None:
-        self.source.chosen = Chosen(source)
+        self.source.chosen = Chosen(source, self.source.chosen.frozen)
         for role in self.rostered:
             if role.kind == "head-end":
                 self.keepers.send(role, self.source.chosen)
@@ -383,7 +383,8 @@ class LiveRun:
             case Serving(relay) if role.kind == "relays" and relay in nodes:
                 self._ailments.hear(role, message)
             case Sourced(lineup, standing_by) if role.kind == "head-end":
-                self.source.hear_lineup(self.frame, message)
+                if self.source.hear_lineup(self.frame, message):
+                    self.choose_source(self.source.chosen.source)
                 if not standing_by and not self.ending:
                     self.record.source_on_air(self.frame, lineup.on_air + 1)
             case Failed(reason):

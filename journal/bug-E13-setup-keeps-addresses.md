@@ -6,6 +6,9 @@
 
 **Fix.** A host keeps its `viewer_host`, and roles' ports go round those of the relays. `setup` warns of any viewers who must move.
 
+An edited `video` stays too, unless `--video` is given. A folder of 0.2.0 places relays by position; if its mesh has been edited, those before the first
+change keep their addresses, and `setup` says so.
+
 **Tests.** `tests/testbed/test_setup_again.py`.
 
 **Cost.** A role's ports may now lie among the relays'.

@@ -9,4 +9,5 @@ was recorded as stalled.
 
 **Tests.** `tests/testbed/test_keepers.py`.
 
-**Cost.** None measured.
+**Cost.** On 4 cores of a busy machine, forking 449 relays took 9.0 and 9.6 s, against 10.7 and 11.3 s in one turn. The tester's run still exits 1,
+with or without this fix, since that is longer than promise 4 allows. Such a group is over three times the size that docs/running.md advises.

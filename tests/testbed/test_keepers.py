@@ -131,7 +131,7 @@ def test_a_mass_kill_does_not_flood_the_keeper_with_signals(city, monkeypatch):
 
 
 def test_a_second_keeper_does_not_take_the_role_from_one_that_answers(city, monkeypatch):
-    """T11."""
+    """T11, T34."""
     monkeypatch.setattr(keepers_module, "DEAD_PEER_S", 0.05)
 
     async def story():

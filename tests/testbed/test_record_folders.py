@@ -145,3 +145,16 @@ def test_a_report_from_the_middle_of_a_run_does_not_stand_for_its_audit(
     (out / "report.json").write_text(json.dumps({"ok": True, "last_frame": reported}))
     begin_record(out, ladder)
     assert backlog.unaudited(out) == [tmp_path / "record.1"] * is_due
+
+
+def test_a_full_record_outlasts_quick_restarts_until_it_has_been_audited(tmp_path, ladder):
+    """D22."""
+    out, full = tmp_path / "record", tmp_path / "record.1"
+    for size in (10**6, 0, 0, 0):
+        begin_record(out, ladder)
+        (out / folders.OPEN_ENDED).write_bytes(bytes(size))
+        folders.cap_earlier_records(out, 10**6)
+    assert full.exists()
+    (full / folders.AUDITED).touch()
+    folders.cap_earlier_records(out, 10**6)
+    assert {path.name for path in tmp_path.glob("record*")} == {"record", "record.2", "record.3"}

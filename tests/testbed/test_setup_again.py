@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from lanterncast.cli.main import main
+from lanterncast.model.mesh import load_mesh
 from lanterncast.net.config import load_cluster
 
 
@@ -86,3 +87,27 @@ def test_a_full_disk_leaves_the_folder_as_it_was(setup, tmp_path, monkeypatch, n
         setup("abd", code=2)
     assert files == {path: path.read_bytes() for path in files}
     assert setup("abd").secret == (first or load_cluster(folder)).secret
+
+
+def test_the_video_stays_unless_another_is_given(setup):
+    """E13."""
+    setup("abc", "pq", "--video", "/dev/video0")
+    assert setup().settings.video == "/dev/video0"
+    assert setup("abc", "pq", "--video", "/dev/video1").settings.video == "/dev/video1"
+
+
+def test_a_relay_added_to_the_mesh_of_a_0_2_0_folder_moves_no_other(setup, ladder, tmp_path):
+    """E13: that release placed relays by their position in the mesh."""
+    setup()
+    folder = tmp_path / "cluster"
+    old = json.loads((folder / "cluster.json").read_text())
+    old["relay_groups"] = [place["group"] for place in old.pop("relays").values()]
+    for number, group in enumerate(old["groups"]):
+        group["first_viewer_port"] = 9000 + 100 * number
+    (folder / "cluster.json").write_text(json.dumps(old))
+    before = addresses(load_cluster(folder).placed(load_mesh(ladder)))
+    mesh = json.loads(ladder.read_text())
+    mesh["relays"].append({"id": "new", "x": 900, "y": 0}), mesh["links"].append(["a2", "new"])
+    ladder.write_text(json.dumps(mesh)), (folder / "mesh.json").write_text(json.dumps(mesh))
+
+    assert before.items() < addresses(setup()).items()

@@ -18,6 +18,7 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import load_mesh
 from lanterncast.net.config import Settings, load_cluster
 from lanterncast.testbed.folders import (
+    AUDITED,
     OPEN_ENDED,
     cap_earlier_records,
     held,
@@ -87,7 +88,7 @@ def test_restarts_leave_only_the_newest_records_that_fit_and_never_delete_a_scen
         (out / "commits.jsonl").touch()
         (out / "epochs" / "1.json").write_bytes(bytes(100_000))
         if number != 2:
-            (out / OPEN_ENDED).touch()
+            (out / OPEN_ENDED).touch(), (out / AUDITED).touch()
     assert {path.name for path in tmp_path.iterdir()} == {"record.2", "record.6", "record.7", "record"}
     assert len(restarts_before(out)) == 2  # though they ended before their first save
     cap_earlier_records(out, 1)

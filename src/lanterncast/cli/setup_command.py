@@ -7,6 +7,8 @@ import shlex
 import sys
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from lanterncast.cli import cluster_options as options
 from lanterncast.cli.arguments import between
 from lanterncast.model.errors import UserError
@@ -66,9 +68,12 @@ def run(args: argparse.Namespace) -> int:
     if len(head_ends) > MAX_HEAD_ENDS:
         raise UserError(f"a cluster has at most {MAX_HEAD_ENDS} head-ends")
     earlier = cluster_in(args.out)
+    settings = options.settings_from(args, mesh)
+    if earlier and not args.video:
+        settings = replace(settings, video=earlier.settings.video)
     cluster = on_machines(
         mesh,
-        options.settings_from(args, mesh),
+        settings,
         air=args.air,
         head_ends=head_ends,
         controllers=args.controllers,

@@ -8,13 +8,8 @@ from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 
-from msgspec import DecodeError, Struct, json
-
 from lanterncast.net.processes import die_with_parent
-from lanterncast.testbed.folders import earlier_records
-
-AUDITED = "audited"
-"""An empty file in a record that has had its verdict here, after its run had ended."""
+from lanterncast.testbed.folders import AUDITED, earlier_records, is_audited
 
 _VERDICTS = {
     0: "no promise was broken",
@@ -25,24 +20,9 @@ _VERDICTS = {
 log = logging.getLogger(__name__)
 
 
-class _Span(Struct):
-    last_frame: int | None = None
-
-
 def unaudited(out: Path) -> list[Path]:
     """Those that have made way for the record at `out`, newest first."""
-    return [path for path in earlier_records(out) if not _has_last_report(path)]
-
-
-def _has_last_report(record: Path) -> bool:
-    """One that was made while the run went on does not count."""
-    with suppress(OSError, DecodeError):
-        run, report = (
-            json.decode((record / name).read_bytes(), type=_Span) for name in ("run.json", "report.json")
-        )
-        if run.last_frame is not None and report == run:
-            return True
-    return (record / AUDITED).exists()
+    return [path for path in earlier_records(out) if not is_audited(path)]
 
 
 async def audit_in_turn(records: Sequence[Path]) -> None:
@@ -58,9 +38,9 @@ async def audit_in_turn(records: Sequence[Path]) -> None:
             preexec_fn=die_with_parent,
         )
         last_words = (await audit.communicate())[1].decode(errors="replace").strip().rpartition("\n")[2]
-        verdict = _VERDICTS.get(await audit.wait(), last_words or "it was cut short")
-        log.log(logging.WARNING if audit.returncode else logging.INFO, "audit of %s: %s", record, verdict)
-        if audit.returncode in _VERDICTS:
+        verdict = _VERDICTS.get(code := await audit.wait(), last_words or "it was cut short")
+        log.log(logging.WARNING if code else logging.INFO, "audit of %s: %s", record, verdict)
+        if code >= 0:  # It was not killed, so another try would end alike.
             with suppress(OSError):
                 (record / AUDITED).touch()
     await asyncio.Event().wait()

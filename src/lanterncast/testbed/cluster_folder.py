@@ -3,10 +3,14 @@
 Invariant: nothing is replaced until all the new files are on disk. If `setup` fails, it can be run again.
 """
 
+import dataclasses
+import logging
 import shutil
 from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from lanterncast.model.durable import sync
 from lanterncast.model.errors import UserError
@@ -17,6 +21,8 @@ from lanterncast.testbed.folders import next_numbered
 UNITS_FOLDER = "systemd"
 _DRAFT = ".draft"
 
+log = logging.getLogger(__name__)
+
 
 def cluster_in(folder: Path) -> Cluster | None:
     """None if the folder is yet to be written."""
@@ -25,9 +31,22 @@ def cluster_in(folder: Path) -> Cluster | None:
             raise UserError(f"{folder} already exists, and is not a cluster's folder")
         return None
     cluster = load_cluster(folder)
-    with suppress(UserError):  # An older file places relays by position, so it needs its mesh as it was.
-        cluster = cluster.placed(load_mesh(folder / MESH_FILE))
+    with suppress(UserError):
+        return cluster if cluster.relays else _placed_by_position(cluster, folder / MESH_FILE)
     return cluster
+
+
+def _placed_by_position(cluster: Cluster, mesh_file: Path) -> Cluster:
+    """As an older file has it. That needs the mesh as it was, or one that has only grown at its end."""
+    mesh, groups = load_mesh(mesh_file), cluster.relay_groups
+    if groups and len(groups) != len(mesh.relays):
+        log.warning(
+            "warning: viewers of the relays after the first change in %s need new addresses", mesh_file
+        )
+        count = min(len(groups), len(mesh.relays))
+        mesh = dataclasses.replace(mesh, relays=mesh.relays[:count], links=(), access_points=(), link_loss=())
+        cluster = replace(cluster, relay_groups=groups[:count])
+    return cluster.placed(mesh)
 
 
 def write_cluster_folder(folder: Path, cluster: Cluster, mesh: Mesh, units: Mapping[str, str]) -> Path | None:

@@ -11,10 +11,14 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+from msgspec import DecodeError, Struct, json
+
 from lanterncast.model.errors import UserError
 
 OPEN_ENDED = "open-ended"
 """An empty file in the record of a run without a scenario. Only such a record is ever deleted."""
+AUDITED = "audited"
+"""An empty file in a record that a later run has audited."""
 
 _FOLDERS, _COMMITS = ("epochs", "sent", "lost", "pictures", "served", "whole"), "commits.jsonl"
 _SCRATCH_PREFIX = "lanterncast-scratch-"
@@ -23,6 +27,10 @@ _UNCLAIMED_S = 60
 _JANITOR = 'read -r _; for _ in 1 2 3 4 5; do rm -rf -- "$0"; sleep 1; done'
 
 log = logging.getLogger(__name__)
+
+
+class _Span(Struct):
+    last_frame: int | None = None
 
 
 @contextmanager
@@ -118,18 +126,34 @@ def restarts_before(out: Path) -> tuple[float, ...]:
     )
 
 
+def is_audited(record: Path) -> bool:
+    """A report that was made while the run went on does not count."""
+    with suppress(OSError, DecodeError):
+        run, report = (
+            json.decode((record / f"{n}.json").read_bytes(), type=_Span) for n in ("run", "report")
+        )
+        if run.last_frame is not None and report == run:
+            return True
+    return (record / AUDITED).exists()
+
+
 def cap_earlier_records(out: Path, cap_bytes: int) -> None:
-    """Deletes the oldest that restarts have left, until the rest fit in `cap_bytes`. The newest stays."""
+    """Deletes the oldest that restarts have left, until the rest fit in `cap_bytes`. The newest stays.
+
+    Those that await their audit go last, and only to fit in twice that, since one alone may fill the cap.
+    """
     numbered = (
         r for r in earlier_records(out) if r != out.resolve().parent and (r / numbered_mark(r)).exists()
     )
     records = [record for record in numbered if (record / OPEN_ENDED).exists()]
-    total = 0
-    for record in records:
-        total += sum(path.lstat().st_size for path in record.rglob("*"))
-        if total > cap_bytes and record != records[0]:
-            log.info("deleting %s, to keep the earlier records within %g MB", record, cap_bytes / 1e6)
+    sizes = {record: sum(path.lstat().st_size for path in record.rglob("*")) for record in records}
+    total, audited = sum(sizes.values()), set(filter(is_audited, records))
+    for record in sorted(records[:0:-1], key=lambda record: record not in audited):
+        if total > (most := cap_bytes if record in audited else 2 * cap_bytes):
+            which = str(record) if record in audited else f"{record}, which has not been audited"
+            log.info("deleting %s, to keep the earlier records within %g MB", which, most / 1e6)
             shutil.rmtree(record, ignore_errors=True)
+            total -= sizes[record]
 
 
 @contextmanager

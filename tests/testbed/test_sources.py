@@ -64,6 +64,7 @@ def test_a_sender_comes_and_goes_and_the_operators_choice_outlives_the_head_end(
 
     run.process.terminate()
     run.wait()
-    changes = map(json.loads, (run.record / "sources.jsonl").read_text().splitlines())
+    lines = map(json.loads, (run.record / "sources.jsonl").read_text().splitlines())
+    changes = [line for line in lines if "chosen" not in line]
     on_air = [change["source"] for change in changes]
     assert on_air[:3] == [2, 1, 2] and on_air[-1] == 3

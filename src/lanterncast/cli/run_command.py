@@ -7,7 +7,6 @@ from pathlib import Path
 
 from lanterncast.cli import cluster_options as options
 from lanterncast.cli.arguments import between
-from lanterncast.model.hosts import is_loopback
 from lanterncast.model.mesh import Mesh, load_mesh
 from lanterncast.model.scenario import MAX_CONTROLLERS, MAX_HEAD_ENDS
 from lanterncast.net.config import MAX_GROUPS
@@ -64,9 +63,6 @@ def run_here(args: argparse.Namespace, mesh: Mesh, job: Job, state: Path | None,
             ) as cluster,
             options.state_dir(state) as state_dir,
         ):
-            if not is_loopback(cluster.front.host):
-                print(
-                    f"The credential for the operator's actions is {cluster.page_credential}", file=sys.stderr
-                )
+            print(f"The credential for the operator's actions is {cluster.page_credential}", file=sys.stderr)
             ending = record.enter_context(conduct(cluster, mesh, roles_of(cluster), state_dir, job))
         return options.audit_and_report(ending, job, as_json=args.json)

@@ -53,6 +53,7 @@ from lanterncast.testbed.keeper_messages import (
 from lanterncast.testbed.keepers import Keepers
 from lanterncast.testbed.launchers import Launchers
 from lanterncast.testbed.misconfiguring import complaint
+from lanterncast.testbed.nodes import action_on
 from lanterncast.testbed.roles import Role
 from lanterncast.testbed.source_watch import SourceWatch
 from lanterncast.web.front.entrance import Ways
@@ -119,6 +120,7 @@ class LiveRun:
         self._cluster, self._mesh = cluster, mesh
         self._lag_frames, self._late_frames = (max(mesh.radio.frames(s), 1) for s in (LAG_S, LATE_S))
         self._due_frame: int | None = 0
+        self._untaken_events: list[tuple[Action, Cause | None]] = []
         self._commit_frame = 0
         self._paces: deque[tuple[int, float]] = deque()
         self._terms: dict[int, int] = {}
@@ -195,13 +197,23 @@ class LiveRun:
         return min(views, key=lambda awaited: len(awaited.controllers), default=nobody)
 
     def ailments(self) -> list[Ailment]:
-        return self._ailments.look(self.frame, store_waits=self.store_waits is not None)
+        found = self._ailments.look(self.frame, store_waits=self.store_waits is not None)
+        return found + self.launchers.ailments()
+
+    def take_events(self) -> list[tuple[Action, Cause | None]]:
+        events, self._untaken_events = self._untaken_events, []
+        return events
 
     def source_state(self) -> SourceState:
         return self.source.at(self.frame)
 
     def choose_source(self, source: int | None) -> None:
         self.source.chosen = Chosen(source, self.source.chosen.frozen)
+        if self._begun and not self.ending:
+            self.record.source_chosen(self.frame, None if source is None else source + 1)
+        self._tell_head_ends_of_sources()
+
+    def _tell_head_ends_of_sources(self) -> None:
         for role in self.rostered:
             if role.kind == "head-end":
                 self.keepers.send(role, self.source.chosen)
@@ -331,20 +343,25 @@ class LiveRun:
 
     def _record_event(self, frame: int, action: Action, cause: Cause | None) -> None:
         self.record.event(frame, action, cause)
+        self._untaken_events.append((action, cause))
         if action.relays:
             self.fronts.look_again()
         if cause and action.do in ("kill", "pause"):
             self.unasked[cause] += len(action.relays) + len(action.controllers) + len(action.head_ends)
         if action.do == "kill":
-            self._is_active &= self._last_active not in action.head_ends
-            for controller in action.controllers:
-                self._terms.pop(controller, None)
-                self._awaited.pop(controller, None)
-            self.misconfigured.difference_update(action.relays)
-            for relay in action.relays:
-                self.served_since[relay], self.served[relay] = frame, 0
-                for point in self.watching.keys() & self._mesh.access_points_at[relay]:
-                    self._count_watchers(point, (0,) * len(self._mesh.layers))
+            self._forget_notes(frame, action)
+
+    def _forget_notes(self, frame: int, killed: Action) -> None:
+        """When a kill is recorded, and again once its keeper has obeyed: last notes come in between."""
+        self._is_active &= self._last_active not in killed.head_ends
+        for controller in killed.controllers:
+            self._terms.pop(controller, None)
+            self._awaited.pop(controller, None)
+        self.misconfigured.difference_update(killed.relays)
+        for relay in killed.relays:
+            self.served_since[relay], self.served[relay] = frame, 0
+            for point in self.watching.keys() & self._mesh.access_points_at[relay]:
+                self._count_watchers(point, (0,) * len(self._mesh.layers))
 
     def _count_watchers(self, access_point: int, counts: tuple[int, ...]) -> None:
         self.record.real_viewers(self.frame, access_point, counts)
@@ -384,7 +401,7 @@ class LiveRun:
                 self._ailments.hear(role, message)
             case Sourced(lineup, standing_by) if role.kind == "head-end":
                 if self.source.hear_lineup(self.frame, message):
-                    self.choose_source(self.source.chosen.source)
+                    self._tell_head_ends_of_sources()
                 if not standing_by and not self.ending:
                     self.record.source_on_air(self.frame, lineup.on_air + 1)
             case Failed(reason):
@@ -394,7 +411,9 @@ class LiveRun:
                     self.fail(f"a process of {role} has crashed")
                 self.faults.hear_keeper(role, message)
             case Obeyed(number):
-                self.faults.orders.confirm(role, number)
+                for order in self.faults.orders.confirm(role, number):
+                    if order.do == "kill":
+                        self._forget_notes(self.frame, action_on((nodes[n] for n in order.nodes), "kill", 0))
             case Roster() if not self.ending:
                 self._take_roster(role, message)
 

@@ -27,8 +27,11 @@ class Orders:
         if role not in self._away:
             self._to_keeper(role, message)
 
-    def confirm(self, role: Role, number: int) -> None:
-        self._unconfirmed[role] = [order for order in self._unconfirmed[role] if order.number > number]
+    def confirm(self, role: Role, number: int) -> list[Order]:
+        """Returns those that had not been confirmed before."""
+        before = self._unconfirmed[role]
+        self._unconfirmed[role] = [order for order in before if order.number > number]
+        return [order for order in before if order.number <= number]
 
     def give_again(self, role: Role, roster: Roster) -> list[Order]:
         """Those that the keeper has missed."""

@@ -1,4 +1,4 @@
-"""Finding etcd: the one on PATH, or else conda-forge's, installed into a cache folder."""
+"""Finding etcd: the one on PATH, or else one that is installed into a cache folder."""
 
 import asyncio
 import contextlib
@@ -21,7 +21,6 @@ OLDEST_VERSION, FIRST_UNTESTED_VERSION = (3, 4, 10), (3, 6)
 UNFIT_VERSIONS = ((3, 5, 0), (3, 5, 1), (3, 5, 2), (3, 6, 0))
 """By etcd's own reports, the first three can skip a committed write, and the last crashes on old data."""
 FIT = "etcd 3.4.10 or later, other than 3.5.0 to 3.5.2 and 3.6.0"
-TESTED_VERSIONS = "etcd >=3.4.16,<3.6,!=3.5.0,!=3.5.1,!=3.5.2"
 INSTALL_S = 600
 
 log = logging.getLogger(__name__)
@@ -133,40 +132,23 @@ def _put_in_place(source: Path, binary: Path) -> None:
 
 
 def _install(workshop: Path, binary: Path) -> None:
-    """In a process of its own, since rattler leaves threads behind and the caller goes on to fork.
-
-    Nothing that an earlier attempt has fetched is used, since a power cut may have torn it.
-    """
+    """Nothing that an earlier attempt has fetched is used, since a power cut may have torn it."""
     shutil.rmtree(workshop, ignore_errors=True)
     made = workshop / "etcd" / "bin" / "etcd"
-    command = [sys.executable, "-m", __name__, str(workshop / "etcd")]
+    command = [sys.executable, "-m", f"{__package__}.fetching", str(workshop / "etcd")]
     try:
         run = subprocess.run(
             command, capture_output=True, text=True, timeout=INSTALL_S, preexec_fn=die_with_parent
         )
-        cause = run.stderr.strip().rpartition("\n")[2].strip() or "it does not run here"
+        cause = (
+            run.stderr.strip().rpartition("\n")[2].strip()
+            or "the one on offer is unfit, or does not run here"
+        )
     except subprocess.TimeoutExpired:
         cause = f"no answer in {INSTALL_S} s"
     try:
         if not _is_fit(_version(made)):
-            raise NoEtcd(f"cannot install etcd from conda-forge ({cause}); put {FIT} on PATH")
+            raise NoEtcd(f"cannot install etcd ({cause}); put {FIT} on PATH")
         _put_in_place(made, binary)
     finally:
         shutil.rmtree(workshop, ignore_errors=True)
-
-
-async def _fetch(prefix: str) -> None:
-    import rattler
-
-    cache = Path(prefix).parent / "rattler"  # Its default is in the home folder, and there may be none.
-    records = await rattler.solve(
-        ["conda-forge"],
-        [TESTED_VERSIONS],
-        gateway=rattler.Gateway(cache / "repodata"),
-        virtual_packages=rattler.VirtualPackage.detect(),
-    )
-    await rattler.install(records, target_prefix=prefix, cache_dir=cache / "pkgs", show_progress=False)
-
-
-if __name__ == "__main__":
-    asyncio.run(_fetch(sys.argv[1]))

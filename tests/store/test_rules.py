@@ -122,3 +122,11 @@ def test_a_newcomer_that_stalls_is_replaced_before_etcd_would_try_again_and_a_sl
     statuses = {0: newcomer, 1: working, 2: working}
     patience_s = [rules.reason_to_stop(newcomer, statuses, 3, 0, tries)[1] for tries in (0, 1, 2, 99)]
     assert patience_s == [2, 4, 8, rules.LEFT_OUT_S]
+
+
+def test_founders_that_wait_for_a_witness_start_again_as_soon_as_every_controller_is_there():
+    """T18: they cannot admit the third, and used to keep it waiting for 5 s."""
+    founder = Running(Founding("ours", ("a", "b", None)), starting=True)
+    statuses = {0: founder, 1: founder, 2: Waiting("c")}
+    assert rules.reason_to_stop(founder, statuses, 3, witnesses_there=0)[1] < 1
+    assert rules.reason_to_stop(founder, statuses, 3, witnesses_there=1)[1] > 1

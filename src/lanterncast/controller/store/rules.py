@@ -273,7 +273,12 @@ def awaited(statuses: Statuses, seats: int, witnesses_there: int, witnesses: int
 
 
 def reason_to_stop(
-    own: Running, statuses: Statuses, seats: int, stragglers: int = 0, slow_starts: int = 0
+    own: Running,
+    statuses: Statuses,
+    seats: int,
+    stragglers: int = 0,
+    slow_starts: int = 0,
+    witnesses_there: int = 1,
 ) -> tuple[str, float] | None:
     """For a member without a leader: why it should stop, and for how many seconds that must stay true.
 
@@ -299,6 +304,8 @@ def reason_to_stop(
         return "most members are gone", STRAGGLER_S if fellows + stragglers >= majority(seats) else 0
     if fellows - len(_stuck(statuses, seats)) < majority(seats):
         return "the members that are left name a leader that is gone", STUCK_S
+    if own.starting and not witnesses_there and fellows < len(statuses) - len(_troubles(statuses)) == seats:
+        return "with no witness this cluster cannot begin, but one of every controller can", STRAGGLER_S
     if len(running) < seats:
         return "the members that are left cannot elect a leader", LEADERLESS_S
     return None

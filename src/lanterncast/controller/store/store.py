@@ -213,7 +213,12 @@ class Store:
             else:
                 statuses = await self._roll.call() | {self._seat: member.status}
                 verdict = rules.reason_to_stop(
-                    member.status, statuses, self._seats, self._roll.stragglers, self._slow_starts
+                    member.status,
+                    statuses,
+                    self._seats,
+                    self._roll.stragglers,
+                    self._slow_starts,
+                    self._witnesses.present,
                 )
             if verdict != held:
                 held, since = verdict, time.monotonic()

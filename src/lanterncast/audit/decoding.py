@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from lanterncast.audit.claims import Claims
 from lanterncast.audit.delivery import Frames
 from lanterncast.audit.hearing import Hearing
-from lanterncast.audit.pictures import Pictures
+from lanterncast.audit.pictures import Footage
 from lanterncast.audit.spans import FOREVER, Span
 from lanterncast.audit.tables import Ints
 from lanterncast.model.native import native
@@ -36,17 +36,18 @@ Chains = dict[tuple[int, int], list[Chain]]
 
 class Decoding:
     def __init__(
-        self, pictures: Pictures, hearing: Hearing, claims: Claims, counted: Span, from_frame: int
+        self, footage: Footage, hearing: Hearing, claims: Claims, counted: Span, from_frame: int
     ) -> None:
-        self._pictures, self._hearing, self._claims, self._counted = pictures, hearing, claims, counted
-        self._next = int(np.searchsorted(pictures.frame, from_frame))
-        shape = (pictures.keyframe.shape[1], len(hearing.gateway))
+        self._footage, self._hearing, self._claims, self._counted = footage, hearing, claims, counted
+        self._late, self._judged_until = footage.late_frames, from_frame
+        self._pictures = footage.none.then(*footage.parts(from_frame - self._late, from_frame))
+        """Those being judged, and enough before them to say how a chain ended."""
+        shape = (footage.none.keyframe.shape[1], len(hearing.gateway))
         self._arrived: Frames = np.full(shape, FOREVER, np.int32)
         """When the latest picture was whole at each relay, for each number of layers."""
         self._since: Frames = self._arrived.copy()
         self._latest: Frames = np.zeros(shape, np.int32)
         """The same for whichever picture so far was whole last."""
-        self._apart = ~pictures.unbroken
         self.chains: Chains = defaultdict(list)
         kills = [(relay, frame) for relay, frames in enumerate(claims.kills) for frame in frames]
         self._kills = np.array([kill for kill in kills if not hearing.gateway[kill[0]]], int).reshape(-1, 2)
@@ -57,18 +58,20 @@ class Decoding:
 
     def advance(self, frame: int) -> None:
         """Judges the pictures whose time ran out before `frame`, up to which the hearing is complete."""
-        end = int(np.searchsorted(self._pictures.frame, frame - self._pictures.late_frames))
-        while self._next < end:
-            batch = slice(self._next, min(end, self._next + BATCH_PICTURES))
+        until, judged = max(frame - self._late, self._judged_until), self._pictures
+        judged = judged.during(judged.frame.max(initial=0) - self._late, FOREVER)
+        self._pictures = judged.then(*self._footage.parts(self._judged_until, until))
+        self._judged_until = until
+        for first in range(len(judged.frame), len(self._pictures.frame), BATCH_PICTURES):
+            batch = slice(first, first + BATCH_PICTURES)
             arrivals = self._arrivals(batch)
             self._measure_delay(batch, arrivals)
             self._link(batch, arrivals)
             self._note_kills(batch, arrivals)
-            self._next = batch.stop
 
     def finish(self, end_frame: int) -> None:
-        self.advance(end_frame + self._pictures.late_frames)
-        self._end_chains(self._next - 1, self._arrived, self._latest, self._arrived < FOREVER)
+        self.advance(end_frame + self._late)
+        self._end_chains(len(self._pictures.frame) - 1, self._arrived, self._latest, self._arrived < FOREVER)
         self._cut_at_kills()
 
     def _arrivals(self, batch: slice) -> Frames:
@@ -81,7 +84,7 @@ class Decoding:
             (all_sent, first, end),
             self._hearing.holdings.heard,
             self._hearing.gateway,
-            pictures.late_frames,
+            self._late,
             self._arrived,
         )
 
@@ -90,9 +93,10 @@ class Decoding:
         good = previous < FOREVER
         whole = np.where(good[1:], arrivals, 0)
         latest = np.maximum.accumulate(np.concatenate([self._latest[None], whole]))
-        changes = (good[1:] != good[:-1]).any(axis=(1, 2)) | self._apart[batch]
+        apart = ~self._pictures.unbroken[batch]
+        changes = (good[1:] != good[:-1]).any(axis=(1, 2)) | apart
         for at in np.flatnonzero(changes | self._pictures.keyframe[batch].any(axis=1)):
-            continued = good[at] & good[at + 1] & ~self._apart[batch.start + at]
+            continued = good[at] & good[at + 1] & ~apart[at]
             self._end_chains(batch.start + at - 1, previous[at], latest[at], good[at] & ~continued)
             # A keyframe can be whole before the pictures ahead of it, which were waiting for a resend.
             self._since = np.where(continued, np.minimum(self._since, arrivals[at]), arrivals[at])
@@ -102,8 +106,8 @@ class Decoding:
         if not ended.any():
             return
         pictures, (layers, relays) = self._pictures, np.nonzero(ended)
-        deadline = int(pictures.frame[picture]) + pictures.late_frames
-        recent = slice(np.searchsorted(pictures.frame, deadline - 2 * pictures.late_frames), picture + 1)
+        deadline = int(pictures.frame[picture]) + self._late
+        recent = slice(np.searchsorted(pictures.frame, deadline - 2 * self._late), picture + 1)
         decoded = self._hearing.decoded_any(
             pictures.first_key[recent], pictures.last_key[recent], layers, relays
         )
@@ -119,7 +123,7 @@ class Decoding:
 
     def _note_kills(self, batch: slice, arrivals: Frames) -> None:
         left, (relay, killed) = self._pictures.frame[batch], self._kills.T
-        near = np.flatnonzero((left[0] < killed) & (killed <= left[-1] + 2 * self._pictures.late_frames))
+        near = np.flatnonzero((left[0] < killed) & (killed <= left[-1] + 2 * self._late))
         own = arrivals[:, :, relay[near]]
         latest = np.where(own < killed[near], own, 0).max(axis=0)
         self._before_kill[:, near] = np.maximum(self._before_kill[:, near], latest)
@@ -145,7 +149,7 @@ class Decoding:
         picture, layer, relay = np.nonzero(slower)
         arrived = arrivals[slower].astype(np.int64)
         served = self._claims.layers_at(relay, arrived) > layer
-        near = (left[0] < self._kills[:, 1]) & (self._kills[:, 1] <= left[-1] + self._pictures.late_frames)
+        near = (left[0] < self._kills[:, 1]) & (self._kills[:, 1] <= left[-1] + self._late)
         for victim, killed in self._kills[near]:  # What it heard before is gone.
             served &= ~((relay == victim) & (left[picture] < killed) & (killed <= arrived))
         if len(delays := (arrived - left[picture])[served]):

@@ -50,7 +50,10 @@ class Extent:
             self.info.last_frame is None and (self.info.mode or (self.notes and not main))
         )
         self.tables = {name: TableReader(directory, name, not self.finished) for name in COLUMNS}
-        if stated is None and (self.tables["pictures"].read()["slots"] > 0).any():
+        pictures = self.tables["pictures"]
+        if stated is None and any(
+            (pictures.read(*w)["slots"] > 0).any() for w in pictures.windows(0, FOREVER)
+        ):
             self.info.usable_loss = USABLE_LOSS
         self.steady_under_loss = (stated.version if stated else VERSION) >= 3
         """Earlier releases did not promise that."""
@@ -96,11 +99,7 @@ class Extent:
         path = self.directory / name
         if name != "commits.jsonl" and not path.exists():
             return
-        try:
-            lines = path.read_bytes().split(b"\n")
-        except OSError as error:
-            raise UserError(f"{path}: {error.strerror}") from error
-        for number, line in enumerate(lines, start=1):
+        for number, line in enumerate(_lines_of(path), start=1):
             if text := line.decode("utf-8-sig", errors="replace").strip():
                 place = f"{path}, line {number}"
                 try:
@@ -108,7 +107,7 @@ class Extent:
                 except UserError:
                     if name in OPTIONAL_LOGS:
                         self.notes.append(f"{name} is damaged at line {number}, and was read only that far")
-                    elif self.finished or not (number == len(lines) or b"\0" in line):
+                    elif self.finished or (line.endswith(b"\n") and b"\0" not in line):
                         raise
                     return
 
@@ -174,3 +173,11 @@ class Extent:
             yield f"and it removed all but the failures before frame {self.start}, so the figures begin there"
         if self.gaps:
             yield f"{self.gap_words}: there {unchecked}"
+
+
+def _lines_of(path: Path) -> Iterator[bytes]:
+    try:
+        with path.open("rb") as file:
+            yield from file
+    except OSError as error:
+        raise UserError(f"{path}: {error.strerror}") from error

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from lanterncast.audit.delivery import HAD, MAX_BLOCK, TOO_SOON, UNHEARD, Holdings, deliver
 from lanterncast.audit.history import History, Situation
-from lanterncast.audit.pictures import SEQ_BITS, Pictures, packet_keys
+from lanterncast.audit.pictures import SEQ_BITS, Footage, packet_keys
 from lanterncast.audit.report import Clause, Findings
 from lanterncast.audit.spans import FOREVER, lasting
 from lanterncast.audit.tables import Ints, Rows
@@ -21,11 +21,11 @@ KEEP_S = 5.0
 
 class Hearing:
     def __init__(
-        self, history: History, pictures: Pictures, from_frame: int, takes_time: bool, findings: Findings
+        self, history: History, footage: Footage, from_frame: int, takes_time: bool, findings: Findings
     ) -> None:
         """With `takes_time`, it is also a breach to send a packet sooner than a radio could."""
         self._mesh = mesh = history.mesh
-        self._history, self._pictures, self._findings = history, pictures, findings
+        self._history, self._footage, self._findings = history, footage, findings
         self._takes_time = takes_time
         self.gateway = np.array([site.gateway for site in mesh.relays])
         self.keys = np.empty(0, np.int64)
@@ -34,7 +34,7 @@ class Hearing:
         self._last_sent = np.empty(0, np.int64)
         self._newest_forgotten = np.zeros((len(mesh.layers) + 1, len(mesh.relays)), np.int64)
         self._open_until = np.zeros_like(self._newest_forgotten)
-        self._newest_forgotten[1:] = pictures.newest_keys(from_frame)[:, None]
+        self._newest_forgotten[1:] = footage.newest_keys(from_frame)[:, None]
         self._starts = mesh.adjacency.indptr.astype(np.int64)
         self._receivers = mesh.adjacency.indices.astype(np.int64)
 
@@ -73,7 +73,7 @@ class Hearing:
                     self._open_until,
                     self._mesh.radio.slots,
                 )
-        cabled, existed = self.gateway[relay], self._pictures.existed
+        cabled, existed = self.gateway[relay], self._footage.existed
         made = existed(first_key[cabled], frame[cabled]) & existed(key[cabled], frame[cabled])
         verdicts[cabled] = np.where(made, HAD, UNHEARD)
         self._report(sent, Clause.UNHEARD, rows[verdicts == UNHEARD], "it had not heard it")

@@ -1,5 +1,6 @@
 """What was done to a run, replayed from its events: faults, reachability and viewers."""
 
+from array import array
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
@@ -7,6 +8,7 @@ from itertools import zip_longest
 from typing import Any, NamedTuple
 
 import msgspec
+import numpy as np
 
 from lanterncast.audit.bursts import Bursts, blocked_links
 from lanterncast.audit.extent import Extent
@@ -46,10 +48,25 @@ class Situation(NamedTuple):
         return self.amiss.links | mesh.links_at(self.amiss.relays)
 
 
+class _ViewerLog:
+    """Each access point's counts from each frame on. They are packed, since a long run has millions."""
+
+    def __init__(self, mesh: Mesh) -> None:
+        self._layers = len(mesh.layers)
+        self._packed = [array("i") for _ in mesh.access_points]
+
+    def add(self, frame: int, action: Action) -> None:
+        self._packed[action.access_point].extend((frame, *action.counts))
+
+    def of(self, point: int) -> list[tuple[int, Counts]]:
+        lines = np.reshape(self._packed[point], (-1, 1 + self._layers)).tolist()
+        return [(frame, tuple(counts)) for frame, *counts in lines]
+
+
 class History:
     def __init__(self, extent: Extent, mesh: Mesh, findings: Findings) -> None:
-        info, lines = extent.info, list(extent.lines("events.jsonl"))
-        _check_causes(lines, findings)
+        _check_causes(extent.lines("events.jsonl"), findings)
+        info, lines = extent.info, extent.lines("events.jsonl")
         self.mesh, self.usable_loss, self.head_ends = mesh, info.usable_loss, info.head_ends
         events = sorted(_events(lines, mesh, info.head_ends), key=lambda entry: entry[0])
         self.start_frame = next((frame - mesh.radio.frames(e.at) for frame, e in events if e.at >= 0), None)
@@ -59,12 +76,12 @@ class History:
         self.faults: list[tuple[int, Action]] = []
         """Every action but `viewers`, repairs included."""
         bursts: Bursts = [(0, {})]
-        scripted: dict[int, list[tuple[int, Counts]]] = defaultdict(list)
+        self._scripted, self._real = _ViewerLog(mesh), _ViewerLog(mesh)
         for frame, event in events:
             action = world.resolve(event)
             world.apply(action)
             if action.do == "viewers":
-                scripted[action.access_point].append((frame, action.counts))
+                self._scripted.add(frame, action)
                 continue
             self.faults.append((frame, action))
             bursts += [(frame, world.bursts)] if action.do == "loss" else []
@@ -73,16 +90,16 @@ class History:
         self.situations = list(
             _situations(World(mesh, controllers, info.usable_loss, info.head_ends), self.faults, self.blocked)
         )
-        real: dict[int, list[tuple[int, Counts]]] = defaultdict(list)
         for frame, event in _events(extent.lines("viewers.jsonl"), mesh, do="viewers"):
-            action = world.resolve(event)
-            real[action.access_point].append((frame, action.counts))
-        self.viewers = {point: _together(scripted[point], real[point]) for point in {*scripted, *real}}
-        """For each access point that had any, its viewers' counts from each frame on."""
+            self._real.add(frame, world.resolve(event))
         everyone = frozenset(range(len(mesh.relays)))
         self.unreachable = self._spans_by_relay([(f, everyone - s.reachable) for f, s in self.situations])
         self.down = self._spans_by_relay([(f, s.amiss.relays) for f, s in self.situations])
         """For each relay, when it was dead or paused."""
+
+    def viewers_at(self, point: int) -> list[tuple[int, Counts]]:
+        """An access point's viewers' counts from each frame on."""
+        return _together(self._scripted.of(point), self._real.of(point))
 
     def situation_at(self, frame: int) -> Situation:
         return self.situations[bisect_right(self.situations, frame, key=lambda entry: entry[0]) - 1][1]

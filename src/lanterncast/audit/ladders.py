@@ -4,12 +4,13 @@ A layer is worth the slots for which its pictures were encoded. The head-end is 
 no picture counts for more slots than some plan had given that layer within the last second.
 """
 
+from functools import cache, partial
 from typing import NamedTuple
 
 import numpy as np
 
 from lanterncast.audit.commits import Commits
-from lanterncast.audit.pictures import Pictures
+from lanterncast.audit.pictures import Footage
 from lanterncast.audit.spans import Steps, lasting
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Ladder
@@ -29,20 +30,27 @@ class Worth(NamedTuple):
 
 
 def worth_over_time(
-    mesh: Mesh, pictures: Pictures, commits: Commits, running: Steps
+    mesh: Mesh, footage: Footage, commits: Commits, running: Steps
 ) -> list[tuple[int, Worth]]:
-    given = np.zeros_like(pictures.slots)
-    for start, end, epoch in lasting([(0, 0), *running]):
-        ladder = commits.ladders.get(epoch, ())
-        if len(ladder) == len(mesh.layers):
-            during = slice(*np.searchsorted(pictures.frame, (start, end + pictures.late_frames)))
-            given[during] = np.maximum(given[during], ladder)
-    limit = np.where(given > 0, np.minimum(given, mesh.whole_ladder), mesh.whole_ladder)
-    # A layer that a picture lacks is still worth what relays last had of it.
-    latest = np.maximum.accumulate(np.arange(len(limit))[:, None] * (pictures.slots > 0))
-    encoded = np.take_along_axis(pictures.slots, latest, axis=0)
-    slots = np.where(encoded > 0, np.minimum(encoded, limit), limit)
-    changes = np.flatnonzero(np.diff(slots, axis=0, prepend=[mesh.whole_ladder]).any(axis=1))
-    return [(0, Worth.of(mesh, mesh.whole_ladder))] + [
-        (int(pictures.frame[at]), Worth.of(mesh, tuple(slots[at].tolist()))) for at in changes
+    worth_of, whole = cache(partial(Worth.of, mesh)), mesh.whole_ladder
+    ran = ((start, end, commits.ladders.get(epoch, ())) for start, end, epoch in lasting([(0, 0), *running]))
+    plans = [
+        (start, end + footage.late_frames, ladder) for start, end, ladder in ran if len(ladder) == len(whole)
     ]
+    starts, ends = np.array([plan[:2] for plan in plans], np.int64).reshape(-1, 2).T
+    worths, encoded = [(0, worth_of(whole))], np.zeros((1, len(whole)), np.int64)
+    for pictures in footage.parts():
+        given = np.zeros_like(pictures.slots)
+        for at in np.flatnonzero((starts <= pictures.frame[-1]) & (pictures.frame[0] < ends)):
+            start, end, ladder = plans[at]
+            during = slice(*np.searchsorted(pictures.frame, (start, end)))
+            given[during] = np.maximum(given[during], ladder)
+        limit = np.where(given > 0, np.minimum(given, whole), whole)
+        # A layer that a picture lacks is still worth what relays last had of it.
+        said = np.concatenate([encoded[-1:], pictures.slots])
+        latest = np.maximum.accumulate(np.arange(len(said))[:, None] * (said > 0))
+        encoded = np.take_along_axis(said, latest[1:], axis=0)
+        slots = np.where(encoded > 0, np.minimum(encoded, limit), limit)
+        changes = np.flatnonzero(np.diff(slots, axis=0, prepend=[worths[-1][1].ladder]).any(axis=1))
+        worths += [(int(pictures.frame[at]), worth_of(tuple(slots[at].tolist()))) for at in changes]
+    return worths

@@ -9,7 +9,7 @@ import numpy as np
 from lanterncast.audit.history import Counts, History
 from lanterncast.audit.ladders import Worth
 from lanterncast.audit.report import Clause, Findings
-from lanterncast.audit.spans import Span, Steps, covers
+from lanterncast.audit.spans import Span, Steps, covers, union
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.world import asks_of
 
@@ -35,6 +35,35 @@ class Stretch(NamedTuple):
         return min(self.asks, self.receives)
 
 
+class Tally(NamedTuple):
+    """All that is kept of one access point's stretches, since a long run has too many to hold everyone's."""
+
+    mean_mbps: float | None
+    worst_window_mbps: float | None
+    viewer_totals: tuple[float, int]
+    raise_waits: list[int | None]
+    switches: list[int]
+    ever_unreachable: bool
+    short: list[list[Span]]
+    """For a floor of 0, 1, 2, ... layers: when it was reachable, and lacked one of them that it asked for."""
+
+    @staticmethod
+    def of(mesh: Mesh, stretches: list[Stretch]) -> "Tally":
+        lacking = [s for s in stretches if s.reachable and s.receives < s.asks]
+        return Tally(
+            mean_rate_mbps(mesh, stretches),
+            worst_window_mbps(mesh, stretches),
+            viewer_totals(stretches),
+            list(raise_waits(stretches)),
+            unasked_switches(stretches),
+            any(s.start < s.end and not s.reachable for s in stretches),
+            [
+                union((s.start, s.end) for s in lacking if s.receives < floor)
+                for floor in range(len(mesh.layers) + 1)
+            ],
+        )
+
+
 def stretches_of(
     point: int, history: History, service: list[Steps], worths: list[tuple[int, Worth]], counted: Span
 ) -> list[Stretch]:
@@ -42,7 +71,7 @@ def stretches_of(
     relay, default = history.mesh.access_points[point].relay, history.mesh.access_points[point].asks
     changes: list[tuple[int, str, int | Counts]] = [(f, "receives", layers) for f, layers in service[relay]]
     changes += [(frame, "worth", at) for at, (frame, _) in enumerate(worths)]
-    changes += [(frame, "viewers", counts) for frame, counts in history.viewers.get(point, ())]
+    changes += [(frame, "viewers", counts) for frame, counts in history.viewers_at(point)]
     for start, end in history.unreachable[relay]:
         changes += [(start, "reachable", False), (end, "reachable", True)]
     changes.sort(key=lambda change: change[0])
@@ -148,9 +177,9 @@ def busiest_minute(mesh: Mesh, frames: Sequence[int]) -> tuple[int, int]:
     return most, last
 
 
-def check_steadiness(mesh: Mesh, switches: list[list[int]], calm: list[Span], findings: Findings) -> None:
-    for point, frames in zip(mesh.access_points, switches, strict=True):
-        count, last = busiest_minute(mesh, [frame for frame in frames if covers(calm, frame)])
+def check_steadiness(mesh: Mesh, tallies: list[Tally], calm: list[Span], findings: Findings) -> None:
+    for point, tally in zip(mesh.access_points, tallies, strict=True):
+        count, last = busiest_minute(mesh, [frame for frame in tally.switches if covers(calm, frame)])
         if count > MAX_SWITCHES_PER_MIN:
             what = (
                 f"access point {point.id} saw {count} unasked layer changes in a minute, with nothing failing"

@@ -10,7 +10,7 @@ from typing import NamedTuple
 from lanterncast.audit.commits import Commits
 from lanterncast.audit.darkness import Darkness, Spell
 from lanterncast.audit.history import History, Situation
-from lanterncast.audit.quality import Stretch
+from lanterncast.audit.quality import Tally
 from lanterncast.audit.report import Repair
 from lanterncast.audit.spans import (
     Span,
@@ -60,14 +60,14 @@ class Repairs:
         commits: Commits,
         running: Steps,
         service: list[Steps],
-        stretches: list[list[Stretch]],
+        tallies: list[Tally],
         outages: dict[int, list[Span]],
         darkness: Darkness,
         blame: Blame,
         counted: Span,
     ) -> None:
         self._history, self._commits, self._running, self._service = history, commits, running, service
-        self._stretches, self._outages, self._darkness, self._blame = stretches, outages, darkness, blame
+        self._tallies, self._outages, self._darkness, self._blame = tallies, outages, darkness, blame
         self._counted, self._mesh, radio = counted, history.mesh, history.mesh.radio
         self._window, self._lead = radio.frames(WINDOW_S), radio.frames(LEAD_S)
         self._spells: dict[int, list[Spell]] = defaultdict(list)
@@ -81,7 +81,7 @@ class Repairs:
         }
         """The frame of each, by its position in `history.faults`."""
         self._short_of = [
-            self._short(range(len(stretches)), floor) for floor in range(len(self._mesh.layers) + 1)
+            self._short(range(len(tallies)), floor) for floor in range(len(self._mesh.layers) + 1)
         ]
         self._falls = self._charge_falls()
         self._changed: dict[int, set[int]] = defaultdict(set)
@@ -178,10 +178,7 @@ class Repairs:
 
     def _short(self, points: Iterable[int], floor: int) -> list[Span]:
         """When any of these was reachable, and lacked a layer of the floor that it asked for."""
-        own = (stretch for point in points for stretch in self._stretches[point])
-        return union(
-            {(s.start, s.end) for s in own if s.receives < floor and s.receives < s.asks and s.reachable}
-        )
+        return union({span for point in points for span in self._tallies[point].short[floor]})
 
     def _floor_back(self, frame: int, hit: list[tuple[int, int]]) -> int:
         """When the relays that were hit, each in some frame, had the floor again; `frame` if they kept it.

@@ -18,7 +18,7 @@ from lanterncast.audit.hearing import Hearing
 from lanterncast.audit.history import History
 from lanterncast.audit.ladders import worth_over_time
 from lanterncast.audit.outages import check_outages, find_outages
-from lanterncast.audit.pictures import Pictures
+from lanterncast.audit.pictures import Footage
 from lanterncast.audit.repairs import Repairs, blame_of
 from lanterncast.audit.report import PROMISES_PROPER, Clause, Findings, Repair, Report
 from lanterncast.audit.schedule import ScheduleCheck
@@ -76,7 +76,7 @@ class Audit:
             findings.doubt(PROMISES_PROPER, extent.gap_words)
         self.history = History(extent, mesh, findings)
         self.commits = Commits(extent, mesh, findings)
-        self._pictures = Pictures(extent.tables["pictures"].read(), mesh, findings)
+        self._footage = Footage(extent.tables["pictures"], mesh, findings)
         self._claims = Claims(extent.tables["served"].read(), self.history, findings)
 
         end, self._first_frame = extent.end, extent.info.first_frame
@@ -84,8 +84,7 @@ class Audit:
             self._first_frame = timing.infer_first_frame(self.history, self._claims, end)
         start = end if self._first_frame is None else max(self._first_frame, extent.start)
         self.counted: Span = (min(start, end), end)
-        losses = union((frame, frame + 1) for frame in extent.tables["lost"].frames.tolist())
-        calm = self._clear_of(self.history.unsettled() + losses)
+        calm = self._clear_of(self.history.unsettled() + self._lossy())
 
         self._transmissions = 0
         self._delays: list[int] = []
@@ -106,16 +105,23 @@ class Audit:
         )
         self._blame = blame_of(self.history, self.commits, self.running)
         self.darkness = Darkness(self.history, self.service, self._blame, self.counted)
-        self.worth = worth_over_time(mesh, self._pictures, self.commits, self.running)
-        self.stretches = [
-            quality.stretches_of(point, self.history, self.service, self.worth, self.counted)
-            for point in range(len(mesh.access_points))
+        self.worth = worth_over_time(mesh, self._footage, self.commits, self.running)
+        self.tallies = [
+            quality.Tally.of(mesh, self.stretches_of(point)) for point in range(len(mesh.access_points))
         ]
-        switches = [quality.unasked_switches(stretches) for stretches in self.stretches]
         steady = self._clear_of(self.history.unsettled()) if extent.steady_under_loss else calm
-        quality.check_steadiness(mesh, switches, steady, findings)
+        quality.check_steadiness(mesh, self.tallies, steady, findings)
         self._pacing = timing.Pacing(extent, mesh.radio, self.counted, findings)
-        self.report = self._report(switches)
+        self.report = self._report()
+
+    def stretches_of(self, point: int) -> list[quality.Stretch]:
+        return quality.stretches_of(point, self.history, self.service, self.worth, self.counted)
+
+    def _lossy(self) -> list[Span]:
+        """From one loss to the last that follows with no time to settle in between."""
+        frames = self._extent.tables["lost"].frames
+        runs = np.split(frames, np.flatnonzero(np.diff(frames) > self.mesh.radio.frames(SETTLE_S)) + 1)
+        return [(int(run[0]), int(run[-1]) + 1) for run in runs if len(run)]
 
     def _clear_of(self, troubled: list[Span]) -> list[Span]:
         settle = self.mesh.radio.frames(SETTLE_S)
@@ -128,8 +134,8 @@ class Audit:
         collisions, table = CollisionCheck(mesh, findings), extent.tables["sent"]
         chains: Chains = defaultdict(list)
         for whole in extent.air:
-            hearing = Hearing(self.history, self._pictures, whole[0], extent.info.version >= 2, findings)
-            decoding = Decoding(self._pictures, hearing, self._claims, self.counted, whole[0])
+            hearing = Hearing(self.history, self._footage, whole[0], extent.info.version >= 2, findings)
+            decoding = Decoding(self._footage, hearing, self._claims, self.counted, whole[0])
             for start, end in table.windows(*whole):
                 sent = Sent.of(rows := table.read(start, end), mesh, findings)
                 self._transmissions += len(rows["frame"])
@@ -153,21 +159,20 @@ class Audit:
 
     def _verify_service(self, chains: Chains) -> list[Steps]:
         """Claims can be checked from the first keyframe whose packets were kept, until 1 s from the end."""
-        pictures, checkable = self._pictures, []
+        footage, checkable = self._footage, []
         for start, end in self._extent.air:
-            keyframes = pictures.frame[pictures.keyframe[:, 0] & (pictures.frame > start)]
-            first = int(keyframes.min(initial=end)) + pictures.late_frames if start else 0
-            checkable.append((first, end - 1 - pictures.late_frames))
-        leeway = Leeway.of(self.mesh.radio, pictures, min(self.commits.cycle_frames, MAX_CYCLE_FRAMES))
+            first = footage.first_keyframe(start + 1, end) + footage.late_frames if start else 0
+            checkable.append((first, end - 1 - footage.late_frames))
+        leeway = Leeway.of(self.mesh.radio, footage, min(self.commits.cycle_frames, MAX_CYCLE_FRAMES))
         return verified_service(self.mesh, self._claims, chains, union(checkable), leeway, self._findings)
 
-    def _report(self, switches: list[list[int]]) -> Report:
+    def _report(self) -> Report:
         mesh, counts, frame_s = self.mesh, self._findings.counts, self.mesh.radio.frame_ms / 1000
-        extent, darkness = self._extent, self.darkness
-        rates = [quality.mean_rate_mbps(mesh, stretches) for stretches in self.stretches]
+        extent, darkness, tallies = self._extent, self.darkness, self.tallies
+        rates = [tally.mean_mbps for tally in tallies]
         worst = _lowest(rates)
-        total_mbps, viewer_frames = np.sum([(0, 0), *(quality.viewer_totals(s) for s in self.stretches)], 0)
-        waits = [wait for stretches in self.stretches for wait in quality.raise_waits(stretches)]
+        total_mbps, viewer_frames = np.sum([(0, 0), *(tally.viewer_totals for tally in tallies)], 0)
+        waits = [wait for tally in tallies for wait in tally.raise_waits]
         granted = [wait for wait in waits if wait is not None]
         outages = [b - a for spans in self._outages.values() for a, b in intersect(spans, [self.counted])]
         repairs = Repairs(
@@ -175,14 +180,14 @@ class Audit:
             self.commits,
             self.running,
             self.service,
-            self.stretches,
+            tallies,
             self._outages,
             darkness,
             self._blame,
             self.counted,
         )
         dark_by_reason = darkness.seconds_by_reason(darkness.spells)
-        video = Video(self._pictures, self.history, self.counted)
+        video = Video(self._footage, self.history, self.counted)
         never = "the run never began to count: some reachable access point never had the base layer"
         return Report(
             ok=not counts,
@@ -198,17 +203,15 @@ class Audit:
             worst_served_ap=None if worst is None else mesh.access_points[rates.index(worst)].id,
             worst_served_video_mbps=None
             if worst is None
-            else video.mbps_at(self.stretches[rates.index(worst)]),
+            else video.mbps_at(self.stretches_of(rates.index(worst))),
             video_mbps=video.mbps(),
             new_pictures_per_s=video.per_s(Shows.NEW),
             repeats_per_s=video.per_s(Shows.REPEAT),
             source_outages=video.source_outages(),
             backup_source_s=video.backup_source_s(extent),
             worst_served_leaves_out=rates.count(None),
-            unreachable_aps=sum(
-                any(s.start < s.end and not s.reachable for s in own) for own in self.stretches
-            ),
-            worst_5s_mbps=_rounded(_lowest(quality.worst_window_mbps(mesh, s) for s in self.stretches)),
+            unreachable_aps=sum(tally.ever_unreachable for tally in tallies),
+            worst_5s_mbps=_rounded(_lowest(tally.worst_window_mbps for tally in tallies)),
             viewer_mean_mbps=_rounded(total_mbps / viewer_frames if viewer_frames else None),
             longest_outage_s=round(max(outages, default=0) * frame_s, 3),
             dark_ap_s=round(sum(dark_by_reason.values()), 3),
@@ -224,7 +227,7 @@ class Audit:
             ),
             asks_unmet_share=round(1 - len(granted) / len(waits), 4) if waits else 0.0,
             unasked_switches_per_min_max=max(
-                (quality.busiest_minute(mesh, s)[0] for s in switches), default=0
+                (quality.busiest_minute(mesh, tally.switches)[0] for tally in tallies), default=0
             ),
             control_share=round(self.commits.control_share, 4),
             real_time_factor=self._pacing.real_time_factor,

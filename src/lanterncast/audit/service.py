@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from lanterncast.audit.claims import Claims
 from lanterncast.audit.decoding import Chains
-from lanterncast.audit.pictures import Pictures
+from lanterncast.audit.pictures import Footage
 from lanterncast.audit.report import Clause, Findings
 from lanterncast.audit.spans import Span, Steps, at_least, intersect, stacked, subtract, union
 from lanterncast.model.mesh import Mesh, Radio
@@ -27,9 +27,9 @@ class Leeway(NamedTuple):
     """How long a relay may take to notice a break."""
 
     @staticmethod
-    def of(radio: Radio, pictures: Pictures, cycle_frames: int) -> "Leeway":
-        due, slack = pictures.interval_frames, radio.frames(DATING_SLACK_S)
-        return Leeway(due, slack, pictures.late_frames + due + cycle_frames + slack)
+    def of(radio: Radio, footage: Footage, cycle_frames: int) -> "Leeway":
+        due, slack = footage.interval_frames, radio.frames(DATING_SLACK_S)
+        return Leeway(due, slack, footage.late_frames + due + cycle_frames + slack)
 
 
 def verified_service(

@@ -6,6 +6,7 @@ from contextlib import suppress
 import msgspec
 import numpy as np
 from msgspec import Struct
+from numpy.typing import NDArray
 
 from lanterncast.audit.claims import Claims
 from lanterncast.audit.extent import Extent
@@ -20,8 +21,8 @@ MIN_REAL_TIME = 0.9
 """Viewers live by the wall clock. Below this they did not get what the record shows."""
 
 
-_Sample = tuple[float, int]
-"""A wall time in seconds, and the frame that had begun by then."""
+_Samples = NDArray[np.float64]
+"""Lines of a wall time in seconds and the frame that had begun by then. Neither ever falls."""
 
 
 class _Pace(Struct):
@@ -43,12 +44,13 @@ class Pacing:
         self.real_time_factor = extent.earlier.real_time_factor
         """Air seconds per wall second over the worst 5 s, or over the whole span if that is shorter."""
         self.longest_stall_s = 0.0 if extent.info.mode == "simulate" else extent.earlier.longest_stall_s
-        samples = list(_samples(extent))
-        launch = [sample for sample in samples if sample[1] <= counted[0] and not extent.start]
+        samples = _samples(extent)
+        frames = samples[:, 1]
+        launch = samples[: 0 if extent.start else np.searchsorted(frames, counted[0], side="right")]
         # The air after the count is judged too, since a standstill may be why the run was stopped.
-        factor = self._worst_factor([sample for sample in samples if sample[1] >= counted[0]])
+        factor = self._worst_factor(samples[np.searchsorted(frames, counted[0]) :])
         self.real_time_factor = self.real_time_factor if factor is None else factor
-        self._check_stalls([sample for sample in samples if sample[1] >= extent.start], findings)
+        self._check_stalls(samples[np.searchsorted(frames, extent.start) :], findings)
         if why := self._doubt(extent.info.mode) or self._doubt_launch(launch):
             findings.doubt([4], why)
 
@@ -60,27 +62,30 @@ class Pacing:
             return None
         return f"the air ran at {factor:g} of real time, so viewers did not get what the record shows"
 
-    def _doubt_launch(self, samples: list[_Sample]) -> str | None:
+    def _doubt_launch(self, samples: _Samples) -> str | None:
         """A slow launch harms nobody if it is over within its allowance by the wall clock too."""
-        wall_s, frames = np.subtract(samples[-1], samples[0]) if samples else (0, 0)
+        wall_s, frames = np.subtract(samples[-1], samples[0]) if len(samples) else (0, 0)
         air_s = frames * self._frame_s
         if wall_s <= max(LAUNCH_S, air_s / MIN_REAL_TIME):
             return None
         return f"launch took {wall_s:.1f} s by the wall clock, for {air_s:.1f} s of air time"
 
-    def _worst_factor(self, samples: list[_Sample]) -> float | None:
+    def _worst_factor(self, samples: _Samples) -> float | None:
         if len(samples) < 2 or samples[0][0] == samples[-1][0]:
             return None
-        wall_s, frames = np.array(samples).T
+        wall_s, frames = samples.T
         window_s = min(WORST_WINDOW_S, wall_s[-1] - wall_s[0])
-        starts = np.concatenate([wall_s, wall_s - window_s]).clip(wall_s[0], wall_s[-1] - window_s)
-        fewest = np.min(np.interp(starts + window_s, wall_s, frames) - np.interp(starts, wall_s, frames))
+        fewest = np.inf
+        for lead_s in (0, window_s):  # The worst window begins or ends with a sample.
+            starts = (wall_s - lead_s).clip(wall_s[0], wall_s[-1] - window_s)
+            played = np.interp(starts + window_s, wall_s, frames) - np.interp(starts, wall_s, frames)
+            fewest = min(fewest, played.min())
         return round(float(fewest * self._frame_s / window_s), 3)
 
-    def _check_stalls(self, samples: list[_Sample], findings: Findings) -> None:
+    def _check_stalls(self, samples: _Samples, findings: Findings) -> None:
         """A stall is the wall time between two samples, less the air time between them."""
         if len(samples) > 1:
-            wall_s, frames = np.array(samples).T
+            wall_s, frames = samples.T
             stalls_s = (np.diff(wall_s) - np.diff(frames) * self._frame_s).clip(0).round(3)
             self.longest_stall_s = float(stalls_s.max())
             for at in np.flatnonzero(stalls_s > MAX_OUTAGE_S):
@@ -88,14 +93,18 @@ class Pacing:
                 findings.add(Clause.STALL, int(frames[at]), None, what)
 
 
-def _samples(extent: Extent) -> Iterator[_Sample]:
+def _samples(extent: Extent) -> _Samples:
     """A frame that lasts is sampled again and again, which counts only if no later frame has begun."""
-    samples = []
+    samples: _Samples = np.fromiter(_paces(extent), np.dtype((np.float64, 2)))
+    samples = samples[np.lexsort(samples.T[::-1])]
+    newest = np.maximum.accumulate(np.append(-1, samples[:, 1]))
+    counts = np.diff(newest) > 0
+    samples[:, 1], counts[-1:] = newest[1:], True
+    return samples[counts]
+
+
+def _paces(extent: Extent) -> Iterator[tuple[float, int]]:
     for _, fields in extent.lines("pacing.jsonl"):
         with suppress(msgspec.ValidationError):
             pace = msgspec.convert(fields, _Pace, strict=False)
-            samples.append((pace.wall_s, pace.frame))
-    newest = -1
-    for number, (wall_s, frame) in enumerate(sorted(samples), start=1):
-        if frame > newest or number == len(samples):
-            yield wall_s, (newest := max(frame, newest))
+            yield pace.wall_s, pace.frame

@@ -1,10 +1,14 @@
 """What the rate bought: the bytes of video, the new pictures, and when viewers had no source."""
 
+from collections import Counter
+from collections.abc import Iterator
+from itertools import chain, groupby, pairwise
+
 import numpy as np
 
 from lanterncast.audit.extent import Extent
 from lanterncast.audit.history import History, frame_of
-from lanterncast.audit.pictures import Pictures
+from lanterncast.audit.pictures import Footage
 from lanterncast.audit.quality import Stretch
 from lanterncast.audit.report import SourceOutage
 from lanterncast.audit.spans import Span, intersect, lasting, subtract, union
@@ -14,17 +18,15 @@ from lanterncast.model.shows import SOURCE_DOWN_S, Shows
 class Video:
     """Of the pictures that left the encoder in the counted span. Means leave out a head-end's downtime."""
 
-    def __init__(self, pictures: Pictures, history: History, counted: Span) -> None:
-        self._frame_s, self._counted, self._pictures = history.mesh.radio.frame_ms / 1000, counted, pictures
+    def __init__(self, footage: Footage, history: History, counted: Span) -> None:
+        self._frame_s, self._counted, self._footage = history.mesh.radio.frame_ms / 1000, counted, footage
         down = union((start, end) for start, end, now in lasting(history.situations) if now.amiss.head_end)
         self._live = subtract([counted], down)
-        self._bytes = np.pad(pictures.bytes.cumsum(axis=0).cumsum(axis=1), ((1, 0), (1, 0)))
-        """By picture and number of layers, the total before it."""
-        during = slice(*np.searchsorted(pictures.frame, counted))
-        self._frame, self._shows = pictures.frame[during], pictures.shows[during]
+        self._layers = len(history.mesh.layers)
+        self._shown = Counter(shows for _, shows in self._pictures())
 
     def mbps(self) -> float | None:
-        return self._mean_mbps([(*span, self._bytes.shape[1] - 1) for span in self._live])
+        return self._mean_mbps([(*span, self._layers) for span in self._live])
 
     def mbps_at(self, stretches: list[Stretch]) -> float | None:
         """What one access point got while it was reachable."""
@@ -33,21 +35,23 @@ class Video:
     def per_s(self, shows: Shows) -> float | None:
         """None if the record does not say what its pictures show."""
         seconds = self._seconds(sum(end - start for start, end in self._live))
-        if not (seconds and len(self._shows)) or self._shows.min() < 0:
+        if not (seconds and self._shown) or min(self._shown) < 0:
             return None
-        return round(int((self._shows == shows).sum()) / seconds, 2)
+        return round(self._shown[shows] / seconds, 2)
 
     def source_outages(self) -> list[SourceOutage]:
         """Each run of pictures without the source that is longer than a feed's jitter."""
-        down, found = self._shows >= Shows.HELD, []
-        until = np.minimum(
-            np.append(self._frame[1:], self._counted[1]), self._frame + self._pictures.interval_frames
-        )
-        for first, end in np.flatnonzero(np.diff(down, prepend=False, append=False)).reshape(-1, 2).tolist():
-            frames, slate = (until - self._frame)[first:end], self._shows[first:end] == Shows.SLATE
-            held_s, slate_s = (self._seconds(int(frames[which].sum())) for which in (~slate, slate))
-            if held_s + slate_s > SOURCE_DOWN_S:
-                found.append(SourceOutage(int(self._frame[first]), held_s, slate_s))
+        found, due = [], self._footage.interval_frames
+        pairs = pairwise(chain(self._pictures(), [(self._counted[1], -1)]))
+        shown = ((frame, min(until - frame, due), shows) for (frame, shows), (until, _) in pairs)
+        for down, run in groupby(shown, key=lambda picture: picture[2] >= Shows.HELD):
+            if down:
+                first, frames = next(run), [0, 0]
+                for _, length, shows in chain([first], run):
+                    frames[shows == Shows.SLATE] += length
+                held_s, slate_s = map(self._seconds, frames)
+                if held_s + slate_s > SOURCE_DOWN_S:
+                    found.append(SourceOutage(first[0], held_s, slate_s))
         return found
 
     def backup_source_s(self, extent: Extent) -> float:
@@ -56,12 +60,20 @@ class Video:
         spans = union((start, end) for start, end, source in lasting(steps) if source != 1)
         return self._seconds(sum(end - start for start, end in intersect(spans, self._live)))
 
+    def _pictures(self) -> Iterator[tuple[int, int]]:
+        """The frame of each, and what it shows."""
+        for pictures in self._footage.parts(*self._counted):
+            yield from zip(pictures.frame.tolist(), pictures.shows.tolist(), strict=True)
+
     def _mean_mbps(self, parts: list[tuple[int, int, int]]) -> float | None:
         """From spans, each with its layers."""
         starts, ends, layers = np.array(parts, np.int64).reshape(-1, 3).T
-        first, end = (np.searchsorted(self._pictures.frame, edges) for edges in (starts, ends))
-        seconds = self._seconds(int((ends - starts).sum()))
-        total = int((self._bytes[end, layers] - self._bytes[first, layers]).sum())
+        seconds, total = self._seconds(int((ends - starts).sum())), 0
+        for pictures in self._footage.parts(*self._counted):
+            # By picture and number of layers, the total before it.
+            before = np.pad(pictures.bytes.cumsum(axis=0).cumsum(axis=1), ((1, 0), (1, 0)))
+            first, end = (np.searchsorted(pictures.frame, edges) for edges in (starts, ends))
+            total += int((before[end, layers] - before[first, layers]).sum())
         return round(total * 8e-6 / seconds, 4) if seconds else None
 
     def _seconds(self, frames: int) -> float:

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lanterncast.audit import Audit
-from lanterncast.audit.quality import mean_rate_mbps, rate_mbps, unasked_switches
+from lanterncast.audit.quality import rate_mbps
 from lanterncast.audit.report import PROMISES, as_sentence
 from lanterncast.audit.spans import Span, intersect, lasting, subtract, value_at
 from lanterncast.model.terms import TERMS
@@ -153,9 +153,9 @@ class _RecordPage:
         return self._finish(chart, "Rows changed by each plan that ran")
 
     def _rates(self) -> Iterator[Html]:
-        rates = np.full((len(self._audit.stretches), self._columns), np.inf, np.float32)
-        for row, stretches in zip(rates, self._audit.stretches, strict=True):
-            for stretch in stretches:
+        rates = np.full((len(self._mesh.access_points), self._columns), np.inf, np.float32)
+        for point, row in enumerate(rates):
+            for stretch in self._audit.stretches_of(point):
                 if stretch.reachable:
                     self._lower(row, (stretch.start, stretch.end), rate_mbps(self._mesh, stretch))
         counted = np.isfinite(rates).sum(axis=0)
@@ -239,18 +239,18 @@ class _RecordPage:
         return section("Failures and repairs", note, table(headings, rows[:MAX_TABLE_ROWS]))
 
     def _places(self) -> Html:
-        mesh, stretches = self._mesh, self._audit.stretches
+        mesh, tallies = self._mesh, self._audit.tallies
         fewest = [min((k for _, k in self._served(relay)), default=-1) for relay in range(len(mesh.relays))]
         hints = [
             f"{site.id}: {'never reachable' if layers < 0 else f'fewest layers {layers}'}"
             for site, layers in zip(mesh.relays, fewest, strict=True)
         ]
-        rates = ((mean_rate_mbps(mesh, own), point) for point, own in enumerate(stretches))
+        rates = ((tally.mean_mbps, point) for point, tally in enumerate(tallies))
         rows, labels = [], dict[int, str]()
         for mbps, point in sorted((mbps, point) for mbps, point in rates if mbps is not None)[:WORST_SHOWN]:
             name, relay = mesh.access_points[point].id, mesh.access_points[point].relay
-            dark = sum(s.end - s.start for s in stretches[point] if not s.receives)
-            dark_s, switches = dark * mesh.radio.frame_ms / 1000, len(unasked_switches(stretches[point]))
+            dark = sum(s.end - s.start for s in self._audit.stretches_of(point) if not s.receives)
+            dark_s, switches = dark * mesh.radio.frame_ms / 1000, len(tallies[point].switches)
             rows.append((name, mesh.relays[relay].id, f"{mbps:.2f} Mbps", f"{dark_s:g} s", switches))
             labels.setdefault(relay, name)
         return section(

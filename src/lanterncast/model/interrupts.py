@@ -4,48 +4,47 @@ Python passes over an exception in a finaliser or in a callback from C, of which
 An interrupt there would be lost, or come out as some other error.
 """
 
-import os
 import signal
 import sys
-import threading
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
+from types import FrameType
 from typing import Any
-
-AGAIN_S = 0.02
 
 
 @contextmanager
 def interrupted_by(numbers: Iterable[signal.Signals]) -> Iterator[Callable[[], None]]:
     """Each raises `KeyboardInterrupt`, and so does the function that is yielded if one has come."""
-    heard: list[int] = []
-    timers: list[threading.Timer] = []
+    heard = False
 
-    def interrupt(number: int, _: object) -> None:
-        heard.append(number)
+    def interrupt(*_: object) -> None:
+        nonlocal heard
+        heard = True
         raise KeyboardInterrupt
 
     def check() -> None:
         if heard:
             raise KeyboardInterrupt
 
-    def send_again(unraisable: Any) -> None:
+    def passed_over(unraisable: Any) -> None:
         if heard and isinstance(unraisable.exc_value, KeyboardInterrupt):
-            timers.append(threading.Timer(AGAIN_S, os.kill, (os.getpid(), heard[-1])))
-            timers[-1].start()
+            sys.setprofile(raise_again)
         else:
             hook(unraisable)
 
+    def raise_again(frame: FrameType, *_: object) -> None:
+        """At the next call or return. A profiling function that raises is then taken off."""
+        if frame.f_code is not passed_over.__code__:
+            raise KeyboardInterrupt
+
     handlers = {number: signal.signal(number, interrupt) for number in numbers}
-    hook, sys.unraisablehook = sys.unraisablehook, send_again
+    hook, sys.unraisablehook = sys.unraisablehook, passed_over
     try:
         yield check
     except Exception:
         check()
         raise
     finally:
-        for timer in timers:
-            timer.cancel()
         sys.unraisablehook = hook
         for number, handler in handlers.items():
             signal.signal(number, handler)

@@ -49,7 +49,7 @@ def followed(folder: Path) -> Iterator[Path]:
     """A path that leads to this folder even after it has been moved."""
     descriptor = os.open(folder, os.O_PATH | os.O_DIRECTORY)
     try:
-        yield Path(f"/proc/{os.getpid()}/fd/{descriptor}")
+        yield Path(f"/proc/self/fd/{descriptor}")
     finally:
         os.close(descriptor)
 

@@ -8,6 +8,8 @@ ended.
 **Fix.** An action may have only an event's fields, and a record's `frame` and `cause`. In files too, `misconfigured` needs relays, and a field
 without its unit, such as `drift`, is a misspelling. A relay's `disk` is still accepted: it has none, so every start is with an empty one.
 
+An added field in a file counts as a misspelling only of one that its verb reads, so a `kill` may have a `date`.
+
 **Tests.** `tests/model/test_event_fields.py`.
 
 **Cost.** A client that adds fields of its own to an action now gets 400.

@@ -45,3 +45,9 @@ def test_a_field_without_its_unit_is_a_misspelling(tmp_path):
     """W10."""
     with pytest.raises(UserError, match="did you mean 'drift_ppm'"):
         parse_scenario('{"seconds": 5, "drift": 500}', load_mesh(write_ladder(tmp_path)))
+
+
+def test_an_added_field_is_no_misspelling_of_one_that_its_verb_does_not_read(tmp_path):
+    """W10."""
+    text = '{"seconds": 5}\n{"at": 1, "do": "kill", "relays": ["a1"], "date": "Friday"}'
+    assert parse_scenario(text, load_mesh(write_ladder(tmp_path))).events

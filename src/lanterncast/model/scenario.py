@@ -1,9 +1,9 @@
 """A scenario: how long a run lasts, and what happens to it. One JSON object a line."""
 
 import difflib
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
-from typing import Annotated, Any, Literal, TypeVar
+from typing import Annotated, Any, Literal, TypeVar, cast
 
 import msgspec
 from msgspec import Meta, Struct
@@ -126,7 +126,9 @@ def parse_event(
     """An event whose every name the mesh knows."""
     if isinstance(verb := fields.get("do"), str) and verb not in FIELDS:
         raise UserError(f'{where}: "do" is {verb!r}, not one of {", ".join(FIELDS)}')
-    event = _convert(fields, Event, where)
+    event = _convert(
+        fields, Event, where, ("at", "do", *FIELDS[cast(Verb, verb)]) if isinstance(verb, str) else ()
+    )
     for problem in _missing_or_extra(event):
         raise UserError(f"{where}: {problem}")
     for problem in (*_unknown_names(event, mesh, controllers), *_unknown_head_ends(event, mesh, head_ends)):
@@ -142,11 +144,15 @@ def parse_action(fields: dict[str, Any], mesh: Mesh, controllers: int, head_ends
     return event
 
 
-def _convert(fields: dict[str, Any], shape: type[S], where: Path | str) -> S:
-    """Other tools may add fields, but a near miss is a typo that would silently change the meaning."""
+def _convert(fields: dict[str, Any], shape: type[S], where: Path | str, read: Sequence[str] = ()) -> S:
+    """Other tools may add fields, but a near miss is a typo that would silently change the meaning.
+
+    Only a miss of a field that is `read` here counts, if those are given.
+    """
+    read = read or shape.__struct_fields__
     for name in sorted(fields.keys() - {"frame", *shape.__struct_fields__}):
-        unitless = [field for field in shape.__struct_fields__ if field.rpartition("_")[0] == name.lower()]
-        for meant in unitless or difflib.get_close_matches(name.lower(), shape.__struct_fields__, 1, 0.75):
+        unitless = [field for field in read if field.rpartition("_")[0] == name.lower()]
+        for meant in unitless or difflib.get_close_matches(name.lower(), read, 1, 0.75):
             raise UserError(f"{where}: unknown field {name!r}; did you mean {meant!r}?")
     try:
         return msgspec.convert(fields, shape, strict=False)

@@ -1,11 +1,13 @@
 """What `run`, `demo`, `setup` and `node` have in common."""
 
 import argparse
+import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
 from lanterncast.cli.arguments import between
+from lanterncast.model.durable import FOREVER, whole_spans
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.scenario import MAX_SECONDS, Scenario, load_scenario
@@ -142,6 +144,15 @@ def audit_and_report(ending: Ending, job: Job, *, as_json: bool) -> int:
 
     if not ending.counted:
         raise KeyboardInterrupt
-    return audit_and_print(ending.record, as_json) or (
-        130 if ending.interrupted and not job.open_ended else 0
-    )
+    if code := audit_and_print(ending.record, as_json):
+        return code
+    if ending.breach_seen:
+        print(
+            f"lanterncast: A PROMISE WAS BROKEN by {ending.breach_seen}, which the record lacks",
+            file=sys.stderr,
+        )
+        return 1
+    if not any(end == FOREVER for _, end in whole_spans(ending.record, "main")):
+        print(f"lanterncast: the end of the record could not be saved in {ending.out}", file=sys.stderr)
+        return 2
+    return 130 if ending.interrupted and not job.open_ended else 0

@@ -122,6 +122,7 @@ class LiveRun:
         self._due_frame: int | None = 0
         self._untaken_events: list[tuple[Action, Cause | None]] = []
         self._commit_frame = 0
+        self._first_fault: str | None = None
         self._paces: deque[tuple[int, float]] = deque()
         self._terms: dict[int, int] = {}
         self._awaited: dict[int, Awaited | None] = {}
@@ -173,6 +174,11 @@ class LiveRun:
             return None
         (first, began_s), (last, ended_s) = self._paces[0], self._paces[-1]
         return (last - first) * self._mesh.radio.frame_ms / 1000 / (ended_s - began_s)
+
+    @property
+    def breach_seen(self) -> str | None:
+        """In words. A full disk or the cap may keep it out of the record."""
+        return "a collision" if self.collisions else self._first_fault
 
     @property
     def leader(self) -> int | None:
@@ -343,6 +349,8 @@ class LiveRun:
 
     def _record_event(self, frame: int, action: Action, cause: Cause | None) -> None:
         self.record.event(frame, action, cause)
+        if cause in ("crash", "stall"):
+            self._first_fault = self._first_fault or f"a {cause} in frame {frame}"
         self._untaken_events.append((action, cause))
         if action.relays:
             self.fronts.look_again()

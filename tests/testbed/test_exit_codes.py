@@ -1,0 +1,40 @@
+"""A run's exit code covers what its record has lost."""
+
+from unittest.mock import Mock
+
+import pytest
+
+from lanterncast.cli.cluster_options import audit_and_report
+from lanterncast.model.durable import FOREVER
+from lanterncast.model.mesh import load_mesh
+from lanterncast.model.world import Action
+from lanterncast.net.config import LOOPBACK, Settings
+from lanterncast.testbed.launcher import Ending
+from lanterncast.testbed.layout import on_this_machine
+from lanterncast.testbed.live_run import LiveRun
+
+
+@pytest.mark.parametrize(
+    ("cause", "collisions", "saved_to", "code"),
+    [
+        ("outside", 0, FOREVER, 0),
+        ("outside", 0, 600, 2),
+        ("crash", 0, 600, 1),
+        ("stall", 0, 600, 1),
+        (None, 1, FOREVER, 1),
+    ],
+)
+def test_what_the_conductor_saw_counts_though_the_audit_finds_nothing(
+    ladder, tmp_path, monkeypatch, cause, collisions, saved_to, code
+):
+    """W30."""
+    monkeypatch.setattr("lanterncast.cli.audit_command.audit_and_print", lambda *_: 0)
+    (tmp_path / "whole").mkdir()
+    (tmp_path / f"whole/main-0-{saved_to}").touch()
+    with on_this_machine(mesh := load_mesh(ladder), 1, Settings(), LOOPBACK, 0) as cluster:
+        live = LiveRun(cluster, mesh)
+    live.record, live.collisions = Mock(), collisions
+    live._record_event(900, Action("pause", relays=(1,)), cause)
+
+    ending = Ending(tmp_path, tmp_path, True, True, False, live.breach_seen)
+    assert audit_and_report(ending, Mock(open_ended=True), as_json=False) == code

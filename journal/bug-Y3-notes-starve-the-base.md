@@ -15,7 +15,7 @@ lost a frame at each hop, and arrived expired.
 
 **Tried, with no gain.** Keeping the rescue on while 20 relays are dark gave the very same outages.
 
-**Test.** tests/simulation/test_base_before_notes.py floods a row of 30 such senders with alerts. It fails without either change. It replaces the expected failure on 895020, which took 80 s.
+**Test.** tests/simulation/test_base_before_notes.py floods a row of 30 such senders with alerts. It fails without either change. The expected failure on 895020 is now an ordinary test.
 
 **Cost.** Behind a late base layer, alerts and tables wait for idle slots.
 

@@ -3,12 +3,14 @@
 import pytest
 
 from benchmarks.disasters import play
+from lanterncast.controller.links import Links
 from lanterncast.controller.recovery import recovery_warning
 from lanterncast.planner.search.first_plan import find_plan
 from lanterncast.testbed.simulation.random_runs import draw_run
 from lanterncast.testbed.simulation.swarm import run_seed
 from tests.simulation.lossy import Line
-from tests.simulation.stories import flap, running, sketch
+from tests.simulation.stories import flap, layers_at, running, sketch
+from tests.simulation.test_recovery import chain, reboot
 
 
 class KnownBreachError(Exception):
@@ -26,14 +28,24 @@ def raise_if_late(breaches):
         raise KnownBreachError(breaches[0])
 
 
-@open_bug("F8, with the deep cities of Y3 and F2,")
+TOO_DEEP = open_bug("F8 (and so F2, F16 and Y3)", strict=True)
+TOO_CROWDED = open_bug("F8 (and so F2 and F16)")
+
+
+@open_bug("F8")
+def test_a_reboot_with_30_hops_and_frames_of_20_ms(tmp_path):
+    city = reboot(mesh := chain(30, 20), tmp_path, clean=False)
+    assert city.report.ok or recovery_warning(mesh, city.commits[1].plan)
+    raise_if_late([*map(str, city.report.breaches)])
+
+
 @pytest.mark.parametrize(
     "disaster",
     [
-        pytest.param(("reboot", 1000, False), id="a reboot with a path of 81 hops"),
-        pytest.param(("reboot", 20074, True), id="a reboot with 40 hops and frames of 20 ms"),
-        pytest.param(("reboot", 850010, True), id="a reboot in a crowded frame"),
-        pytest.param(("mass", 850017, True), id="a mass failure in a crowded frame"),
+        pytest.param(("reboot", 1000, False), id="a reboot with a path of 81 hops", marks=TOO_DEEP),
+        pytest.param(("reboot", 20074, True), id="a reboot with 40 hops and frames of 20 ms", marks=TOO_DEEP),
+        pytest.param(("reboot", 850010, True), id="a reboot in a crowded frame", marks=TOO_CROWDED),
+        pytest.param(("mass", 850017, True), id="a mass failure in a crowded frame", marks=TOO_CROWDED),
     ],
 )
 def test_a_disaster(disaster):
@@ -74,7 +86,7 @@ def test_each_head_end_is_lost_before_it_has_made_a_picture(tmp_path):
     raise_if_late([str(breach) for breach in city.report.breaches])
 
 
-@open_bug("Y4")
+@open_bug("Y4 (and so F5 and F9)")
 def test_heavy_bursts_on_every_link_keep_breaking_the_base_layer(tmp_path):
     with running(Line(hops=8, leaves=4).mesh(), tmp_path, clean=False) as city:
         city.do("loss", rate=0.2, burst_ms=100)
@@ -82,3 +94,18 @@ def test_heavy_bursts_on_every_link_keep_breaking_the_base_layer(tmp_path):
     assert city.report.breach_counts.keys() <= {"unasked-switches", "outage"}
     if city.report.breaches:
         raise KnownBreachError(city.report.breaches[0])
+
+
+@open_bug("F11 (and so Y5)", strict=True)
+def test_a_rescue_spares_the_far_side_of_town(tmp_path, monkeypatch):
+    """The controllers learn of no broken link, so that the dark call for a rescue whatever the plan is."""
+    monkeypatch.setattr(Links, "hear", lambda links, fact: None)
+    with running(sketch("gacd", "gbec", "gxyz"), tmp_path, reserve=False) as city:
+        city.do("kill", relays=["a"])
+        fewest = 3
+        for _ in range(25):
+            city.wait(0.1)
+            fewest = min(fewest, layers_at(city, "z"))
+        assert city.rescues
+    if fewest < 3:
+        raise KnownBreachError(f"a relay on another street fell to {fewest} layers")

@@ -143,6 +143,7 @@ def test_a_relay_that_no_rescue_can_light_calls_for_only_one(tmp_path, monkeypat
 
 @pytest.mark.parametrize("seed", [60033, 84039, 85072, 86088, 87121])
 def test_disasters_that_repairs_alone_were_too_slow_for(seed):
+    """Bug F2."""
     assert run_seed(seed, 400).problems == ()
 
 

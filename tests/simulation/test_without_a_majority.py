@@ -19,6 +19,7 @@ def longest_outage_s(directory, disk=None):
 
 @pytest.mark.parametrize("disk", ["kept", "empty"])
 def test_f15_a_controller_that_started_alone_and_knows_no_commit_calls_the_rescue(disk, tmp_path):
+    """Bug F18."""
     assert 0 < longest_outage_s(tmp_path, disk) < 3
 
 

@@ -1,6 +1,8 @@
 """W3, W4: what a record lacks is never read as a promise kept, nor as one broken."""
 
+import os
 import shutil
+from pathlib import Path
 
 import pytest
 
@@ -8,6 +10,7 @@ from lanterncast.audit import extent, run_audit
 from lanterncast.cli.main import main
 from lanterncast.model import tables
 from lanterncast.model.errors import UserError
+from lanterncast.model.world import World
 from tests.audit.stage import FIRST_PLAN, LAST_FRAME, revised
 from tests.audit.test_cut_short import Recording
 
@@ -112,3 +115,52 @@ def test_a_live_record_is_judged_as_it_was_when_the_audit_began(recording, monke
     monkeypatch.setattr(extent, "stated_ends", go_on)
     report = run_audit(record)
     assert report.all_kept and report.last_frame == 699 < LAST_FRAME
+
+
+def test_a_backup_that_is_made_twice_into_one_folder_is_the_later_record(recording, tmp_path):
+    """W27."""
+    shutil.copytree(play(recording, 0, 400), tmp_path / "backup")
+    play(recording, 400, 1700), recording.close()
+    shutil.copytree(recording.stage.directory, tmp_path / "backup", dirs_exist_ok=True)
+    assert run_audit(tmp_path / "backup") == run_audit(recording.stage.directory)
+
+
+def test_a_backup_during_which_the_run_ended_is_not_whole(recording, tmp_path):
+    """W28."""
+    early = shutil.copy(play(recording, 0, 900) / "commits.jsonl", tmp_path)
+    os.utime(early, (0, 0))
+    record = play(recording, 900, 1700)
+    recording.close()
+    shutil.move(early, record / "commits.jsonl")
+    with pytest.raises(UserError, match="cannot be judged"):  # Its only commit is in frame 0.
+        run_audit(record)
+
+
+def test_a_log_that_has_been_cut_or_removed_shows_nothing(recording):
+    """W29."""
+    recording.stage.event(300, "kill", controllers=[2])
+    recording.main.event(300, World(recording.stage.mesh).resolve(recording.stage.events[0][1]), "crash")
+    record = play(recording, 0, 1700)
+    recording.close()
+    assert not run_audit(record).ok
+    (record / "events.jsonl").unlink()
+    assert run_audit(record).verdicts == UNSHOWN
+
+
+def test_what_a_full_disk_never_took_is_not_shown_until_it_does(recording, monkeypatch):
+    """W30."""
+    record = play(recording, 0, 900)
+    with monkeypatch.context() as full:
+        full.setattr(tables, "write_durably", lambda *_: Path("/dev/full").write_text("x"))
+        play(recording, 900, 1700)
+        assert run_audit(record).not_shown == "the run could not save its record from frame 900 on"
+    assert run_audit(play(recording, 0, 0)).all_kept
+
+
+def test_a_backup_whose_cap_mark_is_older_than_its_tables_blames_nobody(record):
+    """W31."""
+    tables.raise_mark(record, tables.TRIMMED, 300)
+    for path in sorted((record / "sent").iterdir())[:3]:
+        path.unlink()
+    report = run_audit(record)
+    assert report.all_kept and report.air_checked_from_frame == 600

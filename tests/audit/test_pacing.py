@@ -52,3 +52,9 @@ def test_a_slow_launch_is_not_shown_past_its_allowance_by_the_wall_clock(stage, 
 def test_a_standstill_before_the_count_is_a_breach(stage):
     """Y2."""
     assert audit(stage, in_time(end=50) + in_time(60, late_s=3.01)).breach_counts == {"air-stood-still": 1}
+
+
+@pytest.mark.parametrize(("end", "verdict"), [(1500, "kept"), (1490, "not shown")])
+def test_a_pace_that_stops_before_the_run_did_shows_nothing(stage, end, verdict):
+    """W29."""
+    assert audit(stage, in_time(end=end)).verdicts[4] == verdict

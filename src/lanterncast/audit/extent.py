@@ -11,11 +11,11 @@ from typing import Any
 
 from msgspec import Struct
 
-from lanterncast.audit.inventory import missing_files, stated_ends
+from lanterncast.audit.inventory import is_older_than_its_end, missing_files, oldest_file, stated_ends
 from lanterncast.audit.pictures import LATE_S
 from lanterncast.audit.spans import FOREVER, Span, intersect, subtract, union
 from lanterncast.audit.tables import TableReader
-from lanterncast.model.durable import End, whole_spans
+from lanterncast.model.durable import End, unsaved_from, whole_spans
 from lanterncast.model.errors import UserError
 from lanterncast.model.files import decode_json, read_text
 from lanterncast.model.mesh import Radio
@@ -63,8 +63,16 @@ class Extent:
         """The epoch below which a size cap has removed the plans."""
         self.start = trimmed_before(directory, FORGOTTEN) if self.trimmed_before else 0
         """The first frame that is judged."""
+        self._follow_the_cap()
         ends = stated_ends(directory)
         missing = {name: self._missing(name, ends) for name in COLUMNS}
+        short = dict(self._short_parts(ends))
+        self.doubts = list(self._unsaved())
+        """Why it cannot show that any promise was kept."""
+        if self.finished:
+            early = {name for name in short if is_older_than_its_end(directory / name, directory)}
+            self.finished = not early - {name for name in COLUMNS if missing[name]}
+            self.doubts += (f"{name} has lost its end" for name in short.keys() - early - COLUMNS.keys())
 
         sent_end = self.tables["sent"].end
         air = union(air) if air else [(0, sent_end if main else FOREVER)]
@@ -74,7 +82,8 @@ class Extent:
         """The frame after the last that is judged."""
         horizon = max(sent_end, self.end)
         if not self.finished:
-            self.whole_end = min(self._common_end(main, air), *self._copied_ends(ends, missing))
+            holes = (start for start, _ in missing["pictures"] + missing["served"])
+            self.whole_end = min([self._common_end(main, air), *short.values(), *holes])
             horizon = max(self.whole_end - radio.frames(LATE_S), 0)
             self.end = max(horizon - radio.frames(LATE_S), 0)
             if self.info.last_frame is not None:
@@ -87,10 +96,11 @@ class Extent:
         """The spans in which `sent` and `lost` are whole."""
         self.gaps = subtract([(self.trimmed_before, self.end)], air)
         """Where else they are not, apart from what a size cap took."""
+        self.doubts += [self._gap_words] if self.gaps else []
         self.notes += self._air_notes()
 
     @property
-    def gap_words(self) -> str:
+    def _gap_words(self) -> str:
         spans = ", ".join(f"{start} to {end - 1}" for start, end in self.gaps)
         return f"the record lacks the transmissions or losses of frames {spans}"
 
@@ -135,10 +145,21 @@ class Extent:
             raise UserError(f"{self.directory} cannot be judged: the file of {name}/ for {where} is missing")
         return spans
 
-    def _copied_ends(self, ends: dict[str, End], missing: dict[Table, list[Span]]) -> Iterator[int]:
-        """Where each table or log stops that has less than its writer had saved."""
-        yield FOREVER
-        yield from (start for name in ("pictures", "served") for start, _ in missing[name])
+    def _follow_the_cap(self) -> None:
+        """In a copy, the cap may have gone further than its marks say."""
+        sent, pictures = (oldest_file(self.directory / name) for name in ("sent", "pictures"))
+        if self.trimmed_before and sent:
+            self.trimmed_before = max(self.trimmed_before, sent.first_frame)
+        if self.start and pictures and pictures.first_frame > self.start:
+            self.start = pictures.last_frame + 1
+
+    def _unsaved(self) -> Iterator[str]:
+        frames = [unsaved_from(self.directory, share) for share in ("air", "main")]
+        if failed := [frame for frame in frames if frame is not None]:
+            yield f"the run could not save its record from frame {min(failed)} on"
+
+    def _short_parts(self, ends: dict[str, End]) -> Iterator[tuple[str, int]]:
+        """Each table or log that has less than its writer had saved, and where it stops."""
         for part, saved in ends.items():
             name = part.partition("/")[0]
             if name in self.tables:
@@ -147,8 +168,10 @@ class Extent:
             else:
                 frames = (fields.get("frame") for _, fields in self.lines(name))
                 newest = max((frame for frame in frames if isinstance(frame, int)), default=-1)
-            if newest < saved.frame and saved.frame >= self.trimmed_before:
-                yield newest + 1
+            if newest < saved.frame and saved.frame >= (
+                self.trimmed_before if name in ("sent", "lost") else self.start
+            ):
+                yield name, newest + 1
 
     def _common_end(self, main: list[Span], air: list[Span]) -> int:
         ends = [table.damaged_from for table in self.tables.values()]
@@ -172,7 +195,7 @@ class Extent:
         if self.start:
             yield f"and it removed all but the failures before frame {self.start}, so the figures begin there"
         if self.gaps:
-            yield f"{self.gap_words}: there {unchecked}"
+            yield f"{self._gap_words}: there {unchecked}"
 
 
 def _lines_of(path: Path) -> Iterator[bytes]:

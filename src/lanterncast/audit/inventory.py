@@ -4,27 +4,19 @@ A writer numbers its files, and says in `whole/` how far each table and log has 
 so a table that has been split or sorted anew lacks nothing.
 """
 
-import re
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
 from itertools import pairwise
 from pathlib import Path
-from typing import NamedTuple
 
 import numpy as np
 
 from lanterncast.audit.spans import FOREVER, Span, union
-from lanterncast.audit.tables import TableReader
+from lanterncast.audit.tables import Name, TableReader, files_of
 from lanterncast.model.durable import End
 from lanterncast.model.errors import UserError
 from lanterncast.model.files import decode_json, read_text
-
-
-class _File(NamedTuple):
-    number: int
-    first_frame: int
-    last_frame: int
 
 
 def stated_ends(directory: Path) -> dict[str, End]:
@@ -38,20 +30,32 @@ def stated_ends(directory: Path) -> dict[str, End]:
 
 def missing_files(folder: Path, table: TableReader, ends: dict[str, End], *, capped: bool) -> list[Span]:
     """The frames of the table's files that are not there. If it is `capped`, the oldest are not missed."""
-    parts: dict[str, list[_File]] = defaultdict(list)
-    for path in folder.rglob("[!.]*.parquet"):
-        if not (name := re.fullmatch(r"(\d{10})-(\d{10})-(.+)-(\d+)", path.stem)):
+    parts: dict[str, list[Name]] = defaultdict(list)
+    for name in map(Name.of, files_of(folder)):
+        if name is None:
             return []
-        parts[f"{folder.name}/{name[3]}"].append(_File(int(name[4]), int(name[1]), int(name[2])))
-    for part, end in ends.items():
-        if part.startswith(f"{folder.name}/"):
-            parts[part].append(_File(end.files, end.frame + 1, FOREVER))
-    first = [] if capped else [_File(-1, -1, -1)]
+        parts[name.part].append(name)
+    for key, end in ends.items():
+        if (part := key.removeprefix(f"{folder.name}/")) != key:
+            parts[part].append(Name(part, end.files, FOREVER, end.frame + 1))
+    first = [] if capped else [Name("", -1, -1, -1)]
     spans = [span for files in parts.values() for span in _between(first + sorted(files))]
     return union((start, end) for start, end in spans if not _has_rows(table, start + 1, end - 1))
 
 
-def _between(files: list[_File]) -> Iterator[Span]:
+def oldest_file(folder: Path) -> Name | None:
+    names = filter(None, map(Name.of, files_of(folder)))
+    return min(names, key=lambda name: name.first_frame, default=None)
+
+
+def is_older_than_its_end(path: Path, directory: Path) -> bool:
+    """If it has less than is stated, it was then copied too early. A newer one has been edited."""
+    files = files_of(path) if path.is_dir() else [path]
+    stated_s = max(mark.stat().st_mtime for mark in directory.glob("whole/*.json"))
+    return bool(files) and all(file.exists() and file.stat().st_mtime < stated_s for file in files)
+
+
+def _between(files: list[Name]) -> Iterator[Span]:
     for before, after in pairwise(files):
         if after.number > before.number + 1 and before.last_frame < FOREVER:
             start = min(before.last_frame + 1, after.first_frame - 1)

@@ -72,8 +72,8 @@ class Audit:
         self.mesh = mesh = load_mesh(directory / "mesh.json", recorded=True)
         self._findings = findings = Findings(mesh)
         self._extent = extent = Extent(directory, mesh.radio)
-        if extent.gaps:
-            findings.doubt(PROMISES_PROPER, extent.gap_words)
+        for why in extent.doubts:
+            findings.doubt(PROMISES_PROPER, why)
         self.history = History(extent, mesh, findings)
         self.commits = Commits(extent, mesh, findings)
         self._footage = Footage(extent.tables["pictures"], mesh, findings)

@@ -1,5 +1,6 @@
 """Reading a Parquet table in frame order and bounded memory, however it was split, ordered or typed."""
 
+import re
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
@@ -28,6 +29,28 @@ def pick(rows: Rows, which: NDArray[np.bool_] | Ints | slice) -> Rows:
     return {name: column[which] for name, column in rows.items()}
 
 
+class Name(NamedTuple):
+    """What a writer's name for a file says."""
+
+    part: str
+    number: int
+    last_frame: int
+    first_frame: int
+
+    @staticmethod
+    def of(path: Path) -> "Name | None":
+        name = re.fullmatch(r"(\d{10})-(\d{10})-(.+)-(\d+)", path.stem)
+        return Name(name[3], int(name[4]), int(name[2]), int(name[1])) if name else None
+
+
+def files_of(folder: Path) -> list[Path]:
+    """A file is renamed as it grows, so a backup that was made twice has it twice. The later one counts."""
+    names = {path: Name.of(path) for path in folder.rglob("[!.]*.parquet")}
+    growing = sorted((name.last_frame, -name.first_frame, path) for path, name in names.items() if name)
+    latest = {(path.parent, *path.stem.split("-")[2:]): path for *_, path in growing}
+    return sorted([*latest.values(), *(path for path, name in names.items() if not name)])
+
+
 class _Group(NamedTuple):
     """One row group of one file."""
 
@@ -45,7 +68,7 @@ class TableReader:
         self._groups: list[_Group] = []
         self._cache: dict[_Group, Rows] = {}
         frames, counts = [np.empty(0, np.int64)], [np.empty(0, np.int64)]
-        for path in sorted((directory / table).rglob("[!.]*.parquet")):
+        for path in files_of(directory / table):
             try:
                 for number, (found, count) in enumerate(_frames_by_group(path)):
                     if len(found):

@@ -19,6 +19,7 @@ from lanterncast.model.mesh import Radio
 
 MIN_REAL_TIME = 0.9
 """Viewers live by the wall clock. Below this they did not get what the record shows."""
+UNSAMPLED_S = 1.0
 
 
 _Samples = NDArray[np.float64]
@@ -53,6 +54,15 @@ class Pacing:
         self._check_stalls(samples[np.searchsorted(frames, extent.start) :], findings)
         if why := self._doubt(extent.info.mode) or self._doubt_launch(launch):
             findings.doubt([4], why)
+        if why := self._doubt_cover([int(frame) for _, frame in (*samples[:1], *samples[-1:])], counted):
+            findings.doubt([4], why)
+
+    def _doubt_cover(self, frames: list[int], counted: Span) -> str | None:
+        """`frames` are those of the first and the last sample."""
+        slack = round(UNSAMPLED_S / self._frame_s)
+        if frames and (frames[0] > counted[0] + slack or frames[-1] < counted[1] - slack):
+            return f"the record says how fast the air ran only in frames {frames[0]} to {frames[-1]}"
+        return None
 
     def _doubt(self, mode: str | None) -> str | None:
         factor = self.real_time_factor

@@ -13,6 +13,7 @@ import re
 import threading
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Literal, Protocol
 
@@ -20,6 +21,8 @@ import msgspec
 
 FOREVER = 2**31 - 1
 """Later than any frame: 248 days of 10 ms. A mark that ends here belongs to a share that was closed."""
+UNSAVED = "-unsaved"
+"""Ends a mark's name while saving fails. A new name needs no room on the disk."""
 SAVE_S = 1.0
 MAX_UNSAVED_ROWS = 3_000_000
 NO_ROOM = (errno.ENOSPC, errno.EDQUOT)
@@ -62,8 +65,21 @@ def write_durably(path: Path, content: bytes | memoryview) -> None:
 
 def whole_spans(directory: Path, share: Share) -> list[tuple[int, int]]:
     """What the marks say, earliest first. A record of release 0.1.0 has none."""
-    marks = (re.fullmatch(rf"{share}-(\d+)-(\d+)", path.name) for path in directory.glob("whole/*"))
-    return sorted((int(mark[1]), int(mark[2])) for mark in marks if mark)
+    return [(start, end) for start, end, _ in _marks(directory, share)]
+
+
+def unsaved_from(directory: Path, share: Share) -> int | None:
+    """The frame from which a share's writer could not save what it had, if its last try failed."""
+    return next((end for _, end, failed in _marks(directory, share)[-1:] if failed), None)
+
+
+def _marks(directory: Path, share: Share) -> list[tuple[int, int, bool]]:
+    """A backup that was made twice has a mark under its earlier name too."""
+    names = (
+        re.fullmatch(rf"{share}-(\d+)-(\d+)({UNSAVED})?", path.name) for path in directory.glob("whole/*")
+    )
+    marks = sorted((int(name[1]), int(name[2]), bool(name[3])) for name in names if name)
+    return list({mark[0]: mark for mark in marks}.values())
 
 
 class End(msgspec.Struct, frozen=True):
@@ -106,6 +122,7 @@ class Saver:
         self._folder, self._share, self._parts, self._patient = directory / "whole", share, parts, patient
         self._span = (first_frame, first_frame)
         self._marked: tuple[int, int] | None = None
+        self._mark_name = ""
         self._marked_ends: dict[str, End] = {}
         self._failing = self._closed = False
         self._saving, self._woken = threading.Lock(), threading.Event()
@@ -134,6 +151,8 @@ class Saver:
             if errors and not self._failing:
                 why = getattr(errors[0], "strerror", None) or repr(errors[0])
                 log.warning("cannot write the record (%s); the run goes on, and keeps trying", why)
+            if errors and self._marked:
+                attempt(partial(self._rename_mark, self._name(self._marked) + UNSAVED))
             self._failing = bool(errors)
 
     def close(self) -> None:
@@ -154,20 +173,25 @@ class Saver:
             self.save()
 
     def _mark(self, span: tuple[int, int], ends: dict[str, End]) -> None:
-        if (span, ends) == (self._marked, self._marked_ends):
+        if (self._name(span), ends) == (self._mark_name, self._marked_ends):
             return
         make_folder(self._folder)
         write_durably(self._folder / self._ends_name, msgspec.json.encode(ends, order="sorted"))
         if self._marked and self._marked[0] == span[0]:
-            self._path(self._marked).replace(self._path(span))
+            self._rename_mark(self._name(span))
         else:
-            self._path(span).touch()
+            (self._folder / self._name(span)).touch()
+            self._mark_name = self._name(span)
         self._marked_ends = ends
         self._marked = span
         sync(self._folder)
 
-    def _path(self, span: tuple[int, int]) -> Path:
-        return self._folder / f"{self._share}-{span[0]}-{span[1]}"
+    def _rename_mark(self, name: str) -> None:
+        (self._folder / self._mark_name).replace(self._folder / name)
+        self._mark_name = name
+
+    def _name(self, span: tuple[int, int]) -> str:
+        return f"{self._share}-{span[0]}-{span[1]}"
 
 
 def attempt(action: Callable[[], None]) -> Exception | None:

@@ -23,7 +23,7 @@ from benchmarks.store_search import Breach, search
 from benchmarks.store_seats_model import SeatsModel
 from lanterncast.controller.store import rules
 from lanterncast.controller.store.keys import REVISIONS_PER_GENERATION
-from lanterncast.controller.store.rules import Founding, Running, Salvaged, Waiting
+from lanterncast.controller.store.statuses import Founding, Running, Salvaged, Statuses, Waiting, majority
 from lanterncast.wire.store import Level
 
 SEATS = range(3)
@@ -106,7 +106,7 @@ class Model:
     rebooted_watermark: Level | None = None
     rebooted_witness: Level | None = None
 
-    def founding(self, statuses: rules.Statuses, witnessed: Level | None) -> Founding | None:
+    def founding(self, statuses: Statuses, witnessed: Level | None) -> Founding | None:
         return rules.founding("", statuses, len(SEATS), witnessed)
 
     def testimony(self, watermarks: Sequence[Level | None]) -> Level | None:
@@ -126,7 +126,7 @@ class Model:
                 after = state.with_seat(
                     seat, mark=mark, watermark=own.watermark and own.watermark.joined(level)
                 )
-                if len(cluster.risen) + 1 == (self.disks_to_mark if vouching else rules.majority(len(SEATS))):
+                if len(cluster.risen) + 1 == (self.disks_to_mark if vouching else majority(len(SEATS))):
                     after = _half_done(after, index)
                 else:
                     after = after.with_cluster(index, risen=cluster.risen | {seat})
@@ -167,7 +167,7 @@ class Model:
             if statuses.keys() >= set(present):
                 yield from self._found(state, {seat: statuses[seat] for seat in present})
 
-    def _found(self, state: State, statuses: rules.Statuses) -> Iterator[Step]:
+    def _found(self, state: State, statuses: Statuses) -> Iterator[Step]:
         held = {state.seats[seat].held for seat in statuses}
         answers = itertools.product(*((None, witness) for witness in state.witnesses))
         for witnessed in dict.fromkeys(map(self.testimony, answers)):
@@ -188,7 +188,7 @@ class Model:
         if cluster.halves_left:
             yield from self._announce(state, index, cluster)
         members = [seat for seat, own in enumerate(state.seats) if own.cluster == index]
-        if len(members) < rules.majority(len(SEATS)) or (cluster.halves_left and not cluster.written):
+        if len(members) < majority(len(SEATS)) or (cluster.halves_left and not cluster.written):
             return
         generation, after = cluster.founding.generation, state
         if cluster.written:

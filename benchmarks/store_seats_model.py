@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from benchmarks.store_search import Breach, Label, search
 from lanterncast.controller.store import rules
 from lanterncast.controller.store.keys import REVISIONS_PER_GENERATION
-from lanterncast.controller.store.rules import Founding, Salvaged, Waiting
+from lanterncast.controller.store.statuses import Founding, Salvaged, Statuses, Waiting, majority
 from lanterncast.wire.store import Level
 
 
@@ -65,14 +65,14 @@ class SeatsModel:
         mark = Level(0, folder.marked)
         return Salvaged(folder.revision, folder.damage, None, mark, folder.seats, folder.mark_seats)
 
-    def founding(self, statuses: rules.Statuses, seats: int, witnessed: Level | None) -> Founding | None:
+    def founding(self, statuses: Statuses, seats: int, witnessed: Level | None) -> Founding | None:
         return rules.founding("", statuses, seats, witnessed)
 
     def explore(self, runs: int, faults: int, counts: tuple[int, ...] = (1, 2, 3, 5)) -> int:
         def steps(state: State) -> Iterator[tuple[Label, State]]:
             yield from self._harm(state)
             for seats in counts if state.runs else ():
-                for present in _subsets(tuple(range(seats)), rules.majority(seats)):
+                for present in _subsets(tuple(range(seats)), majority(seats)):
                     for at_hand in (True, False) if 0 in present else (False,):
                         yield from self._run(state, seats, present, at_hand)
 
@@ -122,11 +122,11 @@ class SeatsModel:
             if seed and founding.reseats and self.keeps_seed:
                 begun = begun.with_folders(marked, history=seed, seats=best.seats, damage="")
             yield (*label, "marks", marked), begun
-            if len(marked) >= (seats if founding.reseats else rules.majority(seats)):
+            if len(marked) >= (seats if founding.reseats else majority(seats)):
                 begun = begun._replace(witnessed=state.witnessed.joined(Level(0, generation)))
                 for keeping in _subsets(marked, 1):
                     after = begun.with_folders(keeping, history=history, seats=seats, damage="")
-                    if len(keeping) >= rules.majority(seats):
+                    if len(keeping) >= majority(seats):
                         level = Level(generation * REVISIONS_PER_GENERATION, generation)
                         after = after._replace(
                             shown=history, shown_by=seats, witnessed=level.joined(state.witnessed)

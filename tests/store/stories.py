@@ -9,7 +9,7 @@ from benchmarks.store_rig import PATIENCE_S, Rig, running_rig
 from lanterncast.controller.store.binary import find_etcd
 from lanterncast.controller.store.peers import AskStatus, Peers
 from lanterncast.controller.store.reader import committed
-from lanterncast.controller.store.rules import Running, Status
+from lanterncast.controller.store.statuses import Running, Status
 
 
 def with_controllers(count):

@@ -8,7 +8,7 @@ from msgspec import structs
 
 from benchmarks.store_rig import PATIENCE_S, running_rig
 from lanterncast.controller.store.peers import AskStatus, Peers
-from lanterncast.controller.store.rules import Running, Status, Waiting
+from lanterncast.controller.store.statuses import Running, Status, Waiting
 from tests.store.stories import (
     assert_holds,
     status,

@@ -1,6 +1,8 @@
 from lanterncast.controller.store import rules
 from lanterncast.controller.store.keys import REVISIONS_PER_GENERATION
-from lanterncast.controller.store.rules import Founding, Running, Salvaged, Waiting
+from lanterncast.controller.store.leaving import LEFT_OUT_S, reason_to_stop
+from lanterncast.controller.store.statuses import Founding, Running, Salvaged, Waiting
+from lanterncast.controller.store.waits import awaited
 from lanterncast.wire.store import Level
 
 OURS = Founding("ours", ("a", "b", "c"))
@@ -39,17 +41,17 @@ def test_a_new_cluster_outranks_one_that_only_a_watermark_remembers():
 
 
 def test_the_store_names_those_whose_return_would_let_it_go_on():
-    def awaited(statuses, witness_is_there):
-        found = rules.awaited(statuses, 3, witness_is_there)
+    def named(statuses, witness_is_there):
+        found = awaited(statuses, 3, witness_is_there)
         return found and (found.controllers, found.head_end)
 
     working = Running(OURS, has_leader=True)
-    assert awaited({2: LEADERLESS}, True) == ((0, 1), False)
-    assert awaited({0: salvaged("a"), 2: salvaged("c")}, True) == ((1,), False)
-    assert awaited({0: salvaged("a"), 2: salvaged("c")}, False) == ((1,), True)
-    assert awaited({0: working, 1: working}, False) == ((2,), True)
-    assert awaited({0: working, 1: working}, True) is None
-    assert awaited({0: working, 1: working, 2: working}, False) is None
+    assert named({2: LEADERLESS}, True) == ((0, 1), False)
+    assert named({0: salvaged("a"), 2: salvaged("c")}, True) == ((1,), False)
+    assert named({0: salvaged("a"), 2: salvaged("c")}, False) == ((1,), True)
+    assert named({0: working, 1: working}, False) == ((2,), True)
+    assert named({0: working, 1: working}, True) is None
+    assert named({0: working, 1: working, 2: working}, False) is None
 
 
 def test_a_wait_that_has_ended_counts_toward_no_second_founding():
@@ -64,24 +66,24 @@ def test_a_founding_is_no_offer_to_a_controller_that_has_restarted_since():
 
 
 def test_a_lone_member_runs_on_until_a_majority_is_back():
-    assert rules.reason_to_stop(LEADERLESS, {0: LEADERLESS}, 3) is None
-    assert rules.reason_to_stop(LEADERLESS, {0: LEADERLESS, 1: Waiting("x")}, 3)[1] == 0
-    assert rules.reason_to_stop(LEADERLESS, {0: LEADERLESS, 1: Waiting("x")}, 3, stragglers=1)[1] > 0
-    _, patience_s = rules.reason_to_stop(LEADERLESS, {0: LEADERLESS, 1: Waiting("x"), 2: Waiting("y")}, 3)
+    assert reason_to_stop(LEADERLESS, {0: LEADERLESS}, 3) is None
+    assert reason_to_stop(LEADERLESS, {0: LEADERLESS, 1: Waiting("x")}, 3)[1] == 0
+    assert reason_to_stop(LEADERLESS, {0: LEADERLESS, 1: Waiting("x")}, 3, stragglers=1)[1] > 0
+    _, patience_s = reason_to_stop(LEADERLESS, {0: LEADERLESS, 1: Waiting("x"), 2: Waiting("y")}, 3)
     assert patience_s == 0
 
 
 def test_the_first_founder_waits_for_the_others_to_start():
-    assert rules.reason_to_stop(LEADERLESS, {0: LEADERLESS, 1: Waiting("b"), 2: Waiting("c")}, 3)[1] > 0
+    assert reason_to_stop(LEADERLESS, {0: LEADERLESS, 1: Waiting("b"), 2: Waiting("c")}, 3)[1] > 0
 
 
 def test_an_election_among_all_members_is_never_cut_short():
-    assert rules.reason_to_stop(LEADERLESS, dict.fromkeys(range(3), LEADERLESS), 3) is None
+    assert reason_to_stop(LEADERLESS, dict.fromkeys(range(3), LEADERLESS), 3) is None
 
 
 def test_a_member_of_a_stillborn_cluster_gives_way_to_a_working_one():
     working = Running(Founding("theirs", ("x", "b", "c")), has_leader=True)
-    assert rules.reason_to_stop(LEADERLESS, {0: LEADERLESS, 1: working}, 3)[1] == 0
+    assert reason_to_stop(LEADERLESS, {0: LEADERLESS, 1: working}, 3)[1] == 0
 
 
 def test_a_majority_with_a_proof_need_not_wait_for_one_that_answers_but_offers_nothing():
@@ -95,7 +97,7 @@ def test_a_majority_with_a_proof_need_not_wait_for_one_that_answers_but_offers_n
 
 def test_without_a_proof_that_one_is_named():
     """T5."""
-    assert rules.awaited({0: salvaged("a"), 1: salvaged("b"), 2: Waiting("c")}, 3, 1).controllers == (2,)
+    assert awaited({0: salvaged("a"), 1: salvaged("b"), 2: Waiting("c")}, 3, 1).controllers == (2,)
 
 
 def test_a_member_that_names_a_leader_which_most_have_left_is_not_believed():
@@ -103,15 +105,15 @@ def test_a_member_that_names_a_leader_which_most_have_left_is_not_believed():
     stuck = Running(OURS, has_leader=True, leads=True)
     statuses = {0: LEADERLESS, 1: Waiting("x"), 2: stuck}
     assert not rules.sponsors(statuses, 3)
-    assert rules.reason_to_stop(LEADERLESS, statuses, 3)[1] <= 1
+    assert reason_to_stop(LEADERLESS, statuses, 3)[1] <= 1
     assert rules.sponsors(statuses | {0: Running(OURS, starting=True)}, 3) == [2]
 
 
 def test_full_disks_are_named_once_they_leave_no_majority():
     """D8."""
     full = Waiting("x", trouble="No space left on device")
-    assert rules.awaited({0: full, 1: Waiting("b"), 2: Waiting("c")}, 3, 1) is None
-    assert str(rules.awaited({0: full, 1: Waiting("b"), 2: full}, 3, 1)) == (
+    assert awaited({0: full, 1: Waiting("b"), 2: Waiting("c")}, 3, 1) is None
+    assert str(awaited({0: full, 1: Waiting("b"), 2: full}, 3, 1)) == (
         "the store waits for controllers 0, 2: No space left on device"
     )
 
@@ -120,13 +122,13 @@ def test_a_newcomer_that_stalls_is_replaced_before_etcd_would_try_again_and_a_sl
     """T18."""
     newcomer, working = Running(OURS, starting=True), Running(OURS, has_leader=True)
     statuses = {0: newcomer, 1: working, 2: working}
-    patience_s = [rules.reason_to_stop(newcomer, statuses, 3, 0, tries)[1] for tries in (0, 1, 2, 99)]
-    assert patience_s == [2, 4, 8, rules.LEFT_OUT_S]
+    patience_s = [reason_to_stop(newcomer, statuses, 3, 0, tries)[1] for tries in (0, 1, 2, 99)]
+    assert patience_s == [2, 4, 8, LEFT_OUT_S]
 
 
 def test_founders_that_wait_for_a_witness_start_again_as_soon_as_every_controller_is_there():
     """T18: they cannot admit the third, and used to keep it waiting for 5 s."""
     founder = Running(Founding("ours", ("a", "b", None)), starting=True)
     statuses = {0: founder, 1: founder, 2: Waiting("c")}
-    assert rules.reason_to_stop(founder, statuses, 3, witnesses_there=0)[1] < 1
-    assert rules.reason_to_stop(founder, statuses, 3, witnesses_there=1)[1] > 1
+    assert reason_to_stop(founder, statuses, 3, witnesses_there=0)[1] < 1
+    assert reason_to_stop(founder, statuses, 3, witnesses_there=1)[1] > 1

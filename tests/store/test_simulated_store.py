@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from lanterncast.controller.store import rules
 from lanterncast.controller.store.rules import founding
+from lanterncast.controller.store.statuses import Waiting
 from lanterncast.testbed.simulation.random_runs import OLD_DISK_EVERY
 from lanterncast.testbed.simulation.swarm import run_seed
 from lanterncast.wire.store import Level
@@ -17,7 +18,7 @@ MOST_RELAYS = 12
 def trusting_any_disk(cluster, statuses, seats, witnessed=None):
     blind = {
         seat: replace(status, salvaged=replace(status.salvaged, watermark=None, mark=Level()))
-        if isinstance(status, rules.Waiting)
+        if isinstance(status, Waiting)
         else status
         for seat, status in statuses.items()
     }

@@ -6,7 +6,7 @@ import pytest
 
 from benchmarks.store_rig import commit_of
 from lanterncast.controller.effects import StoreFailed, StoreRead
-from lanterncast.controller.store.rules import Running
+from lanterncast.controller.store.statuses import Running
 from tests.store.stories import (
     assert_holds,
     etcd_leader,

@@ -14,8 +14,8 @@ from lanterncast.controller.store.etcd import Etcd, EtcdError, peer_socket
 from lanterncast.controller.store.keys import REVISIONS_PER_GENERATION, Contents
 from lanterncast.controller.store.peers import Admission, AskToKeep, AskToRise, Peers
 from lanterncast.controller.store.roll import POLL_S
-from lanterncast.controller.store.rules import Running, majority
 from lanterncast.controller.store.seating import Seating
+from lanterncast.controller.store.statuses import Running, majority
 from lanterncast.controller.store.witness import Witnesses
 from lanterncast.net.watermark import Watermark
 from lanterncast.wire.store import Level

@@ -12,7 +12,7 @@ from typing import Any, cast
 
 from msgspec import Struct
 
-from lanterncast.controller.store.rules import Founding
+from lanterncast.controller.store.statuses import Founding
 from lanterncast.net.config import Cluster
 from lanterncast.net.connections import dial_once
 from lanterncast.net.transport import packed, receive

@@ -5,7 +5,7 @@ import time
 from typing import Any
 
 from lanterncast.controller.store.peers import AskStatus, Peers, Question
-from lanterncast.controller.store.rules import Status
+from lanterncast.controller.store.statuses import Status
 
 POLL_S = 0.05
 ANSWER_S = 1

@@ -17,7 +17,7 @@ from lanterncast.controller.store.disk import RELEASED_DATA, Disk
 from lanterncast.controller.store.files import MARK, SALVAGE, Damage, Mark
 from lanterncast.controller.store.keys import REVISIONS_PER_GENERATION, SEATS, Contents, revision_of
 from lanterncast.controller.store.released import ReleasedData
-from lanterncast.controller.store.rules import Salvaged
+from lanterncast.controller.store.statuses import Salvaged
 from lanterncast.model.scenario import MAX_CONTROLLERS
 from lanterncast.wire.store import Level
 

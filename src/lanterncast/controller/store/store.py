@@ -17,6 +17,7 @@ from lanterncast.controller.store.binary import Binary, NoEtcd
 from lanterncast.controller.store.disk import Disk, Unwritable
 from lanterncast.controller.store.etcd import EtcdError, running_etcd
 from lanterncast.controller.store.keys import Contents, revision_of
+from lanterncast.controller.store.leaving import reason_to_stop
 from lanterncast.controller.store.member import Member
 from lanterncast.controller.store.mouths import tunnel_mouths
 from lanterncast.controller.store.peers import (
@@ -34,7 +35,7 @@ from lanterncast.controller.store.peers import (
 )
 from lanterncast.controller.store.reader import Readers
 from lanterncast.controller.store.roll import POLL_S, Roll
-from lanterncast.controller.store.rules import Running, Status
+from lanterncast.controller.store.statuses import Running, Status
 from lanterncast.controller.store.waiting import Place, Wait, WayIn
 from lanterncast.controller.store.waits import report_waits
 from lanterncast.controller.store.witness import Witnesses
@@ -212,7 +213,7 @@ class Store:
                 self._roll.forget()
             else:
                 statuses = await self._roll.call() | {self._seat: member.status}
-                verdict = rules.reason_to_stop(
+                verdict = reason_to_stop(
                     member.status,
                     statuses,
                     self._seats,

@@ -17,8 +17,8 @@ from lanterncast.controller.store.keys import Contents
 from lanterncast.controller.store.member import ADMISSION_S
 from lanterncast.controller.store.peers import Admission, AskAdmission, AskSalvage
 from lanterncast.controller.store.roll import POLL_S, Roll
-from lanterncast.controller.store.rules import Founding, Salvaged, Statuses, Waiting
 from lanterncast.controller.store.salvage import salvage, stray_folder
+from lanterncast.controller.store.statuses import Founding, Salvaged, Statuses, Waiting
 from lanterncast.controller.store.witness import Witnesses
 from lanterncast.model.errors import UserError
 from lanterncast.net.watermark import Watermark

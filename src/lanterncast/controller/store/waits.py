@@ -3,19 +3,56 @@
 import asyncio
 import logging
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Container
 
-from lanterncast.controller.store import rules
 from lanterncast.controller.store.roll import Roll
-from lanterncast.controller.store.rules import Running, Status
+from lanterncast.controller.store.rules import refusal
+from lanterncast.controller.store.statuses import (
+    Running,
+    Status,
+    Statuses,
+    Waiting,
+    majority,
+    salvages_of,
+    stuck_members,
+    troubles_of,
+)
 from lanterncast.controller.store.witness import Witnesses
-from lanterncast.wire.store import Awaited
+from lanterncast.wire.store import NO_MAJORITY, Awaited
 
 LOOK_S = 0.2
 NEWSWORTHY_S = 1.0
 """Restarts that are ordered together end within this, and are not worth a warning."""
 
 log = logging.getLogger(__name__)
+
+
+def awaited(statuses: Statuses, seats: int, witnesses_there: int, witnesses: int = 1) -> Awaited | None:
+    """Whom the store waits for, if this lasts."""
+
+    def all_but(present: Container[int]) -> tuple[int, ...]:
+        return tuple(seat for seat in range(seats) if seat not in present)
+
+    answering = statuses.keys() - stuck_members(statuses, seats)
+    salvages, troubles = salvages_of(statuses), troubles_of(statuses)
+    if reason := refusal(statuses, seats):
+        damaged = tuple(seat for seat, disk in sorted(salvages.items()) if disk.damage)
+        return Awaited(damaged or all_but(()), False, reason)
+    for seat, status in sorted(statuses.items()):
+        if isinstance(status, Waiting) and status.objection and len(salvages) == seats:
+            return Awaited((seat,), False, status.objection)
+    if len(answering) < majority(seats):
+        return Awaited(all_but(answering), False, NO_MAJORITY)
+    if len(able := answering - troubles.keys()) < majority(seats):
+        return Awaited(all_but(able), False, troubles[min(troubles)])
+    if majority(seats) <= len(salvages) < seats:
+        why = "nothing proves that the others hold the newest epoch"
+        return Awaited(all_but(salvages), witnesses_there < witnesses, why)
+    if len(able) < seats and not witnesses_there:
+        return Awaited(
+            all_but(able), True, "a commit needs the head-end as its witness, or else every controller"
+        )
+    return None
 
 
 async def report_waits(
@@ -33,14 +70,12 @@ async def report_waits(
     while True:
         await asyncio.sleep(LOOK_S)
         await witnesses.level()
-        status, awaited = own(), None
+        status, whom = own(), None
         if not (isinstance(status, Running) and status.has_leader and witnesses.present):
-            awaited = rules.awaited(
-                await roll.call() | {seat: status}, seats, witnesses.present, witnesses.count
-            )
-        if awaited is None:
+            whom = awaited(await roll.call() | {seat: status}, seats, witnesses.present, witnesses.count)
+        if whom is None:
             last_well_s = time.monotonic()
-        if awaited != told and (awaited is None or time.monotonic() - last_well_s >= NEWSWORTHY_S):
-            told = awaited
-            log.warning("controller %d: %s", seat, awaited or "the store waits for nobody any more")
-            tell(awaited)
+        if whom != told and (whom is None or time.monotonic() - last_well_s >= NEWSWORTHY_S):
+            told = whom
+            log.warning("controller %d: %s", seat, whom or "the store waits for nobody any more")
+            tell(whom)

@@ -16,7 +16,8 @@ from msgspec.structs import replace
 from lanterncast.controller.effects import ReadStore, StoreFailed, StoreRead, StoreSwapped, SwapStore
 from lanterncast.controller.store import rules
 from lanterncast.controller.store.keys import REVISIONS_PER_GENERATION
-from lanterncast.controller.store.rules import Founding, Running, Salvaged, Waiting
+from lanterncast.controller.store.leaving import reason_to_stop
+from lanterncast.controller.store.statuses import Founding, Running, Salvaged, Status, Waiting, majority
 from lanterncast.model.scenario import Disk
 from lanterncast.testbed.simulation import costs
 from lanterncast.testbed.simulation.agenda import Agenda
@@ -47,7 +48,7 @@ class _Member:
     joins_at: int | None = None
 
     @property
-    def status(self) -> rules.Status:
+    def status(self) -> Status:
         salvaged = Salvaged(self.disk.held.revision, "", self.watermark, self.disk.mark)
         return Running(self.founding) if self.founding else Waiting("now", salvaged)
 
@@ -117,7 +118,7 @@ class Store:
     def tick(self) -> None:
         voters = [i for i, m in enumerate(self._members) if m.connected and m.founding is self._founding]
         self._elect(voters)
-        if len(voters) < rules.majority(len(self._members)):
+        if len(voters) < majority(len(self._members)):
             self._noticed_at = self._noticed_at or self._after(costs.STORE_ELECTION_S)
             if self._agenda.now >= self._noticed_at:
                 self._stop_hopeless_members()
@@ -141,7 +142,7 @@ class Store:
         return Level(self.contents.revision, self._founding.generation)
 
     def _elect(self, voters: list[int]) -> None:
-        if len(voters) < rules.majority(len(self._members)):
+        if len(voters) < majority(len(self._members)):
             self._leader = self._elected_at = None
         elif self._leader not in voters:
             self._leader = None
@@ -150,7 +151,7 @@ class Store:
             elif self._agenda.now >= self._elected_at:
                 self._leader, self._elected_at = self._chance.choice(voters), None
 
-    def _statuses(self) -> dict[int, rules.Status]:
+    def _statuses(self) -> dict[int, Status]:
         return {index: member.status for index, member in enumerate(self._members) if member.connected}
 
     def _stop_hopeless_members(self) -> None:
@@ -158,7 +159,7 @@ class Store:
         silent = sum(not (member.connected or member.dead) for member in self._members)
         doomed_since, self._doomed_since = self._doomed_since, {}
         for index, own in statuses.items():
-            if isinstance(own, Running) and (verdict := rules.reason_to_stop(own, statuses, seats, silent)):
+            if isinstance(own, Running) and (verdict := reason_to_stop(own, statuses, seats, silent)):
                 self._doomed_since[index] = doomed_since.get(index, now)
                 if now + 1 - self._doomed_since[index] >= self._agenda.ticks(verdict[1]):
                     self._members[index].founding = None

@@ -1,0 +1,87 @@
+"""What controllers tell each other of their part in the store, and what can be read from that. No I/O."""
+
+from collections import Counter
+from collections.abc import Mapping
+
+from msgspec import Struct
+
+from lanterncast.wire.store import Level
+
+
+class Founding(Struct, frozen=True):
+    cluster: str
+    waits: tuple[str | None, ...]
+    """The wait of each controller that it ends, by seat. It is no offer to any other."""
+    generation: int = 1
+    reseats: bool = False
+    """The number of seats has changed, so every disk must say so before anything is written."""
+
+
+class Salvaged(Struct, frozen=True):
+    revision: int
+    damage: str = ""
+    """What the disk has lost, if it is known to have lost anything."""
+    watermark: Level | None = None
+    mark: Level = Level()
+    seats: int = 0
+    """Of the cluster that wrote `revision`, at least. 0 if there was none."""
+    mark_seats: int = 0
+    """Of the cluster whose generation the mark has."""
+    retired: "dict[int, Salvaged]" = {}
+    """The folders beside this one, by seat, of controllers that the store no longer has."""
+
+
+class Waiting(Struct, frozen=True, tag=True):
+    wait: str
+    """Drawn afresh for each wait, during which the disk gains nothing."""
+    salvaged: Salvaged | None = None
+    trouble: str = ""
+    """Why it cannot run a member for now. It can still say what its disk holds."""
+    objection: str = ""
+    """Why it keeps that from a founder."""
+
+
+class Running(Struct, frozen=True, tag=True):
+    founding: Founding
+    has_leader: bool = False
+    leads: bool = False
+    starting: bool = False
+    """It does not know yet whether it has a leader."""
+
+
+Status = Waiting | Running
+Statuses = Mapping[int, Status]
+"""By seat, of the controllers that have answered lately, and of this one."""
+
+
+def majority(seats: int) -> int:
+    return seats // 2 + 1
+
+
+def led_members(statuses: Statuses, seats: int) -> dict[int, Running]:
+    """The members that have a leader. An etcd on a hung disk goes on naming one that most have left."""
+    running = {seat: each for seat, each in statuses.items() if isinstance(each, Running)}
+    backing = Counter(each.founding for each in running.values() if each.has_leader or each.starting)
+    silent = seats - len(statuses)
+    return {
+        seat: each
+        for seat, each in running.items()
+        if each.has_leader and silent + backing[each.founding] >= majority(seats)
+    }
+
+
+def stuck_members(statuses: Statuses, seats: int) -> set[int]:
+    claims = {seat for seat, status in statuses.items() if isinstance(status, Running) and status.has_leader}
+    return claims - led_members(statuses, seats).keys()
+
+
+def salvages_of(statuses: Statuses) -> dict[int, Salvaged]:
+    return {
+        seat: each.salvaged for seat, each in statuses.items() if isinstance(each, Waiting) and each.salvaged
+    }
+
+
+def troubles_of(statuses: Statuses) -> dict[int, str]:
+    return {
+        seat: each.trouble for seat, each in statuses.items() if isinstance(each, Waiting) and each.trouble
+    }

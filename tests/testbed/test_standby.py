@@ -69,6 +69,7 @@ def test_the_standby_takes_over_however_the_active_one_goes(start, ladder):
 
 
 def test_machines_hand_over_as_they_are_stopped_and_one_at_a_new_address_is_refused(start, ladder, tmp_path):
+    """The refusal is part of T10."""
     net, folder = f"127.{random.randrange(1, 255)}.{random.randrange(255)}", tmp_path / "cluster"
     hosts = ["--air", f"{net}.1", "--relays", f"{net}.4", "--controllers", f"{net}.4", *QUICK]
     words = ("setup", ladder, "--out", folder, "--first-port", 12000, *hosts, "--head-end", f"{net}.2")

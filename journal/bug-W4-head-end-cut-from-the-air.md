@@ -10,4 +10,4 @@
 
 **Tried or weighed.** Holding packets until the hub confirms their rows would close the last gap, but adds a round trip to all video. It was not built.
 
-**Cost.** If that head-end dies before the cut is mended, or the run ends first, its last few rows are still missing.
+**Cost.** If that head-end dies before the cut is mended, or the run ends first, its last few rows are still missing. That part is open, and the second test is an expected failure.

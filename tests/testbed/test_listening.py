@@ -9,7 +9,7 @@ from lanterncast.maps.generate import generate_city
 from lanterncast.model.errors import UserError
 from lanterncast.net.config import LOOPBACK, Address, Cluster, Settings
 from lanterncast.net.connections import bind, dial_once, listen, serve
-from lanterncast.net.processes import run_loop
+from lanterncast.net.processes import adopt_orphans, run_loop
 from lanterncast.testbed.roles import Role, run_keeper
 
 FAR = "127.0.0.2"
@@ -118,4 +118,7 @@ def test_t11_a_second_keeper_of_the_head_end_is_refused_before_it_calls_the_cond
         server.cancel()
         callers[0].close()
 
-    asyncio.run(story(listen(Address(LOOPBACK, 0))))
+    try:
+        asyncio.run(story(listen(Address(LOOPBACK, 0))))
+    finally:
+        adopt_orphans(False)

@@ -230,7 +230,8 @@ def test_under_churn_nobody_loses_a_layer_that_they_use_and_only_the_search_take
             len(changed(before, improve(mesh, before, now, steps=0, seed=seed, whole_layers=whole_layers)))
             <= 80
         )
-        lifted = score(mesh, plan, now).floor_mbps > score(mesh, before, now).floor_mbps
+        # Y2: 0.2.0 had no such exception, and its search never found that layer here.
+        lifted = whole_layers and score(mesh, plan, now).floor > score(mesh, before, now).floor
         assert lifted or len(changed(before, plan)) <= 80
 
 

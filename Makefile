@@ -4,12 +4,12 @@ PYTEST := $(BIN)/pytest -q --dist worksteal --durations 5
 
 .PHONY: demo test lint lock
 
-demo: .venv/installed .venv/compiled
+demo: .venv/installed
 	$(BIN)/lanterncast demo
 
 # Tests that only need CPU come first, and fill the caches. Those that need real time then get four cores each.
 # `-n auto` counts the cores of the machine, and not those that a container or taskset allows.
-test: .venv/tools .venv/compiled
+test: .venv/tools
 	$(PYTEST) -m 'not real_time' -n $$(nproc) --maxprocesses 24; failed=$$?; \
 	$(PYTEST) -m real_time -n $$((($$(nproc) + 3) / 4)) --maxprocesses 8 && exit $$failed
 
@@ -33,9 +33,4 @@ lock: .venv/installed
 .venv/tools: .venv/installed
 	@echo "Installing the test and lint tools into .venv"
 	@$(BIN)/pip install --quiet --requirement requirements.lock
-	@touch $@
-
-# numba's cache misses a change to a function that another file calls, so any change to the source clears it.
-.venv/compiled: .venv/installed $(shell find src -name '*.py')
-	@find src -name '*.nb[ic]' -delete
 	@touch $@

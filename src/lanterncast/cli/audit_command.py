@@ -40,7 +40,7 @@ def audit_and_print(directory: Path, as_json: bool, not_shown: int = 0) -> int:
     try:
         save_report(directory, report)
     except OSError as error:
-        log.warning("%s: report.json was not written: %s", directory, error.strerror)
+        log.warning("%s: report.json was not written: %s", directory.resolve(), error.strerror)
     _print_report(report, as_json)
     return 0 if report.all_kept else not_shown if report.ok else 1
 

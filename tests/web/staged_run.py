@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import socket
 import threading
+from collections import deque
 
 import msgspec
 
@@ -30,7 +31,7 @@ class StagedRun:
         self.commits, self.running_epoch = [plan], plan.epoch
         self.out_of_reach, self.unasked, self.rescue, self.misconfigured = {}, {}, None, set()
         self.ending, self.store_waits = False, None
-        self.watching = {}
+        self.watching, self.events = {}, deque()
         self.restarts, self.ailing, self.source = (), [], SourceState("up", 0, 30, 0)
         self.address, self.late_frames = None, 0
         self._serve()
@@ -41,6 +42,9 @@ class StagedRun:
 
     def ailments(self):
         return self.ailing
+
+    def take_events(self):
+        return [self.events.popleft() for _ in range(len(self.events))]
 
     def source_state(self):
         return self.source
@@ -56,8 +60,8 @@ class StagedRun:
     async def perform(self, event):
         return self._apply(event)
 
-    def do(self, verb, **fields):
-        self._apply(Event(0, verb, **fields))
+    def do(self, verb, cause=None, **fields):
+        self._apply(Event(0, verb, **fields), cause)
 
     def commit(self, plan, epoch=None):
         self.running_epoch = epoch or self.running_epoch + 1
@@ -68,9 +72,10 @@ class StagedRun:
         conditions = msgspec.structs.replace(Conditions.of(self.world.mesh), down_links=self._down_links())
         self.commit(repair(self.world.mesh, self.commits[-1], conditions))
 
-    def _apply(self, event):
+    def _apply(self, event, cause=None):
         action = self.world.resolve(event, self.commits[-1], self.leader)
         self.world.apply(action)
+        self.events.append((action, cause))
         self._serve()
         return action
 

@@ -237,8 +237,7 @@ def test_the_log_has_one_line_for_a_failure_and_its_cost(run, monitor, log):
 
 
 def test_darkness_is_charged_to_what_can_have_caused_it_and_none_goes_uncharged(run, monitor, log):
-    run.do("kill", relays=["lane"])
-    run.unasked = {"crash": 1}
+    run.do("kill", "crash", relays=["lane"])
     wait(monitor, 0.1, log)
     run.do("kill", controllers=[1])
     wait(monitor, 0.1, log)

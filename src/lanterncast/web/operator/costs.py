@@ -12,7 +12,7 @@ from msgspec import Struct
 from lanterncast.model.blame import LEAD_S, NOBODY, Amiss, Blame
 from lanterncast.model.blame import WINDOW_S as WINDOW_S
 from lanterncast.model.plan import Plan
-from lanterncast.model.world import World
+from lanterncast.model.world import Action, World
 from lanterncast.web.operator.darkness import WHYS
 from lanterncast.web.operator.monitor import Monitor
 
@@ -99,9 +99,14 @@ class Ledger:
         """Those whose cost may still grow."""
         return list(self._open.values())
 
-    def add(self, text: str, *, stops_video: bool) -> Failure:
+    def add(self, text: str, *, stops_video: bool, undone: Action | None = None) -> Failure:
+        """`undone` is its event, if that has come and gone since the last sample."""
         self._open[len(self._texts)] = failure = Failure(self._monitor, text)
-        self._note(len(self._texts), stops_video=stops_video)
+        if undone:
+            self._blame.note(self._frame, self._amiss_with(undone), len(self._texts), stops_video=stops_video)
+            self._note(NOBODY, stops_video=False)
+        else:
+            self._note(len(self._texts), stops_video=stops_video)
         self._texts.append(text)
         return failure
 
@@ -131,6 +136,12 @@ class Ledger:
         world = self._monitor.run.world
         self._noted = world.reachable()
         self._blame.note(self._frame, Amiss.of(world), failure, stops_video=stops_video)
+
+    def _amiss_with(self, action: Action) -> Amiss:
+        world = self._monitor.run.world
+        now, unfed = Amiss.of(world), set(world.working_head_ends()) <= set(action.head_ends)
+        relays, links = now.relays.union(action.relays), now.links.union(action.links or ())
+        return now._replace(head_end=now.head_end or unfed, relays=relays, links=links)
 
     def _charge_darkness(self) -> None:
         monitor, darkness, before = self._monitor, self._monitor.darkness, self._holders

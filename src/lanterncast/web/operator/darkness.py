@@ -34,6 +34,8 @@ class Darkness:
         """As a position in `WHYS`: why each is dark, or would be."""
         self.total_s = np.zeros(len(WHYS))
         """Access-point seconds so far, for each of `WHYS`."""
+        self._lit_s = np.full(len(homes), np.inf)
+        """The time since each was last counted as dark, before which no new spell can begin."""
         self._world, self._homes = world, homes
         self._explained: frozenset[int] | None = None
 
@@ -49,7 +51,8 @@ class Darkness:
             whys = [WHYS.index(reasons.get(relay, Why.OUTAGE)) for relay in range(len(world.relays))]
             self.why = np.array(whys, dtype=np.intp)[self._homes]
         was_dark, self.now = self.now, layers == 0
-        self.added_s = np.where(was_dark, counted_s, np.maximum(since_s, counted_s)) * self.now
+        self._lit_s = np.where(was_dark, 0, self._lit_s) + counted_s
+        self.added_s = np.clip(since_s, counted_s, self._lit_s) * self.now
         self.spell_s = (self.spell_s + self.added_s) * self.now
         self.total_s += np.bincount(self.why, self.added_s, minlength=len(WHYS))
 

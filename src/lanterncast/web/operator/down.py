@@ -4,12 +4,14 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
-from lanterncast.model.world import State
+from lanterncast.model.mesh import Site
+from lanterncast.model.world import Action, State
 from lanterncast.web.operator.monitor import Monitor
 from lanterncast.web.operator.sources import failed
 
 MOST_NAMED = 3
 _WORDS = {State.DEAD: "down", State.PAUSED: "paused"}
+_DONE = {"kill": "down", "pause": "paused", "isolate": "isolated", "cut": "cut"}
 _REMEDIES = {"cut": "mended", "isolated": "rejoined", "too lossy": "usable", "broken": "mended"}
 MISCONFIGURED = "silent, because the site configuration was made for another mesh"
 _AILMENTS = {"cable": "broken", "store member": "out", "server": "stopped"}
@@ -48,16 +50,35 @@ def faults_of(monitor: Monitor) -> Iterator[Fault]:
     for role in run.out_of_reach:
         yield Fault("role", role, "out of reach")
     for relay in sorted(monitor.down_relays, key=lambda relay: (not sites[relay].gateway, relay)):
-        yield Fault(
-            "gateway" if sites[relay].gateway else "relay",
-            sites[relay].id,
-            _WORDS.get(world.relays[relay], "misconfigured"),
-        )
+        yield _relay_fault(sites[relay], _WORDS.get(world.relays[relay], "misconfigured"))
     for controller, state in enumerate(world.controllers):
         if state is not State.LIVE or controller in world.isolated:
             yield Fault("controller", str(controller), _WORDS.get(state, "isolated"))
     for a, b in sorted(world.unusable_links()):
-        yield Fault("link", f"{sites[a].id} to {sites[b].id}", "cut" if (a, b) in world.cut else "too lossy")
+        yield _link_fault(sites[a], sites[b], "cut" if (a, b) in world.cut else "too lossy")
+
+
+def faults_in(action: Action, monitor: Monitor) -> Iterator[Fault]:
+    """What an event puts out of order among nodes and links, as `faults_of` would name it."""
+    if not (state := _DONE.get(action.do)):
+        return
+    sites, paired = monitor.mesh.relays, len(monitor.run.world.head_ends) > 1
+    for seat in action.head_ends:
+        yield Fault("head-end", str(seat) * paired, state)
+    for relay in action.relays:
+        yield _relay_fault(sites[relay], state)
+    for controller in action.controllers:
+        yield Fault("controller", str(controller), state)
+    for a, b in action.links or ():
+        yield _link_fault(sites[a], sites[b], state)
+
+
+def _relay_fault(site: Site, state: str) -> Fault:
+    return Fault("gateway" if site.gateway else "relay", site.id, state)
+
+
+def _link_fault(a: Site, b: Site, state: str) -> Fault:
+    return Fault("link", f"{a.id} to {b.id}", state)
 
 
 def ailments_of(monitor: Monitor) -> dict[Fault, tuple[float, str]]:

@@ -1,14 +1,17 @@
-"""The operator's list of what has happened, made by comparing each look at a run with the one before."""
+"""The operator's list of what has happened, made by comparing each look at a run with the one before.
+
+The run's events add each failure's cause, and the failures that came and went between two looks.
+"""
 
 import logging
-from collections import Counter, deque
+from collections import deque
 from dataclasses import dataclass
 from typing import Literal
 
 from lanterncast.model.plan import Plan, ladder_of
 from lanterncast.model.scenario import Cause
 from lanterncast.web.operator.costs import NO_KNOWN_CAUSE, WINDOW_S, Cost, Failure, Ledger
-from lanterncast.web.operator.down import Fault, ailments_of, faults_of, in_words, sentence
+from lanterncast.web.operator.down import Fault, ailments_of, faults_in, faults_of, in_words, sentence
 from lanterncast.web.operator.monitor import Monitor
 from lanterncast.web.operator.reasons import thinning
 
@@ -36,8 +39,9 @@ class Log:
         self._monitor, self._run, self._ledger = monitor, monitor.run, Ledger(monitor)
         self._notes: deque[Entry] = deque(maxlen=MAX_ENTRIES)
         self._closed: deque[Cost] = deque(maxlen=MAX_ENTRIES)
-        self._latest: Failure | None = None
-        self._loss, self._unasked = dict(self._run.world.loss), Counter[Cause]()
+        self._before_their_events: dict[Fault, Failure] = {}
+        """The line of each fault that has been seen in the world, until its event comes."""
+        self._loss = dict(self._run.world.loss)
         self._seen = self._run.world.reachable(), {*self._run.out_of_reach, *self._run.misconfigured}
         self._plan: Plan | None = None
         self._rescuing = False
@@ -64,7 +68,7 @@ class Log:
         if reachable is not self._seen[0] or away != self._seen[1]:  # Every event makes a new `reachable`.
             self._seen = reachable, away
             self._follow_faults()
-        self._follow_causes()
+        self._follow_events()
         for failure in self._ledger.sample():
             self._closed.append(cost := failure.cost())
             log.info("cost of a failure: %s: %s", cost.failure, cost.in_words())
@@ -108,7 +112,8 @@ class Log:
             self._loss = dict(loss)
         if failed:
             self._routine = None
-            self._latest = self._ledger.add(sentence(failed), stops_video=stops_video)
+            line = self._ledger.add(sentence(failed), stops_video=stops_video)
+            self._before_their_events |= dict.fromkeys(new, line)
         if mended:
             self._note("recovery", sentence(mended))
 
@@ -129,11 +134,25 @@ class Log:
             for failure in self._ledger.open:  # A cable is known to be broken only after the darkness began.
                 failure.text = failure.text.replace(NO_KNOWN_CAUSE, "The head-end cannot reach a gateway")
 
-    def _follow_causes(self) -> None:
-        unasked, self._unasked = Counter(self._run.unasked) - self._unasked, Counter(self._run.unasked)
-        for cause, words in _CAUSES.items():
-            if unasked[cause] and self._latest:  # The cause is known a frame or two after the failure.
-                self._latest.text += f" ({words})"
+    def _follow_events(self) -> None:
+        seen = self._before_their_events
+        for action, cause in self._run.take_events():
+            faults = list(faults_in(action, self._monitor))
+            missed = [fault for fault in faults if fault not in seen]
+            lines = {seen.pop(fault) for fault in faults if fault in seen}
+            if missed:
+                self._routine, stops_video = None, any(fault.stops_video for fault in missed)
+                lines.add(
+                    self._ledger.add(sentence(in_words(missed)), stops_video=stops_video, undone=action)
+                )
+            elif cause == "crash" and action.do == "kill" and not faults:
+                lines.add(self._ledger.add("A server for viewers down", stops_video=False))
+            for line in lines:
+                if cause in _CAUSES and (words := f" ({_CAUSES[cause]})") not in line.text:
+                    line.text += words
+        self._before_their_events = {
+            fault: line for fault, line in seen.items() if self._monitor.now_s < line.seconds + WINDOW_S
+        }
 
     def _follow_plan(self, plan: Plan) -> None:
         """Epochs in a row share a line, unless the ladder changes after a while."""

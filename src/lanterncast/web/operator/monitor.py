@@ -28,6 +28,7 @@ MIN_COUNTED_S = 10
 OUTAGE_LIMIT_S = 3
 LAUNCH_LIMIT_S = 10
 RESTARTS_WINDOW_S = 600
+RESUMING_S = 0.5
 STILL_S = 2
 """An air that has played no frame for so long has stopped, and leaves everyone dark."""
 
@@ -88,6 +89,8 @@ class Monitor:
         self._megabits = np.zeros(len(self.homes))
         self._outage_s = np.zeros(len(self.homes))
         self._overdue_s = np.zeros(len(self.homes))
+        self._paused_at = np.full(len(mesh.relays), -np.inf)
+        """The last frame in which each relay was seen paused."""
         self._base_was_late = False
         self._longest_still_s = 0.0
         self._slowest = 1.0
@@ -214,6 +217,7 @@ class Monitor:
         self.reachable[list(world.reachable())] = True
         self.served[:] = run.served
         self.served[[state is not State.LIVE for state in world.relays]] = 0
+        self._doubt_the_resumed()
         self._follow_asks()
         self._check_commits(run.commits)
         # A paused relay is dark from now on, whatever it last said and whenever it said it.
@@ -272,6 +276,12 @@ class Monitor:
             ),
             base,
         ]
+
+    def _doubt_the_resumed(self) -> None:
+        """What a relay said before its pause counts again only once it has had time to take it back."""
+        self._paused_at[[state is State.PAUSED for state in self.run.world.relays]] = self.frame
+        lately = self._paused_at >= self.frame - self.mesh.radio.frames(RESUMING_S)
+        self.served[lately & (self._paused_at >= self.run.served_since)] = 0
 
     def _follow_asks(self) -> None:
         scripted, watching = self.run.world.viewers, self.run.watching

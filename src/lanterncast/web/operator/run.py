@@ -97,6 +97,9 @@ class RunView(Protocol):
 
     def ailments(self) -> Sequence[Ailment]: ...
 
+    def take_events(self) -> Sequence[tuple[Action, Cause | None]]:
+        """Those recorded since the last call. `world` shows each a frame or two sooner."""
+
     def source_state(self) -> SourceState: ...
 
     def choose_source(self, source: int | None) -> None:

@@ -206,6 +206,7 @@ def test_a_peer_that_dawdles_or_floods_is_cut_off(roof, monkeypatch):
 
 def test_one_address_may_fill_a_relay_but_must_then_make_room_for_others(monkeypatch):
     monkeypatch.setattr("lanterncast.relay.viewers.door.MAX_CONNECTIONS", 4)
+    monkeypatch.setattr("lanterncast.relay.viewers.audience.SKIP_AFTER_S", 1000)  # They count as watching.
 
     def answer(address):
         return crowd.enter_context(connect(roof, address=address)).recv(12)[-3:]

@@ -60,6 +60,10 @@ class Viewer:
         if data:
             self.outlet.write(data)
 
+    def is_skipped(self, now_s: float) -> bool:
+        """Whether it is so far behind that it is sent nothing."""
+        return bool(self.outlet.backlog) and now_s - self.clear_at_s >= SKIP_AFTER_S
+
     def is_stalled(self, now_s: float) -> bool:
         if not self.outlet.backlog:
             self.clear_at_s = now_s

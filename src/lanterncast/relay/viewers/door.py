@@ -1,7 +1,8 @@
 """The limits on viewers' connections, applied before any HTTP is parsed.
 
 Invariant: while there is room anyone may connect, since a crowd behind one access point shares an address.
-When there is none, a newcomer takes a place from the address that holds most, unless that is its own.
+When there is none, a newcomer takes the place of whoever has longest taken no video, so a place is held only
+by receiving its stream. Failing that, it takes one from the address that holds most, unless that is its own.
 """
 
 import asyncio
@@ -9,6 +10,7 @@ import random
 import resource
 import socket
 import struct
+from collections import OrderedDict
 from collections.abc import Callable
 from contextlib import suppress
 from itertools import count
@@ -47,9 +49,13 @@ class Room:
     def __init__(self, places: int) -> None:
         self._places, self.taken = places, 0
         self._held: dict[str, dict[Connection, None]] = {}
+        self.idle: OrderedDict[Connection, None] = OrderedDict()
+        """Those that take no video."""
 
     def make_place(self, address: str) -> bool:
-        if self.taken >= self._places:
+        if self.taken >= self._places and self.idle:
+            next(iter(self.idle)).cut()
+        elif self.taken >= self._places:
             most = max(self._held.values(), key=len, default={})
             if len(most) <= len(self._held.get(address, ())) + 1:
                 return False
@@ -57,10 +63,11 @@ class Room:
         return True
 
     def enter(self, address: str, connection: "Connection") -> None:
-        self._held.setdefault(address, {})[connection] = None
+        self._held.setdefault(address, {})[connection] = self.idle[connection] = None
         self.taken += 1
 
     def leave(self, address: str, connection: "Connection") -> None:
+        self.idle.pop(connection, None)
         if connection in (held := self._held.get(address, {})):
             del held[connection]
             self.taken -= 1
@@ -108,7 +115,14 @@ class Connection(asyncio.Protocol):
 
     def become_stream(self) -> Outlet:
         self._deadline.cancel()
+        self.set_idle(False)
         return self._outlet
+
+    def set_idle(self, is_idle: bool) -> None:
+        if is_idle and not self._is_cut and not self.lost.done():
+            self._room.idle[self] = None
+        else:
+            self._room.idle.pop(self, None)
 
     def cut(self) -> None:
         if self._outlet.backlog:  # or the kernel would go on holding its share for minutes

@@ -23,12 +23,17 @@ class Pacer:
         """When a picture came, and that less its own time. Each lag is above all later ones."""
         self._newest = -1
         """Of those that have been taken, even as early copies."""
+        self._latest = -1
+        """The last that was added."""
 
     def __bool__(self) -> bool:
         return bool(self._kept)
 
     def add(self, picture: Picture, now_s: float) -> None:
         self._kept[picture.number] = picture, now_s
+        if picture.number - self._latest > LONGEST_KEPT_S * PICTURES_PER_S:
+            self._lags.clear()  # Those before an outage may have sat through it.
+        self._latest = picture.number
         if not picture.early:
             lag_s = now_s - picture.number / PICTURES_PER_S
             while self._lags and self._lags[-1][1] <= lag_s:

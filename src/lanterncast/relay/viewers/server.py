@@ -44,6 +44,8 @@ DISMISSALS_PER_S, LONGEST_DISMISSAL_S = 500, 3
 """Players come back through the front port, so a process lets its crowd go a few at a time."""
 MAX_MESSAGE_BYTES = 64
 MAX_PADDING_KB = 64
+PLAYERS_OF_GAPS = ("VLC", "libmpv", "mpv")
+"""These stop their clocks while starved, and would then sit through the gap in the stamps as well."""
 
 _WEBM_RESPONSE = (
     b"HTTP/1.1 200 OK\r\nContent-Type: video/webm\r\nCache-Control: no-store\r\nConnection: close\r\n\r\n"
@@ -102,6 +104,8 @@ class ViewerServer:
                     connection.cut()
                 elif abandoned:
                     self._dismiss(viewer)
+                else:
+                    connection.set_idle(viewer.is_skipped(now_s))
             if listening := [viewer for viewer in self._connections if viewer.place.websocket]:
                 self._tell(listening)
 
@@ -118,7 +122,7 @@ class ViewerServer:
             self._pacer = Pacer()
             self._audience.forget_pictures()
             for viewer in self._connections:
-                if viewer.place != Place(viewer.place.websocket):
+                if viewer.place.number >= 0:
                     self._dismiss(viewer)
         self._news, self._heard_s = news, self._loop.time()
         self._muxer.share(news.missed + news.pictures)  # now, while their bytes are in the cache
@@ -196,7 +200,8 @@ class ViewerServer:
     async def _stream(self, request: web.BaseRequest, position: int, wants: int) -> web.StreamResponse:
         connection = _connection(request)
         connection.become_stream().write(_WEBM_RESPONSE)
-        with self._watching(connection, position, wants, websocket=False):
+        place = first_place(request.headers.get(hdrs.USER_AGENT, ""))
+        with self._watching(connection, position, wants, place):
             await connection.lost
         return web.Response()  # to nobody
 
@@ -207,7 +212,7 @@ class ViewerServer:
         ladder = [{"mbps": layer.mbps, **picture_size(self._layers)._asdict()} for layer in self._layers]
         hello = {"access_point": list(self._positions)[position], "ladder": ladder}
         connection.become_stream().write(message(TEXT, msgspec.json.encode(hello)))
-        with self._watching(connection, position, wants, websocket=True) as viewer:
+        with self._watching(connection, position, wants, Place(websocket=True)) as viewer:
             self._tell([viewer])
             async for sent in channel:
                 if sent.type == WSMsgType.PING:
@@ -228,10 +233,8 @@ class ViewerServer:
         return True
 
     @contextmanager
-    def _watching(
-        self, connection: Connection, position: int, wants: int, websocket: bool
-    ) -> Iterator[Viewer]:
-        viewer = Viewer(connection.become_stream(), position, wants, Place(websocket), len(self._layers))
+    def _watching(self, connection: Connection, position: int, wants: int, place: Place) -> Iterator[Viewer]:
+        viewer = Viewer(connection.become_stream(), position, wants, place, len(self._layers))
         if not self._connections and self._relay_is_here.is_set():  # It has had no reason to speak.
             self._heard_s = self._loop.time()
         self._connections[viewer] = connection
@@ -258,6 +261,10 @@ class ViewerServer:
 
         for viewer in viewers:
             viewer.outlet.write(status(viewer.access_point, viewer.wants, viewer.ceiling))
+
+
+def first_place(user_agent: str) -> Place:
+    return Place(websocket=False, skipped_ms=0 if user_agent.startswith(PLAYERS_OF_GAPS) else None)
 
 
 def _reply(viewer: Viewer, data: bytes) -> None:

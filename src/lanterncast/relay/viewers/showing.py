@@ -34,12 +34,17 @@ class Place(NamedTuple):
     """When its last keyframe's cluster began; None until it has had the header."""
     has_sound: bool | None = None
     """As its header said. That holds even if a head-end with another source takes over."""
+    skipped_ms: int | None = None
+    """How far its stamps are behind air time, if the gaps in its stream are closed."""
+    end_ms: int = 0
+    """The air time at which its last picture's sound ends."""
 
 
 class Muxed(NamedTuple):
-    data: bytes
+    blocks: bytes
     cluster_ms: int
     has_sound: bool
+    end_ms: int
 
 
 class Muxer:
@@ -66,8 +71,8 @@ def _mux(layers: tuple[bytes, ...], keyframe: bool, cluster_ms: int | None, has_
     picture = slices.playable(layers)
     picture = picture if has_sound is None else picture.with_sound(has_sound)
     cluster_ms = picture.sound_time_ms if cluster_ms is None else cluster_ms
-    data = (webm.cluster(cluster_ms) if keyframe else b"") + webm.blocks(picture, keyframe, cluster_ms)
-    return Muxed(data, cluster_ms, bool(picture.sound))
+    end_ms = slices.first_sound_packet(picture.tick + 1) * slices.SOUND_PACKET_MS
+    return Muxed(webm.blocks(picture, keyframe, cluster_ms), cluster_ms, bool(picture.sound), end_ms)
 
 
 class Showing:
@@ -86,7 +91,7 @@ class Showing:
 
     def _advance(self, place: Place, most: int) -> tuple[Place, bytes]:
         """Each picture goes once, and early only if it is the next and no layer to come would be of use."""
-        (websocket, layers, number, cluster_ms, has_sound), parts = place, list[bytes]()
+        (websocket, layers, number, cluster_ms, has_sound, skipped_ms, end_ms), parts = place, list[bytes]()
         for picture in self._pictures:
             keyframe, follows = picture.keyframe, picture.number == number + 1
             useful = most if keyframe else min(most, layers * follows)
@@ -107,9 +112,13 @@ class Showing:
             if cluster_ms is None:
                 header = webm.header(self._muxer.size, muxed.has_sound)
                 parts.append(message(BINARY, HEADER + header) if websocket else header)
-            data, cluster_ms, has_sound = muxed
+            elif keyframe and skipped_ms is not None:
+                skipped_ms += max(muxed.cluster_ms - end_ms, 0)
+            data, cluster_ms, has_sound, end_ms = muxed
+            if keyframe:
+                data = webm.cluster(cluster_ms - (skipped_ms or 0)) + data
             parts.append(message(BINARY, bytes([layers]) + self._note + data) if websocket else data)
-        return Place(websocket, layers, number, cluster_ms, has_sound), b"".join(parts)
+        return Place(websocket, layers, number, cluster_ms, has_sound, skipped_ms, end_ms), b"".join(parts)
 
     @cached_property
     def _note(self) -> bytes:

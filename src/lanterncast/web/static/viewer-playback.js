@@ -52,6 +52,8 @@ export class Playback {
     const atMs = performance.now();
     if (this.firstSentMs === null) this.firstSentMs = picture.sentMs;
     if (picture.sentMs === this.firstSentMs) this.recent = []; // those since the last keyframe are old, not late
+    if (picture.timeMs - this.lastTimeMs > MARGIN_MS) this.recent = []; // those before an outage may have sat through it
+    this.lastTimeMs = picture.timeMs;
     this.recent = this.recent.filter((earlier) => atMs - earlier.atMs < REMEMBER_MS);
     this.recent.push({ atMs, layers, lateMs: atMs - picture.timeMs });
     if (!this.mostLayers) return;

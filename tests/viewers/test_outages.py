@@ -1,0 +1,78 @@
+"""What players and the page make of the gap that an outage leaves in the stream."""
+
+import io
+import json
+import re
+import shutil
+import subprocess
+from importlib import resources
+from itertools import pairwise
+
+import av
+import pytest
+
+from lanterncast.relay.viewers.line import Picture
+from lanterncast.relay.viewers.pacer import Pacer
+from lanterncast.relay.viewers.server import first_place
+from lanterncast.relay.viewers.showing import Muxer, Showing
+from tests.video.clips import SMALL_LAYERS
+from tests.viewers.rooftop import shoot_in_a_loop
+
+TICKS = [*range(30, 74), *range(300, 341), *range(600, 630)]
+
+PAUSE = """
+let nowMs = 0;
+performance.now = () => nowMs;
+globalThis.document = { hidden: true };
+const playback = new Playback({});
+let offsetMs;
+playback.way = { layers: Infinity, player: { start() {}, play: (_, offset) => (offsetMs = offset) } };
+playback.start();
+const hear = (atMs, timeMs) => playback.play({ timeMs, sentMs: (nowMs = atMs) }, 1);
+for (let timeMs = 0; timeMs < 2000; timeMs += 33) hear(timeMs + 100, timeMs);
+hear(6100, 2013);
+hear(7100, 7000);
+console.log(JSON.stringify(offsetMs));
+"""
+
+
+def picture(tick):
+    keyframe, layers = shoot_in_a_loop(tick)
+    return Picture(tick, keyframe, False, (1,), layers)
+
+
+def stamps(user_agent):
+    muxer, place, stream = Muxer(SMALL_LAYERS), first_place(user_agent), b""
+    for tick in TICKS:
+        place, data = Showing([picture(tick)], muxer, 0).after(place, 1)
+        stream += data
+    with av.open(io.BytesIO(stream)) as file:
+        frames = list(file.decode())
+    return [[f.pts for f in frames if isinstance(f, kind)] for kind in (av.VideoFrame, av.AudioFrame)]
+
+
+@pytest.mark.parametrize("player", ["VLC/3.0.21 LibVLC/3.0.21", "libmpv", "mpv 0.27.2"])
+def test_e21_a_player_that_would_wait_out_an_outage_again_is_sent_no_gap(player):
+    video, sound = stamps(player)
+    assert len(video) == len(TICKS) and all(0 < b - a < 54 for a, b in pairwise(video))
+    assert {b - a for a, b in pairwise(sound[:-1])} == {20}  # FFmpeg gives the last no stamp of its own.
+
+
+def test_other_programs_get_stamps_in_air_time():
+    assert stamps("Lavf/61.7.100")[0] == [tick * 1000 // 30 for tick in TICKS]
+
+
+@pytest.mark.skipif(not shutil.which("node"), reason="needs Node.js")
+def test_e16_a_picture_that_sat_through_its_relays_pause_does_not_delay_those_after_the_gap():
+    source = (resources.files("lanterncast.web") / "static" / "viewer-playback.js").read_bytes()
+    script = re.sub(rb"(?m)^(export |import .*)", b"", source) + PAUSE.encode()
+    assert json.loads(subprocess.check_output(["node", "--input-type=module"], input=script)) == 100 + 400
+
+
+def test_e16_nor_does_the_server_hold_those_back_for_it():
+    pacer = Pacer()
+    pacer.add(picture(60), 6.0)
+    pacer.take(6.0)
+    for tick in (210, 211, 212):
+        pacer.add(picture(tick), 7.1)
+    assert [taken.number for taken in pacer.take(7.17)] == [210, 211, 212]

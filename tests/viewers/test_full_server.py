@@ -1,9 +1,12 @@
-"""Who gets a place at a full viewer server, when a hog and the crowd are behind one address."""
+"""Who gets in at a viewer server that is full or has a queue, when all are behind one address."""
 
+import asyncio
+import socket
 from contextlib import ExitStack, suppress
 
 import pytest
 
+from lanterncast.relay.viewers import door
 from tests.viewers.rooftop import Rooftop, eventually
 from tests.viewers.test_server import connect
 
@@ -42,3 +45,29 @@ def test_g4_streams_that_nobody_reads_give_way_to_viewers(crowd):
 def test_g4_a_client_that_keeps_up_with_every_stream_leaves_a_place(crowd, monkeypatch):
     monkeypatch.setattr("lanterncast.relay.viewers.audience.SKIP_AFTER_S", 1000)
     assert all(gets_in(crowd) for _ in range(PLACES + 1))
+
+
+def test_t14_those_who_gave_up_in_the_queue_take_no_turn_from_one_who_waits(monkeypatch):
+    monkeypatch.setattr(door, "ACCEPT_BURST", 0)
+    monkeypatch.setattr(door, "ACCEPTS_PER_S", 0.01)
+
+    async def first_words(listener):
+        heard = asyncio.Queue()
+
+        class Http(asyncio.Protocol):
+            data_received = staticmethod(heard.put_nowait)
+
+        with (entrance := door.Door(1)):
+            admitting = asyncio.create_task(entrance.admit(listener, Http))
+            try:
+                return await asyncio.wait_for(heard.get(), 30)
+            finally:
+                admitting.cancel()
+                await asyncio.wait([admitting])
+
+    with socket.create_server(("127.0.0.1", 0), backlog=100) as listener:
+        for _ in range(2 * door.ACCEPTS_AT_A_TIME):
+            socket.create_connection(listener.getsockname()).close()
+        with socket.create_connection(listener.getsockname()) as waiting:
+            waiting.sendall(b"still here")
+            assert asyncio.run(first_words(listener)) == b"still here"

@@ -99,6 +99,7 @@ def test_names_and_addresses_stay_text(front):
 def test_codes_are_printed_only_for_an_address_that_the_run_serves(
     front, relays_on, opened_as, typed, printed
 ):
+    """E4."""
     front.address, port = (relays_on, 9), str(urlsplit(front.url).port)
     text = get(
         front, f"/links?address={typed}".replace("PORT", port), Host=opened_as.replace("PORT", port)
@@ -130,6 +131,7 @@ def test_every_printed_code_scans_and_leads_to_its_access_point(front, browser, 
     ],
 )
 def test_a_relay_sends_another_relays_name_to_the_front_port(front_on, asked_as, sent_to):
+    """E7."""
     roof = Rooftop(front=Address(front_on, 8800))
     try:
         answer = get(SimpleNamespace(url=roof.url("")), "/view/ap18?layers=2", Host=asked_as)

@@ -1,5 +1,6 @@
 """What players and the page make of the gap that an outage leaves in the stream."""
 
+import asyncio
 import io
 import json
 import re
@@ -7,14 +8,16 @@ import shutil
 import subprocess
 from importlib import resources
 from itertools import pairwise
+from types import SimpleNamespace
 
 import av
 import pytest
 
-from lanterncast.relay.viewers.line import Picture
+from lanterncast.relay.viewers.audience import Viewer
+from lanterncast.relay.viewers.line import News, Picture
 from lanterncast.relay.viewers.pacer import Pacer
-from lanterncast.relay.viewers.server import first_place
-from lanterncast.relay.viewers.showing import Muxer, Showing
+from lanterncast.relay.viewers.server import ViewerServer, first_place
+from lanterncast.relay.viewers.showing import Muxer, Place, Showing
 from tests.video.clips import SMALL_LAYERS
 from tests.viewers.rooftop import shoot_in_a_loop
 
@@ -76,3 +79,17 @@ def test_e16_nor_does_the_server_hold_those_back_for_it():
     for tick in (210, 211, 212):
         pacer.add(picture(tick), 7.1)
     assert [taken.number for taken in pacer.take(7.17)] == [210, 211, 212]
+
+
+def test_w6_the_socket_claims_no_layer_of_a_relay_that_has_fallen_silent():
+    async def statuses():
+        server, told = ViewerServer(["ap0"], SMALL_LAYERS, Muxer(SMALL_LAYERS), lambda: 1, None), []
+        viewer = Viewer(SimpleNamespace(write=told.append), 0, 2, Place(websocket=True), 3)
+        server._hear(News("run", 3, [False], []))
+        for silent_s in (-1000, 2):
+            server._heard_s = asyncio.get_running_loop().time() - silent_s
+            server._tell([viewer])
+        return [json.loads(data[data.index(b'{"') :]) for data in told]
+
+    said = [(status["available"], status["ask"]) for status in asyncio.run(statuses())]
+    assert said == [(3, "granted"), (0, "waiting")]

@@ -248,6 +248,7 @@ def reasons_said(page):
 
 
 def test_a_good_connection_is_never_blamed_when_the_viewer_wants_more(roof, page):
+    """E7."""
     page.set_viewport_size({"width": 320, "height": 568})
     visit(page, roof)
     expect(page.locator("#reason")).to_have_text("Chosen to suit your screen.")
@@ -259,6 +260,7 @@ def test_a_good_connection_is_never_blamed_when_the_viewer_wants_more(roof, page
 
 @pytest.mark.parametrize(("mbps", "chosen"), [(0.03, "1"), (0.06, "3")])
 def test_below_the_base_rate_it_says_so_and_recovers(roof, page, mbps, chosen):
+    """E7."""
     with ThinLink(roof.port, mbps=100) as link:
         page.goto(f"http://{ELSEWHERE}:{link.port}/view/ap0?layers=1")
         link.mbps = mbps
@@ -269,6 +271,7 @@ def test_below_the_base_rate_it_says_so_and_recovers(roof, page, mbps, chosen):
 
 
 def test_a_pause_from_the_system_lasts_until_a_tap(roof, page):
+    """E7."""
     visit(page, roof)
     page.locator("#sound").click()
     see_it_move(page, "#video", 3)
@@ -287,6 +290,7 @@ def test_a_pause_from_the_system_lasts_until_a_tap(roof, page):
 
 
 def test_the_choice_of_quality_holds_at_the_next_relay(roof, page):
+    """E7."""
     other = Rooftop()
     try:
         visit(page, roof)

@@ -236,6 +236,7 @@ def test_stalled_viewers_hold_no_copies_of_the_video(roof):
 
 
 def test_viewers_stay_while_their_relay_is_restarted_but_not_for_another_run(roof):
+    """T14."""
     with av.open(roof.url("/watch/ap0"), timeout=30) as stream:
         frames = stream.decode(video=0)
         next(frames)

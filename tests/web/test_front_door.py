@@ -4,10 +4,12 @@ import asyncio
 import socket
 import time
 from collections import Counter
+from unittest.mock import Mock
 from urllib.parse import urlsplit
 
 import pytest
 from aiohttp import ClientSession
+from aiohttp.test_utils import make_mocked_request
 
 from lanterncast.maps.generate import generate_city
 from lanterncast.model.world import State
@@ -15,7 +17,7 @@ from lanterncast.net.config import Address
 from lanterncast.net.connections import listen
 from lanterncast.planner.search.first_plan import find_plan
 from lanterncast.web.front import door, rations, snapshots, turnstile
-from lanterncast.web.front.entrance import Ways
+from lanterncast.web.front.entrance import Entrance, Ways
 from lanterncast.web.front.process import door_to
 from lanterncast.web.operator import port as page
 from tests.web.staged_run import StagedRun, serving
@@ -83,12 +85,14 @@ def test_a_try_that_was_ignored_gets_in_by_itself_later(front, monkeypatch):
 
 
 def test_viewers_are_directed_however_many_there_are_and_a_flood_of_one_kind_spares_the_rest(front, rationed):
+    """T15."""
     assert [get(front, f"/nothing/{n}")[9:12] for n in range(3)] == ["404", "503", "503"]
     assert {get(front, f"/watch/{POINT}")[9:12] for _ in range(300)} == {"307"}
     assert get(front, "/metrics")[9:12] == "200"
 
 
 def test_a_crowd_whose_relay_is_dead_is_sent_to_wait_there_and_the_page_is_not(front, rationed):
+    """T15."""
     front.do("kill", relays=[MESH.relays[MESH.access_points[0].relay].id])
     assert [get(front, f"/watch/{POINT}")[9:12] for _ in range(3)] == ["503", "307", "307"]
     assert get(front, f"/view/{POINT}")[9:12] == "503"
@@ -118,6 +122,7 @@ def test_a_request_that_comes_in_pieces_gets_the_same_answer(front):
 
 
 def test_those_who_ask_together_cost_the_conductor_few_answers(front, monkeypatch):
+    """T15."""
     made, status = Counter(), page.status
     monkeypatch.setattr(page, "status", lambda *args: made.update(["status"]) or status(*args))
 
@@ -135,6 +140,7 @@ def test_those_who_ask_together_cost_the_conductor_few_answers(front, monkeypatc
 
 
 def test_idle_connections_give_way_to_newer_ones(front, monkeypatch):
+    """G2."""
     monkeypatch.setattr(door, "MAX_OPEN", 2)
     with socket.create_connection(("127.0.0.1", front.port), 30) as idle:
         idle.sendall(b"GET /sta")
@@ -142,7 +148,19 @@ def test_idle_connections_give_way_to_newer_ones(front, monkeypatch):
         assert idle.recv(1) == b""
 
 
+def test_g7_sheets_of_links_do_not_queue_without_bound():
+    async def ask_together():
+        entrance = Entrance(MESH, Ways, "127.0.0.1")
+        request = make_mocked_request(
+            "GET", "/links", {"Host": "localhost"}, transport=Mock(get_extra_info={}.get)
+        )
+        return await asyncio.gather(*(entrance._sheet(request) for _ in range(50)))
+
+    assert Counter(answer.status for answer in asyncio.run(ask_together())) == {200: 4, 503: 46}
+
+
 def test_a_mangled_request_leaves_nothing_in_the_log(front, caplog):
+    """G2."""
     assert ask(front, "GET / HTTP/1.1\r\nno colon\r\n\r\n")[9:12] == "400"
     assert not [record for record in caplog.records if record.levelname == "ERROR"]
 

@@ -20,6 +20,7 @@ def watched():
 
 
 def test_darkness_that_is_reported_after_a_harmless_failure_goes_to_its_cause(watched):
+    """W7."""
     run, log, pass_s = watched
     run.do("cut", links=[("hill", "far")])
     dark, run.served = run.served, [3, 3, 2, 3]
@@ -39,6 +40,7 @@ def test_darkness_that_is_reported_after_a_harmless_failure_goes_to_its_cause(wa
 
 
 def test_a_failure_that_keeps_them_dark_takes_over_from_one_that_is_mended(watched):
+    """W7."""
     run, log, pass_s = watched
     run.do("kill", head_end=True)
     pass_s(1)
@@ -55,6 +57,7 @@ def test_a_failure_that_keeps_them_dark_takes_over_from_one_that_is_mended(watch
 
 
 def test_a_relay_that_dies_in_the_dark_is_not_said_to_cost_nothing(watched):
+    """W7."""
     run, log, pass_s = watched
     run.do("kill", relays=["hill"])
     pass_s(0.5)

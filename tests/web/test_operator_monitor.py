@@ -164,6 +164,7 @@ def test_an_access_point_is_told_why_it_gets_what_it_gets(run, monitor, verb, fi
 def test_the_unreachable_are_counted_as_dark_and_charged_to_the_failure(
     run, monitor, log, verb, fields, why, dark, headline
 ):
+    """W7."""
     assert look(monitor, log)["health"]["text"] == "Live"
     run.do(verb, **fields)
     wait(monitor, 20, log)
@@ -181,6 +182,7 @@ def test_the_unreachable_are_counted_as_dark_and_charged_to_the_failure(
 
 
 def test_darkness_is_counted_from_when_it_began_not_from_when_a_relay_noticed(run, monitor, log):
+    """W7."""
     run.do("kill", head_end=True)
     run.late_frames = 70
     wait(monitor, 1, log)
@@ -278,6 +280,7 @@ def test_rates_follow_the_ladder_and_a_thinned_layer_is_named(run, monitor, log)
 
 
 def test_the_operator_is_told_of_a_rescue(run, monitor, log):
+    """W15."""
     run.rescue = plan(Row(None, GATE[:1]), Row(0, SENDS_TWO[:1]), Row(1), Row(0))
     run.served[:] = [3, 1, 1, 1]
     wait(monitor, 0.1, log)
@@ -342,6 +345,7 @@ def test_t32_a_stopped_viewer_server_is_not_live(run, monitor, log):
 
 
 def test_a_rate_is_explained_by_every_thinned_layer_that_it_holds(run, monitor, log):
+    """W15."""
     thin = plan(Row(None, ((0,), (1,), (3,))), Row(0, ((5,), (6,))), Row(1), Row(0))
     run.commit(replace(thin, ladder=(1, 1, 1)))
     wait(monitor, 1, log)
@@ -353,6 +357,7 @@ def test_a_rate_is_explained_by_every_thinned_layer_that_it_holds(run, monitor, 
 
 @pytest.mark.parametrize(("state", "seen_as"), [("slate", "a slate"), ("held", "its last picture")])
 def test_a_dead_source_is_not_live_although_nobody_is_dark(run, monitor, log, state, seen_as):
+    """W5."""
     assert "lanterncast_source_up 1.0" in metrics_text(monitor).splitlines()
     run.source = SourceState(state, 60, 0, 0)
     wait(monitor, 1, log)
@@ -395,6 +400,7 @@ def test_a_backup_on_the_air_is_not_live_and_a_standbys_sources_are_watched_too(
 
 
 def test_darkness_from_a_broken_cable_names_the_cable(run, monitor, log):
+    """W5."""
     run.ailing, run.served = [Ailment("cable", "head-end to gateway gate", unfed_gateway=0)], [0] * 4
     wait(monitor, 1, log)
     seen = look(monitor, log)
@@ -416,6 +422,7 @@ def test_darkness_from_a_broken_cable_names_the_cable(run, monitor, log):
 def test_a_live_controller_counts_only_while_it_is_in_the_store(
     run, monitor, log, out, awaited, majority, leader, headline
 ):
+    """W5."""
     run.ailing, run.store_waits = [Ailment("store member", name, "no space") for name in out], awaited
     wait(monitor, 1, log)
     seen = look(monitor, log)
@@ -424,5 +431,6 @@ def test_a_live_controller_counts_only_while_it_is_in_the_store(
 
 
 def test_a_run_that_keeps_being_restarted_is_not_live(run, monitor, log):
+    """W5."""
     run.restarts = [time.time() - 3600, *(time.time() - 30 * n for n in range(7))]
     assert look(monitor, log)["health"] == {"state": "degraded", "text": "Restarted 7 times in 10 min"}

@@ -14,9 +14,12 @@ from aiohttp.test_utils import make_mocked_request
 from lanterncast.maps.generate import generate_city
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import AccessPoint
+from lanterncast.net.config import Settings
 from lanterncast.planner.search.first_plan import find_plan
+from lanterncast.testbed.layout import on_this_machine
 from lanterncast.web.front.certificate import Certificate
 from lanterncast.web.operator.guard import guard
+from tests.viewers.rooftop import eventually
 from tests.web.staged_run import StagedRun, front_port, serving
 
 ODD_ID = "café/2 50%?#\r\nX: y"
@@ -132,6 +135,8 @@ def test_beyond_loopback_anyone_may_look_but_only_the_credential_acts(run, secre
 
 
 def test_the_same_port_takes_the_credential_over_tls_with_a_certificate_that_never_changes(run):
+    """G1."""
+
     async def visit():
         pinned = Fingerprint(bytes.fromhex(Certificate("c" * 32).fingerprint))
         async with (
@@ -160,6 +165,32 @@ def test_in_the_clear_from_another_machine_the_credential_is_neither_asked_for_n
     with pytest.raises(web.HTTPForbidden) as refusal:
         asyncio.run(guard(on_loopback=False, credential=SECRET)(request, AsyncMock()))
     assert "https://mesh.example/" in refusal.value.text
+
+
+def test_g1_the_clusters_secret_does_not_act_and_is_not_the_pages_credential():
+    with on_this_machine(MESH, 1, Settings(), "127.0.0.1", 0, None) as cluster:
+        check = guard(on_loopback=False, credential=cluster.page_credential)
+
+    def act(bearer):
+        headers = JSON | {"Host": "mesh.example", "Authorization": f"Bearer {bearer}"}
+        request = make_mocked_request("POST", "/actions", headers, sslcontext=Mock())
+        return asyncio.run(check(request, AsyncMock(return_value="done")))
+
+    assert act(cluster.page_credential) == "done"
+    with pytest.raises(web.HTTPUnauthorized):
+        act(cluster.secret)
+
+
+def test_w18_the_page_admits_a_fault_in_its_sampling_and_outlives_it(run, ask):
+    def label():
+        return json.loads(ask("/status").text)["health"]["text"]
+
+    run.ailments = Mock(side_effect=ZeroDivisionError)
+    eventually(lambda: label() == "The page has lost track of the run")
+    del run.ailments
+    run.do("kill", controllers=[2])
+    eventually(lambda: "Controller 2 down" in ask("/status").text)
+    assert "lanterncast_monitor_up 1.0" in ask("/metrics").text
 
 
 def test_a_busy_port_is_one_clear_line(run):

@@ -34,8 +34,11 @@ ACCEPT_BURST, ACCEPTS_PER_S = 4000, 1000
 ACCEPTS_AT_A_TIME = 16
 """Between which those who are watching are served."""
 ACCEPT_RETRY_S = 0.1
+QUEUEING_S = 1
+"""With less than this left of the burst, connections may have waited for their turn."""
 
 _TCP_NOTSENT_LOWAT = 25  # conda's Python does not name it
+_ESTABLISHED = 1
 _FULL = (
     b"HTTP/1.1 503 Service Unavailable\r\nRetry-After: 5\r\nRefresh: 5\r\nConnection: close\r\n"
     b'Content-Type: text/html\r\n\r\n<meta name="viewport" content="width=device-width">'
@@ -194,15 +197,23 @@ class Door:
                 except OSError:  # out of descriptors
                     await asyncio.sleep(ACCEPT_RETRY_S)
                     continue
-                if self._room.make_place(address):
+                paced_s = max(paced_s, loop.time() - ACCEPT_BURST / ACCEPTS_PER_S)
+                if paced_s > loop.time() - QUEUEING_S and _has_given_up(peer):
+                    peer.close()  # If it took a turn, all behind it might give up too, for ever.
+                elif self._room.make_place(address):
+                    paced_s += 1 / ACCEPTS_PER_S
                     tasks.create_task(Connection(http, peer, address, self._room, self._outlets).open())
                 else:
+                    paced_s += 1 / ACCEPTS_PER_S
                     with peer, suppress(OSError):
                         peer.send(_FULL)
                         peer.recv(REQUEST_BYTES)  # a request left unread would reset the answer
-                paced_s = max(paced_s, loop.time() - ACCEPT_BURST / ACCEPTS_PER_S) + 1 / ACCEPTS_PER_S
                 if accepted % ACCEPTS_AT_A_TIME == 0:
                     await asyncio.sleep(paced_s - loop.time())
+
+
+def _has_given_up(peer: socket.socket) -> bool:
+    return peer.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] != _ESTABLISHED
 
 
 async def _next_peer(listener: socket.socket) -> tuple[socket.socket, str]:

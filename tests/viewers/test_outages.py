@@ -18,6 +18,7 @@ from lanterncast.relay.viewers.line import News, Picture
 from lanterncast.relay.viewers.pacer import Pacer
 from lanterncast.relay.viewers.server import ViewerServer, first_place
 from lanterncast.relay.viewers.showing import Muxer, Place, Showing
+from lanterncast.video.slices import pack_base, unpack_base
 from tests.video.clips import SMALL_LAYERS
 from tests.viewers.rooftop import shoot_in_a_loop
 
@@ -54,9 +55,16 @@ def stamps(user_agent):
     return [[f.pts for f in frames if isinstance(f, kind)] for kind in (av.VideoFrame, av.AudioFrame)]
 
 
-@pytest.mark.parametrize("player", ["VLC/3.0.21 LibVLC/3.0.21", "libmpv", "mpv 0.27.2"])
-def test_e21_a_player_that_would_wait_out_an_outage_again_is_sent_no_gap(player):
-    video, sound = stamps(player)
+@pytest.mark.parametrize(("player", "has_sound"), [("libmpv", True), ("mpv 0.27.2", True), ("Lavf", False)])
+def test_e21_mpv_has_a_sound_track_to_follow_over_a_gap_even_if_the_source_is_silent(player, has_sound):
+    _, _, base = unpack_base(picture(0).layers[0])
+    silent = Picture(0, True, False, (1,), [pack_base(0, [], base)])
+    _, stream = Showing([silent], Muxer(SMALL_LAYERS), 0).after(first_place(player), 1)
+    assert (b"A_OPUS" in stream) == has_sound
+
+
+def test_e21_vlc_is_sent_no_gap():
+    video, sound = stamps("VLC/3.0.21 LibVLC/3.0.21")
     assert len(video) == len(TICKS) and all(0 < b - a < 54 for a, b in pairwise(video))
     assert {b - a for a, b in pairwise(sound[:-1])} == {20}  # FFmpeg gives the last no stamp of its own.
 

@@ -44,8 +44,6 @@ DISMISSALS_PER_S, LONGEST_DISMISSAL_S = 500, 3
 """Players come back through the front port, so a process lets its crowd go a few at a time."""
 MAX_MESSAGE_BYTES = 64
 MAX_PADDING_KB = 64
-PLAYERS_OF_GAPS = ("VLC", "libmpv", "mpv")
-"""These stop their clocks while starved, and would then sit through the gap in the stamps as well."""
 
 _WEBM_RESPONSE = (
     b"HTTP/1.1 200 OK\r\nContent-Type: video/webm\r\nCache-Control: no-store\r\nConnection: close\r\n\r\n"
@@ -264,7 +262,13 @@ class ViewerServer:
 
 
 def first_place(user_agent: str) -> Place:
-    return Place(websocket=False, skipped_ms=0 if user_agent.startswith(PLAYERS_OF_GAPS) else None)
+    """Two players stop their clocks in an outage, and then sit through its gap in the stamps as well.
+
+    mpv jumps the gap if it has a sound track to follow. VLC never does, so its gaps are closed.
+    """
+    if user_agent.startswith(("libmpv", "mpv")):
+        return Place(websocket=False, has_sound=True)
+    return Place(websocket=False, skipped_ms=0 if user_agent.startswith("VLC") else None)
 
 
 def _reply(viewer: Viewer, data: bytes) -> None:

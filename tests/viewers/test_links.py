@@ -68,6 +68,7 @@ def test_a_capital_or_trailing_punctuation_simply_works(front, typed, meant):
     ],
 )
 def test_a_wrong_link_offers_the_nearest_names(front, typed, offered):
+    """E7."""
     answer = get(front, typed)
     assert answer.status == 404 and "width=device-width" in answer.text
     assert re.findall('href="/view/(.*?)"', answer.text) == offered

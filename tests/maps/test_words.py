@@ -76,7 +76,7 @@ def test_a_status_that_could_mean_either_is_asked_about(imported, statuses):
 
 
 @pytest.mark.parametrize(
-    "words", ["Wireless LAN", "W-LAN", "wireless Ethernet bridge", "Wire-less", "RF, no cable"]
+    "words", ["Wireless LAN", "W-LAN", "wireless Ethernet bridge", "Wire-less", "RF, no cable", "not a VPN"]
 )
 def test_a_wireless_lan_is_radio(imported, words):
     """J2."""
@@ -87,7 +87,18 @@ def test_a_wireless_lan_is_radio(imported, words):
 
 @pytest.mark.parametrize(
     "words",
-    ["Planned wireless links", "VPN tunnel", "Fibre", "60 GHz radio", "future", "not built", "WireGuard"],
+    [
+        "Planned wireless links",
+        "VPN tunnel",
+        "Fibre",
+        "60 GHz radio",
+        "future",
+        "not built",
+        "WireGuard",
+        "Mesh on LAN",
+        "MeshVPN",
+        "non-wireless",
+    ],
 )
 def test_a_link_is_left_out_wherever_the_words_stand(imported, words):
     """J2."""

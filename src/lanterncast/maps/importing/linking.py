@@ -14,6 +14,7 @@ from lanterncast.maps.importing.survey import Roof, Span, Survey
 from lanterncast.maps.importing.words import cable_in, filed_under
 from lanterncast.model.mesh import Link, link
 
+_WORD = re.compile(r"[^\W_]+")
 _OFFLINE = "Links that are offline or planned, or end at a site that is"
 _WIRED = "Cable, VPN and other links off the mesh's channel (--radio TYPE)"
 
@@ -103,9 +104,8 @@ def _is_bare(span: Span) -> bool:
 
 def _heed_title(survey: Survey, span: Span, *ends: Roof) -> None:
     """Fields overrule it. The sites' names say nothing: a link from Cable Street may well be radio."""
-    title = span.title[:2000].lower()
-    for name in sorted({name.lower() for end in ends for name in end.aliases}, key=len, reverse=True):
-        title = re.sub(rf"(?<!\w){re.escape(name)}(?!\w)", " ", title) if name in title else title
+    own = set(_WORD.findall(" ".join(name for end in ends for name in end.aliases).lower()))
+    title = _WORD.sub(lambda word: "" if word[0] in own else word[0], span.title[:2000].lower())
     said, span.title = filed_under(title), ""
     was = span.online, span.wired
     span.online &= bool(span.status) or "online" not in said

@@ -65,7 +65,11 @@ _CLAUSE_END = re.compile(r"[()\[\];,.\n|]| [-\u2013\u2014] ")
 def _in_order(text: str) -> tuple[str, ...]:
     text = re.sub(r"(?<=[a-z]{2})(?=[A-Z][a-z]{2})", " ", unicodedata.normalize("NFKC", text[:2000]))
     text = _JOINED.sub(r"\1", _NO_TROUBLE.sub("", text.lower().replace(" ghz", "ghz")))
-    text = text.replace("wire guard", "wireguard").replace("super node", "supernode")
+    text = (
+        text.replace("meshvpn", "mesh vpn")
+        .replace("wire guard", "wireguard")
+        .replace("super node", "supernode")
+    )
     return tuple(re.findall(r"[\d.]{1,5}ghz|\bl2tp|[^\W\d_]+|\d+|[✓✔]", text))
 
 
@@ -86,17 +90,18 @@ def in_service(status: str) -> bool | None:
 def is_absent(text: str) -> bool:
     """Whether free text, such as a title or a type, says not in service. "Active and planned" does not."""
     order = _in_order(text)
-    negated = {at for at in range(len(order)) if NEGATIONS.intersection(order[max(0, at - 2) : at])}
-    said = {word for at, word in enumerate(order) if at not in negated}
-    is_down = said & ABSENT or ("down" in said and _all_known(said)) or any(order[at] in UP for at in negated)
+    said = set(order) - _denied(order)
+    is_down = said & ABSENT or ("down" in said and _all_known(said)) or _denied(order) & UP
     return bool(is_down) and not (said & UP and not {"be", "future", "suspended"} & said)
 
 
 def cable_in(text: str) -> str:
     """The word by which it says that a link is off the mesh's channel, if any."""
     order = _in_order(text)
-    said = {word for before, word in pairwise(("", *order)) if before not in NEGATIONS}
-    return min(said & (WIRED - _ANY_NETWORK if said & RADIO else WIRED), default="")
+    said = set(order) - _denied(order)
+    if "wireless" in _denied(order):
+        return "wired"
+    return min(said & (WIRED - _ANY_NETWORK if said & RADIO - {"mesh"} else WIRED), default="")
 
 
 def says_gateway(text: str) -> bool:
@@ -122,6 +127,12 @@ def plainly_filed_under(text: str) -> dict[str, str]:
     """The same, from those clauses of a text that hold nothing else. "Upgrade planned" drops no site."""
     clauses = _CLAUSE_END.split(_MARKUP.sub(lambda tag: " " if "td" in tag[0] else "\n", text[:2000]))
     return filed_under(" ".join(clause for clause in clauses if _all_known(words_of(clause) - GATEWAY)))
+
+
+def _denied(order: tuple[str, ...]) -> set[str]:
+    """The words that follow a negation, as in "not yet built" and "not a VPN"."""
+    words = [word for word in order if word not in _FILLERS and word not in ("yet", "longer", "of")]
+    return {word for before, word in pairwise(words) if before in NEGATIONS}
 
 
 def _all_known(words: frozenset[str] | set[str]) -> bool:

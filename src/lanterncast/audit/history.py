@@ -35,6 +35,7 @@ class Situation(NamedTuple):
     misconfigured: frozenset[int]
     reachable: frozenset[int]
     majority: bool
+    any_controller: bool
     settles: bool
     """False while a link loses too much or in long bursts, or no majority could plan around what is amiss."""
     why_unreachable: dict[int, Why]
@@ -202,6 +203,7 @@ def _situation(world: World, amnesiacs: set[int]) -> Situation:
         misconfigured=frozenset(world.misconfigured),
         reachable=world.reachable(),
         majority=majority,
+        any_controller=bool(working),
         settles=not (heavy or bursty) and (majority or not (amiss.relays or world.cut or world.loss)),
         why_unreachable=world.why_unreachable(),
         head_ends=world.working_head_ends(),

@@ -1,13 +1,12 @@
 """No reachable access point is without the base layer for more than 3 s, unless it is excused."""
 
 from collections import defaultdict
-from collections.abc import Callable
 from functools import reduce
 
+from lanterncast.audit.commits import Commits
 from lanterncast.audit.history import History
 from lanterncast.audit.report import Clause, Excuse, Findings
 from lanterncast.audit.spans import Span, Steps, at_least, intersect, lasting, subtract, union
-from lanterncast.model.plan import Plan
 from lanterncast.model.score import heard_layers
 
 MAX_OUTAGE_S = 3.0
@@ -33,7 +32,7 @@ def check_outages(
     first_frame: int,
     history: History,
     running: Steps,
-    plan_of: Callable[[int], Plan | None],
+    commits: Commits,
     findings: Findings,
 ) -> list[Excuse]:
     """Returns why the others that were over the limit are no breach."""
@@ -48,7 +47,7 @@ def check_outages(
     long = sorted((a, b, relay) for relay, spans in outages.items() for a, b in spans if b - a > limit)
     if not long:
         return []
-    for_all, by_relay = _head_end_excuses(history, limit), _plan_excuses(history, running, plan_of)
+    for_all, by_relay = _head_end_excuses(history, limit), _plan_excuses(history, running, commits)
     excused: dict[str, dict[int, int]] = defaultdict(dict)
     for start, end, relay in long:
         left = subtract([(start, end)], union(for_all + by_relay[relay]))
@@ -93,18 +92,20 @@ def _head_end_excuses(history: History, limit: int) -> list[Span]:
     return excuses
 
 
-def _plan_excuses(
-    history: History, running: Steps, plan_of: Callable[[int], Plan | None]
-) -> list[list[Span]]:
-    """For each relay, when there was no majority and the running plan could not bring it the base layer."""
+def _plan_excuses(history: History, running: Steps, commits: Commits) -> list[list[Span]]:
+    """For each relay, when there was no majority, and no plan that needs none could bring it the base layer.
+
+    Those are the running plan, and its rescue if any one controller is there to call it.
+    """
     mesh = history.mesh
     excuses: list[list[Span]] = [[] for _ in mesh.relays]
     for start, end, situation in lasting(history.situations):
         for epoch_start, epoch_end, epoch in () if situation.majority else lasting([(0, 0), *running]):
             for span in intersect([(start, end)], [(epoch_start, epoch_end)]):
-                plan = plan_of(epoch)
-                heard = heard_layers(mesh, plan, situation.down_links(mesh)) if plan else [0] * len(excuses)
-                for relay, layers in enumerate(heard):
-                    if not layers:
-                        excuses[relay].append(span)
+                rescue = [epoch + 1] if situation.any_controller and epoch + 1 in commits.rescues else []
+                plans = filter(None, map(commits.plan, (epoch, *rescue)))
+                heard = [heard_layers(mesh, plan, situation.down_links(mesh)) for plan in plans]
+                for relay, own in enumerate(excuses):
+                    if not any(layers[relay] for layers in heard):
+                        own.append(span)
     return excuses

@@ -100,7 +100,7 @@ class Audit:
             self.counted[0],
             self.history,
             self.running,
-            self.commits.plan,
+            self.commits,
             findings,
         )
         self._blame = blame_of(self.history, self.commits, self.running)

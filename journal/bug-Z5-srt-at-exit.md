@@ -13,3 +13,5 @@ runs of the ingest tests, four ended in "double free or corruption".
 with `os._exit`, which would have hidden this.
 
 **Cost.** None measured.
+
+The test's first form listed the threads once, and failed in a rehearsal: the kernel lists a joined thread for a moment more. It now waits for them to go.

@@ -36,6 +36,7 @@ def test_among_many_kills_an_outage_is_charged_to_the_one_that_began_it(tmp_path
         pytest.param(1622003, 42, "rescue is-lifted", id="a rescue ends 2.15 s after 97 links are cut"),
     ],
 )
+@pytest.mark.long
 def test_a_known_breach(tmp_path, seed, seconds, clause):
     clauses = clauses_in(tmp_path / "trial", seed, seconds)
     assert clauses <= {clause}

@@ -81,6 +81,7 @@ def test_no_district_of_a_city_is_said_to_need_more_than_a_real_plan_uses(shape)
     assert 5 < Relaxation(mesh, near, asks, west).linear(time.monotonic() + 60, 1e-2).slots <= 70
 
 
+@pytest.mark.long
 def test_a_city_of_many_districts_is_proved_short_of_its_top_layer():
     mesh = generate_city(400, seed=1, radio=Radio(slots=60))
     bound = floor_bound(mesh, reached=4, seconds=120)

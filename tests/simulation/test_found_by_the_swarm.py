@@ -97,5 +97,6 @@ def test_a_backlog_of_alerts_at_a_one_slot_sender_does_not_keep_new_tables_from_
     assert play(("reboot", 850022, True))["breaches"] == []
 
 
+@pytest.mark.long
 def test_a_launch_with_58_hops_and_frames_of_20_ms():
     assert run_seed(700107, 900).problems == ()

@@ -48,6 +48,7 @@ def test_a_reboot_with_30_hops_and_frames_of_20_ms(tmp_path):
         pytest.param(("mass", 850017, True), id="a mass failure in a crowded frame", marks=TOO_CROWDED),
     ],
 )
+@pytest.mark.long
 def test_a_disaster(disaster):
     run = play(disaster)
     assert run["warned"]

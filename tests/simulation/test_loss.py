@@ -65,5 +65,6 @@ def test_a_bad_leaf_gets_the_base_layer_if_there_is_room(tmp_path):
 
 
 @pytest.mark.parametrize(("percent", "seconds"), [(16, 11), (20, 9)])
+@pytest.mark.long
 def test_heavy_loss_all_along_a_deep_city_breaks_no_rule(percent, seconds):
     assert not measure(("lantern-bay", percent), seconds=seconds, seed=1, real=False)["breach_counts"]

@@ -4,19 +4,23 @@ import sys
 from tests.video.test_ingest import needs_srt
 
 SCRIPT = """
-import atexit, pathlib
+import atexit, time, psutil
 from lanterncast.video.ingest.srt import SrtDoor
 
-def threads():
-    return [path.read_text() for path in pathlib.Path("/proc/self/task").glob("*/comm")]
+def wait_for_its_threads():
+    # A thread that has been joined is listed for a moment more.
+    while psutil.Process().num_threads() > before:
+        time.sleep(0.01)
+    print("gone")
 
-atexit.register(lambda: print(*threads()))
+before = psutil.Process().num_threads()
+atexit.register(wait_for_its_threads)
 SrtDoor("127.0.0.1", 0, "").close()
-assert "SRT:GC\\n" in threads()
+assert psutil.Process().num_threads() > before
 """
 
 
 @needs_srt
 def test_no_thread_of_libsrt_is_left_to_race_its_destructors_at_exit():
     """Z5: the process then aborted or hung, after all its work was done."""
-    assert "SRT" not in subprocess.check_output([sys.executable, "-c", SCRIPT], text=True, timeout=60)
+    assert subprocess.check_output([sys.executable, "-c", SCRIPT], text=True, timeout=30) == "gone\n"

@@ -45,10 +45,10 @@ def check_commands(folder: Path, seed: int) -> Iterator[Breach]:
 
 
 def check_resumed(earlier: Record, later: Record) -> Iterator[Breach]:
-    """`later` ran on the store that `earlier` left. Its last commit is an odd epoch and that one's twin."""
-    last, aired = (max(earlier.plans) - 1) | 1, later.sent["epoch"].min()
+    """`later` ran on the store that `earlier` left."""
+    last, aired = max(earlier.plans), later.sent["epoch"].min()
     if (lowest := min(*later.plans, aired)) < last or aired < earlier.sent["epoch"].max():
-        yield Breach("2 state-goes-on", f"epoch {lowest} follows a run that reached {max(earlier.plans)}")
+        yield Breach("2 state-goes-on", f"epoch {lowest} follows a run that reached {last}")
     elif changed := [epoch for epoch, plan in later.plans.items() if earlier.plans.get(epoch, plan) != plan]:
         yield Breach("2 state-goes-on", f"epochs {changed} have other plans in the later run")
 

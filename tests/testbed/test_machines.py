@@ -125,7 +125,7 @@ def test_every_role_joins_the_next_run_when_the_airs_machine_has_lost_power(star
     second.stop()
     assert Path(f"{first.record}.1", "commits.jsonl").read_text() == commits
     ordinary, rescue = (json.loads(line)["epoch"] for line in commits.splitlines()[-2:])
-    assert second.epochs()[0] >= ordinary and second.epochs()[1] >= rescue
+    assert second.epochs()[0] >= rescue > ordinary
     assert (folder / "store" / "controller-0").is_dir()
 
 

@@ -21,4 +21,4 @@ def test_two_of_three_controllers_go_on_after_every_role_has_ended_with_the_run(
             machine.named(f"lc {name}")
     second = start_air(start, folder, program=("-c", AT_ONCE)).until_ready()
     second.stop()
-    assert second.epochs()[:2] == first.epochs()[-2:] or second.epochs()[0] > first.epochs()[-1]
+    assert second.epochs()[0] >= first.epochs()[-1]

@@ -133,6 +133,7 @@ def test_relays_that_trust_their_own_clocks_collide(start, ladder):
 
 
 def test_a_second_run_on_the_same_state_goes_on_from_its_epoch(start, ladder, tmp_path):
+    """D23: its record opened one epoch below the first run's last."""
     scenario = write_scenario(tmp_path, 2, {"at": 0, "do": "kill", "relays": ["busiest"]})
     words = ("run", ladder, "--scenario", scenario, "--state", tmp_path / "state", *QUICK)
     first = start(*words)
@@ -140,7 +141,7 @@ def test_a_second_run_on_the_same_state_goes_on_from_its_epoch(start, ladder, tm
     second = start(*words)
     second.report()
 
-    assert second.epochs()[0] >= first.epochs()[-2] > 1
+    assert second.epochs()[0] >= first.epochs()[-1] > 1
 
 
 def test_the_demo_prints_where_to_watch(start):

@@ -78,7 +78,8 @@ class Commits:
                 None,
                 f"epoch {epoch} was committed after epoch {self._last_epoch}",
             )
-        may_be_twin = self._has_rescues and epoch % 2 == 0 and epoch - 1 in self.frames
+        follows_its_twin = epoch - 1 in self.frames or not self.frames  # The first may be an earlier run's.
+        may_be_twin = self._has_rescues and epoch % 2 == 0 and follows_its_twin
         if plan is None and epoch < self._plans_from:
             self.rescues.update([epoch] * may_be_twin)
         elif plan is None:

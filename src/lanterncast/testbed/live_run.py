@@ -293,7 +293,8 @@ class LiveRun:
                     await asyncio.sleep(0.002)
 
     def hear_commit(self, commit: Commit, seen_frame: int | None) -> None:
-        """A stored plan for another mesh is no part of this run."""
+        """A stored plan for another mesh is no part of this run. No earlier run's epoch airs in this one,
+        so only the very last is recorded, to show where this run goes on from."""
         if commit.mesh_fingerprint == self._mesh.fingerprint:
             if not self.commits and (warning := recovery_warning(self._mesh, commit.plan)):
                 log.warning("%s", warning)
@@ -301,7 +302,8 @@ class LiveRun:
             self.planned |= commit.run_id == self._run_id
             frame = self.frame if seen_frame is None else min(seen_frame, self.frame)
             self._commit_frame = max(frame, self._commit_frame)
-            for plan in self.installation.plans_of(commit):
+            plans = self.installation.plans_of(commit)
+            for plan in plans if commit.run_id == self._run_id else plans[-1:]:
                 self.record.commit(self._commit_frame, plan)
             log.debug("frame %d: epoch %d is committed", self.frame, commit.plan.epoch)
 

@@ -3,7 +3,7 @@ from dataclasses import replace
 import pytest
 
 from benchmarks.takeovers import UNPLANNED_S, Freezes
-from lanterncast.controller.recovery import recovery_warning, worst_recovery_s
+from lanterncast.controller.recovery import longest_recovery_s, recovery_warning, worst_recovery_s
 from lanterncast.maps.generate import generate_city
 from lanterncast.model.mesh import Layer, Radio, link
 from lanterncast.planner.search.first_plan import find_plan
@@ -100,3 +100,13 @@ def test_takeovers_do_not_freeze_the_far_end_of_75_hops_for_long(tmp_path):
             city.do("resume", head_end=True)
             city.wait(1)
         assert watch.take_longest_s() <= UNPLANNED_S
+
+
+def test_q7_the_longest_recovery_allows_for_the_long_way_round():
+    plan = find_plan(mesh := ring(80), steps=5)
+    assert worst_recovery_s(mesh, plan) < 3 < longest_recovery_s(mesh, plan)
+
+
+def test_q2_a_guard_that_the_time_cannot_cross_the_city_with_is_warned_of():
+    mesh = replace(chain(40), radio=Radio(guard_us=1))
+    assert "guard" in recovery_warning(mesh, find_plan(mesh, steps=5))

@@ -13,6 +13,7 @@ from lanterncast.controller.installation import Installation, install
 from lanterncast.controller.lease_length import lease_frames, sender_hops
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Plan
+from lanterncast.planner.time_reach import guard_warning
 from lanterncast.planner.turns import Turns
 
 PROMISE_S = 3.0
@@ -33,8 +34,17 @@ def worst_recovery_s(mesh: Mesh, plan: Plan) -> float:
     return _recovery_s(installation, plan, sender_hops(mesh, installation.rescue or plan))
 
 
+def longest_recovery_s(mesh: Mesh, plan: Plan) -> float:
+    """The same, if one cut also forces the longest detour. Several failures can force a longer one."""
+    installation = install(mesh, Turns.of(plan))
+    hops = max(sender_hops(mesh, installation.rescue or plan), detour_hops(mesh))
+    return _recovery_s(installation, plan, hops)
+
+
 def recovery_warning(mesh: Mesh, plan: Plan) -> str | None:
     """Which kind of failure can keep the base layer away for over 3 s, and why, if there is one."""
+    if warning := guard_warning(mesh, plan):
+        return warning
     installation = install(mesh, Turns.of(plan))
     opening = f"The base layer cannot always be back in {PROMISE_S:g} s:"
     frames = f"frames of {mesh.radio.frame_ms:g} ms"

@@ -4,7 +4,7 @@
 
 **Cause.** The newest file of a table is renamed as it grows, and so is each mark. The backup held them under both names, and the audit read both.
 
-**Fix.** Of files with one writer and number, and of marks with one start, only the latest counts.
+**Fix.** Of files with one writer and number, and of marks with one start, only the latest counts. My first version also dropped files that share a number and no frame, which a second reviewer caught.
 
 **Test.** `test_a_backup_that_is_made_twice_into_one_folder_is_the_later_record`.
 

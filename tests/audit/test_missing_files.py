@@ -164,3 +164,12 @@ def test_a_backup_whose_cap_mark_is_older_than_its_tables_blames_nobody(record):
         path.unlink()
     report = run_audit(record)
     assert report.all_kept and report.air_checked_from_frame == 600
+
+
+def test_files_that_share_a_number_and_no_frame_are_all_read(record):
+    """W27."""
+    expected = run_audit(record)
+    for path in list((record / "sent").iterdir()):
+        path.rename(path.with_stem(f"{path.stem[:21]}-split-0"))
+    (record / "whole/air-0.json").unlink()
+    assert run_audit(record) == expected

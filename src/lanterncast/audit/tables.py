@@ -1,8 +1,10 @@
 """Reading a Parquet table in frame order and bounded memory, however it was split, ordered or typed."""
 
 import re
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
+from itertools import permutations
 from pathlib import Path
 from typing import NamedTuple
 
@@ -45,10 +47,18 @@ class Name(NamedTuple):
 
 def files_of(folder: Path) -> list[Path]:
     """A file is renamed as it grows, so a backup that was made twice has it twice. The later one counts."""
-    names = {path: Name.of(path) for path in folder.rglob("[!.]*.parquet")}
-    growing = sorted((name.last_frame, -name.first_frame, path) for path, name in names.items() if name)
-    latest = {(path.parent, *path.stem.split("-")[2:]): path for *_, path in growing}
-    return sorted([*latest.values(), *(path for path, name in names.items() if not name)])
+    paths = sorted(folder.rglob("[!.]*.parquet"))
+    namesakes: dict[tuple[Path, str, int], list[tuple[Name, Path]]] = defaultdict(list)
+    for path in paths:
+        if name := Name.of(path):
+            namesakes[path.parent, name.part, name.number].append((name, path))
+    outgrown = {
+        path
+        for files in namesakes.values()
+        for (early, path), (late, _) in permutations(files, 2)
+        if late.first_frame <= early.first_frame and early.last_frame <= late.last_frame
+    }
+    return [path for path in paths if path not in outgrown]
 
 
 class _Group(NamedTuple):

@@ -2,7 +2,7 @@
 
 **Found by** earlier checks from outside, by models. The other half of W15, about replay, has another cause.
 
-**Cause.** The page's sentences did not account for every thinned layer in a rate, nor for a fallback as the reason for a missing layer.
+**Cause.** The page's sentences named only the lowest thinned layer, with a rate that left out the others. What was wrong about fallbacks was not written down, and they have since become the rescue.
 
 **Fix.** The first build of 0.3.0 names every thinned layer among those that an access point gets, with the rate that they then carry, and says when a rescue holds the city on the base.
 

@@ -155,6 +155,11 @@ def test_w26_darkness_whose_reason_keeps_changing_fires_an_alert(seen):
     assert firing(seen, "well", access_points_dark=[1] * SCRAPES, **turns) == {"AccessPointsDark"}
 
 
+def test_w32_a_source_that_is_down_only_now_and_then_fires_an_alert(seen):
+    flapping = {"sources_failed": [1, 0] * (SCRAPES // 2), "backup_on_air": [1] * SCRAPES}
+    assert firing(seen, "well", **flapping) == {"SourceFailed"}
+
+
 def test_an_air_that_stands_still_fires_an_alert(seen):
     assert firing(seen, "well", frames_go_on=False) == {"AirStopped"}
 

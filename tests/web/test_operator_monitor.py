@@ -102,6 +102,12 @@ def test_a_long_outage_breaks_the_fourth_promise_unless_there_was_no_majority(ru
     assert broken(monitor) == ["Base layer in 3 s"]
 
 
+def test_e10_an_outage_without_a_majority_is_left_to_the_audit_which_excuses_only_some(run, monitor):
+    run.do("kill", relays=["hill"], controllers=[0, 1])
+    wait(monitor, 4)
+    assert monitor.promises()[-1].state == "not shown"
+
+
 def test_once_the_air_has_been_slow_the_fourth_promise_is_not_shown_but_can_be_broken(run, monitor):
     wait(monitor, 6)
     for run.real_time_factor in (0.5, 1):
@@ -384,6 +390,7 @@ def test_a_backup_on_the_air_is_not_live_and_a_standbys_sources_are_watched_too(
     assert stand("down", "up", on_air=1) == ("Backup source 2 is on the air", ["Source 1 down"])
     metrics = metrics_text(monitor).splitlines()
     assert {"lanterncast_source_on_air 2.0", "lanterncast_sources_failed 1.0"} <= set(metrics)
+    assert "lanterncast_backup_on_air 1.0" in metrics
     assert stand("up", "up", on_air=0) == ("Live", [])
     assert told(log) == [
         "Source 1 frozen",

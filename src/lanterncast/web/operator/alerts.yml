@@ -123,11 +123,11 @@ groups:
         annotations:
           summary: "Live controllers that take no part in the store: {{ $value }}. /status says why."
       - alert: LanterncastSourceFailed
-        expr: lanterncast_sources_failed > 0 and lanterncast_ready == 1
+        expr: lanterncast_sources_failed + lanterncast_backup_on_air > 0 and lanterncast_ready == 1
         for: 15s
         labels: {severity: warning}
         annotations:
-          summary: "Sources that are down or frozen: {{ $value }}. /status says which, and what is on the air."
+          summary: A source is down, frozen or unsteady. /status says which, and what is on the air.
       - alert: LanterncastRestarted
         expr: changes(lanterncast_start_time_seconds[10m]) > 0
         labels: {severity: warning}

@@ -12,6 +12,7 @@ from lanterncast.model.scenario import Cause
 from lanterncast.model.world import State
 from lanterncast.web.operator.darkness import WHYS
 from lanterncast.web.operator.monitor import Monitor
+from lanterncast.web.operator.sources import backup_on_air
 
 CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 _BYTES_PER_MEGABIT = 125_000
@@ -66,6 +67,8 @@ def _cluster(monitor: Monitor) -> Iterator[Metric]:
     yield _metric("source_up", "0 while viewers get a slate or a held picture.", source.state == "up")
     on_air = source.lineup.on_air + 1 if source.lineup else None
     yield _metric("source_on_air", "Which source viewers get, counted from 1.", on_air)
+    on_backup = backup_on_air(source) is not None
+    yield _metric("backup_on_air", "1 while viewers get a backup that nobody chose.", on_backup)
     meaning = "Sources that are down or frozen, where there are several, and those of a standby head-end."
     yield _metric("sources_failed", meaning, len(monitor.source_failed_s))
     yield _metric("new_pictures_per_second", "Pictures sent that are not repeats, lately.", source.new_per_s)

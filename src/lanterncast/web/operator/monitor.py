@@ -252,6 +252,8 @@ class Monitor:
         if base.state == "holding" and self._slowest < MIN_REAL_TIME:
             slow = f"not shown: the air ran at {self._slowest:.2f} of real time"
             base = Promise(base.name, "not shown", slow, base.checked)
+        elif base.state == "holding" and excused:  # Only the audit can tell whether it needed one.
+            base = Promise(base.name, "not shown", base.figure, base.checked)
         return [
             promise(
                 "No collision",

@@ -19,7 +19,7 @@ showed the first of these mistakes, and running it the other two:
 
 The faults on real processes then found the opposite mistake: a long-retired folder, once damaged, stopped the store for ever.
 
-The model finds no breach in 48,556 states (three runs of 1, 2, 3 or 5 seats, one fault). It leaves out damage to most disks of a store that is halfway
+The model finds no breach in 32,505 states (three runs of 1, 2, 3 or 5 seats, one fault). It leaves out damage to most disks of a store that is halfway
 through growing: if the only disk of a store of one is ruined just then, the stale folders beside it can win.
 
 **Tests.** `tests/store/test_changed_seats.py`, `test_released_stores.py` and `test_founding_model.py`.

@@ -7,6 +7,15 @@ makes two commits before a repair is out.
 
 **Fix.** Lines are kept for the next question, even when the asker has given up on a slow answer.
 
+On real processes, with 40 relays and 40 ms each way between controllers, the leader was killed with the three busiest relays six times:
+
+| | Seconds to the first commit | Longest outage |
+|---|---|---|
+| A new connection for each question | 1.9, 3.5, 3.6, 4.0, 4.2, 5.2 | 1.17 s |
+| Lines kept | 1.3, 1.5, 1.5, 2.3, 2.4, 2.5 | 1.73 s |
+
+So on this mesh the outage was already within 3 s, presumably by the rescue of 0.3.0's first build, which needs no commit. The fix brings the repair itself within them.
+
 **Test.** `tests/store/test_peers.py`.
 
 **Cost.** Up to four idle connections to each other controller.

@@ -6,6 +6,10 @@
 
 **Fix.** That, and a founding no longer writes its seed, which took up to two syncs for each copy that it fetched, and two more on each follower. The founders also write their marks side by side.
 
+With every sync slowed by 50 ms (`strace -e inject=fsync,fdatasync:delay_exit=50000` on `benchmarks.store_speed`), a commit took 0.18 s, and the first after restarting all
+controllers 1.7 s (worst 2.1, of five). That slows only syncs. A disk really capped at 20 operations a second was not tried, and nor was the outage measured; with a restarted
+head-end's lease on top, it may still come near 3 s.
+
 **Test.** `tests/store/test_syncs.py` counts the syncs between a restart and the first commit.
 
 **Cost.** None.

@@ -186,12 +186,13 @@ def test_a_stored_plan_for_another_mesh_is_replaced_under_the_next_epoch():
 
 def test_nothing_is_committed_behind_an_epoch_that_the_head_end_already_runs():
     room = settled()
+    before = len(room.commits)
     room.head_end = HeadEndStatus(nonce=1, epoch=50, start=0)
     room.wait(10)
-    before = len(room.commits)
     room.cut_a_tree_link()
     room.wait(50)
-    assert all(commit.plan.epoch > 51 for commit in room.commits[before:])
+    epochs = [commit.plan.epoch for commit in room.commits[before:]]
+    assert epochs and min(epochs) > 51
 
 
 def test_a_leader_with_no_memory_does_not_plan_over_a_link_that_the_last_one_avoided():

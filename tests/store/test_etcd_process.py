@@ -63,3 +63,12 @@ def test_proxy_and_etcd_variables_are_not_obeyed(tmp_path, monkeypatch):
     monkeypatch.setenv("ETCD_NAME", "other")
     (tmp_path / ("a deep folder, " * 10)).mkdir()
     asyncio.run(story())
+
+
+@with_controllers(1)
+async def test_an_etcd_that_hangs_alone_is_replaced(rig):
+    """T36."""
+    commit = await rig.commit(0, mark=7)
+    [etcd] = psutil.Process(rig.seats[0].pid).children()
+    etcd.suspend()
+    await assert_holds(rig, commit, 0)

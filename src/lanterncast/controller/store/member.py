@@ -22,6 +22,7 @@ from lanterncast.wire.store import Level
 
 START_POLL_S = 0.01
 PROBE_S = 1
+MISSED_PROBES = 3
 NEWS_S = 0.5
 RISE_S = KEEP_S = 1
 ADMISSION_S = 2
@@ -65,12 +66,17 @@ class Member:
         self._copying = Copying(etcd, disk, on_learnt)
         self._seating = Seating(etcd, self._seats)
         self._admitting = asyncio.Lock()
-        self._compacted = 0
+        self._compacted = self._missed_probes = 0
 
     @property
     def disk_trouble(self) -> str | None:
         """etcd can go on in space that it has set aside, while this disk counts toward no commit."""
         return self._copying.trouble or self._disk.stall
+
+    @property
+    def hangs(self) -> bool:
+        """Counting probes, not time, keeps a pause of the whole controller from looking like this."""
+        return self._missed_probes >= MISSED_PROBES
 
     async def open(self, seed: Contents | None) -> None:
         """Returns once the member has caught up with a leader."""
@@ -94,8 +100,10 @@ class Member:
         leader, own_id, revision, was_open = None, None, 0, self.is_open
         with contextlib.suppress(EtcdError, TimeoutError):
             if was_open:
+                self._missed_probes += 1
                 async with asyncio.timeout(PROBE_S):
                     answer = await self.etcd.call("maintenance/status")
+                self._missed_probes = 0
                 leader, own_id = answer.get("leader"), answer["header"]["member_id"]
                 revision = int(answer["header"]["revision"])
                 async with asyncio.timeout(PROBE_S):

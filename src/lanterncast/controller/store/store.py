@@ -208,6 +208,8 @@ class Store:
         held, since = None, 0.0
         while not member.etcd.ended.done():
             await member.probe()
+            if member.hangs and not member.etcd.ended.done():
+                return "etcd does not answer"
             verdict = None
             if member.status.has_leader:
                 self._roll.forget()

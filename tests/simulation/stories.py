@@ -78,7 +78,7 @@ def running(mesh, directory, *, clean=True, **options):
     with unaudited(mesh, directory, **options) as city:
         yield city
     city.report = run_audit(directory)
-    assert not clean or city.report.ok, [str(breach) for breach in city.report.breaches]
+    assert not clean or city.report.all_kept, [*map(str, city.report.breaches), city.report.verdicts]
 
 
 def flap(city, way, *, lost_s, back_s, times):

@@ -100,3 +100,7 @@ def test_a_backlog_of_alerts_at_a_one_slot_sender_does_not_keep_new_tables_from_
 @pytest.mark.long
 def test_a_launch_with_58_hops_and_frames_of_20_ms():
     assert run_seed(700107, 900).problems == ()
+
+
+def test_y3_a_cut_after_heavy_loss_with_few_rescue_slots():
+    assert play(("loss", 895020, True))["breaches"] == []

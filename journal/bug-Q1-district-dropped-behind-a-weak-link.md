@@ -18,5 +18,5 @@ than is believed, which took 121 slots of 119, where the loss itself takes 114. 
 would cost rate. A test also found that the last try for the base layer, over every usable link, was skipped if the other links lost nothing, and began with its
 budget spent. Each try now has its own budget.
 
-**Cost.** A plan without the margin is thinned as soon as the controller believes a little more loss than the file gave. A mesh with hardly room for the base
+**Cost.** A plan without the margin is thinned once the controller believes a little more loss than the file gave: simulated for 30 s, the street fell to 5.6 Mbps. A mesh with hardly room for the base
 layer can take up to four budgets.

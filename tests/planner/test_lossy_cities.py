@@ -133,7 +133,6 @@ def test_neither_the_reserve_nor_the_search_gives_a_lower_rate_than_a_plainer_pl
     assert score(mesh, api.plan(mesh, steps=20, seed=1)).floor_mbps >= best
 
 
-@pytest.mark.xfail(strict=True, reason="Q6: a repair takes those slots first")
 def test_a_cut_off_district_keeps_its_slots_while_others_are_free():
     """Q6: relay 7 must send in place of relay 5, while relays 1 to 4 are cut off."""
     links = [*pairwise(range(5)), (0, 5), (5, 6), (0, 7), (6, 7)]

@@ -26,6 +26,12 @@ def test_plans_that_ran_only_before_the_oldest_transmission_go(tmp_path, monkeyp
         == 0
     )
     whole = json.loads((record / "report.json").read_text())
+    # Transmissions can shorten what a relay claims to have served, so both sides go without them.
+    with monkeypatch.context() as keeping:
+        keeping.setattr(tables, "_trim_plans", lambda directory: None)
+        tables.trim(record, 1)
+    assert (record / "epochs/1.json").exists()
+    with_plans = run_audit(record)
 
     tables.trim(record, 1)
 
@@ -35,7 +41,7 @@ def test_plans_that_ran_only_before_the_oldest_transmission_go(tmp_path, monkeyp
     report = run_audit(record)
     assert report.ok and (report.epochs, report.worst_served_mbps) == (
         whole["epochs"],
-        whole["worst_served_mbps"],
+        with_plans.worst_served_mbps,
     )
     assert any(f"plans before epoch {min(kept)}" in note for note in report.notes)
     assert main(["report", str(record), "--out", str(tmp_path / "report.html")]) == 0

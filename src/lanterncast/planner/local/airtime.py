@@ -87,6 +87,24 @@ def give_back(air: Airtime, old: Airtime, relays: Ints, level: Ints) -> None:
                 put(air, relay, slot, int(layer))
 
 
+def vacate(air: Airtime, old: Airtime, dormant: Ints, live: Flags) -> None:
+    """Moves live relays out of the slots that they took from dormant ones, into others that are free.
+
+    The slots of the lowest layers are returned first.
+    """
+    claimed = np.zeros_like(air.layer)
+    for relay in dormant.tolist():
+        around, row = air.to[air.start[relay] : air.start[relay + 1]], old.layer[relay]
+        claims = claimed[around]
+        claimed[around] = np.where((row > 0) & ((claims == 0) | (row < claims)), row, claims)
+    taken = (claimed > 0) & (air.layer > 0) & (old.layer == 0) & live[:, None]
+    for relay, slot in np.argwhere(taken)[np.argsort(claimed[taken], kind="stable")].tolist():
+        if len(free := np.flatnonzero((air.blocked[relay] == 0) & (claimed[relay] == 0))):
+            rows = air.layer[[relay]]
+            rows[0, [slot, free[np.abs(free - slot).argmin()]]] = 0, rows[0, slot]
+            write(air, np.array([relay]), rows)
+
+
 @native
 def fill(air: Airtime, relay: int, layers: int, chains: int, dice: Ints) -> bool:
     """Gives `relay` the slots that it needs for so many layers, trying `chains` ways to make room for each.

@@ -124,13 +124,22 @@ def test_nobody_with_a_cleaner_way_is_fed_over_a_dear_link(mesh):
         assert loss <= 0.07 or loss > 0.2 or not has_cleaner_way(mesh, child, loss)
 
 
-@pytest.mark.parametrize("seed", [22, 70, 97, 106, 118, 169, 177, 275, 318])
+@pytest.mark.parametrize("seed", [22, 70, 97, 106, 118, 169, 177, 275, 318, 641, 715])
 def test_neither_the_reserve_nor_the_search_gives_a_lower_rate_than_a_plainer_plan(seed):
     """Q6."""
     mesh = tangle(seed)
     plainer = (api.plan(mesh, steps=20, seed=1, reserve=False, method=method) for method in METHODS)
     best = max(score(mesh, plan).floor_mbps for plan in plainer)
     assert score(mesh, api.plan(mesh, steps=20, seed=1)).floor_mbps >= best
+
+
+@pytest.mark.parametrize("seed", [60, 64, 93, 107])
+def test_plan_names_no_lower_rate_than_the_first_small_steps_of_a_quiet_night_reach(seed):
+    """Q8."""
+    mesh = tangle(seed)
+    plan = api.plan(mesh, steps=20, seed=1)
+    later = settled(mesh, plan, Conditions.of(mesh), steps=0)
+    assert score_under_loss(mesh, plan).floor_mbps == score(mesh, later).floor_mbps
 
 
 def test_a_cut_off_district_keeps_its_slots_while_others_are_free():

@@ -5,7 +5,9 @@ beside one with no reserve and the textbook trees, and one of those that wins ge
 """
 
 import time
+from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from typing import Any
 
 from lanterncast.model.errors import UserError
@@ -14,6 +16,7 @@ from lanterncast.model.plan import Conditions, Plan
 from lanterncast.model.score import score
 from lanterncast.planner.local.draft import Draft
 from lanterncast.planner.local.judge import Judge
+from lanterncast.planner.local.rates import raise_rates
 from lanterncast.planner.local.rebuild import rebuild_reserve
 from lanterncast.planner.methods import METHODS, Method
 from lanterncast.planner.search.first_plan import Progress, find_plan, vetted, warm_up
@@ -35,11 +38,18 @@ def best_plan(
     warm_up()
     now, began = conditions or Conditions.of(mesh), time.monotonic()
     options |= {"mesh": mesh, "conditions": now, "whole_layers": whole_layers}
-    best = first = find_plan(seconds=seconds, reserve=reserve, method=method, progress=progress, **options)
 
     def merit(plan: Plan) -> tuple[bool, float]:
         return bool(guard_shares(mesh, plan, now).max() <= MISFIT), score(mesh, plan, now).floor_mbps
 
+    def lifted(plan: Plan, reserve: bool) -> Plan:
+        """A search guesses each sender's losses. Its tree's real ones may leave room for more."""
+        if method != "search" or not now.losses or merit(plan)[1] == mesh.layers[-1].mbps:
+            return plan
+        return max(plan, _after(raise_rates, mesh, plan, now, whole_layers, reserve), key=merit)
+
+    found = find_plan(seconds=seconds, reserve=reserve, method=method, progress=progress, **options)
+    best = first = lifted(found, reserve)
     for plainer in [each for each in METHODS[::-1] if method == "search" and (reserve or each != method)]:
         left = None if seconds is None else seconds - (time.monotonic() - began)
         in_time, mbps = merit(best)
@@ -47,18 +57,26 @@ def best_plan(
             break
         with suppress(UserError):
             rival = find_plan(seconds=left and max(0, left), reserve=False, method=plainer, **options)
-            best = max(best, rival, key=merit)
+            best = max(best, lifted(rival, reserve=False), key=merit)
     if not merit(best)[0]:
         raise UserError(guard_warning(mesh, best, now))
     if reserve and best is not first:
-        best = vetted(mesh, _with_reserve(mesh, best, now, whole_layers), now)
-    return best
+        best = _after(partial(rebuild_reserve, like=None), mesh, best, now, whole_layers, reserve)
+    return best if best is found else vetted(mesh, best, now)
 
 
-def _with_reserve(mesh: Mesh, plan: Plan, conditions: Conditions, whole_layers: bool) -> Plan:
+def _after(
+    step: Callable[[Judge], bool],
+    mesh: Mesh,
+    plan: Plan,
+    conditions: Conditions,
+    whole_layers: bool,
+    reserve: bool,
+) -> Plan:
+    """Takes one of `improve`'s local steps until it gains nothing, over a first plan's links."""
     for _ in mesh.relays:
         draft = Draft(mesh, plan, conditions, whole_layers=whole_layers, shun="idle dear")
-        if not rebuild_reserve(Judge(draft, reserve=True), None):
+        if not step(Judge(draft, reserve)):
             break
         plan = draft.finish()
     return plan

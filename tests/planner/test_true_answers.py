@@ -98,6 +98,13 @@ def test_every_form_gives_the_warning_of_a_slow_recovery(command):
     assert json.loads(command(mesh, *EXPLAIN, "--top", "1", "--json"))["warnings"] == [warning]
 
 
+def test_the_worst_recovery_allows_for_the_long_way_round(command):
+    """Q7: it was under 3 s beside a warning of more."""
+    found = json.loads(command(street(90, ring=True), *PLAN, "--json"))
+    warned_s = float(found["warnings"][0].partition("then takes ")[2].split()[0])
+    assert found["worst_recovery_s"] == pytest.approx(warned_s, abs=0.11)
+
+
 def test_the_mean_rate_is_never_below_the_lowest(command):
     """Q8: those who ask for little count as having the top rate in both."""
     mesh = street(3)

@@ -8,7 +8,7 @@ from pathlib import Path
 from msgspec import structs
 
 from lanterncast.cli.progress import progress_bar
-from lanterncast.controller.recovery import worst_recovery_s
+from lanterncast.controller.recovery import longest_recovery_s
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh, load_mesh
 from lanterncast.model.plan import Conditions, Plan, plan_json
@@ -112,7 +112,7 @@ def _as_text(mesh: Mesh, plan: Plan, result: Score, bound: Bound, out: Path) -> 
         *(
             warnings(mesh, plan)
             or [
-                f"worst recovery of the base layer: {worst_recovery_s(mesh, plan):g} s, if everything reboots"
+                f"worst recovery of the base layer: {longest_recovery_s(mesh, plan):g} s, if everything reboots"
             ]
         ),
     ]
@@ -145,7 +145,7 @@ def _as_json(mesh: Mesh, plan: Plan, result: Score, bound: Bound) -> str:
             "relays_behind_unusable_links": unusable[0],
             "access_points_behind_unusable_links": unusable[1],
             "warnings": warnings(mesh, plan),
-            "worst_recovery_s": worst_recovery_s(mesh, plan),
+            "worst_recovery_s": longest_recovery_s(mesh, plan),
             "floor_bound": bound.floor,
             "floor_mbps_bound": bound.mbps,
             "bound_reason": bound.reason,

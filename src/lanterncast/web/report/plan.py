@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from lanterncast.controller.recovery import recovery_warning, worst_recovery_s
+from lanterncast.controller.recovery import longest_recovery_s, recovery_warning
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions, Ladder, Plan
 from lanterncast.model.score import control_share, mean_rate_mbps, reachable
@@ -73,7 +73,7 @@ def plan_figures(mesh: Mesh, plan: Plan) -> list[tuple[str, str]]:
         ("Relays that send", f"{scored.senders:,}, {standbys:,} of them base only"),
         ("Depth", counted(scored.depth, "hop")),
         ("Base layer's delay", f"{counted(scored.base_wraps, 'frame')} on the worst path"),
-        ("Longest outage", f"about {worst_recovery_s(mesh, plan):g} s, if everything reboots"),
+        ("Longest outage", f"about {longest_recovery_s(mesh, plan):g} s, if everything reboots"),
         ("Control turns", f"{control_share(mesh, plan):.1%} of slots, in a {plan.cycle_frames}-frame cycle"),
     ]
 

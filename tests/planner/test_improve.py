@@ -216,8 +216,9 @@ def test_a_ring_is_closed_so_that_one_failure_no_longer_dims_a_branch():
 
 
 @pytest.mark.parametrize("whole_layers", [True, False])
-def test_under_churn_nobody_loses_a_layer_that_they_use_and_only_the_search_takes_many_rows(whole_layers):
-    mesh, dice = generate_city(300, seed=4), random.Random(0)
+def test_under_churn_nobody_loses_a_layer_that_they_use_and_steps_stay_small(whole_layers):
+    """Y2: the one exception is a step that lifts the floor, and no layer is bought twice."""
+    mesh, dice, best_bought = generate_city(300, seed=4), random.Random(0), 0
     now = Conditions.of(mesh)
     plan = settled(mesh, find_plan(mesh, steps=20, whole_layers=whole_layers), now, whole_layers=whole_layers)
     for seed in range(20):
@@ -230,9 +231,10 @@ def test_under_churn_nobody_loses_a_layer_that_they_use_and_only_the_search_take
             len(changed(before, improve(mesh, before, now, steps=0, seed=seed, whole_layers=whole_layers)))
             <= 80
         )
-        # Y2: 0.2.0 had no such exception, and its search never found that layer here.
-        lifted = whole_layers and score(mesh, plan, now).floor > score(mesh, before, now).floor
-        assert lifted or len(changed(before, plan)) <= 80
+        if len(changed(before, plan)) > 80:
+            floor = score(mesh, plan, now).floor
+            assert whole_layers and floor > max(score(mesh, before, now).floor, best_bought)
+            best_bought = floor
 
 
 @pytest.mark.parametrize("shape", SHAPES)

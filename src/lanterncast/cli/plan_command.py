@@ -97,6 +97,8 @@ def run(args: argparse.Namespace) -> int:
 
 def _as_text(mesh: Mesh, plan: Plan, result: Score, bound: Bound, out: Path) -> str:
     verdict = "proven best" if bound.mbps <= result.floor_mbps else f"at most {bound.mbps:g}"
+    seconds = longest_recovery_s(mesh, plan)
+    recovery = f"worst recovery of the base layer: {seconds:g} s, if everything reboots"
     lines = [
         f"{result.floor_mbps:g} Mbps, {verdict}: each of {result.access_points} access points gets that, "
         "or all that it asks for"
@@ -109,12 +111,7 @@ def _as_text(mesh: Mesh, plan: Plan, result: Score, bound: Bound, out: Path) -> 
         f"{result.senders} of {len(mesh.relays)} relays send; tree depth {result.depth}; "
         f"base wraps {result.base_wraps}",
         f"control: cycle of {plan.cycle_frames} frames, {control_share(mesh, plan):.1%} of the slots",
-        *(
-            warnings(mesh, plan)
-            or [
-                f"worst recovery of the base layer: {longest_recovery_s(mesh, plan):g} s, if everything reboots"
-            ]
-        ),
+        *(warnings(mesh, plan) or [recovery]),
     ]
     reasons = (
         "left out, with no path to a gateway",

@@ -11,4 +11,6 @@
 | Another relay's access point "did not exist" | The relay sends the viewer to the front port | `test_a_relay_sends_another_relays_name_to_the_front_port` |
 | A mistyped path gave a bare 404 | A page offers the nearest names | `test_a_wrong_link_offers_the_nearest_names` |
 
+The first four tests fail with the scripts of 0.2.0's page, and the fifth without the redirect.
+
 **Cost.** None.

@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 import urllib.request
+from contextlib import suppress
 from pathlib import Path
 
 import av
@@ -63,17 +64,23 @@ def test_a_real_viewer_is_counted_on_record_while_it_watches(start, ladder):
     assert changes == [("at-b2", [0, 1]), ("at-b2", [0, 0])]
 
 
-def test_a_viewer_server_that_is_stopped_holds_up_nothing_and_is_replaced(start, ladder):
+def test_a_viewer_server_that_is_stopped_is_shown_holds_up_nothing_and_is_replaced(start, ladder):
     """T32."""
     run = start("run", ladder, *LEAN).until_ready()
-    server, url = run.named("lc viewers:0.0"), f"{run.url}/watch/at-b2"
+    url = f"{run.url}/watch/at-b2"
 
     def down():
         return [name for group in run.status().get("down", ()) for name in group["names"]]
 
+    def stopped_and_named():
+        """If one is replaced before this test gets to look, its successor is stopped in turn."""
+        with suppress(psutil.NoSuchProcess):
+            (server := run.named("lc viewers:0.0")).suspend()
+            return "viewers:0.0" in down() and server
+
     with urllib.request.urlopen(url, timeout=PATIENCE_S) as stream:
         stream.read(4)
-        server.suspend()
+        server = eventually(stopped_and_named, "the page to name it")
         eventually(lambda: not server.is_running(), "its launcher to end it")
     eventually(lambda: not down(), "another server")
 

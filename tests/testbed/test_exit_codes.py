@@ -38,3 +38,13 @@ def test_what_the_conductor_saw_counts_though_the_audit_finds_nothing(
 
     ending = Ending(tmp_path, tmp_path, True, True, False, live.breach_seen)
     assert audit_and_report(ending, Mock(open_ended=True), as_json=False) == code
+
+
+def test_a_run_that_could_not_save_its_last_transmissions_says_so(tmp_path, monkeypatch):
+    """W33."""
+    monkeypatch.setattr("lanterncast.cli.audit_command.audit_and_print", lambda *_: 0)
+    (tmp_path / "whole").mkdir()
+    for mark in (f"main-0-{FOREVER}", "air-0-600-unsaved"):
+        (tmp_path / "whole" / mark).touch()
+    ending = Ending(tmp_path, tmp_path, True, True, False, None)
+    assert audit_and_report(ending, Mock(open_ended=True), as_json=False) == 2

@@ -158,3 +158,13 @@ def test_a_full_record_outlasts_quick_restarts_until_it_has_been_audited(tmp_pat
     (full / folders.AUDITED).touch()
     folders.cap_earlier_records(out, 10**6)
     assert {path.name for path in tmp_path.glob("record*")} == {"record", "record.2", "record.3"}
+
+
+def test_what_a_run_wrote_after_its_record_was_deleted_makes_way_too(ladder, tmp_path):
+    """T40."""
+    with RecordWriter(out := tmp_path / "record", load_mesh(ladder), mode="run") as record:
+        record._saver.save()
+        shutil.rmtree(out)
+        record.start_counting(7)
+    begin_record(out, ladder)
+    assert (tmp_path / "record.1/run.json").exists()

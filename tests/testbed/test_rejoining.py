@@ -145,3 +145,11 @@ def test_a_real_run_outlives_its_recorder_and_names_the_gap(start, ladder):
 
     report = run.stop()
     assert report["ok"] and report["air_gaps"] and not report["whole"]
+
+
+def test_a_recorder_that_is_stopped_from_outside_holds_up_nothing(start, ladder):
+    """T41."""
+    run = start("run", ladder, *LEAN).until_ready()
+    run.named("lc recorder").suspend()
+    run.let_frames_pass(300)
+    assert run.stop()["whole"]

@@ -5,10 +5,13 @@ import json
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from lanterncast.cli.main import main
 from lanterncast.model.mesh import load_mesh
 from lanterncast.net.config import load_cluster
+from lanterncast.testbed.launcher import _side_front_hosts
+from lanterncast.testbed.roles import Role
 
 
 @pytest.fixture
@@ -111,3 +114,18 @@ def test_a_relay_added_to_the_mesh_of_a_0_2_0_folder_moves_no_other(setup, ladde
     ladder.write_text(json.dumps(mesh)), (folder / "mesh.json").write_text(json.dumps(mesh))
 
     assert before.items() < addresses(setup()).items()
+
+
+def test_a_head_end_keeps_its_number(setup):
+    """T39."""
+    setup("abc", "pq", "--head-end", "x", "y")
+    assert [place.host for place in setup("abc", "pq", "--head-end", "y", "x").head_ends] == ["x", "y"]
+
+
+@pytest.mark.parametrize("viewer_host", ["0.0.0.0", "watch.example"])
+def test_relays_on_the_airs_machine_leave_it_the_front_port(setup, viewer_host):
+    """T38."""
+    cluster = setup("abc", ["hall", "q"])
+    groups = tuple(replace(group, viewer_host=viewer_host) for group in cluster.groups)
+    hosts = [_side_front_hosts(replace(cluster, groups=groups), [Role("relays", n)]) for n in (0, 1)]
+    assert hosts == [set(), {viewer_host}]

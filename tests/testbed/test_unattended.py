@@ -16,15 +16,14 @@ from lanterncast.cli.main import main
 from lanterncast.maps.generate import generate_city
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import load_mesh
+from lanterncast.model.scratch import held, scratch_folder
 from lanterncast.net.config import Settings, load_cluster
 from lanterncast.testbed.folders import (
     AUDITED,
     OPEN_ENDED,
     cap_earlier_records,
-    held,
     make_way_for_record,
     restarts_before,
-    scratch_folder,
 )
 from lanterncast.testbed.layout import on_machines
 from lanterncast.testbed.units import unit_text

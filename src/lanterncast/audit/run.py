@@ -1,7 +1,9 @@
 """One pass over a record: every check, then every figure."""
 
+import weakref
 from collections import defaultdict
 from collections.abc import Callable, Iterable
+from contextlib import ExitStack
 from pathlib import Path
 
 import msgspec
@@ -23,7 +25,7 @@ from lanterncast.audit.repairs import Repairs, blame_of
 from lanterncast.audit.report import PROMISES_PROPER, Clause, Findings, Repair, Report
 from lanterncast.audit.schedule import ScheduleCheck
 from lanterncast.audit.service import Leeway, verified_service
-from lanterncast.audit.snapshot import may_be_growing, take_snapshot
+from lanterncast.audit.snapshot import may_be_growing, snapshot
 from lanterncast.audit.spans import FOREVER, Span, Steps, covers, intersect, subtract, union
 from lanterncast.audit.video import Video
 from lanterncast.audit.window import Sent
@@ -66,9 +68,9 @@ class Audit:
 
     def __init__(self, directory: Path, progress: Progress) -> None:
         if may_be_growing(directory):
-            self._snapshot = take_snapshot(directory)
-            """It is removed with this object, which reads plans as they are asked for."""
-            directory = Path(self._snapshot.name)
+            kept = ExitStack()  # For as long as this object, which reads plans as they are asked for.
+            weakref.finalize(self, kept.close)
+            directory = kept.enter_context(snapshot(directory))
         self.mesh = mesh = load_mesh(directory / "mesh.json", recorded=True)
         self._findings = findings = Findings(mesh)
         self._extent = extent = Extent(directory, mesh.radio)

@@ -3,13 +3,13 @@
 import os
 import shutil
 import time
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
-from tempfile import TemporaryDirectory
 
 from lanterncast.model.durable import FOREVER, whole_spans
 from lanterncast.model.errors import UserError
+from lanterncast.model.scratch import scratch_folder
 from lanterncast.model.tables import COLUMNS
 
 QUIET_S = 120
@@ -22,10 +22,15 @@ def may_be_growing(directory: Path) -> bool:
     return not closed and time.time() - (directory / "whole").stat().st_mtime < QUIET_S
 
 
-def take_snapshot(directory: Path) -> TemporaryDirectory[str]:
+@contextmanager
+def snapshot(directory: Path) -> Iterator[Path]:
+    with scratch_folder() as into:
+        _copy(directory, into)
+        yield into
+
+
+def _copy(directory: Path, into: Path) -> None:
     """`whole/` is copied first, since its marks follow the data. A cap's marks lead, and come last."""
-    snapshot = TemporaryDirectory(prefix="record-snapshot-")
-    into = Path(snapshot.name)
     try:
         _mirror(directory / "whole", into / "whole", shutil.copyfile)
         for path in (*directory.glob("*.jsonl"), *directory.glob("*.json")):
@@ -36,7 +41,6 @@ def take_snapshot(directory: Path) -> TemporaryDirectory[str]:
             (into / path.name).touch()
     except OSError as error:
         raise UserError(f"cannot copy {directory}, which is still being written: {error}") from error
-    return snapshot
 
 
 def _mirror(folder: Path, into: Path, copy: Callable[[Path, Path], object]) -> None:

@@ -7,13 +7,13 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from lanterncast.cli.arguments import between
-from lanterncast.model.durable import FOREVER, whole_spans
+from lanterncast.model.durable import FOREVER, unsaved_from, whole_spans
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.scenario import MAX_SECONDS, Scenario, load_scenario
+from lanterncast.model.scratch import scratch_folder
 from lanterncast.net.config import LOOPBACK, Settings
 from lanterncast.planner.methods import METHODS
-from lanterncast.testbed.folders import scratch_folder
 from lanterncast.testbed.job import Job
 from lanterncast.testbed.launcher import Ending
 
@@ -152,7 +152,8 @@ def audit_and_report(ending: Ending, job: Job, *, as_json: bool) -> int:
             file=sys.stderr,
         )
         return 1
-    if not any(end == FOREVER for _, end in whole_spans(ending.record, "main")):
+    closed = any(end == FOREVER for _, end in whole_spans(ending.record, "main"))
+    if not closed or unsaved_from(ending.record, "air") is not None:
         print(f"lanterncast: the end of the record could not be saved in {ending.out}", file=sys.stderr)
         return 2
     return 130 if ending.interrupted and not job.open_ended else 0

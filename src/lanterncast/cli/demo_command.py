@@ -10,7 +10,7 @@ from lanterncast.cli.run_command import run_here
 from lanterncast.maps.generate import generate_city
 from lanterncast.model.mesh import MAX_RELAYS
 from lanterncast.model.scenario import MAX_SECONDS, Scenario
-from lanterncast.testbed.folders import scratch_folder
+from lanterncast.model.scratch import scratch_folder
 from lanterncast.testbed.job import Job
 from lanterncast.testbed.machine import usable_cores
 

@@ -16,6 +16,7 @@ from lanterncast.controller.store.reader import committed
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.record import LINGER_S, RecordWriter
+from lanterncast.model.scratch import held
 from lanterncast.model.world import Action, State
 from lanterncast.net.config import Address, Cluster
 from lanterncast.net.connections import dial, listen, serve
@@ -25,7 +26,6 @@ from lanterncast.testbed.folders import (
     OPEN_ENDED,
     empty_record,
     followed,
-    held,
     is_inside_another,
     numbered_mark,
     restarts_before,

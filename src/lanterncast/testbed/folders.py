@@ -1,12 +1,8 @@
-"""The folders that a run writes in: one for its record, and scratch space that never outlasts it."""
+"""The folder that a run writes its record in, and those of the runs before it."""
 
-import fcntl
 import logging
 import os
 import shutil
-import subprocess
-import tempfile
-import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -14,6 +10,7 @@ from pathlib import Path
 from msgspec import DecodeError, Struct, json
 
 from lanterncast.model.errors import UserError
+from lanterncast.model.scratch import held
 
 OPEN_ENDED = "open-ended"
 """An empty file in the record of a run without a scenario. Only such a record is ever deleted."""
@@ -21,27 +18,12 @@ AUDITED = "audited"
 """An empty file in a record that a later run has audited."""
 
 _FOLDERS, _COMMITS = ("epochs", "sent", "lost", "pictures", "served", "whole"), "commits.jsonl"
-_SCRATCH_PREFIX = "lanterncast-scratch-"
-_UNCLAIMED_S = 60
-"""A scratch folder is locked well within this time of being made."""
-_JANITOR = 'read -r _; for _ in 1 2 3 4 5; do rm -rf -- "$0"; sleep 1; done'
 
 log = logging.getLogger(__name__)
 
 
 class _Span(Struct):
     last_frame: int | None = None
-
-
-@contextmanager
-def held(folder: Path) -> Iterator[None]:
-    """Marks a folder as in use for as long as this process lives. Raises `BlockingIOError` if it is."""
-    descriptor = os.open(folder, os.O_RDONLY | os.O_DIRECTORY)
-    try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        yield
-    finally:
-        os.close(descriptor)
 
 
 @contextmanager
@@ -55,9 +37,9 @@ def followed(folder: Path) -> Iterator[Path]:
 
 
 def is_record(folder: Path) -> bool:
-    """Of any release, or what a power cut has left of one that was being begun or emptied."""
+    """Of any release, or what is left of one after a power cut, or after its deletion under a run."""
     ours = [folder / name for name in _FOLDERS if (folder / name).is_dir()]
-    if not ours or (folder / _COMMITS).is_file():
+    if not ours or (folder / _COMMITS).is_file() or any(folder.glob("whole/main-*")):
         return bool(ours)
     return len(ours) == len(list(folder.iterdir())) and not any(any(path.iterdir()) for path in ours)
 
@@ -154,33 +136,3 @@ def cap_earlier_records(out: Path, cap_bytes: int) -> None:
             log.info("deleting %s, to keep the earlier records within %g MB", which, most / 1e6)
             shutil.rmtree(record, ignore_errors=True)
             total -= sizes[record]
-
-
-@contextmanager
-def scratch_folder() -> Iterator[Path]:
-    """If this process is killed a janitor removes it, and after a power cut the next run does."""
-    _remove_abandoned()
-    folder = Path(tempfile.mkdtemp(prefix=_SCRATCH_PREFIX))
-    janitor = subprocess.Popen(
-        ["/bin/sh", "-c", _JANITOR, folder],
-        stdin=subprocess.PIPE,
-        stdout=subprocess.DEVNULL,
-        stderr=subprocess.DEVNULL,
-        start_new_session=True,
-    )
-    with janitor:
-        try:
-            with held(folder):
-                yield folder
-        finally:
-            shutil.rmtree(folder, ignore_errors=True)
-            janitor.kill()
-
-
-def _remove_abandoned() -> None:
-    for folder in Path(tempfile.gettempdir()).glob(f"{_SCRATCH_PREFIX}*"):
-        with suppress(OSError):
-            found = folder.lstat()
-            if found.st_uid == os.geteuid() and time.time() - found.st_mtime > _UNCLAIMED_S:
-                with held(folder):
-                    shutil.rmtree(folder)

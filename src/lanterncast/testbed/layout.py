@@ -93,6 +93,7 @@ def on_machines(
     controllers = _in_their_seats(
         controllers, [place.host for place in earlier.controllers] if earlier else []
     )
+    head_ends = _in_their_seats(head_ends, [place.host for place in earlier.head_ends] if earlier else [])
     groups = _in_their_seats(groups, [place.host for place in old_groups])
     viewer_hosts = {place.host: place.viewer_host for place in old_groups}
     kept = {name: place.viewer_port for name, place in before.items() if place.viewer_port > first_port}

@@ -28,6 +28,7 @@ from lanterncast.net.processes import (
 )
 from lanterncast.net.reporting import Failed, read_notes
 from lanterncast.testbed import keeper_messages as messages
+from lanterncast.testbed.air_messages import RECORDER
 from lanterncast.testbed.restarts import LONGEST_WAIT_S, BackOff, cause_of_end, when
 
 GRACE_S = 5
@@ -142,7 +143,9 @@ class Supervisor:
             changed, status = os.waitpid(pid, os.WNOHANG | os.WUNTRACED | os.WCONTINUED)
             if changed:
                 part.stopped = os.WIFSTOPPED(status)
-                if not part.stopped and not os.WIFCONTINUED(status):
+                if part.stopped and part.name == RECORDER:  # The air waits for it, and it is no node.
+                    signal_group(pid, signal.SIGCONT)
+                elif not part.stopped and not os.WIFCONTINUED(status):
                     self._notice_end(pid, status)
 
     def _notice_end(self, pid: int, status: int) -> None:

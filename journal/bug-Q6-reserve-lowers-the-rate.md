@@ -13,7 +13,9 @@ the local steps, which never lower the rate. Sizing also tries giving up standby
 
 **Test.** `test_neither_the_reserve_nor_the_search_gives_a_lower_rate_than_a_plainer_plan` in tests/planner/test_lossy_cities.py.
 
-**Left.** With `--seconds`, the second search gets only the time that is left. `--no-reserve` also lets relays with no access point go without the base layer,
-which is no part of the reserve and can be worth a slot. A cluster's first plan is the plain search's, which its improvements then lift.
+**Still open.** The command's `--no-reserve` also lets relays with no access point go without the base layer, so it is another search. In 18 generated cities at 2.5 s each,
+it came out a slot higher in 2, while no reserve with the base for all came out higher in none. On one of those cities, four seeds gave 2 ties and a win each way. Repairing
+such a plan to bring everybody the base lost the slot again, so it is no use as one more rival. `test_no_reserve_on_the_command_line_finds_no_higher_rate` in
+tests/planner/test_true_answers.py is the expected failure. With `--seconds`, the second search also gets only the time that is left. A cluster's first plan is the plain search's.
 
 **Cost.** With `--steps`, a plan below the top rate takes about twice as long.

@@ -9,6 +9,7 @@ import pytest
 
 from lanterncast import api
 from lanterncast.cli.main import main
+from lanterncast.maps.generate import generate_city
 from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Layer, Mesh, Radio, Site, mesh_json
 from lanterncast.planner.bound import floor
 from lanterncast.planner.search.first_plan import find_plan
@@ -103,6 +104,14 @@ def test_the_worst_recovery_allows_for_the_long_way_round(command):
     found = json.loads(command(street(90, ring=True), *PLAN, "--json"))
     warned_s = float(found["warnings"][0].partition("then takes ")[2].split()[0])
     assert found["worst_recovery_s"] == pytest.approx(warned_s, abs=0.11)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug Q6 is open in part")
+def test_no_reserve_on_the_command_line_finds_no_higher_rate(command):
+    """Q6: it also frees relays with no access point from the base layer, and so is another search."""
+    mesh, options = generate_city(150, 8, "grid"), [*PLAN, "--steps", "150", "--seed", "3", "--json"]
+    usual, bare = (json.loads(command(mesh, *options, *more)) for more in ([], ["--no-reserve"]))
+    assert usual["floor_mbps"] >= bare["floor_mbps"]
 
 
 def test_the_mean_rate_is_never_below_the_lowest(command):

@@ -7,7 +7,7 @@ for ever. After SIGKILL they went on.
 mends that one case. Ctrl-C, a failed start, or restarting every unit still threw the proof away.
 
 **Fix** (`net/watermark.py`). A head-end's keeper that ends in good order leaves its watermark in `/dev/shm`. Its successor removes the file before using it, so
-a keeper that is killed leaves nothing old. It counts only in the same boot, for ten minutes, and with the same number of controllers. `run` leaves none.
+a keeper that is killed leaves nothing old. It counts only in the same boot, for ten minutes, and with the same numbers of controllers and (since D26) head-ends. `run` leaves none.
 
 | Option | Why not |
 |---|---|

@@ -18,9 +18,14 @@ def memory(tmp_path, monkeypatch):
     return tmp_path
 
 
-def keeper(rises_to=None, *, trusts=True, role="head-end", secret="ours", controllers=3, leave=True):
+def keeper(
+    rises_to=None, *, trusts=True, role="head-end", secret="ours", controllers=3, head_ends=1, leave=True
+):
     """The level that a keeper starts with."""
-    watermark, cluster = Watermark(), SimpleNamespace(secret=secret, controllers=range(controllers))
+    watermark, cluster = (
+        Watermark(),
+        SimpleNamespace(secret=secret, controllers=range(controllers), head_ends=range(head_ends)),
+    )
     with handed_on(watermark, cluster, role, leave=leave):
         inherited = watermark.level
         if rises_to:
@@ -60,6 +65,12 @@ def test_it_is_for_one_role_of_one_cluster(other):
 def test_it_does_not_outlast_a_change_in_the_number_of_controllers():
     keeper(REACHED)
     assert (keeper(controllers=1), keeper()) == (None, None)
+
+
+def test_one_of_two_witnesses_leaves_nothing_for_a_lone_one():
+    """D26. The other may be the only one that was told of the newest commit."""
+    keeper(REACHED, head_ends=2)
+    assert keeper(head_ends=1) is None
 
 
 def test_it_does_not_outlast_a_reboot(memory, monkeypatch):

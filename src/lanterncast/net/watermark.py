@@ -53,7 +53,8 @@ class Watermark:
 
 class _Bequest(msgspec.Struct):
     level: Level
-    controllers: int
+    counts: tuple[int, int]
+    """Of controllers and of head-ends. One of two witnesses holds only half of a proof."""
     boot: str
     left_s: float
 
@@ -62,10 +63,11 @@ class _Bequest(msgspec.Struct):
 def handed_on(watermark: Watermark, cluster: Cluster, role: str, *, leave: bool) -> Iterator[None]:
     """Takes over what the role's last keeper left. If `leave`, no process may use `watermark` afterwards."""
     path = MEMORY / (_PREFIX + hmac.new(cluster.secret.encode(), role.encode(), "sha256").hexdigest()[:32])
+    counts = len(cluster.controllers), len(cluster.head_ends)
     with contextlib.suppress(OSError, msgspec.DecodeError):
         left = _take(path)
         is_recent = left.boot == _BOOT_ID.read_text() and 0 <= _uptime_s() - left.left_s <= RESTART_S
-        if is_recent and left.controllers == len(cluster.controllers):
+        if is_recent and left.counts == counts:
             watermark.rise(left.level)
             watermark.trust()
     for other in MEMORY.glob(f"{_PREFIX}*"):
@@ -77,7 +79,7 @@ def handed_on(watermark: Watermark, cluster: Cluster, role: str, *, leave: bool)
     finally:
         if leave and (level := watermark.level):
             with contextlib.suppress(OSError), open(path, "xb", opener=_open_privately) as file:
-                bequest = _Bequest(level, len(cluster.controllers), _BOOT_ID.read_text(), _uptime_s())
+                bequest = _Bequest(level, counts, _BOOT_ID.read_text(), _uptime_s())
                 file.write(msgspec.msgpack.encode(bequest))
 
 

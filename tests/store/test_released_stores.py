@@ -1,6 +1,7 @@
 """The folders of releases 0.1.0 and 0.2.0, on real processes."""
 
 import asyncio
+import contextlib
 import os
 import re
 import shutil
@@ -12,8 +13,10 @@ import pytest
 
 from benchmarks.store_rig import Order, commit_of
 from lanterncast.controller.effects import Head, StoreRead, SwapStore
+from lanterncast.controller.store.disk import Disk
 from lanterncast.controller.store.etcd import CLIENT_SOCKET
-from lanterncast.controller.store.files import read_mark
+from lanterncast.controller.store.files import packed_mark, read_mark
+from lanterncast.wire.store import Level
 from tests.store.stories import (
     assert_holds,
     etcd_that_may_lack_room,
@@ -182,4 +185,19 @@ def test_a_store_goes_on_after_release_0_2_has_used_a_newer_folder(tmp_path, pla
         return await rig.commit(0)
 
     commit = run_of(1, tmp_path, story)
+    assert run_of(1, tmp_path, outcome) == commit
+
+
+@pytest.mark.parametrize("has_data", [True, False])
+def test_a_stale_checksum_is_forgiven_though_the_mark_is_a_new_one(tmp_path, has_data):
+    """D25. Release 0.1.0 leaves the mark alone, and a start that is cut short has written only that."""
+    commit = released_store(tmp_path, 1, {b"checksum": b"old!"})
+    folder = tmp_path / "controller0"
+    (folder / "salvage").write_bytes((tmp_path / "contents").read_bytes())
+    if has_data:
+        (folder / "mark").write_bytes(packed_mark(read_mark(folder).level, 1))
+    else:
+        lose_data(folder)
+        with contextlib.closing(Disk(folder)) as disk:
+            asyncio.run(disk.raise_mark(Level(generation=9), 1))
     assert run_of(1, tmp_path, outcome) == commit

@@ -144,6 +144,10 @@ class Disk:
         old = Mark(0, 0)
         with contextlib.suppress(Damage):
             old = files.read_mark(self.folder) or old
+        if old.generation and not old.seats:  # Only that mark excuses a stale checksum, so mend it first.
+            with contextlib.suppress(Damage):
+                if contents := files.read_salvage(self.folder, is_released=True):
+                    _replace_durably(self.folder / SALVAGE, files.packed_salvage(contents))
         risen, seats = old.level.joined(level), seats if level.generation >= old.generation else old.seats
         if (risen, seats) != (old.level, old.seats):
             _replace_durably(self.folder / MARK, files.packed_mark(risen, seats))

@@ -54,7 +54,7 @@ def packed_mark(level: Level, seats: int) -> bytes:
 
 
 def read_salvage(folder: Path, *, is_released: bool = False) -> Contents | None:
-    """None if there is no such file. Raises `Damage`. `is_released`: 0.2.0 was the last to use the folder."""
+    """None if there is no file. Raises `Damage`. `is_released`: an older release may have written it."""
     contents = _read(folder / SALVAGE, Contents)
     if contents is None:
         return None

@@ -72,7 +72,8 @@ async def _read(binary: Binary, disk: Disk, folder: Path, seat: int) -> tuple[Sa
     with reading(MARK):
         mark = await asyncio.to_thread(files.read_mark, folder)
     with reading(SALVAGE):
-        kept = await asyncio.to_thread(files.read_salvage, folder, is_released=bool(mark and not mark.seats))
+        is_released = released.exists or bool(mark and not mark.seats)
+        kept = await asyncio.to_thread(files.read_salvage, folder, is_released=is_released)
         if mark and not released.exists:
             _check_nothing_is_missing(mark, kept)
     if in_etcd and not (mark and mark.seats):

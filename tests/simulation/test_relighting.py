@@ -31,7 +31,7 @@ def street(length, first=0x100):
 
 def test_f3_a_street_whose_relays_died_one_by_one_relights_all_at_once(tmp_path):
     """All interfere and the frame is full, so the dead relays' slots have gone to the other street."""
-    dying = street(18)
+    dying = street(26)
     mesh = sketch("g" + dying, "g" + street(14, 0x200), asks=5)
     sites = tuple(structs.replace(site, x=25 * place) for place, site in enumerate(mesh.relays))
     with running(replace(mesh, relays=sites, layers=DEFAULT_LAYERS), tmp_path) as city:

@@ -26,3 +26,18 @@ def test_f15_a_controller_that_started_alone_and_knows_no_commit_calls_the_rescu
 @pytest.mark.xfail(strict=True, reason="bug F15 is open: only a controller calls the rescue")
 def test_f15_the_base_layer_returns_with_no_controller_at_all(tmp_path):
     assert longest_outage_s(tmp_path) < 3
+
+
+def test_f22_a_follower_that_missed_the_end_of_one_rescue_calls_the_next(tmp_path):
+    with running(sketch("gacd", "gbec"), tmp_path, reserve=False) as city:
+        (follower,) = city.do("isolate", controllers=["follower"]).controllers
+        city.do("kill", head_end=True)
+        city.do("restart", head_end=True)
+        city.wait(4)
+        assert (len(city.rescues), city.rescuing) == (1, False)
+        city.do("kill", controllers=[other for other in range(3) if other != follower])
+        city.do("rejoin", controllers=["all"])
+        city.wait(1)
+        city.do("kill", relays=["a"])
+        city.wait(3)
+        assert city.dark() == []

@@ -4,6 +4,8 @@
 
 **What is mended.** Any one controller calls the rescue, even one that has restarted alone ([F18](bug-F18-restarted-controller-calls-no-rescue.md)). A branch whose feeder dies is then lit in 1.5 s.
 
+The audit no longer excuses an outage that a rescue could have ended while any controller was working.
+
 **What is open.**
 
 | Case | Why |

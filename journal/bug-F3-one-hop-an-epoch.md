@@ -2,10 +2,13 @@
 
 **Found by** an independent tester, a model, on real processes (`air/one-by-one-then-restart.py`): 6.2 s.
 
-**Cause.** Each relay had reported its child's link down before it died, and its slots had gone to others. So each had to be heard, planned for and switched to before the next could be.
+**Cause.** Each relay had reported its child's link down before it died, and the controllers kept that for as long as it was silent. So the street came back into reach one report at a time.
 
-**Fix.** The first build of 0.3.0 mended it with [the rescue](rescue.md), which needs no report and no free slot.
+**Wrong guess.** That the first build's rescue had mended it, since a street of 18 passed in simulation. The script's street of 26 still took 4.5 s: no rescue was called, because the dark relays were believed out of reach.
 
-**Test.** `test_f3_...` in tests/simulation/test_relighting.py, which fails on 0.2.0.
+**Fix.** Once both ends of a link are cut off, and neither has been heard for a second, a report that it is down only makes it doubtful. So when the edge is heard again, the whole street is planned for at once.
+In simulation that took the outage from 3.1 s to 1.6 s.
 
-**Cost.** The whole city has only the base layer while the rescue runs.
+**Test.** `test_f3_...` in tests/simulation/test_relighting.py, with 26 relays.
+
+**Cost.** Where such a link really is still down, one repair may lean on it before that is reported again.

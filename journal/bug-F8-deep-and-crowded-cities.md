@@ -16,4 +16,7 @@ Sending sooner would risk promise 1. No cure was tried, and none is shown to be 
 
 **Crowded frames.** Half of the relays have no rescue slot. Those whom only they reach wait for a repair, and the rescue puts that repair off.
 
+**Tried, and not kept.** Relays that the rescue cannot reach called for none, and ended one early. That cured 850017 and 240321, and shortened 20024. But in 24 fresh crowded disasters it made two breaches of one,
+since those whom the rescue was still lighting lost it.
+
 **Tests.** The expected failures in tests/simulation/test_known_breaches.py.

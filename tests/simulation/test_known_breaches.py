@@ -46,6 +46,7 @@ def test_a_reboot_with_30_hops_and_frames_of_20_ms(tmp_path):
         pytest.param(("reboot", 20074, True), id="a reboot with 40 hops and frames of 20 ms", marks=TOO_DEEP),
         pytest.param(("reboot", 850010, True), id="a reboot in a crowded frame", marks=TOO_CROWDED),
         pytest.param(("mass", 850017, True), id="a mass failure in a crowded frame", marks=TOO_CROWDED),
+        pytest.param(("mass", 4200268, True), id="another in a crowded frame", marks=TOO_CROWDED),
     ],
 )
 @pytest.mark.long

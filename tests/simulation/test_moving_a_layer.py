@@ -7,6 +7,7 @@ from tests.simulation.stories import running, two_ways_round
 
 @pytest.mark.parametrize("hops", [20, 36])
 def test_a_layer_that_moves_to_a_long_new_branch_loses_no_picture(hops, tmp_path, monkeypatch):
+    """Bug F10."""
     mesh, before, after = two_ways_round(20, hops)
     plans = [before]
     monkeypatch.setattr(simulation, "run_job", lambda mesh, job, options: vet(mesh, job, plans[-1]))

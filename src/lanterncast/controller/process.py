@@ -18,7 +18,17 @@ from lanterncast.net.config import Cluster
 from lanterncast.net.reporting import Leading, Seated, StoreWaits, tell_conductor
 from lanterncast.net.ticks import ticks
 from lanterncast.net.watermark import Watermark
-from lanterncast.wire.cable import CONTROLLER, HEAD_END, Alarm, Claim, Committed, Detour, Heartbeat, Message
+from lanterncast.wire.cable import (
+    CONTROLLER,
+    HEAD_END,
+    Alarm,
+    Claim,
+    Committed,
+    Detour,
+    Heartbeat,
+    Message,
+    Rise,
+)
 from lanterncast.wire.tenure import Bystander
 
 NICENESS = {"first": 0, "repair": 0, "improve": 10, "search": 10, "renew": 19}
@@ -49,6 +59,9 @@ class _Shell:
         self._cables = Cables(cluster, "controller", index, self._hear)
         self._arbiter = Bystander(CONTROLLER, index, mesh.radio)
         self._store = store
+        store.witnesses.send_round = lambda nonce, level: self._cables.send(
+            HEAD_END, Rise(index, nonce, level)
+        )
         self._isolate(True)  # Until the first tick says otherwise.
         settings = cluster.settings
         options = jobs.PlannerOptions(
@@ -82,7 +95,9 @@ class _Shell:
     def _hear(self, message: Message) -> None:
         if self._frame is None:
             return
-        if isinstance(message, Claim | Detour):
+        if isinstance(message, Rise):
+            self._store.witnesses.hear_risen(message.nonce)
+        elif isinstance(message, Claim | Detour):
             self._cables.send(f"{HEAD_END} {message.seat}", self._arbiter.answer(message, self._frame))
         else:
             self._step(message)

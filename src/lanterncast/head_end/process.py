@@ -15,7 +15,7 @@ from lanterncast.net.reporting import Active, tell_conductor
 from lanterncast.net.ticks import PictureLine, Tick, ticks
 from lanterncast.net.watermark import Watermark
 from lanterncast.video.clip import Clip
-from lanterncast.wire.cable import CONTROLLER, HEAD_END, Message
+from lanterncast.wire.cable import CONTROLLER, HEAD_END, Message, Rise
 
 RETIRING_S = 3 * PATIENCE_S
 """The longest that SIGTERM waits for a hand-over."""
@@ -54,7 +54,10 @@ class _Shell:
                 await self._play(tick)
 
     def _hear(self, message: Message) -> None:
-        if self._station:
+        if isinstance(message, Rise):
+            self._watermark.rise(message.level)
+            self._cables.send(f"{CONTROLLER} {message.controller}", message)
+        elif self._station:
             self._post(self._station.hear(message))
 
     async def _play(self, tick: Tick) -> None:

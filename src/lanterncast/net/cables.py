@@ -3,7 +3,7 @@
 Each node dials those that come before it in that order, and by number, except that gateways have no cables
 to each other. A message for a peer that is away, or too far behind, is dropped: the protocol sends it again.
 
-Reports, statuses, commits, alarms and heartbeats go round a broken cable, by any path that works (`routes`).
+Reports, statuses, commits, alarms, heartbeats and the witness's rises go round a broken cable (`routes`).
 Video does not, and nor do claims and grants, by which a head-end judges its own cables.
 """
 
@@ -30,11 +30,12 @@ from lanterncast.wire.cable import (
     Heartbeat,
     Message,
     Report,
+    Rise,
     is_among,
 )
 
 MAX_BACKLOG_BYTES = 256 << 10
-ROUTED = (Report, HeadEndStatus, Committed, Alarm, Heartbeat)
+ROUTED = (Report, HeadEndStatus, Committed, Alarm, Heartbeat, Rise)
 KEPT_BEATS = 3 * MISSED_BEATS
 """What was sent before a cut was noticed, and news of it had spread, goes again by the new route."""
 

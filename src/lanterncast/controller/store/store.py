@@ -68,10 +68,10 @@ class Store:
         self._binary = binary
         self._disk = Disk(folder)
         self._watermark = watermark
-        self._witnesses = Witnesses(self.peers, len(cluster.head_ends))
+        self.witnesses = Witnesses(self.peers, len(cluster.head_ends))
         self._roll = Roll(self.peers, self._others)
         self.readers = Readers(cluster.run_id)
-        self._place = Place(seat, self._seats, binary, self._disk, watermark, self._witnesses, self._roll)
+        self._place = Place(seat, self._seats, binary, self._disk, watermark, self.witnesses, self._roll)
         self._wait = Wait(self._place)
         self._way_in: WayIn | None = None
         """From the end of a wait until its member has ended."""
@@ -109,7 +109,7 @@ class Store:
                 tasks.create_task(serve(listener, self._cluster.secret, self._on_connection))
                 roll = Roll(self.peers, self._others)
                 tasks.create_task(
-                    report_waits(self._seat, self._seats, lambda: self.status, roll, self._witnesses, on_wait)
+                    report_waits(self._seat, self._seats, lambda: self.status, roll, self.witnesses, on_wait)
                 )
                 await self._take_part(tasks)
 
@@ -172,7 +172,7 @@ class Store:
                 running_etcd(program, disk, seat, seats, NO_SYNC, *flags)
             )
             member = self._member = Member(
-                etcd, disk, self._watermark, self._witnesses, self.peers, seat, admission, self.readers.learn
+                etcd, disk, self._watermark, self.witnesses, self.peers, seat, admission, self.readers.learn
             )
             running.callback(self._leave)  # At once, since an etcd on a hung disk is slow to die.
             async with asyncio.TaskGroup() as duties:
@@ -199,7 +199,7 @@ class Store:
             with contextlib.suppress(EtcdError, TimeoutError):
                 async with asyncio.timeout(DEADLINE_S):
                     caught_up = caught_up or await member.catch_up()
-                    await self._witnesses.keep_trusted(member.catch_up)
+                    await self.witnesses.keep_trusted(member.catch_up)
                     await self.readers.update(member.client)
             await asyncio.sleep(2 * WATCH_S)
 
@@ -221,7 +221,7 @@ class Store:
                     self._seats,
                     self._roll.stragglers,
                     self._slow_starts,
-                    self._witnesses.present,
+                    self.witnesses.present,
                 )
             if verdict != held:
                 held, since = verdict, time.monotonic()
@@ -235,7 +235,7 @@ class Store:
         if purpose == READER:
             await self.readers.serve(connection)
         elif purpose == WITNESS:
-            await self._witnesses.serve(label, connection)
+            await self.witnesses.serve(label, connection)
         elif purpose == TUNNEL and self._member:
             await self._member.tunnel_in(label, connection)
         elif purpose == QUESTION:

@@ -71,7 +71,7 @@ async def report_waits(
         await asyncio.sleep(LOOK_S)
         await witnesses.level()
         status, whom = own(), None
-        if not (isinstance(status, Running) and status.has_leader and witnesses.present):
+        if not (isinstance(status, Running) and status.has_leader and witnesses.can_be_told()):
             whom = awaited(await roll.call() | {seat: status}, seats, witnesses.present, witnesses.count)
         if whom is None:
             last_well_s = time.monotonic()

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import secrets
 import socket
 from collections.abc import Awaitable, Callable
 
@@ -11,6 +12,9 @@ from lanterncast.controller.store.rules import testimony
 from lanterncast.net.processes import first_of
 from lanterncast.net.transport import packed, receive
 from lanterncast.wire.store import Level, Testify
+
+ROUND_S = 0.05
+"""After so long with no answer on a line, a witness is also asked by way of other nodes."""
 
 
 class _Line:
@@ -47,6 +51,10 @@ class Witnesses:
         self._peers = peers
         self._lines: dict[int, _Line] = {}
         self._dialled = asyncio.Condition()
+        self.send_round: Callable[[int, Level], None] = lambda nonce, level: None
+        """Asks the head-ends to rise, by any path that works. Give their answers to `hear_risen`."""
+        self._awaited: dict[int, asyncio.Event] = {}
+        self._answered = False
 
     @property
     def present(self) -> int:
@@ -93,7 +101,30 @@ class Witnesses:
                     await line.ask(Testify(level))
                     return
 
-        await first_of(*map(tell_one, range(self.count)))
+        async def keep_sending_round() -> None:
+            while True:
+                await asyncio.sleep(ROUND_S)
+                self.send_round(nonce, level)
+
+        # Only an answer to this very question counts, so it proves what a slow one on a line would.
+        nonce = secrets.randbits(62)
+        risen = self._awaited[nonce] = asyncio.Event()
+        try:
+            await first_of(*map(tell_one, range(self.count)), keep_sending_round(), risen.wait())
+        finally:
+            del self._awaited[nonce]
+
+    def can_be_told(self) -> bool:
+        """For the operator. Without a line, it goes by whether the last call's question was answered."""
+        answered, self._answered = self._answered, False
+        if not self.present:
+            self.send_round(0, Level())
+        return answered or self.present > 0
+
+    def hear_risen(self, nonce: int) -> None:
+        self._answered = True
+        if risen := self._awaited.get(nonce):
+            risen.set()
 
     async def keep_trusted(self, catch_up: Callable[[], Awaitable[Level]]) -> None:
         """The line is older than the catching up, and the witness's watermark is older than the line."""

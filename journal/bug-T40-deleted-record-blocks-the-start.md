@@ -4,10 +4,10 @@
 
 **Cause.** The run made the folder again, but wrote no `commits.jsonl`, which the fix of D13 takes as the proof of a record.
 
-**Fix.** The run's own files in `whole/` are proof too.
+**Fix.** A table's file with a writer's name is proof too.
 
 **Test.** `test_what_a_run_wrote_after_its_record_was_deleted_makes_way_too`.
 
-**A first attempt** asked for a mark. None is made again, rightly, since nothing is whole any more. The file beside it is.
+**Two first attempts** asked for a mark, and then for any file in `whole/`. No mark is made again, rightly, since nothing is whole any more, and the folder only sometimes.
 
 **Cost.** None.

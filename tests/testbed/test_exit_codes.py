@@ -9,6 +9,7 @@ from lanterncast.model.durable import FOREVER
 from lanterncast.model.mesh import load_mesh
 from lanterncast.model.world import Action
 from lanterncast.net.config import LOOPBACK, Settings
+from lanterncast.testbed.air_messages import Began, Recorded
 from lanterncast.testbed.launcher import Ending
 from lanterncast.testbed.layout import on_this_machine
 from lanterncast.testbed.live_run import LiveRun
@@ -48,3 +49,14 @@ def test_a_run_that_could_not_save_its_last_transmissions_says_so(tmp_path, monk
         (tmp_path / "whole" / mark).touch()
     ending = Ending(tmp_path, tmp_path, True, True, False, None)
     assert audit_and_report(ending, Mock(open_ended=True), as_json=False) == 2
+
+
+@pytest.mark.parametrize(("still_s", "seen"), [(2.99, False), (3.01, True)])
+def test_the_conductor_remembers_a_standstill_that_the_cap_may_forget(ladder, still_s, seen):
+    """W34."""
+    with on_this_machine(mesh := load_mesh(ladder), 1, Settings(), LOOPBACK, 0) as cluster:
+        live = LiveRun(cluster, mesh)
+    live.record, live.hub = Mock(), Mock()
+    for frame in range(3):
+        live._begin_frame(Began(frame, frame / 100 + still_s * (frame > 1), 0, Recorded(0, 0, 0)))
+    assert bool(live.breach_seen) == seen

@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import threading
 from pathlib import Path
 
 import pytest
@@ -64,7 +65,7 @@ def test_a_record_that_has_lost_its_plans_makes_way(tmp_path, ladder):
     begin_record(out := tmp_path / "record", ladder)
     (out / "epochs").rmdir()
     begin_record(out, ladder)
-    assert (tmp_path / "record.1/run.json").exists()
+    assert (tmp_path / "record.1/pictures").exists()
 
 
 def test_a_link_to_a_record_survives_a_start_that_got_no_further_than_making_way(tmp_path, ladder):
@@ -167,4 +168,18 @@ def test_what_a_run_wrote_after_its_record_was_deleted_makes_way_too(ladder, tmp
         shutil.rmtree(out)
         record.start_counting(7)
     begin_record(out, ladder)
-    assert (tmp_path / "record.1/run.json").exists()
+    assert (tmp_path / "record.1/pictures").exists()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug T43 is open")
+def test_a_record_is_begun_without_waiting_for_its_disk(ladder, tmp_path, monkeypatch):
+    thawed, records = threading.Event(), []
+    monkeypatch.setattr(os, "fsync", lambda _: thawed.wait())
+    begin = threading.Thread(
+        target=lambda: records.append(RecordWriter(tmp_path / "record", load_mesh(ladder), mode="run"))
+    )
+    begin.start()
+    begin.join(2)
+    waited = begin.is_alive()
+    thawed.set(), begin.join(), records[0].close()
+    assert not waited

@@ -77,6 +77,7 @@ def play(ladder, folder, story, *, far=False):
         await story(cast)
 
     with on_this_machine(mesh, 1, Settings(), LOOPBACK, 0) as cluster:
+        cluster = replace(cluster, run_id="this run")
         if far:
             cluster = replace(cluster, groups=(replace(cluster.groups[0], shard=Address("127.0.0.2", 1)),))
         warm_up(mesh)
@@ -133,6 +134,21 @@ def test_the_run_cannot_go_on_once_every_copy_of_the_air_is_lost(ladder, tmp_pat
 
     with pytest.raises(UserError, match="state is lost"):
         play(ladder, tmp_path, story)
+
+
+def test_the_recorder_of_another_run_takes_nobodys_place(ladder, tmp_path):
+    """T42."""
+
+    async def story(cast):
+        stranger = replace(cast.cluster, run_id="another run")
+        other = asyncio.create_task(run_recorder(stranger, cast.mesh, tmp_path / "other", None))
+        await cast.let_frames_pass(150)
+        cast.hub.send(air.Halt())
+        await cast.until(lambda message: message == air.Halt())
+        other.cancel()
+        assert whole_spans(tmp_path, "air")[0][1] >= cast.frame and not (tmp_path / "other").exists()
+
+    play(ladder, tmp_path, story)
 
 
 def test_a_real_run_outlives_its_recorder_and_names_the_gap(start, ladder):

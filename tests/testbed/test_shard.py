@@ -49,9 +49,11 @@ def test_a_relay_that_stops_answering_is_left_behind_until_it_answers(ladder, tm
     with on_this_machine(mesh, 1, Settings(), LOOPBACK, 0) as cluster:
         warm_up(mesh)
         everything = first_of(
-            run_hub(cluster, mesh, air.Physics("this run", mesh.digest, 1, 2, 20)),
+            run_hub(
+                replace(cluster, run_id="this run"), mesh, air.Physics("this run", mesh.digest, 1, 2, 20)
+            ),
             run_shard(cluster, mesh, 0),
-            run_recorder(cluster, mesh, tmp_path, None),
+            run_recorder(replace(cluster, run_id="this run"), mesh, tmp_path, None),
             story(cluster),
         )
         asyncio.run(asyncio.wait_for(everything, PATIENCE_S))
@@ -95,8 +97,10 @@ def test_a_far_shard_that_holds_the_air_up_is_given_a_lead_and_a_near_one_is_not
         cluster = replace(cluster, groups=(near, replace(far, shard=Address("127.0.0.2", 1))))
         warm_up(mesh)
         everything = first_of(
-            run_hub(cluster, mesh, air.Physics("this run", mesh.digest, 1, 2, 20)),
-            run_recorder(cluster, mesh, tmp_path, None),
+            run_hub(
+                replace(cluster, run_id="this run"), mesh, air.Physics("this run", mesh.digest, 1, 2, 20)
+            ),
+            run_recorder(replace(cluster, run_id="this run"), mesh, tmp_path, None),
             slow_shard(cluster, 0, near_leads),
             slow_shard(cluster, 1, far_leads),
             conduct(cluster),

@@ -18,6 +18,7 @@ AUDITED = "audited"
 """An empty file in a record that a later run has audited."""
 
 _FOLDERS, _COMMITS = ("epochs", "sent", "lost", "pictures", "served", "whole"), "commits.jsonl"
+_TABLE_FILES = "*/{0}-{0}-*.parquet".format("[0-9]" * 10)
 
 log = logging.getLogger(__name__)
 
@@ -39,7 +40,7 @@ def followed(folder: Path) -> Iterator[Path]:
 def is_record(folder: Path) -> bool:
     """Of any release, or what is left of one after a power cut, or after its deletion under a run."""
     ours = [folder / name for name in _FOLDERS if (folder / name).is_dir()]
-    if not ours or (folder / _COMMITS).is_file() or any(folder.glob("whole/main-*")):
+    if not ours or (folder / _COMMITS).is_file() or any(folder.glob(_TABLE_FILES)):
         return bool(ours)
     return len(ours) == len(list(folder.iterdir())) and not any(any(path.iterdir()) for path in ours)
 

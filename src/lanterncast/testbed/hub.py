@@ -131,7 +131,7 @@ class Hub:
         role, _, number = name.partition(" ")
         if role == "shard" and number.isdecimal() and int(number) < len(self._cluster.groups):
             await self._serve_shard(int(number), connection)
-        elif name == air.RECORDER:
+        elif self._cluster.name_in_run(name) == air.RECORDER:
             await self._serve_recorder(connection)
         elif name == air.CONDUCTOR and not self._has_conductor.is_set():
             await self._conductor.open(connection)

@@ -57,6 +57,7 @@ from lanterncast.testbed.nodes import action_on
 from lanterncast.testbed.roles import Role
 from lanterncast.testbed.source_watch import SourceWatch
 from lanterncast.web.front.entrance import Ways
+from lanterncast.web.operator.monitor import OUTAGE_LIMIT_S
 from lanterncast.web.operator.run import Ailment
 from lanterncast.wire.cable import Commit, is_rescue
 from lanterncast.wire.store import NO_MAJORITY, Awaited
@@ -344,6 +345,11 @@ class LiveRun:
             )
         self.faults.in_force(began.frame, began.applied)
         self.record.pace(began.frame, began.wall_s)
+        if (
+            self._paces
+            and began.wall_s - self._paces[-1][1] > OUTAGE_LIMIT_S + self._mesh.radio.frame_ms / 1000
+        ):
+            self._first_fault = self._first_fault or f"a standstill before frame {began.frame}"
         self._paces.append((began.frame, began.wall_s))
         while len(self._paces) > 2 and self._paces[1][1] <= began.wall_s - PACE_WINDOW_S:
             self._paces.popleft()

@@ -16,7 +16,7 @@ async def run_recorder(cluster: Cluster, mesh: Mesh, directory: Path, cap_bytes:
     """Never returns, since a part of the run that ends is started again."""
     recorder = _Recorder(mesh, directory, cap_bytes)
     try:
-        await recorder.follow(cluster, RECORDER, cluster.hub.host)
+        await recorder.follow(cluster, cluster.caller_name(RECORDER), cluster.hub.host)
     finally:
         recorder.close_record()
     await asyncio.Event().wait()

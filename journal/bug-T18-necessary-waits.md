@@ -14,7 +14,7 @@ restored freely, often on one machine with a controller. A restored machine woul
 
 **While the head-end and one controller are down.** Let A and B commit epoch 9 with neither C nor the head-end. Both lose power, A returns with its disk from epoch 7, and B stays
 away. A, C and the head-end, whose memory is whole and says 7, now see just what they would if nothing had been committed. There the store is promised to go on. So
-either that wait or this one must exist. This one costs viewers nothing, since no epoch can air without a head-end. The model's mutation `WitnessNotAwaited` finds the loss.
+either that wait or this one must exist. It costs viewers nothing while the head-end is really down, since no epoch can air without it; one that is only cut off is reached another way (T37). The model's mutation `WitnessNotAwaited` finds the loss.
 
 In both, the log and the page say for whom the store waits.
 

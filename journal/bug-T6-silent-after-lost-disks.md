@@ -13,4 +13,4 @@ margin, not a proof: with most disks lost there is none.
 **Test.** `tests/controller/test_leadership_faults.py`. An older test held that nothing at all is committed in that state; it now holds that nothing is committed at or
 behind the head-end's epoch.
 
-**Cost.** Epochs leap. If the head-end has restarted too, nobody knows the lost numbers, and the store goes on from its own.
+**Cost.** Epochs leap. A restarted head-end does not know the lost numbers; D24 mends that.

@@ -4,7 +4,7 @@ import pytest
 
 from lanterncast.controller.effects import Head, ReadStore, StoreRead, SwapStore
 from lanterncast.controller.leadership import Leadership
-from lanterncast.wire.cable import Heartbeat
+from lanterncast.wire.cable import HeadEndStatus, Heartbeat, Report
 from tests.controller.control_room import GRID, ControlRoom
 
 
@@ -44,3 +44,25 @@ def test_after_most_disks_are_lost_repairs_go_on_above_every_epoch_that_there_ha
     assert epochs[lost:] and epochs == sorted(set(epochs))
     assert room.head_end.epoch == epochs[-1] and room.newest.plan.rows[child].parent != parent
     assert "have lost commits" in caplog.text
+
+
+@pytest.mark.parametrize(("ahead", "leaps"), [(1, False), (2, True), (20, True)])
+def test_a_head_end_that_has_only_inherited_an_epoch_shows_the_loss_too(ahead, leaps):
+    """D24. One epoch ahead is only the rescue of the newest commit."""
+    room = ControlRoom()
+    room.light_up()
+    inherited = room.newest.plan.epoch + ahead
+    room.head_end = HeadEndStatus(nonce=2, epoch=0, start=0, inherited=inherited)
+    room.wait(30)
+    assert (room.newest.plan.epoch > inherited + 500) == leaps
+
+
+@pytest.mark.parametrize(("ahead", "leaps"), [(1, False), (20, True)])
+def test_so_does_the_epoch_that_a_gateway_runs(ahead, leaps):
+    """D24."""
+    room = ControlRoom()
+    room.light_up()
+    running = room.newest.plan.epoch + ahead
+    room.controllers.broadcast(Report(GRID.gateways[0], room.frame, [], room.frame, epoch=running))
+    room.wait(30)
+    assert (room.newest.plan.epoch > running + 500) == leaps

@@ -9,6 +9,9 @@ gateway.
 
 **A first attempt** used only the inherited epoch. The script still failed: a head-end inherits one only from a quorum that remembers, and a lone one never does.
 
+**A side effect.** The leap hides a lost commit from the record, so the swarm no longer caught a store that trusts an old disk. The simulated store now fails the run itself if a founding
+loses one while most disks were kept. In a real run the sign is the logged error and a gap of 1,000 epochs, which the audit does not judge.
+
 **Tests.** The two that name D24 in `tests/controller/test_leadership_faults.py`.
 
 **Cost.** One more number in each report. If the gateways have restarted as well, nothing that the leader hears knows the lost epochs.

@@ -7,6 +7,7 @@ from lanterncast.controller.store import rules
 from lanterncast.controller.store.rules import founding
 from lanterncast.controller.store.statuses import Waiting
 from lanterncast.testbed.simulation.random_runs import OLD_DISK_EVERY
+from lanterncast.testbed.simulation.store import LOST_COMMIT
 from lanterncast.testbed.simulation.swarm import run_seed
 from lanterncast.wire.store import Level
 from tests.controller.control_room import ControlRoom
@@ -27,7 +28,9 @@ def trusting_any_disk(cluster, statuses, seats, witnessed=None):
 
 def goes_backward(seed):
     problems = run_seed(seed, MOST_RELAYS).problems
-    assert not any(problem.startswith("crash") for problem in problems), problems
+    assert not any(problem.startswith("crash") and LOST_COMMIT not in problem for problem in problems), (
+        problems
+    )
     return any("promise 2" in problem.lower() for problem in problems)
 
 

@@ -26,6 +26,7 @@ from lanterncast.wire.store import Level
 
 Reply = Callable[[StoreRead | StoreSwapped | StoreFailed], None]
 EMPTY = StoreRead(0, None, None)
+LOST_COMMIT = "promise 2: the store has lost a commit, though most disks were kept"
 
 
 class _Disk(NamedTuple):
@@ -89,6 +90,7 @@ class Store:
         """When the survivors of a lost majority find that they have no leader."""
         self._founded_at: int | None = None
         self._doomed_since: dict[int, int] = {}
+        self._forgetful: set[int] = set()
 
     def connect(self, member: int, connected: bool) -> None:
         self._members[member].connected = connected
@@ -106,6 +108,7 @@ class Store:
 
     def swap_disk(self, member: int, disk: Disk) -> None:
         if disk != "kept":
+            self._forgetful.add(member)
             swapped = self._members[member]
             swapped.disk, swapped.watermark = swapped.old_disk if disk == "old" else _Disk(), None
 
@@ -177,6 +180,9 @@ class Store:
         elif self._agenda.now >= self._founded_at:
             founders = [self._members[index] for index in statuses]
             seed = max((founder.disk.held for founder in founders), key=lambda held: held.revision)
+            # The leader would leap over the lost epochs, and the record would not show that they are gone.
+            if seed.commit != self.contents.commit and 2 * len(self._forgetful) < len(self._members):
+                raise AssertionError(LOST_COMMIT)
             self._founding, self._founded_at = replace(founding, waits=()), None
             self.contents = replace(seed, revision=self._base_revision if seed.head else 0)
             for founder in founders:

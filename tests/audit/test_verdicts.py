@@ -155,3 +155,10 @@ class TestVideo:
     def test_an_older_record_claims_no_new_pictures(self, stage):
         self.show(stage.play(), -1, 0, 2000)
         assert stage.audit().new_pictures_per_s is None
+
+
+@pytest.mark.parametrize(("epoch", "verdict"), [(1000, "kept"), (1001, "not shown")])
+def test_a_leap_in_the_epochs_tells_of_commits_that_the_store_had_lost(stage, epoch, verdict):
+    """W35."""
+    stage.commit(500, revised(FIRST_PLAN, epoch))
+    assert stage.play().audit().verdicts[2] == verdict

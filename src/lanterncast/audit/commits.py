@@ -15,6 +15,8 @@ from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import control_share
 
 PLANS_KEPT = 64
+LEAP_EPOCHS = 1000
+"""A leader goes on so far above the running epoch when it finds that the store has lost that."""
 
 
 def changed_rows(mesh: Mesh, before: Plan, after: Plan, among: Iterable[int]) -> frozenset[int]:
@@ -79,6 +81,9 @@ class Commits:
                 f"epoch {epoch} was committed after epoch {self._last_epoch}",
             )
         follows_its_twin = epoch - 1 in self.frames or not self.frames  # The first may be an earlier run's.
+        if self.frames and epoch - self._last_epoch >= LEAP_EPOCHS and self._last_epoch >= self._plans_from:
+            why = f"commits leap from epoch {self._last_epoch} to {epoch}, so the store had lost some"
+            self._findings.doubt([2], why)
         may_be_twin = self._has_rescues and epoch % 2 == 0 and follows_its_twin
         if plan is None and epoch < self._plans_from:
             self.rescues.update([epoch] * may_be_twin)

@@ -180,7 +180,7 @@ class Store:
         elif self._agenda.now >= self._founded_at:
             founders = [self._members[index] for index in statuses]
             seed = max((founder.disk.held for founder in founders), key=lambda held: held.revision)
-            # The leader would leap over the lost epochs, and the record would not show that they are gone.
+            # The leader would leap over the lost epochs, which the audit cannot call a breach.
             if seed.commit != self.contents.commit and 2 * len(self._forgetful) < len(self._members):
                 raise AssertionError(LOST_COMMIT)
             self._founding, self._founded_at = replace(founding, waits=()), None

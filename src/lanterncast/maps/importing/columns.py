@@ -166,13 +166,15 @@ def _without_needless_guesses(meanings: dict[str, Meaning]) -> dict[str, Meaning
         {name for name, rank in meanings.values() if rank < limit} for limit in (BY_VALUES, FOREIGN, math.inf)
     )
     chosen = {name for name, rank in meanings.values() if rank == TOLD} & {"status", "type"}
+    if sure & {"online", "offline"}:
+        sure.add("status")
     kept = {}
     for heading, (name, rank) in meanings.items():
         if name in chosen and rank != TOLD:
             continue
         is_half_a_place = any(name in place and not named >= place for place in PLACES)
         is_outdone = (
-            name in sure - {"status", "type"}
+            name in sure - {"type"}
             if rank == BY_VALUES
             else rank >= FOREIGN and any(map(own.issuperset, PLACES))
         )
@@ -228,7 +230,8 @@ def _by_values(listing: Listing, heading: str, holds: Holds) -> Meaning | None:
             return None
     words = {text for word in words if (text := text_of(word).lower().replace(" ghz", "ghz"))} - _BLANK
     are_roles = words & GATEWAY and not any(len(words_of(word)) > 2 for word in words)
-    if holds == "sites" and are_roles and not is_personal(heading):
+    is_prose = is_remark(heading, titles=False) and any(":" in word or is_absent(word) for word in words)
+    if holds == "sites" and are_roles and not (is_prose or is_personal(heading)):
         return Meaning("role", BY_VALUES)
     if holds == "links" and words & WIRED and words & RADIO and words <= WIRED | RADIO:
         return Meaning("type", BY_VALUES)

@@ -5,6 +5,7 @@ Countries group their numbers in every way, so any long group of digits counts u
 
 import re
 import unicodedata
+from collections import Counter
 from collections.abc import Collection
 
 _EMAIL = re.compile(r"\w ?(@|[(\[{]at[)\]}]) ?[\w-]+ ?(\.|[(\[{]dot[)\]}]) ?\w|\w at [\w-]+ dot \w")
@@ -18,6 +19,8 @@ _NO_PHONE = re.compile(
     r"|-?\d{1,3}\.\d+[ ,_/]+-?\d{1,3}\.\d+"  # or a position.
     r")(?![.-]?\d)"
 )
+_HOST_AND_IP = re.compile(rf"(?<=[a-z])[1-9]\d{{0,3}}[-_]{_OCTET}(\.{_OCTET}){{3}}(?![.-]?\d)")
+_CODED = re.compile(r"(?!PH-)([A-Z]{1,4})-\d{3,4}-\d{4}")
 _GROUPS = re.compile(r"\d+(?:[ ()./_-]{1,3}\d+)+")
 _LONG_DIGITS = 9
 _SHORT = re.compile(r"(?<!\d)(\d{3,4}[ .-]\d{4}|\d\d([ .-]\d\d){3}|\d{3} \d\d \d{2,3}|0\d+[ /-]\d{5,})\b")
@@ -28,7 +31,8 @@ _DIALLED = re.compile(r"0[1-9]\d{7,9}|00[1-9]\d{10,12}|1?[2-9]\d\d[2-9]\d{6}")
 
 def contacts_among(ids: Collection[str]) -> set[str]:
     """Ungrouped digits are serial numbers, unless most runs of that length could be dialled."""
-    texts = {name: _plain(name) for name in ids}
+    serials = _coded_serials(ids)
+    texts = {name: _plain(name) for name in ids if name not in serials}
     bare = {name: _BARE.findall(text) for name, text in texts.items()}
     votes = dict[int, int]()
     for digits in (digits for runs in bare.values() for digits in runs):
@@ -40,8 +44,16 @@ def contacts_among(ids: Collection[str]) -> set[str]:
     }
 
 
+def _coded_serials(ids: Collection[str]) -> set[str]:
+    """Such as RT-101-2001. Several share the code, as they would not a person's initials."""
+    coded = (found for name in ids if (found := _CODED.fullmatch(name)))
+    codes = {found[0]: found[1] for found in coded if not _ANNOUNCED.search(found[0].lower())}
+    uses = Counter(codes.values())
+    return {name for name, code in codes.items() if uses[code] > 1 or code == "SN"}
+
+
 def _plain(name: str) -> str:
-    text = unicodedata.normalize("NFKC", name).lower()
+    text = _HOST_AND_IP.sub("#", unicodedata.normalize("NFKC", name).lower())
     return _NO_PHONE.sub("#", re.sub("[\u2010-\u2015\u2212\u00b7]", "-", text))
 
 

@@ -15,7 +15,7 @@ from lanterncast.maps.importing.words import (
     YES,
     cable_in,
     is_absent,
-    plainly_filed_under,
+    said_of_site,
     says_gateway,
     words_of,
 )
@@ -90,8 +90,11 @@ def flag(fields: Fields, name: str, where: str, *, default: bool) -> bool:
 
 
 def roof_of(survey: Survey, fields: Fields, where: str, position: Position | None = None) -> Roof:
-    if "status" not in fields and (remarks := fields.get("remarks", "") + _aside(fields.get("name", ""))):
-        fields = plainly_filed_under(remarks) | fields
+    if remarks := fields.get("remarks", "") + _aside(fields.get("name", "")):
+        said = said_of_site(remarks)
+        if "status" in fields:
+            said.pop("online", None)
+        fields = said | fields
     roof = Roof(fields.get("id") or fields.get("name", ""), where, position, record=fields.get("record", ""))
     roof.aliases = tuple(fields["aliases"].split("\n")) if "aliases" in fields else ()
     roof.gateway = flag(fields, "gateway", where, default=False)

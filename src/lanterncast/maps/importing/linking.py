@@ -104,7 +104,7 @@ def _is_bare(span: Span) -> bool:
 
 def _heed_title(survey: Survey, span: Span, *ends: Roof) -> None:
     """Fields overrule it. The sites' names say nothing: a link from Cable Street may well be radio."""
-    own = set(_WORD.findall(" ".join(name for end in ends for name in end.aliases).lower()))
+    own = set(_WORD.findall(" ".join(name for end in ends for name in (end.id, *end.aliases)).lower()))
     title = _WORD.sub(lambda word: "" if word[0] in own else word[0], span.title[:2000].lower())
     said, span.title = filed_under(title), ""
     was = span.online, span.wired

@@ -24,6 +24,9 @@ def settle_qualities(survey: Survey, spans: Sequence[Span], *, etx_unit: int | N
     """Takes one file's links. A link is as good as its worse direction."""
     every, spans = spans, [span for span in spans if span.measures and not span.wired]
     unmeasured = [span for span in every if span.ends and not span.measures] if spans else []
+    # A blank row from a measured link's other end is that same radio, and no second one.
+    ways = {_way(span) for span in spans}
+    unmeasured = [span for span in unmeasured if _way(span) in ways or _way(span)[::-1] not in ways]
     _ungroup_costs(survey, spans)
 
     def bare(*names: str, among: Sequence[Span] = spans) -> list[float]:
@@ -58,6 +61,10 @@ def settle_qualities(survey: Survey, spans: Sequence[Span], *, etx_unit: int | N
     all_both_ways = all(span.both_ways for span in spans)
     for span in (span for span in unmeasured if span.quality is None and not span.time):
         span.quality, span.both_ways = 1, all_both_ways
+
+
+def _way(span: Span) -> tuple[str, ...]:
+    return tuple(end.casefold() for end in span.ends or ())
 
 
 def _ungroup_costs(survey: Survey, spans: Sequence[Span]) -> None:

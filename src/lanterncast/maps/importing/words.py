@@ -6,7 +6,7 @@ A status counts as in service only if every word of it is known, since any other
 import re
 import unicodedata
 from functools import lru_cache
-from itertools import pairwise
+from itertools import pairwise, takewhile
 
 from lanterncast.maps.importing.headings import vocabulary
 
@@ -58,7 +58,17 @@ _JOINED = re.compile(
 )
 _DENIED = re.compile(r"\b\w+ ?[:=?] ?(no|false|0|none|nein|non)\b")
 _MARKUP = re.compile(r"<[^<>]*>|\w+://\S+")
-_CLAUSE_END = re.compile(r"[()\[\];,.\n|]| [-\u2013\u2014] ")
+_CLAUSE_END = re.compile(r"[;,.\n|]")
+_ASIDE = re.compile(r"[()\[\]]| [-\u2013\u2014] ")
+_LEFT_OUT = re.compile(
+    r"([(\[,;]| [-\u2013\u2014] )[\w ]{1,60}s (removed|dropped|deleted|excluded|omitted)\b"
+)
+_EITHER = re.compile(r"\b(?=([\w.]+) ?[+&/] ?([\w.]+))")
+_AND = vocabulary("and or nor und")
+_LINKS = vocabulary("link links line lines connection connections")
+_EQUIPMENT = (WIRED | RADIO | _LINKS | GATEWAY) - {"mesh"}
+_ANOTHER_SITE = re.compile(r"\b(node|site|relay|roof|hub) ?#?\d", re.IGNORECASE)
+_FED_FROM = re.compile(r"\b(gateway|gw|uplink|connected|connection) ?[:=](?! ?(yes|true|fib))")
 
 
 @lru_cache(maxsize=4096)
@@ -112,27 +122,66 @@ def says_gateway(text: str) -> bool:
 
 def filed_under(title: str) -> dict[str, str]:
     """The fields that a title implies for all below it: maps file sites as "Planned", and links as "VPN"."""
-    title = _DENIED.sub("", _MARKUP.sub(" ", title[:2000]).lower())
+    title = _LEFT_OUT.sub("", _DENIED.sub("", _MARKUP.sub(" ", title[:2000]).lower()))
     words, cable = words_of(title), cable_in(title)
     fields = {"online": "no"} if is_absent(title) else {}
-    is_mixed = cable and words & RADIO and words & {"and", "or", "und"}
+    is_mixed = cable and words & RADIO and (words & _AND or _lists_both_kinds(title))
     if kind := "" if is_mixed else cable or min(words & RADIO - {"mesh"}, default=""):
         fields["type"] = kind
-    if says_gateway(title) and _all_known(words - GATEWAY) and "and" not in words:
+    if _names_gateways(title):
         fields["role"] = "gateway"
     return fields
 
 
 def plainly_filed_under(text: str) -> dict[str, str]:
     """The same, from those clauses of a text that hold nothing else. "Upgrade planned" drops no site."""
-    clauses = _CLAUSE_END.split(_MARKUP.sub(lambda tag: " " if "td" in tag[0] else "\n", text[:2000]))
-    return filed_under(" ".join(clause for clause in clauses if _all_known(words_of(clause) - GATEWAY)))
+    parts = (part for clause in _clauses(_LEFT_OUT.sub("", text[:2000].lower())) for part in clause)
+    return filed_under(" ".join(filter(_is_plain, parts)))
+
+
+def said_of_site(remarks: str) -> dict[str, str]:
+    """Not what is said of its equipment or its neighbours, as in "Second antenna (planned)"."""
+    own, fields = list[str](), {}
+    for clause in _clauses(remarks):
+        parts = list(takewhile(_is_plain, clause))
+        if "role" in filed_under(" ".join(parts)):
+            fields["role"] = "gateway"
+        own += takewhile(lambda part: not (words_of(part) & _EQUIPMENT or _ANOTHER_SITE.search(part)), parts)
+    return filed_under(" ".join(own)) | fields
+
+
+def _clauses(text: str) -> list[list[str]]:
+    """Each in parts, which brackets and dashes set off."""
+    text = _MARKUP.sub(lambda tag: " " if "td" in tag[0] else "\n", text[:2000])
+    return [_ASIDE.split(clause) for clause in _CLAUSE_END.split(text)]
+
+
+def _is_plain(text: str) -> bool:
+    return _all_known(words_of(text) - GATEWAY)
+
+
+def _names_gateways(title: str) -> bool:
+    """Unlike "Supernode 1" or "Uplink: 5 GHz link", which tell where sites are fed from."""
+    words = words_of(title)
+    names_one = any(map(str.isdecimal, words)) and not words & {"gateways", "supernodes", "since"}
+    is_feed = names_one or words & (_LINKS | RADIO - {"mesh"}) or _FED_FROM.search(title)
+    return says_gateway(title) and _is_plain(title) and "and" not in words and not is_feed
+
+
+def _lists_both_kinds(title: str) -> bool:
+    """As "WiFi + Fiber" does, and "Mesh VPN, 10 Mbit/s" does not."""
+    pairs = (words_of(*pair) for pair in _EITHER.findall(title.replace("wi-fi", "wifi")))
+    return any(pair & WIRED and pair & RADIO - {"mesh"} for pair in pairs)
 
 
 def _denied(order: tuple[str, ...]) -> set[str]:
     """The words that follow a negation, as in "not yet built" and "not a VPN"."""
     words = [word for word in order if word not in _FILLERS and word not in ("yet", "longer", "of")]
-    return {word for before, word in pairwise(words) if before in NEGATIONS}
+    denied = {word for before, word in pairwise(words) if before in NEGATIONS}
+    for first, joint, then in zip(order, order[1:], order[2:], strict=False):
+        if first in denied and joint in _AND and {first, then} <= WIRED:  # "Without cables and tunnels".
+            denied.add(then)
+    return denied
 
 
 def _all_known(words: frozenset[str] | set[str]) -> bool:

@@ -21,6 +21,8 @@ MAX_SKEW_S = 1.5
 """How far one track may be stored or sent behind the other."""
 MAX_STEP_BACK_S = 0.5
 """A longer step back is a splice. A shorter one is an encoder's jitter."""
+ROUNDING_S = 0.002
+"""Stamps in whole milliseconds fall on either side of a tick's edge. One so near it may take the next."""
 SOUND_DRIFT_S = 0.05
 CUSHION_S = 0.1
 """A live feed is played so long after both tracks have come."""
@@ -74,8 +76,9 @@ class Timeline:
 
     def place_picture(self, stamp_s: float | None, length_s: float) -> int | None:
         """The tick at which to `put_picture`, unless another has it and this one is left out."""
-        tick = _tick_of(self._place(False, stamp_s, length_s))
-        return tick if tick > self._last_tick else None
+        time_s = self._place(False, stamp_s, length_s)
+        ticks = (_tick_of(time_s), _tick_of(time_s + ROUNDING_S))
+        return next((tick for tick in ticks if tick > self._last_tick), None)
 
     def put_picture(self, tick: int, picture: Picture) -> None:
         self._last_tick = tick
@@ -113,9 +116,10 @@ class Timeline:
         if is_sound and follows:
             time_s = before_s
         late_s = -math.inf if self._tick is None else self._tick / PICTURES_PER_S - time_s
+        unnoticed_s = (1 / SAMPLES_PER_S) if is_sound else (1 / PICTURES_PER_S)
         if is_sound and late_s > MAX_SKEW_S and track.origin_s is not None:  # Better out of step than silent.
             track.origin_s, time_s = track.origin_s - late_s, time_s + late_s
-        elif self._manner.is_live and follows and 1 / PICTURES_PER_S < late_s <= MAX_SKEW_S:
+        elif self._manner.is_live and follows and unnoticed_s < late_s <= MAX_SKEW_S:
             self._wait_ticks = max(self._wait_ticks, _tick_of(late_s + CUSHION_S))
         track.last_s, track.end_s = time_s, time_s + length_s
         self._first_s.setdefault(is_sound, time_s)

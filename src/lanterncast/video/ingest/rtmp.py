@@ -35,7 +35,7 @@ WARN_EVERY_S = 5
 _VERSION, _GREETING_BYTES = b"\x03", 1536
 _CHUNK_BYTES, _WINDOW_BYTES = 60_000, 2_500_000
 _FLV_HEADER = b"FLV\x01\x05" + (9).to_bytes(4) + bytes(4)
-_OPENING_MESSAGES = 10
+_OPENING_MESSAGES, _OPENING_MS = 10, 1000
 _STAND_INS: dict[int, list[bytes]] = {
     Kind.SOUND: [bytes.fromhex("af00 1210"), bytes.fromhex("2f00")],
     Kind.VIDEO: [bytes.fromhex("1700000000 0142001effe000")],
@@ -150,6 +150,8 @@ class _Caller(Sender):
         while missing and len(first) < _OPENING_MESSAGES and (message := self._media()):
             first.append(message)
             missing.pop(message.kind, None)
+            if message.time_ms - first[0].time_ms >= _OPENING_MS:
+                break
         stand_ins = [Message(kind, body) for kind, bodies in missing.items() for body in bodies]
         return _FLV_HEADER + b"".join(map(flv_tag, stand_ins + first))
 

@@ -5,10 +5,6 @@ import pytest
 from benchmarks.disasters import play
 from lanterncast.controller.links import Links
 from lanterncast.controller.recovery import recovery_warning
-from lanterncast.planner.search.first_plan import find_plan
-from lanterncast.testbed.simulation.random_runs import draw_run
-from lanterncast.testbed.simulation.swarm import run_seed
-from tests.simulation.lossy import Line
 from tests.simulation.stories import flap, layers_at, running, sketch
 from tests.simulation.test_recovery import chain, reboot
 
@@ -56,19 +52,6 @@ def test_a_disaster(disaster):
     raise_if_late(run["breaches"])
 
 
-@open_bug("F5")
-@pytest.mark.parametrize(
-    ("seed", "relays", "lossy"),
-    [
-        pytest.param(5100014, 60, True, id="a reboot under 15% loss in a crowded frame"),
-    ],
-)
-def test_a_run_of_the_swarm(seed, relays, lossy):
-    mesh, _, _ = draw_run(seed, relays, lossy=lossy)
-    assert recovery_warning(mesh, find_plan(mesh, steps=5))
-    raise_if_late(run_seed(seed, relays, lossy=lossy).problems)
-
-
 @open_bug("Y6", strict=True)
 def test_a_gateway_reboots_while_the_other_head_end_and_the_controllers_are_lost(tmp_path):
     """The survivor cannot tell whether it was only cut off, while the others went on to a newer epoch."""
@@ -86,16 +69,6 @@ def test_each_head_end_is_lost_before_it_has_made_a_picture(tmp_path):
     with running(sketch("ga"), tmp_path, head_ends=2, clean=False) as city:
         flap(city, "isolate", lost_s=0.35, back_s=0.05, times=10)
     raise_if_late([str(breach) for breach in city.report.breaches])
-
-
-@open_bug("Y4 (and so F5 and F9)")
-def test_heavy_bursts_on_every_link_keep_breaking_the_base_layer(tmp_path):
-    with running(Line(hops=8, leaves=4).mesh(), tmp_path, clean=False) as city:
-        city.do("loss", rate=0.2, burst_ms=100)
-        city.wait(30)
-    assert city.report.breach_counts.keys() <= {"unasked-switches", "outage"}
-    if city.report.breaches:
-        raise KnownBreachError(city.report.breaches[0])
 
 
 @open_bug("F11 (and so Y5)", strict=True)

@@ -13,10 +13,11 @@ from pathlib import Path
 import numpy as np
 
 from lanterncast.audit.spans import FOREVER, Span, union
-from lanterncast.audit.tables import Name, TableReader, files_of
+from lanterncast.audit.tables import TableReader, files_to_read
 from lanterncast.model.durable import End
 from lanterncast.model.errors import UserError
 from lanterncast.model.files import decode_json, read_text
+from lanterncast.model.tables import Name
 
 
 def stated_ends(directory: Path) -> dict[str, End]:
@@ -31,7 +32,7 @@ def stated_ends(directory: Path) -> dict[str, End]:
 def missing_files(folder: Path, table: TableReader, ends: dict[str, End], *, capped: bool) -> list[Span]:
     """The frames of the table's files that are not there. If it is `capped`, the oldest are not missed."""
     parts: dict[str, list[Name]] = defaultdict(list)
-    for name in map(Name.of, files_of(folder)):
+    for name in map(Name.of, files_to_read(folder)):
         if name is None:
             return []
         parts[name.part].append(name)
@@ -44,13 +45,13 @@ def missing_files(folder: Path, table: TableReader, ends: dict[str, End], *, cap
 
 
 def oldest_file(folder: Path) -> Name | None:
-    names = filter(None, map(Name.of, files_of(folder)))
+    names = filter(None, map(Name.of, files_to_read(folder)))
     return min(names, key=lambda name: name.first_frame, default=None)
 
 
 def is_older_than_its_end(path: Path, directory: Path) -> bool:
     """If it has less than is stated, it was then copied too early. A newer one has been edited."""
-    files = files_of(path) if path.is_dir() else [path]
+    files = files_to_read(path) if path.is_dir() else [path]
     stated_s = max(mark.stat().st_mtime for mark in directory.glob("whole/*.json"))
     return bool(files) and all(file.exists() and file.stat().st_mtime < stated_s for file in files)
 

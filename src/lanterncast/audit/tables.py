@@ -1,6 +1,5 @@
 """Reading a Parquet table in frame order and bounded memory, however it was split, ordered or typed."""
 
-import re
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
@@ -15,7 +14,7 @@ from numpy.typing import NDArray
 
 from lanterncast.audit.spans import FOREVER, Span
 from lanterncast.model.errors import UserError
-from lanterncast.model.tables import COLUMNS, Table, first_frame_of
+from lanterncast.model.tables import COLUMNS, Name, Table
 
 WINDOW_ROWS = 500_000
 WINDOW_FRAMES = 1000
@@ -31,21 +30,7 @@ def pick(rows: Rows, which: NDArray[np.bool_] | Ints | slice) -> Rows:
     return {name: column[which] for name, column in rows.items()}
 
 
-class Name(NamedTuple):
-    """What a writer's name for a file says."""
-
-    part: str
-    number: int
-    last_frame: int
-    first_frame: int
-
-    @staticmethod
-    def of(path: Path) -> "Name | None":
-        name = re.fullmatch(r"(\d{10})-(\d{10})-(.+)-(\d+)", path.stem)
-        return Name(name[3], int(name[4]), int(name[2]), int(name[1])) if name else None
-
-
-def files_of(folder: Path) -> list[Path]:
+def files_to_read(folder: Path) -> list[Path]:
     """A file is renamed as it grows, so a backup that was made twice has it twice. The later one counts."""
     paths = sorted(folder.rglob("[!.]*.parquet"))
     namesakes: dict[tuple[Path, str, int], list[tuple[Name, Path]]] = defaultdict(list)
@@ -78,7 +63,7 @@ class TableReader:
         self._groups: list[_Group] = []
         self._cache: dict[_Group, Rows] = {}
         frames, counts = [np.empty(0, np.int64)], [np.empty(0, np.int64)]
-        for path in files_of(directory / table):
+        for path in files_to_read(directory / table):
             try:
                 for number, (found, count) in enumerate(_frames_by_group(path)):
                     if len(found):
@@ -86,9 +71,9 @@ class TableReader:
                         frames.append(found)
                         counts.append(count)
             except UserError:
-                if not cut_short or (first_frame := first_frame_of(path)) is None:
+                if not cut_short or (name := Name.of(path)) is None:
                     raise
-                self.damaged_from = min(self.damaged_from, first_frame)
+                self.damaged_from = min(self.damaged_from, name.first_frame)
         self.frames, positions = np.unique(np.concatenate(frames), return_inverse=True)
         """Each frame that has a row."""
         self._counts = np.bincount(positions, np.concatenate(counts)).astype(np.int64)

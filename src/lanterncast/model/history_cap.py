@@ -20,11 +20,10 @@ from lanterncast.model.tables import (
     LOGS,
     TRIMMED_PLANS,
     Table,
-    files_of,
-    last_frame_of,
     raise_mark,
     size_of,
     trimmed_before,
+    written_files,
 )
 from lanterncast.model.text_files import TextFiles
 
@@ -55,10 +54,11 @@ class HistoryCap:
         directory = self._directory
         if (air_from := trimmed_before(directory)) == self._air_from:
             return
-        tables = [*files_of(directory, "pictures"), *files_of(directory, "served")]
+        tables = written_files(directory, "pictures", "served")
         size = sum(map(size_of, (*tables, *(directory / name for name in LOGS))))
         if size > MOST_SHARE * self._cap_bytes:
-            start, end = trimmed_before(directory, FORGOTTEN), max(map(last_frame_of, tables), default=0)
+            start = trimmed_before(directory, FORGOTTEN)
+            end = max((name.last_frame for name in tables.values()), default=0)
             frame = end - round((end - start) * KEPT_SHARE * self._cap_bytes / size)
             if (frame := min(frame, air_from - MARGIN_FRAMES)) > start:
                 self._forget_before(frame)
@@ -87,8 +87,8 @@ class HistoryCap:
 
 def _ended_before(directory: Path, table: Table, frame: int) -> list[Path]:
     """In the order of writing. The newest file may still grow, so it is never among them."""
-    paths = sorted(files_of(directory, table), key=lambda path: int(path.stem.rpartition("-")[2]))
-    return [path for path in paths[:-1] if last_frame_of(path) < frame]
+    files = sorted(written_files(directory, table).items(), key=lambda file: file[1].number)
+    return [path for path, name in files[:-1] if name.last_frame < frame]
 
 
 def _fold_served(paths: list[Path]) -> None:

@@ -6,7 +6,7 @@ from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any, Literal, NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -60,6 +60,23 @@ FORGOTTEN = "forgotten-before-frame-"
 
 FILE_ROWS = 200_000
 FILE_FRAMES = 2000
+
+
+class Name(NamedTuple):
+    """What a `TableWriter`'s name for a file says."""
+
+    part: str
+    number: int
+    last_frame: int
+    first_frame: int
+
+    @staticmethod
+    def of(path: Path) -> "Name | None":
+        name = re.fullmatch(r"(\d{10})-(\d{10})-(.+)-(\d+)\.parquet", path.name)
+        return Name(name[3], int(name[4]), int(name[2]), int(name[1])) if name else None
+
+    def __str__(self) -> str:
+        return f"{self.first_frame:010}-{self.last_frame:010}-{self.part}-{self.number}.parquet"
 
 
 @dataclass
@@ -157,7 +174,7 @@ class TableWriter:
         }
         frames = columns["frame"]
         first, last = (max(frames.min(), 0), max(frames.max(), 0)) if len(frames) else (0, 0)
-        path = self._directory / self._table / f"{first:010}-{last:010}-{self._part}-{file.number}.parquet"
+        path = self._directory / self._table / str(Name(self._part, file.number, last, first))
         arrays = {
             name: pa.array(values, mask=values < 0 if name in NULLABLE else None)
             for name, values in columns.items()
@@ -173,20 +190,10 @@ class TableWriter:
         file.saved_batches = count
 
 
-def first_frame_of(path: Path) -> int | None:
-    """Of a file that still has the name that `TableWriter` gave it."""
-    named = re.match(r"(\d{10})-\d{10}-", path.name)
-    return int(named[1]) if named else None
-
-
-def files_of(directory: Path, table: Table) -> list[Path]:
+def written_files(directory: Path, *tables: Table) -> dict[Path, Name]:
     """Only those that a `TableWriter` has named. Anything else in a record's folder is left alone."""
-    paths = directory.glob(f"{table}/*.parquet")
-    return [path for path in paths if re.fullmatch(r"\d{10}-\d{10}-\w+-\d+", path.stem)]
-
-
-def last_frame_of(path: Path) -> int:
-    return int(path.name.split("-")[1])
+    names = ((path, Name.of(path)) for table in tables for path in directory.glob(f"{table}/*.parquet"))
+    return {path: name for path, name in names if name and re.fullmatch(r"\w+", name.part)}
 
 
 def size_of(path: Path) -> int:
@@ -209,14 +216,8 @@ def trim(directory: Path, cap_bytes: int) -> None:
     The plans that ran only before what is left go with them.
     Several processes may do so at once. The mark is made first, so no record lacks rows without saying so.
     """
-    last_frames = {
-        path: last_frame_of(path) for table in ("sent", "lost") for path in files_of(directory, table)
-    }
-    others = [
-        *files_of(directory, "pictures"),
-        *files_of(directory, "served"),
-        *directory.glob("epochs/*.json"),
-    ]
+    last_frames = {path: name.last_frame for path, name in written_files(directory, "sent", "lost").items()}
+    others = [*written_files(directory, "pictures", "served"), *directory.glob("epochs/*.json")]
     others += (directory / name for name in (*FOLDERS, "whole", *LOGS, "mesh.json", "run.json"))
     sizes = {path: size_of(path) for path in (*last_frames, *others, *directory.glob("whole/*"))}
     newest = max((last for path, last in last_frames.items() if path.parent.name == "sent"), default=0)
@@ -235,7 +236,7 @@ def trim(directory: Path, cap_bytes: int) -> None:
 def _trim_plans(directory: Path) -> None:
     """A relay's epoch never falls, so the lowest is in the oldest file. A second plan for an epoch stays."""
     with suppress(FileNotFoundError):
-        oldest = files_of(directory, "sent")
+        oldest = written_files(directory, "sent")
         epochs = pq.read_table(min(oldest), columns=["epoch"])["epoch"].to_numpy() if oldest else np.zeros(0)
         lowest = int(epochs[epochs > 0].min()) if epochs.any() else 0
         for path in directory.glob("epochs/*.json"):

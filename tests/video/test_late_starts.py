@@ -1,7 +1,10 @@
 from contextlib import closing
 from itertools import count
+from pathlib import Path
+from types import SimpleNamespace
 from unittest.mock import Mock
 
+import av
 import pytest
 
 from lanterncast.video.film import FileSource
@@ -19,20 +22,40 @@ def test_a_slow_camera_without_sound_is_opened_after_a_second_of_it():
     assert caller._opening().count(b"picture") == 2
 
 
-def level_at(path, *ticks):
+def levels_at(path, ticks):
     with closing(FileSource(path, Size(160, 90))) as source:
-        return [int(source.moment(tick).picture[80, 150]) for tick in ticks][-1]
+        return [int(source.moment(tick).picture[80, 150]) for tick in ticks]
 
 
-@pytest.mark.parametrize(
-    "kind",
-    [
-        "mp4",
-        pytest.param(
-            "ts", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug E26 is open")
-        ),
-    ],
-)
-def test_a_film_that_is_joined_late_shows_what_it_would_have(tmp_path, kind):
-    path = write_video(tmp_path / f"film.{kind}", seconds=2, gop_size=45, options={"sc_threshold": "0"})
-    assert abs(level_at(path, 20) - level_at(path, *range(21))) <= 4
+def piped(path):
+    """A copy as a recorder writes it to a pipe, so that it can state no length."""
+    copy = Path(path).with_stem("copy")
+    with (
+        av.open(path) as film,
+        copy.open("wb") as file,
+        av.open(SimpleNamespace(write=file.write, name=copy.name), "w") as out,
+    ):
+        streams = [out.add_stream_from_template(stream) for stream in film.streams]
+        for packet in (packet for packet in film.demux() if packet.size):
+            packet.stream = streams[packet.stream.index]
+            out.mux(packet)
+    return str(copy)
+
+
+@pytest.mark.parametrize("sound_from_s", [None, 0])
+@pytest.mark.parametrize("kind", ["mp4", "ts", "piped.mkv", "piped.flv"])
+def test_a_film_that_is_joined_late_shows_what_it_would_have(tmp_path, kind, sound_from_s):
+    """E26. Its keyframes are at ticks 0 and 45 of each lap."""
+    groups = {"gop_size": 45, "options": {"sc_threshold": "0"}}
+    path = write_video(tmp_path / f"film.{kind}", seconds=2, sound_from_s=sound_from_s, **groups)
+    if kind.startswith("piped"):
+        path = piped(path)
+    steady = levels_at(path, range(300))
+    for tick in (2, 20, 44, 45, 55, 80, 280):
+        assert levels_at(path, [tick]) == pytest.approx([steady[tick]], abs=4), tick
+
+
+def test_a_film_without_timestamps_that_is_joined_late_shows_what_it_would_have(tmp_path):
+    """E26. Pictures are stored out of order, so it may be up to two away."""
+    path = write_video(tmp_path / "film.h264", seconds=2)
+    assert levels_at(path, [140]) == pytest.approx(levels_at(path, range(141))[-1:], abs=7)

@@ -20,6 +20,7 @@ from lanterncast.video.inlets import Inlet
 from lanterncast.video.media import Moment, Sound
 from lanterncast.video.pattern import slate
 from lanterncast.video.picture import PICTURES_PER_S
+from lanterncast.video.seeking import measured_length_s
 from lanterncast.video.sizes import Size
 from lanterncast.video.tracks import moments
 
@@ -27,7 +28,7 @@ READ_AHEAD_MOMENTS = PICTURES_PER_S // 2
 NEAR_TICKS = PICTURES_PER_S
 """A longer jump in the ticks is made by seeking."""
 LAP_SLACK_TICKS = 8
-"""A lap that is so near the file's stated length is made to fit it."""
+"""A lap that is so near the file's length is made to fit it."""
 SHORT_LAP_MOMENTS, KEPT_LAP_MOMENTS = PICTURES_PER_S // 2, 3 * PICTURES_PER_S
 """Opening a file costs more than a few pictures last, so a still is shown from memory for a while."""
 
@@ -43,7 +44,9 @@ class FileSource:
         """A backup that is one still picture is the operator's slate. A file is down while a moment takes
         longer than `patience_s`."""
         self.is_up, self.lap_ticks = False, 0
-        """The second is known from the first moment on, unless the file states no length."""
+        """The second is known from the first moment on."""
+        self._measured = (0, 0.0)
+        """The size and length of a file that states no length."""
         self._inlet, self._size, self._is_backup, self._patience_s = Inlet(path), size, is_backup, patience_s
         self._reader = ThreadPoolExecutor(1, "source")
         self._ahead: deque[Future[_Read]] = deque()
@@ -86,7 +89,7 @@ class FileSource:
         while True:
             opening: list[Moment | Sound] = []
             with contextlib.suppress(av.FFmpegError, ValueError), self._inlet.connection() as container:
-                self.lap_ticks = math.floor((container.duration or 0) / av.time_base * PICTURES_PER_S + 0.25)
+                self.lap_ticks = math.floor(self._length_s(container) * PICTURES_PER_S + 0.25)
                 tick = tick % self.lap_ticks if self.lap_ticks >= SHORT_LAP_MOMENTS else 0
                 lap = self._lap(container, tick)
                 opening += islice(lap, 2)
@@ -102,10 +105,17 @@ class FileSource:
                 yield from opening * (KEPT_LAP_MOMENTS // len(opening))
             tick = 0
 
+    def _length_s(self, container: InputContainer) -> float:
+        """A pipe has none."""
+        if container.duration or (size := container.size or 0) <= 0:
+            return (container.duration or 0) / av.time_base
+        if self._measured[0] != size:
+            with self._inlet.connection() as again:
+                self._measured = (size, measured_length_s(again))
+        return self._measured[1]
+
     def _lap(self, container: InputContainer, first_tick: int) -> Iterator[Moment | Sound]:
         start_s = (container.start_time or 0) / av.time_base + first_tick / PICTURES_PER_S
-        if first_tick:
-            container.seek(round(start_s * av.time_base))
         read = moments(container, self._size, start_s if first_tick else -math.inf)
         left, moment = self.lap_ticks - first_tick, None
         for moment in islice(read, left):

@@ -18,6 +18,7 @@ from lanterncast.video.fitting import Deinterlacer, Fitter
 from lanterncast.video.inlets import packets
 from lanterncast.video.media import Moment, Sound
 from lanterncast.video.picture import PICTURES_PER_S
+from lanterncast.video.seeking import Packets, packets_from
 from lanterncast.video.sizes import Size
 from lanterncast.video.slices import SAMPLES_PER_S
 from lanterncast.video.timeline import CUSHION_S, MAX_SKEW_S, Manner, Timeline
@@ -78,7 +79,7 @@ class Tracks:
         deinterlacer, shape = Deinterlacer(), 1.0
         for decoder in (video.codec_context for video in self._videos):
             decoder.thread_type, decoder.thread_count = "AUTO", DECODER_THREADS
-        for packet in packets(self._container, [*self._videos, *self._audios]):
+        for packet in self._packets():
             try:
                 frames = packet.decode()
             except av.FFmpegError:  # Damaged packets are passed over.
@@ -98,6 +99,12 @@ class Tracks:
             self._add_picture(picture, shape, lock)
         self.timeline.ended = True
         yield
+
+    def _packets(self) -> Packets:
+        streams = [*self._videos, *self._audios]
+        if self._start_s == -math.inf:
+            return packets(self._container, streams)
+        return packets_from(self._container, streams, self._start_s)
 
     def _chosen(self, streams: Sequence[Track]) -> list[Track]:
         """As ffmpeg chooses. FLV has one stream for each codec of a track, of which one sends at a time."""

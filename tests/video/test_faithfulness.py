@@ -32,24 +32,27 @@ def test_e5_flat_stripes_that_change_in_every_picture_have_no_wrong_block():
             assert (np.abs(frame.to_ndarray().astype(int) - picture) > 100).mean() < 0.001
 
 
-def table():
+def table(pitch):
     """A grey cutting mat with a fine grid, and pink things at its far side."""
     rgb = np.full((720, 1280, 3), 40, np.uint8)
-    rgb[::21], rgb[:, ::21] = 200, 200
+    rgb[::pitch], rgb[:, ::pitch] = 200, 200
     rgb[:250, 100:420] = rgb[:130, 700:1000] = 240, 160, 160
     frame = av.VideoFrame.from_ndarray(rgb, "rgb24").reformat(format="yuv420p")
     return np.ascontiguousarray(frame.to_ndarray())
 
 
 @pytest.mark.parametrize(
-    "drafted",
-    [True, pytest.param(False, marks=pytest.mark.xfail(raises=AssertionError, reason="bug E5 is open"))],
+    ("drafted", "pitch"),
+    [
+        *((True, 21), (True, 45), (False, 21), (False, 29), (False, 37)),
+        pytest.param(False, 45, marks=pytest.mark.xfail(raises=AssertionError, reason="bug E5 is open")),
+    ],
 )
-def test_e5_the_base_does_not_tint_a_grey_table(drafted):
+def test_e5_the_base_does_not_tint_a_grey_table(drafted, pitch):
     with closing(Encoder(Radio(), DEFAULT_LAYERS)) as encoder:
-        draft = encoder.draft(table(), PICTURES_PER_S) if drafted else None
+        draft = encoder.draft(table(pitch), PICTURES_PER_S) if drafted else None
         ladder = tuple(layer.slots for layer in DEFAULT_LAYERS)
-        base = encoder.encode(Job(table(), True, PICTURES_PER_S, ladder, draft=draft))[0].result()
+        base = encoder.encode(Job(table(pitch), True, PICTURES_PER_S, ladder, draft=draft))[0].result()
     tint = np.abs(base.decoded[720:].reshape(2, 360, 640)[:, 200:].astype(int) - 128).sum(0).mean()
     assert tint < 3
 

@@ -27,6 +27,9 @@ from lanterncast.video.vp9 import COARSEST
 SPEED, CAREFUL_SPEED, KEYFRAME_SPEED, DRAFT_SPEED = 9, 6, 8, 5
 """libvpx's speeds. Care goes to the first layer of the last chain, whose motion all above it use."""
 
+QUICK_AND_BLURRED = 46
+"""The quantizer of a quick keyframe that must be blurred. At the coarsest, its colours would run."""
+
 _NOTHING = np.zeros(0, np.uint8)
 
 
@@ -188,6 +191,8 @@ def _fitted_alone(code: Callable[[float], Coded], rate: KeyframeRate, limit: flo
 
 
 def _standing_alone(coder: Vp9Encoder, picture: Picture, size: Size, speed: int, coarseness: float) -> Coded:
-    coder.set_effort(quantizer(coarseness), speed)
-    frame = coder.encode_keyframe(blurred(picture, size, coarseness - COARSEST))
+    is_blurred = coarseness > COARSEST
+    step = QUICK_AND_BLURRED if is_blurred and speed == KEYFRAME_SPEED else quantizer(coarseness)
+    coder.set_effort(step, speed)
+    frame = coder.encode_keyframe(blurred(picture, size, coarseness - step) if is_blurred else picture)
     return Coded(slices.pack_layer(frame, size.width), coder.decoded(), coarseness, (frame,))

@@ -18,4 +18,8 @@ it came out a slot higher in 2, while no reserve with the base for all came out 
 such a plan to bring everybody the base lost the slot again, so it is no use as one more rival. `test_no_reserve_on_the_command_line_finds_no_higher_rate` in
 tests/planner/test_true_answers.py is the expected failure. With `--seconds`, the second search also gets only the time that is left. A cluster's first plan is the plain search's.
 
+**The two cannot always be equal.** Take a gateway, a relay with an access point, and behind it a relay with none, in a frame of 16 slots. Control takes one and five layers 15, so `--no-reserve` gives 6 Mbps.
+Lighting the last relay, as P3 requires of `plan`, takes one more slot that the gateway cannot share, so the best is 5.6. `test_the_base_layer_for_a_relay_with_no_access_point_can_cost_a_slot` shows it.
+In a large city an inexact search cannot tell that cause from bad luck.
+
 **Cost.** With `--steps`, a plan below the top rate takes about twice as long.

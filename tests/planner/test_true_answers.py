@@ -114,6 +114,13 @@ def test_no_reserve_on_the_command_line_finds_no_higher_rate(command):
     assert usual["floor_mbps"] >= bare["floor_mbps"]
 
 
+def test_the_base_layer_for_a_relay_with_no_access_point_can_cost_a_slot(command):
+    """Q6: no plan that lights r2 can match this one. Control takes one slot of 16, and five layers 15."""
+    mesh, options = street(3, watched=[1], slots=16), [*PLAN, "--json"]
+    usual, bare = (json.loads(command(mesh, *options, *more)) for more in ([], ["--no-reserve"]))
+    assert (usual["floor_mbps"], bare["floor_mbps"]) == (5.6, 6)
+
+
 def test_the_mean_rate_is_never_below_the_lowest(command):
     """Q8: those who ask for little count as having the top rate in both."""
     mesh = street(3)

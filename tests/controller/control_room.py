@@ -13,7 +13,7 @@ from lanterncast.model.world import World
 from lanterncast.testbed.simulation.agenda import Agenda
 from lanterncast.testbed.simulation.controllers import Controllers
 from lanterncast.testbed.simulation.store import EMPTY, Store
-from lanterncast.wire.cable import Alarm, HeadEndStatus, Report
+from lanterncast.wire.cable import Alarm, HeadEndStatus, Heartbeat, Report
 from tests.controller.facts import DOWN, about, page
 
 GRID = generate_city(36, seed=1, shape="grid")
@@ -92,6 +92,8 @@ class ControlRoom:
             return PlanFailed(job, repr(error))
 
     def _tell(self, message):
+        if isinstance(message, Heartbeat):
+            return None
         if isinstance(message, Alarm):
             return self.alarms.append(message.frame) if message.rescue else None
         self.told.append(message)

@@ -32,7 +32,7 @@ class Watch:
         self.frame, self.beliefs, self.fed, self.plan = 500, Beliefs(mesh), True, PLAN
         self.start, self.starts = None, []
         self.reach = Reach(mesh, self.beliefs)
-        self.rescue = Rescue(install(mesh), self.beliefs, self.reach)
+        self.rescue = Rescue(mesh, install(mesh).rescue_lease_frames, self.beliefs, self.reach)
         self.after(200, *(self.page(relay) for relay in range(7)))
 
     def after(self, frames, *facts):

@@ -23,9 +23,39 @@ def test_f15_a_controller_that_started_alone_and_knows_no_commit_calls_the_rescu
     assert 0 < longest_outage_s(tmp_path, disk) < 3
 
 
-@pytest.mark.xfail(strict=True, reason="bug F15 is open: only a controller calls the rescue")
 def test_f15_the_base_layer_returns_with_no_controller_at_all(tmp_path):
-    assert longest_outage_s(tmp_path) < 3
+    assert 0 < longest_outage_s(tmp_path) < 3
+
+
+@pytest.mark.parametrize("head_ends", [1, 2])
+@pytest.mark.parametrize("way", ["kill", "pause", "isolate"])
+def test_f15_so_it_does_if_the_controllers_are_lost_in_the_same_failure(way, head_ends, tmp_path):
+    with running(sketch("gacd", "gbec"), tmp_path, reserve=False, head_ends=head_ends) as city:
+        city.do(way, controllers=["all"])
+        city.do("kill", relays=["a"])
+        city.wait(2)
+        assert (city.dark(), city.rescuing) == ([], True)
+        city.do({"kill": "restart", "pause": "resume", "isolate": "rejoin"}[way], controllers=["all"])
+        city.wait(4)
+        assert (city.dark(), city.rescuing) == ([], False)
+
+
+def test_f15_a_standby_that_has_taken_over_with_no_controller_calls_the_rescue(tmp_path):
+    with running(sketch("gacd", "gbec"), tmp_path, reserve=False, head_ends=2) as city:
+        city.do("kill", controllers=["all"], head_end=True, relays=["a"])
+        city.wait(2.9)
+        assert city.dark() == []
+
+
+def test_f15_with_no_controller_a_relay_that_restarts_costs_nobody_a_layer(tmp_path):
+    with running(sketch("gacd", "gbec"), tmp_path, reserve=False) as city:
+        city.do("kill", controllers=["all"])
+        for _ in range(4):
+            city.wait(0.7)
+            city.do("kill", relays=["d"])
+            city.do("restart", relays=["d"])
+            city.wait(2)
+        assert (city.dark(), city.rescues) == ([], [])
 
 
 def test_f22_a_follower_that_missed_the_end_of_one_rescue_calls_the_next(tmp_path):

@@ -5,7 +5,8 @@ from frames to epochs. This shows that they are, and that only committed epochs 
 
 In each frame a leader may commit with a short or a long lease, from any status that any head-end has ever
 sent, and whether or not it takes the rescue to be over. The head-end may hear any commit, and an alarm from
-any controller. Or it is paused, or replaced by one that takes the newest commit as soon or late as it likes.
+any controller or its own lookout. Or it is paused, or replaced by one that takes the newest commit as soon or
+late as it likes. Wherever a history stops, the controllers may be lost for good, and alarms must be enough.
 
 With a standby, the head-end may also have to wait for the arbiters' approval. Its successor may inherit any
 legacy that `test_tenure_model` allows, which is any that covers every epoch stamped, and hear any commit.
@@ -24,10 +25,11 @@ from msgspec import structs
 
 from lanterncast.controller.beliefs import Beliefs
 from lanterncast.controller.installation import install
-from lanterncast.controller.policy import Policy, State
+from lanterncast.controller.policy import Policy
+from lanterncast.controller.watch import State
 from lanterncast.head_end import head_end as head_end_module
 from lanterncast.head_end.head_end import HeadEnd
-from lanterncast.wire.cable import Alarm, Commit, Committed, HeadEndStatus, Legacy
+from lanterncast.wire.cable import Alarm, Commit, Committed, HeadEndStatus, Legacy, is_rescue
 from tests.simulation.stories import sketch
 from tests.wire.test_switch_model import BreachError
 
@@ -71,7 +73,7 @@ def leader():
     policy = Policy(installation, "run", Beliefs(MESH))
 
     def commit(newest, status, lease, state):
-        policy.state = state
+        policy.watch.state = state
         return policy._commit(Commit(installation.rescue, MESH.fingerprint, lease, 0), newest, status)
 
     return commit
@@ -118,6 +120,15 @@ def ticked(world, frame, news, alarm, approved=math.inf):
     return World(head_end, world.commits, world.statuses | {said}, frozenset(truth), legacies)
 
 
+def check_alarms_suffice(world, frame):
+    """With no word from a controller, a head-end that stamps at all soon stamps a rescue, and safely."""
+    if world.head_end._lessor:
+        for later in range(frame + 1, frame + 2 + LONG):
+            world = ticked(world, later, None, alarm=True)
+        if not is_rescue(world.head_end._lessor.stamp.epoch):
+            raise BreachError("alarms alone start no rescue")
+
+
 def explore(commit, *, standby=False):
     """Returns every epoch that was stamped in some history."""
     first = commit(None, None, SHORT, State.SERVING)
@@ -127,6 +138,8 @@ def explore(commit, *, standby=False):
         found = {after.identity(): after for world in worlds for after in moves(world, frame, commit)}
         worlds = list(found.values())
         stamped |= {epoch for world in worlds for _, epoch in world.truth}
+    for world in worlds:
+        check_alarms_suffice(world, frames - 1)
     print(f"{len(worlds)} worlds after {frames} frames")
     return stamped
 
@@ -157,6 +170,13 @@ def test_the_model_catches_a_commit_that_forgets_the_lease_of_the_rescue_before_
 
     with pytest.raises(BreachError, match="rising"):
         explore(forgetful)
+
+
+def test_f15_the_model_catches_a_head_end_that_ignores_alarms_after_its_first_rescue(monkeypatch):
+    alarmed = HeadEnd._is_alarmed
+    monkeypatch.setattr(HeadEnd, "_is_alarmed", lambda self, *when: alarmed(self, *when) and not self._rescue)
+    with pytest.raises(BreachError, match="alarms alone"):
+        explore(leader())
 
 
 def test_that_still_holds_when_a_standby_carries_on_from_a_legacy():

@@ -112,7 +112,8 @@ class _Shell:
     def _perform(self, effect: Effect) -> None:
         match effect:
             case Heartbeat():
-                self._cables.send("controller", effect)
+                self._cables.send(CONTROLLER, effect)
+                self._cables.send(HEAD_END, effect)
                 self._announce(effect.term)
             case Committed() | Alarm():
                 self._cables.send("head-end", effect)

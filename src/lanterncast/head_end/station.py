@@ -16,6 +16,7 @@ where it outlives the tenure.
 from collections.abc import Iterable, Iterator
 
 from lanterncast.head_end.head_end import HeadEnd
+from lanterncast.head_end.lookout import Lookout
 from lanterncast.head_end.peer import Peer
 from lanterncast.head_end.tenure import Standing, Tenure
 from lanterncast.model.mesh import Mesh
@@ -36,7 +37,9 @@ from lanterncast.wire.cable import (
     Feed,
     Forward,
     Grant,
+    Heartbeat,
     Message,
+    Report,
     Word,
 )
 from lanterncast.wire.tenure import Arbiters
@@ -59,6 +62,7 @@ class Station:
         """None while it stands by."""
         self.source_rank = 0
         """Which source it could show, counted from the one that the operator prefers."""
+        self._lookout = Lookout(mesh, first_frame)
         self._rows: list[PictureRow] = []
         self._keyframe_requests: list[KeyframeRequest] = []
 
@@ -70,10 +74,13 @@ class Station:
     def hear(self, message: Message) -> list[Mail]:
         if self.head_end and isinstance(message, Committed | Alarm):
             self.head_end.hear(message)
+        elif isinstance(message, Report | Heartbeat):
+            self._lookout.hear(message)
         return []
 
     def tick(self, frame: int, pictures: Iterable[EncodedPicture]) -> list[Mail]:
         """Put `take_rows` on record before any of the mail goes."""
+        self._lookout.tick(frame)
         return list(self._act(frame, pictures))
 
     def hand_over(self, *, for_good: bool = False) -> None:
@@ -94,6 +101,8 @@ class Station:
     def _act(self, frame: int, pictures: Iterable[EncodedPicture]) -> Iterator[Mail]:
         if (head_end := self.head_end) is None:
             return
+        if head_end.commit and (alarm := self._lookout.alarm(head_end.commit, head_end.status)):
+            head_end.hear(alarm)
         for picture in pictures:
             head_end.add_picture(picture)
         if feed := head_end.tick(frame):
@@ -157,6 +166,7 @@ class PairedStation(Station):
         if self.head_end and frame - self._frame > self._term_frames // 3:
             self.head_end.paced_from = frame + self._term_frames
         self._frame, self._held = frame, [*self._held, *pictures][-PICTURES_PER_S:]
+        self._lookout.tick(frame)
         was_leaving = self._leaving
         self._change_over(frame)
         mail: list[Mail] = []

@@ -16,7 +16,6 @@ from lanterncast.wire.cable import (
     Claim,
     Committed,
     Detour,
-    Grant,
     Heartbeat,
     Message,
     is_among,
@@ -40,7 +39,7 @@ class Controllers:
         run_id: str,
         *,
         plan: Callable[[PlanJob], PlanDone | PlanFailed],
-        to_head_end: Callable[[Committed | Alarm | Grant | Detour], None],
+        to_head_end: Callable[[Message], None],
     ) -> None:
         self.frame = 0
         self._installation, self._mesh = installation, installation.mesh
@@ -123,9 +122,7 @@ class Controllers:
                 )
             elif not isinstance(effect, Heartbeat | Committed | Alarm):
                 self._store.submit(index, effect, partial(self._answer, index, node))
-            elif index in self._world.isolated:
-                continue
-            elif isinstance(effect, Heartbeat):
-                self.broadcast(effect, index)
-            else:
+            elif index not in self._world.isolated:
+                if isinstance(effect, Heartbeat):
+                    self.broadcast(effect, index)
                 self._agenda.after(costs.CABLE_S, partial(self._to_head_end, effect))

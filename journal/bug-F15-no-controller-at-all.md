@@ -1,17 +1,25 @@
-# F15: without a controller majority, darkness has no bound (open)
+# F15: without a controller majority, darkness had no bound
 
-**Found by** the project's own documents.
+**Found by** the project's own documents. With every controller dead, a branch whose only feeder died stayed dark until one returned.
 
-**What is mended.** Any one controller calls the rescue, even one that has restarted alone ([F18](bug-F18-restarted-controller-calls-no-rescue.md)). A branch whose feeder dies is then lit in 1.5 s.
+**Cause.** Only controllers judged who was dark, so only they could call the rescue, though it needs no store, planner or table.
 
-The audit no longer excuses an outage that a rescue could have ended while any controller was working.
+**Fix.** The judging is now one class, `Watch`. Gateways report to the head-ends too, and the leader's heartbeats go there. An active head-end that has heard no leader for 0.15 s
+runs the same `Watch` as a follower, and all that comes of it is an alarm. It takes in reports all the time: one that began when the controllers died would need a second more to learn who is dark.
+The package `head_end` now imports `controller`, and not the other way round.
 
-**What is open.**
+A gateway could have watched as well, but it hears only its own part of the city, and thinks in every frame on the air's critical path.
 
-| Case | Why |
+**Safety.** The exhaustive model already let the head-end hear an alarm in any frame. It now also ends every history by losing the controllers for good, and checks that alarms alone start a rescue, safely.
+
+**Tests.** Those named F15 in tests/simulation/test_without_a_majority.py, of which the first was a strict expected failure. With real processes, all three controllers and a branch's feeder were killed together,
+and the branch was lit in 1.52 s.
+
+**Cost.** Each report and heartbeat crosses one more cable to each head-end. A rescue that is called with no majority lasts until there is one, so the city is then on the base layer where before a part of it was dark.
+
+## What is left with no majority
+
+| Case | Why it must wait |
 |---|---|
-| No controller is alive | Only controllers judge who is dark. The gateways hear the same facts, and could call the rescue, so this is not impossible. It was not tried. |
 | The frame is too crowded for the rescue to reach a relay | That takes a new plan, and no plan may run that a majority has not committed. |
-| The only head-end restarts | It cannot tell the newest commit from an older one that a minority shows it, and to stamp an older one would break promise 2. |
-
-**Test.** The expected failure in tests/simulation/test_without_a_majority.py.
+| The only head-end restarts | It cannot tell the newest commit from an older one that a minority shows it, and to stamp an older one would break promise 2. [A standby](../docs/head-ends.md) remembers. |

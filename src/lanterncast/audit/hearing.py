@@ -14,6 +14,7 @@ from lanterncast.audit.pictures import SEQ_BITS, Footage, packet_keys
 from lanterncast.audit.report import Clause, Findings
 from lanterncast.audit.spans import FOREVER, lasting
 from lanterncast.audit.tables import Ints, Rows
+from lanterncast.audit.unrecorded import Unrecorded
 from lanterncast.audit.window import Sent, within
 
 KEEP_S = 5.0
@@ -21,12 +22,18 @@ KEEP_S = 5.0
 
 class Hearing:
     def __init__(
-        self, history: History, footage: Footage, from_frame: int, takes_time: bool, findings: Findings
+        self,
+        history: History,
+        footage: Footage,
+        unrecorded: Unrecorded,
+        from_frame: int,
+        takes_time: bool,
+        findings: Findings,
     ) -> None:
         """With `takes_time`, it is also a breach to send a packet sooner than a radio could."""
         self._mesh = mesh = history.mesh
         self._history, self._footage, self._findings = history, footage, findings
-        self._takes_time = takes_time
+        self._unrecorded, self._takes_time = unrecorded, takes_time
         self.gateway = np.array([site.gateway for site in mesh.relays])
         self.keys = np.empty(0, np.int64)
         """The packets being followed, sorted."""
@@ -73,8 +80,8 @@ class Hearing:
                     self._open_until,
                     self._mesh.radio.slots,
                 )
-        cabled, existed = self.gateway[relay], self._footage.existed
-        made = existed(first_key[cabled], frame[cabled]) & existed(key[cabled], frame[cabled])
+        cabled = self.gateway[relay]
+        made = self._made(first_key[cabled], frame[cabled]) & self._made(key[cabled], frame[cabled])
         verdicts[cabled] = np.where(made, HAD, UNHEARD)
         self._report(sent, Clause.UNHEARD, rows[verdicts == UNHEARD], "it had not heard it")
         if self._takes_time:
@@ -89,6 +96,12 @@ class Hearing:
             wait = self.holdings.wait[slice(*np.searchsorted(self.keys, (first, last + 1)))]
             found |= (layers >= layer) & (wait[:, relays] < 0).any(axis=0)
         return found
+
+    def _made(self, key: Ints, frame: Ints) -> NDArray[np.bool_]:
+        """Whether a head-end can have made each packet by that frame."""
+        made = self._footage.existed(key, frame)
+        made[~made] = self._unrecorded.may_hold(key[~made], frame[~made])
+        return made
 
     def _video_rows(self, sent: Sent) -> Ints:
         video = (sent.seq >= 0) & (sent.layer > 0)

@@ -72,6 +72,13 @@ class History:
         events = sorted(_events(lines, mesh, info.head_ends), key=lambda entry: entry[0])
         self.start_frame = next((frame - mesh.radio.frames(e.at) for frame, e in events if e.at >= 0), None)
         """The frame of `at` 0, if there is an event to tell by."""
+        outside = (line for line in extent.lines("events.jsonl") if line[1].get("cause") == "outside")
+        self.head_ends_lost = [
+            frame
+            for frame, event in _events(outside, mesh, info.head_ends)
+            if event.do in ("kill", "pause") and (event.head_end or event.head_ends)
+        ]
+        """When one stopped, or its machine was lost, though nobody had ordered it."""
         controllers = max(info.controllers or 0, _controllers_needed(events, info.controllers is None))
         world = World(mesh, controllers, info.usable_loss, info.head_ends)
         self.faults: list[tuple[int, Action]] = []

@@ -27,6 +27,7 @@ from lanterncast.audit.schedule import ScheduleCheck
 from lanterncast.audit.service import Leeway, verified_service
 from lanterncast.audit.snapshot import may_be_growing, snapshot
 from lanterncast.audit.spans import FOREVER, Span, Steps, covers, intersect, subtract, union
+from lanterncast.audit.unrecorded import Unrecorded
 from lanterncast.audit.video import Video
 from lanterncast.audit.window import Sent
 from lanterncast.model.durable import write_durably
@@ -79,6 +80,7 @@ class Audit:
         self.history = History(extent, mesh, findings)
         self.commits = Commits(extent, mesh, findings)
         self._footage = Footage(extent.tables["pictures"], mesh, findings)
+        self._unrecorded = Unrecorded(extent, self.history, self._footage, findings)
         self._claims = Claims(extent.tables["served"].read(), self.history, findings)
 
         end, self._first_frame = extent.end, extent.info.first_frame
@@ -135,8 +137,9 @@ class Audit:
         schedule = ScheduleCheck(self.history, self.commits, calm, findings)
         collisions, table = CollisionCheck(mesh, findings), extent.tables["sent"]
         chains: Chains = defaultdict(list)
+        takes_time = extent.info.version >= 2
         for whole in extent.air:
-            hearing = Hearing(self.history, self._footage, whole[0], extent.info.version >= 2, findings)
+            hearing = Hearing(self.history, self._footage, self._unrecorded, whole[0], takes_time, findings)
             decoding = Decoding(self._footage, hearing, self._claims, self.counted, whole[0])
             for start, end in table.windows(*whole):
                 sent = Sent.of(rows := table.read(start, end), mesh, findings)
@@ -166,7 +169,8 @@ class Audit:
             first = footage.first_keyframe(start + 1, end) + footage.late_frames if start else 0
             checkable.append((first, end - 1 - footage.late_frames))
         leeway = Leeway.of(self.mesh.radio, footage, min(self.commits.cycle_frames, MAX_CYCLE_FRAMES))
-        return verified_service(self.mesh, self._claims, chains, union(checkable), leeway, self._findings)
+        checkable = subtract(union(checkable), self._unrecorded.spans(leeway.notice_frames))
+        return verified_service(self.mesh, self._claims, chains, checkable, leeway, self._findings)
 
     def _report(self) -> Report:
         mesh, counts, frame_s = self.mesh, self._findings.counts, self.mesh.radio.frame_ms / 1000

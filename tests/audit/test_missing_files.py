@@ -4,6 +4,7 @@ import os
 import shutil
 from pathlib import Path
 
+import pyarrow.parquet as pq
 import pytest
 
 from lanterncast.audit import extent, run_audit
@@ -173,3 +174,65 @@ def test_files_that_share_a_number_and_no_frame_are_all_read(record):
         path.rename(path.with_stem(f"{path.stem[:21]}-split-0"))
     (record / "whole/air-0.json").unlink()
     assert run_audit(record) == expected
+
+
+@pytest.mark.parametrize("early", ["commits.jsonl", "pictures"])
+def test_such_a_backup_blames_nobody_after_a_copy_that_keeps_no_times(recording, early):
+    """W38."""
+    recording.stage.commits.insert(1, (700, revised(FIRST_PLAN, 2)))
+    recording.stage.commits[2] = (1100, revised(FIRST_PLAN, 3))
+    for packet in recording.stage.sent:
+        packet.epoch = 1 + (packet.frame >= 750) + (packet.frame >= 1150)
+    record = play(recording, 0, 1700)
+    recording.close()
+    if early == "pictures":
+        pq.write_table(pq.read_table(newest := max((record / early).iterdir()))[:30], newest)
+    else:
+        (record / early).write_text("".join((record / early).read_text().splitlines(keepends=True)[:2]))
+    for path in record.rglob("*"):
+        os.utime(path, (1e9, 1e9))
+    report = run_audit(record)
+    assert report.ok and not report.whole and not report.all_kept
+
+
+def test_a_log_that_was_edited_after_a_real_run_is_judged_as_it_stands(record):
+    """W38."""
+    os.utime(record / "mesh.json", (0, 0))
+    (record / "commits.jsonl").write_text((record / "commits.jsonl").read_text().splitlines()[0])
+    os.utime(record / "commits.jsonl", (4e9, 4e9))
+    assert "uncommitted-epoch" in run_audit(record).breach_counts
+
+
+class TestAPlanThatACapRemoved:
+    """W37."""
+
+    def capped(self, stage):
+        stage.commit(300, revised(FIRST_PLAN, 2))
+        return stage.play()
+
+    def verdicts(self, stage):
+        tables.trim(record := stage.write(), 1)
+        assert not (record / "epochs/1.json").exists()
+        return run_audit(record).verdicts
+
+    def test_is_not_missed_unless_something_rests_on_it(self, stage):
+        assert set(self.verdicts(self.capped(stage)).values()) == {"kept"}
+
+    def test_cannot_show_that_a_relay_which_lagged_kept_to_its_slots(self, stage):
+        stage.event(200, "pause", relays=["r3"])
+        stage.event(1690, "resume", relays=["r3"])
+        for packet in self.capped(stage).sent:
+            if packet.relay == 3 and packet.frame >= 1690:
+                packet.epoch, packet.slot = 1, 77
+        record = stage.write()
+        tables.raise_mark(record, tables.TRIMMED, 400)
+        min((record / "sent").iterdir()).unlink()
+        tables.trim(record, 10**9)
+        assert not (record / "epochs/1.json").exists()
+        assert run_audit(record).verdicts[1] == "not shown"
+
+    def test_excuses_no_outage(self, stage):
+        stage.event(100, "kill", controllers=[0, 1])
+        stage.commit(900, revised(FIRST_PLAN, 2))
+        stage.serve([3], (500, 0), (1004, 2))
+        assert self.verdicts(stage.play())[4] == "not shown"

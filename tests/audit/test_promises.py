@@ -345,6 +345,16 @@ class TestBaseLayerInThreeSeconds:
         stage.serve(range(6), (1000, 0))
         assert stage.play().audit().ok == ok
 
+    @pytest.mark.parametrize("majority_lost", [390, 600])
+    def test_once_its_video_is_on_the_air_it_is_not_waiting(self, stage, majority_lost):
+        """W40."""
+        stage.event(majority_lost, "kill", controllers=[0, 1])
+        stage.event(400, "kill", head_end=True)
+        stage.event(500, "restart", head_end=True)
+        stage.serve(range(6), (400, 0), (504, 2))
+        stage.serve([3], (1100, 0))
+        assert first_breach(stage.play().audit()) == (4, "outage", 1100, "r3")
+
 
 @pytest.mark.parametrize(("switches", "ok"), [(4, True), (5, False)])
 def test_four_unasked_switches_a_minute_is_the_limit(stage, switches, ok):

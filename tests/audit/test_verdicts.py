@@ -6,7 +6,9 @@ import pytest
 
 from lanterncast.audit import run_audit
 from lanterncast.cli.main import main
+from lanterncast.model.plan import LOST_EPOCHS
 from lanterncast.model.shows import Shows
+from lanterncast.model.tables import trim
 from tests.audit.stage import FIRST_PLAN, revised
 
 
@@ -157,8 +159,18 @@ class TestVideo:
         assert stage.audit().new_pictures_per_s is None
 
 
-@pytest.mark.parametrize(("epoch", "verdict"), [(1000, "kept"), (1001, "not shown")])
-def test_a_leap_in_the_epochs_tells_of_commits_that_the_store_had_lost(stage, epoch, verdict):
-    """W35."""
-    stage.commit(500, revised(FIRST_PLAN, epoch))
-    assert stage.play().audit().verdicts[2] == verdict
+@pytest.mark.parametrize(
+    ("recorded", "next_epoch", "verdict"),
+    [(2, 3, "kept"), *((recorded, 1 + LOST_EPOCHS, "not shown") for recorded in (1, 2, 40))],
+)
+@pytest.mark.parametrize("capped", [False, True])
+def test_a_leap_in_the_epochs_tells_of_commits_that_the_store_had_lost(
+    stage, recorded, next_epoch, verdict, capped
+):
+    """W35, W36. The leader leaps from the epoch on the air, and the record has its rescue, or later ones."""
+    stage.commits += [(400, revised(FIRST_PLAN, epoch)) for epoch in range(2, recorded + 1)]
+    stage.commit(500, revised(FIRST_PLAN, next_epoch))
+    record = stage.play().write()
+    if capped:
+        trim(record, 1)
+    assert run_audit(record).verdicts[2] == verdict

@@ -10,13 +10,13 @@ from lanterncast.audit.history import frame_of
 from lanterncast.audit.report import PROMISES_PROPER, Clause, Findings
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
-from lanterncast.model.plan import Ladder, Plan, Row, Turn, ladder_of, load_plan
+from lanterncast.model.plan import LOST_EPOCHS, Ladder, Plan, Row, Turn, ladder_of, load_plan
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import control_share
 
 PLANS_KEPT = 64
-LEAP_EPOCHS = 1000
-"""A leader goes on so far above the running epoch when it finds that the store has lost that."""
+LEAP_EPOCHS = LOST_EPOCHS // 2
+"""A leader leaps from the epoch on the air, and the record may have later ones."""
 
 
 def changed_rows(mesh: Mesh, before: Plan, after: Plan, among: Iterable[int]) -> frozenset[int]:
@@ -47,7 +47,7 @@ class Commits:
         self.cycle_frames = 1
         """The longest of any plan."""
         self._unreadable: dict[int, str] = {}
-        self._plans_from = extent.plans_from
+        self._plans_from, self._judged_from = extent.plans_from, extent.start
         self._has_rescues, self._last_epoch = extent.info.version >= 3, 0
         # One rescue plan is committed again and again, and turns seldom move.
         self._broken_rules = lru_cache(2)(partial(broken_rules, mesh))
@@ -66,6 +66,10 @@ class Commits:
         among = range(len(self._mesh.relays)) if among is None else among
         return changed_rows(self._mesh, old, new, among) if old and new else frozenset()
 
+    def is_trimmed(self, epoch: int) -> bool:
+        """Whether a size cap has removed its plan."""
+        return epoch < self._plans_from and epoch in self.frames and self.plan(epoch) is None
+
     def widens(self, before: int, after: int) -> bool:
         """Whether a layer gains slots from one epoch to the other. A rescue sends no layer that could."""
         pairs = zip(self.ladders.get(before, ()), self.ladders.get(after, ()), strict=False)
@@ -81,7 +85,7 @@ class Commits:
                 f"epoch {epoch} was committed after epoch {self._last_epoch}",
             )
         follows_its_twin = epoch - 1 in self.frames or not self.frames  # The first may be an earlier run's.
-        if self.frames and epoch - self._last_epoch >= LEAP_EPOCHS and self._last_epoch >= self._plans_from:
+        if self.frames and epoch - self._last_epoch >= LEAP_EPOCHS and frame >= self._judged_from:
             why = f"commits leap from epoch {self._last_epoch} to {epoch}, so the store had lost some"
             self._findings.doubt([2], why)
         may_be_twin = self._has_rescues and epoch % 2 == 0 and follows_its_twin

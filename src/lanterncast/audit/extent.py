@@ -11,7 +11,13 @@ from typing import Any
 
 from msgspec import Struct
 
-from lanterncast.audit.inventory import is_older_than_its_end, missing_files, oldest_file, stated_ends
+from lanterncast.audit.inventory import (
+    has_lost_its_times,
+    is_older_than_its_end,
+    missing_files,
+    oldest_file,
+    stated_ends,
+)
 from lanterncast.audit.pictures import LATE_S
 from lanterncast.audit.spans import FOREVER, Span, intersect, subtract, union
 from lanterncast.audit.tables import TableReader
@@ -65,14 +71,20 @@ class Extent:
         """The first frame that is judged."""
         self._follow_the_cap()
         ends = stated_ends(directory)
-        missing = {name: self._missing(name, ends) for name in COLUMNS}
+        missing: dict[str, list[Span]] = {name: self._missing(name, ends) for name in COLUMNS}
         short = dict(self._short_parts(ends))
         self.doubts = list(self._unsaved())
         """Why it cannot show that any promise was kept."""
         if self.finished:
             early = {name for name in short if is_older_than_its_end(directory / name, directory)}
+            doubted = short.keys() - early - COLUMNS.keys()
+            ran_s = (self.info.last_frame or 0) * radio.frame_ms / 1000
+            if short and self.info.mode == "run" and has_lost_its_times(directory, ran_s):
+                # Nothing tells an early copy from an edit, so it may neither blame nor clear the run.
+                doubted = {name for name in short if not missing.get(name)}
+                early = {name for name, end in short.items() if end}
             self.finished = not early - {name for name in COLUMNS if missing[name]}
-            self.doubts += (f"{name} has lost its end" for name in short.keys() - early - COLUMNS.keys())
+            self.doubts += (f"{name} has lost its end" for name in sorted(doubted))
 
         sent_end = self.tables["sent"].end
         air = union(air) if air else [(0, sent_end if main else FOREVER)]

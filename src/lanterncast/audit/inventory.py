@@ -52,8 +52,18 @@ def oldest_file(folder: Path) -> Name | None:
 def is_older_than_its_end(path: Path, directory: Path) -> bool:
     """If it has less than is stated, it was then copied too early. A newer one has been edited."""
     files = files_to_read(path) if path.is_dir() else [path]
-    stated_s = max(mark.stat().st_mtime for mark in directory.glob("whole/*.json"))
-    return bool(files) and all(file.exists() and file.stat().st_mtime < stated_s for file in files)
+    return bool(files) and all(
+        file.exists() and file.stat().st_mtime < _stated_s(directory) for file in files
+    )
+
+
+def has_lost_its_times(directory: Path, ran_s: float) -> bool:
+    """A run writes its mesh first and its marks last. A copy by `cp -r` or git has them all at once."""
+    return _stated_s(directory) - (directory / "mesh.json").stat().st_mtime < ran_s / 2
+
+
+def _stated_s(directory: Path) -> float:
+    return max(mark.stat().st_mtime for mark in directory.glob("whole/*.json"))
 
 
 def _between(files: list[Name]) -> Iterator[Span]:

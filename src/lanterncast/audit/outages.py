@@ -5,6 +5,7 @@ from functools import reduce
 
 from lanterncast.audit.commits import Commits
 from lanterncast.audit.history import History
+from lanterncast.audit.pictures import GAP_S, LATE_S
 from lanterncast.audit.report import Clause, Excuse, Findings
 from lanterncast.audit.spans import Span, Steps, at_least, intersect, lasting, subtract, union
 from lanterncast.model.score import heard_layers
@@ -44,18 +45,24 @@ def check_outages(
         has_served = intersect(at_least(service[relay], 1), [(0, start)])
         return start < first_frame and end <= (min(launch, first_frame) if has_served else launch)
 
+    def unexcused(relay: int, outage: Span, excuses: list[Span]) -> list[Span]:
+        left = subtract([outage], union(excuses))
+        return [(a, b) for a, b in left if b - a > limit and not at_launch(relay, a, b)]
+
     long = sorted((a, b, relay) for relay, spans in outages.items() for a, b in spans if b - a > limit)
     if not long:
         return []
-    for_all, by_relay = _head_end_excuses(history, limit), _plan_excuses(history, running, commits)
+    for_all, by_relay = _head_end_excuses(history, service, limit), _plan_excuses(history, running, commits)
+    unknown = union((start, end) for start, end, epoch in lasting(running) if commits.is_trimmed(epoch))
     excused: dict[str, dict[int, int]] = defaultdict(dict)
     for start, end, relay in long:
-        left = subtract([(start, end)], union(for_all + by_relay[relay]))
-        breaches = [(a, b) for a, b in left if b - a > limit and not at_launch(relay, a, b)]
+        breaches = unexcused(relay, (start, end), for_all + by_relay[relay])
         for a, b in breaches:
             what = f"was reachable without the base layer for {(b - a) * frame_s:.2f} s"
             findings.add(Clause.OUTAGE, a, relay, what)
-        if not breaches:
+        if not breaches and unexcused(relay, (start, end), for_all + subtract(by_relay[relay], unknown)):
+            findings.doubt([4], f"a size cap removed the plan that might excuse the outage of frame {start}")
+        elif not breaches:
             waits = HEAD_END_WAITS if intersect([(start, end)], union(for_all)) else PLAN_WAITS
             longest = excused[AT_LAUNCH if at_launch(relay, start, end) else waits]
             longest[relay] = max(longest.get(relay, 0), end - start)
@@ -75,20 +82,25 @@ def _without_majority(history: History) -> list[Span]:
     )
 
 
-def _head_end_excuses(history: History, limit: int) -> list[Span]:
+def _head_end_excuses(history: History, service: list[Steps], limit: int) -> list[Span]:
     """A restarted head-end may wait for the majority, unless it has already had its 3 s with one.
 
-    Of two, each that works must be waiting.
+    Of two, each that works must be waiting. None is once a relay serves what can only be its video.
     """
     waits: dict[int, list[Span]] = defaultdict(list)
     for start, end in _without_majority(history):
         for restart, action in history.faults:
             for seat in action.head_ends if action.do == "restart" and start - limit <= restart < end else ():
                 waits[seat].append((max(start, restart), end))
+    served = union(span for steps in service for span in at_least(steps, 1)) if waits else []
+    changes = [frame for frame, action in history.faults if action.head_ends]
+    stale = history.mesh.radio.frames(LATE_S + GAP_S)
     excuses: list[Span] = []
     for start, end, situation in lasting(history.situations) if waits else ():
         seats = situation.head_ends or waits
-        excuses += reduce(intersect, (union(waits[seat]) for seat in seats), [(start, end)])
+        since = max((frame for frame in changes if frame <= start), default=0)
+        aired = min([end, *(first for first, _ in intersect(served, [(since + stale, end)]))])
+        excuses += reduce(intersect, (union(waits[seat]) for seat in seats), [(start, aired)])
     return excuses
 
 

@@ -78,6 +78,10 @@ class ScheduleCheck:
         sent.report(
             self._findings, Clause.UNCOMMITTED, early, lambda _: f"sent epoch {epoch}, which was {when}"
         )
+        if self._commits.is_trimmed(epoch):
+            self._findings.doubt(
+                [1], f"a size cap removed the plan of epoch {epoch}, which a relay still sent"
+            )
         if committed == FOREVER or (grants := self._grants(epoch)) is None:
             return
 

@@ -12,6 +12,8 @@ from lanterncast.model.files import decode_json, read_text
 from lanterncast.model.mesh import Link, Losses, Mesh
 
 MAX_CYCLE_FRAMES = 32
+LOST_EPOCHS = 1000
+"""Skipped after most disks were lost, since they may have held epochs that the head-end was never told."""
 FORWARD_SLOTS = 2
 """A radio can forward what it heard in slot s from slot s + 2 on."""
 

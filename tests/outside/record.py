@@ -59,6 +59,7 @@ class Record:
         self.pacing = read_lines(folder / "pacing.jsonl")
         run = json.loads((folder / "run.json").read_text())
         self.controllers, self.head_ends = run["controllers"], run.get("head_ends", 1)
+        self._has_rescues = run.get("version", 1) >= 3
         plans = {path.stem: json.loads(path.read_text()) for path in folder.glob("epochs/*.json")}
         self.plans = {int(name): plan for name, plan in plans.items() if name.isdigit()}
         self.second_versions = sorted(name for name in plans if not name.isdigit())
@@ -88,6 +89,10 @@ class Record:
 
     def layers_sent(self, plan: dict) -> np.ndarray:
         return np.array([len(plan["relays"].get(name, {}).get("slots", ())) for name in self.names])
+
+    def rescue_of(self, epoch: int) -> list[dict]:
+        """The plan that follows an odd epoch, if there is one."""
+        return [self.plans[epoch + 1]] if self._has_rescues and epoch % 2 and epoch + 1 in self.plans else []
 
     @cached_property
     def interferes(self) -> np.ndarray:
@@ -152,6 +157,7 @@ class World:
                 killed = [record.index[name] for name in event.get("relays", ())]
                 self.struck[killed, event["frame"] : event["frame"] + 1] = True
         self.majority = self._majority(up[self.all_nodes("controllers")])
+        self.any_controller = up[self.all_nodes("controllers")].any(0)
         self._blocked = self._blocked_by_bursts()
         self.usable = ~self.cut & ~self._blocked & (self.loss <= USABLE_LOSS)
         self.troubled = ~self.majority | ~self.head_end_live

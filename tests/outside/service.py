@@ -142,13 +142,18 @@ class Service:
         return possible
 
     def _excused(self):
-        """Without a majority, a relay may wait if the running plan cannot feed it or the head-end is new."""
+        """Without a majority, a relay may wait if the head-end is new, or only a new plan could feed it.
+
+        Neither the running plan nor its rescue is new. Any one controller can call the rescue.
+        """
         record, world = self._record, self._world
         excused, running = np.zeros_like(world.live), running_epoch(record)
         for start, end in world.spans((np.flatnonzero(np.diff(running)) + 1).tolist()):
             if not world.majority[start] and running[start] in record.plans:
-                sends = record.layers_sent(record.plans[running[start]]) > 0
-                excused[:, start:end] = ~world.reached(start, sends)[:, None]
+                plans = [record.plans[running[start]]]
+                plans += record.rescue_of(running[start]) if world.any_controller[start] else []
+                fed = [world.reached(start, record.layers_sent(plan) > 0) for plan in plans]
+                excused[:, start:end] = ~np.any(fed, 0)[:, None]
         return excused | (head_end_is_new(record, world) & ~world.majority)
 
 

@@ -105,6 +105,22 @@ def test_a_restarted_head_end_has_no_excuse_once_its_video_has_been_on_the_air(s
     assert "4 base-in-3-s" in clauses_of(record)
 
 
+@pytest.mark.parametrize(
+    ("controllers", "rescue_reaches", "excused"),
+    [([0, 1], True, False), ([0, 1], False, True), ([0, 1, 2], True, True)],
+)
+def test_f15_an_outage_that_the_rescue_can_end_does_not_wait_for_a_majority(
+    sound, controllers, rescue_reaches, excused
+):
+    record = copy.deepcopy(sound)
+    for epoch, plan in record.plans.items():
+        if epoch % 2 or not rescue_reaches:
+            plan["relays"]["c"]["slots"] = []
+    befall(record, {"frame": 290, "do": "kill", "relays": ["a"], "controllers": controllers})
+    world = World(record)
+    assert Service(record, world, Hearing(record, world)).excused[B, 300] == excused
+
+
 def test_a_later_run_on_the_same_store_may_neither_go_back_nor_change_the_last_plan(sound):
     later, last = copy.deepcopy(sound), max(sound.plans)
     assert [breach.clause for breach in check_resumed(sound, later)] == ["2 state-goes-on"]

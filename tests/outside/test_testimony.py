@@ -3,6 +3,7 @@
 import json
 import shutil
 
+import numpy as np
 import pytest
 
 from tests.outside.crowd import Viewer
@@ -61,6 +62,14 @@ def test_a_real_run_is_believed_only_as_far_as_its_viewers_agree(tmp_path):
         "watch is-answered",
         "watch stays-connected",
     }
+
+    # W39: pictures keep coming, but ever later.
+    seen = json.loads((trial / "witness.json").read_text())
+    pictures = seen["viewers"][0]["connections"][0]["pictures"]
+    times = np.linspace(pictures[0][0], pictures[-1][0], len(pictures) - 100)
+    pictures[:] = [[time, *picture[1:]] for time, picture in zip(times, pictures, strict=False)]
+    (forged / "witness.json").write_text(json.dumps(seen))
+    assert "watch gets-what-is-served" in {breach.clause for breach in judge_folder(forged)[0]}
 
     seen = json.loads((trial / "witness.json").read_text())
     stopped = next(wall for wall, _, frame, _ in seen["status"] if frame > record.first + 400)

@@ -254,7 +254,9 @@ class Testimony:
         got[column] = most
         opened, closed = self._frame_at([connection["opened"], connection["closed"]])
         if len(column) and connection["closed"] - connection["pictures"][-1][0] < GAP_S:
-            got[column[-1] + 1 :] = record.top  # it left while pictures were still coming
+            # It left while pictures were still coming.
+            on_the_way = hearing.made >= closed - (NOTICE_S + STALL_DOUBT_S) * record.second
+            got[on_the_way & (np.arange(len(got)) > column[-1])] = record.top
         for layers in range(1, viewer["layers"] + 1):
             served = self._service.credible[relay] >= layers
             served[:opened] = served[min(closed, record.last) :] = False

@@ -10,4 +10,4 @@
 
 **Not chosen.** Refusing every short log. Whoever plants a breach by deleting a commit would get no verdict. A log that was changed later is judged as it stands, and [is never called kept](bug-W29-cut-logs.md).
 
-**Cost.** The distinction rests on the files' times. A tool that gives them all one time leaves such a copy judged as it stands, so it can still be called broken.
+**Cost.** The distinction rests on the files' times. [W38](bug-W38-a-copy-without-file-times.md) deals with a copy that has lost them.

@@ -91,3 +91,28 @@ processes took up to 6.2 s to start while the air went on.
 
 Two corrections to the outside checker (1832225, d326680) were read by someone who wrote neither. The first allows a second version of a picture only where two chains of layers have
 the same size. The second gives loss from launch the 5 s that the contract gives any loss, with a planted case on each side. Neither excuses anything that the contract forbids.
+
+## A third review, by a model that wrote none of it
+
+It covers what judges in 3cb89ac to bfa7e87 and in 5547bd6 to 3d72930. Where it says *planted*, a breach was written into a record and the judge was run on it. The rest was read against the contract.
+
+| Change | Verdict |
+|---|---|
+| D23: the first commit may be a rescue; `check_resumed` | As strict as in 0.2.0, and it also compares every plan that both runs have. Being a rescue only narrows an excuse. |
+| W35: a leap makes promise 2 not shown | **It could not fire** after a real leap: [W36](bug-W36-a-leap-of-999.md). Planted. |
+| Plans that a cap removed | **Kinder**, twice: [W37](bug-W37-plans-that-a-cap-removed.md). Planted. The second review passed it. |
+| A viewer who leaves while pictures are coming | **Kinder**, with no bound: [W39](bug-W39-a-viewer-who-falls-behind.md). Planted. |
+| A restarted head-end's excuse | No kinder than in 0.2.0, but kinder than the contract: [W40](bug-W40-a-head-end-that-had-aired.md). Planted. |
+| The outside checker's excuse without a majority | It had not followed F15, and excused what the rescue could end. Neither judge does now, with or without a controller. Planted. |
+| `test_capped_record` compares two records without transmissions | Right. a1 is killed in frame 157 while a keyframe of 12 packets is on its way. Its last picture came in frame 149, so the break dates from 153, which only transmissions show. The test now bounds that difference too. |
+| `test_simulated_store` lets one crash through | Right: it is the simulated store's own report of a lost commit, which is the breach that the test looks for. |
+| The swarm and `benchmarks/disasters.py` read only breaches | They would pass a promise that is not shown. The simulated store fails a lost commit itself, and no other doubt arises in an uncapped simulation. |
+| `test_commit_dates` | Its four cases keep their answers. The new one takes a follower's earlier date only if the writer had proposed by then, and the contract dates a commit by its first sighting. |
+| `test_shard`, `test_rejoining`, `test_watching`, `test_watermark` | Set-up and new cases. No limit, wait or workload changed. |
+| `test_relighting`'s street has 26 relays, not 18 | Harder. It passes with 18 too. |
+| `test_improve`, `test_controller`, and `running` in tests/simulation/stories.py | Stricter. |
+| Pooled slots, bursts that block a link, misconfigured relays, cables, standing loss, launch | Each follows its clause of the contract. The 4 s before an `outside` fault has gone. |
+| The costs | A write is 16 + 6*k* ms, which rounds up to no less than the 20 ms of before. `benchmarks.planning_costs` on 2 cores: none of 730 improvements or 395 searches took its charge, and one of 470 repairs took 35 ms for 31, which is charged as 40. |
+| The stories, and the draws of the disasters and the outside checker | Only added to. |
+| The district's checks gave way to the rescue's | Kinder than 0.2.0's documents, since the whole city now drops to the base. That is the design which keeps the 3 s, and the contract has no clause on it. |
+| A viewer who falls sees "about as much", not the same pixels | Kinder, because the product changed: [chains](chains.md). The contract asks that what is served be decodable, and the test still asks for every picture, and the same pixels from the next keyframe. The worst fall measured 1.98 dB below a steady viewer. |

@@ -59,8 +59,8 @@ class TestAnExcusedOutageSaysWhy:
         why = "An outage of up to 10 s at 1 access point is excused: it took a new plan, and there was no"
         assert all(why in text for text in told(stage.play().write(), capsys))
 
-    @pytest.mark.parametrize(("dead", "excused"), [([0, 1], False), ([0, 1, 2], True)])
-    def test_but_not_if_a_controller_is_left_to_call_the_rescue(self, stage, dead, excused):
+    @pytest.mark.parametrize("dead", [[0, 1], [0, 1, 2]])
+    def test_but_not_if_the_rescue_could_end_it(self, stage, dead):
         """F15."""
         stage.version = 3
         stage.commit(550, revised(FIRST_PLAN, 3, r2={"slots": ()}, r3={"parent": None}))
@@ -69,7 +69,7 @@ class TestAnExcusedOutageSaysWhy:
         stage.event(600, "kill", controllers=dead)
         stage.serve([3], (600, 0))
         report = stage.play().audit()
-        assert (bool(report.excused), "outage" in report.breach_counts) == (excused, not excused)
+        assert "outage" in report.breach_counts and not report.excused
 
     def test_a_restarted_head_end_waits_for_one(self, stage):
         stage.event(1000, "kill", head_end=True, controllers=[0, 1])

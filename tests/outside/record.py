@@ -157,7 +157,6 @@ class World:
                 killed = [record.index[name] for name in event.get("relays", ())]
                 self.struck[killed, event["frame"] : event["frame"] + 1] = True
         self.majority = self._majority(up[self.all_nodes("controllers")])
-        self.any_controller = up[self.all_nodes("controllers")].any(0)
         self._blocked = self._blocked_by_bursts()
         self.usable = ~self.cut & ~self._blocked & (self.loss <= USABLE_LOSS)
         self.troubled = ~self.majority | ~self.head_end_live

@@ -144,14 +144,13 @@ class Service:
     def _excused(self):
         """Without a majority, a relay may wait if the head-end is new, or only a new plan could feed it.
 
-        Neither the running plan nor its rescue is new. Any one controller can call the rescue.
+        Neither the running plan nor its rescue is new.
         """
         record, world = self._record, self._world
         excused, running = np.zeros_like(world.live), running_epoch(record)
         for start, end in world.spans((np.flatnonzero(np.diff(running)) + 1).tolist()):
             if not world.majority[start] and running[start] in record.plans:
-                plans = [record.plans[running[start]]]
-                plans += record.rescue_of(running[start]) if world.any_controller[start] else []
+                plans = [record.plans[running[start]], *record.rescue_of(running[start])]
                 fed = [world.reached(start, record.layers_sent(plan) > 0) for plan in plans]
                 excused[:, start:end] = ~np.any(fed, 0)[:, None]
         return excused | (head_end_is_new(record, world) & ~world.majority)

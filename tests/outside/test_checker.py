@@ -107,7 +107,7 @@ def test_a_restarted_head_end_has_no_excuse_once_its_video_has_been_on_the_air(s
 
 @pytest.mark.parametrize(
     ("controllers", "rescue_reaches", "excused"),
-    [([0, 1], True, False), ([0, 1], False, True), ([0, 1, 2], True, True)],
+    [([0, 1], True, False), ([0, 1], False, True), ([0, 1, 2], True, False)],
 )
 def test_f15_an_outage_that_the_rescue_can_end_does_not_wait_for_a_majority(
     sound, controllers, rescue_reaches, excused

@@ -26,12 +26,13 @@ def test_plans_that_ran_only_before_the_oldest_transmission_go(tmp_path, monkeyp
         == 0
     )
     whole = json.loads((record / "report.json").read_text())
-    # Transmissions can shorten what a relay claims to have served, so both sides go without them.
+    # a1 is killed while a keyframe is on its way, and only transmissions show that its picture was overdue.
     with monkeypatch.context() as keeping:
         keeping.setattr(tables, "_trim_plans", lambda directory: None)
         tables.trim(record, 1)
     assert (record / "epochs/1.json").exists()
     with_plans = run_audit(record)
+    assert 0 <= with_plans.worst_served_mbps - whole["worst_served_mbps"] < 0.01
 
     tables.trim(record, 1)
 

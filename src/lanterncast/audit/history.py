@@ -35,7 +35,6 @@ class Situation(NamedTuple):
     misconfigured: frozenset[int]
     reachable: frozenset[int]
     majority: bool
-    any_controller: bool
     settles: bool
     """False while a link loses too much or in long bursts, or no majority could plan around what is amiss."""
     why_unreachable: dict[int, Why]
@@ -210,7 +209,6 @@ def _situation(world: World, amnesiacs: set[int]) -> Situation:
         misconfigured=frozenset(world.misconfigured),
         reachable=world.reachable(),
         majority=majority,
-        any_controller=bool(working),
         settles=not (heavy or bursty) and (majority or not (amiss.relays or world.cut or world.loss)),
         why_unreachable=world.why_unreachable(),
         head_ends=world.working_head_ends(),

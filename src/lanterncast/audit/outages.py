@@ -107,14 +107,14 @@ def _head_end_excuses(history: History, service: list[Steps], limit: int) -> lis
 def _plan_excuses(history: History, running: Steps, commits: Commits) -> list[list[Span]]:
     """For each relay, when there was no majority, and no plan that needs none could bring it the base layer.
 
-    Those are the running plan, and its rescue if any one controller is there to call it.
+    Those are the running plan, and its rescue, which the head-end can call by itself.
     """
     mesh = history.mesh
     excuses: list[list[Span]] = [[] for _ in mesh.relays]
     for start, end, situation in lasting(history.situations):
         for epoch_start, epoch_end, epoch in () if situation.majority else lasting([(0, 0), *running]):
             for span in intersect([(start, end)], [(epoch_start, epoch_end)]):
-                rescue = [epoch + 1] if situation.any_controller and epoch + 1 in commits.rescues else []
+                rescue = [epoch + 1] if epoch + 1 in commits.rescues else []
                 plans = filter(None, map(commits.plan, (epoch, *rescue)))
                 heard = [heard_layers(mesh, plan, situation.down_links(mesh)) for plan in plans]
                 for relay, own in enumerate(excuses):

@@ -13,6 +13,7 @@ from lanterncast.model.mesh import Mesh
 WANDER_PER_ROOT_SECOND = 0.05e-6
 NOISE_NS = 100
 NOISE_CUT_OFF = 4
+SKIP_STEPS = 1000
 
 
 class Clocks:
@@ -45,7 +46,11 @@ class Clocks:
         self.offset_ns[:], self.rate[:] = state["offset_ns"], state["rate"]
         self._random.bit_generator.state = json.loads(state["random"].item())
 
-    def advance(self) -> None:
-        self.offset_ns += self.rate * self._frame_ns
-        self.rate += self._wander * self._random.standard_normal(len(self.rate))
+    def skip(self, frames: int) -> None:
+        for _ in range(SKIP_STEPS):
+            self.advance(frames / SKIP_STEPS)
+
+    def advance(self, frames: float = 1) -> None:
+        self.offset_ns += self.rate * (self._frame_ns * frames)
+        self.rate += self._wander * math.sqrt(frames) * self._random.standard_normal(len(self.rate))
         np.clip(self.rate, -self._drift, self._drift, out=self.rate)

@@ -20,10 +20,8 @@ from lanterncast.model.mesh import (
 )
 from lanterncast.model.scenario import Event, Scenario
 from lanterncast.planner.methods import METHODS
-from lanterncast.testbed.simulation.stories import Stories
+from lanterncast.testbed.simulation.stories import AFTERMATH_S, Stories
 
-AFTERMATH_S = 3.5
-"""Played after the last fault, so that an outage which never ends has time to break the promise."""
 RELAYS_PER_HUB = 8
 OLD_DISK_EVERY = 8
 """One seed in this many ends by tempting the store to roll back, which chance alone would seldom do."""

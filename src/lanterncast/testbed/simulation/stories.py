@@ -11,6 +11,8 @@ from lanterncast.model.mesh import Link, Mesh, link
 from lanterncast.model.scenario import Disk, Event, Verb
 
 DISKS: tuple[Disk, ...] = ("kept", "old", "empty")
+AFTERMATH_S = 3.5
+"""Played after the last fault, so that an outage which never ends has time to break the promise."""
 
 Story = Callable[[], Iterator[Event]]
 
@@ -118,8 +120,7 @@ class Stories:
 
     def only_a_detour_is_left(self) -> Iterator[Event]:
         """Of the links out of a district, only the one furthest from a gateway stays."""
-        inside, hops = set(self._district()), self._mesh.hops()
-        border = [link(a, b) for a, b in self._mesh.links if (a in inside) != (b in inside)]
+        border, hops = self._border(set(self._district())), self._mesh.hops()
         border.sort(key=lambda pair: hops[pair[0]] + hops[pair[1]])
         yield Event(0, "cut", links=self._named(border[:-1]))
         yield from self._perhaps(Event(self.a_while(), "mend", links=("all",)))
@@ -203,6 +204,30 @@ class Stories:
         yield Event(2.1, "restart", head_end=True)
         yield Event(4 + self._chance.uniform(0, 1), "restart", controllers=("all",))
 
+    def a_district_is_away(self, seconds: float, rest_stops: tuple[float, float] | None) -> Iterator[Event]:
+        """Its relays leave a frame or so apart. `rest_stops` is when every other node stops, and goes on.
+
+        Afterwards it is cut off again, because a false belief shows only when nobody can correct it.
+        """
+        chance, sites, inside = self._chance, self._mesh.relays, set(self._district())
+        border, names = self._named(self._border(inside)), tuple(sites[relay].id for relay in sorted(inside))
+        way, at = chance.choice(("pause", "cut", "cut", "cut and pause", "reconnect and pause")), 0.0
+        if way != "pause":
+            yield Event(0, "cut", links=border)
+        if way == "reconnect and pause":
+            yield Event(at := chance.uniform(0.5, 1.5), "mend", links=border)
+        if way != "cut":
+            yield from (Event(at + chance.uniform(0, 0.1), "pause", relays=(name,)) for name in names)
+            yield Event(seconds, "resume", relays=names)
+        others = tuple(site.id for relay, site in enumerate(sites) if relay not in inside)
+        kinds: list[dict[str, Any]] = [{"relays": others}, {"controllers": ("all",)}, {"head_ends": ("all",)}]
+        for nodes in kinds if rest_stops else ():
+            for when, verb in zip(rest_stops or (), self._down_and_up(), strict=True):
+                yield Event(when, verb, **nodes)
+        yield Event(at := seconds + chance.choice((0, 1)) * chance.random(), "mend", links=border)
+        yield Event(at := at + chance.choice((chance.random(), AFTERMATH_S)), "cut", links=border)
+        yield Event(at + chance.uniform(1, 3), "mend", links=border)
+
     def a_while(self) -> float:
         """The seconds until a fault ends."""
         return self._chance.choice((self._chance.uniform(0.02, 1), self._chance.uniform(1, 5)))
@@ -254,6 +279,9 @@ class Stories:
 
     def _named(self, links: list[Link]) -> tuple[tuple[str, str], ...]:
         return tuple((self._mesh.relays[a].id, self._mesh.relays[b].id) for a, b in links)
+
+    def _border(self, inside: set[int]) -> list[Link]:
+        return [link(a, b) for a, b in self._mesh.links if (a in inside) != (b in inside)]
 
     def _district(self) -> list[int]:
         sites, centre = self._mesh.relays, self._chance.choice(self._mesh.relays)

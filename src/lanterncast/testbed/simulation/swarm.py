@@ -16,6 +16,7 @@ from lanterncast.controller.recovery import worst_recovery_s
 from lanterncast.model.errors import UserError
 from lanterncast.model.record import RecordWriter
 from lanterncast.model.scenario import scenario_jsonl
+from lanterncast.testbed.simulation.absences import with_absence
 from lanterncast.testbed.simulation.random_runs import draw_run
 from lanterncast.testbed.simulation.simulation import Options, Simulation
 
@@ -44,9 +45,11 @@ def run_seed(
     *,
     lossy: bool = False,
     head_ends: int = 1,
+    absences: bool = False,
 ) -> Outcome:
     """With `keep_in`, leaves the record there, and in it the scenario that was drawn."""
     mesh, scenario, planner = draw_run(seed, most_relays, lossy=lossy, head_ends=head_ends)
+    scenario, skip = with_absence(mesh, scenario) if absences else (scenario, None)
     outcome = partial(Outcome, seed, len(mesh.relays), scenario.seconds)
     with tempfile.TemporaryDirectory(prefix="lanterncast-swarm-") as scratch:
         directory = keep_in or Path(scratch)
@@ -56,7 +59,7 @@ def run_seed(
             (directory / "scenario.jsonl").write_bytes(scenario_jsonl(scenario))
             simulation = Simulation(mesh, scenario, record, Options(planner=planner))
             try:
-                simulation.play()
+                simulation.play(skip=skip)
             except Exception as error:
                 if isinstance(error, UserError) and not simulation.commits:
                     return outcome(unplannable=True)
@@ -74,13 +77,20 @@ def run_seed(
 
 
 def run_seeds(
-    seeds: Iterable[int], most_relays: int, workers: int, *, lossy: bool = False, head_ends: int = 1
+    seeds: Iterable[int],
+    most_relays: int,
+    workers: int,
+    *,
+    lossy: bool = False,
+    head_ends: int = 1,
+    absences: bool = False,
 ) -> Iterator[Outcome]:
     """In the order of `seeds`."""
     pool = ProcessPoolExecutor(workers, multiprocessing.get_context("spawn"))
     try:
         yield from pool.map(
-            partial(run_seed, most_relays=most_relays, lossy=lossy, head_ends=head_ends), seeds
+            partial(run_seed, most_relays=most_relays, lossy=lossy, head_ends=head_ends, absences=absences),
+            seeds,
         )
     finally:
         pool.shutdown(cancel_futures=True)

@@ -123,7 +123,7 @@ def play(job):
         "mbps": report.worst_served_mbps,
         "delay_ms": report.delay_ms_max,
         "unasked_switches": report.unasked_switches_per_min_max,
-        "breaches": [str(breach) for breach in report.breaches[:2]],
+        "breaches": [str(breach) for breach in (*report.breaches[:2], report.not_shown) if breach],
     }
 
 

@@ -20,6 +20,6 @@ The other narrow counters were gone through:
 
 **Test.** `test_d4_...` in tests/simulation/test_long_absences.py pauses six leaves a frame apart and skips 33,768 frames. Without the fix a relay's lease reaches 31,623 frames ahead, where 19 is the most.
 
-**Not done.** The swarm and the exhaustive models still have no pauses of minutes. The models use whole frame numbers, so they cannot show this kind of fault.
+The swarm and a model now have such pauses: see [long-absences.md](long-absences.md).
 
 **Cost.** None.

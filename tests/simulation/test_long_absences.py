@@ -6,19 +6,13 @@ import pytest
 from lanterncast.mac import fields
 from lanterncast.model.mesh import Radio
 from lanterncast.relay.timekeeping import Timekeeping
+from lanterncast.testbed.simulation.swarm import run_seed
 from tests.simulation.stories import layers_at, sketch, unaudited
 
 WRAP_FRAMES = 1 << 16
 LEAVES = "cdefhi"
 STAR = sketch("gab", *(f"b{leaf}" for leaf in LEAVES))
 SPURS = [["b", leaf] for leaf in LEAVES]
-
-
-def skip(city, frames):
-    """So many frames pass in which nobody thinks or sends, and every oscillator runs on."""
-    air = city._air
-    air.frame, air._held = air.frame + frames, 0
-    air._clocks.offset_ns += air._clocks.rate * frames * city.mesh.radio.frame_ns
 
 
 def longest_lease(city):
@@ -35,7 +29,7 @@ def test_d4_a_lease_heard_just_before_a_long_pause_is_not_taken_for_a_later_one(
         for leaf in LEAVES:  # Some have heard a lease, and not yet thought.
             city.wait(0.01)
             city.do("pause", relays=[leaf])
-        skip(city, WRAP_FRAMES // 2 + 1000)
+        city.skip(WRAP_FRAMES // 2 + 1000)
         city.wait(0.5)
         city.do("resume", relays=["all"])
         city.wait(1)
@@ -50,7 +44,7 @@ def test_d5_a_clock_that_has_gained_minutes_does_not_date_a_neighbours_lease(wra
         city.wait(1)
         rates = city._air._clocks.rate
         fastest = max((city.mesh.relay_index[leaf] for leaf in LEAVES), key=rates.__getitem__)
-        skip(city, round(wraps * WRAP_FRAMES / rates[fastest]))
+        city.skip(round(wraps * WRAP_FRAMES / rates[fastest]))
         city.wait(1)
         leaf, stamp = city.relay(fastest), city._air._radios.each[fastest][["stamp", "stamp_rest"]].item()
         with monkeypatch.context() as patch:
@@ -76,7 +70,7 @@ def test_f6_after_a_long_cut_fast_and_slow_clocks_alike_have_video_within_three_
         assert city._air._clocks.rate.max() > 500e-6 and city._air._clocks.rate.min() < -500e-6
         city.do("cut", links=SPURS)
         city.wait(1.5)
-        skip(city, city.mesh.radio.frames(hours * 3600))
+        city.skip(city.mesh.radio.frames(hours * 3600))
         city.wait(2)
         city.do("mend", links=SPURS)
         city.wait(2.9)
@@ -95,7 +89,7 @@ def test_d5_a_relay_whose_clock_outlasts_its_stamp_is_silent():
 def test_t25_video_goes_on_when_seqs_pass_32_bits_and_the_radios_addresses_47(tmp_path):
     with unaudited(sketch("gab", asks=4), tmp_path) as city:
         city.do("kill", head_end=True)
-        skip(city, (1 << 32) // 4 - city.frame - 350)  # The top layer is numbered from four times the frame.
+        city.skip((1 << 32) // 4 - city.frame - 350)  # The top layer is numbered from four times the frame.
         city.first_frame = city.frame
         city._air._radios.span[:] = (1 << 47) - 1_500_000
         city.do("restart", head_end=True)
@@ -107,3 +101,10 @@ def test_t25_video_goes_on_when_seqs_pass_32_bits_and_the_radios_addresses_47(tm
             city.wait(0.1)
             assert layers_at(city, "b") == 4
         assert stream.newest_seq() > 1 << 32 and city._air._radios.span[0] > 1 << 47
+
+
+@pytest.mark.parametrize("seed", [2, 34])
+def test_the_swarm_keeps_a_district_away_for_longer_than_the_frame_number_lasts(seed):
+    """Without the fix of F6, the second is dark for 10 s."""
+    outcome = run_seed(seed, 12, absences=True)
+    assert outcome.seconds > 1000 and not outcome.problems

@@ -28,7 +28,7 @@ class Outcome(Struct, frozen=True):
     relays: int
     seconds: float
     problems: tuple[str, ...] = ()
-    """Broken promises, or a crash."""
+    """Promises that were broken or not shown, or a crash."""
     longest_outage_s: float = 0
     dark_ap_s: float = 0
     """Access-point seconds spent dark, reachable or not."""
@@ -68,8 +68,9 @@ def run_seed(
                 return outcome(problems=(f"crash in frame {simulation.frame} at {where}: {error!r}",))
         audit = examine(directory)
         save_report(directory, audit.report)
+    unshown = [f"not shown: {audit.report.not_shown}"] if audit.report.not_shown else []
     return outcome(
-        problems=tuple(map(str, audit.report.breaches)),
+        problems=(*map(str, audit.report.breaches), *unshown),
         longest_outage_s=audit.report.longest_outage_s,
         dark_ap_s=audit.report.dark_ap_s,
         foreseen_s=worst_recovery_s(mesh, simulation.commits[1].plan),

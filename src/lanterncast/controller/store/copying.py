@@ -6,11 +6,12 @@ has ended. So a controller that has waited for `Disk.flush` has a disk that stan
 
 import asyncio
 import logging
+import time
 from collections.abc import Callable
 
 from lanterncast.controller.store import keys
 from lanterncast.controller.store.client import changes_in
-from lanterncast.controller.store.disk import Disk, Unwritable
+from lanterncast.controller.store.disk import HUNG_S, Disk, Unwritable
 from lanterncast.controller.store.etcd import Etcd, EtcdError
 from lanterncast.controller.store.keys import Contents, revision_of
 
@@ -25,12 +26,21 @@ class Copying:
         self._contents: Contents = {}
         self._etcd_revision = self._kept_revision = 0
         self._turn = asyncio.Lock()
-        self.trouble: str | None = None
+        self._failure: str | None = None
         """Why the last write failed."""
+        self._behind_since_s: float | None = None
+
+    @property
+    def trouble(self) -> str | None:
+        """An etcd on a hung disk still answers, but learns nothing, so no write of this one's ever hangs."""
+        is_stuck = self._behind_since_s is not None and time.monotonic() > self._behind_since_s + HUNG_S
+        lag = f"{self._disk.folder} does not keep up with the commits" if is_stuck else None
+        return self._failure or self._disk.stall or lag
 
     async def keep(self, revision: int) -> None:
         """Returns once the disk has `revision` or a later one, which a member that lags must first learn."""
         while self._kept_revision < revision:
+            self._behind_since_s = self._behind_since_s or time.monotonic()
             async with self._turn:
                 if revision_of(self._contents) < revision:
                     changes, self._etcd_revision = await changes_in(self._etcd, self._etcd_revision)
@@ -42,7 +52,7 @@ class Copying:
 
     async def retry(self) -> None:
         """Finds out whether a disk that failed works again, without waiting for the next commit."""
-        if self.trouble:
+        if self._failure:
             await self.keep(revision_of(self._contents))
 
     async def _write(self) -> None:
@@ -51,8 +61,8 @@ class Copying:
         try:
             await self._disk.keep(self._contents)
         except Unwritable as error:
-            if not self.trouble:
+            if not self._failure:
                 log.warning("the store cannot be written: %s", error)
-            self.trouble = str(error)
+            self._failure = str(error)
             raise EtcdError(str(error)) from error
-        self._kept_revision, self.trouble = revision_of(self._contents), None
+        self._kept_revision, self._failure, self._behind_since_s = revision_of(self._contents), None, None

@@ -71,7 +71,7 @@ class Member:
     @property
     def disk_trouble(self) -> str | None:
         """etcd can go on in space that it has set aside, while this disk counts toward no commit."""
-        return self._copying.trouble or self._disk.stall
+        return self._copying.trouble
 
     @property
     def hangs(self) -> bool:

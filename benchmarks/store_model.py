@@ -36,12 +36,20 @@ class Bounds(NamedTuple):
     commits: int = 1
     foundings: int = 1
     head_ends: int = 1
+    stops: int = 0
+    setups: int = 0
+    """These two are for `store_witness_model`."""
 
 
 class Version(NamedTuple):
     revision: int = 0
     history: tuple[int, ...] = ()
     """A name for each commit so far."""
+
+
+class Bequest(NamedTuple):
+    level: Level
+    head_ends: int
 
 
 class Seat(Struct, frozen=True, cache_hash=True):
@@ -53,6 +61,7 @@ class Seat(Struct, frozen=True, cache_hash=True):
     """None while it is not trusted."""
     admitted_to: int | None = None
     damage: str = ""
+    mark_head_ends: int = 1
 
 
 class Cluster(Struct, frozen=True, cache_hash=True):
@@ -77,6 +86,13 @@ class State(Struct, frozen=True):
     shown: Version
     left: Bounds
     disk_lost: bool = False
+    was_set_up: bool = False
+    stopped: frozenset[int] = frozenset()
+    bequests: tuple[Bequest | None, ...] = (None, None)
+
+    @property
+    def running_witnesses(self) -> list[tuple[int, Level | None]]:
+        return [each for each in enumerate(self.witnesses) if each[0] not in self.stopped]
 
     def with_seat(self, seat: int, **changes: object) -> "State":
         changes = ({"damage": ""} if "held" in changes else {}) | changes
@@ -106,8 +122,8 @@ class Model:
     rebooted_watermark: Level | None = None
     rebooted_witness: Level | None = None
 
-    def founding(self, statuses: Statuses, witnessed: Level | None) -> Founding | None:
-        return rules.founding("", statuses, len(SEATS), witnessed)
+    def founding(self, statuses: Statuses, witnessed: Level | None, head_ends: int) -> Founding | None:
+        return rules.founding("", statuses, len(SEATS), witnessed, head_ends)
 
     def testimony(self, watermarks: Sequence[Level | None]) -> Level | None:
         return rules.testimony(watermarks)
@@ -117,7 +133,8 @@ class Model:
 
     def _announce(self, state: State, index: int, cluster: Cluster) -> Iterator[Step]:
         level, vouching = cluster.level, self.halves[-cluster.halves_left] == "vouch"
-        for number, witness in enumerate(state.witnesses if vouching and not cluster.risen else ()):
+        needs_marks = cluster.risen or (cluster.founding.reseats and not cluster.written)
+        for number, witness in state.running_witnesses if vouching and not needs_marks else ():
             told = state.with_witness(number, witness and witness.joined(level))
             yield ("tell witness", number, level), _half_done(told, index)
         for seat, own in enumerate(state.seats):
@@ -136,11 +153,11 @@ class Model:
         if not state.left.crashes:
             return
         state = state.spend("crashes")
-        for number in range(len(state.witnesses)):
+        for number, _ in state.running_witnesses:
             yield ("cut the power of head-end", number), state.with_witness(number, self.rebooted_witness)
         versions = [Version(), *(version for cluster in state.clusters for version in cluster.written)]
         for seat, own in enumerate(state.seats):
-            after = _ended_wait(state, seat).with_seat(seat, cluster=None, admitted_to=None)
+            after = ended_wait(state, seat).with_seat(seat, cluster=None, admitted_to=None)
             for verb, watermark in ("crash", own.watermark), ("cut the power of", self.rebooted_watermark):
                 crashed = after.with_seat(seat, watermark=watermark)
                 yield (verb, seat), crashed
@@ -152,7 +169,12 @@ class Model:
 
     def _wait(self, state: State) -> Iterator[Step]:
         statuses = {
-            seat: Waiting(str(seat), Salvaged(own.held.revision, own.damage, own.watermark, own.mark))
+            seat: Waiting(
+                str(seat),
+                Salvaged(
+                    own.held.revision, own.damage, own.watermark, own.mark, mark_head_ends=own.mark_head_ends
+                ),
+            )
             for seat, own in enumerate(state.seats)
             if own.cluster is None
         }
@@ -171,12 +193,12 @@ class Model:
         held = {state.seats[seat].held for seat in statuses}
         answers = itertools.product(*((None, witness) for witness in state.witnesses))
         for witnessed in dict.fromkeys(map(self.testimony, answers)):
-            founding = self.founding(statuses, witnessed)
-            if witnessed and not founding and not state.disk_lost:
+            founding = self.founding(statuses, witnessed, len(state.witnesses))
+            if witnessed and not founding and not (state.disk_lost or state.was_set_up):
                 raise Breach(f"{list(statuses)} have their disks and the witness, and still wait")
-            for seed in held if founding and state.left.foundings else ():
-                if founding and seed.revision == max(held).revision:
-                    _check_extends(seed, state.shown)
+            for seed in (each for each in held if founding and each.revision == max(held).revision):
+                _check_extends(seed, state.shown)
+                if founding and state.left.foundings:
                     cluster = Cluster(
                         founding, seed, halves_left=len(self.halves) * self.announces_generation
                     )
@@ -217,7 +239,7 @@ class Model:
                 )
                 yield ("settle", pair), begun
                 continue
-            for number, witness in enumerate(state.witnesses):
+            for number, witness in state.running_witnesses:
                 if witness is None:
                     yield ("trust witness", number, pair), settled.with_witness(number, cluster.level)
             for seat, own in enumerate(state.seats):
@@ -226,18 +248,19 @@ class Model:
                 elif seat in pair and own.watermark is None:
                     yield ("trust", seat), settled.with_seat(seat, watermark=cluster.level)
 
+    def steps(self, state: State) -> Iterator[Step]:
+        clusters = (self._work(state, *each) for each in enumerate(state.clusters))
+        return itertools.chain(self._crash(state), self._wait(state), *clusters)
+
     def explore(self, bounds: Bounds) -> int:
         """The number of states. Raises `Breach`, with the shortest story that leads to one."""
         first = Version(REVISIONS_PER_GENERATION)
         cluster = Cluster(Founding("", (None,) * len(SEATS)), first, (first,), first, halves_left=0)
-        seats = tuple(Seat(0, first, Level(0, 1), cluster.level) for _ in SEATS)
+        seats = tuple(
+            Seat(0, first, Level(0, 1), cluster.level, mark_head_ends=bounds.head_ends) for _ in SEATS
+        )
         start = State(seats, (cluster,), (cluster.level,) * bounds.head_ends, first, bounds)
-
-        def steps(state: State) -> Iterator[Step]:
-            clusters = (self._work(state, *each) for each in enumerate(state.clusters))
-            return itertools.chain(self._crash(state), self._wait(state), *clusters)
-
-        return search(start, steps)
+        return search(start, self.steps)
 
 
 def _half_done(state: State, index: int) -> State:
@@ -255,7 +278,7 @@ def _check_extends(later: Version, shown: Version) -> None:
         raise Breach(f"{later} has lost what was shown in {shown}")
 
 
-def _ended_wait(state: State, seat: int) -> State:
+def ended_wait(state: State, seat: int) -> State:
     """Every wait of a seat has one name here, so the foundings forget those that are over."""
     for index, cluster in enumerate(state.clusters):
         if cluster.founding.waits[seat]:
@@ -269,8 +292,13 @@ def _ended_wait(state: State, seat: int) -> State:
 def _started(state: State, seat: int, index: int) -> State:
     own, level = state.seats[seat], Level(0, state.clusters[index].founding.generation)
     watermark = own.watermark and own.watermark.joined(level)
-    return _ended_wait(state, seat).with_seat(
-        seat, cluster=index, mark=own.mark.joined(level), watermark=watermark, admitted_to=None
+    return ended_wait(state, seat).with_seat(
+        seat,
+        cluster=index,
+        mark=own.mark.joined(level),
+        watermark=watermark,
+        admitted_to=None,
+        mark_head_ends=len(state.witnesses),
     )
 
 

@@ -8,6 +8,6 @@ successor trusted half of a proof. I had argued that the role must move to anoth
 
 **Fix.** It records both numbers, and is dropped if either has changed.
 
-**Test.** `test_one_of_two_witnesses_leaves_nothing_for_a_lone_one`.
+**Test.** `test_one_of_two_witnesses_leaves_nothing_for_a_lone_one`, which was later seen to fail with the fix taken out. See also D28 and D29.
 
 **Cost.** The first start with another number of head-ends may need every controller.

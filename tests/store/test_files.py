@@ -36,8 +36,9 @@ def test_no_changed_bit_of_a_salvage_goes_unnoticed(tmp_path):
     assert all(found == contents for found in unnoticed_flips(tmp_path / "salvage", read_salvage))
 
 
-def test_no_changed_bit_of_a_mark_goes_unnoticed(tmp_path):
-    (tmp_path / "mark").write_bytes(files.packed_mark(Level(5 << 32 | 9, 5), 3))
+@pytest.mark.parametrize("head_ends", [1, 2])
+def test_no_changed_bit_of_a_mark_goes_unnoticed(tmp_path, head_ends):
+    (tmp_path / "mark").write_bytes(files.packed_mark(Level(5 << 32 | 9, 5), 3, head_ends))
     mark = read_mark(tmp_path)
     assert (mark.level, mark.seats) == (Level(5 << 32 | 9, 5), 3)
     assert all(found == mark for found in unnoticed_flips(tmp_path / "mark", read_mark))

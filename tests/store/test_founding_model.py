@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from benchmarks.store_model import Bounds, Breach, Model
 from benchmarks.store_seats_model import SeatsModel
+from benchmarks.store_witness_model import WitnessModel
 from lanterncast.wire.store import Level
 
 
@@ -29,22 +30,22 @@ class EitherWitnessBelieved(Model):
 class NoWitness(Model):
     """The rules of release 0.1.0."""
 
-    def founding(self, statuses, witnessed):
-        return super().founding(statuses, None)
+    def founding(self, statuses, witnessed, head_ends):
+        return super().founding(statuses, None, head_ends)
 
 
 class WitnessedRevisionIgnored(Model):
-    def founding(self, statuses, witnessed):
-        return super().founding(statuses, witnessed and replace(witnessed, revision=0))
+    def founding(self, statuses, witnessed, head_ends):
+        return super().founding(statuses, witnessed and replace(witnessed, revision=0), head_ends)
 
 
 class MarksIgnored(Model):
-    def founding(self, statuses, witnessed):
+    def founding(self, statuses, witnessed, head_ends):
         unmarked = {
             seat: replace(status, salvaged=replace(status.salvaged, mark=Level()))
             for seat, status in statuses.items()
         }
-        return super().founding(unmarked, witnessed)
+        return super().founding(unmarked, witnessed, head_ends)
 
 
 class MostDisksMarked(Model):
@@ -138,3 +139,44 @@ class SeedNotKept(SeatsModel):
 def test_the_model_of_seats_catches(mutant):
     with pytest.raises(Breach, match=LOST):
         mutant().explore(runs=3, faults=1, counts=FEW_SEATS)
+
+
+def test_nothing_shown_is_lost_as_watermarks_are_handed_on_and_questions_come_round_late():
+    """T1, T37."""
+    assert WitnessModel().explore(Bounds(crashes=1, stops=2)) > 10_000
+
+
+class RoundsMakeTrusted(WitnessModel):
+    def hear_round(self, witness, level):
+        return level.joined(witness or level)
+
+
+class BequestStays(WitnessModel):
+    """As in D28."""
+
+    def inherit(self, bequest, head_ends):
+        return super().inherit(bequest, head_ends)[0], bequest
+
+
+class HeadEndsNotCounted(WitnessModel):
+    """As in D26."""
+
+    def founding(self, statuses, witnessed, head_ends):
+        founding = super().founding(statuses, witnessed, head_ends)
+        return founding or super().founding(statuses, witnessed, 3 - head_ends)
+
+    def inherit(self, bequest, head_ends):
+        return bequest and bequest.level, None
+
+
+@pytest.mark.parametrize(
+    ("mutant", "bounds"),
+    [
+        (RoundsMakeTrusted, Bounds(crashes=3, foundings=0)),
+        (BequestStays, Bounds(crashes=2, foundings=0, stops=2)),
+        (HeadEndsNotCounted, Bounds(crashes=1, foundings=0, head_ends=2, setups=1)),
+    ],
+)
+def test_the_model_of_witnesses_catches(mutant, bounds):
+    with pytest.raises(Breach, match=LOST):
+        mutant().explore(bounds)

@@ -1,15 +1,19 @@
 """T1: an orderly stop keeps the witness's proof, and nothing makes that proof old."""
 
+import asyncio
 import os
 from types import SimpleNamespace
 
 import pytest
 
+from lanterncast.model.errors import UserError
 from lanterncast.net import watermark as module
 from lanterncast.net.watermark import RESTART_S, Watermark, handed_on
+from lanterncast.testbed import roles
 from lanterncast.wire.store import Level
 
 REACHED = Level(77, 3)
+THREE_AND_ONE = SimpleNamespace(secret="ours", controllers=range(3), head_ends=range(1))
 
 
 @pytest.fixture(autouse=True)
@@ -98,3 +102,28 @@ def test_what_nobody_came_for_is_cleared_away(memory):
 def test_a_machine_without_shared_memory_only_loses_the_proof(memory, monkeypatch):
     monkeypatch.setattr(module, "MEMORY", memory / "absent")
     assert (keeper(REACHED), keeper()) == (None, None)
+
+
+def test_a_keeper_that_the_run_refuses_leaves_nothing():
+    """D28. Its unit starts it again and again, and each try would make the old watermark seem recent."""
+    keeper(REACHED)
+    with pytest.raises(UserError), handed_on(Watermark(), THREE_AND_ONE, "head-end", leave=True):
+        raise UserError("another process already has this role in the run")
+    assert keeper() is None
+
+
+def test_what_a_forerunner_leaves_while_a_keeper_starts_does_not_outlive_that_keeper(monkeypatch, tmp_path):
+    """D28. The forerunner ends just in time for the new keeper to claim the role."""
+
+    class Overlapping:
+        def __init__(self, cluster, mesh, role, state_dir, watermark):
+            keeper(REACHED)
+            self.watermark = watermark
+
+        async def run(self):
+            self.watermark.rise(Level(78, 3))
+            self.watermark.trust()
+
+    monkeypatch.setattr(roles, "_HeadEndKeeper", Overlapping)
+    asyncio.run(roles.run_keeper(THREE_AND_ONE, None, roles.Role("head-end"), tmp_path, apart=True))
+    assert keeper() == Level(78, 3)

@@ -1,11 +1,22 @@
 """Power cuts, in which the head-end or the marks must prove the newest epoch. On real processes."""
 
+import asyncio
 import shutil
 
 import pytest
+from msgspec import structs
 
 from lanterncast.controller.store.files import read_mark
-from tests.store.stories import assert_holds, cut_power, nobody_commits, until_logged, with_controllers
+from lanterncast.head_end.witness import bear_witness
+from lanterncast.net.watermark import Watermark
+from tests.store.stories import (
+    assert_holds,
+    commit_on_each,
+    cut_power,
+    nobody_commits,
+    until_logged,
+    with_controllers,
+)
 
 pytestmark = pytest.mark.real_time
 
@@ -115,3 +126,27 @@ async def test_a_disk_that_cannot_be_marked_only_makes_the_store_wait_for_the_he
     await nobody_commits(rig, 0, 1)
     rig.start_head_end()
     await assert_holds(rig, commit, 0, 1)
+
+
+@with_controllers(3)
+async def test_a_head_end_that_was_away_while_there_were_two_does_not_pass_for_the_only_witness(rig):
+    """D29."""
+    alone = rig.cluster
+    rig.kill_head_end()
+    cut_power(rig, *rig.all)
+    rig.cluster = structs.replace(alone, standby=alone.head_end)
+    standby = asyncio.create_task(bear_witness(rig.cluster, Watermark(), 1))
+    await rig.start(*rig.all)
+    await commit_on_each(rig)
+    await rig.isolate(2)
+    commit = await rig.commit(0, mark=8)
+    standby.cancel()
+    cut_power(rig, *rig.all)
+    rig.cluster = alone
+    rig.start_head_end()
+    await rig.start(0, disk="empty")
+    await rig.start(2)
+    await nobody_commits(rig, 0, 2)
+    await nobody_commits(rig, 0, 2)
+    await rig.start(1)
+    await assert_holds(rig, commit, 0, 1, 2)

@@ -18,6 +18,7 @@ from pathlib import Path
 
 import msgspec
 
+from lanterncast.model.errors import UserError
 from lanterncast.net.config import Cluster
 from lanterncast.wire.store import Level
 
@@ -61,7 +62,11 @@ class _Bequest(msgspec.Struct):
 
 @contextlib.contextmanager
 def handed_on(watermark: Watermark, cluster: Cluster, role: str, *, leave: bool) -> Iterator[None]:
-    """Takes over what the role's last keeper left. If `leave`, no process may use `watermark` afterwards."""
+    """Takes over what the role's last keeper left. If `leave`, no process may use `watermark` afterwards.
+
+    The caller must hold the role on this machine throughout, or a forerunner could leave one behind its back.
+    A keeper that the run refuses leaves nothing, since another may be the witness.
+    """
     path = MEMORY / (_PREFIX + hmac.new(cluster.secret.encode(), role.encode(), "sha256").hexdigest()[:32])
     counts = len(cluster.controllers), len(cluster.head_ends)
     with contextlib.suppress(OSError, msgspec.DecodeError):
@@ -76,6 +81,9 @@ def handed_on(watermark: Watermark, cluster: Cluster, role: str, *, leave: bool)
                 other.unlink()
     try:
         yield
+    except UserError:
+        leave = False
+        raise
     finally:
         if leave and (level := watermark.level):
             with contextlib.suppress(OSError), open(path, "xb", opener=_open_privately) as file:

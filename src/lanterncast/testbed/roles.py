@@ -68,8 +68,9 @@ async def run_keeper(
     if role.kind == "controller":
         await _ControllerKeeper(cluster, mesh, role, state_dir).run()
     else:
-        with handed_on(watermark := Watermark(), cluster, str(role), leave=apart):
-            await _HeadEndKeeper(cluster, mesh, role, state_dir, watermark).run()
+        keeper = _HeadEndKeeper(cluster, mesh, role, state_dir, watermark := Watermark())
+        with handed_on(watermark, cluster, str(role), leave=apart):  # While the keeper has its claim.
+            await keeper.run()
 
 
 async def run_relays(cluster: Cluster, mesh: Mesh, role: Role, viewers_at: Mapping[int, Address]) -> None:

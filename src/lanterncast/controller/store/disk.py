@@ -83,8 +83,8 @@ class Disk:
         """Makes `contents` the salvage, durably, unless that is newer."""
         await self._do(self.folder / SALVAGE, lambda: self._keep(contents))
 
-    async def raise_mark(self, level: Level, seats: int) -> None:
-        await self._do(self.folder / MARK, lambda: self._raise_mark(level, seats))
+    async def raise_mark(self, level: Level, seats: int, head_ends: int = 1) -> None:
+        await self._do(self.folder / MARK, lambda: self._raise_mark(level, seats, head_ends))
 
     async def drop_released_data(self) -> None:
         """Call once a majority of disks, and this one, have contents from a working cluster."""
@@ -138,7 +138,7 @@ class Disk:
             (self.folder / SALVAGE).replace(self.folder / f"{SALVAGE}.damaged")
         _replace_durably(self.folder / SALVAGE, files.packed_salvage(contents))
 
-    def _raise_mark(self, level: Level, seats: int) -> None:
+    def _raise_mark(self, level: Level, seats: int, head_ends: int) -> None:
         if not any((self.folder / name).exists() for name in (SALVAGE, MARK)):
             _replace_durably(self.folder / SALVAGE, files.packed_salvage({}))
         old = Mark(0, 0)
@@ -148,9 +148,10 @@ class Disk:
             with contextlib.suppress(Damage):
                 if contents := files.read_salvage(self.folder, is_released=True):
                     _replace_durably(self.folder / SALVAGE, files.packed_salvage(contents))
-        risen, seats = old.level.joined(level), seats if level.generation >= old.generation else old.seats
-        if (risen, seats) != (old.level, old.seats):
-            _replace_durably(self.folder / MARK, files.packed_mark(risen, seats))
+        risen, old_counts = old.level.joined(level), (old.seats, old.head_ends or 1)
+        counts = (seats, head_ends) if level.generation >= old.generation else old_counts
+        if (risen, counts) != (old.level, old_counts):
+            _replace_durably(self.folder / MARK, files.packed_mark(risen, *counts))
 
     def _drop_released_data(self) -> None:
         """Renames first, so that a crash cannot leave half of it."""

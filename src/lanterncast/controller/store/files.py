@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import TypeVar
 
 import msgspec
-from msgspec import Struct, structs
+from msgspec import UNSET, Struct, UnsetType, structs
 
 from lanterncast.controller.store import keys
 from lanterncast.controller.store.keys import REVISIONS_PER_GENERATION, Contents, Entry, Version, revision_of
@@ -38,6 +38,8 @@ class Mark(Struct, frozen=True, forbid_unknown_fields=True):
     seats: int = 0
     """Of the cluster of that generation."""
     checksum: bytes = b""
+    head_ends: int | UnsetType = UNSET
+    """Of that cluster too. Left out if it is one."""
 
     @property
     def level(self) -> Level:
@@ -48,8 +50,8 @@ def packed_salvage(contents: Contents) -> bytes:
     return msgspec.msgpack.encode(contents | {CHECKSUM: _checksum(contents)})
 
 
-def packed_mark(level: Level, seats: int) -> bytes:
-    mark = Mark(level.revision, level.generation, seats)
+def packed_mark(level: Level, seats: int, head_ends: int = 1) -> bytes:
+    mark = Mark(level.revision, level.generation, seats, head_ends=head_ends if head_ends > 1 else UNSET)
     return msgspec.msgpack.encode(structs.replace(mark, checksum=_checksum(mark)))
 
 

@@ -123,7 +123,7 @@ class Member:
         level = Level(question.revision, self.status.founding.generation)
         if question.on_disk:
             try:
-                await self._disk.raise_mark(level, self._seats)
+                await self._disk.raise_mark(level, self._seats, self._witnesses.count)
             except Unwritable:
                 return False  # The witness may yet answer.
             if self.etcd.ended.done():

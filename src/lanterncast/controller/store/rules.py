@@ -25,7 +25,8 @@ founder must hear both.
 A disk that is damaged counts as one that has forgotten. But where that leaves no majority of disks that can
 vouch for the store, it is known that commits may be lost, and nothing is founded. Each disk also says how
 many seats its cluster had. Majorities of different numbers need not meet, so a store changes its number only
-with every disk of both in hand.
+with every disk of both in hand. The same goes for the number of head-ends, or a witness that was away while
+there were two would later pass for the only one.
 
 A cluster's revisions lie above those of every cluster that worked before it, as a Paxos ballot does: its
 generation is announced before its first write, and is higher than any that its founders can find.
@@ -112,7 +113,9 @@ def testimony(watermarks: Sequence[Level | None]) -> Level | None:
     return reduce(Level.joined, known) if len(known) == len(watermarks) else None
 
 
-def founding(cluster: str, statuses: Statuses, seats: int, witnessed: Level | None = None) -> Founding | None:
+def founding(
+    cluster: str, statuses: Statuses, seats: int, witnessed: Level | None = None, head_ends: int = 1
+) -> Founding | None:
     """The cluster that these controllers may found. `witnessed` must have been read after `statuses`."""
     salvages, disks = salvages_of(statuses), _disks(statuses)
     if len(salvages) < majority(seats) or _doubt(disks, seats):
@@ -121,7 +124,10 @@ def founding(cluster: str, statuses: Statuses, seats: int, witnessed: Level | No
     watermarks = [salvaged.watermark for salvaged in salvages.values() if salvaged.watermark]
     known = reduce(Level.joined, [*watermarks, *(disk.mark for disk in disks.values())], witnessed or Level())
     knows_newest = witnessed is not None or len(watermarks) >= majority(seats)
-    reseats = bool(_former_seats(disks) - {seats})
+    recent = [
+        disk for disk in disks.values() if disk.mark.generation >= max(held // REVISIONS_PER_GENERATION, 1)
+    ]
+    reseats = bool(_former_seats(disks) - {seats} or {disk.mark_head_ends for disk in recent} - {head_ends})
     if len(salvages) < seats and (reseats or not knows_newest or known.revision > held):
         return None
     names = {

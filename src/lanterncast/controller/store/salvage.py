@@ -84,7 +84,8 @@ async def _read(binary: Binary, disk: Disk, folder: Path, seat: int) -> tuple[Sa
     # A folder of an earlier release shows at least that the store had this seat.
     seats = int(contents.get(SEATS, 0)) or max(released.seats, (seat + 1) * bool(contents or harms))
     damage = ", and ".join(harms.values())
-    return Salvaged(revision_of(contents), damage, None, mark.level, seats, mark.seats), contents
+    salvaged = Salvaged(revision_of(contents), damage, None, mark.level, seats, mark.seats)
+    return structs.replace(salvaged, mark_head_ends=mark.head_ends or 1), contents
 
 
 def _check_nothing_is_missing(mark: Mark, kept: Contents | None) -> None:

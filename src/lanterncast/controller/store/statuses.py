@@ -14,7 +14,7 @@ class Founding(Struct, frozen=True):
     """The wait of each controller that it ends, by seat. It is no offer to any other."""
     generation: int = 1
     reseats: bool = False
-    """The number of seats has changed, so every disk must say so before anything is written."""
+    """The number of seats or of head-ends has changed, so every disk must say so before any write."""
 
 
 class Salvaged(Struct, frozen=True):
@@ -29,6 +29,7 @@ class Salvaged(Struct, frozen=True):
     """Of the cluster whose generation the mark has."""
     retired: "dict[int, Salvaged]" = {}
     """The folders beside this one, by seat, of controllers that the store no longer has."""
+    mark_head_ends: int = 1
 
 
 class Waiting(Struct, frozen=True, tag=True):

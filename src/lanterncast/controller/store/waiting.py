@@ -6,6 +6,7 @@ Invariant: during a wait the disk gains nothing and loses nothing. `rules` says 
 import asyncio
 import secrets
 import time
+from functools import partial
 from typing import NamedTuple
 
 from msgspec import structs
@@ -134,9 +135,9 @@ class Wait:
 
     async def _founding(self, statuses: Statuses) -> Founding | None:
         """A witness may know of a revision that was never shown, so it is also tried without."""
-        cluster, seats = secrets.token_hex(4), self._place.seats
-        witnessed = await self._place.witnesses.level()
-        return rules.founding(cluster, statuses, seats, witnessed) or rules.founding(cluster, statuses, seats)
+        witnesses = self._place.witnesses
+        found = partial(rules.founding, secrets.token_hex(4), statuses, self._place.seats)
+        return found(await witnesses.level(), witnesses.count) or found(None, witnesses.count)
 
     async def _found(self, founding: Founding, revision: int) -> WayIn | None:
         await self._get_ready()

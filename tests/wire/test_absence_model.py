@@ -4,7 +4,7 @@ The other models count whole frames. Here a production `Relay` reads a productio
 only 16 bits of the frame number. In each move its radio hears a neighbour, with or without a stamp, or it
 thinks, or a new epoch starts, or it is away for one of `GAPS`. Its oscillator is as fast or slow as any.
 
-Whatever it believes of the leases must be true, which is what `test_switch_model` takes for granted. Its
+Whatever it believes of the leases from now on must be true, as `test_switch_model` takes for granted. Its
 frame must never be ahead or step back, and must be right once it has heard a stamp.
 """
 
@@ -66,7 +66,7 @@ class World:
         inboxes.write_inboxes(self.radios, self.inboxes, LEAF, np.array([self.local_ns()]), 1, out, ends)
         self.relay.step(out[: ends[0]].tobytes())
         for epoch, (start, end) in self.relay._leases._spans.items():
-            if end > self.promised[epoch][1] or (start < self.promised[epoch][0] and end > self.frame):
+            if end > self.promised[epoch][1] or max(start, self.frame) < min(end, self.promised[epoch][0]):
                 raise BreachError("a false lease")
         if not before <= self.relay.frame <= self.frame:
             raise BreachError("a frame that is ahead, or steps back")

@@ -1,10 +1,22 @@
-# F11 and Y5: repairs are not local (open)
+# F11: repairs are not local (open)
 
-**Found by** the project's own scenarios, and its outside checker.
+**Found by** the project's own scenarios.
 
-**What the first build of 0.3.0 mended.** Harbor-district's rolling reboot now has no bystander, where it had 114.
+**What is mended.** Harbor-district's rolling reboot has no bystander, where it had 114, and nor have 100 single failures. Rescues are no longer called [on a guess](bug-Y5-rescue-on-a-guess.md).
 
-**What is open.** A rescue takes the upper layers from the whole city, where only a dark district and its rim should fall back. It is sometimes called with nobody dark, or ends late.
-That was the price of [F2](bug-F2-disasters.md), and promise 4 comes before locality. No cure was tried. A rescue that keeps the upper layers' slots which its own leave free might be one, but it would then depend on the running plan.
+**What is open.** A rescue takes the upper layers from the whole city, where only a dark district and its rim should fall back.
+That was the price of [F2](bug-F2-disasters.md), and promise 4 comes before locality.
 
-**Tests.** The expected failures `test_a_rescue_spares_the_far_side_of_town` in tests/simulation/test_known_breaches.py, and `test_a_known_breach` in tests/outside/test_past_breaches.py.
+**Tried, on paper plans.** A relay could go on using those of its ordinary slots that no rescue slot nearby takes. It would stay safe, since one with no table would use only its rescue slots.
+So I counted what a first plan keeps beside rescue plans of three widths:
+
+| Rescue slots for each relay, up to | Old-town: slots kept of 199, and relays of 60 that keep a second layer | Harbor-district: of 592, and of 200 |
+|---|---|---|
+| Four times the base layer, as now | 4, and 1 | 8, and 1 |
+| Twice | 69, and 60 | 144, and 57 |
+| Once | 130, and 60 | 358, and 200 |
+
+Only the narrowest leaves a second layer everywhere, and even it takes 35 to 40% of the slots, so the far side of town would still lose its top layers. And the rescue needs its width:
+with one slot, reports [starve the base layer](bug-Y3-notes-starve-the-base.md), and a clock cannot be measured in one frame, so deep cities light more slowly. That would trade promise 4 for locality, and it was not built.
+
+**Test.** The expected failure `test_a_rescue_spares_the_far_side_of_town` in tests/simulation/test_known_breaches.py.

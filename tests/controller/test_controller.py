@@ -275,6 +275,22 @@ def test_a_leader_that_alone_cannot_hear_the_head_end_makes_way(monkeypatch):
     assert (room.head.term, deaf.leading) == (term, False)
 
 
+def test_while_a_relay_is_relighting_no_improvement_overtakes_its_table():
+    """A repair may. If that keeps a relay dark, the rescue lights it, and nothing overtakes that."""
+    room = settled()
+    room.wait(300)
+    room.planner = lambda *asked: replace(run_job(*asked), lease_frames=room.newest.lease_frames + 1)
+    before, relay = len(room.commits), GRID.access_points[-1].relay
+    for layers in (1, 5, 1, 5, 1, 5):
+        asks = tuple(15 * (layer == layers) for layer in range(1, 6))
+        room.facts += [page(GRID, relay, room.frame, dark=Light.BLANK), AskFact(relay, room.frame, asks, 9)]
+        room.wait(40)
+    assert len(room.commits) == before
+    room.facts.append(page(GRID, relay, room.frame))
+    room.wait(80)
+    assert len(room.commits) > before
+
+
 def test_nothing_is_improved_until_the_relays_have_been_heard_from():
     room = ControlRoom()
     for relay in range(len(GRID.relays) - 1):  # The news of a slow relighting keeps coming.

@@ -28,12 +28,12 @@ LOSSY = LinkState(0.5, 1000)
 class Watch:
     """A rescue starts as soon as it is called for, and ends as soon as it is over."""
 
-    def __init__(self, mesh=MESH):
-        self.frame, self.beliefs, self.fed, self.plan = 500, Beliefs(mesh), True, PLAN
-        self.start, self.starts = None, []
+    def __init__(self, mesh=MESH, plan=PLAN):
+        self.frame, self.beliefs, self.fed, self.plan = 500, Beliefs(mesh), True, plan
+        self.mesh, self.start, self.starts = mesh, None, []
         self.reach = Reach(mesh, self.beliefs)
         self.rescue = Rescue(mesh, install(mesh).rescue_lease_frames, self.beliefs, self.reach)
-        self.after(200, *(self.page(relay) for relay in range(7)))
+        self.after(200, *(self.page(relay) for relay in range(len(mesh.relays))))
 
     def after(self, frames, *facts):
         """Whether a rescue is then running."""
@@ -50,7 +50,7 @@ class Watch:
         return self.start is not None
 
     def page(self, relay, light=Light.LIT, **how):
-        return page(MESH, relay, self.frame, dark=light, **how)
+        return page(self.mesh, relay, self.frame, dark=light, **how)
 
     def insist(self, relay, seconds):
         for _ in range(round(seconds / 0.4)):
@@ -70,6 +70,26 @@ def test_failures_that_are_over_as_soon_as_a_relay_can_restart_do_not(monkeypatc
     watch.after(20, watch.page(A, lost=[B]), watch.page(P, lost=[Q]))
     watch.after(200, watch.page(A), watch.page(P))
     assert watch.starts == []
+
+
+def test_y5_a_relay_whose_video_is_held_up_is_no_proof_that_those_beyond_it_are_dark(monkeypatch):
+    """In bursts, some links are lost for a moment, and a trunk says that it is dark."""
+    monkeypatch.setattr(rescue, "MANY_RELAYS", 3)
+    watch = Watch()
+    watch.after(60, watch.page(A, Light.DARK), watch.page(X, lost=[B]), watch.page(P, lost=[Q]))
+    assert watch.starts == []
+    assert watch.after(50, watch.page(A, Light.DARK))
+
+
+def test_y5_nor_is_a_guess_that_a_sender_has_died(monkeypatch):
+    """Two listeners have lost a sender, whose link to its parent is then doubted."""
+    monkeypatch.setattr(rescue, "MANY_RELAYS", 2)
+    mesh = sketch("gabc", "gxb", "gpq", "xap", "gy", "gz", "yz")
+    watch = Watch(mesh, replace(PLAN, rows=(*PLAN.rows, Row(G, ()), Row(G, ()))))
+    watch.after(60, watch.page(X, lost=[A]), watch.page(P, lost=[A]), watch.page(7, lost=[8]))
+    assert (G, A) in watch.beliefs.links.broken
+    assert watch.starts == []
+    assert watch.after(1, watch.page(G, lost=[A]))
 
 
 def test_a_relay_that_is_dark_waits_for_a_repair_and_one_that_is_overdue_does_not():

@@ -71,7 +71,7 @@ def test_each_head_end_is_lost_before_it_has_made_a_picture(tmp_path):
     raise_if_late([str(breach) for breach in city.report.breaches])
 
 
-@open_bug("F11 (and so Y5)", strict=True)
+@open_bug("F11", strict=True)
 def test_a_rescue_spares_the_far_side_of_town(tmp_path, monkeypatch):
     """The controllers learn of no broken link, so that the dark call for a rescue whatever the plan is."""
     monkeypatch.setattr(Links, "hear", lambda links, fact: None)

@@ -3,10 +3,11 @@
 import json
 import tracemalloc
 from dataclasses import replace
+from functools import partial
 
 import pytest
 
-from lanterncast.audit import examine, tables
+from lanterncast.audit import claims, examine, spool, tables, timing
 from lanterncast.model import files
 from lanterncast.model.record import RecordWriter
 from lanterncast.model.tables import TRIMMED, TableWriter
@@ -89,20 +90,11 @@ def more_access_points(record, count):
     (record / "mesh.json").write_text(json.dumps(mesh))
 
 
-def test_pacing_samples_are_packed(record):
-    """T22."""
-    before = peak_bytes(record)
-    write_log(record, "pacing", pacing(20_000))
-    assert (peak_bytes(record) - before) / 20_000 < 80
-
-
-def test_viewers_counts_are_packed(record):
-    """T22."""
-    more_access_points(record, 100)
-    before = peak_bytes(record)
-    lines = ({"frame": 10 * k, "ap": f"more{k % 100}", "counts": [k % 7, 1]} for k in range(10_000))
-    write_log(record, "viewers", lines)
-    assert (peak_bytes(record) - before) / 10_000 < 40
+def more_relays(record, count):
+    """They have no links, so what they claim in the frames without transmissions is their own account."""
+    mesh = json.loads((record / "mesh.json").read_text())
+    mesh["relays"] += [{"id": f"more{k}", "x": 20_000, "y": 1000 * k} for k in range(count)]
+    (record / "mesh.json").write_text(json.dumps(mesh))
 
 
 def test_only_one_access_points_stretches_are_held_at_a_time(record):
@@ -115,12 +107,73 @@ def test_only_one_access_points_stretches_are_held_at_a_time(record):
     assert (peak_bytes(record) - before) / (50 * 500) < 10
 
 
-@pytest.mark.xfail(strict=True, reason="T22: the audit still keeps a few numbers for each line of a log")
-def test_a_longer_log_takes_no_more_memory(record):
-    write_log(record, "pacing", pacing(10_000))
-    before = peak_bytes(record)
-    write_log(record, "pacing", pacing(30_000))
-    assert peak_bytes(record) - before < 50_000
+def write_table(record, name, rows):
+    table = TableWriter(record, name, "more")
+    for row in rows:
+        table.add([row])
+    table.close()
+
+
+def viewers(count):
+    """Every 10 frames one of 100 access points asks for more than it gets, or stops."""
+    return ({"frame": 10 * k, "ap": f"more{k % 100}", "counts": [1, 0, k // 100 % 2]} for k in range(count))
+
+
+GROWTHS = {
+    "pacing": lambda record, count: write_log(record, "pacing", pacing(count)),
+    "viewers": lambda record, count: write_log(record, "viewers", viewers(count)),
+    "events": lambda record, count: write_log(
+        record, "events", (v | {"do": "viewers"} for v in viewers(count))
+    ),
+    "lost": lambda record, count: write_table(record, "lost", ((10 * k, 0, 1, 0) for k in range(count))),
+    "served": lambda record, count: write_table(
+        record, "served", ((200 + 10 * k, 6 + k % 100, k // 100 % 2) for k in range(count))
+    ),
+}
+
+
+@pytest.mark.parametrize("part", GROWTHS)
+def test_a_longer_log_or_table_takes_no_more_memory(played, tmp_path, record, monkeypatch, part):
+    """T22. Of 100 relays or access points, one's share is still held at a time."""
+    hold_little(monkeypatch, 500)
+    peaks = []
+    for count in (5000, 19_000):
+        more_access_points(longer := capped(played, tmp_path / str(count), 200_000), 100)
+        more_relays(longer, 100 * (part == "served"))
+        GROWTHS[part](longer, count)
+        peaks.append(peak_bytes(longer))
+    assert (peaks[1] - peaks[0]) / 14_000 < 8
+
+
+def hold_little(monkeypatch, count):
+    monkeypatch.setattr(spool, "HELD_NUMBERS", count)
+    monkeypatch.setattr(timing, "SAMPLES_HELD", count)
+    monkeypatch.setattr(claims, "BLOCK_FRAMES", 10 * count)
+    monkeypatch.setattr(tables, "BLOCK_FRAMES", 10 * count)
+
+
+@pytest.mark.parametrize("disk", ["with room", "full"])
+def test_how_little_is_held_changes_nothing(stage, monkeypatch, disk):
+    """T22."""
+    stage.event(300, "viewers", ap="ap3", counts=[0, 0, 1])
+    stage.event(700, "kill", relays=["r2"])
+    stage.event(900, "restart", relays=["r2"])
+    stage.lost += [(frame, 1, 2, 1) for frame in (410, 1210)]
+    stage.serve([2, 3], (700, 0), (1004, 2))
+    record = stage.play().write()
+    write_log(
+        record,
+        "pacing",
+        (line | {"wall_s": line["wall_s"] + 4 * (line["frame"] > 800)} for line in pacing(170)),
+    )
+    whole = examine(record)
+    assert whole.report.repairs and whole.report.raises and whole.report.longest_stall_s == 4
+
+    hold_little(monkeypatch, 3)
+    if disk == "full":
+        monkeypatch.setattr(spool.tempfile, "TemporaryFile", partial(open, "/dev/full", "r+b"))
+    parted = examine(record)
+    assert parted.report == whole.report and record_page(parted) == record_page(whole)
 
 
 @pytest.mark.parametrize("part_frames", [1, 7])

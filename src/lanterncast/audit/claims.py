@@ -4,22 +4,38 @@ import numpy as np
 
 from lanterncast.audit.history import History
 from lanterncast.audit.report import Findings
-from lanterncast.audit.spans import Span, Steps, at_least, covers, lasting, stacked, subtract, union
-from lanterncast.audit.tables import Ints, Rows
+from lanterncast.audit.spans import (
+    FOREVER,
+    Span,
+    Steps,
+    at_least,
+    covers,
+    lasting,
+    stacked,
+    subtract,
+    union,
+    value_at,
+)
+from lanterncast.audit.spool import Service
+from lanterncast.audit.tables import Ints, TableReader
 from lanterncast.audit.window import within
+
+BLOCK_FRAMES = 360_000
+"""Everyone's claims are held for so long at a time."""
 
 
 class Claims:
     """A relay serves nothing while it is dead or paused, nor after a restart until its next row."""
 
-    def __init__(self, rows: Rows, history: History, findings: Findings) -> None:
+    def __init__(self, table: TableReader, history: History, findings: Findings) -> None:
         mesh = history.mesh
-        self._top = len(mesh.layers)
-        rows = within(rows, {"relay": len(mesh.relays), "layers": self._top + 1}, "served", findings)
-        self.steps: list[Steps] = [[] for _ in mesh.relays]
-        order = np.argsort(rows["frame"], kind="stable")
-        for frame, relay, layers in zip(*(rows[name][order].tolist() for name in rows), strict=True):
-            self.steps[relay].append((frame, layers))
+        self._top, limits = len(mesh.layers), {"relay": len(mesh.relays), "layers": len(mesh.layers) + 1}
+        said = Service(len(mesh.relays), 2)
+        for window in table.windows(0, FOREVER):
+            rows = within(table.read(*window), limits, "served", findings)
+            order = np.argsort(rows["frame"], kind="stable")
+            for frame, relay, layers in zip(*(rows[name][order].tolist() for name in rows), strict=True):
+                said.add(relay, [(frame, layers)])
         self.stale: list[list[Span]] = [[] for _ in mesh.relays]
         """When a relay had been resumed, but its last row was still from before the pause."""
         self.stops: list[list[int]] = [[] for _ in mesh.relays]
@@ -30,25 +46,41 @@ class Claims:
                 self.stops[relay].append(frame)
                 if action.do == "kill":
                     self.kills[relay].append(frame)
-        for relay, down in enumerate(history.down):
-            if down or self.kills[relay]:
-                self._interrupt(relay, down, self.kills[relay])
-        changes = [
-            (relay << 32 | f, k) for relay, steps in enumerate(self.steps) for f, k in [(0, 0), *steps]
-        ]
-        self._keys, self._layers = np.array(changes).T
+        self.steps = Service(len(mesh.relays), 2)
+        for relay, (steps, down) in enumerate(zip(said, history.down, strict=True)):
+            self.steps.add(
+                relay, self._interrupted(relay, steps, down) if down or self.kills[relay] else steps
+            )
+        self._block: Span = (0, 0)
+        self._keys = self._layers = np.empty(0, np.int64)
 
     def layers_at(self, relay: Ints, frame: Ints) -> Ints:
+        """Fastest if successive calls move forward."""
+        if len(frame) and not self._block[0] <= frame.min() <= frame.max() < self._block[1]:
+            self._hold(max(int(frame.min()) - BLOCK_FRAMES // 100, 0), int(frame.max()) + BLOCK_FRAMES)
         return np.asarray(self._layers[np.searchsorted(self._keys, relay << 32 | frame, side="right") - 1])
 
-    def _interrupt(self, relay: int, down: list[Span], killed: list[int]) -> None:
+    def _hold(self, start: int, end: int) -> None:
+        changes = (
+            (relay << 32 | frame, layers)
+            for relay, steps in enumerate(self.steps)
+            for frame, layers in [(start, value_at(steps, start)), *steps]
+            if start <= frame < end
+        )
+        self._block, (self._keys, self._layers) = (
+            (start, end),
+            np.fromiter(changes, np.dtype((np.int64, 2))).T,
+        )
+
+    def _interrupted(self, relay: int, said: Steps, down: list[Span]) -> Steps:
         """A fall can be dated while the relay was down, since the picture was due then. A rise cannot."""
         steps: Steps = [(0, 0)]
-        said = sorted([(frame, 0) for frame in killed] + self.steps[relay], key=lambda step: step[0])
-        for frame, layers in said:
+        for frame, layers in sorted(
+            [(frame, 0) for frame in self.kills[relay]] + said, key=lambda step: step[0]
+        ):
             if layers < steps[-1][1] or not layers or not covers(down, frame):
                 steps.append((frame, layers))
-        self.steps[relay] = stacked([subtract(at_least(steps, k), down) for k in range(1, self._top + 1)])
         self.stale[relay] = union(
             (back, end) for start, end, _ in lasting(steps) for _, back in down if start < back < end
         )
+        return stacked([subtract(at_least(steps, k), down) for k in range(1, self._top + 1)])

@@ -125,5 +125,6 @@ class Commits:
         try:
             return load_plan(self._folder / f"{epoch}.json", self._mesh)
         except UserError as error:
-            self._unreadable[epoch] = str(error)
+            if epoch >= self._plans_from:
+                self._unreadable[epoch] = str(error)
             return None

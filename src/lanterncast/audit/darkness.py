@@ -7,7 +7,8 @@ from typing import NamedTuple
 
 from lanterncast.audit.history import History
 from lanterncast.audit.report import DarkAccessPoint
-from lanterncast.audit.spans import Span, Steps, at_least, lasting, subtract
+from lanterncast.audit.spans import Span, at_least, lasting, subtract
+from lanterncast.audit.spool import Service
 from lanterncast.model.blame import Blame
 from lanterncast.model.world import Why
 
@@ -24,7 +25,7 @@ class Spell(NamedTuple):
 
 
 class Darkness:
-    def __init__(self, history: History, service: list[Steps], blame: Blame, counted: Span) -> None:
+    def __init__(self, history: History, service: Service, blame: Blame, counted: Span) -> None:
         self._mesh = mesh = history.mesh
         self.spells: list[Spell] = []
         for relay in (relay for relay, points in enumerate(mesh.access_points_at) if points):

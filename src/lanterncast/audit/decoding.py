@@ -4,7 +4,6 @@ A picture can be decoded with k layers if every packet of those layers came with
 and it is a keyframe or the picture before it could be decoded with k layers too.
 """
 
-from collections import defaultdict
 from typing import NamedTuple
 
 import numpy as np
@@ -15,6 +14,7 @@ from lanterncast.audit.delivery import Frames
 from lanterncast.audit.hearing import Hearing
 from lanterncast.audit.pictures import Footage
 from lanterncast.audit.spans import FOREVER, Span
+from lanterncast.audit.spool import Spool
 from lanterncast.audit.tables import Ints
 from lanterncast.model.native import native
 
@@ -30,8 +30,27 @@ class Chain(NamedTuple):
     """When the last may really have come. The record shows only the soonest that a relay could decode."""
 
 
-Chains = dict[tuple[int, int], list[Chain]]
-"""By relay and number of layers, oldest first."""
+class Chains(NamedTuple):
+    """All that a `Decoding` has found."""
+
+    uncut: Spool[tuple[int, int, int]]
+    kills: Ints
+    before_kill: Frames
+
+    def of(self, relay: int, layers: int) -> list[Chain]:
+        """Oldest first. What a relay hears after a restart does not mend a break from before it."""
+        chains = list(map(Chain._make, self.uncut[relay * len(self.before_kill) + layers - 1]))
+        for kill in np.flatnonzero(self.kills[:, 0] == relay):
+            killed, last_before = int(self.kills[kill, 1]), int(self.before_kill[layers - 1, kill])
+            cut: list[Chain] = []
+            for chain in chains:
+                if chain.first_arrived < killed <= chain.last_arrived:
+                    cut.append(Chain(chain.first_arrived, last_before, last_before))
+                    cut.append(chain._replace(first_arrived=killed))
+                else:
+                    cut.append(chain)
+            chains = cut
+        return chains
 
 
 class Decoding:
@@ -48,7 +67,7 @@ class Decoding:
         self._since: Frames = self._arrived.copy()
         self._latest: Frames = np.zeros(shape, np.int32)
         """The same for whichever picture so far was whole last."""
-        self.chains: Chains = defaultdict(list)
+        self._chains = Spool[tuple[int, int, int]](shape[0] * shape[1], len(Chain._fields))
         kills = [(relay, frame) for relay, frames in enumerate(claims.kills) for frame in frames]
         self._kills = np.array([kill for kill in kills if not hearing.gateway[kill[0]]], int).reshape(-1, 2)
         self._before_kill: Frames = np.zeros((shape[0], len(self._kills)), np.int32)
@@ -58,21 +77,21 @@ class Decoding:
 
     def advance(self, frame: int) -> None:
         """Judges the pictures whose time ran out before `frame`, up to which the hearing is complete."""
-        until, judged = max(frame - self._late, self._judged_until), self._pictures
-        judged = judged.during(judged.frame.max(initial=0) - self._late, FOREVER)
-        self._pictures = judged.then(*self._footage.parts(self._judged_until, until))
-        self._judged_until = until
-        for first in range(len(judged.frame), len(self._pictures.frame), BATCH_PICTURES):
-            batch = slice(first, first + BATCH_PICTURES)
-            arrivals = self._arrivals(batch)
-            self._measure_delay(batch, arrivals)
-            self._link(batch, arrivals)
-            self._note_kills(batch, arrivals)
+        since, self._judged_until = self._judged_until, max(frame - self._late, self._judged_until)
+        for part in self._footage.parts(since, self._judged_until):
+            judged = self._pictures.during(self._pictures.frame.max(initial=0) - self._late, FOREVER)
+            self._pictures = judged.then(part)
+            for first in range(len(judged.frame), len(self._pictures.frame), BATCH_PICTURES):
+                batch = slice(first, first + BATCH_PICTURES)
+                arrivals = self._arrivals(batch)
+                self._measure_delay(batch, arrivals)
+                self._link(batch, arrivals)
+                self._note_kills(batch, arrivals)
 
-    def finish(self, end_frame: int) -> None:
+    def finish(self, end_frame: int) -> Chains:
         self.advance(end_frame + self._late)
         self._end_chains(len(self._pictures.frame) - 1, self._arrived, self._latest, self._arrived < FOREVER)
-        self._cut_at_kills()
+        return Chains(self._chains, self._kills, self._before_kill)
 
     def _arrivals(self, batch: slice) -> Frames:
         pictures, keys = self._pictures, self._hearing.keys
@@ -119,7 +138,7 @@ class Decoding:
             chain = Chain(
                 int(self._since[layer, relay]), last, deadline if doubtful or gateway[relay] else last
             )
-            self.chains[relay, layer + 1].append(chain)
+            self._chains.add(relay * len(arrived) + layer, [chain])
 
     def _note_kills(self, batch: slice, arrivals: Frames) -> None:
         left, (relay, killed) = self._pictures.frame[batch], self._kills.T
@@ -127,19 +146,6 @@ class Decoding:
         own = arrivals[:, :, relay[near]]
         latest = np.where(own < killed[near], own, 0).max(axis=0)
         self._before_kill[:, near] = np.maximum(self._before_kill[:, near], latest)
-
-    def _cut_at_kills(self) -> None:
-        """What a relay hears after a restart does not mend a break from before it."""
-        for (relay, killed), before in zip(self._kills.tolist(), self._before_kill.T.tolist(), strict=True):
-            for layers, last_before in enumerate(before, start=1):
-                cut: list[Chain] = []
-                for chain in self.chains[relay, layers]:
-                    if chain.first_arrived < killed <= chain.last_arrived:
-                        cut.append(Chain(chain.first_arrived, last_before, last_before))
-                        cut.append(chain._replace(first_arrived=killed))
-                    else:
-                        cut.append(chain)
-                self.chains[relay, layers] = cut
 
     def _measure_delay(self, batch: slice, arrivals: Frames) -> None:
         left = self._pictures.frame[batch]

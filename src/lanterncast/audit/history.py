@@ -1,6 +1,5 @@
 """What was done to a run, replayed from its events: faults, reachability and viewers."""
 
-from array import array
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
@@ -8,12 +7,12 @@ from itertools import zip_longest
 from typing import Any, NamedTuple
 
 import msgspec
-import numpy as np
 
 from lanterncast.audit.bursts import Bursts, blocked_links
 from lanterncast.audit.extent import Extent
 from lanterncast.audit.report import Clause, Findings
 from lanterncast.audit.spans import FOREVER, Span, lasting, union
+from lanterncast.audit.spool import Spool
 from lanterncast.model.blame import Amiss
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Link, Mesh
@@ -48,28 +47,25 @@ class Situation(NamedTuple):
         return self.amiss.links | mesh.links_at(self.amiss.relays)
 
 
-class _ViewerLog:
-    """Each access point's counts from each frame on. They are packed, since a long run has millions."""
-
-    def __init__(self, mesh: Mesh) -> None:
-        self._layers = len(mesh.layers)
-        self._packed = [array("i") for _ in mesh.access_points]
-
-    def add(self, frame: int, action: Action) -> None:
-        self._packed[action.access_point].extend((frame, *action.counts))
-
-    def of(self, point: int) -> list[tuple[int, Counts]]:
-        lines = np.reshape(self._packed[point], (-1, 1 + self._layers)).tolist()
-        return [(frame, tuple(counts)) for frame, *counts in lines]
-
-
 class History:
     def __init__(self, extent: Extent, mesh: Mesh, findings: Findings) -> None:
         _check_causes(extent.lines("events.jsonl"), findings)
         info, lines = extent.info, extent.lines("events.jsonl")
         self.mesh, self.usable_loss, self.head_ends = mesh, info.usable_loss, info.head_ends
-        events = sorted(_events(lines, mesh, info.head_ends), key=lambda entry: entry[0])
-        self.start_frame = next((frame - mesh.radio.frames(e.at) for frame, e in events if e.at >= 0), None)
+        self._scripted, self._real = (
+            Spool[tuple[int, ...]](len(mesh.access_points), 1 + len(mesh.layers)) for _ in range(2)
+        )
+        """For each access point, a frame and its viewers' counts from then on."""
+        events, timed, idle = [], None, World(mesh)
+        for frame, event in _events(lines, mesh, info.head_ends):
+            if event.at >= 0 and (timed is None or frame < timed[0]):
+                timed = frame, event.at
+            if event.do == "viewers":
+                _note_viewers(self._scripted, frame, idle.resolve(event))
+            else:
+                events.append((frame, event))
+        events.sort(key=lambda entry: entry[0])
+        self.start_frame = timed[0] - mesh.radio.frames(timed[1]) if timed else None
         """The frame of `at` 0, if there is an event to tell by."""
         outside = (line for line in extent.lines("events.jsonl") if line[1].get("cause") == "outside")
         self.head_ends_lost = [
@@ -83,13 +79,8 @@ class History:
         self.faults: list[tuple[int, Action]] = []
         """Every action but `viewers`, repairs included."""
         bursts: Bursts = [(0, {})]
-        self._scripted, self._real = _ViewerLog(mesh), _ViewerLog(mesh)
         for frame, event in events:
-            action = world.resolve(event)
-            world.apply(action)
-            if action.do == "viewers":
-                self._scripted.add(frame, action)
-                continue
+            world.apply(action := world.resolve(event))
             self.faults.append((frame, action))
             bursts += [(frame, world.bursts)] if action.do == "loss" else []
         self.blocked = blocked_links(extent, mesh, bursts)
@@ -98,7 +89,7 @@ class History:
             _situations(World(mesh, controllers, info.usable_loss, info.head_ends), self.faults, self.blocked)
         )
         for frame, event in _events(extent.lines("viewers.jsonl"), mesh, do="viewers"):
-            self._real.add(frame, world.resolve(event))
+            _note_viewers(self._real, frame, idle.resolve(event))
         everyone = frozenset(range(len(mesh.relays)))
         self.unreachable = self._spans_by_relay([(f, everyone - s.reachable) for f, s in self.situations])
         self.down = self._spans_by_relay([(f, s.amiss.relays) for f, s in self.situations])
@@ -106,7 +97,7 @@ class History:
 
     def viewers_at(self, point: int) -> list[tuple[int, Counts]]:
         """An access point's viewers' counts from each frame on."""
-        return _together(self._scripted.of(point), self._real.of(point))
+        return _together(self._scripted[point], self._real[point])
 
     def situation_at(self, frame: int) -> Situation:
         return self.situations[bisect_right(self.situations, frame, key=lambda entry: entry[0]) - 1][1]
@@ -215,10 +206,12 @@ def _situation(world: World, amnesiacs: set[int]) -> Situation:
     )
 
 
-def _together(scripted: list[tuple[int, Counts]], real: list[tuple[int, Counts]]) -> list[tuple[int, Counts]]:
-    if not real:
-        return scripted
-    changes = [(frame, kind, counts) for kind, some in enumerate((scripted, real)) for frame, counts in some]
+def _note_viewers(log: Spool[tuple[int, ...]], frame: int, action: Action) -> None:
+    log.add(action.access_point, [(frame, *action.counts)])
+
+
+def _together(scripted: list[tuple[int, ...]], real: list[tuple[int, ...]]) -> list[tuple[int, Counts]]:
+    changes = [(row[0], kind, row[1:]) for kind, rows in enumerate((scripted, real)) for row in rows]
     latest: list[Counts] = [(), ()]
     summed = []
     for frame, kind, counts in sorted(changes, key=lambda change: change[0]):

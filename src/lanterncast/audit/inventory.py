@@ -10,8 +10,6 @@ from contextlib import suppress
 from itertools import pairwise
 from pathlib import Path
 
-import numpy as np
-
 from lanterncast.audit.spans import FOREVER, Span, union
 from lanterncast.audit.tables import TableReader, files_to_read
 from lanterncast.model.durable import End
@@ -41,7 +39,7 @@ def missing_files(folder: Path, table: TableReader, ends: dict[str, End], *, cap
             parts[part].append(Name(part, end.files, FOREVER, end.frame + 1))
     first = [] if capped else [Name("", -1, -1, -1)]
     spans = [span for files in parts.values() for span in _between(first + sorted(files))]
-    return union((start, end) for start, end in spans if not _has_rows(table, start + 1, end - 1))
+    return union((start, end) for start, end in spans if not any(table.frames(start + 1, end - 1)))
 
 
 def oldest_file(folder: Path) -> Name | None:
@@ -71,7 +69,3 @@ def _between(files: list[Name]) -> Iterator[Span]:
         if after.number > before.number + 1 and before.last_frame < FOREVER:
             start = min(before.last_frame + 1, after.first_frame - 1)
             yield start, max(after.first_frame, start + 1)
-
-
-def _has_rows(table: TableReader, start: int, end: int) -> bool:
-    return bool(np.searchsorted(table.frames, start) < np.searchsorted(table.frames, end))

@@ -8,6 +8,7 @@ from lanterncast.audit.history import History
 from lanterncast.audit.pictures import GAP_S, LATE_S
 from lanterncast.audit.report import Clause, Excuse, Findings
 from lanterncast.audit.spans import Span, Steps, at_least, intersect, lasting, subtract, union
+from lanterncast.audit.spool import Service
 from lanterncast.model.score import heard_layers
 
 MAX_OUTAGE_S = 3.0
@@ -18,7 +19,7 @@ HEAD_END_WAITS = "the restarted head-end had to wait for a controller majority"
 PLAN_WAITS = "it took a new plan, and there was no controller majority"
 
 
-def find_outages(history: History, service: list[Steps], end_frame: int) -> dict[int, list[Span]]:
+def find_outages(history: History, service: Service, end_frame: int) -> dict[int, list[Span]]:
     """For each relay with an access point, when it was reachable and had no base layer, from launch on."""
     return {
         relay: subtract(subtract([(0, end_frame)], history.unreachable[relay]), at_least(service[relay], 1))
@@ -29,7 +30,7 @@ def find_outages(history: History, service: list[Steps], end_frame: int) -> dict
 
 def check_outages(
     outages: dict[int, list[Span]],
-    service: list[Steps],
+    service: Service,
     first_frame: int,
     history: History,
     running: Steps,
@@ -82,7 +83,7 @@ def _without_majority(history: History) -> list[Span]:
     )
 
 
-def _head_end_excuses(history: History, service: list[Steps], limit: int) -> list[Span]:
+def _head_end_excuses(history: History, service: Service, limit: int) -> list[Span]:
     """A restarted head-end may wait for the majority, unless it has already had its 3 s with one.
 
     Of two, each that works must be waiting. None is once a relay serves what can only be its video.
@@ -92,7 +93,9 @@ def _head_end_excuses(history: History, service: list[Steps], limit: int) -> lis
         for restart, action in history.faults:
             for seat in action.head_ends if action.do == "restart" and start - limit <= restart < end else ():
                 waits[seat].append((max(start, restart), end))
-    served = union(span for steps in service for span in at_least(steps, 1)) if waits else []
+    served: list[Span] = []
+    for steps in service if waits else ():
+        served = union(served + at_least(steps, 1))
     changes = [frame for frame, action in history.faults if action.head_ends]
     stale = history.mesh.radio.frames(LATE_S + GAP_S)
     excuses: list[Span] = []

@@ -9,7 +9,8 @@ import numpy as np
 from lanterncast.audit.history import Counts, History
 from lanterncast.audit.ladders import Worth
 from lanterncast.audit.report import Clause, Findings
-from lanterncast.audit.spans import Span, Steps, covers, union
+from lanterncast.audit.spans import Span, covers, touches, union
+from lanterncast.audit.spool import Service
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.world import asks_of
 
@@ -41,31 +42,40 @@ class Tally(NamedTuple):
     mean_mbps: float | None
     worst_window_mbps: float | None
     viewer_totals: tuple[float, int]
-    raise_waits: list[int | None]
-    switches: list[int]
+    switches: int
+    most_switches: int
+    """In any minute."""
+    most_steady_switches: tuple[int, int]
+    """The same while nothing fails, and the frame of the last of them."""
     ever_unreachable: bool
     short: list[list[Span]]
-    """For a floor of 0, 1, 2, ... layers: when it was reachable, and lacked one of them that it asked for."""
+    """For a floor of 0, 1, 2, ... layers: when it was reachable, and lacked one of them that it asked for.
+    Only the times that touch a failure's are kept."""
 
     @staticmethod
-    def of(mesh: Mesh, stretches: list[Stretch]) -> "Tally":
-        lacking = [s for s in stretches if s.reachable and s.receives < s.asks]
+    def of(mesh: Mesh, stretches: list[Stretch], steady: list[Span], near_failures: list[Span]) -> "Tally":
+        lacking, switches = (
+            [s for s in stretches if s.reachable and s.receives < s.asks],
+            unasked_switches(stretches),
+        )
+        short = (
+            union((s.start, s.end) for s in lacking if s.receives < floor)
+            for floor in range(len(mesh.layers) + 1)
+        )
         return Tally(
             mean_rate_mbps(mesh, stretches),
             worst_window_mbps(mesh, stretches),
             viewer_totals(stretches),
-            list(raise_waits(stretches)),
-            unasked_switches(stretches),
+            len(switches),
+            busiest_minute(mesh, switches)[0],
+            busiest_minute(mesh, [frame for frame in switches if covers(steady, frame)]),
             any(s.start < s.end and not s.reachable for s in stretches),
-            [
-                union((s.start, s.end) for s in lacking if s.receives < floor)
-                for floor in range(len(mesh.layers) + 1)
-            ],
+            [[span for span in spans if touches(near_failures, span)] for spans in short],
         )
 
 
 def stretches_of(
-    point: int, history: History, service: list[Steps], worths: list[tuple[int, Worth]], counted: Span
+    point: int, history: History, service: Service, worths: list[tuple[int, Worth]], counted: Span
 ) -> list[Stretch]:
     """They cover the counted span. The first has no length, and holds what was so before it."""
     relay, default = history.mesh.access_points[point].relay, history.mesh.access_points[point].asks
@@ -177,9 +187,9 @@ def busiest_minute(mesh: Mesh, frames: Sequence[int]) -> tuple[int, int]:
     return most, last
 
 
-def check_steadiness(mesh: Mesh, tallies: list[Tally], calm: list[Span], findings: Findings) -> None:
+def check_steadiness(mesh: Mesh, tallies: list[Tally], findings: Findings) -> None:
     for point, tally in zip(mesh.access_points, tallies, strict=True):
-        count, last = busiest_minute(mesh, [frame for frame in tally.switches if covers(calm, frame)])
+        count, last = tally.most_steady_switches
         if count > MAX_SWITCHES_PER_MIN:
             what = (
                 f"access point {point.id} saw {count} unasked layer changes in a minute, with nothing failing"

@@ -23,6 +23,7 @@ from lanterncast.audit.spans import (
     value_at,
     values_in,
 )
+from lanterncast.audit.spool import Service
 from lanterncast.model.blame import LEAD_S, NOBODY, WINDOW_S, Blame
 from lanterncast.model.mesh import link
 from lanterncast.model.plan import Plan, children_of
@@ -37,7 +38,14 @@ class _Fall(NamedTuple):
 
     relay: int
     frame: int
-    layers: int
+    is_new_low: bool
+    """Whether that is fewer than it had served at some time in the second before the failure."""
+
+
+def near_failures(history: History) -> list[Span]:
+    """The frames that what a failure cost can depend on, apart from what lasts into them."""
+    lead, window = (history.mesh.radio.frames(seconds) for seconds in (LEAD_S, WINDOW_S))
+    return union((frame - lead - window, frame + window) for frame, _ in history.faults)
 
 
 def blame_of(history: History, commits: Commits, running: Steps) -> Blame:
@@ -59,7 +67,7 @@ class Repairs:
         history: History,
         commits: Commits,
         running: Steps,
-        service: list[Steps],
+        service: Service,
         tallies: list[Tally],
         outages: dict[int, list[Span]],
         darkness: Darkness,
@@ -147,7 +155,8 @@ class Repairs:
                 if has < had and covers(near, start):
                     failure = self._blame.for_loss(relay, has + 1, start, end)
                     if failure in self._failures and start < self._failures[failure] + self._window:
-                        charged[failure].append(_Fall(relay, start, has))
+                        before = (self._failures[failure] - self._lead, self._failures[failure] + 1)
+                        charged[failure].append(_Fall(relay, start, has < max(values_in(steps, before))))
         return charged
 
     def _charge_rows(self) -> Iterator[tuple[int, frozenset[int], bool]]:
@@ -197,10 +206,8 @@ class Repairs:
         return len(
             {
                 relay
-                for relay, at, layers in falls
-                if relay not in below
-                and not covers(self._history.unreachable[relay], at)
-                and layers < max(values_in(self._service[relay], (frame - self._lead, frame + 1)))
+                for relay, at, is_new_low in falls
+                if is_new_low and relay not in below and not covers(self._history.unreachable[relay], at)
             }
         )
 

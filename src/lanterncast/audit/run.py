@@ -1,7 +1,7 @@
 """One pass over a record: every check, then every figure."""
 
 import weakref
-from collections import defaultdict
+from collections import Counter
 from collections.abc import Callable, Iterable
 from contextlib import ExitStack
 from pathlib import Path
@@ -21,12 +21,13 @@ from lanterncast.audit.history import History
 from lanterncast.audit.ladders import worth_over_time
 from lanterncast.audit.outages import check_outages, find_outages
 from lanterncast.audit.pictures import Footage
-from lanterncast.audit.repairs import Repairs, blame_of
+from lanterncast.audit.repairs import Repairs, blame_of, near_failures
 from lanterncast.audit.report import PROMISES_PROPER, Clause, Findings, Repair, Report
 from lanterncast.audit.schedule import ScheduleCheck
 from lanterncast.audit.service import Leeway, verified_service
 from lanterncast.audit.snapshot import may_be_growing, snapshot
 from lanterncast.audit.spans import FOREVER, Span, Steps, covers, intersect, subtract, union
+from lanterncast.audit.spool import Service
 from lanterncast.audit.unrecorded import Unrecorded
 from lanterncast.audit.video import Video
 from lanterncast.audit.window import Sent
@@ -81,7 +82,7 @@ class Audit:
         self.commits = Commits(extent, mesh, findings)
         self._footage = Footage(extent.tables["pictures"], mesh, findings)
         self._unrecorded = Unrecorded(extent, self.history, self._footage, findings)
-        self._claims = Claims(extent.tables["served"].read(), self.history, findings)
+        self._claims = Claims(extent.tables["served"], self.history, findings)
 
         end, self._first_frame = extent.end, extent.info.first_frame
         if self._first_frame is None:
@@ -110,11 +111,15 @@ class Audit:
         self._blame = blame_of(self.history, self.commits, self.running)
         self.darkness = Darkness(self.history, self.service, self._blame, self.counted)
         self.worth = worth_over_time(mesh, self._footage, self.commits, self.running)
-        self.tallies = [
-            quality.Tally.of(mesh, self.stretches_of(point)) for point in range(len(mesh.access_points))
-        ]
         steady = self._clear_of(self.history.unsettled()) if extent.steady_under_loss else calm
-        quality.check_steadiness(mesh, self.tallies, steady, findings)
+        self.tallies: list[quality.Tally] = []
+        self._waits: Counter[int | None] = Counter()
+        """How many raises waited for each number of frames, or for ever."""
+        near = near_failures(self.history)
+        for stretches in map(self.stretches_of, range(len(mesh.access_points))):
+            self.tallies.append(quality.Tally.of(mesh, stretches, steady, near))
+            self._waits.update(quality.raise_waits(stretches))
+        quality.check_steadiness(mesh, self.tallies, findings)
         self._pacing = timing.Pacing(extent, mesh.radio, self.counted, findings)
         self.report = self._report()
 
@@ -123,20 +128,22 @@ class Audit:
 
     def _lossy(self) -> list[Span]:
         """From one loss to the last that follows with no time to settle in between."""
-        frames = self._extent.tables["lost"].frames
-        runs = np.split(frames, np.flatnonzero(np.diff(frames) > self.mesh.radio.frames(SETTLE_S)) + 1)
-        return [(int(run[0]), int(run[-1]) + 1) for run in runs if len(run)]
+        settle, spans = self.mesh.radio.frames(SETTLE_S), []
+        for frames, _ in self._extent.tables["lost"].frames():
+            runs = np.split(frames, np.flatnonzero(np.diff(frames) > settle) + 1)
+            spans += [(int(run[0]), int(run[-1]) + 1) for run in runs]
+        return spans
 
     def _clear_of(self, troubled: list[Span]) -> list[Span]:
         settle = self.mesh.radio.frames(SETTLE_S)
         lead = self.mesh.radio.frames(0.5)  # a break is dated from the last good picture before a fault
         return subtract([(0, FOREVER)], union((start - lead, end + settle) for start, end in troubled))
 
-    def _replay_air(self, calm: list[Span], progress: Progress) -> tuple[Steps, Chains]:
+    def _replay_air(self, calm: list[Span], progress: Progress) -> tuple[Steps, list[Chains]]:
         mesh, findings, extent = self.mesh, self._findings, self._extent
         schedule = ScheduleCheck(self.history, self.commits, calm, findings)
         collisions, table = CollisionCheck(mesh, findings), extent.tables["sent"]
-        chains: Chains = defaultdict(list)
+        chains = []
         takes_time = extent.info.version >= 2
         for whole in extent.air:
             hearing = Hearing(self.history, self._footage, self._unrecorded, whole[0], takes_time, findings)
@@ -150,11 +157,9 @@ class Audit:
                     collisions.check(sent)
                     hearing.check(sent, extent.tables["lost"].read(start, end))
                     decoding.advance(end)
-                progress(np.searchsorted(table.frames, end) / len(table.frames))
-            decoding.finish(whole[1])
+                progress((end - extent.trimmed_before) / (table.end - extent.trimmed_before))
+            chains.append(decoding.finish(whole[1]))
             self._delays += [] if decoding.delay_frames is None else [decoding.delay_frames]
-            for key, found in decoding.chains.items():
-                chains[key] += found
         planned = ((frame, e) for e, frame in self.commits.frames.items() if e not in self.commits.rescues)
         unseen = [(frame, epoch) for frame, epoch in planned if not covers(extent.air, frame)]
         running: Steps = []
@@ -162,7 +167,7 @@ class Audit:
             running += [(frame, epoch)] if not running or epoch > running[-1][1] else []
         return running, chains
 
-    def _verify_service(self, chains: Chains) -> list[Steps]:
+    def _verify_service(self, chains: list[Chains]) -> Service:
         """Claims can be checked from the first keyframe whose packets were kept, until 1 s from the end."""
         footage, checkable = self._footage, []
         for start, end in self._extent.air:
@@ -178,8 +183,9 @@ class Audit:
         rates = [tally.mean_mbps for tally in tallies]
         worst = _lowest(rates)
         total_mbps, viewer_frames = np.sum([(0, 0), *(tally.viewer_totals for tally in tallies)], 0)
-        waits = [wait for tally in tallies for wait in tally.raise_waits]
-        granted = [wait for wait in waits if wait is not None]
+        raises = self._waits.total()
+        granted = {wait: count for wait, count in self._waits.items() if wait is not None} or {0: 1}
+        p99_frames = np.percentile(list(granted), 99, weights=list(granted.values()), method="inverted_cdf")
         outages = [b - a for spans in self._outages.values() for a, b in intersect(spans, [self.counted])]
         repairs = Repairs(
             self.history,
@@ -227,14 +233,10 @@ class Audit:
             epochs=len(self.commits.frames),
             epochs_run=len(self.running),
             delay_ms_max=max(self._delays) * mesh.radio.frame_ms if self._delays else None,
-            raises=len(waits),
-            ask_to_service_p99_s=round(
-                float(np.percentile(granted or 0, 99, method="inverted_cdf")) * frame_s, 3
-            ),
-            asks_unmet_share=round(1 - len(granted) / len(waits), 4) if waits else 0.0,
-            unasked_switches_per_min_max=max(
-                (quality.busiest_minute(mesh, tally.switches)[0] for tally in tallies), default=0
-            ),
+            raises=raises,
+            ask_to_service_p99_s=round(float(p99_frames) * frame_s, 3),
+            asks_unmet_share=round(1 - (raises - self._waits[None]) / raises, 4) if raises else 0.0,
+            unasked_switches_per_min_max=max((tally.most_switches for tally in tallies), default=0),
             control_share=round(self.commits.control_share, 4),
             real_time_factor=self._pacing.real_time_factor,
             longest_stall_s=self._pacing.longest_stall_s,

@@ -10,7 +10,8 @@ from lanterncast.audit.claims import Claims
 from lanterncast.audit.decoding import Chains
 from lanterncast.audit.pictures import Footage
 from lanterncast.audit.report import Clause, Findings
-from lanterncast.audit.spans import Span, Steps, at_least, intersect, stacked, subtract, union
+from lanterncast.audit.spans import Span, at_least, intersect, stacked, subtract, union
+from lanterncast.audit.spool import Service
 from lanterncast.model.mesh import Mesh, Radio
 
 EARLY_FRAMES = 1
@@ -35,19 +36,20 @@ class Leeway(NamedTuple):
 def verified_service(
     mesh: Mesh,
     claims: Claims,
-    chains: Chains,
+    chains: list[Chains],
     checkable: list[Span],
     leeway: Leeway,
     findings: Findings,
-) -> list[Steps]:
-    service, overclaims = [], []
+) -> Service:
+    service, overclaims = Service(len(mesh.relays), 2), []
     due_frames, slack_frames, notice_frames = leeway
     for relay, steps in enumerate(claims.steps):
         # A relay that is stopped before it could notice a break has not lied, though its claim is cut short.
         excused = union(claims.stale[relay] + [(stop - notice_frames, stop) for stop in claims.stops[relay]])
         levels = []
         for layers in range(1, len(mesh.layers) + 1):
-            claimed, own = at_least(steps, layers), chains.get((relay, layers), [])
+            claimed = at_least(steps, layers)
+            own = [chain for found in chains for chain in found.of(relay, layers)]
             decodable = union((chain.first_arrived, chain.last_arrived + due_frames) for chain in own)
             unsupported = subtract(intersect(claimed, checkable), decodable)
             levels.append(subtract(claimed, unsupported))
@@ -57,7 +59,7 @@ def verified_service(
             false = subtract(unsupported, allowed)
             overclaims += [(start, end, relay, layers) for start, end in subtract(false, excused)]
             excused = union([*excused, *false])
-        service.append(stacked(levels))
+        service.add(relay, stacked(levels))
     for start, end, relay, layers in sorted(overclaims):
         what = f"says that it served layer {layers} until frame {end}, but had not heard enough to decode it"
         findings.add(Clause.OVERCLAIM, start, relay, what)

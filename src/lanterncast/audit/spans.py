@@ -48,6 +48,11 @@ def covers(spans: Sequence[Span], frame: int) -> bool:
     return before > 0 and frame < spans[before - 1][1]
 
 
+def touches(spans: Sequence[Span], span: Span) -> bool:
+    before = bisect_right(spans, (span[1] - 1, FOREVER))
+    return before > 0 and span[0] < spans[before - 1][1]
+
+
 def lasting(changes: Sequence[tuple[int, T]]) -> Iterator[tuple[int, int, T]]:
     """Each value with the span for which it holds, leaving out those replaced in the same frame."""
     ends = [frame for frame, _ in changes[1:]]

@@ -18,6 +18,8 @@ from lanterncast.model.tables import COLUMNS, Name, Table
 
 WINDOW_ROWS = 500_000
 WINDOW_FRAMES = 1000
+BLOCK_FRAMES = 100_000
+"""The frames that have rows are listed for so many at a time."""
 MAX_CACHED_ROWS = 3_000_000
 OPTIONAL_COLUMNS = ("seq_from", "slots", "shows")
 
@@ -62,33 +64,46 @@ class TableReader:
         self._names = list(COLUMNS[table])
         self._groups: list[_Group] = []
         self._cache: dict[_Group, Rows] = {}
-        frames, counts = [np.empty(0, np.int64)], [np.empty(0, np.int64)]
         for path in files_to_read(directory / table):
             try:
-                for number, (found, count) in enumerate(_frames_by_group(path)):
-                    if len(found):
-                        self._groups.append(_Group(path, number, int(found[0]), int(found[-1])))
-                        frames.append(found)
-                        counts.append(count)
+                with _opened(path) as file:
+                    for number in range(file.num_row_groups):
+                        if len(frames := _frames(file, number)):
+                            self._groups.append(_Group(path, number, int(frames.min()), int(frames.max())))
             except UserError:
                 if not cut_short or (name := Name.of(path)) is None:
                     raise
                 self.damaged_from = min(self.damaged_from, name.first_frame)
-        self.frames, positions = np.unique(np.concatenate(frames), return_inverse=True)
-        """Each frame that has a row."""
-        self._counts = np.bincount(positions, np.concatenate(counts)).astype(np.int64)
-        self.end = int(self.frames.max(initial=-1)) + 1
+        self.end = max((group.last_frame for group in self._groups), default=-1) + 1
+
+    def frames(self, start: int = 0, end: int = FOREVER) -> Iterator[tuple[Ints, Ints]]:
+        """Those of these frames that have a row, and their numbers of rows, a block at a time."""
+        while groups := [
+            g for g in self._groups if start <= g.last_frame and max(start, g.first_frame) < end
+        ]:
+            start = max(start, min(group.first_frame for group in groups))
+            counts = np.zeros(min(end - start, BLOCK_FRAMES), np.int64)
+            for group in (group for group in groups if group.first_frame < start + len(counts)):
+                with _opened(group.path) as file:
+                    at = _frames(file, group.number) - start
+                counts += np.bincount(at[(at >= 0) & (at < len(counts))], minlength=len(counts))
+            if counts.any():
+                yield start + np.flatnonzero(counts), counts[counts > 0]
+            start += len(counts)
 
     def windows(self, first_frame: int, end_frame: int) -> Iterator[Span]:
         """Consecutive spans, each with a modest number of rows, that cover all rows of these frames."""
-        totals = np.cumsum(self._counts)
-        at = int(np.searchsorted(self.frames, first_frame))
-        while at < len(self.frames) and self.frames[at] < end_frame:
-            full = int(np.searchsorted(totals, totals[at] + WINDOW_ROWS, side="right"))
-            following = min(full, at + WINDOW_FRAMES)
-            end = int(self.frames[following] if following < len(self.frames) else self.frames[-1] + 1)
-            yield first_frame, min(end, end_frame)
-            first_frame, at = end, following
+        begun = False
+        for frames, counts in self.frames(first_frame, end_frame):
+            totals, at = np.cumsum(counts), 0
+            while at < len(frames):
+                if begun:
+                    yield first_frame, int(frames[at])
+                    first_frame = int(frames[at])
+                full = int(np.searchsorted(totals, totals[at] + WINDOW_ROWS, side="right"))
+                at, begun = min(full, at + WINDOW_FRAMES), True
+        if begun:
+            yield first_frame, min(self.end, end_frame)
 
     def read(self, start: int = 0, end: int = FOREVER) -> Rows:
         """The rows of these frames, in the files' order. Fastest if successive calls move forward."""
@@ -109,14 +124,11 @@ class TableReader:
             return _read(file, group.number, self._names)
 
 
-def _frames_by_group(path: Path) -> Iterator[tuple[Ints, Ints]]:
-    """The frames that each row group has, and its number of rows in each."""
-    with _opened(path) as file:
-        for number in range(file.num_row_groups):
-            found, count = np.unique(_read(file, number, ["frame"])["frame"], return_counts=True)
-            if len(found) and not 0 <= found[0] <= found[-1] < FOREVER:
-                raise ValueError(f"a frame is null or outside 0 to {FOREVER - 1}")
-            yield found, count
+def _frames(file: pq.ParquetFile, group: int) -> Ints:
+    frames = _read(file, group, ["frame"])["frame"]
+    if len(frames) and not 0 <= frames.min() <= frames.max() < FOREVER:
+        raise ValueError(f"a frame is null or outside 0 to {FOREVER - 1}")
+    return frames
 
 
 @contextmanager

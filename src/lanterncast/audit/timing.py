@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from contextlib import suppress
+from itertools import islice
 
 import msgspec
 import numpy as np
@@ -20,6 +21,7 @@ from lanterncast.model.mesh import Radio
 MIN_REAL_TIME = 0.9
 """Viewers live by the wall clock. Below this they did not get what the record shows."""
 UNSAMPLED_S = 1.0
+SAMPLES_HELD = 50_000
 
 
 _Samples = NDArray[np.float64]
@@ -45,16 +47,24 @@ class Pacing:
         self.real_time_factor = extent.earlier.real_time_factor
         """Air seconds per wall second over the worst 5 s, or over the whole span if that is shorter."""
         self.longest_stall_s = 0.0 if extent.info.mode == "simulate" else extent.earlier.longest_stall_s
-        samples = _samples(extent)
-        frames = samples[:, 1]
-        launch = samples[: 0 if extent.start else np.searchsorted(frames, counted[0], side="right")]
-        # The air after the count is judged too, since a standstill may be why the run was stopped.
-        factor = self._worst_factor(samples[np.searchsorted(frames, counted[0]) :])
-        self.real_time_factor = self.real_time_factor if factor is None else factor
-        self._check_stalls(samples[np.searchsorted(frames, extent.start) :], findings)
-        if why := self._doubt(extent.info.mode) or self._doubt_launch(launch):
+        self._stalls_s: list[float] = []
+        launch = ends = recent = np.empty((0, 2))
+        factors = []
+        for samples in _samples(extent):
+            frames, joined = samples[:, 1], np.concatenate([ends[-1:], samples])
+            self._check_stalls(joined[joined[:, 1] >= extent.start], findings)
+            launch, ends = _ends(launch, samples[frames <= counted[0]]), _ends(ends, samples)
+            # The air after the count is judged too, since a standstill may be why the run was stopped.
+            recent = np.concatenate([recent, samples[frames >= counted[0]]])
+            if len(recent) and (over := np.searchsorted(recent[:, 0], recent[-1, 0] - WORST_WINDOW_S)):
+                factors.append(self._worst_factor(recent))
+                recent = recent[over - 1 :]
+        if factors or (len(recent) and recent[0, 0] < recent[-1, 0]):
+            self.real_time_factor = min(factors or [self._worst_factor(recent)])
+        self.longest_stall_s = max(self._stalls_s, default=self.longest_stall_s)
+        if why := self._doubt(extent.info.mode) or self._doubt_launch(launch[: 0 if extent.start else 2]):
             findings.doubt([4], why)
-        if why := self._doubt_cover([int(frame) for _, frame in (*samples[:1], *samples[-1:])], counted):
+        if why := self._doubt_cover([int(frame) for _, frame in ends], counted):
             findings.doubt([4], why)
 
     def _doubt_cover(self, frames: list[int], counted: Span) -> str | None:
@@ -80,9 +90,7 @@ class Pacing:
             return None
         return f"launch took {wall_s:.1f} s by the wall clock, for {air_s:.1f} s of air time"
 
-    def _worst_factor(self, samples: _Samples) -> float | None:
-        if len(samples) < 2 or samples[0][0] == samples[-1][0]:
-            return None
+    def _worst_factor(self, samples: _Samples) -> float:
         wall_s, frames = samples.T
         window_s = min(WORST_WINDOW_S, wall_s[-1] - wall_s[0])
         fewest = np.inf
@@ -97,20 +105,29 @@ class Pacing:
         if len(samples) > 1:
             wall_s, frames = samples.T
             stalls_s = (np.diff(wall_s) - np.diff(frames) * self._frame_s).clip(0).round(3)
-            self.longest_stall_s = float(stalls_s.max())
+            self._stalls_s.append(float(stalls_s.max()))
             for at in np.flatnonzero(stalls_s > MAX_OUTAGE_S):
                 what = f"the air stood still for {stalls_s[at]:.2f} s of wall time"
                 findings.add(Clause.STALL, int(frames[at]), None, what)
 
 
-def _samples(extent: Extent) -> _Samples:
+def _ends(earlier: _Samples, later: _Samples) -> _Samples:
+    """The first and the last of them all."""
+    both = np.concatenate([earlier, later])
+    return both[[0, -1]] if len(both) else both
+
+
+def _samples(extent: Extent) -> Iterator[_Samples]:
     """A frame that lasts is sampled again and again, which counts only if no later frame has begun."""
-    samples: _Samples = np.fromiter(_paces(extent), np.dtype((np.float64, 2)))
-    samples = samples[np.lexsort(samples.T[::-1])]
-    newest = np.maximum.accumulate(np.append(-1, samples[:, 1]))
-    counts = np.diff(newest) > 0
-    samples[:, 1], counts[-1:] = newest[1:], True
-    return samples[counts]
+    paces, last, held = _paces(extent), np.array([-np.inf, -1]), False
+    samples: _Samples
+    while len(samples := np.fromiter(islice(paces, SAMPLES_HELD), np.dtype((np.float64, 2)))):
+        samples = np.maximum.accumulate(np.concatenate([[last], samples[np.lexsort(samples.T[::-1])]]))
+        counts = np.diff(samples[:, 1]) > 0
+        last, held = samples[-1], not counts[-1]
+        yield samples[1:][counts]
+    if held:
+        yield last[None]
 
 
 def _paces(extent: Extent) -> Iterator[tuple[float, int]]:

@@ -250,7 +250,7 @@ class _RecordPage:
         for mbps, point in sorted((mbps, point) for mbps, point in rates if mbps is not None)[:WORST_SHOWN]:
             name, relay = mesh.access_points[point].id, mesh.access_points[point].relay
             dark = sum(s.end - s.start for s in self._audit.stretches_of(point) if not s.receives)
-            dark_s, switches = dark * mesh.radio.frame_ms / 1000, len(tallies[point].switches)
+            dark_s, switches = dark * mesh.radio.frame_ms / 1000, tallies[point].switches
             rows.append((name, mesh.relays[relay].id, f"{mbps:.2f} Mbps", f"{dark_s:g} s", switches))
             labels.setdefault(relay, name)
         return section(

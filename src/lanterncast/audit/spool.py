@@ -1,0 +1,64 @@
+"""Rows of numbers by key, on disk once there are many. A long run has too many to hold but for one key."""
+
+import struct
+import tempfile
+import weakref
+from array import array
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from typing import IO, Any, Generic, TypeVar
+
+HELD_NUMBERS = 2_000_000
+_LINK = struct.Struct("qq")
+"""Each piece on disk begins with where its key's piece before it is, and how long that is."""
+
+Row = TypeVar("Row", bound=tuple[int, ...])
+
+
+class Spool(Generic[Row]):
+    """Keys count from 0, and numbers fit in 32 bits. What a full disk does not take stays in memory."""
+
+    def __init__(self, keys: int, width: int) -> None:
+        self._width, self._added = width, 0
+        self._held = [array("i") for _ in range(keys)]
+        self._newest = [(0, 0)] * keys
+        self._file: IO[bytes] | None = None
+
+    def add(self, key: int, rows: Iterable[Iterable[int]]) -> None:
+        held = self._held[key]
+        before = len(held)
+        for row in rows:
+            held.extend(row)
+        self._added += len(held) - before
+        if self._added > HELD_NUMBERS:
+            self._added = 0
+            with suppress(OSError):
+                self._spill()
+
+    def __getitem__(self, key: int) -> list[Row]:
+        """In the order in which they were added."""
+        pieces, (offset, size) = [self._held[key].tobytes()], self._newest[key]
+        while size and self._file:
+            self._file.seek(offset)
+            pieces.append((piece := self._file.read(size))[_LINK.size :])
+            offset, size = _LINK.unpack_from(piece)
+        rows: Iterator[Any] = struct.iter_unpack(f"{self._width}i", b"".join(reversed(pieces)))
+        return list(rows)
+
+    def __iter__(self) -> Iterator[list[Row]]:
+        return map(self.__getitem__, range(len(self._held)))
+
+    def _spill(self) -> None:
+        if self._file is None:
+            self._file = tempfile.TemporaryFile(buffering=0)  # noqa: SIM115
+            weakref.finalize(self, self._file.close)
+        for key, held in enumerate(self._held):
+            if held:
+                piece, offset = _LINK.pack(*self._newest[key]) + held.tobytes(), self._file.seek(0, 2)
+                if self._file.write(piece) < len(piece):
+                    return
+                self._newest[key], self._held[key] = (offset, len(piece)), array("i")
+
+
+Service = Spool[tuple[int, int]]
+"""For each relay, the layers that it served from each frame on."""

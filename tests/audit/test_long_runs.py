@@ -10,7 +10,7 @@ import pytest
 from lanterncast.audit import claims, examine, spool, tables, timing
 from lanterncast.model import files
 from lanterncast.model.record import RecordWriter
-from lanterncast.model.tables import TRIMMED, TableWriter
+from lanterncast.model.tables import TRIMMED, TRIMMED_PLANS, TableWriter
 from lanterncast.web.report.record import record_page
 from tests.audit.stage import FIRST_FRAME, FIRST_PLAN, Stage
 
@@ -143,6 +143,17 @@ def test_a_longer_log_or_table_takes_no_more_memory(played, tmp_path, record, mo
         GROWTHS[part](longer, count)
         peaks.append(peak_bytes(longer))
     assert (peaks[1] - peaks[0]) / 14_000 < 8
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T22: the audit keeps a little of each commit")
+def test_more_commits_take_no_more_memory(played, tmp_path, record):
+    peaks = []
+    for count in (2000, 6000):
+        longer = capped(played, tmp_path / str(count), 200_000)
+        write_log(longer, "commits", ({"epoch": k + 1, "frame": 30 * k} for k in range(count)))
+        (longer / f"{TRIMMED_PLANS}{count + 1}").touch()
+        peaks.append(peak_bytes(longer))
+    assert (peaks[1] - peaks[0]) / 4000 < 8
 
 
 def hold_little(monkeypatch, count):

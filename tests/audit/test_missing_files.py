@@ -236,3 +236,27 @@ class TestAPlanThatACapRemoved:
         stage.commit(900, revised(FIRST_PLAN, 2))
         stage.serve([3], (500, 0), (1004, 2))
         assert self.verdicts(stage.play())[4] == "not shown"
+
+
+def test_a_mirror_that_holds_two_runs_is_not_judged(record, stage, tmp_path):
+    """W44."""
+    shutil.copytree(record, mirror := tmp_path / "mirror")
+    shutil.rmtree(record)
+    play(later := Recording(stage), 0, 900), later.close()
+    shutil.copytree(record, mirror, dirs_exist_ok=True)
+    with pytest.raises(UserError, match="cannot be judged: it holds the files of 2 runs"):
+        run_audit(mirror)
+
+
+@pytest.mark.parametrize("had_losses", [False, True])
+def test_a_killed_run_needs_no_folder_for_a_table_without_rows(recording, tmp_path, had_losses):
+    """D30: on a full disk none is made until it has a file. Nor does git or every archive keep one."""
+    recording.stage.lost *= had_losses
+    killed = shutil.copytree(play(recording, 0, 900), tmp_path / "killed")
+    shutil.rmtree(killed / "lost")
+    os.utime(killed / "whole", (0, 0))
+    if had_losses:
+        with pytest.raises(UserError, match="the files of lost/ are missing"):
+            run_audit(killed)
+    else:
+        assert run_audit(killed).verdicts[3] == "kept"

@@ -22,10 +22,10 @@ from lanterncast.audit.pictures import LATE_S
 from lanterncast.audit.spans import FOREVER, Span, intersect, subtract, union
 from lanterncast.audit.tables import TableReader
 from lanterncast.model.durable import End, unsaved_from, whole_spans
-from lanterncast.model.errors import UserError
+from lanterncast.model.errors import UNJUDGEABLE, UserError
 from lanterncast.model.files import decode_json, read_text
 from lanterncast.model.mesh import Radio
-from lanterncast.model.record import VERSION, RunInfo
+from lanterncast.model.record import RUN_MARK, VERSION, RunInfo
 from lanterncast.model.tables import COLUMNS, FORGOTTEN, TRIMMED_PLANS, Table, trimmed_before
 from lanterncast.model.world import USABLE_LOSS
 
@@ -42,6 +42,9 @@ class EarlierReport(Struct):
 class Extent:
     def __init__(self, directory: Path, radio: Radio) -> None:
         self.directory = directory
+        if (runs := len(list(directory.glob(f"{RUN_MARK}*")))) > 1:
+            cause = "as a copy does that is brought up to date without deleting"
+            raise UserError(f"{directory} {UNJUDGEABLE}: it holds the files of {runs} runs, {cause}")
         self.notes: list[str] = []
         self.earlier = EarlierReport()
         """Stands in for run.json, if that is missing or damaged."""
@@ -150,11 +153,13 @@ class Extent:
         spans = missing_files(folder, self.tables[name], ends, capped=capped)
         # A writer that states no ends leaves at least one file.
         owes_files = self.finished and self.info.mode and not capped and (spans or not ends)
-        if not folder.is_dir() or (owes_files and not any(folder.rglob("*.parquet"))):
-            raise UserError(f"{self.directory} cannot be judged: the files of {name}/ are missing")
+        written = {part.partition("/")[0] for part in ends}
+        has_no_rows = not self.finished and written >= {"sent", "commits.jsonl"} and name not in written
+        if not (folder.is_dir() or has_no_rows) or (owes_files and not any(folder.rglob("*.parquet"))):
+            raise UserError(f"{self.directory} {UNJUDGEABLE}: the files of {name}/ are missing")
         if spans and self.finished and not of_the_air:
             where = f"frames {spans[0][0]} to {spans[0][1] - 1}"
-            raise UserError(f"{self.directory} cannot be judged: the file of {name}/ for {where} is missing")
+            raise UserError(f"{self.directory} {UNJUDGEABLE}: the file of {name}/ for {where} is missing")
         return spans
 
     def _follow_the_cap(self) -> None:

@@ -32,7 +32,7 @@ from lanterncast.audit.unrecorded import Unrecorded
 from lanterncast.audit.video import Video
 from lanterncast.audit.window import Sent
 from lanterncast.model.durable import write_durably
-from lanterncast.model.errors import UserError
+from lanterncast.model.errors import UNJUDGEABLE, UserError
 from lanterncast.model.mesh import load_mesh
 from lanterncast.model.plan import MAX_CYCLE_FRAMES
 from lanterncast.model.shows import Shows
@@ -57,7 +57,7 @@ def examine(directory: Path | str, progress: Progress | None = None) -> "Audit":
         raise UserError(f"{directory} is not a record: it has no mesh.json")
     audit = Audit(Path(directory), progress or (lambda _: None))
     if audit.report.ok and not (audit.report.transmissions and audit.counted[0] < audit.counted[1]):
-        raise UserError(f"{directory} cannot be judged: it holds no transmissions from a counted run")
+        raise UserError(f"{directory} {UNJUDGEABLE}: it holds no transmissions from a counted run")
     return audit
 
 

@@ -3,3 +3,7 @@
 
 class UserError(Exception):
     """Bad input or a missing resource. Its text is one line that names the cause."""
+
+
+UNJUDGEABLE = "cannot be judged"
+"""In the message of an audit that the record itself defeats, and not the machine."""

@@ -8,9 +8,12 @@ from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 
+from lanterncast.model.errors import UNJUDGEABLE
 from lanterncast.net.processes import die_with_parent
 from lanterncast.testbed.folders import AUDITED, earlier_records, is_audited
 
+RETRY_S = 150
+"""By then a killed run's record is read where it is, and needs no room for a copy."""
 _VERDICTS = {
     0: "no promise was broken",
     1: "A PROMISE WAS BROKEN",
@@ -30,17 +33,25 @@ async def audit_in_turn(records: Sequence[Path]) -> None:
     os.nice(19)
     with suppress(OSError):
         os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
-    for record in records:
-        audit = await asyncio.create_subprocess_exec(
-            *(sys.executable, "-m", "lanterncast", "audit", record),
-            stdout=asyncio.subprocess.DEVNULL,
-            stderr=asyncio.subprocess.PIPE,
-            preexec_fn=die_with_parent,
-        )
-        last_words = (await audit.communicate())[1].decode(errors="replace").strip().rpartition("\n")[2]
-        verdict = _VERDICTS.get(code := await audit.wait(), last_words or "it was cut short")
-        log.log(logging.WARNING if code else logging.INFO, "audit of %s: %s", record, verdict)
-        if code >= 0:  # It was not killed, so another try would end alike.
-            with suppress(OSError):
-                (record / AUDITED).touch()
+    wait_s = RETRY_S
+    while records := [record for record in records if record.is_dir() and not await _audit(record)]:
+        await asyncio.sleep(wait_s)
+        wait_s *= 2
     await asyncio.Event().wait()
+
+
+async def _audit(record: Path) -> bool:
+    """Whether another try would end alike. One that lacked room or memory, or was killed, may not."""
+    audit = await asyncio.create_subprocess_exec(
+        *(sys.executable, "-m", "lanterncast", "audit", record),
+        stdout=asyncio.subprocess.DEVNULL,
+        stderr=asyncio.subprocess.PIPE,
+        preexec_fn=die_with_parent,
+    )
+    last_words = (await audit.communicate())[1].decode(errors="replace").strip().rpartition("\n")[2]
+    verdict = _VERDICTS.get(code := await audit.wait(), last_words or "it was cut short")
+    log.log(logging.WARNING if code else logging.INFO, "audit of %s: %s", record, verdict)
+    if judged := code in _VERDICTS or UNJUDGEABLE in last_words:
+        with suppress(OSError):
+            (record / AUDITED).touch()
+    return judged

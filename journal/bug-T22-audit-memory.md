@@ -1,6 +1,6 @@
 # T22: the audit of a long run ran out of memory
 
-**State:** the large causes are fixed. Memory is much smaller but **still grows with the record**, so that part is open.
+**State:** the large causes are fixed. Memory **still grows a little**, with commits and outages, so that part is open.
 
 **Found by:** it is on the list of known bugs, which gives 15 GB at 72 hours. The record's cap is in bug-T22-long-runs.md.
 
@@ -17,7 +17,7 @@ each on a shared machine. Imports alone take 155 MB.
 | 12 | 2,143 MB, 26 s | 332 MB, 49 s | the same |
 | 72 | 11,770 MB, 200 s | 668 MB when stopped | not compared |
 
-The last run was ended by my own limit of 270 s in its final step, which works out the video's figures, and I had no time to repeat it.
+The last run was stopped at 270 s. The second pass, below, finished one.
 
 ## Causes and fixes
 
@@ -47,15 +47,30 @@ From reading, the two can differ only where `pictures` itself is impossible or i
 the earliest part, not the first file, and a packet that several contradictory rows claim may be matched with another of them.
 Such a record is judged broken either way.
 
+## A second pass
+
+All that follows the air's replay is done for one relay or access point at a time. So their histories now wait in a `Spool`, a temporary file of numbers by key, which is made only past 8 MB:
+viewers' counts, rows of `served`, what could be decoded, and what was served. Raises are counted by their wait, and an access point's shortfalls are kept only around failures.
+`TableReader` lists frames for a block at a time, pacing is read in blocks, and pictures are decoded in parts even where nothing was sent.
+
+`python -m benchmarks.long_audit` repeats a simulated minute of festival on 100 relays. One run each, on a shared machine:
+
+| Hours | Record | Before | After |
+|---|---|---|---|
+| 1 | 23 MB | 600 MB, 14 s | 609 MB, 16 s |
+| 6 | 99 MB | 655 MB, 70 s | 610 MB, 49 s |
+| 72 | 1,111 MB | not run | 794 MB, 646 s |
+
+`test_a_longer_log_or_table_takes_no_more_memory` allows 8 bytes a line. Before, a pacing sample took 43, a `viewers` line 104, a scripted one 372, a row of `lost` 35 and one of `served` 243.
+With every block and spool made tiny, the old and new code gave the same report and page, or the same error, for 341 records: those that the audit's tests write, and some simulated and real ones.
+
 ## What still grows
 
-- `TableReader` keeps 16 bytes for each frame that has a row, and takes about 80 while it is built. That is the 668 MB.
-- Pacing samples and viewers' counts, packed. `test_a_longer_log_takes_no_more_memory` shows it, and is expected to fail.
-- As Python objects: scripted events, commits, rows of `served`, breaks in decoding, raises, the spans in which an access point was
-  short, and one access point's stretches. The forged records have few commits, rows of `served` or breaks, so these are not measured.
-- Pictures from a span with no transmission at all are decoded in one piece.
+- About 450 bytes for each commit, which `test_more_commits_take_no_more_memory` shows. It is expected to fail.
+- Each failure, outage and spell of darkness, of which the report is made; and a little for each file.
+- The history of the one relay or access point in hand.
 
-A size cap limits the record that these come from; without one nothing does.
+A size cap limits all but the failures.
 
 ## Wrong turns
 
@@ -65,4 +80,4 @@ A size cap limits the record that these come from; without one nothing does.
 
 ## Cost
 
-`pictures` is read about five times, so a long audit is slower: 49 s against 26 for 12 hours. No format changed.
+`pictures` is read about five times, so a long audit is slower: 49 s against 26 for 12 hours. No format changed. A long audit needs room in TMPDIR, about 24 bytes for each line of viewers, and keeps in memory what does not fit.

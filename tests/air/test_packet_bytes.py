@@ -10,6 +10,7 @@ import pytest
 
 from lanterncast.mac import radio as mac
 from lanterncast.mac.fields import ITEM_BYTES
+from lanterncast.mac.state import FLOOD_POSITIONS
 from lanterncast.model.mesh import MAX_LAYERS, MAX_RELAYS, Layer, Radio
 from lanterncast.wire.notes import ASKS, CHUNK, LINKS, WANT_PACKETS, WANT_ROWS
 from tests.simulation.stories import running, sketch
@@ -39,7 +40,9 @@ USES = [
     *((route, WANT_PACKETS) for route in (mac.REQUEST, mac.CALL, mac.FETCH)),
     *((route, kind) for route in (mac.ALERT, mac.FACT) for kind in (LINKS, ASKS)),
     (mac.CALL, WANT_ROWS),
+    "lacks",
 ]
+LACKS = {"from": 16, "bits": mac.LACKS_BITS, "serial": 13, "position": FLOOD_POSITIONS.bit_length()}
 
 
 def pack_bits(widths, values):
@@ -95,7 +98,19 @@ def told(packet, store):
     for number, address in enumerate(packet["notes"][: packet["note_count"]].tolist(), 1):
         route, kind, _, target, body = stored(address)
         note = {"addressee": int(hops.get(route, target)), "use": USES.index((route, kind))}
-        notes.append((note | {"size": len(body), "more": int(number < packet["note_count"])}, body))
+        notes.append(
+            (
+                note | {"size": len(body), "more": int(number < packet["note_count"] or packet["lacks"] > 0)},
+                body,
+            )
+        )
+    if packet["lacks"]:
+        lacks = {"from": packet["lacks_from"] % (1 << 16), "serial": packet["lacks_serial"] % (1 << 13)}
+        lacks |= {"bits": packet["lacks"], "position": packet["lacks_position"]}
+        body = pack_bits(LACKS, {name: int(value) for name, value in lacks.items()})
+        notes.append(
+            ({"addressee": mac.EVERYONE, "use": USES.index("lacks"), "size": len(body), "more": 0}, body)
+        )
     *_, covers, seq, payload = stored(int(packet["payload"])) if packet["payload"] >= 0 else (0, 0, b"")
     header = {name: packet[name] for name in ("slot", "layer", "count", "boot")}
     header |= {name: order[name] for name in ("epoch", "lease", "bound", "rate_bound")}

@@ -8,7 +8,7 @@ from lanterncast.testbed.simulation.random_runs import draw_run
 from lanterncast.testbed.simulation.swarm import run_seed
 from tests.simulation.lossy import Line
 from tests.simulation.stories import running
-from tests.simulation.test_known_breaches import KnownBreachError, open_bug, raise_if_late
+from tests.simulation.test_known_breaches import open_bug, raise_if_late
 
 
 @open_bug("F5")
@@ -24,11 +24,20 @@ def test_a_run_of_the_swarm(seed, relays, lossy):
     raise_if_late(run_seed(seed, relays, lossy=lossy).problems)
 
 
-@open_bug("Y4 (and so F5 and F9)")
-def test_heavy_bursts_on_every_link_keep_breaking_the_base_layer(tmp_path):
-    with running(Line(hops=8, leaves=4).mesh(), tmp_path, clean=False) as city:
-        city.do("loss", rate=0.2, burst_ms=100)
-        city.wait(30)
-    assert city.report.breach_counts.keys() <= {"unasked-switches", "outage"}
-    if city.report.breaches:
-        raise KnownBreachError(city.report.breaches[0])
+def under_bursts(line, directory, rate, seconds, seed=1):
+    with running(line.mesh(), directory, clean=False, seed=seed) as city:
+        city.do("loss", rate=rate, burst_ms=100)
+        city.wait(seconds)
+    return city.report
+
+
+def test_y4_heavy_bursts_on_every_link_of_8_hops_break_no_rule(tmp_path):
+    assert not under_bursts(Line(hops=8, leaves=4), tmp_path, 0.2, 30).breaches
+
+
+def test_y4_relays_20_hops_deep_that_heavy_bursts_darken_are_soon_lit_again(tmp_path):
+    assert 0 < under_bursts(Line(hops=20, leaves=4), tmp_path, 0.2, 12).longest_outage_s <= 3
+
+
+def test_f9_rare_bursts_at_a_hub_make_at_most_four_changes_a_minute(tmp_path):
+    assert not under_bursts(Line(hops=2, leaves=40), tmp_path, 0.03, 20, seed=4).breaches

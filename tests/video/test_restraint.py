@@ -151,3 +151,51 @@ def test_loss_on_a_link_holds_layers_back_though_holes_are_rare():
 
     channel.run(55 * SECOND, fate)
     assert 2 <= len(changes_after(channel, 5)) <= MAX_SWITCHES_PER_MIN
+
+
+def bursts(channel, every_s, lost):
+    """Each is noticed as it ends."""
+
+    def fate(frame, layer):
+        if frame % round(every_s * SECOND) == 48:
+            channel.relay.set_bursts(True)
+            channel.relay.lost(frame)
+        return lost(frame, layer)
+
+    return fate
+
+
+def losing(broken):
+    return lambda frame, layer: None if broken(frame, layer) else 5
+
+
+def test_f9_a_lull_between_bursts_is_not_taken_for_their_end():
+    channel = Channel()
+    channel.run(70 * SECOND, bursts(channel, 7, losing(breaking(4, every_s=7))))
+    assert 2 <= most_in_a_minute(channel, 5) <= MAX_SWITCHES_PER_MIN
+
+
+def test_f9_among_bursts_the_leaders_word_frees_nothing():
+    channel = Channel()
+    for _ in range(10):
+        channel.run(3 * SECOND, bursts(channel, 0.5, losing(breaking(4)))).relay.trouble(channel.frame)
+    assert 1 <= most_in_a_minute(channel, 5) <= MAX_SWITCHES_PER_MIN
+
+
+def test_f9_a_base_layer_that_bursts_make_nearly_late_keeps_the_changes_for_one_break():
+    channel = Channel()
+
+    def lost(frame, layer):
+        if layer > 1:
+            return None if breaking(2)(frame, layer) else 5
+        return None if 3040 <= frame < 3048 else 70 if frame // 10 % 100 == 5 else 5
+
+    channel.run(40 * SECOND, bursts(channel, 0.5, lost))
+    assert 0 in dict(channel.relay.served).values()
+    assert most_in_a_minute(channel, 5) <= MAX_SWITCHES_PER_MIN
+
+
+def test_a_held_layer_returns_once_frequent_bursts_are_over():
+    channel = Channel()
+    assert channel.run(20 * SECOND, bursts(channel, 0.5, losing(breaking(4)))).relay.layers < 5
+    assert channel.run(5 * SECOND).relay.layers == 5

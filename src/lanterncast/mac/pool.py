@@ -40,7 +40,7 @@ def next_queue(radios: Radios, radio: np.void, relay: int) -> tuple[int, bool]:
             continue
         if layer == 1:
             return queue, False
-        urgency = max(lag_frames(radios, radio, entry >> COPY_BITS), waiting / _pace(radio, layer)) / layer
+        urgency = max(lag_frames(radios, radio, entry >> COPY_BITS), waiting / pace(radio, layer)) / layer
         if urgency > most:
             best, most = queue, urgency
     return (best, False) if best >= 0 else (idle, True)
@@ -73,11 +73,11 @@ def _next_video(radios: Radios, radio: np.void, relay: int, layer: int) -> int:
 def lag_frames(radios: Radios, radio: np.void, address: int) -> float:
     item = item_at(radios.store, address)
     layer = wide(item["kind"])
-    return float(max(1, radio["newest"][layer] - item["target"] + 1) / _pace(radio, layer))
+    return float(max(1, radio["newest"][layer] - item["target"] + 1) / pace(radio, layer))
 
 
 @native_borrowing
-def _pace(radio: np.void, layer: int) -> int:
+def pace(radio: np.void, layer: int) -> int:
     """The layer's slots in the ladder, which is about how many packets it has in a frame."""
     spare = radio["order"]["spare"] >> SPARE_BITS * (layer - 1) & (1 << SPARE_BITS) - 1
     return max(1, wide(radio["layer_slots"][layer] - spare))

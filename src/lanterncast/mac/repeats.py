@@ -13,7 +13,7 @@ import numpy as np
 from lanterncast.mac.fields import wide
 from lanterncast.mac.pool import lag_frames
 from lanterncast.mac.radio import FOLLOWER_BITS, MOST_FOLLOWERS
-from lanterncast.mac.state import OLDEST, RECENT_PACKETS, Radios, item_at
+from lanterncast.mac.state import OLDEST, RECENT_PACKETS, Radios, item_at, slot_number
 from lanterncast.model.native import native_borrowing
 from lanterncast.model.plan import FORWARD_SLOTS
 
@@ -31,7 +31,7 @@ def note_sent(radios: Radios, radio: np.void, packet: np.void, address: int) -> 
     radio["sent_place"] = (radio["sent_place"] + 1) % RECENT_PACKETS
     sent = radios.recent[packet["relay"], radio["sent_place"]]
     sent["address"], sent["layer"], sent["seq"] = address, item["kind"], item["target"]
-    sent["first_sent"] = sent["last_sent"] = _now(radios, packet)
+    sent["first_sent"] = sent["last_sent"] = slot_number(radios, packet)
     sent["lag"], sent["copies"], sent["awaited"] = lag_frames(radios, radio, address), 1, 0
     for follower in range(MOST_FOLLOWERS):
         if order["followed"] >> FOLLOWER_BITS * follower + item["kind"] & 1:
@@ -59,7 +59,11 @@ def repeat(radios: Radios, radio: np.void, packet: np.void, others_wait: bool, t
     likely that only the first one's echo was lost, so a third does not go ahead of others.
     """
     best, most, most_copies = -1, (0.0, 0.0), radio["order"]["flood_copies"]
-    recent, now, frame_slots = radios.recent[packet["relay"]], _now(radios, packet), radios.slots.shape[1]
+    recent, now, frame_slots = (
+        radios.recent[packet["relay"]],
+        slot_number(radios, packet),
+        radios.slots.shape[1],
+    )
     for back in range(RECENT_PACKETS if most_copies > 1 else 0):
         place = (radio["sent_place"] - back) % RECENT_PACKETS
         sent, copies = recent[place], wide(recent[place]["copies"])
@@ -86,8 +90,3 @@ def _is_awaited(radio: np.void, sent: np.void) -> bool:
         if sent["awaited"] >> follower & 1 and radio["credit"][sent["layer"], follower] >= LEAST_CREDIT:
             return True
     return False
-
-
-@native_borrowing
-def _now(radios: Radios, packet: np.void) -> int:
-    return wide(packet["frame"] * radios.slots.shape[1] + packet["slot"])

@@ -35,6 +35,8 @@ class Asking:
         """Neighbours that do not send the layer in the running epoch, whatever they brought before it."""
         self.patience_frames = SLOWER_PATH_FRAMES
         """How long it waits for a slower path. One that can ask only in its turn cannot afford to."""
+        self.by_radio = False
+        """The radio asks too, and so mends most holes before a request could."""
         self.hopeful = True
         """It has a use for the layer, and a link over which that can be mended."""
         self.loss = 0.0
@@ -50,7 +52,8 @@ class Asking:
 
     def switched(self) -> None:
         """Video may now flow the other way, so the old feeders count only until there is a new one."""
-        self.feeders = {other: count / sum(self.feeders.values()) for other, count in self.feeders.items()}
+        total = sum(self.feeders.values())  # Minutes without a request wear every count down to 0.
+        self.feeders = {other: count / total for other, count in self.feeders.items() if count}
 
     def wait_for_slower_path(self, frame: int) -> None:
         self._not_before = frame + self.patience_frames
@@ -68,7 +71,7 @@ class Asking:
         """`holes` has the frame in which each was noticed. Each that is `covered` saves one repair."""
         if frame < self._not_before:
             return
-        patient = self._route == REQUEST and (self._layer > 1 or len(self.feeders) > 1)
+        patient = self._route == REQUEST and (self._layer > 1 or len(self.feeders) > 1 or self.by_radio)
         ripe = frame - self.patience_frames * patient
         seqs = sorted([seq for seq, noticed in holes.items() if noticed <= ripe and seq not in covered])
         if not seqs:

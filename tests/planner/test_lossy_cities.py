@@ -1,6 +1,7 @@
 """What every plan must give on lossy meshes, on drawn cases and on seeded cities."""
 
 import random
+from functools import partial
 from itertools import combinations, pairwise
 from pathlib import Path
 
@@ -182,3 +183,14 @@ def test_improving_settles_and_never_lowers_the_rate_or_takes_from_the_spared(me
         assert all(has[point.relay] >= min(point.asks, had[point.relay]) for point in mesh.access_points)
         plan = better
     pytest.fail("it never settles")
+
+
+@pytest.mark.parametrize("loss", [0.5, 0.9, 0.99])
+@pytest.mark.parametrize("weak", [0.3, 0.95])
+def test_a_weak_link_that_no_gateway_reaches_changes_nothing(loss, weak):
+    """Q10: r0 and r1 are an island. r2 is the gateway, and r6 is behind an unusable link."""
+    sites = tuple(Site(f"r{relay}", 300 * relay, 0, relay == 2) for relay in range(7))
+    points = tuple(AccessPoint(f"ap{relay}", relay, 5) for relay in range(7))
+    street = partial(Mesh, "street", Radio(), DEFAULT_LAYERS, sites, ((0, 1), *pairwise(range(2, 7))), points)
+    plain = api.plan(street(link_loss=((5, 6, weak),)), steps=3)
+    assert api.plan(street(link_loss=((0, 1, loss), (5, 6, weak))), steps=3) == plain

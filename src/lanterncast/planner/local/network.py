@@ -107,7 +107,8 @@ def network_of(mesh: Mesh, conditions: Conditions, parent: Ints) -> Network:
     joined = clear = _joined(links)
     if ((loss < 1) & clear[near] & ~clear[every.to]).any():
         weight = 1 + ~used * (1 + loss / DOUBT ** _in_tree(every, parent))
-        used |= _spanning(every, near, np.where(loss < 1, weight, 0))
+        on_the_way = (loss < 1) & _joined(_only(every, loss < 1))[near]
+        used |= _spanning(every, near, np.where(on_the_way, weight, 0))
         joined = _joined(links := _only(every, used))
     return Network(links, loss[used], joined & (np.diff(links.start) > 0), joined & ~clear)
 

@@ -160,6 +160,10 @@ def test_w32_a_source_that_is_down_only_now_and_then_fires_an_alert(seen):
     assert firing(seen, "well", **flapping) == {"SourceFailed"}
 
 
+def test_w48_an_only_source_that_keeps_dropping_fires_an_alert(seen):
+    assert firing(seen, "well", source_up=[0, 1] * (SCRAPES // 2)) == {"SourceUnsteady"}
+
+
 def test_an_air_that_stands_still_fires_an_alert(seen):
     assert firing(seen, "well", frames_go_on=False) == {"AirStopped"}
 

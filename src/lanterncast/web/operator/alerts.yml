@@ -50,6 +50,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The source gives no video, so viewers see a slate or a held picture.
+      - alert: LanterncastSourceUnsteady
+        expr: changes(lanterncast_source_up[2m]) >= 4 and lanterncast_ready == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The source keeps dropping, so viewers keep seeing a slate or a held picture.
       - alert: LanterncastCableBroken
         expr: lanterncast_cables_broken > 0
         for: 15s

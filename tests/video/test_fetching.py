@@ -8,6 +8,7 @@ import ssl
 import subprocess
 import threading
 from contextlib import contextmanager, suppress
+from pathlib import Path
 from types import SimpleNamespace
 
 import av
@@ -144,3 +145,25 @@ def test_e18_a_camera_that_gives_nothing_more_times_out_so_that_it_is_opened_aga
     monkeypatch.undo()
     with av.open("color", format="lavfi", container_options=opened["container_options"]) as container:
         assert container.flags & av.container.Flags.non_block.value
+
+
+def test_e35_a_film_goes_on_from_where_its_connection_broke(tmp_path):
+    data, cuts = Path(write_video(tmp_path / "film.mkv", seconds=2, gop_size=1)).read_bytes(), [2]
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            first, size = int(self.headers["Range"][6:].partition("-")[0]), len(data)
+            head = f"HTTP/1.0 206 OK\r\nContent-Range: bytes {first}-{size - 1}/{size}\r\n\r\n"
+            self.wfile.write(head.encode() + data[first : size // cuts.pop() if cuts else size])
+
+    with serving(Handler) as port, inlets.Inlet(f"http://127.0.0.1:{port}/").connection() as container:
+        assert len(list(tracks.moments(container, SIZE))) == 60
+
+
+@needs_ffmpeg
+def test_e36_a_picture_gets_the_sound_of_its_own_programme(tmp_path):
+    film, radio = write_video(tmp_path / "film.mp4", sound_from_s=0), "-f lavfi -t 1 -i anullsrc=cl=stereo"
+    programmes = "-map 0 -map 1 -ac:1 1 -program st=0:st=1 -program st=2"
+    ffmpeg("-i", film, radio, programmes, "-c:v copy -c:a aac", tmp_path / "both.ts")
+    with av.open(tmp_path / "both.ts") as container:
+        assert np.abs(list(tracks.moments(container, SIZE))[15].sound).max() > 1000

@@ -1,8 +1,11 @@
 """A file's laps, and its place in them."""
 
+import errno
 import itertools
 import threading
 from contextlib import closing
+from pathlib import Path
+from unittest.mock import Mock
 
 import av
 import pytest
@@ -56,3 +59,15 @@ def test_t30_a_film_whose_storage_hangs_is_down_and_holds_nobody_up(tmp_path, mo
         answers.set()
         ticks = itertools.count(300)
         eventually(lambda: source.moment(next(ticks)).shows == Shows.NEW and source.is_up, "the film")
+
+
+def test_t48_a_film_whose_storage_gives_errors_is_down_until_it_works(tmp_path, monkeypatch):
+    film = write_video(tmp_path / "film.mp4")
+    monkeypatch.setattr(Path, "exists", Mock(side_effect=OSError(errno.ESTALE, "Stale file handle")))
+    with closing(open_source(film, SIZE)) as source:
+        try:
+            shows = source.moment(0).shows
+        finally:
+            monkeypatch.undo()
+        assert shows == Shows.SLATE and not source.is_up
+        assert Shows.NEW in [source.moment(tick).shows for tick in range(1, 3 * READ_AHEAD_MOMENTS)]

@@ -1,6 +1,8 @@
 """Sources fail and return by script, one tick at a time."""
 
 from contextlib import closing
+from itertools import count
+from pathlib import Path
 
 import av
 import numpy as np
@@ -174,3 +176,19 @@ def test_w20_a_head_end_that_starts_later_is_told_which_camera_froze(feeds, swit
     assert play(restarted, STEADY_TICKS + 10)[-1] == 0
     restarted.suspect(conductor.chosen.frozen)  # The news is stale by now.
     assert set(play(restarted, 10)) == {0}
+
+
+def test_w47_a_backup_that_goes_away_while_it_is_off_the_air_is_down_until_it_is_back(tmp_path):
+    film, ticks = Path(write_video(tmp_path / "film.mp4", seconds=2)), count()
+
+    def stands(standing):
+        for _ in range(30):
+            switcher.moment(next(ticks))
+        return switcher.lineup.standings[1] == standing
+
+    with closing(Switcher([Feed(), open_source(str(film), SIZE, is_backup=True)], "ab")) as switcher:
+        assert stands("up")
+        away = film.rename(tmp_path / "away")
+        assert any(stands("down") for _ in range(200))
+        away.rename(film)
+        assert any(stands("up") for _ in range(200))

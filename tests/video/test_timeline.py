@@ -29,3 +29,18 @@ def test_a_live_feed_waits_for_sound_that_comes_only_a_little_late():
     assert all(timeline.take() is not None for _ in range(10))
     timeline.add_sound(0.32, tone(0.32))
     assert timeline.take() is None
+
+
+@pytest.mark.parametrize("offset_ms", range(0, 33, 3))
+@pytest.mark.parametrize("rate", [30, 60])
+def test_stamps_that_jitter_lose_no_picture(offset_ms, rate):
+    """E33."""
+    timeline, ticks = Timeline(Manner(False, True, True, 10, 30)), []
+    timeline.add_sound(0, tone(4))
+    for number in range(3 * rate):
+        stamp_s = offset_ms / 1000 + number / rate + 0.005 * np.sin(2.1 * number)
+        if (tick := timeline.place_picture(stamp_s, 1 / rate)) is not None:
+            timeline.put_picture(tick, np.zeros(1))
+            ticks.append(tick)
+    assert 90 <= len(ticks) <= 90 + (rate > 30)
+    assert ticks[-1] - ticks[0] <= 90

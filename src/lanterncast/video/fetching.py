@@ -1,39 +1,62 @@
 """Opening a URL with FFmpeg.
 
 The TLS library in PyAV's wheel looks for the system's roots only where Red Hat keeps them, so it is told
-where they are. FFmpeg does not pass that on to a playlist's segments, so Python fetches those.
+where they are.
 """
 
+import errno
 import os
 import ssl
-from collections.abc import Callable
-from functools import partial
 from urllib.parse import urlsplit
-from urllib.request import urlopen
 
 import av
 from av.container import InputContainer
 
+from lanterncast.video.hls import Hls, NoPlaylistError
+
 _WHEELS_ROOTS = "/etc/pki/tls/cert.pem"
 _ROOTS = (_WHEELS_ROOTS, "/etc/ssl/certs/ca-certificates.crt", "/etc/ssl/cert.pem", "/etc/ssl/ca-bundle.pem")
+_PERHAPS_A_PLAYLIST = (errno.EIO, av.error.ErrorType.INVALIDDATA.value)
+"""What FFmpeg says of one whose parts it cannot fetch."""
+_RESUME = {"reconnect": "1", "reconnect_delay_max": "1"}
+"""A film of known length goes on from the byte at which its connection broke."""
 
 
-def fetch(url: str, options: dict[str, str], timeout_s: tuple[float, float]) -> InputContainer:
-    """The timeouts are for opening and for reading."""
-    place, options = urlsplit(url), options | {"tls_verify": "1"}
-    roots = ssl.get_default_verify_paths().cafile or next(filter(os.path.isfile, _ROOTS), _WHEELS_ROOTS)
-    opener: Callable[[str, int, dict[str, str]], object] | None = None
-    if place.scheme.startswith("rtsp"):
-        options["rtsp_flags"] = "prefer_tcp"  # UDP does not cross NAT, a firewall or a tunnel.
-    if os.path.realpath(roots) != os.path.realpath(_WHEELS_ROOTS):
-        options["ca_file"] = roots
-        if place.scheme == "https" and place.path.lower().endswith(".m3u8"):
-            options["http_persistent"] = "0"
-            opener = partial(_open, ssl.create_default_context(cafile=roots), timeout_s[1])
-    return av.open(url, container_options=options, timeout=timeout_s, io_open=opener)
+class Fetcher:
+    """One URL's connections, one after another."""
 
+    def __init__(self, url: str, options: dict[str, str], timeout_s: tuple[float, float]) -> None:
+        """The timeouts are for opening and for reading."""
+        self._url, self._options, self._timeout_s = url, options, timeout_s
+        self._roots = ssl.get_default_verify_paths().cafile or next(filter(os.path.isfile, _ROOTS), None)
+        self._hls: Hls | None = None
 
-def _open(context: ssl.SSLContext, timeout_s: float, url: str, flags: int, options: dict[str, str]) -> object:
-    if urlsplit(url).scheme not in ("http", "https"):
-        raise ValueError("its playlist is encrypted, or names something that is not on the web")
-    return urlopen(url, timeout=timeout_s, context=context)
+    def open(self) -> InputContainer:
+        place = urlsplit(self._url)
+        path, on_the_web = place.path.lower(), place.scheme in ("http", "https")
+        if path.endswith(".mpd"):
+            raise ValueError("DASH is not read; give the stream's HLS address")
+        if not self._hls and not (on_the_web and path.endswith(".m3u8")):
+            try:
+                container = self._with_ffmpeg()
+            except av.FFmpegError as error:
+                if not (on_the_web and error.errno in _PERHAPS_A_PLAYLIST):
+                    raise
+            else:
+                if container.format.name != "hls" or not on_the_web:
+                    return container
+                container.close()
+        self._hls = self._hls or Hls(self._url, self._roots, self._timeout_s[1])
+        try:
+            return self._hls.open(self._options)
+        except NoPlaylistError:
+            self._hls = None
+            raise
+
+    def _with_ffmpeg(self) -> InputContainer:
+        options = self._options | _RESUME | {"tls_verify": "1"}
+        if self._url.startswith("rtsp"):
+            options["rtsp_flags"] = "prefer_tcp"  # UDP does not cross NAT, a firewall or a tunnel.
+        if self._roots:
+            options["ca_file"] = self._roots
+        return av.open(self._url, container_options=options, timeout=self._timeout_s)

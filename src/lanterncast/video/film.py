@@ -7,6 +7,7 @@ A backup plays only while it is on the air, and a file that has hung goes on fro
 
 import contextlib
 import math
+import os
 from collections import deque
 from collections.abc import Generator, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor, wait
@@ -51,6 +52,8 @@ class FileSource:
         self._reader = ThreadPoolExecutor(1, "source")
         self._ahead: deque[Future[_Read]] = deque()
         self._laps: Generator[_Read, None, None] | None = None
+        self._path = path
+        self._looked: Future[bool] | None = None
         self._tick, self._hangs = 0, False
         self._last: _Read = None
 
@@ -74,6 +77,19 @@ class FileSource:
             return Moment(last.picture, None, Shows.HELD) if self._hangs else last
         return Moment(slate(self._size, tick), None if isinstance(last, Moment) else last, Shows.SLATE)
 
+    def rest(self, tick: int) -> None:
+        """A file that has gone is down, though a lap of it is still open."""
+        if tick % PICTURES_PER_S:
+            return
+        try:
+            is_there = self._looked is None or self._looked.result(self._patience_s and 0)
+        except TimeoutError:
+            is_there = False
+        self._looked = self._reader.submit(os.access, self._path, os.R_OK) if is_there else None
+        if not is_there:
+            self._let_go()
+            self.is_up, self._laps, self._last = False, None, None
+
     def close(self) -> None:
         self._let_go()
         self._reader.shutdown(wait=not self._hangs)
@@ -88,7 +104,10 @@ class FileSource:
         """Damage ends a lap early. Yields None while the file gives nothing, as when it has been removed."""
         while True:
             opening: list[Moment | Sound] = []
-            with contextlib.suppress(av.FFmpegError, ValueError), self._inlet.connection() as container:
+            with (
+                contextlib.suppress(av.FFmpegError, ValueError, OSError),
+                self._inlet.connection() as container,
+            ):
                 self.lap_ticks = math.floor(self._length_s(container) * PICTURES_PER_S + 0.25)
                 tick = tick % self.lap_ticks if self.lap_ticks >= SHORT_LAP_MOMENTS else 0
                 lap = self._lap(container, tick)

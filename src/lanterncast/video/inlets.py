@@ -16,7 +16,7 @@ from av.container import InputContainer
 from av.stream import Stream
 
 from lanterncast.model.errors import UserError
-from lanterncast.video.fetching import fetch
+from lanterncast.video.fetching import Fetcher
 from lanterncast.video.ingest import srt
 from lanterncast.video.ingest.door import Door, Sender
 from lanterncast.video.ingest.rtmp import RtmpDoor
@@ -35,6 +35,7 @@ CAMERA_POLL_S = 0.005
 _FOLLOW_TRACKS = {"merge_pmt_versions": "1"}
 """For MPEG-TS whose tracks move to other ids."""
 _QUICK_START = _FOLLOW_TRACKS | {"analyzeduration": "1000000", "fpsprobesize": "0"}
+_TIMEOUTS_S = OPEN_TIMEOUT_S, READ_TIMEOUT_S
 _TIMEOUT_US = str(READ_TIMEOUT_S * 1_000_000)
 _NON_BLOCKING = {"fflags": "+4"}
 """AVFMT_FLAG_NONBLOCK, which has no name there. No timeout can end a blocking read of a camera."""
@@ -62,6 +63,7 @@ class Inlet:
         self._video = video
         self._door: Door | None = None
         self._called: Sender | None = None
+        self._fetcher = Fetcher(video, _FOLLOW_TRACKS, _TIMEOUTS_S)
 
     @contextlib.contextmanager
     def connection(self) -> Iterator[InputContainer]:
@@ -73,6 +75,8 @@ class Inlet:
                 self._called = srt.call(*endpoint(self._video)[1:])
                 stack.callback(self._called.hang_up)
                 container = _read(self._called)
+            elif "://" in self._video and not self._video.startswith(LISTEN):
+                container = self._fetcher.open()
             else:
                 container = _open_with_ffmpeg(self._video)
             with container:
@@ -220,11 +224,8 @@ def _open_with_ffmpeg(video: str) -> InputContainer:
     if video.startswith(LISTEN):
         options = _QUICK_START | {"rw_timeout": _TIMEOUT_US, "listen": "1"}
         return av.open(video.removeprefix(LISTEN), container_options=options, timeout=(None, READ_TIMEOUT_S))
-    timeout = OPEN_TIMEOUT_S, READ_TIMEOUT_S
     if _is_camera(video):
-        return av.open(video, format="v4l2", container_options=_NON_BLOCKING, timeout=timeout)
-    if is_live(video):
-        return fetch(video, _FOLLOW_TRACKS, timeout)
+        return av.open(video, format="v4l2", container_options=_NON_BLOCKING, timeout=_TIMEOUTS_S)
     if Path(video).exists() and not Path(video).is_file():
         raise ValueError("not a regular file")
     return av.open(f"file:{video}", container_options=_FOLLOW_TRACKS)

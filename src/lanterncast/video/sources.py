@@ -42,6 +42,10 @@ class Source(Protocol):
 
     def moment(self, tick: int) -> Moment: ...
 
+    def rest(self, tick: int) -> None:
+        """For each tick at which one that is not live is not read."""
+        return
+
     def close(self) -> None: ...
 
 
@@ -102,7 +106,7 @@ def _check_pictures(video: str) -> None:
         raise UserError(f"{name_of(video)}: cannot be read as video: {cause_of(error)}") from error
 
 
-class _PatternSource:
+class _PatternSource(Source):
     has_sound, is_live, is_up = False, False, True
 
     def __init__(self, size: Size) -> None:
@@ -115,7 +119,7 @@ class _PatternSource:
         pass
 
 
-class _LiveSource:
+class _LiveSource(Source):
     """A thread reads, and reconnects for ever. While nothing comes, the last picture holds, then a slate.
 
     It is down once all that came has been shown, if the sender has gone or has been silent for a while.

@@ -42,6 +42,11 @@ class _Input:
             self.standing = "back" if self.doubt_ticks else "up"
         return moment
 
+    def rest(self, tick: int) -> None:
+        self.source.rest(tick)
+        if not self.source.is_up:
+            self.standing, self.doubt_ticks = "down", STEADY_TICKS
+
 
 class Switcher:
     def __init__(self, sources: Sequence[Source], names: Sequence[str]) -> None:
@@ -71,6 +76,8 @@ class Switcher:
             for at, each in enumerate(inputs)
             if each.source.is_live or each.standing != "up" or at == before
         }
+        for resting in (each for at, each in enumerate(inputs) if at not in moments):
+            resting.rest(tick)
         on_air = min(range(len(inputs)), key=lambda at: (self._rank(at), at != chosen, at))
         if inputs[on_air].standing == "down":
             on_air = before

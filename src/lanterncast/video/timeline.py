@@ -21,8 +21,8 @@ MAX_SKEW_S = 1.5
 """How far one track may be stored or sent behind the other."""
 MAX_STEP_BACK_S = 0.5
 """A longer step back is a splice. A shorter one is an encoder's jitter."""
-ROUNDING_S = 0.002
-"""Stamps in whole milliseconds fall on either side of a tick's edge. One so near it may take the next."""
+JITTER = 0.4
+"""Stamps fall on either side of a tick's edge. One within this share of its picture may take the next."""
 SOUND_DRIFT_S = 0.05
 CUSHION_S = 0.1
 """A live feed is played so long after both tracks have come."""
@@ -77,7 +77,7 @@ class Timeline:
     def place_picture(self, stamp_s: float | None, length_s: float) -> int | None:
         """The tick at which to `put_picture`, unless another has it and this one is left out."""
         time_s = self._place(False, stamp_s, length_s)
-        ticks = (_tick_of(time_s), _tick_of(time_s + ROUNDING_S))
+        ticks = (_tick_of(time_s), _tick_of(time_s + JITTER * min(length_s, 1 / PICTURES_PER_S)))
         return next((tick for tick in ticks if tick > self._last_tick), None)
 
     def put_picture(self, tick: int, picture: Picture) -> None:

@@ -50,12 +50,13 @@ class Tracks:
         playable = [
             stream for stream in container.streams.video if not stream.disposition & Disposition.attached_pic
         ]
-        self._videos, self._audios = self._chosen(playable), self._chosen(container.streams.audio)
+        self._videos = self._chosen(playable)
+        self._audios = self._chosen(_sounds_beside(self._videos, container))
         for stream in container.streams:
             if stream not in (*self._videos, *self._audios):
                 stream.discard = Discard.all
         self._stated_shapes = {video.index: _stated_shape(video) for video in self._videos}
-        waits = container.format.name in ("hls", "dash") or (container.size or 0) > 0
+        waits = container.format.name == "hls" or (container.size or 0) > 0
         self._is_live = is_feed and not waits
         spliced = container.format.flags & Flags.ts_discont.value
         rate = min((float(video.average_rate or PICTURES_PER_S) for video in self._videos), default=1)
@@ -144,6 +145,13 @@ class Tracks:
         for stamp_s, samples in () if self._early else self._resampler.parts(frame):
             with lock:
                 self.timeline.add_sound(stamp_s, samples)
+
+
+def _sounds_beside(videos: Sequence[VideoStream], container: InputContainer) -> Sequence[AudioStream]:
+    """In a multiplex, those of the picture's own programme."""
+    own = [each.streams for each in container.programs if any(video in each.streams for video in videos)]
+    sounds = container.streams.audio
+    return [sound for sound in sounds if any(sound in streams for streams in own)] if own else sounds
 
 
 def _merit(stream: VideoStream | AudioStream) -> tuple[bool, int, int]:

@@ -58,6 +58,38 @@ def test_a_signal_inside_a_callback_from_the_compiler_still_interrupts(number, t
         assert (process.communicate(timeout=PATIENCE_S)[1], process.returncode) == (b"", 130)
 
 
+def test_a_signal_while_compiled_code_boxes_its_result_does_not_crash():
+    """W12: for a named tuple it calls back into Python, and does not look for an error."""
+    lines = (
+        "import collections, numba, numpy as np",
+        "from lanterncast.model.interrupts import interrupted_by",
+        "Pair = globals()['Pair'] = collections.namedtuple('Pair', 'a b')",
+        "(make := numba.njit(lambda: (Pair(np.zeros(1), np.ones(1)), np.zeros(2))))()",
+        "for _ in range(300):",
+        "    try:",
+        "        with interrupted_by([signal.SIGALRM]):",
+        "            signal.setitimer(signal.ITIMER_REAL, 0.001)",
+        "            while True:",
+        "                make()",
+        "    except KeyboardInterrupt:",
+        "        pass",
+        "return 0",
+    )
+    with command(*lines) as process:
+        assert process.wait(PATIENCE_S) == 0
+
+
+def test_an_interrupt_lets_a_library_finish_and_comes_before_the_next_function_is_compiled():
+    """W12."""
+    lines = (
+        "from lanterncast.model.compiled_cache import CheckedCache",
+        "exec('signal.raise_signal(2); time.sleep(0.1); print(1); load(None, None, None); print(2)',",
+        "     {'__name__': 'library', 'signal': signal, 'time': time, 'load': CheckedCache.load_overload})",
+    )
+    with command(*lines, stdout=subprocess.PIPE) as process:
+        assert (process.communicate(timeout=PATIENCE_S)[0], process.returncode) == (b"1\n", 130)
+
+
 def test_a_log_that_nobody_takes_holds_up_no_process_and_says_that_it_lost_lines():
     """T8."""
     lines = (

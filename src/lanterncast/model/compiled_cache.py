@@ -18,6 +18,8 @@ from typing import Any
 
 from numba.core.caching import FunctionCache, IndexDataCacheFile
 
+from lanterncast.model.interrupts import heed
+
 _IMPORT = re.compile(rb"^ *(?:from ([\w.]+) )?import (\([^)]*\)|.*)", re.MULTILINE)
 _SUM_BYTES = hashlib.sha256().digest_size
 
@@ -29,9 +31,15 @@ class CheckedCache(FunctionCache):
         root = source.parents[function.__module__.count(".")]
         self._cache_file = _Files(self._cache_path, self._impl.filename_base, _digest(source, root))
 
+    def load_overload(self, sig: Any, target_context: Any) -> Any:
+        """Numba calls this before it compiles each function and the next after, ready for any error."""
+        heed()
+        return super().load_overload(sig, target_context)
+
     def save_overload(self, sig: Any, data: Any) -> None:
         with contextlib.suppress(OSError):  # The disk may be full.
             super().save_overload(sig, data)
+        heed()
 
 
 class _Files(IndexDataCacheFile):

@@ -1,50 +1,88 @@
 """Signals that end a command, wherever they strike.
 
-Python passes over an exception in a finaliser or in a callback from C, of which the compiler has many.
-An interrupt there would be lost, or come out as some other error.
+Invariant: an interrupt is raised only while no other library is at work beneath it, or by a call of `heed`.
+Python would raise it between any two steps. The compiler frees memory by hand, and compiled code calls back
+into Python without looking for an error, so there it would crash the process, or be lost.
 """
 
+import _thread
 import signal
 import sys
-from collections.abc import Callable, Iterable, Iterator
+import threading
+import time
+import traceback
+from collections.abc import Container, Iterable, Iterator
 from contextlib import contextmanager
 from types import FrameType
 from typing import Any
 
+_TRUSTED = sys.stdlib_module_names | {"lanterncast", "__main__"}
+_REMINDER, _REMIND_S = signal.SIGURG, 0.002
+"""Sent until it finds a safe place. One that comes late is ignored by default."""
 
-@contextmanager
-def interrupted_by(numbers: Iterable[signal.Signals]) -> Iterator[Callable[[], None]]:
-    """Each raises `KeyboardInterrupt`, and so does the function that is yielded if one has come."""
-    heard = False
+_heard = _owed = False
 
-    def interrupt(*_: object) -> None:
-        nonlocal heard
-        heard = True
+
+def heed() -> None:
+    """Raises `KeyboardInterrupt` if one has come. For safe places within a library's long work."""
+    global _owed
+    if _heard:
+        _owed &= threading.current_thread() is not threading.main_thread()
         raise KeyboardInterrupt
 
-    def check() -> None:
-        if heard:
+
+@contextmanager
+def interrupted_by(numbers: Iterable[signal.Signals]) -> Iterator[None]:
+    """Each raises `KeyboardInterrupt` at the next safe place."""
+    global _heard, _owed
+    callers = {frame for frame, _ in traceback.walk_stack(sys._getframe(1))}
+    thread = _thread.get_ident()
+
+    def interrupt(number: int, frame: FrameType | None) -> None:
+        global _heard
+        _heard = True
+        owe()
+        try_to_raise(number, frame)
+
+    def owe() -> None:
+        """`threading` takes locks, which a handler must not."""
+        global _owed
+        _owed = True
+        _thread.start_new_thread(remind, ())
+
+    def remind() -> None:
+        while _owed:
+            signal.pthread_kill(thread, _REMINDER)
+            time.sleep(_REMIND_S)
+
+    def try_to_raise(_: int, frame: FrameType | None) -> None:
+        global _owed
+        if _owed and _is_safe(frame, callers):
+            _owed = False
             raise KeyboardInterrupt
 
     def passed_over(unraisable: Any) -> None:
-        if heard and isinstance(unraisable.exc_value, KeyboardInterrupt):
-            sys.setprofile(raise_again)
-        else:
-            hook(unraisable)
+        """Python ignores an exception in a finaliser or in a callback from C."""
+        owe() if _heard and isinstance(unraisable.exc_value, KeyboardInterrupt) else hook(unraisable)
 
-    def raise_again(frame: FrameType, *_: object) -> None:
-        """At the next call or return. A profiling function that raises is then taken off."""
-        if frame.f_code is not passed_over.__code__:
-            raise KeyboardInterrupt
-
-    handlers = {number: signal.signal(number, interrupt) for number in numbers}
+    handlers = {_REMINDER: signal.signal(_REMINDER, try_to_raise)}
+    handlers |= {number: signal.signal(number, interrupt) for number in numbers}
     hook, sys.unraisablehook = sys.unraisablehook, passed_over
     try:
-        yield check
-    except Exception:
-        check()
-        raise
+        yield
     finally:
         sys.unraisablehook = hook
-        for number, handler in handlers.items():
+        for number, handler in reversed(handlers.items()):
             signal.signal(number, handler)
+        heard, _heard, _owed = _heard, False, False
+        if heard:  # whatever else has come of it
+            raise KeyboardInterrupt
+
+
+def _is_safe(frame: FrameType | None, callers: Container[FrameType]) -> bool:
+    while frame and frame not in callers:
+        module = frame.f_globals.get("__name__", "")
+        if module == __name__ or module.partition(".")[0] not in _TRUSTED:
+            return False
+        frame = frame.f_back
+    return True

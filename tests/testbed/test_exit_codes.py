@@ -1,5 +1,6 @@
 """A run's exit code covers what its record has lost."""
 
+import asyncio
 from unittest.mock import Mock
 
 import pytest
@@ -9,6 +10,7 @@ from lanterncast.model.durable import FOREVER
 from lanterncast.model.mesh import load_mesh
 from lanterncast.model.world import Action
 from lanterncast.net.config import LOOPBACK, Settings
+from lanterncast.testbed import conductor
 from lanterncast.testbed.air_messages import Began, Recorded
 from lanterncast.testbed.launcher import Ending
 from lanterncast.testbed.layout import on_this_machine
@@ -41,14 +43,30 @@ def test_what_the_conductor_saw_counts_though_the_audit_finds_nothing(
     assert audit_and_report(ending, Mock(open_ended=True), as_json=False) == code
 
 
-def test_a_run_that_could_not_save_its_last_transmissions_says_so(tmp_path, monkeypatch):
-    """W33."""
+@pytest.mark.parametrize(("air", "code"), [("air-0-900-unsaved", 2), ("air-0-600", 2), ("air-0-900", 0)])
+def test_a_run_that_could_not_save_its_last_transmissions_says_so(tmp_path, monkeypatch, air, code):
+    """W33, and D31: a recorder that is killed leaves no word of it."""
     monkeypatch.setattr("lanterncast.cli.audit_command.audit_and_print", lambda *_: 0)
     (tmp_path / "whole").mkdir()
-    for mark in (f"main-0-{FOREVER}", "air-0-600-unsaved"):
+    for mark in (f"main-0-{FOREVER}", air):
         (tmp_path / "whole" / mark).touch()
-    ending = Ending(tmp_path, tmp_path, True, True, False, None)
-    assert audit_and_report(ending, Mock(open_ended=True), as_json=False) == 2
+    ending = Ending(tmp_path, tmp_path, True, True, False, None, last_frame=700)
+    assert audit_and_report(ending, Mock(open_ended=True), as_json=False) == code
+
+
+def test_a_run_that_stops_gives_its_recorder_time_once_the_disk_answers(monkeypatch):
+    """D31."""
+    monkeypatch.setattr(conductor, "STOP_S", 0.1)
+    stopping = Mock(live=Mock(halted=False))
+
+    async def thaw_late():
+        stop = asyncio.create_task(conductor.Conductor._stop(stopping, everywhere=False))
+        await asyncio.sleep(0.5)
+        assert not stop.done()
+        stopping.live.record.is_held_up = False
+        await stop
+
+    asyncio.run(thaw_late())
 
 
 @pytest.mark.parametrize(("still_s", "seen"), [(2.99, False), (3.01, True)])

@@ -1,18 +1,24 @@
 """Real keepers and supervisors, with nodes that only sleep and the test standing in for the conductor."""
 
 import asyncio
+import ctypes
 import errno
 import os
+import platform
 import signal
 import socket
 import sys
+import threading
 import time
+from contextlib import closing, suppress
+from types import SimpleNamespace
 
 import pytest
 
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import load_mesh
 from lanterncast.model.world import State
+from lanterncast.net import processes
 from lanterncast.net.config import LOOPBACK, Settings
 from lanterncast.net.connections import listen, serve
 from lanterncast.net.processes import adopt_orphans, first_of
@@ -115,10 +121,10 @@ def test_a_mass_kill_does_not_flood_the_keeper_with_signals(city, monkeypatch):
     """Y7: past a few hundred, each gave a traceback, and a SIGTERM was lost."""
     keeper, faults, end_groups = Sleepers(city, 1), [], keeper_module.end_groups
 
-    def end_very_many(leaders):
+    def end_very_many(*args):
         for _ in range(5000):
             signal.raise_signal(signal.SIGCHLD)
-        end_groups(leaders)
+        return end_groups(*args)
 
     async def story(give, hear):
         give(Order("kill", (0,), number=1))
@@ -179,3 +185,70 @@ def test_a_role_that_fails_once_in_a_run_is_started_again(
         asyncio.run(asyncio.wait_for(first_of(supervising, until_started_again()), 60))
     finally:
         supervisor.close()
+
+
+@pytest.fixture
+def disk(monkeypatch):
+    """While `hangs`, as for a process inside a disk, a signal to a group is put off and its state is D."""
+    disk, killpg, put_off = SimpleNamespace(hangs=False), os.killpg, []
+
+    def thaw():
+        disk.hangs = False
+        while put_off:
+            with suppress(ProcessLookupError):
+                killpg(*put_off.pop(0))
+
+    monkeypatch.setattr(os, "killpg", lambda *args: put_off.append(args) if disk.hangs else killpg(*args))
+    monkeypatch.setattr(processes, "_stat", lambda _: [b"D" if disk.hangs else b"S"], raising=False)
+    disk.thaw, give_up = thaw, threading.Timer(20, thaw)
+    give_up.start()
+    yield disk
+    give_up.cancel(), thaw()
+
+
+@pytest.mark.parametrize("do", ["pause", "kill", "restart"])
+def test_a_node_that_is_stuck_in_a_disk_holds_up_only_its_own_next_life(city, disk, do):
+    """T45."""
+    keeper = Sleepers(city, 2)
+
+    async def story(give, hear):
+        give(Order("restart", (0,), life=1, number=1))
+        await hear(Obeyed)
+        disk.hangs = True
+        give(Order(do, (0,), life=2, number=2))
+        give(Order("restart", (0, 1), life=3, number=3))
+        await hear(Obeyed), await hear(Obeyed)
+        assert disk.hangs and list(keeper._children) == [1]
+        disk.thaw()
+        while 0 not in keeper._children:
+            await asyncio.sleep(0.01)
+
+    conduct(city, keeper.run(), story)
+
+
+def test_a_part_is_started_again_though_one_of_its_threads_cannot_end(city, tmp_path):
+    """T47: its parent is then sent no signal."""
+    cluster, lives = city[0], tmp_path / "lives"
+
+    async def main():
+        with lives.open("a") as file:
+            file.write("x")
+        threading.Thread(target=time.sleep, args=(600,)).start()
+        if lives.read_text() == "x":
+            ctypes.CDLL(None).syscall({"x86_64": 60}.get(platform.machine(), 93), 0)  # this thread's exit
+        await asyncio.sleep(600)
+
+    async def second_life():
+        while not lives.exists() or lives.read_text() != "xx":
+            await asyncio.sleep(0.01)
+
+    async def admit(name, connection):
+        await asyncio.sleep(600)
+
+    async def run():
+        conductor = serve(listen(cluster.conductor), cluster.secret, admit)
+        await first_of(conductor, supervisor.run(cluster, lambda _: False, near=True), second_life())
+
+    with closing(Supervisor()) as supervisor:
+        supervisor.start("recorder", main, is_role=True)
+        asyncio.run(asyncio.wait_for(run(), 30))

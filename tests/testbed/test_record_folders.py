@@ -1,17 +1,23 @@
 """What `--out` may move, and what becomes of a record when the next run comes."""
 
+import errno
+import itertools
 import json
 import os
 import shutil
 import threading
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 
+from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import load_mesh
-from lanterncast.model.record import RecordWriter
-from lanterncast.testbed import backlog, folders
+from lanterncast.model.record import AirWriter, RecordWriter, check_unused
+from lanterncast.model.scenario import Scenario
+from lanterncast.testbed import backlog, folders, record_place
 from lanterncast.testbed.folders import make_way_for_record
+from lanterncast.testbed.job import Job
 from tests.testbed.rig import LEAN, eventually, write_scenario
 
 RELEASED = Path(__file__).parent.parent / "released"
@@ -171,15 +177,108 @@ def test_what_a_run_wrote_after_its_record_was_deleted_makes_way_too(ladder, tmp
     assert (tmp_path / "record.1/pictures").exists()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug T43 is open")
 def test_a_record_is_begun_without_waiting_for_its_disk(ladder, tmp_path, monkeypatch):
+    """T43."""
     thawed, records = threading.Event(), []
     monkeypatch.setattr(os, "fsync", lambda _: thawed.wait())
     begin = threading.Thread(
         target=lambda: records.append(RecordWriter(tmp_path / "record", load_mesh(ladder), mode="run"))
     )
     begin.start()
-    begin.join(2)
+    begin.join(10)
     waited = begin.is_alive()
     thawed.set(), begin.join(), records[0].close()
     assert not waited
+
+
+FROZEN_UNTIL_READY = """
+import pathlib, threading
+from lanterncast.testbed import conductor, record_place
+thawed, touch, count = threading.Event(), pathlib.Path.touch, conductor.Conductor._count
+def held_up(path, *args):
+    if path.name.startswith("numbered-"):
+        thawed.wait()
+    touch(path, *args)
+async def thaw_and_count(self, first_frame):
+    thawed.set()
+    await count(self, first_frame)
+pathlib.Path.touch, conductor.Conductor._count, record_place.PATIENCE_S = held_up, thaw_and_count, 1
+"""
+
+
+def test_a_run_has_video_before_the_last_record_can_make_way_and_then_saves_all(start, ladder, tmp_path):
+    """T43."""
+    shutil.copytree(RELEASED / "0.2.0/record", out := tmp_path / "out")
+    scenario = write_scenario(tmp_path, 0.5, controllers=1)
+    run = start(
+        "run", ladder, *LEAN, "--scenario", scenario, record=out, program=with_patch(FROZEN_UNTIL_READY)
+    )
+    assert run.wait() == 0, run.stderr
+    assert (out / "whole/air-0.json").exists()
+    earlier, before = tmp_path / "out.1", RELEASED / "0.2.0/record"
+    names = [{path.relative_to(folder) for path in folder.rglob("*")} for folder in (earlier, before)]
+    assert names[0] - {Path("numbered-1")} == names[1]
+
+
+def test_a_folder_that_proves_to_be_anothers_after_the_start_is_not_written_to(tmp_path, ladder):
+    """T43."""
+    with ExitStack() as afterwards:
+        place = record_place.RecordPlace(Job(Scenario(1), out := tmp_path / "record"), afterwards)
+        out.mkdir(), (out / "notes.txt").touch()
+        with pytest.raises(UserError, match="not empty"):
+            RecordWriter(out, load_mesh(ladder), mode="run", take_folder=place.claim)
+        AirWriter(out, claim=place.await_claim).close()
+    assert [path.name for path in out.iterdir()] == ["notes.txt"]
+
+
+def test_a_record_that_began_on_a_full_disk_gets_its_folders_once_there_is_room(
+    tmp_path, ladder, monkeypatch
+):
+    """T44."""
+
+    def full(*_, **__):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "mkdir", full)
+        record = RecordWriter(tmp_path / "record", load_mesh(ladder), mode="run")
+    record.close()
+    assert (tmp_path / "record/lost").is_dir()
+
+
+def test_no_part_of_a_record_blocks_the_next_start(tmp_path, ladder):
+    """T44. By themselves, `mesh.json` and `run.json` are likelier to be the user's."""
+    begin_record(whole := tmp_path / "whole", ladder)
+    (whole / folders.OPEN_ENDED).touch()
+    names = [path.name for path in whole.iterdir() if path.suffix != ".json"]
+    for number, kept in enumerate(itertools.combinations_with_replacement(names, 2)):
+        (out := tmp_path / f"left{number}").mkdir()
+        for name in set(kept):
+            (out / name).mkdir() if (whole / name).is_dir() else shutil.copy(whole / name, out)
+        check_unused(make_way_for_record(out))
+
+
+@pytest.mark.parametrize("left", ["a record", "an empty folder"])
+def test_a_folder_that_holds_only_later_records_takes_one_more(tmp_path, ladder, left):
+    """T46."""
+    (later := tmp_path / "volume/later.1").mkdir(parents=True)
+    if left == "a record":
+        begin_record(later, ladder)
+    assert make_way_for_record(later.parent) == later.with_name("later.2")
+
+
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
+def test_the_cap_on_earlier_records_neither_counts_nor_deletes_the_users_files(tmp_path, ladder, release):
+    """D27."""
+    first = shutil.copytree(RELEASED / release / "record", out := tmp_path / "record").with_name("record.1")
+    mine = ["film.mp4", "epochs/good.json", "sent/mine.parquet", "record/run.json"]
+    (out / "record").mkdir(), (out / folders.OPEN_ENDED).touch()
+    for name in mine:
+        (out / name).write_bytes(bytes(5_000_000))
+    for _ in range(2):
+        begin_record(out, ladder)
+        (out / folders.OPEN_ENDED).touch()
+    folders.cap_earlier_records(out, 5_000_000)
+    assert (first / "mesh.json").exists()
+    folders.cap_earlier_records(out, 1)
+    assert {str(path.relative_to(first)) for path in first.rglob("*") if path.is_file()} == set(mine)

@@ -127,6 +127,19 @@ def test_a_new_recorder_goes_on_from_a_shards_air_and_can_give_it_back(ladder, t
     play(ladder, tmp_path, story, far=far)
 
 
+@pytest.mark.parametrize("away_frames", [110, 112])
+def test_a_recorder_that_was_long_away_is_not_waited_for_as_if_it_were_behind(ladder, tmp_path, away_frames):
+    """T49. It reports every fifth frame, so one of these could pass by luck, but hardly both."""
+
+    async def story(cast):
+        cast.recorder.cancel()
+        await cast.let_frames_pass(away_frames)
+        cast.start_recorder()
+        await asyncio.wait_for(cast.let_frames_pass(30), 30)
+
+    play(ladder, tmp_path, story)
+
+
 def test_the_run_cannot_go_on_once_every_copy_of_the_air_is_lost(ladder, tmp_path):
     async def story(cast):
         cast.recorder.cancel(), cast.shard.cancel()

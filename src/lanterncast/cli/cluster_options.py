@@ -144,7 +144,7 @@ def audit_and_report(ending: Ending, job: Job, *, as_json: bool) -> int:
 
     if not ending.counted:
         raise KeyboardInterrupt
-    if code := audit_and_print(ending.record, as_json):
+    if ending.record and (code := audit_and_print(ending.record, as_json)):
         return code
     if ending.breach_seen:
         print(
@@ -152,8 +152,11 @@ def audit_and_report(ending: Ending, job: Job, *, as_json: bool) -> int:
             file=sys.stderr,
         )
         return 1
+    if not ending.record:
+        raise UserError(f"no record could be saved in {ending.out}")
     closed = any(end == FOREVER for _, end in whole_spans(ending.record, "main"))
-    if not closed or unsaved_from(ending.record, "air") is not None:
+    air_end = max((end for _, end in whole_spans(ending.record, "air")), default=0)
+    if not closed or air_end <= ending.last_frame or unsaved_from(ending.record, "air") is not None:
         print(f"lanterncast: the end of the record could not be saved in {ending.out}", file=sys.stderr)
         return 2
     return 130 if ending.interrupted and not job.open_ended else 0

@@ -11,6 +11,7 @@ import logging
 import os
 import re
 import threading
+import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
@@ -106,7 +107,8 @@ class Saver:
     """Saves the parts of a share every second, in a thread of its own.
 
     If the disk falls too far behind, the unsaved rows are dropped and a new mark begins after them. With
-    `patient`, the caller first waits for the disk, which suits a simulation.
+    `patient`, the caller first waits for the disk, which suits a simulation. Nothing is saved while `claim`
+    raises.
     """
 
     def __init__(
@@ -117,7 +119,9 @@ class Saver:
         first_frame: int,
         patient: bool,
         ends: Callable[[], dict[str, End]] = dict,
+        claim: Callable[[], None] = lambda: None,
     ) -> None:
+        self._claim = claim
         self._ends, self._ends_name = ends, f"{share}-{first_frame}.json"
         self._folder, self._share, self._parts, self._patient = directory / "whole", share, parts, patient
         self._span = (first_frame, first_frame)
@@ -125,6 +129,7 @@ class Saver:
         self._mark_name = ""
         self._marked_ends: dict[str, End] = {}
         self._failing = self._closed = False
+        self._began_s = 0.0
         self._saving, self._woken = threading.Lock(), threading.Event()
         self._thread = threading.Thread(target=self._save_often, name=f"record-{share}", daemon=True)
         self._thread.start()
@@ -139,13 +144,19 @@ class Saver:
             for part in self._parts:
                 part.drop_unsaved()
 
+    @property
+    def is_held_up(self) -> bool:
+        return self._saving.locked() and time.monotonic() - self._began_s > SAVE_S
+
     def save_soon(self) -> None:
         self._woken.set()
 
     def save(self) -> None:
         with self._saving:
+            self._began_s = time.monotonic()
+            refusal = attempt(self._claim)
             span, ends = self._span, self._ends()
-            errors = [error for part in self._parts if (error := attempt(part.save))]
+            errors = [refusal] if refusal else [e for part in self._parts if (e := attempt(part.save))]
             if not errors and span[0] == self._span[0]:
                 errors += filter(None, [attempt(lambda: self._mark(span, ends))])
             if errors and not self._failing:
@@ -192,6 +203,17 @@ class Saver:
 
     def _name(self, span: tuple[int, int]) -> str:
         return f"{self._share}-{span[0]}-{span[1]}"
+
+
+def in_time(action: Callable[[], None], seconds: float) -> bool:
+    """Runs it in a thread, and raises what it raised. After `seconds` it is left to go on alone."""
+    outcome: list[Exception | None] = []
+    thread = threading.Thread(target=lambda: outcome.append(attempt(action)), name="disk", daemon=True)
+    thread.start()
+    thread.join(seconds)
+    if (ended := bool(outcome)) and outcome[0]:
+        raise outcome[0]
+    return ended
 
 
 def attempt(action: Callable[[], None]) -> Exception | None:

@@ -8,14 +8,20 @@ import os
 import signal
 import socket
 import sys
+import time
 from collections.abc import Callable, Collection, Coroutine, Iterator
 from contextlib import contextmanager, suppress
+from pathlib import Path
 from typing import Any
+
+import psutil
 
 from lanterncast.model.errors import UserError
 from lanterncast.net.reporting import Failed, report_through, tell_conductor
 
 STUCK_S = 6
+DISK_S = 0.25
+"""For which a signal's sender waits for a process that is inside a disk, where no signal reaches it."""
 
 _HANDLED = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGCHLD)
 _PR_SET_PDEATHSIG = 1
@@ -69,14 +75,65 @@ def signal_group(leader: int, number: signal.Signals) -> None:
         os.killpg(leader, number)
 
 
-def end_groups(leaders: Collection[int]) -> None:
-    """Kills these children and all that they started, and returns once none of them is left."""
+def end_groups(leaders: Collection[int], patience_s: float = DISK_S) -> list[int]:
+    """Kills these children and all that they started. Returns once none is left but those that it names,
+    which are stuck in a disk. They will run no more, but hold their ports and files until it answers."""
     for leader in leaders:
         signal_group(leader, signal.SIGKILL)
+    return _wait_unless_stuck(leaders, is_gone, patience_s)
+
+
+def stop_groups(leaders: Collection[int]) -> None:
+    """Stops these children and all that they started, and returns once they will run no more."""
+
+    def has_stopped(leader: int) -> bool:
+        return bool(os.waitid(os.P_PID, leader, os.WSTOPPED | os.WEXITED | os.WNOWAIT | os.WNOHANG))
+
     for leader in leaders:
-        with suppress(ChildProcessError):
-            while True:
-                os.waitpid(-leader, 0)
+        signal_group(leader, signal.SIGSTOP)
+    _wait_unless_stuck(leaders, has_stopped, DISK_S)
+
+
+def is_gone(leader: int) -> bool:
+    """Collects what has ended of a child's group."""
+    with suppress(ChildProcessError):
+        while os.waitpid(-leader, os.WNOHANG)[0]:
+            pass
+        return False
+    return True
+
+
+def status_if_dying(pid: int) -> int | None:
+    """As `waitpid` would give it. That tells of an end only once every thread has left the disk."""
+    fields = _stat(Path(f"/proc/{pid}"))
+    return int(fields[-1]) if fields[:1] == [b"Z"] else None
+
+
+def _wait_unless_stuck(leaders: Collection[int], is_done: Callable[[int], bool], seconds: float) -> list[int]:
+    """One that only waits for a core is waited for without limit."""
+    look_s, stuck = time.monotonic() + seconds, set[int]()
+    for leader in leaders:
+        while not is_done(leader) and leader not in stuck:
+            time.sleep(0.001)
+            if time.monotonic() > look_s:
+                stuck, look_s = _groups_in_a_disk(), time.monotonic() + DISK_S
+    return [leader for leader in leaders if leader in stuck and not is_done(leader)]
+
+
+def _groups_in_a_disk() -> set[int]:
+    groups = set()
+    for process in psutil.Process().children(recursive=True):
+        with suppress(OSError):
+            if any(_stat(thread)[:1] == [b"D"] for thread in Path(f"/proc/{process.pid}/task").iterdir()):
+                groups.add(os.getpgid(process.pid))
+    return groups
+
+
+def _stat(task: Path) -> list[bytes]:
+    """The fields from its state to its exit status, or none if it has gone."""
+    with suppress(OSError):
+        return (task / "stat").read_bytes().rpartition(b")")[2].split()[:50]
+    return []
 
 
 async def first_of(*jobs: Coroutine[Any, Any, object]) -> None:

@@ -9,30 +9,22 @@ from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AsyncExitStack, ExitStack, suppress
 from itertools import count
-from pathlib import Path
 
 from lanterncast.controller.installation import install
 from lanterncast.controller.store.reader import committed
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.record import LINGER_S, RecordWriter
-from lanterncast.model.scratch import held
 from lanterncast.model.world import Action, State
 from lanterncast.net.config import Address, Cluster
 from lanterncast.net.connections import dial, listen, serve
 from lanterncast.net.processes import first_of
 from lanterncast.testbed.air_messages import CONDUCTOR, Halt, Release
-from lanterncast.testbed.folders import (
-    OPEN_ENDED,
-    empty_record,
-    followed,
-    is_inside_another,
-    numbered_mark,
-    restarts_before,
-)
+from lanterncast.testbed.folders import OPEN_ENDED, empty_record, is_inside_another, numbered_mark
 from lanterncast.testbed.job import Job, last_frame_of_any_run
 from lanterncast.testbed.keeper_messages import SaveDisk, Stop, Welcome
 from lanterncast.testbed.live_run import PACE_WINDOW_S, LiveRun
+from lanterncast.testbed.record_place import RecordPlace
 from lanterncast.testbed.roles import Role
 from lanterncast.web.front.process import FRONT, PAGE
 from lanterncast.web.operator.port import operator_server
@@ -54,18 +46,15 @@ log = logging.getLogger(__name__)
 
 
 class Conductor:
-    def __init__(self, cluster: Cluster, mesh: Mesh, job: Job, afterwards: ExitStack) -> None:
-        """`kept_record` is good until `afterwards` is closed."""
+    def __init__(self, cluster: Cluster, mesh: Mesh, job: Job, place: RecordPlace) -> None:
         self.live = LiveRun(cluster, mesh)
-        self.kept_record: Path | None = None
-        """Leads to the record, even if the next run moves it. None until there is room for its folder."""
         self.ran_out = False
         """A run without a scenario has lasted as long as one can, so another must follow."""
-        self._afterwards = afterwards
+        self._place = place
         self.interrupted = self.suspended = False
         self._cluster, self._mesh, self._job = cluster, mesh, job
         self._url = ""
-        self._closing, self._lock = ExitStack(), ExitStack()
+        self._closing = ExitStack()
         self._released = False
 
     def interrupt(self, *, suspend: bool) -> None:
@@ -89,7 +78,8 @@ class Conductor:
             async with page:  # Its farewell needs the lines to be served still.
                 await self._conduct()
 
-        with self._lock, self._closing:
+        with self._closing:
+            self._closing.callback(self._place.release)
             page = AsyncExitStack()
             serve_page = await page.enter_async_context(operator_server(live))
             roles = serve(listen(cluster.conductor), cluster.secret, admit)
@@ -104,21 +94,21 @@ class Conductor:
         self._closing.callback(self._discard_empty_record)
         record = self._closing.enter_context(
             RecordWriter(
-                self._job.out,
+                self._place.out,
                 self._mesh,
                 mode="run",
                 controllers=len(self._cluster.controllers),
                 seed=scenario.seed,
                 head_ends=len(self._cluster.head_ends),
                 cap_bytes=self._job.cap_bytes,
+                take_folder=self._place.claim,
             )
         )
-        self._hold_record()
-        if is_inside_another(self._job.out):
-            record.mark(numbered_mark(self._job.out))
+        if is_inside_another(self._place.out):
+            record.mark(numbered_mark(self._place.out))
         if self._job.open_ended:
             record.mark(OPEN_ENDED)
-            live.restarts = restarts_before(self._job.out)
+            live.restarts = self._place.restarts
         sites = tuple(installation.site(relay).pack() for relay in range(len(self._mesh.relays)))
         agreement, head_ends = self._cluster.agreement(self._mesh), self._cluster.head_ends
         live.begin(record, Welcome(self._job.run_id, agreement, sites=sites, head_ends=head_ends))
@@ -129,15 +119,10 @@ class Conductor:
             raise
         await self._stop(everywhere=not (self.suspended or self.ran_out))
 
-    def _hold_record(self) -> None:
-        if not self.kept_record and self._job.out.is_dir():
-            self._lock.enter_context(held(self._job.out))
-            self.kept_record = self._afterwards.enter_context(followed(self._job.out))
-
     def _discard_empty_record(self) -> None:
         """If the air never ran, the same command may be tried again."""
-        if hasattr(self.live, "record") and not self._released:
-            empty_record(self._job.out)
+        if self._place.kept and not self._released:
+            empty_record(self._place.out)
 
     async def _gather_roles(self) -> None:
         cluster, live = self._cluster, self.live
@@ -274,7 +259,6 @@ class Conductor:
             await asyncio.sleep(1)
             if not live.hub.is_open:
                 raise UserError(live.failure or "the air's hub has died, so the run cannot go on")
-            self._hold_record()
             running_s += self._released
             stuck_s = stuck_s + self._released if live.frame == frame else 0
             frame, factor = live.frame, live.real_time_factor
@@ -296,10 +280,10 @@ class Conductor:
         if self._released and self.interrupted:
             live.record.pace(live.frame, time.monotonic())
         live.hub.send(Halt())
-        with suppress(TimeoutError):
-            async with asyncio.timeout(STOP_S):
-                while not live.halted and live.hub.is_open:
-                    await asyncio.sleep(_LOOK_S)
+        waited_s = 0.0
+        while not live.halted and live.hub.is_open and waited_s < STOP_S:
+            await asyncio.sleep(_LOOK_S)
+            waited_s += _LOOK_S * (not live.record.is_held_up)  # The recorder's rows wait for the same disk.
         if everywhere:
             live.launchers.send_all(Stop())
             with suppress(TimeoutError):

@@ -2,23 +2,35 @@
 
 import logging
 import os
-import shutil
+import re
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from itertools import filterfalse
 from pathlib import Path
 
+import psutil
 from msgspec import DecodeError, Struct, json
 
+from lanterncast.model.durable import UNSAVED
 from lanterncast.model.errors import UserError
 from lanterncast.model.scratch import held
+from lanterncast.model.tables import FOLDERS, FORGOTTEN, LOGS, TRIMMED, TRIMMED_PLANS, Name
 
 OPEN_ENDED = "open-ended"
 """An empty file in the record of a run without a scenario. Only such a record is ever deleted."""
 AUDITED = "audited"
 """An empty file in a record that a later run has audited."""
 
-_FOLDERS, _COMMITS = ("epochs", "sent", "lost", "pictures", "served", "whole"), "commits.jsonl"
-_TABLE_FILES = "*/{0}-{0}-*.parquet".format("[0-9]" * 10)
+_FOLDERS, _COMMITS = (*FOLDERS, "whole"), "commits.jsonl"
+_COMMON_NAMES = {"mesh.json", "run.json", "report.json"}
+_MARKS = f"{OPEN_ENDED}|{AUDITED}|(numbered-|{TRIMMED}|{TRIMMED_PLANS}|{FORGOTTEN})[0-9]+"
+_OWN_FILES = {
+    "": rf"(mesh|run|report)\.json|\.(mesh|run|report)|\.?({'|'.join(map(re.escape, LOGS))})|{_MARKS}",
+    "epochs": r"\d+(\.again-in-frame-\d+)?\.json",
+    "whole": rf"\.?(air|main)-\d+(\.json|-\d+({UNSAVED})?)?|run-[0-9a-f]+",
+}
+"""By folder, tables aside. A name that begins with a dot is that of a file which is being written."""
+_INSIDE = "later"
 
 log = logging.getLogger(__name__)
 
@@ -37,26 +49,72 @@ def followed(folder: Path) -> Iterator[Path]:
         os.close(descriptor)
 
 
-def is_record(folder: Path) -> bool:
-    """Of any release, or what is left of one after a power cut, or after its deletion under a run."""
+def _contents(folder: Path) -> tuple[list[Path], list[Path]]:
+    """The files that a run would have written, and whatever else is there beside its folders."""
     ours = [folder / name for name in _FOLDERS if (folder / name).is_dir()]
-    if not ours or (folder / _COMMITS).is_file() or any(folder.glob(_TABLE_FILES)):
-        return bool(ours)
-    return len(ours) == len(list(folder.iterdir())) and not any(any(path.iterdir()) for path in ours)
+    paths = [path for within in (folder, *ours) for path in within.glob("*") if path not in ours]
+
+    def is_own(path: Path) -> bool:
+        within = "" if path.parent == folder else path.parent.name
+        if within in _OWN_FILES:
+            return bool(re.fullmatch(_OWN_FILES[within], path.name)) and not path.is_dir()
+        return bool(Name.of(Path(f"{path.name[1:]}.parquet") if path.name[0] == "." else path))
+
+    return list(filter(is_own, paths)), list(filterfalse(is_own, paths))
+
+
+def is_record(folder: Path) -> bool:
+    """Of any release, or whatever a full disk, a power cut or a deletion under its run has left of one."""
+    has_folders = any((folder / name).is_dir() for name in _FOLDERS)
+    if has_folders and ((folder / _COMMITS).is_file() or any(map(Name.of, folder.glob("*/*.parquet")))):
+        return True
+    own, others = _contents(folder)
+    names = {path.name for path in own}
+    may_be_the_users = others or (names & _COMMON_NAMES and "run.json" not in names)
+    is_telling = has_folders or (names - _COMMON_NAMES and names != {_COMMITS})
+    return bool(is_telling and not may_be_the_users)
 
 
 def empty_record(folder: Path) -> None:
-    """In such an order that what is left is always known for a record, and can make way for the next."""
-    last = (folder / _COMMITS, folder / "epochs")
-    first = [path for path in (*folder.glob("*"), *folder.glob("epochs/*")) if path not in last]
-    for path in (*first, *last):
-        shutil.rmtree(path) if path.is_dir() else path.unlink(missing_ok=True)
+    """Of its own files, in such an order that what is left is always known for a record."""
+    own, _ = _contents(folder)
+    last = [path for path in own if path.name == _COMMITS or re.fullmatch(_MARKS, path.name)]
+    for path in (*(path for path in own if path not in last), *last):
+        path.unlink(missing_ok=True)
+    for name in _FOLDERS:
+        with suppress(OSError):  # It holds something of the user's.
+            (folder / name).rmdir()
+
+
+def in_use(out: Path) -> UserError:
+    return UserError(f"another run is writing its record in {out}")
+
+
+def likely_place(out: Path) -> Path:
+    """What `make_way_for_record` will answer, as far as can be told without writing."""
+    whole = out.resolve()
+    if is_record(out):
+        mounts = {mount.mountpoint for mount in psutil.disk_partitions(all=True)}
+        stays = str(whole) in mounts or not os.access(whole.parent, os.W_OK)
+        return next_numbered(whole / _INSIDE) if stays else whole
+    if out.is_dir():
+        own, others = _contents(out)
+        only_commits = [path.name for path in (*own, *others)] == [_COMMITS]
+        if only_commits or any(is_record(r) or not any(r.glob("*")) for r in _later_folders(out)):
+            return next_numbered(whole / _INSIDE)
+    return whole if out.is_symlink() else out  # Its target may have made way, and be gone.
+
+
+def _later_folders(out: Path) -> Iterator[Path]:
+    return filter(Path.is_dir, _numbered(out / _INSIDE).values())
 
 
 def make_way_for_record(out: Path) -> Path:
     """Where the new record goes. An earlier one at `out` moves to `out.1`, or the next number."""
     if not is_record(out):
-        return out.resolve() if out.is_symlink() else out  # Its target may have made way, and be gone.
+        if (place := likely_place(out)).parent == out.resolve():
+            log.info("%s holds what earlier runs have left, so this record goes in %s", out, place)
+        return place
     out = out.resolve()
     try:
         with held(out):
@@ -65,9 +123,9 @@ def make_way_for_record(out: Path) -> Path:
                 (out / numbered_mark(earlier)).touch()
             out.rename(earlier)
     except BlockingIOError:
-        raise UserError(f"another run is writing its record in {out}") from None
+        raise in_use(out) from None
     except OSError as error:  # such as a mount point
-        inside = next_numbered(out / "later")
+        inside = next_numbered(out / _INSIDE)
         log.warning("%s cannot be moved (%s), so this record goes in %s", out, error.strerror, inside)
         return inside
     log.info("the earlier record is now in %s", earlier)
@@ -80,7 +138,7 @@ def numbered_mark(record: Path) -> str:
 
 
 def is_inside_another(record: Path) -> bool:
-    return record.name.startswith("later.")
+    return record.name.startswith(f"{_INSIDE}.")
 
 
 def next_numbered(path: Path) -> Path:
@@ -96,7 +154,7 @@ def earlier_records(out: Path) -> list[Path]:
     """Those that have made way for the record at `out`, newest first."""
     out = out.resolve()
     inside = is_inside_another(out)
-    numbered = _numbered(out.with_name("later") if inside else out) if out.parent.is_dir() else {}
+    numbered = _numbered(out.with_name(_INSIDE) if inside else out) if out.parent.is_dir() else {}
     records = [numbered[number] for number in sorted(numbered, reverse=True)] + [out.parent] * inside
     return [path for path in records if path != out and is_record(path)]
 
@@ -129,11 +187,13 @@ def cap_earlier_records(out: Path, cap_bytes: int) -> None:
         r for r in earlier_records(out) if r != out.resolve().parent and (r / numbered_mark(r)).exists()
     )
     records = [record for record in numbered if (record / OPEN_ENDED).exists()]
-    sizes = {record: sum(path.lstat().st_size for path in record.rglob("*")) for record in records}
+    sizes = {record: sum(path.lstat().st_size for path in _contents(record)[0]) for record in records}
     total, audited = sum(sizes.values()), set(filter(is_audited, records))
     for record in sorted(records[:0:-1], key=lambda record: record not in audited):
         if total > (most := cap_bytes if record in audited else 2 * cap_bytes):
             which = str(record) if record in audited else f"{record}, which has not been audited"
             log.info("deleting %s, to keep the earlier records within %g MB", which, most / 1e6)
-            shutil.rmtree(record, ignore_errors=True)
+            with suppress(OSError):  # The folder stays if it holds something of the user's.
+                empty_record(record)
+                record.rmdir()
             total -= sizes[record]

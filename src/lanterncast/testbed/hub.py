@@ -87,7 +87,8 @@ class Hub:
         self._recorder = Feed(Braid[air.FromRecorder](air.FromRecorder, self._hear_recorder))
         self._kept_frames, self._recorder_whole_from = mesh.radio.frames(KEPT_S) + 1, 0
         """One that began from a far shard's snapshot lacks some packets, until they are too old to send."""
-        self._recorded = air.Recorded(0, 0, 0)
+        self._recorded, self._recorder_from = air.Recorded(0, 0, 0), 0
+        """A new recorder is not behind by the frames that it was never sent."""
 
         self._conductor = Channel[air.FromConductor](air.FromConductor, self._hear_conductor)
         self._allowed_frame = 0
@@ -203,7 +204,8 @@ class Hub:
     def _late_for_the_record(self) -> str | None:
         if self._halting:
             return None
-        lags = self._recorder.can_give and self._frame >= self._recorded.frame + RECORDER_LAG_FRAMES
+        reached = max(self._recorded.frame, self._recorder_from)
+        lags = self._recorder.can_give and self._frame >= reached + RECORDER_LAG_FRAMES
         if lags or self._recorder.is_swamped:
             return air.RECORDER
         return air.CONDUCTOR if self._frame >= self._allowed_frame else None
@@ -263,6 +265,7 @@ class Hub:
             donors = [shard for shard in self._shards.values() if shard.feed.can_give]
             if donor := min(donors, key=lambda shard: shard.far, default=None):
                 self._recorder.take_from(donor.feed)
+                self._recorder_from = self._frame
                 self._recorder_whole_from = self._frame + self._kept_frames * donor.far
         elif self._recorder.can_give and self._frame >= self._recorder_whole_from:
             for feed in self._feeds():

@@ -31,8 +31,10 @@ from lanterncast.net.processes import (
     end_groups,
     first_of,
     fork,
+    is_gone,
     one_signal_for_all_children,
     signal_group,
+    stop_groups,
 )
 from lanterncast.net.reporting import Chosen, Scripted, read_notes
 from lanterncast.net.transport import Channel, framed, packed
@@ -41,7 +43,10 @@ from lanterncast.testbed.restarts import cause_of_end
 
 MAX_KEPT_NOTES = 20_000
 GOODBYE_S = 5
+REMAINS_S = 3
+"""For which a keeper waits for a node that is stuck in a disk, before it ends or swaps that disk."""
 
+_LOOK_S = 0.05
 _ANY_CHANGE = os.WEXITED | os.WSTOPPED | os.WCONTINUED
 
 log = logging.getLogger(__name__)
@@ -70,6 +75,8 @@ class Keeper:
         self._children: dict[int, _Child] = {}
         self._unborn: dict[int, int] = {}
         """The life of each node that waits to be forked, in order."""
+        self._remains: dict[int, int] = {}
+        """The group of each killed node that is stuck in a disk. Its next life waits for that to end."""
         self._next_birth: asyncio.Handle | None = None
         self._obeyed = 0
         self._conductor: Channel[messages.ToKeeper] | None = None
@@ -112,6 +119,7 @@ class Keeper:
             await first_of(self._stay_in_touch(), self._wind_up())
         finally:
             self._kill(self._nodes)
+            self._await_remains(self._nodes)
         if self._failure:
             raise self._failure
 
@@ -172,6 +180,8 @@ class Keeper:
         self._kill(nodes)
         self.misconfigured.difference_update(nodes)
         self.misconfigured.update(nodes * order.misconfigured)
+        if order.disk != "kept":
+            self._await_remains(nodes)
         try:
             self.swap_disk(order.disk)
         except OSError as error:
@@ -219,9 +229,13 @@ class Keeper:
         """One in each turn of the loop, so that no order or note waits behind hundreds of forks."""
         if self._next_birth:
             self._next_birth.cancel()
-        if self._unborn:
-            self._start(next(iter(self._unborn)))
-            self._next_birth = asyncio.get_running_loop().call_soon(self._start_in_turn)
+        self._remains = {node: group for node, group in self._remains.items() if not is_gone(group)}
+        loop = asyncio.get_running_loop()
+        if (node := next((node for node in self._unborn if node not in self._remains), None)) is not None:
+            self._start(node)
+            self._next_birth = loop.call_soon(self._start_in_turn)
+        elif self._remains:
+            self._next_birth = loop.call_later(_LOOK_S, self._start_in_turn)
 
     def _start(self, node: int) -> None:
         life = self._unborn.pop(node)
@@ -250,23 +264,33 @@ class Keeper:
     def _kill(self, nodes: Collection[int]) -> None:
         for node in nodes:
             self._unborn.pop(node, None)
-        doomed = [self._children.pop(node) for node in nodes if node in self._children]
+        doomed = {node: self._children.pop(node) for node in nodes if node in self._children}
         with one_signal_for_all_children():
-            end_groups([child.pid for child in doomed])
-        for child in doomed:
+            stuck = end_groups([child.pid for child in doomed.values()])
+        for node, child in doomed.items():
+            if child.pid in stuck:
+                log.warning(
+                    "%s is stuck in a disk, and cannot start again until that answers", self.title(node)
+                )
+                self._remains[node] = child.pid
+                asyncio.get_running_loop().call_soon(self._start_in_turn)
             self._forward_notes(child.line)
             asyncio.get_running_loop().remove_reader(child.line)
             child.line.close()
+
+    def _await_remains(self, nodes: Collection[int]) -> None:
+        if groups := [group for node, group in self._remains.items() if node in nodes]:
+            end_groups(groups, REMAINS_S)
 
     def _pause(self, nodes: Collection[int]) -> None:
         for node in self._unborn.keys() & nodes:
             self._start(node)
         children = [self._children[node] for node in nodes if node in self._children]
+        stop_groups([child.pid for child in children if child.state is State.LIVE])
         for child in children:
-            signal_group(child.pid, signal.SIGSTOP)
-        for child in children:
-            if child.state is State.LIVE:
-                os.waitid(os.P_PID, child.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+            signal_group(
+                child.pid, signal.SIGSTOP
+            )  # One that was stopped from outside has its group running.
             child.state = State.PAUSED
 
     def _resume(self, nodes: Iterable[int]) -> None:

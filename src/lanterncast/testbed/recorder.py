@@ -1,6 +1,7 @@
 """A replica of the air that owns no relays, and writes `sent` and `lost` off the frame's critical path."""
 
 import asyncio
+from collections.abc import Callable
 from pathlib import Path
 
 from lanterncast.model.mesh import Mesh
@@ -12,9 +13,15 @@ from lanterncast.testbed.replica import Replica
 REPORT_EVERY_FRAMES = 5
 
 
-async def run_recorder(cluster: Cluster, mesh: Mesh, directory: Path, cap_bytes: int | None) -> None:
+async def run_recorder(
+    cluster: Cluster,
+    mesh: Mesh,
+    directory: Path,
+    cap_bytes: int | None,
+    claim: Callable[[], None] = lambda: None,
+) -> None:
     """Never returns, since a part of the run that ends is started again."""
-    recorder = _Recorder(mesh, directory, cap_bytes)
+    recorder = _Recorder(mesh, directory, cap_bytes, claim)
     try:
         await recorder.follow(cluster, cluster.caller_name(RECORDER), cluster.hub.host)
     finally:
@@ -23,16 +30,16 @@ async def run_recorder(cluster: Cluster, mesh: Mesh, directory: Path, cap_bytes:
 
 
 class _Recorder(Replica):
-    def __init__(self, mesh: Mesh, directory: Path, cap_bytes: int | None) -> None:
+    def __init__(self, mesh: Mesh, directory: Path, cap_bytes: int | None, claim: Callable[[], None]) -> None:
         super().__init__(mesh, owned=[])
-        self._directory, self._cap_bytes = directory, cap_bytes
+        self._directory, self._cap_bytes, self._claim = directory, cap_bytes, claim
         self._writer: AirWriter | None = None
-        """Opened at the first frame, by when the conductor has claimed the directory."""
+        """Opened at the first frame."""
         self._epoch = 0
 
     def played(self) -> None:
         if self._writer is None:
-            self._writer = AirWriter(self._directory, self.air.frame - 1, self._cap_bytes)
+            self._writer = AirWriter(self._directory, self.air.frame - 1, self._cap_bytes, claim=self._claim)
         sent = self.air.sent()
         self._writer.sent.add(sent)
         self._writer.lost.add(self.air.lost())

@@ -18,6 +18,7 @@ from lanterncast.net.braid import Braid
 from lanterncast.net.config import Cluster
 from lanterncast.net.connections import dial
 from lanterncast.net.processes import (
+    DISK_S,
     adopt_orphans,
     end_groups,
     first_of,
@@ -25,10 +26,10 @@ from lanterncast.net.processes import (
     one_signal_for_all_children,
     run_loop,
     signal_group,
+    status_if_dying,
 )
 from lanterncast.net.reporting import Failed, read_notes
 from lanterncast.testbed import keeper_messages as messages
-from lanterncast.testbed.air_messages import RECORDER
 from lanterncast.testbed.restarts import LONGEST_WAIT_S, BackOff, cause_of_end, when
 
 GRACE_S = 5
@@ -44,6 +45,8 @@ class _Part:
     main: Main
     is_role: bool
     """The hub is not, and the run cannot go on without it."""
+    may_pause: bool
+    """If not, the air waits for it, and it is no node. So it is continued whenever it is stopped."""
     first_started_s: float = field(default_factory=time.monotonic)
     starts: int = 0
     stopped: bool = False
@@ -64,8 +67,8 @@ class Supervisor:
         self._over = False
         self._on_failure: Callable[[str], bool] = lambda reason: False
 
-    def start(self, name: str, main: Main, *, is_role: bool) -> None:
-        self._parts.append(_Part(name, main, is_role))
+    def start(self, name: str, main: Main, *, is_role: bool, may_pause: bool = True) -> None:
+        self._parts.append(_Part(name, main, is_role, may_pause))
         self._fork(self._parts[-1])
 
     async def run(self, cluster: Cluster, on_failure: Callable[[str], bool], *, near: bool) -> None:
@@ -83,7 +86,7 @@ class Supervisor:
                 connection = await dial(cluster.conductor, cluster.secret, messages.LAUNCHER, near=near)
                 self._conductor = Braid[messages.ToLauncher](messages.ToLauncher, self._obey)
                 await self._conductor.open(connection)
-                await first_of(self._conductor.until_closed(), self._beat())
+                await first_of(self._conductor.until_closed(), self._beat(), self._notice_stuck_ends())
         finally:
             self._over = True
             adopt_orphans(False)
@@ -100,7 +103,7 @@ class Supervisor:
             ):
                 time.sleep(0.01)
             line.close()
-        end_groups(self._running)
+        end_groups(self._running, GRACE_S)
 
     async def _beat(self) -> None:
         roles = tuple(part.name for part in self._parts if part.is_role)
@@ -143,10 +146,23 @@ class Supervisor:
             changed, status = os.waitpid(pid, os.WNOHANG | os.WUNTRACED | os.WCONTINUED)
             if changed:
                 part.stopped = os.WIFSTOPPED(status)
-                if part.stopped and part.name == RECORDER:  # The air waits for it, and it is no node.
+                if part.stopped and not part.may_pause:
                     signal_group(pid, signal.SIGCONT)
                 elif not part.stopped and not os.WIFCONTINUED(status):
                     self._notice_end(pid, status)
+
+    async def _notice_stuck_ends(self) -> None:
+        """No signal tells of a part that was killed while one of its threads is stuck in a disk."""
+        dying: dict[int, int] = {}
+        while True:
+            await asyncio.sleep(DISK_S)
+            self._notice_changes()
+            was_dying, dying = (
+                dying,
+                {pid: s for pid in self._running if (s := status_if_dying(pid)) is not None},
+            )
+            for pid in dying.keys() & was_dying:
+                self._notice_end(pid, dying[pid])
 
     def _notice_end(self, pid: int, status: int) -> None:
         part, line = self._running.pop(pid)

@@ -23,16 +23,21 @@ class Peer:
         self._word: Word | None = None
         self._answered: dict[str, int] = {}
         """By arbiter, the frame of the newest claim that it has answered."""
+        self._answering_until: dict[str, int] = {}
         self._forwarded: dict[str, int] = {}
         self._feeds: deque[tuple[int, Feed]] = deque(maxlen=arbiters.term_frames)
         self._as_good_frame = self._direct_frame = 0
 
-    def hear(self, message: Word | Grant, *, direct: bool = True) -> None:
-        if isinstance(message, Word):
-            self._word = message
-            self._direct_frame = message.frame if direct else self._direct_frame
-        else:
-            self._answered[message.arbiter] = message.frame
+    def hear_word(self, word: Word, *, direct: bool) -> None:
+        self._word = word
+        self._direct_frame = word.frame if direct else self._direct_frame
+
+    def hear_grant(self, grant: Grant, frame: int) -> None:
+        """A far arbiter counts as answering, as long as each grant lasts until the next comes."""
+        self._answered[grant.arbiter], round_trip = grant.frame, frame - grant.frame
+        usable = round_trip + CLAIM_EVERY_FRAMES < self._arbiters.term_frames
+        patience = max(self._silence_frames, usable * (round_trip + self._silence_frames // 2))
+        self._answering_until[grant.arbiter] = grant.frame + patience
 
     def word(self, frame: int) -> Word | None:
         """The other's, unless it has fallen silent."""
@@ -84,4 +89,4 @@ class Peer:
         return replace(self._feeds[-1][1], packets=packets) if packets else None
 
     def _answering(self, frame: int) -> set[str]:
-        return {name for name, at in self._answered.items() if frame - at <= self._silence_frames}
+        return {name for name, until in self._answering_until.items() if frame <= until}

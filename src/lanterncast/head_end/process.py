@@ -5,8 +5,9 @@ import secrets
 import signal
 
 from lanterncast.head_end.launch import videos_of
+from lanterncast.head_end.lines import Mail
 from lanterncast.head_end.paced_studio import PacedStudio
-from lanterncast.head_end.station import PATIENCE_S, Mail, Station, open_station
+from lanterncast.head_end.station import PATIENCE_S, Station, open_station
 from lanterncast.head_end.witness import bear_witness
 from lanterncast.model.mesh import Mesh
 from lanterncast.net.cables import Cables

@@ -16,6 +16,7 @@ where it outlives the tenure.
 from collections.abc import Iterable, Iterator
 
 from lanterncast.head_end.head_end import HeadEnd
+from lanterncast.head_end.lines import Lines, Mail
 from lanterncast.head_end.lookout import Lookout
 from lanterncast.head_end.peer import Peer
 from lanterncast.head_end.tenure import Standing, Tenure
@@ -50,9 +51,6 @@ SHORT_BACKLOG_S = 0.08
 PATIENCE_S = 1.0
 """It waits no longer than this for that. A request that no standby can meet in twice the time is dropped."""
 
-Mail = tuple[str, Message]
-"""For one node, such as "gateway 17", or for all of a kind, such as "gateway"."""
-
 
 class Station:
     """A lone head-end."""
@@ -62,7 +60,7 @@ class Station:
         """None while it stands by."""
         self.source_rank = 0
         """Which source it could show, counted from the one that the operator prefers."""
-        self._lookout = Lookout(mesh, first_frame)
+        self._lookout, self._lines = Lookout(mesh, first_frame), Lines(mesh)
         self._rows: list[PictureRow] = []
         self._keyframe_requests: list[KeyframeRequest] = []
 
@@ -76,12 +74,14 @@ class Station:
             self.head_end.hear(message)
         elif isinstance(message, Report | Heartbeat):
             self._lookout.hear(message)
+        if isinstance(message, Report):
+            self._lines.hear(message)
         return []
 
     def tick(self, frame: int, pictures: Iterable[EncodedPicture]) -> list[Mail]:
         """Put `take_rows` on record before any of the mail goes."""
         self._lookout.tick(frame)
-        return list(self._act(frame, pictures))
+        return list(self._lines.fit(self._act(frame, pictures)))
 
     def hand_over(self, *, for_good: bool = False) -> None:
         """Asks it to give way to the standby. `for_good`: its process is about to end."""
@@ -150,13 +150,13 @@ class PairedStation(Station):
             case Grant() if message.seat == self._seat:
                 self._tenure.hear_grant(message)
                 missed = self._peer.missed_feed(message) if self.head_end else None
-                self._peer.hear(message)
-                return [(message.arbiter, missed)] if missed else []
+                self._peer.hear_grant(message, self._frame)
+                return list(self._lines.fit([(message.arbiter, missed)] if missed else []))
             case Word():
-                self._peer.hear(message, direct=direct)
+                self._peer.hear_word(message, direct=direct)
                 self._offered = message.baton
             case Forward(gateway, feeds):
-                return [(gateway, feed) for feed in feeds]
+                return list(self._lines.fit((gateway, feed) for feed in feeds))
             case Committed(commit):
                 self._commits[commit.plan.epoch] = commit
                 self._commits = dict(sorted(self._commits.items())[-KEPT_COMMITS:])
@@ -186,7 +186,7 @@ class PairedStation(Station):
             mail += self._to_peer(self._words(frame))
         if claim:
             mail += [*self._to_peer([claim]), (GATEWAY, claim), (CONTROLLER, claim)]
-        return mail
+        return list(self._lines.fit(mail))
 
     def hand_over(self, *, for_good: bool = False) -> None:
         self._retiring |= for_good
@@ -231,7 +231,7 @@ class PairedStation(Station):
         self._held = [picture for picture in self._held if baton and picture.frame > baton.picture_frame]
         self._shooting &= baton is not None
         self._number = baton.picture if baton else tick_at(self._mesh.radio, frame) + 1
-        self._has_keyframe, self._picture_frame = False, frame
+        self._has_keyframe, self._picture_frame, self._lines = False, frame, Lines(self._mesh)
         # Within the first term only a claim of frame 0 can win, and it has no predecessor.
         tenure, first_frame = self._tenure, frame * (frame >= self._term_frames)
         seqs = baton.seqs if baton else ()

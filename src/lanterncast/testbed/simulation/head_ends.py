@@ -4,7 +4,8 @@ import random
 from collections.abc import Callable, Iterable
 from functools import partial
 
-from lanterncast.head_end.station import Mail, Station, open_station
+from lanterncast.head_end.lines import Mail
+from lanterncast.head_end.station import Station, open_station
 from lanterncast.model.world import Action, World
 from lanterncast.testbed.simulation import costs
 from lanterncast.testbed.simulation.agenda import Agenda, Process

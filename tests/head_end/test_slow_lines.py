@@ -1,0 +1,87 @@
+"""Cables that are thin or long, in the simulator."""
+
+from functools import partial
+
+import msgspec
+import pytest
+
+from lanterncast.head_end.lines import RETRY_S, Lines
+from lanterncast.head_end.peer import Peer
+from lanterncast.wire.cable import GATEWAY, Feed, Grant, Report, Stamp
+from lanterncast.wire.tenure import Arbiters
+from tests.simulation.stories import layers_at, running, sketch
+
+MESH = sketch("gabc")
+
+
+def throttle(city, monkeypatch, mbps):
+    """What the head-ends send to gateway 0 queues for a line of this rate."""
+    deliver, free_s = city.head_ends._to_gateway, 0
+
+    def queue(gateway, message):
+        nonlocal free_s
+        now_s = city.frame * city.mesh.radio.frame_ms / 1000
+        free_s = max(free_s, now_s) + len(msgspec.msgpack.encode(message)) * 8 / mbps / 1e6 * (gateway == 0)
+        city._agenda.after((free_s - now_s) * (gateway == 0), partial(deliver, gateway, message))
+
+    monkeypatch.setattr(city.head_ends, "_to_gateway", queue)
+
+
+@pytest.mark.parametrize("head_ends", [1, 2])
+@pytest.mark.parametrize(("mbps", "layers"), [(1, 1), (2.4, 3)])
+def test_f24_a_thin_line_carries_the_layers_that_fit(mbps, layers, head_ends, tmp_path, monkeypatch):
+    with running(MESH, tmp_path, head_ends=head_ends, clean=False) as city:
+        throttle(city, monkeypatch, mbps)
+        city.wait(12)
+        assert layers_at(city, "c") == layers
+    assert city.report.longest_outage_s < 3
+    # These hold only while nothing fails, and the record does not show the line.
+    assert city.report.breach_counts.keys() <= {"unasked-switches", "ragged-switch", "running-rows-rise"}
+
+
+def layers_fed(lags):
+    """After a report of each of these lags."""
+    lines, feed = Lines(MESH), Feed(Stamp(1, 0, 9, 0), (), [(layer, 0, b"") for layer in (1, 2, 3, 4)], 0)
+    for place, lag in enumerate(lags):
+        lines.hear(Report(0, 100 + 4 * place, [], feed_lag=lag))
+    [(_, fitted)] = lines.fit([(GATEWAY, feed)])
+    return len(fitted.packets)
+
+
+def test_f24_a_line_that_is_only_long_or_is_catching_up_loses_nothing():
+    assert layers_fed([14, 16, 15] * 50) == 4
+    assert layers_fed([1] * 9 + [None] * 9 + [*range(40, 0, -2)]) == 4
+    assert layers_fed([1] * 9 + [*range(1, 30, 2)]) == 1
+
+
+def test_f24_the_layers_return_and_one_that_failed_is_tried_again_after_a_long_wait():
+    fills = [*range(1, 26, 2)]
+    assert layers_fed(fills + [1] * 100) == 4
+    fails_at_3 = fills + [1] * 60 + fills
+    assert layers_fed(fails_at_3 + [1] * 500) == 2
+    assert layers_fed(fails_at_3 + [1] * round(25 * RETRY_S + 100)) == 4
+
+
+@pytest.mark.parametrize("one_way_s", [0.08, 0.11])
+def test_t50_a_standby_that_is_far_from_the_arbiters_takes_over(one_way_s, tmp_path, monkeypatch):
+    with running(MESH, tmp_path, head_ends=2) as city:
+        arrive, hear = city.head_ends._arrive, city.head_ends._hear
+
+        def far(deliver):
+            return lambda seat, *rest: city._agenda.after(one_way_s * seat, partial(deliver, seat, *rest))
+
+        monkeypatch.setattr(city.head_ends, "_arrive", far(arrive))
+        monkeypatch.setattr(city.head_ends, "_hear", far(hear))
+        city.wait(1)
+        city.do("kill", head_end=True)
+        city.wait(4)
+        assert layers_at(city, "c") >= 3
+
+
+@pytest.mark.parametrize(("round_trip", "answers"), [(26, True), (28, False)])
+def test_t50_an_arbiter_whose_grants_come_too_late_to_use_does_not_count(round_trip, answers):
+    """A head-end that stood on them would keep the arbiters from the other."""
+    peer = Peer(Arbiters.of(MESH, 3))
+    peer.hear_grant(Grant("gateway 0", 1, 7, 100, True, None), 100 + round_trip)
+    assert bool(peer.gateways(103 + round_trip)) == answers
+    assert not peer.gateways(115 + round_trip)

@@ -192,5 +192,5 @@ def test_a_weak_link_that_no_gateway_reaches_changes_nothing(loss, weak):
     sites = tuple(Site(f"r{relay}", 300 * relay, 0, relay == 2) for relay in range(7))
     points = tuple(AccessPoint(f"ap{relay}", relay, 5) for relay in range(7))
     street = partial(Mesh, "street", Radio(), DEFAULT_LAYERS, sites, ((0, 1), *pairwise(range(2, 7))), points)
-    plain = api.plan(street(link_loss=((5, 6, weak),)), steps=3)
-    assert api.plan(street(link_loss=((0, 1, loss), (5, 6, weak))), steps=3) == plain
+    plain = api.plan(street(link_loss=(((5, 6), weak),)), steps=3)
+    assert api.plan(street(link_loss=(((0, 1), loss), ((5, 6), weak))), steps=3) == plain

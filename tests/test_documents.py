@@ -32,7 +32,9 @@ def test_the_stated_limits_are_the_real_ones():
 
 def test_each_known_issue_has_an_expected_failure_and_a_journal_file():
     rows = re.findall(r"(?m)^\| ((?:[A-Z]\d+(?:, )?)+) \|", README)
-    tests = [text for path in ROOT.glob("tests/*/*.py") if "xfail" in (text := path.read_text())]
+    tests = [
+        text for path in ROOT.glob("tests/*/*.py") if re.search("xfail|@open_bug", text := path.read_text())
+    ]
     assert rows
     for first, *others in (row.split(", ") for row in rows):
         assert any(ROOT.glob(f"journal/bug-{first}-*.md")), first

@@ -77,4 +77,4 @@ def test_the_conductor_remembers_a_standstill_that_the_cap_may_forget(ladder, st
     live.record, live.hub = Mock(), Mock()
     for frame in range(3):
         live._begin_frame(Began(frame, frame / 100 + still_s * (frame > 1), 0, Recorded(0, 0, 0)))
-    assert bool(live.breach_seen) == seen
+    assert bool(live.breach_seen) == seen and live.longest_still_s == pytest.approx(still_s)

@@ -27,7 +27,7 @@ class StagedRun:
     def __init__(self, mesh, plan):
         self.world = World(mesh)
         self.frame = self.first_frame = self.collisions = self.leader = self.active_head_end = 0
-        self.real_time_factor = 1.0
+        self.real_time_factor, self.longest_still_s = 1.0, 0.0
         self.commits, self.running_epoch = [plan], plan.epoch
         self.out_of_reach, self.unasked, self.rescue, self.misconfigured = {}, {}, None, set()
         self.ending, self.store_waits = False, None

@@ -339,6 +339,8 @@ def test_w6_while_the_air_stands_still_every_figure_says_that_nobody_has_video(r
     figures = {f"access_points_dark {points}", "real_time_factor 0", "lowest_rate_bytes_per_second 0"}
     assert {f"lanterncast_{figure}.0" for figure in figures} <= set(metrics_text(monitor).splitlines())
     monitor.sample(waited_s=1)
+    assert broken(monitor) == ["Base layer in 3 s"]
+    run.longest_still_s = 3.5
     wait(monitor, 0.1, log)
     assert look(monitor, log)["dark_access_points"] == 0 and broken(monitor) == ["Base layer in 3 s"]
 

@@ -23,7 +23,8 @@ from lanterncast.testbed.air_messages import CONDUCTOR, Halt, Release
 from lanterncast.testbed.folders import OPEN_ENDED, empty_record, is_inside_another, numbered_mark
 from lanterncast.testbed.job import Job, last_frame_of_any_run
 from lanterncast.testbed.keeper_messages import SaveDisk, Stop, Welcome
-from lanterncast.testbed.live_run import PACE_WINDOW_S, LiveRun
+from lanterncast.testbed.live_run import LiveRun
+from lanterncast.testbed.pace import WINDOW_S
 from lanterncast.testbed.record_place import RecordPlace
 from lanterncast.testbed.roles import Role
 from lanterncast.web.front.process import FRONT, PAGE
@@ -228,8 +229,8 @@ class Conductor:
         last_frame = (
             min(last_frame, last_frame_of_any_run(self._mesh.radio)) if self._job.open_ended else last_frame
         )
-        live.has_old_disks = any(event.disk == "old" for event in events)
-        if live.has_old_disks:
+        live.acting.has_old_disks = any(event.disk == "old" for event in events)
+        if live.acting.has_old_disks:
             live.keepers.send_all(SaveDisk())
 
         def next_due() -> int | None:
@@ -240,7 +241,7 @@ class Conductor:
 
         def due() -> Iterator[Action]:
             while is_due():
-                yield live.resolve(events.popleft())
+                yield live.acting.resolve(events.popleft())
 
         while live.frame < last_frame + linger:
             if self.interrupted:
@@ -266,7 +267,7 @@ class Conductor:
                 live.record.pace(frame, time.monotonic())
             if stuck_s >= AIR_STUCK_S:
                 raise UserError(f"the air has been stuck in frame {frame} for {AIR_STUCK_S} s")
-            if factor and factor < REAL_TIME and running_s > PACE_WINDOW_S and not said_slow:
+            if factor and factor < REAL_TIME and running_s > WINDOW_S and not said_slow:
                 said_slow = True
                 log.warning("the air has slowed to %.2f of real time, which leaves it as correct", factor)
 

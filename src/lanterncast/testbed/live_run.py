@@ -4,12 +4,12 @@ import asyncio
 import logging
 import socket
 from collections import Counter, deque
-from collections.abc import Callable, Mapping, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Mapping
 from functools import cached_property
 
 from msgspec.structs import replace
 
+from lanterncast.audit.outages import MAX_OUTAGE_S
 from lanterncast.controller.installation import Installation, install
 from lanterncast.controller.recovery import recovery_warning
 from lanterncast.model.errors import UserError
@@ -21,22 +21,17 @@ from lanterncast.model.shows import SourceState
 from lanterncast.model.world import Action, State
 from lanterncast.net.config import Cluster
 from lanterncast.net.reporting import (
-    Active,
     Cabled,
     Chosen,
     Failed,
-    Leading,
-    Misconfigured,
     Seated,
-    Served,
     Serving,
     Sourced,
-    StoreWaits,
-    Watching,
 )
 from lanterncast.net.ticks import Pictures
 from lanterncast.net.transport import Channel
 from lanterncast.testbed import air_messages as air
+from lanterncast.testbed.acting import Acting
 from lanterncast.testbed.ailments import Ailments
 from lanterncast.testbed.cable_watch import CableWatch
 from lanterncast.testbed.faults import Faults
@@ -52,22 +47,20 @@ from lanterncast.testbed.keeper_messages import (
 )
 from lanterncast.testbed.keepers import Keepers
 from lanterncast.testbed.launchers import Launchers
-from lanterncast.testbed.misconfiguring import complaint
 from lanterncast.testbed.nodes import action_on
+from lanterncast.testbed.notes import Notes
+from lanterncast.testbed.pace import Pace
 from lanterncast.testbed.roles import Role
 from lanterncast.testbed.source_watch import SourceWatch
 from lanterncast.web.front.entrance import Ways
-from lanterncast.web.operator.monitor import OUTAGE_LIMIT_S
 from lanterncast.web.operator.run import Ailment
 from lanterncast.wire.cable import Commit, is_rescue
-from lanterncast.wire.store import NO_MAJORITY, Awaited
+from lanterncast.wire.store import Awaited
 
-PACE_WINDOW_S = 5
 LAG_S = 0.5
 """How far the air may run ahead of the conductor."""
 LATE_S = 0.05
 """How far it may run past an event that is due, or one whose processes have yet to be signalled."""
-WRITTEN_S = 2
 
 log = logging.getLogger(__name__)
 
@@ -92,6 +85,11 @@ class LiveRun:
         self.launchers = Launchers(cluster, self._give_up_on, self._hear_of_crash)
         self.fronts = Fronts(self)
         self.world = self.faults.world
+        self._pace = Pace(mesh.radio)
+        self._notes = notes = Notes(self.faults, lambda: self.record, lambda: self.frame)
+        self.served, self.served_since = notes.served, notes.served_since
+        self.watching, self.misconfigured = notes.watching, notes.misconfigured
+        self.acting = Acting(self.faults, notes, self._running_plan)
         self._ailments = Ailments(self.world)
         self._cable_watch = CableWatch(cluster, self.faults, self._later)
         self.frame = 0
@@ -100,21 +98,15 @@ class LiveRun:
         """The newest ordinary ones."""
         self.planned = False
         """Whether an epoch has been committed in this run."""
-        self.misconfigured: set[int] = set()
-        """The relays that stay silent, because their site configuration is not this city's."""
         self.running_epoch = 0
         self.collisions = 0
         self.source = SourceWatch(mesh.radio)
-        self.served = [0] * len(mesh.relays)
-        self.served_since = [0] * len(mesh.relays)
-        self.watching: dict[int, tuple[int, ...]] = {}
         self.changed = asyncio.Event()
         """Set by each frame."""
         self.failure: str | None = None
         """Why the run cannot go on."""
         self.unasked = Counter[Cause]()
         """How many nodes have been killed or paused with nobody asking, by cause."""
-        self.has_old_disks = False
         self.restarts: tuple[float, ...] = ()
         self.ending = self.halted = False
 
@@ -124,12 +116,6 @@ class LiveRun:
         self._untaken_events: list[tuple[Action, Cause | None]] = []
         self._commit_frame = 0
         self._first_fault: str | None = None
-        self._paces: deque[tuple[int, float]] = deque()
-        self._terms: dict[int, int] = {}
-        self._awaited: dict[int, Awaited | None] = {}
-        self._last_leader: int | None = None
-        self._last_active, self._is_active = 0, False
-        """The head-end that last said that it is active, and whether it may still be."""
         self._viewer_ports = {relay: at[1] for relay, at in Ways.planned(cluster, mesh).addresses.items()}
         self._shards: set[Role] = set()
         self._whys: dict[Role, str] = {}
@@ -171,37 +157,30 @@ class LiveRun:
 
     @property
     def real_time_factor(self) -> float | None:
-        if not self._paces or self._paces[-1][1] - self._paces[0][1] < 1:
-            return None
-        (first, began_s), (last, ended_s) = self._paces[0], self._paces[-1]
-        return (last - first) * self._mesh.radio.frame_ms / 1000 / (ended_s - began_s)
+        return self._pace.real_time_factor
+
+    @property
+    def longest_still_s(self) -> float:
+        return self._pace.longest_still_s
 
     @property
     def breach_seen(self) -> str | None:
         """In words. A full disk or the cap may keep it out of the record."""
-        return "a collision" if self.collisions else self._first_fault
+        stood = self.longest_still_s > MAX_OUTAGE_S
+        standstill = f"a standstill of {self.longest_still_s:.1f} s" if stood else None
+        return "a collision" if self.collisions else self._first_fault or standstill
 
     @property
     def leader(self) -> int | None:
-        world = self.world
-        working = [c for c in self._terms if world.controllers[c] is State.LIVE and c not in world.isolated]
-        return max(working, key=self._terms.__getitem__, default=None)
+        return self._notes.leader
 
     @property
     def active_head_end(self) -> int | None:
-        working = self._is_active and self._last_active in self.world.working_head_ends()
-        return self._last_active if working else None
+        return self._notes.active_head_end
 
     @property
     def store_waits(self) -> Awaited | None:
-        """For whom, unless a majority finds the store working. `str` makes a clause of it."""
-        world, everyone = self.world, range(len(self.world.controllers))
-        present = [c for c in everyone if world.controllers[c] is State.LIVE and c not in world.isolated]
-        views = [awaited for c in present if (awaited := self._awaited.get(c))]
-        if present and (not views or 2 * (len(present) - len(views)) > len(everyone)):
-            return None
-        nobody = Awaited(tuple(everyone), False, NO_MAJORITY)
-        return min(views, key=lambda awaited: len(awaited.controllers), default=nobody)
+        return self._notes.store_waits
 
     def ailments(self) -> list[Ailment]:
         found = self._ailments.look(self.frame, store_waits=self.store_waits is not None)
@@ -243,55 +222,14 @@ class LiveRun:
             allowed = min(allowed, self._due_frame + self._late_frames - 1)
         self.hub.send(air.Allow(allowed))
 
-    def resolve(self, event: Event) -> Action:
-        self._keep_dead(event)
-        return self._resolve(
-            event, [p for p in self.commits if p.epoch <= self.running_epoch] or self.commits
-        )
-
-    def _resolve(self, event: Event, plans: Sequence[Plan]) -> Action:
-        leader = self._last_leader if self.leader is None else self.leader
-        return self.world.resolve(event, plans[-1] if plans else None, leader, self._last_active)
-
-    def _keep_dead(self, event: Event) -> Action:
-        if event.do != "kill":
-            return Action(event.do)
-        named = event.head_ends or ("active",) * event.head_end
-        dead = replace(event, do="restart", head_end=False, head_ends=named)
-        return self.faults.keep_dead(self._resolve(dead, ()))
+    def _running_plan(self) -> Plan | None:
+        plans = [plan for plan in self.commits if plan.epoch <= self.running_epoch] or self.commits
+        return plans[-1] if plans else None
 
     async def perform(self, event: Event) -> Action:
         if self.first_frame is None or self.ending:
             raise UserError("the run is not counting")
-        if event.disk == "old" and not self.has_old_disks:
-            raise UserError("old disks are kept only for a scenario that uses them")
-        if event.do == "hand_over" and len(self.world.working_head_ends()) < len(self.world.head_ends):
-            raise UserError("a hand-over needs both head-ends, and one is down")
-        held = self._keep_dead(event)
-        asked = self.resolve(replace(event, at=self.faults.at))
-        action = self.faults.within_reach(asked)
-        if action != asked and not (action.relays or action.controllers or action.head_end):
-            away = ", ".join(f"{role} ({why})" for role, why in self.out_of_reach.items())
-            raise UserError(
-                f"cannot {self.faults.in_words(asked)} now; out of reach: {away or 'its process'}"
-            )
-        [action], in_force = self.faults.carry_out([action])
-        await in_force.wait()
-        await self._until_written()
-        return replace(
-            action,
-            relays=action.relays + held.relays,
-            controllers=action.controllers + held.controllers,
-            head_ends=action.head_ends + held.head_ends,
-        )
-
-    async def _until_written(self) -> None:
-        """So that whoever is answered finds the event on record, unless the disk is held up."""
-        is_written = self.record.written()
-        with suppress(TimeoutError):
-            async with asyncio.timeout(WRITTEN_S):
-                while not is_written():
-                    await asyncio.sleep(0.002)
+        return await self.acting.perform(event, self.record)
 
     def hear_commit(self, commit: Commit, seen_frame: int | None) -> None:
         """A stored plan for another mesh is no part of this run. No earlier run's epoch airs in this one,
@@ -345,14 +283,7 @@ class LiveRun:
             )
         self.faults.in_force(began.frame, began.applied)
         self.record.pace(began.frame, began.wall_s)
-        if (
-            self._paces
-            and began.wall_s - self._paces[-1][1] > OUTAGE_LIMIT_S + self._mesh.radio.frame_ms / 1000
-        ):
-            self._first_fault = self._first_fault or f"a standstill before frame {began.frame}"
-        self._paces.append((began.frame, began.wall_s))
-        while len(self._paces) > 2 and self._paces[1][1] <= began.wall_s - PACE_WINDOW_S:
-            self._paces.popleft()
+        self._pace.hear(began.frame, began.wall_s)
         self._allow_frames()
 
     def _record_event(self, frame: int, action: Action, cause: Cause | None) -> None:
@@ -365,49 +296,11 @@ class LiveRun:
         if cause and action.do in ("kill", "pause"):
             self.unasked[cause] += len(action.relays) + len(action.controllers) + len(action.head_ends)
         if action.do == "kill":
-            self._forget_notes(frame, action)
-
-    def _forget_notes(self, frame: int, killed: Action) -> None:
-        """When a kill is recorded, and again once its keeper has obeyed: last notes come in between."""
-        self._is_active &= self._last_active not in killed.head_ends
-        for controller in killed.controllers:
-            self._terms.pop(controller, None)
-            self._awaited.pop(controller, None)
-        self.misconfigured.difference_update(killed.relays)
-        for relay in killed.relays:
-            self.served_since[relay], self.served[relay] = frame, 0
-            for point in self.watching.keys() & self._mesh.access_points_at[relay]:
-                self._count_watchers(point, (0,) * len(self._mesh.layers))
-
-    def _count_watchers(self, access_point: int, counts: tuple[int, ...]) -> None:
-        self.record.real_viewers(self.frame, access_point, counts)
-        self.watching[access_point] = counts
-        if not any(counts):
-            del self.watching[access_point]
+            self._notes.forget(frame, action)
 
     def _hear_keeper(self, role: Role, message: FromKeeper) -> None:
         nodes = self.faults.kept[role]
         match message:
-            case Served(relay, changes) if changes and role.kind == "relays" and relay in nodes:
-                self.record.served.add([(frame, relay, layers) for frame, layers in changes])
-                self.served_since[relay], self.served[relay] = changes[-1]
-            case Watching(relay, position, counts) if role.kind == "relays" and relay in nodes:
-                for point in self._mesh.access_points_at[relay][position : position + 1]:
-                    self._count_watchers(point, counts)
-            case Misconfigured(relay) if role.kind == "relays" and relay in nodes:
-                self.misconfigured.add(relay)
-                log.warning("%s", complaint(self._mesh, relay))
-            case Leading(controller, term) if role.kind == "controller" and controller in nodes:
-                self._terms.pop(controller, None)
-                if term:
-                    self._terms[controller], self._last_leader = term, controller
-                    log.debug("frame %d: controller %d leads in term %d", self.frame, controller, term)
-            case StoreWaits(controller, awaited) if role.kind == "controller" and controller in nodes:
-                self._awaited[controller] = awaited
-            case Active(active) if role.kind == "head-end" and (active or role.number == self._last_active):
-                if active and role.number != self._last_active and not self.ending:
-                    log.info("%6.2f s: head-end %d has taken over", self.faults.at, role.number)
-                self._last_active, self._is_active = role.number, active
             case Cabled(peers) if role.kind == "head-end" and not self.ending:
                 self._ailments.hear(role, message)
                 self._cable_watch.hear(role.number, peers)
@@ -429,9 +322,11 @@ class LiveRun:
             case Obeyed(number):
                 for order in self.faults.orders.confirm(role, number):
                     if order.do == "kill":
-                        self._forget_notes(self.frame, action_on((nodes[n] for n in order.nodes), "kill", 0))
+                        self._notes.forget(self.frame, action_on((nodes[n] for n in order.nodes), "kill", 0))
             case Roster() if not self.ending:
                 self._take_roster(role, message)
+            case _:
+                self._notes.hear(role, message, ending=self.ending)
 
     def fail(self, reason: str) -> bool:
         """Ends a run that is still starting, and says if it did. One that counts carries on."""

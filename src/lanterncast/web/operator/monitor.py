@@ -12,6 +12,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from lanterncast.audit.outages import LAUNCH_S, MAX_OUTAGE_S
 from lanterncast.audit.quality import WORST_WINDOW_S
 from lanterncast.audit.timing import MIN_REAL_TIME
 from lanterncast.model.plan import Ladder, Plan, ladder_of, whole_layers
@@ -25,8 +26,6 @@ from lanterncast.wire.store import NO_MAJORITY
 POINT_S = 0.5
 HISTORY_POINTS = 240
 MIN_COUNTED_S = 10
-OUTAGE_LIMIT_S = 3
-LAUNCH_LIMIT_S = 10
 RESTARTS_WINDOW_S = 600
 RESUMING_S = 0.5
 STILL_S = 2
@@ -92,7 +91,6 @@ class Monitor:
         self._paused_at = np.full(len(mesh.relays), -np.inf)
         """The last frame in which each relay was seen paused."""
         self._base_was_late = False
-        self._longest_still_s = 0.0
         self._slowest = 1.0
         """The lowest real-time factor over a span that was all counted."""
         self._scripted: dict[int, tuple[int, ...]] = {}
@@ -228,7 +226,6 @@ class Monitor:
         if run.first_frame is not None:
             if self.seconds(self.frame - run.first_frame) > WORST_WINDOW_S:
                 self._slowest = min(self._slowest, run.real_time_factor or 1)
-            self._longest_still_s = max(self._longest_still_s, self.still_s * self.air_has_stopped)
             self._follow_rates()
             self._extend_history()
 
@@ -239,12 +236,13 @@ class Monitor:
 
         collisions, plans, ready = self.run.collisions, self._plans_checked, self.run.first_frame is not None
         outage = f"longest outage {self.longest_outage_s:.1f} s"
-        excused = ", while there was no controller majority" * (self.longest_outage_s > OUTAGE_LIMIT_S + 1e-6)
-        stood = f"the air stood still for {self._longest_still_s:.1f} s"
+        excused = ", while there was no controller majority" * (self.longest_outage_s > MAX_OUTAGE_S + 1e-6)
+        still_s = max(self.run.longest_still_s, self.still_s * self.air_has_stopped)
+        stood = f"the air stood still for {still_s:.1f} s"
         late = (outage if ready else "late at launch") * self._base_was_late
         base = promise(
             "Base layer in 3 s",
-            late or stood * (self._longest_still_s > OUTAGE_LIMIT_S),
+            late or stood * (still_s > MAX_OUTAGE_S),
             outage + excused if ready else "starting",
             "What relays say they serve, sampled ten times a second. The audit times it to the frame.",
             ready,
@@ -316,8 +314,8 @@ class Monitor:
         self._outage_s = (self._outage_s + passed_s) * (dark & ready)
         self._overdue_s = (self._overdue_s + passed_s) * (dark & self.run.world.has_majority())
         self.longest_outage_s = max(self.longest_outage_s, float(self._outage_s.max(initial=0)))
-        if ready or self.now_s > LAUNCH_LIMIT_S:
-            self._base_was_late |= bool(self._overdue_s.max(initial=0) > OUTAGE_LIMIT_S + 1e-6)
+        if ready or self.now_s > LAUNCH_S:
+            self._base_was_late |= bool(self._overdue_s.max(initial=0) > MAX_OUTAGE_S + 1e-6)
 
     def _follow_rates(self) -> None:
         has, reachable = self.gets(), self.reachable[self.homes]

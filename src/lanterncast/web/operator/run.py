@@ -40,6 +40,10 @@ class RunView(Protocol):
         """Air seconds per wall second, lately."""
 
     @property
+    def longest_still_s(self) -> float:
+        """The longest wall time for which the air has stood still, and then gone on."""
+
+    @property
     def commits(self) -> Sequence[Plan]:
         """The last few ordinary plans seen in the store, in the store's order."""
 

@@ -1,0 +1,71 @@
+"""Turning an event of a scenario, or of the operator's, into what is done to the running cluster."""
+
+import asyncio
+from collections.abc import Callable
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from lanterncast.model.errors import UserError
+from lanterncast.model.plan import Plan
+from lanterncast.model.record import RecordWriter
+from lanterncast.model.scenario import Event
+from lanterncast.model.world import Action
+from lanterncast.testbed.faults import Faults
+from lanterncast.testbed.notes import Notes
+
+WRITTEN_S = 2
+
+
+class Acting:
+    def __init__(self, faults: Faults, notes: Notes, running_plan: Callable[[], Plan | None]) -> None:
+        self.has_old_disks = False
+        self._faults, self._world, self._notes, self._running_plan = faults, faults.world, notes, running_plan
+
+    def resolve(self, event: Event) -> Action:
+        self._keep_dead(event)
+        return self._resolve(event, self._running_plan())
+
+    def _resolve(self, event: Event, plan: Plan | None) -> Action:
+        notes = self._notes
+        leader = notes.last_leader if notes.leader is None else notes.leader
+        return self._world.resolve(event, plan, leader, notes.last_active)
+
+    def _keep_dead(self, event: Event) -> Action:
+        if event.do != "kill":
+            return Action(event.do)
+        named = event.head_ends or ("active",) * event.head_end
+        dead = replace(event, do="restart", head_end=False, head_ends=named)
+        return self._faults.keep_dead(self._resolve(dead, None))
+
+    async def perform(self, event: Event, record: RecordWriter) -> Action:
+        """Returns what was really done, once it is in force and on record."""
+        faults = self._faults
+        if event.disk == "old" and not self.has_old_disks:
+            raise UserError("old disks are kept only for a scenario that uses them")
+        if event.do == "hand_over" and len(self._world.working_head_ends()) < len(self._world.head_ends):
+            raise UserError("a hand-over needs both head-ends, and one is down")
+        held = self._keep_dead(event)
+        asked = self.resolve(replace(event, at=faults.at))
+        action = faults.within_reach(asked)
+        if action != asked and not (action.relays or action.controllers or action.head_end):
+            away = ", ".join(f"{role} ({why})" for role, why in faults.out_of_reach.items())
+            raise UserError(f"cannot {faults.in_words(asked)} now; out of reach: {away or 'its process'}")
+        [action], in_force = faults.carry_out([action])
+        await in_force.wait()
+        await _until_written(record)
+        return replace(
+            action,
+            relays=action.relays + held.relays,
+            controllers=action.controllers + held.controllers,
+            head_ends=action.head_ends + held.head_ends,
+        )
+
+
+async def _until_written(record: RecordWriter) -> None:
+    """So that whoever is answered finds the event on record, unless the disk is held up."""
+    is_written = record.written()
+    with suppress(TimeoutError):
+        async with asyncio.timeout(WRITTEN_S):
+            while not is_written():
+                await asyncio.sleep(0.002)

@@ -1,0 +1,97 @@
+"""What the nodes last said of themselves: what each relay serves and to whom, and who leads or is active."""
+
+import logging
+from collections.abc import Callable
+
+from lanterncast.model.record import RecordWriter
+from lanterncast.model.world import Action, State
+from lanterncast.net.reporting import Active, Leading, Misconfigured, Served, StoreWaits, Watching
+from lanterncast.testbed.faults import Faults
+from lanterncast.testbed.keeper_messages import FromKeeper
+from lanterncast.testbed.misconfiguring import complaint
+from lanterncast.testbed.roles import Role
+from lanterncast.wire.store import NO_MAJORITY, Awaited
+
+log = logging.getLogger(__name__)
+
+
+class Notes:
+    def __init__(self, faults: Faults, record: Callable[[], RecordWriter], frame: Callable[[], int]) -> None:
+        self._faults, self._world, self._mesh = faults, faults.world, faults.world.mesh
+        self._record, self._frame = record, frame
+        self.served = [0] * len(self._mesh.relays)
+        self.served_since = [0] * len(self._mesh.relays)
+        self.watching: dict[int, tuple[int, ...]] = {}
+        self.misconfigured: set[int] = set()
+        """The relays that stay silent, because their site configuration is not this city's."""
+        self.last_leader: int | None = None
+        self.last_active, self._is_active = 0, False
+        """The head-end that last said that it is active, and whether it may still be."""
+        self._terms: dict[int, int] = {}
+        self._awaited: dict[int, Awaited | None] = {}
+
+    @property
+    def leader(self) -> int | None:
+        return max(filter(self._is_present, self._terms), key=self._terms.__getitem__, default=None)
+
+    @property
+    def active_head_end(self) -> int | None:
+        working = self._is_active and self.last_active in self._world.working_head_ends()
+        return self.last_active if working else None
+
+    @property
+    def store_waits(self) -> Awaited | None:
+        """For whom, unless a majority finds the store working. `str` makes a clause of it."""
+        everyone = range(len(self._world.controllers))
+        present = list(filter(self._is_present, everyone))
+        views = [awaited for c in present if (awaited := self._awaited.get(c))]
+        if present and (not views or 2 * (len(present) - len(views)) > len(everyone)):
+            return None
+        nobody = Awaited(tuple(everyone), False, NO_MAJORITY)
+        return min(views, key=lambda awaited: len(awaited.controllers), default=nobody)
+
+    def _is_present(self, controller: int) -> bool:
+        return self._world.controllers[controller] is State.LIVE and controller not in self._world.isolated
+
+    def hear(self, role: Role, message: FromKeeper, *, ending: bool) -> None:
+        """Any other kind of message is passed over."""
+        nodes = self._faults.kept[role]
+        match message:
+            case Served(relay, changes) if changes and role.kind == "relays" and relay in nodes:
+                self._record().served.add([(frame, relay, layers) for frame, layers in changes])
+                self.served_since[relay], self.served[relay] = changes[-1]
+            case Watching(relay, position, counts) if role.kind == "relays" and relay in nodes:
+                for point in self._mesh.access_points_at[relay][position : position + 1]:
+                    self._count_watchers(point, counts)
+            case Misconfigured(relay) if role.kind == "relays" and relay in nodes:
+                self.misconfigured.add(relay)
+                log.warning("%s", complaint(self._mesh, relay))
+            case Leading(controller, term) if role.kind == "controller" and controller in nodes:
+                self._terms.pop(controller, None)
+                if term:
+                    self._terms[controller], self.last_leader = term, controller
+                    log.debug("frame %d: controller %d leads in term %d", self._frame(), controller, term)
+            case StoreWaits(controller, awaited) if role.kind == "controller" and controller in nodes:
+                self._awaited[controller] = awaited
+            case Active(active) if role.kind == "head-end" and (active or role.number == self.last_active):
+                if active and role.number != self.last_active and not ending:
+                    log.info("%6.2f s: head-end %d has taken over", self._faults.at, role.number)
+                self.last_active, self._is_active = role.number, active
+
+    def forget(self, frame: int, killed: Action) -> None:
+        """When a kill is recorded, and again once its keeper has obeyed: last notes come in between."""
+        self._is_active &= self.last_active not in killed.head_ends
+        for controller in killed.controllers:
+            self._terms.pop(controller, None)
+            self._awaited.pop(controller, None)
+        self.misconfigured.difference_update(killed.relays)
+        for relay in killed.relays:
+            self.served_since[relay], self.served[relay] = frame, 0
+            for point in self.watching.keys() & self._mesh.access_points_at[relay]:
+                self._count_watchers(point, (0,) * len(self._mesh.layers))
+
+    def _count_watchers(self, access_point: int, counts: tuple[int, ...]) -> None:
+        self._record().real_viewers(self._frame(), access_point, counts)
+        self.watching[access_point] = counts
+        if not any(counts):
+            del self.watching[access_point]

@@ -6,8 +6,10 @@
 
 **Fix.** A newcomer now first displaces whoever has longest taken no video, whatever its address. To hold 16,000 places a client must really receive 16,000 streams, which is 6.4 Gbps of the standard base layer.
 
-**Open.** A client that does receive them all is, to the server, exactly a crowd behind one address. Displacing a watcher of the same address was weighed and not built: a hog that keeps
-connecting would then throw out real viewers, who are safe now.
+**Why no fix is left.** Take a full server whose 16,000 connections come from one address and all receive their streams, and one more request from that address. It may be a crowd of 16,001, or a hog and one viewer.
+Watching needs no credential, and a hog can send whatever a player sends, cookies and solved puzzles included, so the server sees the same bytes in both cases and must do the same. If it refuses, the viewer is shut out.
+If it admits by displacing someone, then in the first case it has ended an honest stream, which is promised not to happen, and a hog that keeps connecting could end them all. A larger limit only moves the number.
+Only an identity that costs something could tell the two apart, such as a ticket, or the address behind the NAT. The access point has that address, so a limit for each device belongs there.
 
 **Tests.** `tests/viewers/test_full_server.py`, with an expected failure for what is open.
 

@@ -1,11 +1,12 @@
-# T43 (open): a record's disk that is frozen at the start holds up the start
+# T43: a record's disk that was frozen at the start held up the start
 
 **Found by** an independent tester, a model, who froze the file system first. There was no video for 34 s, until 1.4 s after the thaw.
 
-**Cause.** Moving the last record aside and making the new folder happen before the air starts. The fix of T8 covers only the writing after that.
+**Cause.** Moving the last record aside and making the new folder happened before the air started. The fix of T8 covered only the writing after that.
 
-**Fix.** None was tried. The folder is also the lock that keeps two runs from one record, so the run would have to start without knowing that it has it.
+**Fix.** Both happen in threads, which are given 3 s and 1 s to refuse (`testbed/record_place.py`). After that the run starts without knowing that the folder is its own. So every save begins by claiming it,
+and the recorder learns the outcome through shared memory. Until then rows wait, as on a full disk. If the folder proves to be another's, nothing is written and the run exits 2.
 
-**Test.** `test_a_record_is_begun_without_waiting_for_its_disk`, an expected failure.
+**Tests.** Those that name T43 in `tests/testbed/test_record_folders.py`.
 
-**Cost.** None so far.
+**Cost.** On a frozen disk, earlier records await their audit for one more run, and the page does not count them as restarts.

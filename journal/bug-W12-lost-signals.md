@@ -8,6 +8,8 @@ been forked still had its parent's handlers.
 **Fix.** An interrupt that is passed over is raised again, and any error after one counts as the interrupt (`model/interrupts.py`). Signals are blocked
 across a fork. Exit 1 for want of memory had been mended by the first build of 0.3.0.
 
+That left [a crash](bug-W12-crash-while-compiling.md).
+
 **A first attempt** sent the signal again from a timer. On a busy machine that could arrive inside the very hook that had set it, and be lost again.
 
 **Tests.** `tests/testbed/test_endings.py`, and `test_refusals.py` for memory. The window at a fork has no test.

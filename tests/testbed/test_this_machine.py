@@ -2,17 +2,21 @@
 
 import os
 import socket
+import subprocess
+import sys
+from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
+from lanterncast.cli.main import main
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import load_mesh
 from lanterncast.net.config import LOOPBACK, Settings
 from lanterncast.testbed import job, layout, machine
 from lanterncast.testbed.units import unit_text
-from tests.testbed.rig import LEAN, write_scenario
+from tests.testbed.rig import LEAN, PATIENCE_S, write_scenario
 
 UNIT = "system.slice/lanterncast.service"
 GB = 10**9
@@ -88,3 +92,46 @@ def test_no_run_outlasts_its_counters(frame_ms, days, ladder):
     """T25."""
     last = job.last_frame_of_any_run(replace(load_mesh(ladder).radio, frame_ms=frame_ms)) + 2000 // frame_ms
     assert last < 2**31 and days - 0.01 < last * frame_ms / 1000 / 86_400 < days
+
+
+def test_g9_the_pages_credential_is_shown_to_a_terminal_and_kept_out_of_a_log(ladder, monkeypatch, capsys):
+    seen = []
+
+    def conduct(cluster, *_):
+        said = capsys.readouterr().err
+        file = Path(said.split()[-1])
+        is_private = file.exists() and not file.stat().st_mode & 0o077
+        seen.append(
+            (
+                cluster.page_credential in said,
+                is_private and file.read_text().strip() == cluster.page_credential,
+            )
+        )
+        raise UserError("that is all")
+
+    monkeypatch.setattr("lanterncast.cli.run_command.conduct", conduct)
+    for is_terminal in (False, True):
+        monkeypatch.setattr(sys.stderr, "isatty", lambda is_terminal=is_terminal: is_terminal)
+        main(["run", str(ladder), "--port", "0", "--out", "record"])
+    assert seen == [(False, True), (True, False)]
+
+
+BEFORE_THE_RELAYS_KEEPER = """
+import sys
+from lanterncast.cli.main import main
+from lanterncast.testbed.supervisor import Supervisor
+def start(self, name, *_, **__):
+    if name == "relays:0":
+        print(*sys.modules.keys() & {"numba", "av", "pyarrow", "aiohttp"}, end="")
+        raise KeyboardInterrupt
+Supervisor.start = start
+raise SystemExit(main())
+"""
+
+
+def test_t16_the_relays_are_forked_without_the_large_libraries_that_they_never_use(ladder, tmp_path):
+    words = ("run", ladder, "--port", "0", "--out", tmp_path / "record")
+    done = subprocess.run(
+        [sys.executable, "-c", BEFORE_THE_RELAYS_KEEPER, *words], capture_output=True, timeout=PATIENCE_S
+    )
+    assert (done.returncode, done.stdout) == (130, b"")

@@ -66,12 +66,14 @@ def settings_from(args: argparse.Namespace, mesh: Mesh) -> Settings:
 
 def _sources(given: list[str]) -> str | tuple[str, ...] | None:
     """Paths are made absolute, since a cluster's roles may be started elsewhere, as systemd does."""
+    if not given:  # What is loaded now is in every relay, and slows its fork.
+        return None
     from lanterncast.video.inlets import is_live
     from lanterncast.video.sources import check_forms
 
     check_forms(given)
     videos = tuple(video if is_live(video) else str(Path(video).absolute()) for video in given)
-    return videos if len(videos) > 1 else next(iter(videos), None)
+    return videos if len(videos) > 1 else videos[0]
 
 
 def add_front(parser: argparse.ArgumentParser) -> None:

@@ -1,8 +1,11 @@
 """`lanterncast run`: the whole cluster on this machine."""
 
 import argparse
+import os
 import sys
-from contextlib import ExitStack
+import tempfile
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 from lanterncast.cli import cluster_options as options
@@ -14,6 +17,8 @@ from lanterncast.testbed.job import Job
 from lanterncast.testbed.launcher import conduct
 from lanterncast.testbed.layout import on_this_machine
 from lanterncast.testbed.roles import roles_of
+
+_MEMORY = Path("/dev/shm")
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -62,7 +67,23 @@ def run_here(args: argparse.Namespace, mesh: Mesh, job: Job, state: Path | None,
                 head_ends=job.scenario.head_ends,
             ) as cluster,
             options.state_dir(state) as state_dir,
+            _handed_over(cluster.page_credential),
         ):
-            print(f"The credential for the operator's actions is {cluster.page_credential}", file=sys.stderr)
             ending = record.enter_context(conduct(cluster, mesh, roles_of(cluster), state_dir, job))
         return options.audit_and_report(ending, job, as_json=args.json)
+
+
+@contextmanager
+def _handed_over(credential: str) -> Iterator[None]:
+    """Only a terminal is told it. Others may read a log, so that names a file which only this user can."""
+    with ExitStack() as kept:
+        told = credential
+        if not sys.stderr.isatty():
+            try:
+                file = kept.enter_context(tempfile.TemporaryFile(dir=_MEMORY if _MEMORY.is_dir() else None))
+                os.write(file.fileno(), f"{credential}\n".encode())
+                told = f"in the file /proc/{os.getpid()}/fd/{file.fileno()}"
+            except OSError as error:
+                told = f"shown only on a terminal, since no file can hold it ({error.strerror})"
+        print(f"The credential for the operator's actions is {told}", file=sys.stderr)
+        yield

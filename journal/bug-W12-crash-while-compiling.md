@@ -10,6 +10,9 @@ and after each function, so a long compilation still ends soon. Then 322 first r
 
 **A first attempt** waited for a safe place with a profiling function. A loop that calls only compiled code makes no profiling event of its own, and was never interrupted.
 
+**A second cause** showed in a full run of the tests, as exit -2. CPython notes an interrupt that leaves the `exec` of a string, as when a dataclass is made, even if it is then caught. Under `python -m` it
+ends by SIGINT for that. Running an empty `exec` clears the note.
+
 **Tests.** `tests/testbed/test_endings.py`. Without the fix one of them exits -11.
 
 **Cost.** Ctrl-C waits for the library call that is under way.

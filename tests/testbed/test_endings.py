@@ -19,10 +19,13 @@ raise SystemExit(main.main(["audit", "record"]))
 """
 
 
+def heed_ctrl_c():
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+
+
 def command(*lines, **popen):
     source = COMMAND.format("\n".join(f"    {line}" for line in lines))
-    heed = lambda: signal.signal(signal.SIGINT, signal.SIG_DFL)  # noqa: E731
-    return subprocess.Popen([sys.executable, "-c", source], preexec_fn=heed, **popen)
+    return subprocess.Popen([sys.executable, "-c", source], preexec_fn=heed_ctrl_c, **popen)
 
 
 @pytest.mark.parametrize("verdict", [0, 1])
@@ -88,6 +91,15 @@ def test_an_interrupt_lets_a_library_finish_and_comes_before_the_next_function_i
     )
     with command(*lines, stdout=subprocess.PIPE) as process:
         assert (process.communicate(timeout=PATIENCE_S)[0], process.returncode) == (b"1\n", 130)
+
+
+def test_an_interrupt_while_a_dataclass_is_made_gives_the_usual_exit_code(tmp_path):
+    """W12: Python remembers one that left the `exec` of a string, and under `-m` ends by SIGINT for it."""
+    (tmp_path / "command.py").write_text(COMMAND.format("    exec('signal.raise_signal(signal.SIGINT)')"))
+    done = subprocess.run(
+        [sys.executable, "-m", "command"], cwd=tmp_path, preexec_fn=heed_ctrl_c, timeout=PATIENCE_S
+    )
+    assert done.returncode == 130
 
 
 def test_a_log_that_nobody_takes_holds_up_no_process_and_says_that_it_lost_lines():

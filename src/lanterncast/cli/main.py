@@ -51,6 +51,7 @@ def main(argv: list[str] | None = None) -> int:
         with interrupted_by([signal.SIGINT] * heeds_ctrl_c):
             return _run(argv)
     except KeyboardInterrupt:
+        exec("")  # If it came out of an `exec`, Python would end by SIGINT. The next one makes it forget.
         return 130
     except MemoryError:
         cause = f"out of memory{_memory_limit()}"

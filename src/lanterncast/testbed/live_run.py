@@ -92,7 +92,7 @@ class LiveRun:
         self.acting = Acting(self.faults, notes, self._running_plan)
         self._ailments = Ailments(self.world)
         self._cable_watch = CableWatch(cluster, self.faults, self._later)
-        self.frame = 0
+        self.frame: int = 0
         self.first_frame: int | None = None
         self.commits: deque[Plan] = deque(maxlen=16)
         """The newest ordinary ones."""

@@ -6,7 +6,7 @@
 
 **Fix.** The judging is now one class, `Watch`. Gateways report to the head-ends too, and the leader's heartbeats go there. An active head-end that has heard no leader for 0.15 s
 runs the same `Watch` as a follower, and all that comes of it is an alarm. It takes in reports all the time: one that began when the controllers died would need a second more to learn who is dark.
-The package `head_end` now imports `controller`, and not the other way round.
+The package `head_end` now imports `controller`, and not the other way round. At first that brought the planner with it, and half a second more to every cold start, so an import rule forbids it.
 
 A gateway could have watched as well, but it hears only its own part of the city, and thinks in every frame on the air's critical path.
 

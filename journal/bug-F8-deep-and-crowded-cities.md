@@ -1,22 +1,78 @@
-# F8 and F16: deep paths and crowded frames break the 3 s (open)
+# F8: deep paths and crowded frames break the 3 s (open)
 
-**Found by** the project's own disasters and swarm. F16 is the seeds that had left the documents with no fix shown.
+**Found by** the project's own disasters and swarm. This is also what is left of F2, [F16](bug-F16-seeds-that-left-the-documents.md) and Y3.
 
 | Run | Longest outage, s | Kind |
 |---|---|---|
-| `reboot` 1000, 20038 | 3.87, 3.46 | 81 and 63 hops |
-| `--radios`: `reboot` 20074; swarm 241039 of 400 | 3.64, 3.48 | Frames of 20 ms |
-| `--radios`: `reboot` 20014, 850010; `mass` 20024, 850017; swarm 240321 of 400 | 4.66, 4.82, 3.49, 3.72, 3.32 | Crowded, or deep too |
-| `--radios`: `loss` 700008; swarm 232211, 34317, and 250164 of 900 | 1.5, 0.61, 0.02, 2.08 | Kept |
+| `reboot` 1000, 20038 | 3.99, 3.46 | 81 and 63 hops |
+| `--radios`: `reboot` 20074 | 3.64 | 39 hops, with frames of 20 ms |
+| `--radios`: `reboot` 20014, 850010; `mass` 20024, 850017, 4200268 | 4.66, 3.87, 3.49, 3.88, 3.69 | Crowded |
 
-The swarm no longer draws frames of 40 ms, so 34317 is another run than it was. Its fault was [F7](bug-F7-long-frames.md).
+**Tests.** The expected failures in tests/simulation/test_known_breaches.py. Neither kind is shown to be impossible.
 
-**Deep paths.** A trace of 241039 shows the edge of the dark district moving at the pace at which clocks are set: each relay must measure its oscillator and think before it may send, which takes about three frames a hop.
-Sending sooner would risk promise 1. No cure was tried, and none is shown to be impossible.
+## Deep paths
 
-**Crowded frames.** Half of the relays have no rescue slot. Those whom only they reach wait for a repair, and the rescue puts that repair off.
+In `reboot` 1000 the head-end has its commit after 0.64 s, and starts the rescue after 0.86 s. Nobody may send sooner, even in a turn, since a packet must carry an epoch that does not fall.
+The time then crosses at 3 frames a hop near the gateway and 5 at the far end, where little of the clock's bound is left. Thinking allows 2.
 
-**Tried, and not kept.** Relays that the rescue cannot reach called for none, and ended one early. That cured 850017 and 240321, and shortened 20024. But in 24 fresh crowded disasters it made two breaches of one,
-since those whom the rescue was still lighting lost it.
+Each row is one simulated reboot of a chain. The last four were faked in a scratch copy, to see what building them could gain.
 
-**Tests.** The expected failures in tests/simulation/test_known_breaches.py.
+| Change | 81 hops, s | 39 hops of 20 ms, s |
+|---|---|---|
+| None | 3.97 | 3.64 |
+| A header gives the bound at the relay's last slot, not at the frame's end | 3.97 | 3.64 |
+| Senders think in every frame for 3 s after joining, not 0.5 s | 3.97 | 3.64 |
+| Faked: the bound at mid-frame | 3.68 | 3.64 |
+| Faked: no wander in the rate's bound | 3.69 | 3.64 |
+| Faked: a restarted head-end waits out no lease | 3.69 | 3.38 |
+| Faked: a bound 11 times as wide | 3.09 | 3.08 |
+
+The figures move by about a keyframe's spacing. The two honest changes gained nothing, and no one change is enough.
+
+The last two together might be. A rescue that used only every other slot could bear an error of half a slot, which is that wider bound. It would halve the rescue's room, silence the turns
+while clocks are coarse, and need a second scale in the header. Skipping the lease needs every gateway to fence off its old head-end's feeds. Both change what promise 1 rests on, and were not built.
+
+## Crowded frames
+
+Up to half of the relays have no rescue slot. The traces show two things.
+
+- The rescue holds repairs up though it is known to miss a district, and a second rescue overtakes the plan that would have lit it.
+- Without that, repairs are still too slow. A link between listeners is found down only after four turns, or eight after a reboot, so each repair leans on the next dead link.
+  The base layer alone barely fits, so one repair can move 150 rows.
+
+The rules that were tried:
+
+| | Rule |
+|---|---|
+| A | Relays that the rescue is known to miss do not call for it. |
+| B | Nobody calls while it is known to miss anybody. |
+| C | It ends once it misses at least as many as it has yet to light. |
+| D | It ends after 32 frames if it misses anybody. |
+| E | While it misses anybody, none follows within 3 s of the last. |
+| F | None is called that would miss more than it would light. |
+| G | A repair that strands nobody waits while relays are relighting, as in 0.2.0. |
+| H | A link that a dark relay has not heard since it was out of touch is doubtful. |
+
+Each ran from the same warmed-up state, on 17 hard cases: three of the runs above, and the 14 worst of 79 fresh crowded disasters of 300 relays. Two then ran on all 79.
+
+| Rules | The 17: mean outage, s | Over 3 s | The 79: mean, s | Over 3 s | Worst, s | Rescues |
+|---|---|---|---|---|---|---|
+| None | 3.48 | 9 | 1.44 | 6 | 4.93 | 138 |
+| A, C | 3.02 | 8 | | | | |
+| A, D | 3.05 | 9 | | | | |
+| A, C, E | 2.95 | 7 | 1.33 | 7 | 4.54 | 96 |
+| B, C | 2.84 | 9 | 1.32 | 9 | 3.65 | 77 |
+| B, D | 2.82 | 8 | | | | |
+| A, C, F | 3.09 | 10 | | | | |
+| A, C, F, G | 3.02 | 9 | | | | |
+| H | 3.61 | 13 | | | | |
+| A, C, H | 3.26 | 10 | | | | |
+
+Several cure all three known seeds, and shorten the worst outages. But on the fresh ones none breaks the promise less often, so none was kept.
+
+Not tried: a dark relay's report could name the neighbour that carries it, which would give the planner a path that is known to work.
+
+## The test that 0.3.0's first build removed
+
+0.2.0 tested rule G. Where every relay has a rescue slot, the rescue has replaced it: a relay that tables keep overtaking calls one after a second, and nothing is committed while that runs. In crowded frames it gained nothing, as above.
+What still applies is that no improvement overtakes a relighting relay's table. That had no test, and now has one in tests/controller/test_controller.py, which fails if the rule is taken out.

@@ -5,10 +5,11 @@ import random
 
 import pytest
 
-from lanterncast.controller.lease_length import REPEATS_PER_HOP, SLACK_FRAMES, lease_frames
+from lanterncast.controller.lease_length import REPEATS_PER_HOP, lease_frames
 from lanterncast.maps.generate import SHAPES, generate_city
 from lanterncast.model.mesh import link
 from lanterncast.model.plan import Plan, Row
+from lanterncast.wire.leases import SLACK_FRAMES
 
 
 def slowest_slots(mesh, plan, down_links, down_relay):

@@ -12,6 +12,7 @@ from lanterncast.wire.tenure import Arbiters
 from tests.simulation.stories import layers_at, running, sketch
 
 MESH = sketch("gabc")
+TOO_FAR = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug T50 is open past a grant's term")
 
 
 def throttle(city, monkeypatch, mbps):
@@ -39,6 +40,14 @@ def test_f24_a_thin_line_carries_the_layers_that_fit(mbps, layers, head_ends, tm
     assert city.report.breach_counts.keys() <= {"unasked-switches", "ragged-switch", "running-rows-rise"}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug F24 is open for a line this thin")
+def test_f24_a_line_that_falls_to_little_more_than_the_base_layer_is_soon_lit(tmp_path, monkeypatch):
+    with running(MESH, tmp_path, clean=False) as city:
+        throttle(city, monkeypatch, 0.55)
+        city.wait(6)
+    assert city.report.longest_outage_s < 3
+
+
 def layers_fed(lags):
     """After a report of each of these lags."""
     lines, feed = Lines(MESH), Feed(Stamp(1, 0, 9, 0), (), [(layer, 0, b"") for layer in (1, 2, 3, 4)], 0)
@@ -62,7 +71,7 @@ def test_f24_the_layers_return_and_one_that_failed_is_tried_again_after_a_long_w
     assert layers_fed(fails_at_3 + [1] * round(25 * RETRY_S + 100)) == 4
 
 
-@pytest.mark.parametrize("one_way_s", [0.08, 0.11])
+@pytest.mark.parametrize("one_way_s", [0.08, 0.11, pytest.param(0.15, marks=TOO_FAR)])
 def test_t50_a_standby_that_is_far_from_the_arbiters_takes_over(one_way_s, tmp_path, monkeypatch):
     with running(MESH, tmp_path, head_ends=2) as city:
         arrive, hear = city.head_ends._arrive, city.head_ends._hear

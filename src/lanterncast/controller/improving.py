@@ -14,12 +14,11 @@ from collections.abc import Sequence, Set
 from msgspec import structs
 
 from lanterncast.controller.effects import JobKind, PlanDone, PlanFailed, PlanJob
-from lanterncast.controller.recovery import PROMISE_S
 from lanterncast.model.mesh import Link, Mesh
 from lanterncast.model.plan import Conditions, Plan
 from lanterncast.model.world import USABLE_LOSS
 from lanterncast.planner.local.climb import STYLES
-from lanterncast.wire.cable import Commit
+from lanterncast.wire.cable import PROMISE_S, Commit
 
 IMPROVEMENTS: tuple[JobKind, ...] = ("search", "improve", "renew")
 SHORTEST_WAIT_S, LONGEST_WAIT_S = 0.2, 10.0

@@ -13,11 +13,8 @@ from numpy.typing import NDArray
 from lanterncast.model.mesh import Link, Mesh, link
 from lanterncast.model.native import native
 from lanterncast.model.plan import Plan
-from lanterncast.wire.leases import SENDER_ORDER_FRAMES
+from lanterncast.wire.leases import SLACK_FRAMES
 
-CABLE_FRAMES, THINKING_FRAMES, PROMISED_FRAMES = 5, 2, 4
-SLACK_FRAMES = CABLE_FRAMES + 2 * THINKING_FRAMES + SENDER_ORDER_FRAMES + PROMISED_FRAMES
-"""The gateway thinks, and so does the last sender. Its order must then stand, and promise some more."""
 REPEATS_PER_HOP = 0.25
 """On the worst link that counts, so many packets are lost before one brings the stamp."""
 FAR = 1 << 40

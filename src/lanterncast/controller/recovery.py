@@ -15,8 +15,8 @@ from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Plan
 from lanterncast.planner.time_reach import guard_warning
 from lanterncast.planner.turns import Turns
+from lanterncast.wire.cable import PROMISE_S
 
-PROMISE_S = 3.0
 AIM_S = 2.0
 """Outages are meant to end by now, which leaves the rest of the promise for what nobody has foreseen."""
 CURE_S = 0.6

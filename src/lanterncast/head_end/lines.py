@@ -13,9 +13,9 @@ from collections.abc import Iterable, Iterator
 
 from msgspec.structs import replace
 
-from lanterncast.controller.lease_length import CABLE_FRAMES, SLACK_FRAMES
 from lanterncast.model.mesh import Mesh
 from lanterncast.wire.cable import GATEWAY, Feed, Message, Report, is_among
+from lanterncast.wire.leases import CABLE_FRAMES, SLACK_FRAMES
 
 LATE_FRAMES = SLACK_FRAMES - CABLE_FRAMES
 """Leases begin to lapse about here."""

@@ -21,6 +21,9 @@ from lanterncast.wire.cable import Stamp
 
 SENDER_ORDER_FRAMES = TROUBLE_FRAMES
 """A sender in trouble thinks this often, so a lease must reach it with this much to spare."""
+CABLE_FRAMES, THINKING_FRAMES, PROMISED_FRAMES = 5, 2, 4
+SLACK_FRAMES = CABLE_FRAMES + 2 * THINKING_FRAMES + SENDER_ORDER_FRAMES + PROMISED_FRAMES
+"""In every lease. The gateway thinks, and so does the last sender. Its order must then stand, and promise."""
 
 
 class Lessor:

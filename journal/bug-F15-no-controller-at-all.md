@@ -23,3 +23,7 @@ and the branch was lit in 1.52 s.
 |---|---|
 | The frame is too crowded for the rescue to reach a relay | That takes a new plan, and no plan may run that a majority has not committed. |
 | The only head-end restarts | It cannot tell the newest commit from an older one that a minority shows it, and to stamp an older one would break promise 2. [A standby](../docs/head-ends.md) remembers. |
+
+For the second, take two histories in which the gateway restarts with the head-end, and only controller 2 is left, holding epoch 5. In one, the other two had committed and run epoch 7 while it was cut off.
+The head-end, the gateway and controller 2 see the same in both, so whatever they stamp in one they stamp in the other, where 5 and 6 have been overtaken. Epoch 7 may never have been committed.
+If every gateway has stayed up, they could vouch for the newest stamp, as they do for a standby. That narrower case is not impossible, and was not built. It is an expected failure beside the other tests.

@@ -15,4 +15,4 @@ and the table only when it changes or twice a second. Layers then return one at 
 
 **Cost.** Two small fields on the cables. A thin line drops to the base layer for a second or two once a minute, when the next layer is tried.
 
-**What is left.** A line that falls below about a quarter of the stream takes over 3 s to drain. Only the head-end's log names the line, and not the page or the record, so the audit takes what it does to a switch for the system's fault.
+**What is left.** The queue drains only at the line's spare rate, so a line that falls to little more than the base layer is dark for over 3 s. That is an expected failure. Only the head-end's log names the line, and not the page or the record, so the audit takes what it does to a switch for the system's fault.

@@ -43,8 +43,8 @@ def test_f24_a_thin_line_carries_the_layers_that_fit(mbps, layers, head_ends, tm
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug F24 is open for a line this thin")
 def test_f24_a_line_that_falls_to_little_more_than_the_base_layer_is_soon_lit(tmp_path, monkeypatch):
     with running(MESH, tmp_path, clean=False) as city:
-        throttle(city, monkeypatch, 0.55)
-        city.wait(6)
+        throttle(city, monkeypatch, 0.48)
+        city.wait(8)
     assert city.report.longest_outage_s < 3
 
 
@@ -69,6 +69,20 @@ def test_f24_the_layers_return_and_one_that_failed_is_tried_again_after_a_long_w
     fails_at_3 = fills + [1] * 60 + fills
     assert layers_fed(fails_at_3 + [1] * 500) == 2
     assert layers_fed(fails_at_3 + [1] * round(25 * RETRY_S + 100)) == 4
+
+
+def test_t50_leases_grow_for_a_lone_head_end_that_is_far_from_its_gateway(tmp_path, monkeypatch):
+    """The switch that brings the longer lease is itself heard late."""
+    with running(MESH, tmp_path, clean=False) as city:
+        deliver = city.head_ends._to_gateway
+        monkeypatch.setattr(
+            city.head_ends, "_to_gateway", lambda *what: city._agenda.after(0.3, partial(deliver, *what))
+        )
+        city.wait(3)
+        assert not city.dark()
+        city.wait(15)  # At first the delay looks like a queue.
+        assert layers_at(city, "c") >= 3
+    assert city.report.breach_counts.keys() <= {"ragged-switch"}
 
 
 @pytest.mark.parametrize("one_way_s", [0.08, 0.11, pytest.param(0.15, marks=TOO_FAR)])

@@ -58,6 +58,17 @@ def test_f15_with_no_controller_a_relay_that_restarts_costs_nobody_a_layer(tmp_p
         assert (city.dark(), city.rescues) == ([], [])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug F15 is open for a lone head-end")
+def test_f15_the_only_head_end_restarts_with_no_majority(tmp_path):
+    with running(sketch("ga"), tmp_path) as city:
+        city.do("kill", controllers=[0, 1], head_end=True)
+        city.do("restart", head_end=True)
+        city.wait(4)
+    if not city.report.excused:
+        pytest.fail("the wait was not excused")
+    assert city.report.longest_outage_s < 3
+
+
 def test_f22_a_follower_that_missed_the_end_of_one_rescue_calls_the_next(tmp_path):
     with running(sketch("gacd", "gbec"), tmp_path, reserve=False) as city:
         (follower,) = city.do("isolate", controllers=["follower"]).controllers

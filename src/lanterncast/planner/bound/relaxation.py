@@ -9,6 +9,7 @@ program tight. Its roots are the gateways and the district's rim, which is taken
 """
 
 from collections.abc import Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise
 from time import monotonic
 
@@ -94,7 +95,12 @@ class Relaxation:
             )
         solver.parameters.max_time_in_seconds = max(0.01, deadline - monotonic())
         solver.parameters.num_workers, solver.parameters.linearization_level = 1, 2
-        fits = solver.solve(model) != cp_model.INFEASIBLE
+        solver.parameters.catch_sigint_signal = False
+        with ThreadPoolExecutor(1) as apart:  # so that Ctrl-C is heard meanwhile
+            try:
+                fits = apart.submit(solver.solve, model).result() != cp_model.INFEASIBLE
+            finally:
+                solver.stop_search()
         return Load() if fits else Load(self._frame + 1, tuple(self._crowds))
 
     def _column(self, layer: int, *relays: int) -> int:

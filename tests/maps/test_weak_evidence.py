@@ -7,7 +7,7 @@ import pytest
 from lanterncast.model.mesh import mesh_json
 from tests.maps.test_contacts import sites
 from tests.maps.test_importing import gateways, links
-from tests.maps.test_words import CHAIN, PLACES, SITES, line, sites_with
+from tests.maps.test_words import CHAIN, PLACES, SITES, line, sites_with, third_line, third_link
 
 
 def test_a_blank_reverse_row_keeps_the_measure(imported):
@@ -71,6 +71,72 @@ def test_a_site_known_only_from_links_makes_no_cable(imported):
     assert len(mesh.links) == 2
 
 
+def noted(notes, words):
+    return [item for note in notes if words in note.text for item in note.items]
+
+
+@pytest.mark.parametrize(("heading", "cell"), [("status", ""), ("online", "yes"), ("status", "active")])
+def test_a_blank_status_hides_no_other(imported, heading, cell):
+    """J11."""
+    cells = [f"{cell},active"] * 2 + [",decommissioned"]
+    rows = (f"{name},{at},{own}\n" for (name, at), own in zip(PLACES.items(), cells, strict=True))
+    assert list(imported(f"id,lon,lat,{heading},lifecycle\n{''.join(rows)}")[0].relay_index) == ["oak", "elm"]
+
+
+def test_an_empty_column_of_roles_hides_no_other(imported):
+    """J11."""
+    table = sites_with("colour", "supernode", "", "").replace("id,", "role,id,").replace("\n", "\n,", 3)
+    assert gateways(imported(table)[0]) == {"oak"}
+
+
+def numbered(name, note):
+    return sites_with("notes", "Gateway", "", note).replace("id,", "name,").replace("ash", name)
+
+
+@pytest.mark.parametrize(
+    ("name", "note"),
+    [
+        *(("Node 4", note) for note in ("Planned wireless node", "Planned gateway", "Node 4 is offline")),
+        *(("Node 4", note) for note in ("Supernode - decommissioned", "5 GHz relay (removed)")),
+        *(("Node 4 (planned supernode)", ""), ("4", "Node #4 offline"), ("n04", "Node 4 offline")),
+    ],
+)
+def test_a_remark_whose_subject_is_the_site_drops_it(imported, name, note):
+    """J11."""
+    mesh, notes = imported(numbered(name, note))
+    assert list(mesh.relay_index) == ["oak", "elm"]
+    assert noted(notes, "Sites are what their name or description says")
+
+
+@pytest.mark.parametrize(
+    "note", ["Node 14 is offline", "Supernode 4 offline", "Gateway link planned", "Upgrade planned"]
+)
+def test_a_site_that_stays_despite_such_a_word_is_listed(imported, note):
+    """J11."""
+    mesh, notes = imported(numbered("Node 4", note))
+    assert (len(mesh.relays), len(noted(notes, "of something else"))) == (3, 1)
+
+
+@pytest.mark.parametrize("name", ["Old link (radios removed)", "Old link - antennas removed"])
+def test_a_single_link_leaves_nothing_out(imported, name):
+    """J11."""
+    for third in (third_link("name", name), third_line(name=name), third_line(name.replace("link", "links"))):
+        assert links(imported(SITES, third)[0]) == CHAIN
+
+
+@pytest.mark.parametrize(
+    ("site", "name", "is_radio"),
+    [
+        *(("fiber-pop", name, False) for name in ("fiber", "Fiber backhaul", "oak to fiber-pop (fiber)")),
+        *(("Cable Street", name, True) for name in ("Cable Street", "oak - Cable St", "To Cable St")),
+    ],
+)
+def test_a_word_is_a_sites_name_only_where_the_link_names_that_site(imported, site, name, is_radio):
+    """J11."""
+    mesh, notes = imported(third_link("name", name).replace("ash", site))
+    assert (len(mesh.links), len(noted(notes, "part of a site's name"))) == (2 + is_radio, is_radio)
+
+
 OPEN = pytest.mark.xfail(strict=True, reason="J10: ten digits that could all be dialled are replaced")
 
 
@@ -88,3 +154,23 @@ def test_serial_numbers_and_addresses_stay(imported, form):
 )
 def test_letters_before_a_phone_number_do_not_hide_it(imported, ids):
     assert ids[0] not in imported(sites(*ids))[0].relay_index
+
+
+@pytest.mark.parametrize("form", ["HOME-555-010{}", "JO-555-014{}", "SN-555-014{}", "HK-5550-123{}"])
+def test_nor_do_letters_that_several_share(imported, form):
+    """G10."""
+    mesh, _ = imported(sites(*(form.format(number) for number in range(3))))
+    assert b"555" not in mesh_json(mesh)
+
+
+@pytest.mark.parametrize("mark", [",", ".", " ", "'", "\N{NARROW NO-BREAK SPACE}"])
+def test_a_link_finds_a_site_whose_number_a_spreadsheet_has_grouped(imported, mark):
+    """J12."""
+    table = f'from,to\n7,"1{mark}105"\n"1{mark}105","2{mark}000"\n'
+    assert imported(sites("7", "1105", "2000", "2"), table)[0].links == ((0, 1), (1, 2))
+
+
+def test_nor_is_such_a_number_a_list_of_neighbours(imported):
+    """J12."""
+    table = 'id,lat,lon,parent\n1,52.5,13.4,\n1105,52.501,13.4,1\n7,52.502,13.4,"1,105"\n'
+    assert imported(table)[0].links == ((0, 1), (1, 2))

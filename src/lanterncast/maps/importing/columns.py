@@ -69,7 +69,8 @@ def read_listing(
     survey: Survey, listing: Listing, holds: Holds, of_format: Meanings | None = None
 ) -> list[Fields]:
     """`of_format` has the headings that mean something else in this format, or nothing."""
-    meanings = _meanings(survey, listing, holds, of_format or {})
+    possible = _meanings(survey, listing, holds, of_format or {})
+    meanings = _without_needless_guesses(listing, possible)
     steps: list[list[Step]] = [[] for _ in listing.rows]
     for heading, (name, _) in sorted(meanings.items(), key=lambda pair: pair[1].rank)[::-1]:
         step = heading, name, _reader(heading, name)
@@ -81,6 +82,10 @@ def read_listing(
     ]
     _add_free_text(survey, listing, meanings)
     _settle_blank_flags(survey, listing, meanings)
+    if Meaning("status", TOLD) not in meanings.values():
+        for heading in possible:
+            if heading not in meanings and possible[heading].field == "status":
+                _heed_second_status(survey, listing, heading)
     if "a_node_name" in listing.headings:
         for fields in listing.fields:
             if fields.get("type") in _TERRAGRAPH_TYPES:
@@ -143,6 +148,22 @@ def _settle_blank_flags(survey: Survey, listing: Listing, meanings: dict[str, Me
                 survey.note("assumed", text, listing.wheres[number])
 
 
+def _heed_second_status(survey: Survey, listing: Listing, heading: str) -> None:
+    """A column that only looks like a status yields to a stated one, but not to a blank."""
+    for number in listing.headings[heading]:
+        if in_service(text_of(listing.rows[number][heading])) is not False:
+            continue
+        fields = listing.fields[number]
+        if not fields.keys() & {"status", "online"}:
+            fields["online"], listing.read[heading] = "no", "status"
+            text = f"Where the status is blank, {heading[:40]!r} gives it (--column ignore=HEADING)"
+        elif not any(_rules_out(name, fields.get(name, ""), "sites") for name in ("status", "online")):
+            text = f"A stated status overrules {heading[:40]!r} (--column status=HEADING)"
+        else:
+            continue
+        survey.note("assumed", text, listing.wheres[number])
+
+
 def _meanings(survey: Survey, listing: Listing, holds: Holds, of_format: Meanings) -> dict[str, Meaning]:
     users, meanings = told(survey, listing), {}
     meaning: Meaning | None
@@ -158,23 +179,26 @@ def _meanings(survey: Survey, listing: Listing, holds: Holds, of_format: Meaning
             meaning = meaning or _by_values(listing, heading, holds)
         if meaning and meaning.field in _READ[holds] - {"neighbours"}:
             meanings[heading] = meaning
-    return _without_needless_guesses(meanings)
+    return meanings
 
 
-def _without_needless_guesses(meanings: dict[str, Meaning]) -> dict[str, Meaning]:
+def _without_needless_guesses(listing: Listing, meanings: dict[str, Meaning]) -> dict[str, Meaning]:
     sure, own, named = (
         {name for name, rank in meanings.values() if rank < limit} for limit in (BY_VALUES, FOREIGN, math.inf)
     )
     chosen = {name for name, rank in meanings.values() if rank == TOLD} & {"status", "type"}
-    if sure & {"online", "offline"}:
-        sure.add("status")
+    stated = {
+        name for heading, (name, rank) in meanings.items() if rank < BY_VALUES and _is_used(listing, heading)
+    }
+    if stated & {"online", "offline"}:
+        stated.add("status")
     kept = {}
     for heading, (name, rank) in meanings.items():
         if name in chosen and rank != TOLD:
             continue
         is_half_a_place = any(name in place and not named >= place for place in PLACES)
         is_outdone = (
-            name in sure - {"type"}
+            name in stated - {"type"}
             if rank == BY_VALUES
             else rank >= FOREIGN and any(map(own.issuperset, PLACES))
         )
@@ -182,6 +206,13 @@ def _without_needless_guesses(meanings: dict[str, Meaning]) -> dict[str, Meaning
             is_other_name = rank >= BY_VALUES and name == "id" and "name" in sure
             kept[heading] = Meaning("name" if is_other_name else name, rank)
     return kept
+
+
+def _is_used(listing: Listing, heading: str) -> bool:
+    texts = (
+        text_of(value[0] if value and isinstance(value, list) else value) for value in listing.values(heading)
+    )
+    return any(text and text.lower() not in _BLANK for text in texts)
 
 
 def _fits(listing: Listing, heading: str, meaning: Meaning) -> bool:

@@ -20,7 +20,8 @@ _NO_PHONE = re.compile(
     r")(?![.-]?\d)"
 )
 _HOST_AND_IP = re.compile(rf"(?<=[a-z])[1-9]\d{{0,3}}[-_]{_OCTET}(\.{_OCTET}){{3}}(?![.-]?\d)")
-_CODED = re.compile(r"(?!PH-)([A-Z]{1,4})-\d{3,4}-\d{4}")
+_CODED = re.compile(r"(?!PH-)([A-Z]{1,4}-1\d\d|SN-20\d\d)-\d{4}")
+"""Local numbers hardly ever begin with 1. After `SN` there may be a year instead."""
 _GROUPS = re.compile(r"\d+(?:[ ()./_-]{1,3}\d+)+")
 _LONG_DIGITS = 9
 _SHORT = re.compile(r"(?<!\d)(\d{3,4}[ .-]\d{4}|\d\d([ .-]\d\d){3}|\d{3} \d\d \d{2,3}|0\d+[ /-]\d{5,})\b")
@@ -45,11 +46,11 @@ def contacts_among(ids: Collection[str]) -> set[str]:
 
 
 def _coded_serials(ids: Collection[str]) -> set[str]:
-    """Such as RT-101-2001. Several share the code, as they would not a person's initials."""
+    """Such as RT-101-2001. Several share all but the last group, as people's phones would not."""
     coded = (found for name in ids if (found := _CODED.fullmatch(name)))
     codes = {found[0]: found[1] for found in coded if not _ANNOUNCED.search(found[0].lower())}
     uses = Counter(codes.values())
-    return {name for name, code in codes.items() if uses[code] > 1 or code == "SN"}
+    return {name for name, code in codes.items() if uses[code] > 1 or code.startswith("SN-20")}
 
 
 def _plain(name: str) -> str:

@@ -15,6 +15,7 @@ from lanterncast.maps.importing.words import (
     YES,
     cable_in,
     is_absent,
+    mentions_absence,
     said_of_site,
     says_gateway,
     words_of,
@@ -91,10 +92,7 @@ def flag(fields: Fields, name: str, where: str, *, default: bool) -> bool:
 
 def roof_of(survey: Survey, fields: Fields, where: str, position: Position | None = None) -> Roof:
     if remarks := fields.get("remarks", "") + _aside(fields.get("name", "")):
-        said = said_of_site(remarks)
-        if "status" in fields:
-            said.pop("online", None)
-        fields = said | fields
+        fields = _from_remarks(survey, fields, remarks, where) | fields
     roof = Roof(fields.get("id") or fields.get("name", ""), where, position, record=fields.get("record", ""))
     roof.aliases = tuple(fields["aliases"].split("\n")) if "aliases" in fields else ()
     roof.gateway = flag(fields, "gateway", where, default=False)
@@ -152,6 +150,21 @@ def _count(fields: Fields, name: str, where: str) -> int | None:
     if not (match := re.fullmatch(r"'?(\d{1,4})(?:[.,]00?)?", fields[name])):
         raise UserError(f"{where}: {name} is {fields[name]!r}, not a whole number below 10000")
     return int(match[1])
+
+
+def _from_remarks(survey: Survey, fields: Fields, remarks: str, where: str) -> Fields:
+    """A site's fields overrule them."""
+    said = said_of_site(remarks, (fields.get("id", ""), fields.get("name", "")))
+    if fields.keys() & {"status", "online"}:
+        said.pop("online", None)
+    elif "online" in said:
+        survey.note(
+            "assumed", "Sites are what their name or description says (--column ignore=HEADING)", where
+        )
+    elif mentions_absence(remarks):
+        text = "Sites stay whose name or description seems to say planned or offline of something else"
+        survey.note("assumed", f"{text} (a status settles it)", where)
+    return said
 
 
 def _aside(name: str) -> str:

@@ -25,6 +25,7 @@ SAME_ROOF_M = 2
 """How near each other sites stand for a drawn line to mean any of them."""
 
 _CONTROL = re.compile(r"[\x00-\x1f\x7f-\x9f]")
+_GROUPED = re.compile(r"([1-9]\d{0,2}([,. '\u2019])\d{3}(?:\2\d{3}){0,5})(?:[.,]00)?")
 
 
 class Names:
@@ -144,8 +145,14 @@ def _in_space(positions: Iterable[Position]) -> Points:
     return in_space(np.array(list(positions)).reshape(-1, 2))
 
 
+def ungrouped(name: str) -> str:
+    """A number without the marks that a spreadsheet puts between its thousands."""
+    found = _GROUPED.fullmatch(name)
+    return found[1].replace(found[2], "") if found else name
+
+
 def loosely(name: str) -> str:
-    name = unicodedata.normalize("NFKC", name)
+    name = ungrouped(unicodedata.normalize("NFKC", name))
     if re.fullmatch(r"'?\d{1,20}([.,]00?|([.,]\d{1,20})?E\+\d\d)?", name):  # As spreadsheets write numbers.
         return str(Decimal(name.lstrip("'").replace(",", ".")).normalize())
     return name.casefold().rstrip(".")

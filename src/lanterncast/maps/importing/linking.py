@@ -4,17 +4,15 @@ Of several radios between two sites the best counts, of the two directions the w
 different times the mean. No link that the mesh gets is listed as dropped.
 """
 
-import re
 from collections import defaultdict
 from statistics import fmean
 from typing import NamedTuple
 
 from lanterncast.maps.importing.joining import Names, joined_by
-from lanterncast.maps.importing.survey import Roof, Span, Survey
-from lanterncast.maps.importing.words import cable_in, filed_under
+from lanterncast.maps.importing.survey import Fields, Roof, Span, Survey
+from lanterncast.maps.importing.words import cable_in, said_by, without_names
 from lanterncast.model.mesh import Link, link
 
-_WORD = re.compile(r"[^\W_]+")
 _OFFLINE = "Links that are offline or planned, or end at a site that is"
 _WIRED = "Cable, VPN and other links off the mesh's channel (--radio TYPE)"
 
@@ -102,11 +100,17 @@ def _is_bare(span: Span) -> bool:
     return span.online and span.quality is None and not (span.ends or span.kind or span.status)
 
 
+def _rules_out(said: Fields) -> bool:
+    return "online" in said or bool(cable_in(said.get("type", "")))
+
+
 def _heed_title(survey: Survey, span: Span, *ends: Roof) -> None:
     """Fields overrule it. The sites' names say nothing: a link from Cable Street may well be radio."""
-    own = set(_WORD.findall(" ".join(name for end in ends for name in (end.id, *end.aliases)).lower()))
-    title = _WORD.sub(lambda word: "" if word[0] in own else word[0], span.title[:2000].lower())
-    said, span.title = filed_under(title), ""
+    title, span.title = span.title, ""
+    said = said_by(without_names(title, *((end.id, *end.aliases) for end in ends)))
+    if _rules_out(said_by(title)) and not _rules_out(said) and not (span.kind or span.status):
+        text = "A word in a link's name or description is part of a site's name (a type or status settles it)"
+        survey.note("assumed", text, span.where)
     was = span.online, span.wired
     span.online &= bool(span.status) or "online" not in said
     if not span.kind and (kind := said.get("type")):

@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from lanterncast.maps.importing.columns import read_listing, texts_under, told
 from lanterncast.maps.importing.fields import span_of, text_of
 from lanterncast.maps.importing.headings import TOLD, Meaning, meaning_of
+from lanterncast.maps.importing.joining import ungrouped
 from lanterncast.maps.importing.records import flatten, names_links
 from lanterncast.maps.importing.survey import Listing, Row, Span, Survey
 from lanterncast.model.errors import UserError
@@ -86,6 +87,8 @@ def _rows(survey: Survey, value: object, names: set[str]) -> Iterator[Row]:
         yield from (flatten(survey, item) if isinstance(item, dict) else {_ID: item} for item in value)
     elif text := text_of(value):
         parts = [text] if text in names else re.split(r"[;,|]" if re.search(r"[;,|]", text) else " ", text)
+        if ungrouped(text) in names and not names.issuperset(parts):
+            parts = [ungrouped(text)]
         yield from ({_ID: name} for part in parts if (name := part.strip("[]'\" ")))
 
 

@@ -5,8 +5,9 @@ A status counts as in service only if every word of it is known, since any other
 
 import re
 import unicodedata
+from collections.abc import Iterable
 from functools import lru_cache
-from itertools import pairwise, takewhile
+from itertools import chain, count, pairwise, takewhile
 
 from lanterncast.maps.importing.headings import vocabulary
 
@@ -61,13 +62,15 @@ _MARKUP = re.compile(r"<[^<>]*>|\w+://\S+")
 _CLAUSE_END = re.compile(r"[;,.\n|]")
 _ASIDE = re.compile(r"[()\[\]]| [-\u2013\u2014] ")
 _LEFT_OUT = re.compile(
-    r"([(\[,;]| [-\u2013\u2014] )[\w ]{1,60}s (removed|dropped|deleted|excluded|omitted)\b"
+    r"([(\[,;]| [-\u2013\u2014] )[\w ]{1,60}(?<!radio)(?<!antenna)s"
+    r" (removed|dropped|deleted|excluded|omitted)\b"
 )
 _EITHER = re.compile(r"\b(?=([\w.]+) ?[+&/] ?([\w.]+))")
 _AND = vocabulary("and or nor und")
 _LINKS = vocabulary("link links line lines connection connections")
-_EQUIPMENT = (WIRED | RADIO | _LINKS | GATEWAY) - {"mesh"}
-_ANOTHER_SITE = re.compile(r"\b(node|site|relay|roof|hub) ?#?\d", re.IGNORECASE)
+_SITES = vocabulary("node site relay roof hub") | GATEWAY - {"uplink"}
+_EQUIPMENT = (WIRED | RADIO | _LINKS | {"uplink"}) - {"mesh"}
+_WORD = re.compile(r"[^\W_]+")
 _FED_FROM = re.compile(r"\b(gateway|gw|uplink|connected|connection) ?[:=](?! ?(yes|true|fib))")
 
 
@@ -122,7 +125,12 @@ def says_gateway(text: str) -> bool:
 
 def filed_under(title: str) -> dict[str, str]:
     """The fields that a title implies for all below it: maps file sites as "Planned", and links as "VPN"."""
-    title = _LEFT_OUT.sub("", _DENIED.sub("", _MARKUP.sub(" ", title[:2000]).lower()))
+    return said_by(_LEFT_OUT.sub("", title[:2000].lower()))
+
+
+def said_by(title: str) -> dict[str, str]:
+    """The fields that a record's own title implies. Unlike a folder's, it tells of nothing left out."""
+    title = _DENIED.sub("", _MARKUP.sub(" ", title[:2000]).lower())
     words, cable = words_of(title), cable_in(title)
     fields = {"online": "no"} if is_absent(title) else {}
     is_mixed = cable and words & RADIO and (words & _AND or _lists_both_kinds(title))
@@ -134,20 +142,60 @@ def filed_under(title: str) -> dict[str, str]:
 
 
 def plainly_filed_under(text: str) -> dict[str, str]:
-    """The same, from those clauses of a text that hold nothing else. "Upgrade planned" drops no site."""
+    """`filed_under`, from those clauses of a text that hold nothing else. "Upgrade planned" drops no site."""
     parts = (part for clause in _clauses(_LEFT_OUT.sub("", text[:2000].lower())) for part in clause)
     return filed_under(" ".join(filter(_is_plain, parts)))
 
 
-def said_of_site(remarks: str) -> dict[str, str]:
+def said_of_site(remarks: str, names: Iterable[str]) -> dict[str, str]:
     """Not what is said of its equipment or its neighbours, as in "Second antenna (planned)"."""
     own, fields = list[str](), {}
+    titles = [_in_order(_ASIDE.split(name[:200])[0]) for name in names]
     for clause in _clauses(remarks):
         parts = list(takewhile(_is_plain, clause))
-        if "role" in filed_under(" ".join(parts)):
+        if "role" in said_by(" ".join(parts)):
             fields["role"] = "gateway"
-        own += takewhile(lambda part: not (words_of(part) & _EQUIPMENT or _ANOTHER_SITE.search(part)), parts)
-    return filed_under(" ".join(own)) | fields
+        own += takewhile(lambda part: _is_about(part, titles), parts)
+    return fields | ({"online": "no"} if "online" in said_by(" ".join(own)) else {})
+
+
+def mentions_absence(remarks: str) -> bool:
+    """Of anything at all."""
+    return any("online" in said_by(part) for clause in _clauses(remarks) for part in clause)
+
+
+def without_names(title: str, *ends: Iterable[str]) -> str:
+    """A link's title, less its sites' names. Part of one counts after "to", or beside the other site's."""
+    title = title[:2000].lower()
+    words = _WORD.findall(title)
+    sites = [[own for name in names if (own := _WORD.findall(name[:200].lower()))] for names in ends]
+    hits = [[at for at, word in enumerate(words) if any(word in own for own in site)] for site in sites]
+    gone = set[int]()
+    for site, places in zip(sites, hits, strict=True):
+        whole = [
+            range(at, at + len(own)) for own in site for at in places if words[at : at + len(own)] == own
+        ]
+        partial = [at for at in places if all(hits) or (at and words[at - 1] in ("to", "from"))]
+        gone.update(chain(*whole) if whole else partial)
+    position = count()
+    return _WORD.sub(lambda word: "" if next(position) in gone else word[0], title)
+
+
+def _is_about(part: str, titles: list[tuple[str, ...]]) -> bool:
+    """Whether its subject, the last noun, is the site with these names: a "wireless node" is a node."""
+    order = _in_order(part)
+    for noun, number in pairwise(order):
+        if noun in _SITES and number.isdecimal() and not any(_is_called(own, noun, number) for own in titles):
+            return False
+    nouns = [word for word in order if word in _SITES or word in _EQUIPMENT]
+    return not (nouns and nouns[-1] in _EQUIPMENT) and not _FED_FROM.search(part.lower())
+
+
+def _is_called(title: tuple[str, ...], noun: str, number: str) -> bool:
+    """The site `n04` is "node 4", but `Supernode 4` is not."""
+    return (
+        bool(title) and title[-1].lstrip("0") == number.lstrip("0") and _SITES.intersection(title) <= {noun}
+    )
 
 
 def _clauses(text: str) -> list[list[str]]:

@@ -39,6 +39,27 @@ hear(7100, 7000);
 console.log(JSON.stringify(offsetMs));
 """
 
+UNSHOWN = """
+let nowMs = 0;
+performance.now = () => nowMs;
+globalThis.document = { hidden: false };
+const playback = new Playback({});
+playback.way = { layers: Infinity, player: { start() {}, play() {} } };
+playback.fail = () => (console.log(nowMs), process.exit());
+playback.start();
+for (let tick = 0; tick < 900; tick++) {
+  nowMs = Math.max(stillMs, Math.ceil(tick / atOnce) * atOnce * 33);
+  playback.play({ timeMs: tick * 33, sentMs: tick * 33 }, 1);
+}
+"""
+needs_node = pytest.mark.skipif(not shutil.which("node"), reason="needs Node.js")
+
+
+def with_playback(script):
+    source = (resources.files("lanterncast.web") / "static" / "viewer-playback.js").read_bytes()
+    script = re.sub(rb"(?m)^(export |import .*)", b"", source) + script.encode()
+    return json.loads(subprocess.check_output(["node", "--input-type=module"], input=script))
+
 
 def picture(tick):
     keyframe, layers = shoot_in_a_loop(tick)
@@ -73,11 +94,18 @@ def test_other_programs_get_stamps_in_air_time():
     assert stamps("Lavf/61.7.100")[0] == [tick * 1000 // 30 for tick in TICKS]
 
 
-@pytest.mark.skipif(not shutil.which("node"), reason="needs Node.js")
+@needs_node
 def test_e16_a_picture_that_sat_through_its_relays_pause_does_not_delay_those_after_the_gap():
-    source = (resources.files("lanterncast.web") / "static" / "viewer-playback.js").read_bytes()
-    script = re.sub(rb"(?m)^(export |import .*)", b"", source) + PAUSE.encode()
-    assert json.loads(subprocess.check_output(["node", "--input-type=module"], input=script)) == 100 + 400
+    assert with_playback(PAUSE) == 100 + 400
+
+
+@needs_node
+@pytest.mark.parametrize("at_once", [1, 6])
+@pytest.mark.parametrize("still_ms", [0, 8000, 15000])
+def test_e32_a_decoder_is_blamed_only_for_time_in_which_the_page_ran(still_ms, at_once):
+    """All that came while the page stood still is handled before the decoder can answer. It never does."""
+    blamed_ms = with_playback(f"const stillMs = {still_ms}, atOnce = {at_once};{UNSHOWN}")
+    assert 5000 < blamed_ms - still_ms < 6500
 
 
 def test_e16_nor_does_the_server_hold_those_back_for_it():

@@ -8,7 +8,9 @@ import { MediaPlayer } from "./viewer-media.js";
 
 const MARGIN_MS = 400;
 const REMEMBER_MS = 4000; // pictures are due after the latest of those that came in this time, plus the margin
-const UNSHOWN_PICTURES = 180; // a decoder that shows none of so many has failed without saying so
+const UNSHOWN_PICTURES = 180; // a decoder that shows none of so many has failed without saying so,
+const UNSHOWN_MS = 5500; // if it has had this long
+const STILL_MS = 300; // a longer wait for a picture counts as only this, since the page may have stood still
 const FORGIVE_MS = 30000;
 
 export class Playback {
@@ -16,7 +18,7 @@ export class Playback {
   static async open(video, canvas, events) {
     const playback = new Playback(events);
     const own = {
-      shown: () => ((playback.unshown = 0), events.shown()),
+      shown: () => (playback.trust(), events.shown()),
       failed: () => playback.fail(),
       overloaded: () => playback.recentLayers() > 1 && playback.distrust(playback.ways),
       paused: events.paused,
@@ -44,7 +46,8 @@ export class Playback {
   }
 
   start(header, hasSound) {
-    Object.assign(this, { recent: [], unshown: 0, firstSentMs: null });
+    Object.assign(this, { recent: [], firstSentMs: null });
+    this.trust();
     this.way.player.start(header, hasSound);
   }
 
@@ -57,9 +60,20 @@ export class Playback {
     this.recent = this.recent.filter((earlier) => atMs - earlier.atMs < REMEMBER_MS);
     this.recent.push({ atMs, layers, lateMs: atMs - picture.timeMs });
     if (!this.mostLayers) return;
-    if (!document.hidden && !this.blocked && ++this.unshown > UNSHOWN_PICTURES) return this.fail();
+    if (!document.hidden && !this.blocked && this.isStuck(atMs)) return this.fail();
     const offsetMs = Math.max(...this.recent.map(({ lateMs }) => lateMs)) + MARGIN_MS;
     this.way.player.play(picture, offsetMs, this.pace(atMs));
+  }
+
+  trust() {
+    this.unshown = { pictures: 0, ms: 0, atMs: performance.now() };
+  }
+
+  // Counts one more picture. Those that queued while the page stood still all come before the decoder can answer.
+  isStuck(atMs) {
+    const { pictures, ms, atMs: lastMs } = this.unshown;
+    this.unshown = { pictures: pictures + 1, ms: ms + Math.min(atMs - lastMs, STILL_MS), atMs };
+    return this.unshown.pictures > UNSHOWN_PICTURES && this.unshown.ms > UNSHOWN_MS;
   }
 
   // Air seconds in a second, in tenths: pictures from a machine that is short of CPU come ever later.

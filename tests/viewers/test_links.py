@@ -14,6 +14,7 @@ from lanterncast.maps.generate import generate_city
 from lanterncast.model.mesh import AccessPoint
 from lanterncast.net.config import Address
 from lanterncast.planner.search.first_plan import find_plan
+from lanterncast.web.front.entrance import Entrance
 from tests.viewers.chromium import browser, needs_chromium  # noqa: F401
 from tests.viewers.rooftop import Rooftop
 from tests.web.staged_run import StagedRun, serving
@@ -108,6 +109,24 @@ def test_codes_are_printed_only_for_an_address_that_the_run_serves(
     assert ("<svg" in text, "Phones cannot" in text) == (printed, not printed)
 
 
+PROXIED = [
+    {"X-Forwarded-Host": "tv.test"},
+    {"x-forwarded-host": "tv.test:8080, inner.test", "X-Forwarded-Proto": "http, https"},
+    {"Forwarded": 'for=192.0.2.7;Host="tv.test:8080";proto=http, host=inner.test'},
+]
+
+
+@pytest.mark.parametrize("at_once", [True, False])
+@pytest.mark.parametrize("proxy", PROXIED)
+def test_behind_a_proxy_a_code_leads_to_the_host_that_the_phone_asked_for(front, monkeypatch, proxy, at_once):
+    """E30: such a proxy names its upstream in Host."""
+    front.address = ("0.0.0.0", 9)
+    if not at_once:
+        monkeypatch.setattr(Entrance, "quick_answer", lambda *_: None)
+    assert get(front, "/view/ap0", **proxy).headers["Location"] == "http://tv.test:9/view/ap0"
+    assert re.search("<p>http://tv.test(:8080)?/view/ap0</p>", get(front, "/links", **proxy).text)
+
+
 @needs_chromium
 @pytest.mark.skipif(not shutil.which("zbarimg"), reason="needs zbarimg, from zbar-tools")
 def test_every_printed_code_scans_and_leads_to_its_access_point(front, browser, tmp_path):  # noqa: F811
@@ -140,3 +159,14 @@ def test_a_relay_sends_another_relays_name_to_the_front_port(front_on, asked_as,
         roof.stop()
     assert answer.headers["Location"] == (sent_to and f"http://{sent_to}:8800/view/ap18?layers=2")
     assert answer.status == (307 if sent_to else 404) and "no access point" not in answer.text
+
+
+@pytest.mark.parametrize("proxy", PROXIED)
+def test_a_relay_behind_a_proxy_does_so_too(proxy):
+    """E30."""
+    roof = Rooftop(front=Address("0.0.0.0", 8800))
+    try:
+        answer = get(SimpleNamespace(url=roof.url("")), "/view/ap18", **proxy)
+    finally:
+        roof.stop()
+    assert answer.headers["Location"] == "http://tv.test:8800/view/ap18"

@@ -18,6 +18,7 @@ from aiohttp import WSMsgType, hdrs, web
 
 from lanterncast.model.hosts import host_name
 from lanterncast.model.mesh import Layer, Mesh, Radio
+from lanterncast.model.proxies import asked_host
 from lanterncast.net.config import Address
 from lanterncast.net.transport import Channel
 from lanterncast.relay.viewers import pages
@@ -170,7 +171,7 @@ class ViewerServer:
         name = self._names.find(typed)
         if door not in ("view", "watch", "socket") or name is None:
             onward = self._front if door in ("view", "watch") else None
-            response = elsewhere(onward, host_name(request.host), request.rel_url.raw_path_qs)
+            response = elsewhere(onward, host_name(asked_host(request.headers)), request.rel_url.raw_path_qs)
             if response is None:
                 response = wrong_link("", self._names.nearest(typed) or self._positions)
             response.force_close()

@@ -20,6 +20,7 @@ from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Middleware
 
 from lanterncast.model.hosts import host_name, is_loopback
+from lanterncast.model.proxies import HOST_HEADERS, asked_host
 from lanterncast.web.front.answers import BUSY, MAX_QUICK_BYTES, close_afterwards
 from lanterncast.web.front.entrance import Entrance
 from lanterncast.web.front.rations import Ration
@@ -43,7 +44,7 @@ _STRANGERS_FAULTS = (HttpProcessingError, ConnectionError)
 """Logging them would let anyone fill the log with tracebacks."""
 _TLS_HELLO = b"\x16"
 _REQUEST = re.compile(r"([A-Z]+) (/[!-\"$->@-~]*)(?:\?([!-~]*))? HTTP/1\.[01]\r\n")
-_HOST = re.compile(r"\r\nhost: *([!-~]+) *\r\n", re.IGNORECASE)
+_HOSTS = re.compile(rf"\r\n({'|'.join(HOST_HEADERS)}):([\t -~]*)(?=\r\n)", re.IGNORECASE)
 
 _http_log = logging.getLogger(f"{__name__}.http")
 _http_log.addFilter(
@@ -121,11 +122,13 @@ class Door:
 
     def _quick_answer(self, head: str) -> bytes | None:
         """None for a request that the HTTP server should have."""
-        request, named = _REQUEST.match(head), _HOST.search(head)
+        request = _REQUEST.match(head)
+        named = {name.lower(): value.strip() for name, value in reversed(_HOSTS.findall(head))}
         method, path, query = request.groups("") if request else ("", "", "")
-        host = named and _host_if_allowed(named[1], self._on_loopback)
+        host = _host_if_allowed(named.get("host", ""), self._on_loopback)
+        asked = host and _host_if_allowed(asked_host(named), on_loopback=False)
         plain = method in ("GET", "HEAD") and head.endswith("\r\n\r\n")
-        if plain and host and (answer := self._entrance.quick_answer(path, query, host)):
+        if plain and asked and (answer := self._entrance.quick_answer(path, query, asked)):
             return answer
         kind = "tls" if head.startswith(_TLS_HELLO.decode()) else path if path in OWN_RATIONS else ""
         if self._rations[kind].take(time.monotonic()):

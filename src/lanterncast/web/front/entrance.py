@@ -14,6 +14,7 @@ from msgspec import Struct
 from lanterncast.model.errors import UserError
 from lanterncast.model.hosts import EVERY_HOST, host_name, is_loopback
 from lanterncast.model.mesh import Mesh
+from lanterncast.model.proxies import asked_host, asked_scheme
 from lanterncast.model.world import State
 from lanterncast.net.config import Address, Cluster
 from lanterncast.relay.viewers.links import Names, path_to, relay_down, wrong_link
@@ -93,10 +94,11 @@ class Entrance:
         door, typed = request.match_info["door"], request.match_info["id"]
         if (name := self._names.find(typed)) is None:
             return wrong_link(typed, self._guess(typed))
-        location = self._location(door, name, request.rel_url.raw_query_string, host_name(request.host))
+        host = host_name(_reached_as(request))
+        location = self._location(door, name, request.rel_url.raw_query_string, host)
         return web.Response(status=307, headers={"Location": location}) if location else relay_down()
 
-    def _location(self, door: str, name: str, query: str, asked_host: str) -> str | None:
+    def _location(self, door: str, name: str, query: str, asked: str) -> str | None:
         relay = self._mesh.access_points[self._mesh.access_point_index[name]].relay
         door, ways = door.lower(), self._ways()
         if relay not in ways.addresses or (door == "view" and relay in ways.down):
@@ -104,7 +106,7 @@ class Entrance:
         if ways.down.get(relay) is State.DEAD and self._refusals.take(time.monotonic()):
             return None
         host, port = ways.addresses[relay]
-        address = Address(asked_host if host in EVERY_HOST else host, port)
+        address = Address(asked if host in EVERY_HOST else host, port)
         return f"http://{address}{path_to(door, name)}{query and '?'}{query}"
 
     def _guess(self, typed: str) -> list[str]:
@@ -128,9 +130,8 @@ class Entrance:
         return [place for place, host in named.items() if not is_loopback(host) and host not in EVERY_HOST]
 
     async def _sheet(self, request: web.Request) -> web.Response:
-        reached_as = request.headers.get("X-Forwarded-Host", request.host)
-        scheme = request.headers.get("X-Forwarded-Proto", "http")  # Phones would not trust our own TLS.
-        address = request.query.get("address") or f"{scheme}://{reached_as}"
+        reached_as = _reached_as(request)
+        address = request.query.get("address") or f"{asked_scheme(request.headers)}://{reached_as}"
         names, only = list(self._mesh.access_point_index), request.query.get("only", "")
         if self._sheets >= MAX_SHEETS:
             return busy()
@@ -147,3 +148,7 @@ class Entrance:
             self._sheets -= 1
         headers = {"Content-Security-Policy": link_sheet.POLICY}
         return web.Response(text="".join(parts), content_type="text/html", headers=headers)
+
+
+def _reached_as(request: web.Request) -> str:
+    return asked_host(request.headers) or request.host

@@ -10,7 +10,9 @@ from contextlib import ExitStack, closing
 
 import pytest
 
+from lanterncast.model.mesh import Radio
 from lanterncast.net.config import load_cluster
+from lanterncast.testbed.ailments import STEADY_S
 from tests.testbed.rig import QUICK, Command, Run, eventually, write_ladder
 
 pytestmark = pytest.mark.skipif(not shutil.which("promtool"), reason="needs promtool on PATH")
@@ -40,6 +42,17 @@ def is_well(samples):
     return leads and samples["source_up"] and not any(samples[name] for name in troubles)
 
 
+def scrape_when_well(run):
+    """One look is not enough: a store member is listed only after a grace, or at once if it ailed lately."""
+    frames = []
+
+    def has_been_well(samples):
+        frames[:] = [*frames[:1], samples["frames_total"]] if is_well(samples) else []
+        return frames and frames[-1] - frames[0] > Radio().frames(STEADY_S + 1)
+
+    return scrape_when(run, has_been_well)
+
+
 @pytest.fixture(scope="module")
 def seen(tmp_path_factory):
     """The rules, and a scrape in each state. The shard has a machine of its own, so that it stays dead."""
@@ -64,6 +77,7 @@ def seen(tmp_path_factory):
             run.act(do="restart", **nodes)
             eventually(lambda: not run.status()["down"], "the restart")
             scrape_when(run, is_well)
+        scrape_when_well(run)
         shard.process.kill()
         scrapes["shard"] = scrape_when(run, lambda samples: samples["access_points_dark"])
         (tmp / "alerts.yml").write_text(fetch(run, "/alerts.yml"))

@@ -84,7 +84,7 @@ class Rig:
         self.ports = [bind(Address(LOOPBACK, 0)) for _ in range(count)]
         self.all = range(count)
         self._watermarks = [Watermark() for _ in self.all]
-        self._witnessed = Watermark()
+        self.witnessed = Watermark()
         self._head_end: asyncio.Task[None] | None = None
         unused = Address(LOOPBACK, 0)
         places = tuple(ControllerPlace(LOOPBACK, 0, port.getsockname()[1]) for port in self.ports)
@@ -123,18 +123,18 @@ class Rig:
         return self._head_end is not None
 
     def start_head_end(self) -> None:
-        self._head_end = self._head_end or asyncio.create_task(bear_witness(self.cluster, self._witnessed))
+        self._head_end = self._head_end or asyncio.create_task(bear_witness(self.cluster, self.witnessed))
 
     def kill_head_end(self, *, reboot: bool = False) -> None:
         if self._head_end:
             self._head_end.cancel()
         self._head_end = None
         if reboot:
-            self._witnessed = Watermark()
+            self.witnessed = Watermark()
 
     async def until_witness_is_trusted(self) -> None:
         async with asyncio.timeout(PATIENCE_S):
-            while self._witnessed.level is None:
+            while self.witnessed.level is None:
                 await asyncio.sleep(0.01)
 
     def log(self, seat: int) -> Path:

@@ -2,10 +2,11 @@
 
     python -m benchmarks.store_witness_model
 
-A question may reach it by way of other nodes, at any later time, and its answer may be lost. Its keeper may
-end in good order, and hand its watermark on. The cluster may be set up again with the other number of
-head-ends, which stops every keeper; and one that is stopped may stay so throughout. To keep the states
-few, crashes come only after the last setup, and late questions only in histories that have none.
+A question may reach it by way of other nodes, at any later time, and its answer may be lost. To be told to
+forget is to lose power, as far as the store goes. Its keeper may end in good order, and hand its watermark
+on. The cluster may be set up again with the other number of head-ends, which stops every keeper; and one that
+is stopped may stay so throughout. To keep the states few, crashes come only after the last setup, and late
+questions only in histories that have none.
 """
 
 from collections.abc import Iterator

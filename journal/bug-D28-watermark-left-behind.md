@@ -1,6 +1,6 @@
 # D28: a handed-on watermark could be old
 
-**Found by** a developer, a model, reading the code in order to add the handing on to the store's model. It was not played on real processes.
+**Found by** a developer, a model, reading the code in order to add the handing on to the store's model. An independent tester, a model, found the first cause at the same time, and took the epoch back from 32 to 13 on real processes; its script now passes.
 
 **Causes.** Both came with the fix of T1.
 

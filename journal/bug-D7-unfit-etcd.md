@@ -10,6 +10,9 @@ database is compared with the program's. If the program is older, the controller
 nothing of etcd's that is read again, so it needs no record of the version.
 
 **Tests.** `tests/store/test_binary.py`, and `test_data_of_a_newer_etcd_is_not_called_damaged_and_is_left_as_it_is`. That one edits the version in a real
-database of 3.4. No 3.5 or 3.6 could be had to try.
+database of 3.4.
+
+**Tried later** with Debian's 3.5.16 and 3.5.30. With each, a folder that 0.2.0 wrote under 3.4 went on under 3.5, and then under 3.4 again. One that 0.2.0 wrote under 3.5 was refused under 3.4 with one line
+and no change, and then went on under 3.5. With 3.5.16 the store's tests pass, and `benchmarks.store_faults` lost none of 1,255 commits. Neither Debian nor conda-forge has a 3.6.
 
 **Cost.** A machine with one of those versions, and no network, must be given another.

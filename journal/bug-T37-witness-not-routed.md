@@ -9,4 +9,4 @@ the same as a slow answer on a line. Nothing on this path reads a watermark or m
 
 **Test.** tests/head_end/test_witness_round.py.
 
-**Cost.** One more message on the cables. Such a commit takes 50 ms longer. A founding that needs the witness's testimony still needs a direct line. `benchmarks/store_witness_model.py` has these questions.
+**Cost.** One more message on the cables. Such a commit takes 50 ms longer. A founding still needed a direct line (T52). `benchmarks/store_witness_model.py` has these questions.

@@ -1,15 +1,21 @@
-"""A commit's witness is reached by any path that works (T37)."""
+"""The store's witness is reached by any path that works."""
 
 import asyncio
 
+import pytest
+
 from lanterncast.controller.store.witness import Witnesses
 from lanterncast.head_end import process
+from lanterncast.head_end.witness import testify as answer
 from lanterncast.net.config import LOOPBACK, Address, Cluster
 from lanterncast.net.watermark import Watermark
+from lanterncast.wire import store
 from lanterncast.wire.cable import HEAD_END, Rise
 from lanterncast.wire.store import Level
 from tests.simulation.stories import sketch
 from tests.testbed.test_routes import CONTROLLERS, HEAD, LEADER, NOTICED_BEATS, Wiring
+
+REACHED = Level(9, 1)
 
 
 def test_t37_a_controller_with_no_line_to_the_witness_is_answered_once_it_has_risen(monkeypatch):
@@ -24,17 +30,80 @@ def test_t37_a_controller_with_no_line_to_the_witness_is_answered_once_it_has_ri
 
     async def story():
         witnesses, asked = Witnesses(None, 1), asyncio.Queue()
-        witnesses.send_round = lambda nonce, level: asked.put_nowait(Rise(0, nonce, level))
-        telling = asyncio.create_task(witnesses.tell(Level(9, 1)))
+        witnesses.send_round = lambda nonce, question: asked.put_nowait(Rise(0, nonce, question))
+        telling = asyncio.create_task(witnesses.tell(REACHED))
         question = await asked.get()
-        witnesses.hear_risen(question.nonce + 1)
+        witnesses.hear_round(question.nonce + 1, 0, store.Testimony(REACHED, 1))
         assert await asked.get() == question and not telling.done()
         assert wiring.hearers(LEADER, HEAD_END, question) == [HEAD]
         head_end._hear(question)
         wiring.deliver()
-        assert watermark.level == Level(9, 1) and wiring.heard[LEADER] == [question]
-        witnesses.hear_risen(question.nonce)
+        [reply] = wiring.heard[LEADER]
+        assert watermark.level == REACHED and reply.nonce == question.nonce
+        witnesses.hear_round(reply.nonce, *reply.answer)
         await telling
-        assert witnesses.can_be_told() and not witnesses.can_be_told()
 
     asyncio.run(asyncio.wait_for(story(), 30))
+
+
+@pytest.fixture
+def patient(monkeypatch):
+    monkeypatch.setattr("lanterncast.controller.store.witness.HEARD_S", 60)
+
+
+def without_lines(*watermarks):
+    witnesses = Witnesses(None, len(watermarks))
+
+    def send_round(nonce, question):
+        for seat, watermark in enumerate(watermarks):
+            witnesses.hear_round(nonce, seat, answer(watermark, question))
+
+    witnesses.send_round = send_round
+    return witnesses
+
+
+def test_t52_witnesses_with_no_line_come_to_be_trusted_and_testify_for_a_founding(patient):
+    watermarks = Watermark(), Watermark()
+    witnesses = without_lines(*watermarks)
+
+    async def catch_up():
+        return REACHED
+
+    async def story():
+        assert await witnesses.level() is None and witnesses.present == 2
+        await witnesses.keep_trusted(None, catch_up)
+        watermarks[1].rise(Level(10, 1))
+        assert await witnesses.level() == Level(10, 1)
+
+    asyncio.run(story())
+
+
+def test_t52_a_watermark_that_is_newer_than_the_catching_up_is_not_trusted(patient):
+    witnesses = without_lines(watermark := Watermark())
+
+    async def catch_up_while_the_head_end_reboots():
+        watermark.forget()
+        return REACHED
+
+    async def story():
+        await witnesses.level()
+        await witnesses.keep_trusted(None, catch_up_while_the_head_end_reboots)
+        assert watermark.level is None
+
+    asyncio.run(story())
+
+
+def test_t51_a_witness_that_is_only_ahead_of_one_member_keeps_its_watermark(patient):
+    witnesses = without_lines(watermark := Watermark())
+    watermark.rise(REACHED)
+    watermark.trust()
+
+    async def catch_up():
+        return REACHED
+
+    async def story():
+        await witnesses.level()
+        await witnesses.keep_trusted(Level(8, 1), catch_up)
+        assert watermark.level == REACHED
+
+    asyncio.run(story())

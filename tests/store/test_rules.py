@@ -132,3 +132,8 @@ def test_founders_that_wait_for_a_witness_start_again_as_soon_as_every_controlle
     statuses = {0: founder, 1: founder, 2: Waiting("c")}
     assert reason_to_stop(founder, statuses, 3, witnesses_there=0)[1] < 1
     assert reason_to_stop(founder, statuses, 3, witnesses_there=1)[1] > 1
+
+
+def test_nobody_is_awaited_while_a_founding_is_on_offer():
+    """Far followers take a while to join, and the founder was then said to wait for itself."""
+    assert awaited({0: Running(OURS, starting=True), 1: salvaged("b"), 2: salvaged("c")}, 3, 1) is None

@@ -6,6 +6,7 @@ import shutil
 import pytest
 from msgspec import structs
 
+from benchmarks.store_rig import PATIENCE_S
 from lanterncast.controller.store.files import read_mark
 from lanterncast.head_end.witness import bear_witness
 from lanterncast.net.watermark import Watermark
@@ -150,3 +151,23 @@ async def test_a_head_end_that_was_away_while_there_were_two_does_not_pass_for_t
     await nobody_commits(rig, 0, 2)
     await rig.start(1)
     await assert_holds(rig, commit, 0, 1, 2)
+
+
+@with_controllers(3)
+async def test_a_head_end_that_remembers_a_deleted_store_becomes_a_witness_to_the_new_one(rig):
+    """T51."""
+    cut_power(rig, *rig.all)
+    await rig.start(*rig.all)
+    await commit_on_each(rig)
+    old = rig.witnessed.level
+    rig.kill_head_end()
+    cut_power(rig, *rig.all)
+    await rig.start(*rig.all, disk="empty")
+    commit = await commit_on_each(rig)
+    rig.start_head_end()
+    async with asyncio.timeout(PATIENCE_S):
+        while rig.witnessed.level in (old, None):
+            await asyncio.sleep(0.05)
+    cut_power(rig, *rig.all)
+    await rig.start(0, 1)
+    await assert_holds(rig, commit, 0, 1)

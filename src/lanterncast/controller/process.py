@@ -59,8 +59,8 @@ class _Shell:
         self._cables = Cables(cluster, "controller", index, self._hear)
         self._arbiter = Bystander(CONTROLLER, index, mesh.radio)
         self._store = store
-        store.witnesses.send_round = lambda nonce, level: self._cables.send(
-            HEAD_END, Rise(index, nonce, level)
+        store.witnesses.send_round = lambda nonce, question: self._cables.send(
+            HEAD_END, Rise(index, nonce, question)
         )
         self._isolate(True)  # Until the first tick says otherwise.
         settings = cluster.settings
@@ -96,7 +96,8 @@ class _Shell:
         if self._frame is None:
             return
         if isinstance(message, Rise):
-            self._store.witnesses.hear_risen(message.nonce)
+            if message.answer:
+                self._store.witnesses.hear_round(message.nonce, *message.answer)
         elif isinstance(message, Claim | Detour):
             self._cables.send(f"{HEAD_END} {message.seat}", self._arbiter.answer(message, self._frame))
         else:

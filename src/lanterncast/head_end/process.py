@@ -4,11 +4,13 @@ import asyncio
 import secrets
 import signal
 
+from msgspec.structs import replace
+
 from lanterncast.head_end.launch import videos_of
 from lanterncast.head_end.lines import Mail
 from lanterncast.head_end.paced_studio import PacedStudio
 from lanterncast.head_end.station import PATIENCE_S, Station, open_station
-from lanterncast.head_end.witness import bear_witness
+from lanterncast.head_end.witness import bear_witness, testify
 from lanterncast.model.mesh import Mesh
 from lanterncast.net.cables import Cables
 from lanterncast.net.config import Cluster
@@ -56,8 +58,8 @@ class _Shell:
 
     def _hear(self, message: Message) -> None:
         if isinstance(message, Rise):
-            self._watermark.rise(message.level)
-            self._cables.send(f"{CONTROLLER} {message.controller}", message)
+            answer = self._seat, testify(self._watermark, message.question)
+            self._cables.send(f"{CONTROLLER} {message.controller}", replace(message, answer=answer))
         elif self._station:
             self._post(self._station.hear(message))
 

@@ -10,7 +10,16 @@ from lanterncast.net.config import Address, Cluster
 from lanterncast.net.connections import REDIAL_S, dial
 from lanterncast.net.transport import packed, receive
 from lanterncast.net.watermark import Watermark
-from lanterncast.wire.store import WITNESS, Testify
+from lanterncast.wire.store import WITNESS, Testify, Testimony
+
+
+def testify(watermark: Watermark, question: Testify) -> Testimony:
+    if question.forgets == watermark.name:
+        watermark.forget()
+    watermark.rise(question.level)
+    if question.trusts == watermark.name:
+        watermark.trust()
+    return Testimony(watermark.level, watermark.name)
 
 
 async def bear_witness(cluster: Cluster, watermark: Watermark, seat: int = 0) -> None:
@@ -28,9 +37,5 @@ async def _answer(store: Address, secret: str, name: str, watermark: Watermark) 
             reader, writer = await asyncio.open_connection(sock=connection)
             with contextlib.closing(writer):
                 while True:
-                    question: Testify = await receive(reader, Testify)
-                    watermark.rise(question.level)
-                    if question.complete:
-                        watermark.trust()
-                    writer.write(packed(watermark.level))
+                    writer.write(packed(testify(watermark, await receive(reader, Testify))))
         await asyncio.sleep(REDIAL_S)

@@ -12,6 +12,7 @@ import contextlib
 import hmac
 import mmap
 import os
+import secrets
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -27,12 +28,24 @@ RESTART_S = 600
 
 _PREFIX = "lanterncast-watermark-"
 _BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
-_TRUSTED, _REVISION, _GENERATION = range(3)
+_TRUSTED, _REVISION, _GENERATION, _NAME = range(4)
 
 
 class Watermark:
     def __init__(self) -> None:
         self._words = memoryview(mmap.mmap(-1, mmap.PAGESIZE)).cast("Q")
+        self.forget()
+
+    @property
+    def name(self) -> int:
+        """It has missed no rise since it was given this name. Never 0."""
+        return self._words[_NAME]
+
+    def forget(self) -> None:
+        """Always safe, as a reboot is. In this order, since the process may be killed at any point."""
+        self._words[_TRUSTED] = 0
+        self._words[_NAME] = secrets.randbits(62) + 1
+        self._words[_REVISION] = self._words[_GENERATION] = 0
 
     @property
     def level(self) -> Level | None:
@@ -48,7 +61,7 @@ class Watermark:
         self._words[_REVISION], self._words[_GENERATION] = risen.revision, risen.generation
 
     def trust(self) -> None:
-        """Call once it has risen to what a working cluster held at some moment since it was made."""
+        """Call once it has risen to what a working cluster held at some moment since it was named."""
         self._words[_TRUSTED] = 1
 
 

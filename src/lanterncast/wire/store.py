@@ -19,11 +19,19 @@ class Level(Struct, frozen=True):
 
 
 class Testify(Struct, frozen=True):
-    """The witness rises to `level`. It answers with its own, or with None while that is not trusted."""
+    """The witness rises to `level`. The rest applies only to the watermark of that name."""
 
     level: Level = Level()
-    complete: bool = False
-    """Nothing higher had been committed when this connection was made, so the witness may trust itself."""
+    trusts: int = 0
+    """Nothing higher had been committed when that name was heard, so the witness may trust itself."""
+    forgets: int = 0
+    """It is ahead of the working store, so it remembers another."""
+
+
+class Testimony(Struct, frozen=True):
+    level: Level | None
+    """None while the watermark is not trusted."""
+    name: int
 
 
 class Awaited(Struct, frozen=True):

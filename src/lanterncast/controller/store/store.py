@@ -199,7 +199,7 @@ class Store:
             with contextlib.suppress(EtcdError, TimeoutError):
                 async with asyncio.timeout(DEADLINE_S):
                     caught_up = caught_up or await member.catch_up()
-                    await self.witnesses.keep_trusted(member.catch_up)
+                    await self.witnesses.keep_trusted(self._watermark.level, member.catch_up)
                     await self.readers.update(member.client)
             await asyncio.sleep(2 * WATCH_S)
 

@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable, Container
 
 from lanterncast.controller.store.roll import Roll
-from lanterncast.controller.store.rules import refusal
+from lanterncast.controller.store.rules import offered_founding, refusal
 from lanterncast.controller.store.statuses import (
     Running,
     Status,
@@ -45,7 +45,10 @@ def awaited(statuses: Statuses, seats: int, witnesses_there: int, witnesses: int
         return Awaited(all_but(answering), False, NO_MAJORITY)
     if len(able := answering - troubles.keys()) < majority(seats):
         return Awaited(all_but(able), False, troubles[min(troubles)])
-    if majority(seats) <= len(salvages) < seats:
+    is_offered = any(
+        isinstance(own, Waiting) and offered_founding(own, statuses) for own in statuses.values()
+    )
+    if majority(seats) <= len(salvages) < seats and not is_offered:
         why = "nothing proves that the others hold the newest epoch"
         return Awaited(all_but(salvages), witnesses_there < witnesses, why)
     if len(able) < seats and not witnesses_there:
@@ -71,7 +74,7 @@ async def report_waits(
         await asyncio.sleep(LOOK_S)
         await witnesses.level()
         status, whom = own(), None
-        if not (isinstance(status, Running) and status.has_leader and witnesses.can_be_told()):
+        if not (isinstance(status, Running) and status.has_leader and witnesses.present):
             whom = awaited(await roll.call() | {seat: status}, seats, witnesses.present, witnesses.count)
         if whom is None:
             last_well_s = time.monotonic()

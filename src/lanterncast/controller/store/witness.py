@@ -4,17 +4,20 @@ import asyncio
 import contextlib
 import secrets
 import socket
-from collections.abc import Awaitable, Callable
+import time
+from collections.abc import Awaitable, Callable, Container
 
 from lanterncast.controller.store.peers import Peers
 from lanterncast.controller.store.roll import ANSWER_S
 from lanterncast.controller.store.rules import testimony
 from lanterncast.net.processes import first_of
 from lanterncast.net.transport import packed, receive
-from lanterncast.wire.store import Level, Testify
+from lanterncast.wire.store import Level, Testify, Testimony
 
 ROUND_S = 0.05
 """After so long with no answer on a line, a witness is also asked by way of other nodes."""
+HEARD_S = 0.6
+"""How long it is awaited that way, and then counts as present."""
 
 
 class _Line:
@@ -23,14 +26,14 @@ class _Line:
         self._reader, self._writer = reader, writer
         self._turn = asyncio.Lock()
 
-    async def ask(self, question: Testify) -> Level | None:
+    async def ask(self, question: Testify) -> Testimony:
         """Raises `OSError` if there is no answer. A caller that gives up leaves the line in step."""
         [answer] = await asyncio.shield(asyncio.gather(self._exchange(question), return_exceptions=True))
         if isinstance(answer, BaseException):
             raise ConnectionError from answer
         return answer
 
-    async def _exchange(self, question: Testify) -> Level | None:
+    async def _exchange(self, question: Testify) -> Testimony:
         async with self._turn:
             if self.closed.is_set() or self._writer.is_closing():
                 self.closed.set()
@@ -38,7 +41,7 @@ class _Line:
             try:
                 async with asyncio.timeout(ANSWER_S):
                     self._writer.write(packed(question))
-                    answer: Level | None = await receive(self._reader, Level | None)
+                    answer: Testimony = await receive(self._reader, Testimony)
                     return answer
             except OSError:
                 self.closed.set()
@@ -51,15 +54,18 @@ class Witnesses:
         self._peers = peers
         self._lines: dict[int, _Line] = {}
         self._dialled = asyncio.Condition()
-        self.send_round: Callable[[int, Level], None] = lambda nonce, level: None
-        """Asks the head-ends to rise, by any path that works. Give their answers to `hear_risen`."""
-        self._awaited: dict[int, asyncio.Event] = {}
-        self._answered = False
+        self.send_round: Callable[[int, Testify], None] = lambda nonce, question: None
+        """Asks the head-ends by any path that works. Give their answers to `hear_round`."""
+        self._rounds: dict[int, asyncio.Queue[tuple[int, Testimony]]] = {}
+        self._heard_s: dict[int, float] = {}
 
     @property
     def present(self) -> int:
         """How many there are now. A line is hung up when a question goes unanswered."""
-        return len(self._lines)
+        return sum(map(self._is_present, range(self.count)))
+
+    def _is_present(self, seat: int) -> bool:
+        return seat in self._lines or time.monotonic() < self._heard_s.get(seat, -HEARD_S) + HEARD_S
 
     async def serve(self, label: str, connection: socket.socket) -> None:
         """`label` is the head-end's number."""
@@ -80,14 +86,11 @@ class Witnesses:
                     del self._lines[seat]
 
     async def level(self) -> Level | None:
-        """None unless each answers, and trusts its watermark."""
-
-        async def ask(seat: int) -> Level | None:
-            with contextlib.suppress(OSError):
-                return await self._lines[seat].ask(Testify()) if seat in self._lines else None
-            return None
-
-        return testimony(await asyncio.gather(*map(ask, range(self.count))))
+        """None unless each answers, and trusts its watermark. It also calls for those that have no line."""
+        if len(self._lines) < self.count:
+            self.send_round(0, Testify())
+        answers = await asyncio.gather(*(self._ask(seat, Testify()) for seat in range(self.count)))
+        return testimony([answer.level if answer else None for answer in answers])
 
     async def tell(self, level: Level) -> None:
         """Returns once one has risen, however long they stay away."""
@@ -101,34 +104,51 @@ class Witnesses:
                     await line.ask(Testify(level))
                     return
 
-        async def keep_sending_round() -> None:
-            while True:
-                await asyncio.sleep(ROUND_S)
-                self.send_round(nonce, level)
+        async def tell_round() -> None:
+            await asyncio.sleep(ROUND_S)
+            await self._ask_round(Testify(level), range(self.count))
 
-        # Only an answer to this very question counts, so it proves what a slow one on a line would.
-        nonce = secrets.randbits(62)
-        risen = self._awaited[nonce] = asyncio.Event()
+        await first_of(*map(tell_one, range(self.count)), tell_round())
+
+    async def keep_trusted(self, own: Level | None, catch_up: Callable[[], Awaitable[Level]]) -> None:
+        """For a member of a working store. Each watermark's name is heard before the catching up begins.
+
+        One that is ahead even then is of a store that was deleted or put back, and would stop every founding.
+        """
+        for seat in range(self.count):
+            said = await self._ask(seat, Testify())
+            if said and (said.level is None or (own and said.level.revision > own.revision)):
+                level = await catch_up()
+                if said.level is None:
+                    await self._ask(seat, Testify(level, trusts=said.name))
+                elif said.level.revision > level.revision:
+                    await self._ask(seat, Testify(forgets=said.name))
+
+    def hear_round(self, nonce: int, seat: int, answer: Testimony) -> None:
+        if seat not in self._lines:
+            self._heard_s[seat] = time.monotonic()
+        if nonce in self._rounds:
+            self._rounds[nonce].put_nowait((seat, answer))
+
+    async def _ask(self, seat: int, question: Testify) -> Testimony | None:
+        with contextlib.suppress(OSError):
+            if seat in self._lines:
+                return await self._lines[seat].ask(question)
+            if self._is_present(seat):
+                return await asyncio.wait_for(self._ask_round(question, [seat]), HEARD_S)
+        return None
+
+    async def _ask_round(self, question: Testify, seats: Container[int]) -> Testimony:
+        """Only an answer to this very question counts, so it proves what a slow one on a line would."""
+        nonce = secrets.randbits(62) + 1
+        answers = self._rounds[nonce] = asyncio.Queue()
         try:
-            await first_of(*map(tell_one, range(self.count)), keep_sending_round(), risen.wait())
+            while True:
+                self.send_round(nonce, question)
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(ROUND_S):
+                        while (heard := await answers.get())[0] not in seats:
+                            pass
+                        return heard[1]
         finally:
-            del self._awaited[nonce]
-
-    def can_be_told(self) -> bool:
-        """For the operator. Without a line, it goes by whether the last call's question was answered."""
-        answered, self._answered = self._answered, False
-        if not self.present:
-            self.send_round(0, Level())
-        return answered or self.present > 0
-
-    def hear_risen(self, nonce: int) -> None:
-        self._answered = True
-        if risen := self._awaited.get(nonce):
-            risen.set()
-
-    async def keep_trusted(self, catch_up: Callable[[], Awaitable[Level]]) -> None:
-        """The line is older than the catching up, and the witness's watermark is older than the line."""
-        for line in list(self._lines.values()):
-            with contextlib.suppress(OSError):
-                if await line.ask(Testify()) is None:
-                    await line.ask(Testify(await catch_up(), complete=True))
+            del self._rounds[nonce]

@@ -1,9 +1,13 @@
 """Failures that overlap, as the operator's log tells them."""
 
 from dataclasses import replace
+from unittest.mock import patch
 
 import pytest
 
+from lanterncast.maps.generate import generate_city
+from lanterncast.model.blame import Blame
+from lanterncast.planner.search.first_plan import find_plan
 from lanterncast.web.operator.log import Log
 from lanterncast.web.operator.monitor import Monitor
 from tests.web.staged_run import StagedRun
@@ -78,3 +82,25 @@ def test_a_roof_that_never_had_a_path_has_a_line_that_hides_no_other():
         ("No usable path since launch", ["last"], 3),
         ("Video lost with no new failure", ["near"], 1),
     ]
+
+
+def searches_after_deaths(count):
+    """So many relays die and are restarted between two samples, each by itself, and the city goes dark."""
+    mesh = generate_city(80, 1, "grid")
+    monitor = Monitor(run := StagedRun(mesh, find_plan(mesh, steps=0)))
+    wait(monitor, 2, log := Log(monitor))
+    dead = [site.id for at, site in enumerate(mesh.relays) if mesh.access_points_at[at] and not site.gateway]
+    for relay in dead[:count]:
+        run.do("kill", "outside", relays=[relay])
+        run.do("restart", "outside", relays=[relay])
+    run.served = [0] * len(mesh.relays)
+    with patch.object(Blame, "_last_straws", autospec=True, side_effect=Blame._last_straws) as searches:
+        wait(monitor, 1, log)
+    assert [cost.dark_access_points > 0 for cost in log.costs()] == [True] * count
+    assert sum(cost.dark_ap_s for cost in log.costs()) == pytest.approx(monitor.darkness.total_s.sum())
+    return searches.call_count
+
+
+def test_the_pages_searches_do_not_grow_with_the_deaths():
+    """T56: the air waits for the loop in which this runs. Each death must still be charged with its own."""
+    assert searches_after_deaths(30) < 2 * searches_after_deaths(10)

@@ -19,6 +19,7 @@ those three alone.
 from bisect import bisect_right
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import reduce
 from heapq import heappop, heappush
 from itertools import chain
 from typing import NamedTuple
@@ -33,6 +34,9 @@ LEAD_S = 1.0
 """A picture may take this long to come, so its break can be dated this long before the failure."""
 PROMPT_S = 0.1
 """A picture that takes longer than this was held up by something earlier."""
+
+MOST_IN_A_FRAME = 4
+"""Moments. Each costs a search of the mesh, and hundreds of relays can die in one frame."""
 
 NOBODY = -1
 """Failures are numbered from 0, in order. What was amiss from launch is nobody's doing."""
@@ -74,6 +78,11 @@ class _Faults:
     def __bool__(self) -> bool:
         return bool(self.relays or self.links or self.head_end != _UNHURT)
 
+    def joined(self, later: "_Faults") -> "_Faults":
+        """All that either has out of order, by the failure that came first."""
+        head_end = later.head_end if self.head_end == _UNHURT else self.head_end
+        return _Faults(head_end, later.relays | self.relays, later.links | self.links, later.lossy)
+
     def since(self, first: int) -> "_Faults":
         return _Faults(
             self.head_end if self.head_end >= first else _UNHURT,
@@ -95,6 +104,15 @@ class _Moment:
     """2 if that took something down, 1 if it can otherwise stop video."""
     found: dict[int | tuple[int, bool], dict[int, int]] = field(default_factory=dict)
     """The answers of searches already made."""
+    earliest: int = _UNHURT
+    """Of the other failures that it stands for."""
+
+    def joined(self, later: "_Moment") -> "_Moment":
+        """Stands for both, which are of one frame."""
+        graver = max(later, self, key=lambda moment: (moment.failure != NOBODY, moment.gravity))
+        earliest = min(each for each in (self.earliest, self.failure, later.failure) if each != NOBODY)
+        faults = self.faults.joined(later.faults)
+        return _Moment(self.frame, faults, later.plan, graver.failure, graver.gravity, earliest=earliest)
 
 
 class Blame:
@@ -125,6 +143,8 @@ class Blame:
         )
         took_down = failure in (faults.head_end, *faults.relays.values(), *faults.links.values())
         self._moments.append(_Moment(frame, faults, last.plan, failure, 2 if took_down else stops_video))
+        if len(earlier := self._moments[self._at(frame - 1) + 1 : -1]) >= MOST_IN_A_FRAME:
+            self._moments[-len(earlier) - 1 : -1] = [reduce(_Moment.joined, earlier)]
 
     def switch(self, frame: int, plan: PlanOf) -> None:
         """Call this and `note` in the order of their frames."""
@@ -146,7 +166,7 @@ class Blame:
             for m in [ahead[0], *behind, *ahead[1:]]
             if m.failure != NOBODY and m.frame > start - self._window
         ]
-        since = min((moment.failure for moment in recent), default=_UNHURT)
+        since = min((min(moment.failure, moment.earliest) for moment in recent), default=_UNHURT)
         suspects = chain(
             (
                 self._cause(moment, relay, layer)

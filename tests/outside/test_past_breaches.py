@@ -1,4 +1,4 @@
-"""What the checker has found before. What the system still gets wrong is an xfail."""
+"""What the checker has found before."""
 
 import pytest
 
@@ -6,10 +6,6 @@ from tests.outside.draw import draw_trial
 from tests.outside.schedule import Schedule
 from tests.outside.trial import simulate
 from tests.outside.verdict import judge_folder
-
-
-class KnownBreachError(Exception):
-    pass
 
 
 def clauses_in(folder, seed, seconds):
@@ -28,17 +24,14 @@ def test_among_many_kills_an_outage_is_charged_to_the_one_that_began_it(tmp_path
     assert not clauses_in(tmp_path / "trial", 622004, 32)
 
 
-@pytest.mark.xfail(strict=False, raises=KnownBreachError, reason="Y5")
 @pytest.mark.parametrize(
-    ("seed", "seconds", "clause"),
+    ("seed", "seconds"),
     [
-        pytest.param(2623001, 15, "rescue has-a-cause", id="bursts call a rescue while nobody is dark"),
-        pytest.param(1622003, 42, "rescue is-lifted", id="a rescue ends 2.15 s after 97 links are cut"),
+        pytest.param(2623001, 15, id="bursts while nobody is dark"),
+        pytest.param(1622003, 42, id="97 links are cut"),
     ],
 )
 @pytest.mark.long
-def test_a_known_breach(tmp_path, seed, seconds, clause):
-    clauses = clauses_in(tmp_path / "trial", seed, seconds)
-    assert clauses <= {clause}
-    if clauses:
-        raise KnownBreachError(clause)
+def test_a_rescue_has_a_cause_and_ends_in_time(tmp_path, seed, seconds):
+    """Y5."""
+    assert not clauses_in(tmp_path / "trial", seed, seconds)

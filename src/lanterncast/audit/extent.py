@@ -210,7 +210,8 @@ class Extent:
                 " failures cost while they ran is less exact"
             )
         if self.start:
-            yield f"and it removed all but the failures before frame {self.start}, so the figures begin there"
+            left = "failures" + " and long outages" * self.info.keeps_outages
+            yield f"and it removed all but the {left} before frame {self.start}, so the figures begin there"
         if self.gaps:
             yield f"{self._gap_words}: there {unchecked}"
 

@@ -2,16 +2,18 @@
 
 from collections import defaultdict
 from functools import reduce
+from itertools import pairwise
 
 from lanterncast.audit.commits import Commits
-from lanterncast.audit.history import History
+from lanterncast.audit.extent import Extent
+from lanterncast.audit.history import SHORT_BURST_MS, History
 from lanterncast.audit.pictures import GAP_S, LATE_S
 from lanterncast.audit.report import Clause, Excuse, Findings
-from lanterncast.audit.spans import Span, Steps, at_least, intersect, lasting, subtract, union
+from lanterncast.audit.spans import FOREVER, Span, Steps, at_least, intersect, lasting, subtract, union
 from lanterncast.audit.spool import Service
+from lanterncast.model.history_cap import MAX_OUTAGE_S as MAX_OUTAGE_S
 from lanterncast.model.score import heard_layers
 
-MAX_OUTAGE_S = 3.0
 LAUNCH_S = 10.0
 
 AT_LAUNCH = f"launch is allowed {LAUNCH_S:g} s"
@@ -32,6 +34,7 @@ def check_outages(
     outages: dict[int, list[Span]],
     service: Service,
     first_frame: int,
+    extent: Extent,
     history: History,
     running: Steps,
     commits: Commits,
@@ -54,15 +57,18 @@ def check_outages(
     if not long:
         return []
     for_all, by_relay = _head_end_excuses(history, service, limit), _plan_excuses(history, running, commits)
-    unknown = union((start, end) for start, end, epoch in lasting(running) if commits.is_trimmed(epoch))
+    unknown = _unknown_plans(extent, running, commits)
+    perhaps = intersect(_without_majority(history), unknown) + _unknown_blocks(extent, history)
     excused: dict[str, dict[int, int]] = defaultdict(dict)
     for start, end, relay in long:
-        breaches = unexcused(relay, (start, end), for_all + by_relay[relay])
+        breaches = unexcused(relay, (start, end), for_all + by_relay[relay] + perhaps)
         for a, b in breaches:
             what = f"was reachable without the base layer for {(b - a) * frame_s:.2f} s"
             findings.add(Clause.OUTAGE, a, relay, what)
         if not breaches and unexcused(relay, (start, end), for_all + subtract(by_relay[relay], unknown)):
-            findings.doubt([4], f"a size cap removed the plan that might excuse the outage of frame {start}")
+            findings.doubt(
+                [4], f"the record lacks the plan or the losses that might excuse frame {start}'s outage"
+            )
         elif not breaches:
             waits = HEAD_END_WAITS if intersect([(start, end)], union(for_all)) else PLAN_WAITS
             longest = excused[AT_LAUNCH if at_launch(relay, start, end) else waits]
@@ -75,6 +81,22 @@ def check_outages(
         )
         for why, longest in excused.items()
     ]
+
+
+def _unknown_plans(extent: Extent, running: Steps, commits: Commits) -> list[Span]:
+    """When a size cap has removed the running plan, or the commits that say which that was."""
+    return union(
+        (start, end)
+        for (start, epoch), (end, following) in pairwise([(0, 0), *running, (FOREVER, 0)])
+        if commits.is_trimmed(epoch) or (start < extent.start and following > epoch + 2)
+    )
+
+
+def _unknown_blocks(extent: Extent, history: History) -> list[Span]:
+    """When long bursts may have blocked a link, and `lost` is not there to show it."""
+    bursts = ((start, end, now.amiss.bursts.values()) for start, end, now in lasting(history.situations))
+    long = union((start, end) for start, end, lengths in bursts if max(lengths, default=0) > SHORT_BURST_MS)
+    return subtract(long, extent.air)
 
 
 def _without_majority(history: History) -> list[Span]:

@@ -98,11 +98,13 @@ class Audit:
         self.service = self._verify_service(chains)
         """For each relay, the layers that it served from each frame on."""
         outages = find_outages(self.history, self.service, end)
-        self._outages = {relay: intersect(spans, [(extent.start, end)]) for relay, spans in outages.items()}
+        judged = [(0 if extent.info.keeps_outages else extent.start, end)]
+        self._outages = {relay: intersect(spans, judged) for relay, spans in outages.items()}
         self._excused = check_outages(
             self._outages,
             self.service,
-            self.counted[0],
+            end if self._first_frame is None else min(self._first_frame, end),
+            extent,
             self.history,
             self.running,
             self.commits,

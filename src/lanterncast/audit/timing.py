@@ -12,10 +12,11 @@ from numpy.typing import NDArray
 from lanterncast.audit.claims import Claims
 from lanterncast.audit.extent import Extent
 from lanterncast.audit.history import History
-from lanterncast.audit.outages import LAUNCH_S, MAX_OUTAGE_S, find_outages
+from lanterncast.audit.outages import LAUNCH_S, find_outages
 from lanterncast.audit.quality import WORST_WINDOW_S
 from lanterncast.audit.report import Clause, Findings
 from lanterncast.audit.spans import Span, subtract, union
+from lanterncast.model.history_cap import MAX_OUTAGE_S
 from lanterncast.model.mesh import Radio
 
 MIN_REAL_TIME = 0.9

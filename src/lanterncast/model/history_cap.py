@@ -1,23 +1,27 @@
 """Keeping the main share of a long record within its half of the size cap.
 
 Invariant: from the frame that the mark names, the record says all that it would have said uncut. Of what
-came before, it keeps each failure, and the last word on each relay and access point. The mark is made first,
-so a crash at any point leaves only more than it promises.
+came before, it keeps each failure, all that it takes to judge a long outage, and the last word on each relay
+and access point. The mark is made first, so a crash at any point leaves only more than it promises.
 """
 
 import io
+from collections import deque
 from collections.abc import Callable, Hashable, Iterable, Iterator
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 from msgspec import DecodeError, Struct, json
+from numpy.typing import NDArray
 
-from lanterncast.model.durable import write_durably
+from lanterncast.model.durable import FOREVER, write_durably
 from lanterncast.model.tables import (
     FORGOTTEN,
     LOGS,
+    SPARED,
     TRIMMED_PLANS,
     Table,
     raise_mark,
@@ -26,9 +30,13 @@ from lanterncast.model.tables import (
     written_files,
 )
 from lanterncast.model.text_files import TextFiles
+from lanterncast.model.world import Action, World
 
 MOST_SHARE, KEPT_SHARE = 0.5, 0.4
 """Of the cap. Past the first, it is cut back to the second."""
+MAX_OUTAGE_S = 3.0
+"""By promise 4. Shorter ones are forgotten."""
+PLANS_OF_A_COMMIT = 2
 MARGIN_FRAMES = 1000
 """Of pictures kept before the oldest transmission, whose packets may be older than it."""
 
@@ -45,9 +53,35 @@ class HistoryCap:
 
     unsaved_rows = 0
 
-    def __init__(self, directory: Path, texts: TextFiles, cap_bytes: int) -> None:
-        self._directory, self._texts, self._cap_bytes = directory, texts, cap_bytes
+    def __init__(self, directory: Path, texts: TextFiles, cap_bytes: int, world: World) -> None:
+        self._directory, self._texts, self._cap_bytes, self._world = directory, texts, cap_bytes, world
         self._air_from = 0
+        self._faults: list[list[int]] = [[0] for _ in world.mesh.relays]
+        """For each relay, the frames of its launch and of each event that named it."""
+        self._last_epochs: deque[int] = deque(maxlen=PLANS_OF_A_COMMIT)
+        self._spared: set[int] = set()
+        self._to_spare = 0
+
+    def note_event(self, frame: int, action: Action) -> None:
+        """Only the plans that ran while there was no majority can tell whether that excuses an outage."""
+        for relay in action.relays:
+            self._faults[relay].append(frame)
+        if action.controllers:
+            self._world.apply(action)
+            if not self._world.has_majority():
+                self._spare(self._last_epochs)
+                self._to_spare = PLANS_OF_A_COMMIT  # The next commit shows that none came between.
+
+    def note_commit(self, epoch: int) -> None:
+        self._last_epochs.append(epoch)
+        if self._to_spare:
+            self._to_spare -= 1
+            self._spare([epoch])
+
+    def _spare(self, epochs: Iterable[int]) -> None:
+        for epoch in epochs:
+            self._spared.add(epoch)
+            self._texts.append(f"{SPARED}{epoch}", b"")
 
     def save(self) -> None:
         """It looks only when the air's share has been cut, since until then the whole record fits."""
@@ -72,12 +106,13 @@ class HistoryCap:
         raise_mark(directory, FORGOTTEN, frame)
         for path in _ended_before(directory, "pictures", frame):
             path.unlink()
-        _fold_served(_ended_before(directory, "served", frame))
+        limit = self._world.mesh.radio.frames(MAX_OUTAGE_S)
+        _fold_served(_ended_before(directory, "served", frame), self._faults, limit)
 
         def subject(line: _Line) -> Hashable | None:
             """An old line gives way to a later one on the same subject. One without a subject stays."""
             if line.epoch is not None:  # The last few say which plan ran in that frame.
-                return line.epoch % 4 if line.epoch < plans_from else None
+                return line.epoch % 4 if line.epoch < plans_from and line.epoch not in self._spared else None
             return (line.ap or "") if line.do in (None, "viewers") else None
 
         for name in LOGS:
@@ -91,17 +126,33 @@ def _ended_before(directory: Path, table: Table, frame: int) -> list[Path]:
     return [path for path, name in files[:-1] if name.last_frame < frame]
 
 
-def _fold_served(paths: list[Path]) -> None:
-    """Leaves each relay's last row, in the newest of the files."""
+def _fold_served(paths: list[Path], faults: list[list[int]], limit_frames: int) -> None:
+    """Leaves the rows that still matter, in the newest of the files."""
     if len(paths) < 2:
         return
-    rows = pa.concat_tables(pq.read_table(path, use_threads=False) for path in paths)
-    newest_first = np.argsort(rows["frame"].to_numpy(), kind="stable")[::-1]
-    _, firsts = np.unique(rows["relay"].to_numpy()[newest_first], return_index=True)
-    pq.write_table(rows.take(np.sort(newest_first[firsts])), folded := io.BytesIO(), compression="zstd")
+    files = [pq.read_table(path, use_threads=False) for path in paths]
+    rows, kept = pa.concat_tables(files), []
+    frame, relay, layers = (rows[name].to_numpy() for name in ("frame", "relay", "layers"))
+    order = np.lexsort((frame, relay))
+    for own in np.split(order, np.flatnonzero(np.diff(relay[order])) + 1):
+        # Until the older files have gone, a darkness that began in them must still end in the newest.
+        seam = frame[own[own >= len(rows) - len(files[-1])][:1]].tolist()
+        kept.append(own[_telling(frame[own], layers[own] > 0, faults[relay[own[0]]] + seam, limit_frames)])
+    pq.write_table(rows.take(np.sort(np.concatenate(kept))), folded := io.BytesIO(), compression="zstd")
     write_durably(paths[-1], folded.getvalue())
     for path in paths[:-1]:
         path.unlink()
+
+
+def _telling(frame: NDArray[Any], lit: NDArray[np.bool_], faults: list[int], limit: int) -> NDArray[np.bool_]:
+    """Of one relay's rows in order: the last, and both ends of each darkness that was long or met a fault."""
+    kept, rises = np.zeros(len(frame) + 1, np.bool_), np.append(np.flatnonzero(lit), len(frame))
+    falls = np.append(0, rises[:-1] + 1)  # Where there was no darkness, this is the rise itself.
+    ends = np.append(frame, FOREVER)
+    telling = ends[rises] - ends[falls] > limit
+    telling[np.searchsorted(ends[rises], faults)] = telling[-1] = True
+    kept[rises[telling]] = kept[falls[telling]] = kept[-2] = True
+    return kept[:-1]
 
 
 def _folded(

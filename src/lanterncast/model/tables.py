@@ -58,6 +58,9 @@ TRIMMED_PLANS = "trimmed-before-epoch-"
 FORGOTTEN = "forgotten-before-frame-"
 """The same for the frame from which all else is kept."""
 
+SPARED = "whole/spared-"
+"""The same for an earlier epoch whose plan is kept too."""
+
 FILE_ROWS = 200_000
 FILE_FRAMES = 2000
 
@@ -240,7 +243,8 @@ def _trim_plans(directory: Path) -> None:
         epochs = pq.read_table(min(oldest), columns=["epoch"])["epoch"].to_numpy() if oldest else np.zeros(0)
         lowest = int(epochs[epochs > 0].min()) if epochs.any() else 0
         for path in directory.glob("epochs/*.json"):
-            if path.stem.isdecimal() and int(path.stem) < lowest:
+            is_old = path.stem.isdecimal() and int(path.stem) < lowest
+            if is_old and not (directory / f"{SPARED}{path.stem}").exists():
                 raise_mark(directory, TRIMMED_PLANS, lowest)
                 path.unlink()
 

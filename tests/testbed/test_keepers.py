@@ -252,3 +252,19 @@ def test_a_part_is_started_again_though_one_of_its_threads_cannot_end(city, tmp_
     with closing(Supervisor()) as supervisor:
         supervisor.start("recorder", main, is_role=True)
         asyncio.run(asyncio.wait_for(run(), 30))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug Y3 is open")
+def test_a_crowd_of_restarts_is_forked_within_the_3_s(city, monkeypatch):
+    """These 32 forks take as long in all as those of a few hundred relays on a busy machine."""
+    keeper, fork = Sleepers(city, 32), keeper_module.fork
+    monkeypatch.setattr(keeper_module, "fork", lambda *args: time.sleep(0.1) or fork(*args))
+
+    async def story(give, hear):
+        began_s = time.monotonic()
+        give(Order("restart", tuple(range(32)), life=1, number=1))
+        while len(keeper._children) < 32:
+            await asyncio.sleep(0.01)
+        assert time.monotonic() - began_s < 3
+
+    conduct(city, keeper.run(), story)

@@ -9,4 +9,4 @@ and the recorder learns the outcome through shared memory. Until then rows wait,
 
 **Tests.** Those that name T43 in `tests/testbed/test_record_folders.py`.
 
-**Cost.** On a frozen disk, earlier records await their audit for one more run, and the page does not count them as restarts.
+**Cost.** None. It led to [W50](bug-W50-frozen-start-skips-the-audit.md), and leaves [T54](bug-T54-restart-on-a-frozen-disk.md).

@@ -11,4 +11,4 @@ A record's folders are made as soon as there is room, before any of its files.
 
 **Tests.** Those that name T44 and T46 in `tests/testbed/test_record_folders.py`. One tries every pair of a record's entries.
 
-**Cost.** A folder that holds only an `events.jsonl` of the user's is moved aside, where it was refused.
+**Cost.** None. It led to [D33](bug-D33-scenario-taken-for-a-record.md).

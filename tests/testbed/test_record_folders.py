@@ -1,5 +1,6 @@
 """What `--out` may move, and what becomes of a record when the next run comes."""
 
+import asyncio
 import errno
 import itertools
 import json
@@ -8,13 +9,14 @@ import shutil
 import threading
 from contextlib import ExitStack
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import pytest
 
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import load_mesh
 from lanterncast.model.record import AirWriter, RecordWriter, check_unused
-from lanterncast.model.scenario import Scenario
+from lanterncast.model.scenario import MAX_SECONDS, Scenario
 from lanterncast.testbed import backlog, folders, record_place
 from lanterncast.testbed.folders import make_way_for_record
 from lanterncast.testbed.job import Job
@@ -282,3 +284,58 @@ def test_the_cap_on_earlier_records_neither_counts_nor_deletes_the_users_files(t
     assert (first / "mesh.json").exists()
     folders.cap_earlier_records(out, 1)
     assert {str(path.relative_to(first)) for path in first.rglob("*") if path.is_file()} == set(mine)
+
+
+@pytest.mark.parametrize("linked", ["record.1", "record.1/whole"])
+def test_the_cap_deletes_nothing_through_a_link(tmp_path, ladder, linked):
+    """D32."""
+    for _ in range(3):
+        begin_record(out := tmp_path / "record", ladder)
+        (out / folders.OPEN_ENDED).touch()
+    archive = (tmp_path / linked).rename(tmp_path / "archive")
+    (tmp_path / linked).symlink_to(archive)
+    before = set(archive.rglob("*"))
+    folders.cap_earlier_records(out, 1)
+    assert before and set(archive.rglob("*")) == before
+
+
+@pytest.mark.parametrize("name", ["events.jsonl", "viewers.jsonl", "sources.jsonl"])
+def test_a_folder_that_holds_only_a_scenario_with_a_logs_name_is_refused(tmp_path, name):
+    """D33."""
+    (out := tmp_path / "festival").mkdir()
+    (out / name).write_text('{"seconds": 5}\n')
+    with pytest.raises(UserError, match="not empty"):
+        check_unused(make_way_for_record(out))
+
+
+def test_a_run_that_starts_on_a_frozen_disk_audits_and_counts_the_one_before_after_the_thaw(
+    tmp_path, ladder, monkeypatch
+):
+    """W50."""
+    begin_record(out := tmp_path / "record", ladder)
+    (out / folders.OPEN_ENDED).touch()
+    thawed, audited = threading.Event(), AsyncMock()
+    monkeypatch.setattr(Path, "touch", lambda _: thawed.wait())
+    monkeypatch.setattr(record_place, "PATIENCE_S", 0)
+    monkeypatch.setattr(record_place, "audit_in_turn", audited, raising=False)
+    with ExitStack() as afterwards:
+        place = record_place.RecordPlace(Job(Scenario(MAX_SECONDS), out, is_service=True), afterwards)
+        restarts = place.restarts
+        thawed.set(), place.claim(), place.release()
+        assert len(restarts) == 1 and place.owes_audits
+        asyncio.run(place.audit_earlier())
+    audited.assert_awaited_once_with([tmp_path / "record.1"])
+
+
+@pytest.mark.xfail(strict=True, raises=UserError, reason="bug T54 is open")
+def test_a_run_can_start_while_the_last_waits_to_close_its_record(tmp_path, ladder, monkeypatch):
+    job, thawed = Job(Scenario(1), tmp_path / "record"), threading.Event()
+    with ExitStack() as afterwards:
+        last = record_place.RecordPlace(job, afterwards)
+        record = RecordWriter(last.out, load_mesh(ladder), mode="run", take_folder=last.claim)
+        record._saver.save()
+        monkeypatch.setattr(os, "fsync", lambda _: thawed.wait())
+        monkeypatch.setattr(record_place, "PATIENCE_S", 60)
+        (ending := threading.Thread(target=lambda: (record.close(), last.release()))).start()
+        afterwards.callback(ending.join), afterwards.callback(thawed.set)
+        record_place.RecordPlace(job, afterwards)

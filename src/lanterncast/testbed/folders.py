@@ -23,6 +23,7 @@ AUDITED = "audited"
 
 _FOLDERS, _COMMITS = (*FOLDERS, "whole"), "commits.jsonl"
 _COMMON_NAMES = {"mesh.json", "run.json", "report.json"}
+_SCENARIO_NAMES = {"events.jsonl", "viewers.jsonl", "sources.jsonl"}
 _MARKS = f"{OPEN_ENDED}|{AUDITED}|(numbered-|{TRIMMED}|{TRIMMED_PLANS}|{FORGOTTEN})[0-9]+"
 _OWN_FILES = {
     "": rf"(mesh|run|report)\.json|\.(mesh|run|report)|\.?({'|'.join(map(re.escape, LOGS))})|{_MARKS}",
@@ -50,11 +51,13 @@ def followed(folder: Path) -> Iterator[Path]:
 
 
 def _contents(folder: Path) -> tuple[list[Path], list[Path]]:
-    """The files that a run would have written, and whatever else is there beside its folders."""
-    ours = [folder / name for name in _FOLDERS if (folder / name).is_dir()]
+    """The files that a run would have written, and whatever else is there beside its folders, links too."""
+    ours = [path for name in _FOLDERS if (path := folder / name).is_dir() and not path.is_symlink()]
     paths = [path for within in (folder, *ours) for path in within.glob("*") if path not in ours]
 
     def is_own(path: Path) -> bool:
+        if path.is_symlink():
+            return False
         within = "" if path.parent == folder else path.parent.name
         if within in _OWN_FILES:
             return bool(re.fullmatch(_OWN_FILES[within], path.name)) and not path.is_dir()
@@ -71,7 +74,8 @@ def is_record(folder: Path) -> bool:
     own, others = _contents(folder)
     names = {path.name for path in own}
     may_be_the_users = others or (names & _COMMON_NAMES and "run.json" not in names)
-    is_telling = has_folders or (names - _COMMON_NAMES and names != {_COMMITS})
+    scenarios = {path.name for path in own if path.name in _SCENARIO_NAMES and path.stat().st_size}
+    is_telling = has_folders or (names - _COMMON_NAMES - scenarios and names != {_COMMITS})
     return bool(is_telling and not may_be_the_users)
 
 
@@ -186,7 +190,7 @@ def cap_earlier_records(out: Path, cap_bytes: int) -> None:
     numbered = (
         r for r in earlier_records(out) if r != out.resolve().parent and (r / numbered_mark(r)).exists()
     )
-    records = [record for record in numbered if (record / OPEN_ENDED).exists()]
+    records = [record for record in numbered if (record / OPEN_ENDED).exists() and not record.is_symlink()]
     sizes = {record: sum(path.lstat().st_size for path in _contents(record)[0]) for record in records}
     total, audited = sum(sizes.values()), set(filter(is_audited, records))
     for record in sorted(records[:0:-1], key=lambda record: record not in audited):

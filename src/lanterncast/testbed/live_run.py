@@ -4,7 +4,7 @@ import asyncio
 import logging
 import socket
 from collections import Counter, deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from functools import cached_property
 
 from msgspec.structs import replace
@@ -107,7 +107,7 @@ class LiveRun:
         """Why the run cannot go on."""
         self.unasked = Counter[Cause]()
         """How many nodes have been killed or paused with nobody asking, by cause."""
-        self.restarts: tuple[float, ...] = ()
+        self.restarts: Sequence[float] = ()
         self.ending = self.halted = False
 
         self._cluster, self._mesh = cluster, mesh

@@ -4,6 +4,7 @@ Invariant: no process of the run writes there until the folder has been found em
 answers promptly gives its refusals before the run starts. Otherwise the rows wait in memory.
 """
 
+import asyncio
 import logging
 import mmap
 import threading
@@ -16,7 +17,7 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.record import check_unused
 from lanterncast.model.scratch import held
 from lanterncast.testbed import folders
-from lanterncast.testbed.backlog import unaudited
+from lanterncast.testbed.backlog import audit_in_turn, unaudited
 from lanterncast.testbed.job import Job
 
 PATIENCE_S = 3
@@ -31,8 +32,10 @@ class RecordPlace:
         """Make it before the recorder is forked. `kept` is good until `afterwards` is closed."""
         self.kept: Path | None = None
         """Leads to the record, even if the next run moves it. None until the folder is ours."""
-        self.restarts: tuple[float, ...] = ()
-        self.unaudited: list[Path] = []
+        self.restarts: list[float] = []
+        """Filled in once the disk has answered."""
+        self.owes_audits = job.is_service or job.continues
+        """False once it is known that no earlier record awaits one."""
         self._job, self._afterwards, self._found = job, afterwards, job.out
         self._lock, self._way_made = ExitStack(), threading.Event()
         self._state = mmap.mmap(-1, 1)
@@ -49,8 +52,8 @@ class RecordPlace:
             check_unused(out)
             if job.open_ended and job.cap_bytes:
                 folders.cap_earlier_records(out, job.cap_bytes)
-            self.restarts = folders.restarts_before(out) if job.open_ended else ()
-            self.unaudited = unaudited(out) if job.is_service or job.continues else []
+            self.restarts += folders.restarts_before(out) if job.open_ended else ()
+            self.owes_audits = self.owes_audits and bool(unaudited(out))
         finally:
             self._way_made.set()
 
@@ -80,6 +83,12 @@ class RecordPlace:
             time.sleep(_LOOK_S)
         if self._state[0] == _REFUSED:
             raise UserError(f"it has no folder yet in {self.out}")
+
+    async def audit_earlier(self) -> None:
+        """For a process of its own. The last record may have yet to make way."""
+        while self._state[0] == _TRYING:
+            await asyncio.sleep(_LOOK_S)
+        await audit_in_turn(unaudited(self.out))
 
     def release(self) -> None:
         """The next run may move the record."""

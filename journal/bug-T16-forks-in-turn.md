@@ -11,3 +11,24 @@ was recorded as stalled.
 
 **Cost.** On 4 cores of a busy machine, forking 449 relays took 9.0 and 9.6 s, against 10.7 and 11.3 s in one turn. The tester's run still exits 1,
 with or without this fix, since that is longer than promise 4 allows. Such a group is over three times the size that docs/running.md advises.
+
+## Where the time goes (the rest is open, as part of Y3)
+
+The tester's case was run once before and once after a second fix, on 4 cores of a busy machine. The figures count until the last of 448 relays had been forked.
+
+| | Before | After |
+|---|---|---|
+| Wall time | 15.6 s | 9.6 s |
+| CPU of the keeper, nearly all in `fork` | 4.6 s | 3.2 s |
+| CPU of the relays | 17.7 s | 15.2 s |
+| CPU of the controllers and the head-end | 15.2 s | 12.1 s |
+| Longest outage, in air time | 6.48 s | 5.62 s |
+
+**The second fix.** The launcher loaded numba, for one constant of the hub's, and PyAV before it forked the relays' keeper. So each fork copied 904 mappings, and now 577. A test in `tests/testbed/test_this_machine.py` holds that.
+
+**Why it is still open.** All processes together take about 35 s of CPU, of which forking is a tenth. Four cores cannot do that in 3 s, and this city already takes 2.7 of them while nothing fails. The promise is broken,
+not merely unshown, because the air waits for a relay that thinks but not for one that boots. Holding the air for boots was weighed and not built: it would freeze every other viewer, and only change the verdict's name.
+
+**The outages that grew** with the first fix, from 5.3-6.9 s to 5.8-10.7 s, were not traced. They are in air time, and the air used to stand for 2 s of the forking, which is the likely reason.
+
+**Test.** `test_a_crowd_of_restarts_is_forked_within_the_3_s`, an expected failure.

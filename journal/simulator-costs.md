@@ -38,6 +38,12 @@ nycmesh with weak links, so its charge was about halved. A renewal in lantern-ba
 110 ms, and a short search in nycmesh 229 ms, so those rose. One job is left above its charge: a repair of 216 ms between two like ones
 of 28 ms, which was probably the simulator's own garbage collection.
 
+## After the fixes of 0.3.0
+
+About 2,000 jobs were timed again, on a shared machine: the swarm's cities, old-town, three-hubs, lantern-bay-tight, nycmesh with weak links, and the start of lantern-bay's rain.
+Only nycmesh, whose largest hub has 102 links, was too kind. A repair under loss took 331 ms for a charge of 119, and a search 455 for 302, or 325 without loss. So repairs and searches
+now have the hubs' term too. One search of 396 in the swarm's cities took 401 ms for a charge of 152, and was not explained. Metro and renewals were not timed again.
+
 ## What is still too kind
 
 One of 66 store members took 5.6 s to rejoin. One keeper that restarts 120 relays takes 0.9 s over the last of them, where the model

@@ -36,8 +36,9 @@ STEP_S = (0.004, 0.004)
 """For each step of a search: once, and for each thousand links."""
 GROWTH = 1.3
 """Past a thousand relays, their cost grows as this power of their number."""
-HUB_LINKS, HUB_S = 30, 0.005
-"""An improvement under loss costs more for each thousand relays and each link of a hub beyond so many."""
+HUB_LINKS = 30
+HUB_S = {"repair": (0, 0.0032), "improve": (0, 0.005), "search": (0.0005, 0.0027), "renew": (0, 0)}
+"""Without loss and with it, for each thousand relays and each link of the largest hub past `HUB_LINKS`."""
 
 
 def store_write_s(swap: SwapStore) -> float:
@@ -51,8 +52,8 @@ def planning_s(mesh: Mesh, done: PlanDone | PlanFailed) -> float:
     if job.plan is None:
         return 0
     once_s, relays_s, links_s, rows_s = JOB_S[job.kind]
-    if job.kind == "improve" and job.conditions.losses:
-        relays_s += HUB_S * max(0, max(map(len, mesh.neighbours)) - HUB_LINKS)
+    hub_links = max(0, max(map(len, mesh.neighbours)) - HUB_LINKS)
+    relays_s += HUB_S[job.kind][bool(job.conditions.losses)] * hub_links
     thousands = len(mesh.relays) / 1000
     plan = done.plan if isinstance(done, PlanDone) else job.plan
     rows = sum(new != old for new, old in zip(plan.rows, job.plan.rows, strict=True))

@@ -24,6 +24,8 @@ from lanterncast.controller.store.keys import Contents, Entry, Version
 FIRST_REPEAT_S = (0.05, 0.3)
 """A write is first repeated after twice the time that the last one took, within these bounds."""
 REPEAT_GROWTH = 1.2
+SLOWEST_BYTES_PER_S = 2e6
+"""A large write is given longer, or its repeats would be what holds it up."""
 
 
 class Client:
@@ -129,6 +131,7 @@ class Client:
         """
         attempts: list[asyncio.Task[None]] = []
         patience_s = min(max(2 * self._write_s, FIRST_REPEAT_S[0]), FIRST_REPEAT_S[1])
+        patience_s += len(msgspec.msgpack.encode(request)) / SLOWEST_BYTES_PER_S
         answered: asyncio.Future[Json] = asyncio.get_running_loop().create_future()
 
         async def attempt() -> None:

@@ -16,6 +16,8 @@ On real processes, with 40 relays and 40 ms each way between controllers, the le
 
 So on this mesh the outage was already within 3 s, presumably by the rescue of 0.3.0's first build, which needs no commit. The fix brings the repair itself within them.
 
+A restart of every controller with the head-end still breaks them: see T58.
+
 **Test.** `tests/store/test_peers.py`.
 
 **Cost.** Up to four idle connections to each other controller.

@@ -10,6 +10,8 @@
 was 0.25 s, and with it cut off 0.35 s, in two runs. With 1% of all packets lost for 60 s, nothing was paused. Jitter was not tried, since the kernel had no
 netem, and nor was a large city.
 
+Later, through a router that lost 1% of packets and held each for 0 to 10 ms, 30 relays on two machines ran for 60 s at 0.996 of real time, and nothing was paused.
+
 **Tests.** `tests/testbed/test_silent_machines.py`.
 
 **Cost.** The ports must be open for UDP too. Without it the lines work as before.

@@ -1,0 +1,13 @@
+# T58: far controllers that all restart with the only head-end break the 3 s (open)
+
+**Found by** a developer, a model, on real processes in network namespaces: 30 relays on three cores, and a router of its own that held packets between controllers for 40 ms each way.
+In six restarts of every controller and the head-end, the outage was 2.9 to 3.4 s. With 1% loss and jitter as well it was up to 4.0 s, at 0.85 of real time.
+
+**Cause.** A lone head-end that has restarted needs a swap, and that needs a founding: over twenty round trips in a row. A new connection costs three, and there is one for the
+roll and another for etcd's tunnels. Then come the salvage, the offer, the election, the seed, and two settlings. It is 2.1 to 2.3 s with nothing else running.
+
+**A failed attempt.** A follower refuses the founder's first tunnels, which are dialled again. Holding them until its etcd was ready gave 3.3 to 3.8 s, which is no better, and was not kept.
+
+**Not tried.** Sending a question behind the greeting, dialling tunnels during the wait, or letting a lone head-end inherit its epoch from the gateways, which would need no store.
+
+**Test.** An expected failure in `tests/store/test_far_controllers.py`.

@@ -1,0 +1,55 @@
+"""Controllers that are 80 ms apart, on real processes."""
+
+import asyncio
+import socket
+import time
+
+import pytest
+
+from lanterncast.controller.store import peers
+from lanterncast.net.connections import dial_once
+from tests.store.stories import commit_on_each, run_of
+
+pytestmark = pytest.mark.real_time
+
+ONE_WAY_S = 0.04
+HANDSHAKE_TRIPS = 3
+"""TCP, TLS and the greeting."""
+REST_OF_OUTAGE_S = 1.2
+"""Starting the processes, and after the first swap the head-end's lease and keyframe."""
+PUMPS = set()
+
+
+async def pump(reader, writer):
+    loop = asyncio.get_running_loop()
+    try:
+        while data := await reader.read(1 << 16):
+            loop.call_later(ONE_WAY_S, writer.write, data)
+    finally:
+        loop.call_later(ONE_WAY_S, writer.close)
+
+
+async def dial_far(*arguments):
+    await asyncio.sleep(2 * ONE_WAY_S * HANDSHAKE_TRIPS)
+    far = await asyncio.open_connection(sock=await dial_once(*arguments))
+    ours, theirs = socket.socketpair()
+    near = await asyncio.open_connection(sock=ours)
+    PUMPS.add(asyncio.gather(pump(near[0], far[1]), pump(far[0], near[1]), return_exceptions=True))
+    return theirs
+
+
+@pytest.mark.xfail(strict=False, reason="T58: a founding takes over twenty round trips")
+def test_far_controllers_that_all_restart_leave_a_restarted_head_end_time_to_keep_the_3_s(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(peers, "dial_once", dial_far)
+
+    async def story(rig):
+        await commit_on_each(rig)
+        rig.kill(*rig.all)
+        began = time.monotonic()
+        await rig.start(*rig.all)
+        await rig.commit(0)
+        return time.monotonic() - began
+
+    assert run_of(3, tmp_path, story) < 3 - REST_OF_OUTAGE_S

@@ -265,6 +265,31 @@ def test_viewers_are_let_go_and_turned_away_when_their_relay_stays_dead(roof, mo
         assert just_before_a_restart.recv(12) == b"HTTP/1.1 200"
 
 
+def test_players_who_were_about_to_be_let_go_stay_if_their_relay_returns(roof, monkeypatch):
+    """T53. The cut comes due only when the test says, after the relay is back."""
+    due, call_later, never_s = [], roof._loop.call_later, 12345
+
+    def note(delay_s, callback, *args, **options):
+        timer = call_later(delay_s, callback, *args, **options)
+        if delay_s == never_s:
+            due.append(lambda: timer.cancelled() or callback(*args))
+        return timer
+
+    monkeypatch.setattr(roof._loop, "call_later", note)
+    monkeypatch.setattr("lanterncast.relay.viewers.door.random.uniform", lambda *_: never_s)
+    with av.open(roof.url("/watch/ap0"), timeout=30) as stream:
+        frames = stream.decode(video=0)
+        next(frames)
+        roof.stop_relay()
+        monkeypatch.setattr("lanterncast.relay.viewers.server.HOLD_S", 0.1)
+        eventually(lambda: due)
+        roof.counts.clear()
+        roof.start_relay()
+        eventually(lambda: roof.ask() == 3)
+        roof._loop.call_soon_threadsafe(due[0])
+        assert len(list(itertools.islice(frames, 200))) == 200
+
+
 def test_a_new_run_lets_players_go_one_by_one_and_sends_them_none_of_its_pictures(roof, monkeypatch):
     monkeypatch.setattr("lanterncast.relay.viewers.server.DISMISSALS_PER_S", 0.001)
     monkeypatch.setattr("lanterncast.relay.viewers.server.LONGEST_DISMISSAL_S", 1000)

@@ -101,6 +101,7 @@ class Connection(asyncio.Protocol):
         self._deadline = self._loop.call_later(REQUEST_S, self.cut)
         self._transport: asyncio.Transport | None = None
         self._is_cut = self._is_dismissed = False
+        self._parting: asyncio.TimerHandle | None = None
         room.enter(address, self)
 
     async def open(self) -> None:
@@ -136,12 +137,20 @@ class Connection(asyncio.Protocol):
         if self._transport:
             self._transport.abort()
 
+    def let_go(self, within_s: float) -> None:
+        """It is cut at some moment in that time, unless it is told to `stay`."""
+        self._parting = self._parting or self._loop.call_later(random.uniform(0, within_s), self.cut)
+
+    def stay(self) -> None:
+        if self._parting and not self._is_dismissed:
+            self._parting.cancel()
+            self._parting = None
+
     def dismiss(self, within_s: float) -> None:
-        """It is sent nothing more, and is cut at some moment in that time."""
-        if not self._is_dismissed:
-            self._is_dismissed = True
-            self._outlet.close()
-            self._loop.call_later(random.uniform(0, within_s), self.cut)
+        """It is let go for good, and is sent nothing more."""
+        self._is_dismissed = True
+        self._outlet.close()
+        self.let_go(within_s)
 
     def data_received(self, data: bytes) -> None:
         now_s = self._loop.time()

@@ -87,6 +87,8 @@ class ViewerServer:
         self._line = line = Channel[News](News, self._hear)
         await line.open(connection)
         self._relay_is_here.set()
+        for held in self._connections.values():
+            held.stay()
         self._told = {}
         self._tell_counts()
         await line.until_closed()
@@ -102,16 +104,15 @@ class ViewerServer:
                 if viewer.is_stalled(now_s):
                     connection.cut()
                 elif abandoned:
-                    self._dismiss(viewer)
+                    connection.let_go(self._parting_s(viewer))
                 else:
                     connection.set_idle(viewer.is_skipped(now_s))
             if listening := [viewer for viewer in self._connections if viewer.place.websocket]:
                 self._tell(listening)
 
-    def _dismiss(self, viewer: Viewer) -> None:
+    def _parting_s(self, viewer: Viewer) -> float:
         """A page comes straight back here, so it need not wait."""
-        within_s = min(self._crowd() / DISMISSALS_PER_S, LONGEST_DISMISSAL_S)
-        self._connections[viewer].dismiss(0 if viewer.place.websocket else within_s)
+        return 0 if viewer.place.websocket else min(self._crowd() / DISMISSALS_PER_S, LONGEST_DISMISSAL_S)
 
     def _is_abandoned(self) -> bool:
         return not self._relay_is_here.is_set() and self._loop.time() - self._left_s > HOLD_S
@@ -120,9 +121,9 @@ class ViewerServer:
         if news.run_id != self._news.run_id:  # Its pictures' times begin again, which no player expects.
             self._pacer = Pacer()
             self._audience.forget_pictures()
-            for viewer in self._connections:
+            for viewer, connection in self._connections.items():
                 if viewer.place.number >= 0:
-                    self._dismiss(viewer)
+                    connection.dismiss(self._parting_s(viewer))
         self._news, self._heard_s = news, self._loop.time()
         self._muxer.share(news.missed + news.pictures)  # now, while their bytes are in the cache
         if news.missed:

@@ -4,6 +4,7 @@ import asyncio
 import socket
 import time
 from collections import Counter
+from contextlib import ExitStack
 from unittest.mock import Mock
 from urllib.parse import urlsplit
 
@@ -16,7 +17,7 @@ from lanterncast.model.world import State
 from lanterncast.net.config import Address
 from lanterncast.net.connections import listen
 from lanterncast.planner.search.first_plan import find_plan
-from lanterncast.web.front import door, rations, snapshots, turnstile
+from lanterncast.web.front import door, lobby, rations, snapshots, turnstile
 from lanterncast.web.front.entrance import Entrance, Ways
 from lanterncast.web.front.process import door_to
 from lanterncast.web.operator import port as page
@@ -146,6 +147,32 @@ def test_idle_connections_give_way_to_newer_ones(front, monkeypatch):
         idle.sendall(b"GET /sta")
         assert [get(front, "/status")[9:12] for _ in range(3)] == ["200"] * 3
         assert idle.recv(1) == b""
+
+
+@pytest.fixture
+def overflowing(monkeypatch):
+    """The kernel hands over silent connections at once, as it does when its queue is full of them."""
+    monkeypatch.setattr(door, "SILENT_S", 0)
+
+
+def test_a_request_that_lags_behind_its_connection_is_rationed_as_what_it_is(overflowing, front, rationed):
+    """T57."""
+    paths = {f"/watch/{POINT}": b"307", "/metrics": b"200", "/nothing": b"503"}
+    with ExitStack() as stack:
+        peers = [stack.enter_context(socket.create_connection(("127.0.0.1", front.port), 30)) for _ in paths]
+        assert get(front, "/nothing")[9:12] == "404"  # It is accepted after them.
+        for peer, (path, status) in zip(peers, paths.items(), strict=True):
+            peer.sendall(f"GET {path} HTTP/1.1\r\nHost: localhost\r\n\r\n".encode())
+            assert peer.recv(12)[9:] == status
+
+
+def test_silent_connections_give_way_to_newer_ones(overflowing, front, monkeypatch):
+    monkeypatch.setattr(lobby, "MAX_SILENT", 1)
+    address = "127.0.0.1", front.port
+    with socket.create_connection(address, 30) as older, socket.create_connection(address, 30) as newer:
+        assert older.recv(12).endswith(b" 503")
+        newer.sendall(b"GET /status HTTP/1.1\r\nHost: localhost\r\n\r\n")
+        assert newer.recv(12).endswith(b" 200")
 
 
 def test_g7_sheets_of_links_do_not_queue_without_bound():

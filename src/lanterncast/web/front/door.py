@@ -12,7 +12,7 @@ import ssl
 import time
 from collections import defaultdict, deque
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import closing, suppress
 from functools import lru_cache
 
 from aiohttp import web
@@ -23,6 +23,7 @@ from lanterncast.model.hosts import host_name, is_loopback
 from lanterncast.model.proxies import HOST_HEADERS, asked_host
 from lanterncast.web.front.answers import BUSY, MAX_QUICK_BYTES, close_afterwards
 from lanterncast.web.front.entrance import Entrance
+from lanterncast.web.front.lobby import Lobby
 from lanterncast.web.front.rations import Ration
 from lanterncast.web.front.snapshots import Snapshots
 from lanterncast.web.front.turnstile import Turnstile
@@ -79,25 +80,37 @@ class Door:
         loop, knocked = asyncio.get_running_loop(), asyncio.Event()
         runner = web.AppRunner(self._app, access_log=None, logger=_http_log, shutdown_timeout=0.5)
         await runner.setup()
-        assert runner.server
+        http = runner.server
+        assert http
         loop.add_reader(listener, knocked.set)
         turnstile = Turnstile(listener)
+
+        def admit(peer: socket.socket, head: bytes) -> None:
+            if not head:
+                peer.close()
+            elif not self._answer_at_once(peer, head):
+                tls = self._tls if head.startswith(_TLS_HELLO) else None
+                tasks.create_task(self._hand_over(peer, http, tls))
+
         try:
             async with asyncio.TaskGroup() as tasks:
-                while await knocked.wait():
-                    knocked.clear()
-                    try:
-                        for _ in range(_ACCEPTS_AT_A_TIME):
-                            head = _peek(peer := listener.accept()[0])
-                            turnstile.count()
-                            if not self._answer_at_once(peer, head):
-                                tls = self._tls if head.startswith(_TLS_HELLO) else None
-                                tasks.create_task(self._hand_over(peer, runner.server, tls))
-                    except (BlockingIOError, ConnectionError):
-                        pass
-                    except OSError:
-                        self._cut_all_but(len(self._handed_over) // 2)
-                        await asyncio.sleep(_OUT_OF_FILES_S)
+                with closing(Lobby(lambda peer: admit(peer, _peek(peer)))) as lobby:
+                    while await knocked.wait():
+                        knocked.clear()
+                        try:
+                            for _ in range(_ACCEPTS_AT_A_TIME):
+                                head = _peek(peer := listener.accept()[0])
+                                turnstile.count()
+                                if head:
+                                    admit(peer, head)
+                                else:
+                                    lobby.add(peer)
+                        except (BlockingIOError, ConnectionError):
+                            pass
+                        except OSError:
+                            lobby.halve()
+                            self._cut_all_but(len(self._handed_over) // 2)
+                            await asyncio.sleep(_OUT_OF_FILES_S)
         finally:
             turnstile.close()
             loop.remove_reader(listener)
@@ -113,8 +126,7 @@ class Door:
         if (answer := self._quick_answer(head.decode("latin-1"))) is None:
             return False
         with peer, suppress(OSError):
-            if head:  # a request left unread would reset the answer
-                peer.recv(MAX_HEAD_BYTES, socket.MSG_DONTWAIT)
+            peer.recv(MAX_HEAD_BYTES, socket.MSG_DONTWAIT)  # a request left unread would reset the answer
             if head.startswith(b"HEAD "):
                 answer = answer[: answer.index(b"\r\n\r\n") + 4]
             peer.send(answer, socket.MSG_DONTWAIT | socket.MSG_MORE)  # in one packet with the close

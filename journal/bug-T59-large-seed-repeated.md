@@ -11,4 +11,4 @@ committed for 15 s. A plan of the largest city takes about 0.25 MB, but a seed c
 
 **Cost.** A commit of 900 rows that meets a dying leader is repeated a few milliseconds later.
 
-**Still so.** On those cores a plan of 7.5 MB missed the deadline of 1 s every time. No mesh within the limits comes near that size.
+Plans nearer the limit still fail: see T60.

@@ -13,9 +13,10 @@ A gateway could have watched as well, but it hears only its own part of the city
 **Safety.** The exhaustive model already let the head-end hear an alarm in any frame. It now also ends every history by losing the controllers for good, and checks that alarms alone start a rescue, safely.
 
 **Tests.** Those named F15 in tests/simulation/test_without_a_majority.py, of which the first was a strict expected failure. With real processes, all three controllers and a branch's feeder were killed together,
-and the branch was lit in 1.52 s.
+and the branch was lit in 1.52 s. With six of harbor-district's trunks it took 1.1 s.
 
-**Cost.** Each report and heartbeat crosses one more cable to each head-end. A rescue that is called with no majority lasts until there is one, so the city is then on the base layer where before a part of it was dark.
+**Cost.** Each report and heartbeat crosses one more cable to each head-end. In simulated lantern-bay on a loaded machine, taking them in cost the head-end 18 ms of CPU a second.
+In the 2 s after 20 trunk relays and all controllers died, watching cost it 310 ms a second. A rescue that is called with no majority lasts until there is one, so the city is then on the base layer where before a part of it was dark.
 
 ## What is left with no majority
 

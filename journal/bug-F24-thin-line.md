@@ -11,7 +11,7 @@ and the table only when it changes or twice a second. Layers then return one at 
 
 **A first try** began the 0.1 s only at a lag of 12 frames. A line cut to a quarter of the stream was then dark for 3.16 s, since the queue drains only at the line's spare rate.
 
-**Tests.** Those named F24 in tests/head_end/test_slow_lines.py. The tester's script now gives a longest wait of 1.46 s.
+**Tests.** Those named F24 in tests/head_end/test_slow_lines.py. The tester's script now gives a longest wait of about 1.5 s.
 
 **Cost.** Two small fields on the cables. A thin line drops to the base layer for a second or two once a minute, when the next layer is tried.
 

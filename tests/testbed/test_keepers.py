@@ -268,3 +268,69 @@ def test_a_crowd_of_restarts_is_forked_within_the_3_s(city, monkeypatch):
         assert time.monotonic() - began_s < 3
 
     conduct(city, keeper.run(), story)
+
+
+def test_a_node_that_waits_for_its_stuck_forerunner_is_not_started_by_a_pause(city, disk):
+    """W51: it crashed, since the other still held its ports."""
+    keeper = Sleepers(city, 1)
+
+    async def story(give, hear):
+        give(Order("restart", (0,), life=1, number=1))
+        await hear(Obeyed)
+        disk.hangs = True
+        give(Order("restart", (0,), life=2, number=2))
+        give(Order("pause", (0,), number=3))
+        await hear(Obeyed), await hear(Obeyed)
+        assert not keeper._children
+        disk.thaw()
+        while keeper._remains:
+            await asyncio.sleep(0.01)
+        assert not keeper._children
+        give(Order("resume", (0,), number=4))
+        while not keeper._children:
+            await asyncio.sleep(0.01)
+
+    conduct(city, keeper.run(), story)
+
+
+@pytest.fixture
+def untold(monkeypatch):
+    """As while one of a child's threads is in a disk: no wait tells that it has stopped or ended."""
+    waitpid = os.waitpid
+    monkeypatch.setattr(os, "waitpid", lambda pid, how: (0, 0) if how & os.WUNTRACED else waitpid(pid, how))
+
+
+@pytest.mark.parametrize(("number", "state"), [(signal.SIGKILL, State.DEAD), (signal.SIGSTOP, State.PAUSED)])
+def test_a_signal_from_outside_is_known_though_the_node_is_stuck_in_a_disk(city, untold, number, state):
+    """W51."""
+    keeper = Sleepers(city, 1)
+
+    async def story(give, hear):
+        give(Order("restart", (0,), life=1, number=1))
+        await hear(Obeyed)
+        os.kill(keeper._children[0].pid, number)
+        changed = await asyncio.wait_for(hear(Changed), 20)
+        assert (changed.state, changed.cause) == (state, "outside")
+
+    conduct(city, keeper.run(), story)
+
+
+def test_a_part_that_may_not_pause_is_continued_though_it_is_stuck_in_a_disk(city, untold, tmp_path):
+    """T55."""
+    cluster, continued = city[0], tmp_path / "continued"
+
+    async def main():
+        os.kill(os.getpid(), signal.SIGSTOP)
+        continued.touch()
+
+    async def until_continued():
+        while not continued.exists():
+            await asyncio.sleep(0.01)
+
+    async def run():
+        conductor = serve(listen(cluster.conductor), cluster.secret, lambda *_: asyncio.sleep(600))
+        await first_of(conductor, supervisor.run(cluster, lambda _: False, near=True), until_continued())
+
+    with closing(Supervisor()) as supervisor:
+        supervisor.start("recorder", main, is_role=True, may_pause=False)
+        asyncio.run(asyncio.wait_for(run(), 20))

@@ -40,6 +40,7 @@ from lanterncast.net.reporting import Chosen, Scripted, read_notes
 from lanterncast.net.transport import Channel, framed, packed
 from lanterncast.testbed import keeper_messages as messages
 from lanterncast.testbed.restarts import cause_of_end
+from lanterncast.testbed.stuck import watch_main_threads
 
 MAX_KEPT_NOTES = 20_000
 GOODBYE_S = 5
@@ -77,6 +78,8 @@ class Keeper:
         """The life of each node that waits to be forked, in order."""
         self._remains: dict[int, int] = {}
         """The group of each killed node that is stuck in a disk. Its next life waits for that to end."""
+        self._held: set[int] = set()
+        """Those that were paused while they waited for that. They are forked when they are resumed."""
         self._next_birth: asyncio.Handle | None = None
         self._obeyed = 0
         self._conductor: Channel[messages.ToKeeper] | None = None
@@ -116,7 +119,10 @@ class Keeper:
         for number in (signal.SIGINT, signal.SIGTERM):
             loop.add_signal_handler(number, self._stopping.set)
         try:
-            await first_of(self._stay_in_touch(), self._wind_up())
+            stuck = watch_main_threads(
+                self._with_a_disk, lambda _, status: self._notice(self._nodes[0], status)
+            )
+            await first_of(self._stay_in_touch(), self._wind_up(), stuck)
         finally:
             self._kill(self._nodes)
             self._await_remains(self._nodes)
@@ -213,7 +219,10 @@ class Keeper:
             self.cluster = msgspec.structs.replace(self.cluster, run_id=welcome.run_id)
         unheard = list(self._kept)[max(len(self._kept) - (self._told - welcome.heard), 0) :]
         processes = {node: (child.life, child.state) for node, child in self._children.items()}
-        processes |= {node: (life, State.LIVE) for node, life in self._unborn.items()}
+        processes |= {
+            node: (life, State.PAUSED if node in self._held else State.LIVE)
+            for node, life in self._unborn.items()
+        }
         roster = packed(messages.Roster(processes, self.viewer_ports, self._told, self._obeyed))
         if self._conductor:
             self._conductor.send_packed(b"".join([*unheard, roster]))
@@ -231,7 +240,8 @@ class Keeper:
             self._next_birth.cancel()
         self._remains = {node: group for node, group in self._remains.items() if not is_gone(group)}
         loop = asyncio.get_running_loop()
-        if (node := next((node for node in self._unborn if node not in self._remains), None)) is not None:
+        ready = (node for node in self._unborn if node not in self._remains and node not in self._held)
+        if (node := next(ready, None)) is not None:
             self._start(node)
             self._next_birth = loop.call_soon(self._start_in_turn)
         elif self._remains:
@@ -264,6 +274,7 @@ class Keeper:
     def _kill(self, nodes: Collection[int]) -> None:
         for node in nodes:
             self._unborn.pop(node, None)
+            self._held.discard(node)
         doomed = {node: self._children.pop(node) for node in nodes if node in self._children}
         with one_signal_for_all_children():
             stuck = end_groups([child.pid for child in doomed.values()])
@@ -283,7 +294,8 @@ class Keeper:
             end_groups(groups, REMAINS_S)
 
     def _pause(self, nodes: Collection[int]) -> None:
-        for node in self._unborn.keys() & nodes:
+        self._held |= self._unborn.keys() & self._remains.keys() & set(nodes)
+        for node in (self._unborn.keys() & nodes) - self._held:
             self._start(node)
         children = [self._children[node] for node in nodes if node in self._children]
         stop_groups([child.pid for child in children if child.state is State.LIVE])
@@ -295,7 +307,10 @@ class Keeper:
 
     def _resume(self, nodes: Iterable[int]) -> None:
         for node in nodes:
-            if child := self._children.get(node):
+            if node in self._held:
+                self._held.remove(node)
+                self._start_in_turn()
+            elif child := self._children.get(node):
                 signal_group(child.pid, signal.SIGCONT)
                 child.state = State.LIVE
                 self._pass_on(node, self._scripted.get(node, {}).values())
@@ -310,6 +325,10 @@ class Keeper:
                     pid, status = change
                     if pid in nodes:
                         self._notice(nodes[pid], status)
+
+    def _with_a_disk(self) -> list[int]:
+        """A controller or a head-end has a keeper to itself. Relays have no disk, and are many."""
+        return [child.pid for child in self._children.values()] if len(self._nodes) == 1 else []
 
     def _notice(self, node: int, status: int) -> None:
         if os.WIFSTOPPED(status) or os.WIFCONTINUED(status):

@@ -18,7 +18,6 @@ from lanterncast.net.braid import Braid
 from lanterncast.net.config import Cluster
 from lanterncast.net.connections import dial
 from lanterncast.net.processes import (
-    DISK_S,
     adopt_orphans,
     end_groups,
     first_of,
@@ -26,11 +25,11 @@ from lanterncast.net.processes import (
     one_signal_for_all_children,
     run_loop,
     signal_group,
-    status_if_dying,
 )
 from lanterncast.net.reporting import Failed, read_notes
 from lanterncast.testbed import keeper_messages as messages
 from lanterncast.testbed.restarts import LONGEST_WAIT_S, BackOff, cause_of_end, when
+from lanterncast.testbed.stuck import watch_main_threads
 
 GRACE_S = 5
 
@@ -86,7 +85,8 @@ class Supervisor:
                 connection = await dial(cluster.conductor, cluster.secret, messages.LAUNCHER, near=near)
                 self._conductor = Braid[messages.ToLauncher](messages.ToLauncher, self._obey)
                 await self._conductor.open(connection)
-                await first_of(self._conductor.until_closed(), self._beat(), self._notice_stuck_ends())
+                stuck = watch_main_threads(self._unnoticed, self._notice)
+                await first_of(self._conductor.until_closed(), self._beat(), stuck)
         finally:
             self._over = True
             adopt_orphans(False)
@@ -142,27 +142,22 @@ class Supervisor:
         asyncio.get_running_loop().call_later(wait_s, restart)
 
     def _notice_changes(self) -> None:
-        for pid, (part, _) in list(self._running.items()):
+        for pid in list(self._running):
             changed, status = os.waitpid(pid, os.WNOHANG | os.WUNTRACED | os.WCONTINUED)
             if changed:
-                part.stopped = os.WIFSTOPPED(status)
-                if part.stopped and not part.may_pause:
-                    signal_group(pid, signal.SIGCONT)
-                elif not part.stopped and not os.WIFCONTINUED(status):
-                    self._notice_end(pid, status)
+                self._notice(pid, status)
 
-    async def _notice_stuck_ends(self) -> None:
-        """No signal tells of a part that was killed while one of its threads is stuck in a disk."""
-        dying: dict[int, int] = {}
-        while True:
-            await asyncio.sleep(DISK_S)
-            self._notice_changes()
-            was_dying, dying = (
-                dying,
-                {pid: s for pid in self._running if (s := status_if_dying(pid)) is not None},
-            )
-            for pid in dying.keys() & was_dying:
-                self._notice_end(pid, dying[pid])
+    def _unnoticed(self) -> Collection[int]:
+        self._notice_changes()
+        return self._running
+
+    def _notice(self, pid: int, status: int) -> None:
+        part, _ = self._running[pid]
+        part.stopped = os.WIFSTOPPED(status)
+        if part.stopped and not part.may_pause:
+            signal_group(pid, signal.SIGCONT)
+        elif not part.stopped and not os.WIFCONTINUED(status):
+            self._notice_end(pid, status)
 
     def _notice_end(self, pid: int, status: int) -> None:
         part, line = self._running.pop(pid)

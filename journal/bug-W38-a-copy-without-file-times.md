@@ -4,7 +4,7 @@
 
 **Cause.** A part that has less than its writer stated was either copied too early or edited, and only its time tells which. `cp -r` and git give all files about the same time, which read as an edit.
 
-**Fix.** A real run's `mesh.json` is older than its marks by the length of the run. If it is not, the times are lost. The record is then judged only as far as its shortest part goes, and no promise is shown.
+**Fix.** A real run's `mesh.json` is older than its marks by the length of the run. If it is not, the times are lost. No promise is then shown, and a seeming breach that the short part's end could clear is not counted ([W52](bug-W52-doubt-that-reached-too-far.md)).
 
 **Test.** `test_such_a_backup_blames_nobody_after_a_copy_that_keeps_no_times`, and beside it one that an edited log is still judged as it stands.
 

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import replace
 
 from lanterncast.audit import extent, run_audit
 from lanterncast.cli.main import main
@@ -260,3 +261,27 @@ def test_a_killed_run_needs_no_folder_for_a_table_without_rows(recording, tmp_pa
             run_audit(killed)
     else:
         assert run_audit(killed).verdicts[3] == "kept"
+
+
+@pytest.mark.parametrize("short", ["events.jsonl", "served"])
+def test_a_short_part_of_a_copy_without_times_hides_no_breach_that_rests_on_others(recording, short):
+    """W52."""
+    stage = recording.stage
+    stage.commits.append((1500, revised(FIRST_PLAN, 1)))
+    stage.packet(1651, relay=3, layer=0).epoch = 9
+    for frame, do in ((300, "kill"), (1400, "restart")):
+        stage.event(frame, do, controllers=[2])
+    stage.actions += [
+        (frame, World(stage.mesh).resolve(replace(event, do="kill"))) for frame, event in stage.events
+    ]
+    stage.serve([1], (1580, 2))
+    record = play(recording, 0, 1700)
+    recording.close()
+    if short == "served":
+        pq.write_table(pq.read_table(newest := max((record / short).iterdir()))[:1], newest)
+    else:
+        (record / short).write_text((record / short).read_text().splitlines()[0])
+    for path in record.rglob("*"):
+        os.utime(path, (1e9, 1e9))
+    report = run_audit(record)
+    assert report.breach_counts.keys() >= {"commit-does-not-rise", "uncommitted-epoch"} and not report.whole

@@ -69,3 +69,10 @@ def test_w4_a_real_run_may_end_before_the_loss_is_noticed(stage, mode, verdict):
     info = stage.write() / "run.json"
     info.write_text(json.dumps(json.loads(info.read_text()) | {"mode": mode}))
     assert run_audit(stage.directory).verdicts[3] == verdict
+
+
+@pytest.mark.parametrize(("deaf_from", "clause"), [(490, "outage"), (720, "served-unheard-video")])
+def test_a_break_that_began_before_those_pictures_is_not_taken_on_trust(stage, deaf_from, clause):
+    """W52. r3 hears nothing, and says nothing of it."""
+    stage.lost += [(frame, 2, 3, 2) for frame in range(deaf_from, LOST_FRAME)]
+    assert clause in cut_off(stage, 8)().breach_counts

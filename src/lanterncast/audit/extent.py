@@ -19,17 +19,30 @@ from lanterncast.audit.inventory import (
     stated_ends,
 )
 from lanterncast.audit.pictures import LATE_S
+from lanterncast.audit.report import Clause
 from lanterncast.audit.spans import FOREVER, Span, intersect, subtract, union
 from lanterncast.audit.tables import TableReader
 from lanterncast.model.durable import End, unsaved_from, whole_spans
 from lanterncast.model.errors import UNJUDGEABLE, UserError
 from lanterncast.model.files import decode_json, read_text
+from lanterncast.model.history_cap import MAX_OUTAGE_S
 from lanterncast.model.mesh import Radio
 from lanterncast.model.record import RUN_MARK, VERSION, RunInfo
 from lanterncast.model.tables import COLUMNS, FORGOTTEN, TRIMMED_PLANS, Table, trimmed_before
 from lanterncast.model.world import USABLE_LOSS
 
 OPTIONAL_LOGS = ("viewers.jsonl", "pacing.jsonl", "sources.jsonl")
+
+_OF_SERVICE = (Clause.OUTAGE, Clause.OVERCLAIM, Clause.UNSTEADY)
+_RESTING_ON = {
+    "commits.jsonl": (Clause.UNCOMMITTED,),
+    "served": _OF_SERVICE,
+    "pictures": (*_OF_SERVICE, Clause.UNHEARD),
+}
+_RESTING_ON_THE_REST = (
+    *_OF_SERVICE,
+    *(Clause.UNHEARD, Clause.TOO_SOON, Clause.RAGGED_SWITCH, Clause.ROWS_RISE, Clause.MISCONFIGURED),
+)
 
 
 class EarlierReport(Struct):
@@ -78,6 +91,8 @@ class Extent:
         short = dict(self._short_parts(ends))
         self.doubts = list(self._unsaved())
         """Why it cannot show that any promise was kept."""
+        self.cut_at: dict[str, int] = {}
+        """Where each part stops that may have been copied too early, or cut on purpose."""
         if self.finished:
             early = {name for name in short if is_older_than_its_end(directory / name, directory)}
             doubted = short.keys() - early - COLUMNS.keys()
@@ -85,7 +100,7 @@ class Extent:
             if short and self.info.mode == "run" and has_lost_its_times(directory, ran_s):
                 # Nothing tells an early copy from an edit, so it may neither blame nor clear the run.
                 doubted = {name for name in short if not missing.get(name)}
-                early = {name for name, end in short.items() if end}
+                self.cut_at = {name: short[name] for name in doubted - early if short[name]}
             self.finished = not early - {name for name in COLUMNS if missing[name]}
             self.doubts += (f"{name} has lost its end" for name in sorted(doubted))
 
@@ -118,6 +133,12 @@ class Extent:
     def _gap_words(self) -> str:
         spans = ", ".join(f"{start} to {end - 1}" for start, end in self.gaps)
         return f"the record lacks the transmissions or losses of frames {spans}"
+
+    def unsure_clauses(self, radio: Radio) -> Iterator[tuple[Clause, int]]:
+        """Those that such a part's lost end could make seem broken, each with a first frame."""
+        for name, frame in self.cut_at.items():
+            for clause in _RESTING_ON.get(name, _RESTING_ON_THE_REST):
+                yield clause, frame - radio.frames(2 * LATE_S + MAX_OUTAGE_S * (clause is Clause.OUTAGE))
 
     def lines(self, name: str) -> Iterator[tuple[str, dict[str, Any]]]:
         """The objects in a JSON Lines file, up to where it is torn if it may be."""

@@ -7,6 +7,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from lanterncast.audit.spans import FOREVER
 from lanterncast.model.mesh import Mesh
 
 EXAMPLES_PER_CLAUSE = 10
@@ -77,6 +78,8 @@ class Findings:
         self._mesh = mesh
         self._examples: dict[Clause, list[Breach]] = {clause: [] for clause in Clause}
         self.counts: Counter[Clause] = Counter()
+        self.unsure_from = dict.fromkeys(Clause, FOREVER)
+        """From this frame on, the record lacks what could clear a seeming breach of each clause."""
         self._doubts: dict[int, str] = {}
 
     def doubt(self, promises: Iterable[int], why: str) -> None:
@@ -88,6 +91,8 @@ class Findings:
         return "; ".join(dict.fromkeys(why for _, why in sorted(self._doubts.items()))) or None
 
     def add(self, clause: Clause, frame: int | None, relay: int | None, what: str) -> None:
+        if frame is not None and frame >= self.unsure_from[clause]:
+            return
         self.counts[clause] += 1
         if self.room(clause):
             name = None if relay is None else self._mesh.relays[relay].id

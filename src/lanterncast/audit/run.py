@@ -78,6 +78,9 @@ class Audit:
         self._extent = extent = Extent(directory, mesh.radio)
         for why in extent.doubts:
             findings.doubt(PROMISES_PROPER, why)
+        for clause, frame in extent.unsure_clauses(mesh.radio):
+            findings.unsure_from[clause] = min(frame, findings.unsure_from[clause])
+            findings.doubt([clause.value[0]], extent.doubts[-1])
         self.history = History(extent, mesh, findings)
         self.commits = Commits(extent, mesh, findings)
         self._footage = Footage(extent.tables["pictures"], mesh, findings)
@@ -176,8 +179,9 @@ class Audit:
             first = footage.first_keyframe(start + 1, end) + footage.late_frames if start else 0
             checkable.append((first, end - 1 - footage.late_frames))
         leeway = Leeway.of(self.mesh.radio, footage, min(self.commits.cycle_frames, MAX_CYCLE_FRAMES))
-        checkable = subtract(union(checkable), self._unrecorded.spans(leeway.notice_frames))
-        return verified_service(self.mesh, self._claims, chains, checkable, leeway, self._findings)
+        return verified_service(
+            self.mesh, self._claims, chains, union(checkable), self._unrecorded, leeway, self._findings
+        )
 
     def _report(self) -> Report:
         mesh, counts, frame_s = self.mesh, self._findings.counts, self.mesh.radio.frame_ms / 1000
@@ -208,7 +212,7 @@ class Audit:
             verdicts=self._findings.verdicts(),
             not_shown=self._findings.not_shown,
             excused=self._excused,
-            whole=extent.finished and not extent.gaps and not extent.trimmed_before,
+            whole=extent.finished and not (extent.gaps or extent.trimmed_before or extent.cut_at),
             first_frame=None if self._first_frame is None else max(self._first_frame, extent.start),
             last_frame=self.counted[1] - 1,
             cold_start_s=None if self._first_frame is None else round(self._first_frame * frame_s, 3),

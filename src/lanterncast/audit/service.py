@@ -12,6 +12,7 @@ from lanterncast.audit.pictures import Footage
 from lanterncast.audit.report import Clause, Findings
 from lanterncast.audit.spans import Span, at_least, intersect, stacked, subtract, union
 from lanterncast.audit.spool import Service
+from lanterncast.audit.unrecorded import Unrecorded
 from lanterncast.model.mesh import Mesh, Radio
 
 EARLY_FRAMES = 1
@@ -38,6 +39,7 @@ def verified_service(
     claims: Claims,
     chains: list[Chains],
     checkable: list[Span],
+    unrecorded: Unrecorded,
     leeway: Leeway,
     findings: Findings,
 ) -> Service:
@@ -52,6 +54,7 @@ def verified_service(
             own = [chain for found in chains for chain in found.of(relay, layers)]
             decodable = union((chain.first_arrived, chain.last_arrived + due_frames) for chain in own)
             unsupported = subtract(intersect(claimed, checkable), decodable)
+            unsupported = subtract(unsupported, unrecorded.may_support(unsupported, layers, notice_frames))
             levels.append(subtract(claimed, unsupported))
             allowed = union(
                 (c.first_arrived - EARLY_FRAMES, c.at_latest + due_frames + slack_frames) for c in own

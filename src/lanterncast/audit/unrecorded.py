@@ -62,12 +62,18 @@ class Unrecorded:
             found |= fits
         return found
 
-    def spans(self, notice_frames: int) -> list[Span]:
-        """When relays may have served them. A picture's upper layers get their rows later than its base."""
+    def may_support(self, unsupported: list[Span], layers: int, notice_frames: int) -> list[Span]:
+        """Of a relay's claims that the record does not support, those that begin where its rows end.
+
+        A picture's upper layers get their rows later than its base.
+        """
+        lead = self._late * (layers > 1)
         return union(
-            (tail.picture_frame - self._late, tail.last_aired + notice_frames)
+            (start, min(end, tail.last_aired + notice_frames))
             for tail in self._tails
             if tail.last_aired is not None
+            for start, end in unsupported
+            if -lead <= start - tail.picture_frame <= notice_frames
         )
 
     def _last_pictures(self, start: int, end: int) -> Iterator[int]:

@@ -1,23 +1,52 @@
-# Y4, F5 and F9: heavy bursts on every link (open)
+# Y4: heavy bursts on every link keep deep access points dark
 
-**Found by** the project's own sweeps. [Heavy bursts](heavy-bursts.md) has the earlier attempts.
+**Found by** the project's own sweeps. [Heavy bursts](heavy-bursts.md) has the earlier attempts. [F5](bug-F5-no-room-for-repairs.md) and [F9](bug-F9-signs-that-bursts-give.md) have the rest.
 
-**What the first build of 0.3.0 mended.** One leaf behind bursts of 300 ms is dark for at most 1.3 s, where it was 3.9. The lossy swarm's 720005 and 720086 keep the promises, and 720008 is dark only while a restarted head-end has no majority.
-Old-town at 3% gets 5.6 Mbps with no layer change, where it got 3.3. `test_f9_...` in tests/simulation/test_steady_rates.py holds a shorter run of that kind.
+**How it showed.** At 20% in bursts of 100 ms, a bare row of 8 hops was dark for over 3 s in about half of all runs, and one of 20 hops for up to 11 s.
 
-**What is open.** At 20% in bursts of 100 ms, a bare row of 8 hops is dark for over 3 s in about half of all runs, and one of 20 hops for up to 11 s. Access points there see over four changes a minute.
-The bursty leaf gets 1.55 Mbps. And where the base fills a bottleneck's only slots, 15% loss has no room for repairs (the lossy swarm's 5100014).
+## Causes
 
-**Tried, and not kept.** A sender that has seen bursts sends each base packet again after 60, 120 and 200 ms, but only while it serves no upper layer itself, so that it needs no word from the leader and should cost no rate.
+For each break I took the late packet, and put every frame of its wait at every hop down to a state. In a row of 20, the link was blocked for 260 frames, and for 289 it was clear while the sender had the packet and idle slots.
+Relays take longer to ask and answer than a burst lasts. With that mended, the same trace showed three more causes.
 
-| 20% in bursts of 100 ms | Without | With |
+| Cause | Change | 20 hops for 12 s: runs with an outage of over 3 s |
 |---|---|---|
-| 8 hops for 20 s: runs with an outage of over 3 s, of 13 | 6 | 1 |
-| 20 hops: longest outage of two runs, s | 10.9, 8.2 | 6.9, 5.9 |
-| Old-town for 25 s: runs that break the four changes a minute, of 5 | 0 | 3 |
+| Relays ask and answer too slowly | A radio says in each frame which base packets it lacks, and a neighbour's radio resends them (mac/resends.py) | 4 of 4, of at most 5 s |
+| The burst's packets made a short queue, which was shed as late, keyframe and all | A sender with spare slots sheds no base under loss | 3 of 10 |
+| A burst took a table's flood, and fetching it took 15 to 25 frames a hop. A relay could miss a whole epoch | The same note names the first chunk that is lacking | 0 of 10 |
+| Packets that came while a relay had no row were never queued | A radio keeps all that it has had, sent or not | 0 of 5, with a quarter less darkness |
 
-It cures neither row, and breaks another promise in a city, for a reason that was not traced. Resending whatever the relay serves gave 1.5 to 2.1 s in four runs at 8 hops, and 6.9 s at 20; it was not tried in a city.
+The listener speaks, so a resend happens only on a clear link and only where no other neighbour has filled the hole. Blind resends and rewinds had neither property, which is likely why they cost cities so much.
 
-In the 20-hop runs no rescue was called for up to 8 s of darkness. It would not have helped, since the row's ordinary plan has more slots than its rescue.
+## Result
 
-**Tests.** The expected failures in tests/simulation/test_known_breaches.py.
+All simulated, for 30 s at 20% in 100 ms.
+
+| Mesh | Longest outage before, s | After, on other seeds | Dark access-point seconds |
+|---|---|---|---|
+| 8 hops | 2.8 to 3.7 | 0 to 0.9 | 44 to 63, now 0 or 1 |
+| 20 hops | 8.2 to 10.9 | 1.1 to 2.99 | 348 to 380, now 20 to 46 |
+| old-town | not run | 0, with no rule broken (two seeds) | |
+
+Eighty fresh seeds of the lossy swarm are clean, as they were before. The margin at 20 hops is thin, so some seed will break the 3 s there. No city of over 60 relays was run at 20% in bursts.
+
+**Cost.** A note of 16 bytes a frame under loss, and a new field in the radio's order. Rates under random loss of 3, 6 and 20% did not move, nor did the simulator's CPU time by more than its noise.
+
+## What did not help
+
+- A lease 0.4 or 0.7 s longer from the first burst gave 2 and 5 long outages in ten runs, against 3. With floods resent it gave 2, against 0.
+- When every listener's radio asked, a hub of 40 leaves at 3% fell from 1.5 to 1.2 Mbps, since plain resends cost more than codes. So a listener's asks only once its base is 0.3 s behind. At 0.45 s, a city's leaves were dark more often.
+
+## What no system can do
+
+Give a bare row unlimited airtime, no control and instant pictures. A packet then leaves each hop as soon as the link is clear, and is missing if that takes over 1 s in all. Three such breaks in a minute, each over 3 s
+after the last, force either an outage of over 3 s or five layer changes. With bursts drawn as the air draws them, in 200 minutes:
+
+| Hops | 12 | 20 | 25 | 30 | 40 |
+|---|---|---|---|---|---|
+| Minutes with three such breaks, at 15% | 0 | 0 | 1% | 9% | 90% |
+| At 20% | 0 | 17% | 76% | 99% | all |
+
+The product breaks the four changes a minute in every run at 20 hops and 20%, so it is still short of that limit: a keyframe takes 0.2 s to leave the gateway, and a lease runs out after 0.6 s.
+
+**Tests.** tests/air/test_resends.py, and `test_y4_...` in tests/simulation/test_heavy_loss.py, which failed without the fix. An expected failure there holds the changes at 20 hops.

@@ -8,7 +8,7 @@ from lanterncast.testbed.simulation.random_runs import draw_run
 from lanterncast.testbed.simulation.swarm import run_seed
 from tests.simulation.lossy import Line
 from tests.simulation.stories import running
-from tests.simulation.test_known_breaches import open_bug, raise_if_late
+from tests.simulation.test_known_breaches import KnownBreachError, open_bug, raise_if_late
 
 
 @open_bug("F5")
@@ -41,3 +41,11 @@ def test_y4_relays_20_hops_deep_that_heavy_bursts_darken_are_soon_lit_again(tmp_
 
 def test_f9_rare_bursts_at_a_hub_make_at_most_four_changes_a_minute(tmp_path):
     assert not under_bursts(Line(hops=2, leaves=40), tmp_path, 0.03, 20, seed=4).breaches
+
+
+@open_bug("Y4")
+def test_heavy_bursts_20_hops_deep_make_at_most_four_changes_a_minute(tmp_path):
+    report = under_bursts(Line(hops=20, leaves=4), tmp_path, 0.2, 30, seed=23)
+    assert report.breach_counts.keys() <= {"unasked-switches", "outage"}
+    if report.breaches:
+        raise KnownBreachError(report.breaches[0])

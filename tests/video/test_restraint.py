@@ -188,7 +188,7 @@ def test_f9_a_base_layer_that_bursts_make_nearly_late_keeps_the_changes_for_one_
     def lost(frame, layer):
         if layer > 1:
             return None if breaking(2)(frame, layer) else 5
-        return None if 3040 <= frame < 3048 else 70 if frame // 10 % 100 == 5 else 5
+        return None if 3040 <= frame < 3048 else 70 if frame // 10 % 30 == 5 else 5
 
     channel.run(40 * SECOND, bursts(channel, 0.5, lost))
     assert 0 in dict(channel.relay.served).values()
@@ -199,3 +199,20 @@ def test_a_held_layer_returns_once_frequent_bursts_are_over():
     channel = Channel()
     assert channel.run(20 * SECOND, bursts(channel, 0.5, losing(breaking(4)))).relay.layers < 5
     assert channel.run(5 * SECOND).relay.layers == 5
+
+
+@pytest.mark.xfail(strict=True, reason="bug F9 is open: it costs rate")
+def test_the_leaders_first_word_frees_the_onset_of_rare_bursts():
+    channel = Channel()
+    channel.run(10 * SECOND).relay.trouble(channel.frame)
+    channel.run(2 * SECOND, bursts(channel, 1, losing(breaking(2, every_s=1))))
+    assert channel.run(8 * SECOND, bursts(channel, 4, losing(lambda frame, layer: False))).relay.layers == 5
+
+
+def test_f25_failures_that_no_leader_announces_hold_no_layer_back():
+    """They leave holes, but no link loses a packet."""
+    channel = Channel()
+    for _ in range(5):
+        channel.run(5 * SECOND)
+        channel.run(SECOND, lossy(channel, lambda frame, layer: layer > 1))
+        assert channel.run(2 * SECOND).relay.layers == 5

@@ -1,0 +1,36 @@
+# F9: bursts free the layer changes that they cause
+
+**Found by** a tester (a model), who saw up to 45 unasked changes a minute under standing loss. Random loss was mended earlier.
+
+**Causes.** Most breaches under heavy bursts were breaks of the base, which [Y4](bug-Y4-heavy-bursts.md) has made rare. The rest came with nobody dark, even at 3%: at a hub of 40 leaves, in two of six runs at 3% and in all three at 10%.
+
+| The relay believed | Though | Now, for 20 s after a burst on its own links |
+|---|---|---|
+| Loss is over after 3 s without any, and begins anew with the next | That is an ordinary lull | Only steady bursts are believed to begin or end. Others stand for a minute |
+| Loss began at most 0.5 s before its first sign | Rare bursts come seconds later | The allowance is four of their usual gaps |
+| The leader's word, or a silence, means a failure | Bursts give both | Neither counts |
+| All four changes may be spent on upper layers | A break of the base takes two more | After a close call of the base it keeps two back |
+
+Eleven runs of the hub and four of a row of 8 hops then kept the limit. It is likely and not certain: two breaks of the base in a minute still pass it, and so can bursts that are only further up ([F25](bug-F25-held-with-no-loss.md)).
+
+**Cost.** An access point that has spent its changes under rare bursts stays on fewer layers until they age, even if the bursts end. The hub's worst-served rate at 10% fell from about 0.85 to 0.5 Mbps.
+Old-town at 3% in bursts keeps 4.4 in three runs of five. In the other two, one leaf spent its changes before the first new plan, and had 0.7 Mbps for the minute.
+Its leaf behind bursts of 300 ms had 1.6 Mbps and 4 changes, where one seed gave 4.2 and 16.
+
+## Wrong turns
+
+- Freeing the onset at once, and taking that back when the lulls proved long, was too late: the rises had been made.
+- Holes counted as signs of steady bursts. A busy hub mends one burst for two seconds.
+
+## A cure for that leaf, which is not in yet
+
+Heed the leader's first word in a minute, if it is dated no later than 1.2 s after the relay's own first burst. Old-town then had 4.3 to 4.4 Mbps in all of six runs, the two bad seeds among them, and fourteen runs of the hub kept the limit.
+
+With it, `test_the_base_layer_survives_heavy_loss_and_the_others_return_after_it` fails. No layer is held back there. The run takes another course, in which a plan strips four relays or more to the base 4.8 s after 30% loss has ended.
+The likely cause is links that are still believed unusable. That wants fixing first.
+
+## Why the tester's script showed it with no loss
+
+It took the number of frames in a picture's superframe for the number of layers. A viewer is now sent only the frames that the top one needs, which varies from picture to picture. The layer is in the last frame's header.
+
+**Tests.** `test_f9_...` in tests/video/test_restraint.py and tests/simulation/test_heavy_loss.py, which failed without the fix.

@@ -27,10 +27,10 @@ Its leaf behind bursts of 300 ms had 1.6 Mbps and 4 changes, where one seed gave
 Heed the leader's first word in a minute, if it is dated no later than 1.2 s after the relay's own first burst. Old-town then had 4.3 to 4.4 Mbps in all of six runs, the two bad seeds among them, and fourteen runs of the hub kept the limit.
 
 With it, `test_the_base_layer_survives_heavy_loss_and_the_others_return_after_it` fails. No layer is held back there. The run takes another course, in which a plan strips four relays or more to the base 4.8 s after 30% loss has ended.
-The likely cause is links that are still believed unusable. That wants fixing first.
+The likely cause is links that are still believed unusable. That is [F26](bug-F26-stripped-after-heavy-loss.md), and wants fixing first.
 
 ## Why the tester's script showed it with no loss
 
-It took the number of frames in a picture's superframe for the number of layers. A viewer is now sent only the frames that the top one needs, which varies from picture to picture. The layer is in the last frame's header.
+By reading: it took the number of frames in a picture's superframe for the number of layers. A viewer is now sent only the frames that the top one needs, which varies from picture to picture. The layer is in the last frame's header.
 
 **Tests.** `test_f9_...` in tests/video/test_restraint.py and tests/simulation/test_heavy_loss.py, which failed without the fix.

@@ -194,3 +194,15 @@ def test_a_weak_link_that_no_gateway_reaches_changes_nothing(loss, weak):
     street = partial(Mesh, "street", Radio(), DEFAULT_LAYERS, sites, ((0, 1), *pairwise(range(2, 7))), points)
     plain = api.plan(street(link_loss=(((5, 6), weak),)), steps=3)
     assert api.plan(street(link_loss=(((0, 1), loss), ((5, 6), weak))), steps=3) == plain
+
+
+@pytest.mark.xfail(strict=False, reason="Q11: one pass may leave somebody whom a second call lifts")
+@pytest.mark.parametrize("seed", [20, 95, 237])
+def test_a_second_repair_lifts_nobody_whom_the_first_left_behind(seed):
+    """Q11."""
+    mesh, dice = tangle(seed), random.Random(seed)
+    plan = find_plan(mesh, steps=2)
+    for _ in range(4):
+        now = down(mesh, links=[pair for pair in mesh.links if dice.random() < 0.15])
+        plan = repaired(mesh, plan, now)
+        assert repair(mesh, plan, now) is plan

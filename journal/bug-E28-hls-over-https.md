@@ -10,4 +10,4 @@ Looking at the first bytes of every URL was not chosen: a camera that serves one
 
 **Test.** `test_e28_…` in tests/video/test_hls.py.
 
-**Cost.** A segment is fetched whole before it plays. A URL that FFmpeg calls invalid is fetched once more.
+**Cost.** It brought E37 and E39. A URL that FFmpeg calls invalid is fetched once more.

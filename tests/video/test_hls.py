@@ -1,7 +1,10 @@
 """HLS as CDNs and encoders serve it. Time passes only when the head-end waits for a playlist."""
 
+import gzip
 import http.server
 import subprocess
+import threading
+import time
 from contextlib import contextmanager, suppress
 from functools import partial
 from types import SimpleNamespace
@@ -10,7 +13,7 @@ import av
 import pytest
 
 from lanterncast.model.errors import UserError
-from lanterncast.video import hls
+from lanterncast.video import downloads, hls, inlets
 from lanterncast.video.inlets import Inlet
 from lanterncast.video.sources import check_source
 from lanterncast.video.tracks import moments
@@ -37,10 +40,10 @@ def site(folder, answer, certificate=None):
             if not (given := answer(self)):
                 return super().do_GET()
             self.send_response(given[0])
-            for header in (given[1] | {"Content-Length": len(given[2])}).items():
+            for header in ({"Content-Length": len(given[2])} | given[1]).items():
                 self.send_header(*header)
             self.end_headers()
-            self.wfile.write(given[2].encode())
+            self.wfile.write(given[2].encode("latin-1"))
 
     with serving(partial(Handler, directory=folder), certificate) as port:
         yield f"http{'s' * bool(certificate)}://localhost:{port}"
@@ -56,12 +59,15 @@ def live(tmp_path, monkeypatch):
         if "part" in request.path:
             return stream.fetched.append(int(request.path.partition("?")[2]))
         stream.now_s += 0.3
+        if isinstance(stream.lists[0], dict):
+            versions = stream.lists[0][request.path[1:]]
+            return 200, {}, versions.pop(0) if versions[1:] else versions[0]
         text = stream.lists.pop(0) if stream.lists[1:] else stream.lists[0]
         return (200, {}, text) if text else (503, {}, "")
 
     def play(*lists):
         stream.lists, stream.fetched = list(lists), []
-        with suppress(TimeoutError, ValueError, av.ExitError), inlet.connection() as container:
+        with suppress(TimeoutError, ValueError, av.FFmpegError), inlet.connection() as container:
             list(container.demux())
         return stream.fetched
 
@@ -81,6 +87,22 @@ def test_w43_a_stream_that_goes_on_or_begins_again_is_joined_with_no_segment_twi
     assert live(playlist(range(5))) == [2, 3, 4]
     assert live(*(playlist(range(edge)) for edge in (6, 7, 8))) == [5, 6, 7]
     assert live(playlist([0]), playlist([0, 1])) == [0, 1]
+
+
+def master(lesser, better):
+    names = "".join(f"#EXT-X-STREAM-INF:BANDWIDTH={n}\n{name}\n" for n, name in enumerate("ab", 1))
+    return {"live.m3u8": [f"#EXTM3U\n{names}"], "a": lesser, "b": better}
+
+
+def test_e39_a_variant_that_has_stopped_does_not_keep_the_others_off_the_air(live):
+    stopped = [playlist(range(100, 103))]
+    live(master(stopped, [playlist(range(3))]))
+    assert live(master(stopped, [playlist(range(6))])) == [3, 4, 5]
+
+
+def test_w43_no_other_variant_of_a_stream_that_has_stopped_is_played(live):
+    live(master([playlist(range(3))], [playlist(range(3)), playlist(range(3)), playlist(range(9))]))
+    assert live(master([playlist(range(9))], [playlist(range(9))])) == []
 
 
 def test_e31_a_stream_is_joined_only_with_a_segment_in_hand(live):
@@ -176,3 +198,59 @@ def test_e34_a_spliced_part_with_other_track_ids_is_played(tmp_path):
 def test_e29_dash_is_refused_by_name():
     with pytest.raises(UserError, match="DASH is not read"):
         check_source("http://localhost:1/v.mpd")
+
+
+def test_e37_a_segment_plays_before_all_of_it_has_come(tmp_path):
+    film, played, waits = tmp_path / "film.ts", threading.Event(), []
+    ffmpeg("-f lavfi -i testsrc=s=160x90:r=30:d=12 -c:v mpeg2video -q:v 2", film)
+    (tmp_path / "v.m3u8").write_text(f"#EXTM3U\n#EXT-X-TARGETDURATION:12\n#EXTINF:12,\nfilm.ts\n{END}")
+
+    class Handler(http.server.SimpleHTTPRequestHandler):
+        def copyfile(self, source, sink):
+            data = source.read()
+            if self.path.endswith(".ts"):
+                sink.write(data[:-188])
+                waits.append(played.wait(30))
+            sink.write(data[-188:] if waits else data)
+
+    with (
+        serving(partial(Handler, directory=tmp_path)) as port,
+        Inlet(f"http://localhost:{port}/v.m3u8").connection() as container,
+    ):
+        assert len([played.set() for _ in moments(container, SIZE)]) == 360
+    assert waits == [True]
+
+
+@pytest.mark.parametrize("fault", ["busy", "cut"])
+def test_e38_a_segment_that_fails_is_fetched_again(tmp_path, monkeypatch, fault):
+    monkeypatch.setattr(downloads, "RETRY_S", 0, raising=False)
+    write_programme(tmp_path)
+    data, faults = (tmp_path / "cdn/v1.ts").read_bytes(), [fault] * 3
+
+    def answer(request):
+        if request.path.endswith("v1.ts") and faults:
+            if faults.pop() == "busy":
+                return 503, {}, ""
+            return 200, {"Content-Length": len(data)}, data[:600].decode("latin-1")
+
+    with site(tmp_path, answer) as cdn, Inlet(f"{cdn}/cdn/v.m3u8").connection() as container:
+        assert sum(len(packet.decode()) for packet in container.demux()) == 45
+    assert not faults
+
+
+def test_e39_a_dead_variant_a_slow_first_answer_and_a_gzipped_playlist_are_borne(tmp_path, monkeypatch):
+    monkeypatch.setattr(inlets, "_TIMEOUTS_S", (60, 0.5))
+    ffmpeg("-i", write_video(tmp_path / "film.mp4"), "-c copy", tmp_path / "v.m3u8")
+    names = "".join(f"#EXT-X-STREAM-INF:BANDWIDTH={n}\n{name}.m3u8\n" for n, name in enumerate("xv", 1))
+
+    def answer(request):
+        if request.path == "/all.m3u8":
+            time.sleep(0.7)
+            return (
+                200,
+                {"Content-Encoding": "gzip"},
+                gzip.compress(f"#EXTM3U\n{names}".encode()).decode("latin-1"),
+            )
+
+    with site(tmp_path, answer) as cdn:
+        assert pictures(f"{cdn}/all.m3u8") == 30

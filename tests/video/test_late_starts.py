@@ -12,6 +12,7 @@ from lanterncast.video.ingest import rtmp
 from lanterncast.video.ingest.chunks import Kind, Message
 from lanterncast.video.sizes import Size
 from tests.video.clips import write_video
+from tests.video.test_feeds import ffmpeg, needs_ffmpeg
 
 
 def test_a_slow_camera_without_sound_is_opened_after_a_second_of_it():
@@ -59,3 +60,11 @@ def test_a_film_without_timestamps_that_is_joined_late_shows_what_it_would_have(
     """E26. Pictures are stored out of order, so it may be up to two away."""
     path = write_video(tmp_path / "film.h264", seconds=2)
     assert levels_at(path, [140]) == pytest.approx(levels_at(path, range(141))[-1:], abs=7)
+
+
+@needs_ffmpeg
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug E40 is open")
+def test_a_film_that_misstates_its_length_shows_what_it_would_have(tmp_path):
+    film, path = write_video(tmp_path / "film.mp4", seconds=2), str(tmp_path / "film.mkv")
+    ffmpeg("-i", film, "-c copy -output_ts_offset 500", path)
+    assert levels_at(path, [100]) == pytest.approx(levels_at(path, range(101))[-1:], abs=4)

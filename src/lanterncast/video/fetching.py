@@ -46,7 +46,7 @@ class Fetcher:
                 if container.format.name != "hls" or not on_the_web:
                     return container
                 container.close()
-        self._hls = self._hls or Hls(self._url, self._roots, self._timeout_s[1])
+        self._hls = self._hls or Hls(self._url, self._roots, self._timeout_s)
         try:
             return self._hls.open(self._options)
         except NoPlaylistError:

@@ -1,0 +1,102 @@
+"""Fetching over http and https with the system's roots, a URL's password and the server's cookies."""
+
+import gzip
+import io
+import ssl
+import string
+import time
+import zlib
+from collections.abc import Iterator
+from http import HTTPStatus
+from http.client import HTTPException, HTTPResponse
+from urllib import request
+from urllib.error import HTTPError
+from urllib.parse import quote, unquote, urlsplit
+
+RETRY_S, RETRIES = 0.25, 40
+PIECE_BYTES = 2**16
+_GONE = (HTTPStatus.NOT_FOUND, HTTPStatus.GONE)
+
+
+class Downloads:
+    def __init__(self, roots: str | None, timeout_s: float) -> None:
+        self.timeout_s = timeout_s
+        self._passwords = request.HTTPPasswordMgrWithDefaultRealm()
+        self._web = request.build_opener(
+            request.HTTPSHandler(context=ssl.create_default_context(cafile=roots)),
+            request.HTTPCookieProcessor(),
+            request.HTTPBasicAuthHandler(self._passwords),
+            request.HTTPDigestAuthHandler(self._passwords),
+        )
+
+    def whole(self, url: str, beginning: bytes, most_bytes: int) -> tuple[str, bytes | None]:
+        """Where it was redirected to, and its body, unless that begins otherwise. It is tried once."""
+        with self._ask(url, {}) as answer:
+            body = gzip.open(answer) if answer.getheader("Content-Encoding") == "gzip" else answer  # noqa: SIM115
+            try:
+                data = body.read(len(beginning))
+                if data != beginning:
+                    return answer.url, None
+                data += body.read(most_bytes)
+            except (HTTPException, EOFError, zlib.error) as error:
+                raise OSError("its server's answer broke off") from error
+            if len(data) > most_bytes:
+                raise ValueError(f"a part of it has over {most_bytes // 2**20} MiB")
+            if answer.length:
+                raise OSError("its server's answer broke off")
+        return answer.url, data
+
+    def pieces(self, url: str, first: int = 0, end: int | None = None) -> Iterator[bytes]:
+        """As they come. After an error it goes on from the same byte. What the server lacks is empty."""
+        for tries_left in reversed(range(RETRIES)):
+            try:
+                for piece in self._pieces(url, first, end):
+                    first += len(piece)
+                    yield piece
+            except (OSError, HTTPException) as error:
+                if isinstance(error, HTTPError) and error.code in _GONE:
+                    return
+                if not tries_left:
+                    raise OSError(f"a part of it cannot be fetched: {error}") from error
+                time.sleep(RETRY_S)
+            else:
+                return
+
+    def _pieces(self, url: str, first: int, end: int | None) -> Iterator[bytes]:
+        part = {"Range": f"bytes={first}-{end - 1 if end else ''}"} if first or end else {}
+        with self._ask(url, part) as answer:
+            at = first if answer.status == HTTPStatus.PARTIAL_CONTENT else 0
+            while (end is None or at < end) and (piece := answer.read1(PIECE_BYTES)):
+                yield piece[max(first - at, 0) : end and end - at]
+                at += len(piece)
+            if answer.length and (end is None or at < end):
+                raise OSError("its server's answer broke off")
+
+    def _ask(self, url: str, headers: dict[str, str]) -> HTTPResponse:
+        place = urlsplit(url)
+        if place.scheme not in ("http", "https"):
+            raise ValueError("it names something that is not on the web")
+        bare = place._replace(netloc=place.netloc.rpartition("@")[2])
+        if place.username:
+            secret = unquote(place.username), unquote(place.password or "")
+            self._passwords.add_password(None, f"{bare.scheme}://{bare.netloc}", *secret)
+        asked = request.Request(
+            quote(bare.geturl(), string.punctuation), None, headers | {"User-Agent": "lanterncast"}
+        )
+        try:
+            answer: HTTPResponse = self._web.open(asked, None, self.timeout_s)
+        except HTTPException:  # Its text may repeat the address.
+            raise OSError("its address or its server's answer is malformed") from None
+        return answer
+
+
+class PiecesReader:
+    """As a file that FFmpeg can read."""
+
+    def __init__(self, pieces: Iterator[bytes]) -> None:
+        self._pieces, self._piece = filter(None, pieces), io.BytesIO()
+
+    def read(self, size: int) -> bytes:
+        if not (data := self._piece.read(size)):
+            self._piece = io.BytesIO(next(self._pieces, b""))
+        return data or self._piece.read(size)

@@ -48,6 +48,24 @@ def test_f24_a_line_that_falls_to_little_more_than_the_base_layer_is_soon_lit(tm
     assert city.report.longest_outage_s < 3
 
 
+FORGETS = pytest.mark.xfail(raises=AssertionError, reason="bug F27 is open: a new process knows no line")
+
+
+@pytest.mark.parametrize("head_ends", [2, pytest.param(1, marks=FORGETS)])
+def test_f27_the_next_head_end_does_not_flood_a_thin_line(head_ends, tmp_path, monkeypatch):
+    with running(MESH, tmp_path, head_ends=head_ends, clean=False) as city:
+        for mbps, seconds in ((2, 2), (0.6, 8)):
+            throttle(city, monkeypatch, mbps)
+            city.wait(seconds)
+        city.do("kill", head_end=True)
+        if head_ends == 1:
+            city.do("restart", head_end=True)
+        city.wait(2.5)
+        for _ in range(10):
+            city.wait(0.5)
+            assert not city.dark()
+
+
 def layers_fed(lags):
     """After a report of each of these lags."""
     lines, feed = Lines(MESH), Feed(Stamp(1, 0, 9, 0), (), [(layer, 0, b"") for layer in (1, 2, 3, 4)], 0)

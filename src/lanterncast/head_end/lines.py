@@ -43,6 +43,11 @@ class Lines:
         if report.feed_lag is not None and (line := self._lines.get(f"{GATEWAY} {report.gateway}")):
             line.hear(report.frame, report.feed_lag)
 
+    def take_over(self) -> None:
+        """The other's lines may be longer or thinner than its own, so it goes on from what they carried."""
+        for line in self._lines.values():
+            line.measure_anew()
+
     def fit(self, mail: Iterable[Mail]) -> Iterator[Mail]:
         """The same mail, with each feed cut down to what its line carries."""
         for to, message in mail:
@@ -87,6 +92,10 @@ class _Line:
             )
             self._too_many = self._layers
             self._carry(1, frame)
+
+    def measure_anew(self) -> None:
+        self._lags.clear()
+        self._queue, self._too_many = None, 0
 
     def fit(self, feed: Feed) -> Feed:
         if not self.is_thin:

@@ -50,3 +50,16 @@ after the last, force either an outage of over 3 s or five layer changes. With b
 The product breaks the four changes a minute in every run at 20 hops and 20%, so it is still short of that limit: a keyframe takes 0.2 s to leave the gateway, and a lease runs out after 0.6 s.
 
 **Tests.** tests/air/test_resends.py, and `test_y4_...` in tests/simulation/test_heavy_loss.py, which failed without the fix. An expected failure there holds the changes at 20 hops.
+
+## What it and F9's fix cost the whole city
+
+lantern-bay with real processes on 32 cores, 3d72930 and dbbd3e8 in turn, three runs each. The second has the other fixes between them too, but not F25's.
+
+| | Worst-served Mbps | Longest outage, s | Factor | Cores | Kept four changes a minute |
+|---|---|---|---|---|---|
+| Festival, before | 4.98, 4.99, 4.96 | 0.42, 0.54, 0.37 | 0.999 or more | 9.8, 9.8, 9.8 | 3 of 3 |
+| Festival, after | 4.97, 4.94, 5.00 | 0.41, 0.43, 0.40 | 0.998 or more | 10.4, 9.7, 10.2 | 3 of 3 |
+| 25 s of 5% in bursts of 100 ms, before | 1.18, 1.27, 1.11 | 0.73, 1.64, 1.47 | 0.92, 0.89, 0.95 | 19.1, 18.5, 18.9 | 0 of 3 |
+| The same, after | 0.89, 1.00, 0.86 | 0.83, 1.00, 1.16 | 0.94, 0.97, 0.72 | 19.3, 18.2, 21.0 | 2 of 3 |
+
+No run under bursts kept real time, so their timings do not count.

@@ -12,7 +12,6 @@ import pytest
 
 from lanterncast.model.mesh import Radio
 from lanterncast.net.config import load_cluster
-from lanterncast.testbed.ailments import STEADY_S
 from tests.testbed.rig import QUICK, Command, Run, eventually, write_ladder
 
 pytestmark = pytest.mark.skipif(not shutil.which("promtool"), reason="needs promtool on PATH")
@@ -36,21 +35,30 @@ def scrape_when(run, holds):
     return eventually(look, "the metrics to follow")
 
 
+def has_leader(samples):
+    return any(value for name, value in samples.items() if name.startswith("leader"))
+
+
 def is_well(samples):
     troubles = ("access_points_dark", "store_waiting", "store_members_out", "cables_broken", "rescue_running")
-    leads = any(value for name, value in samples.items() if name.startswith("leader"))
-    return leads and samples["source_up"] and not any(samples[name] for name in troubles)
+    return has_leader(samples) and samples["source_up"] and not any(samples[name] for name in troubles)
 
 
-def scrape_when_well(run):
-    """One look is not enough: a store member is listed only after a grace, or at once if it ailed lately."""
-    frames = []
+def scrape_when_settled(run, shows, *, led=True):
+    """Z6: `firing` takes one scrape to stand for minutes, and on a busy machine the lead lapses for moments.
 
-    def has_been_well(samples):
-        frames[:] = [*frames[:1], samples["frames_total"]] if is_well(samples) else []
-        return frames and frames[-1] - frames[0] > Radio().frames(STEADY_S + 1)
+    What has not passed in an alert's own 15 s is no such moment, so that scrape is taken as it is.
+    """
+    began = scrape_when(run, shows)["frames_total"]
 
-    return scrape_when(run, has_been_well)
+    def is_settled(samples):
+        in_order = samples["controller_majority"] and not (
+            samples["store_waiting"] or samples["store_members_out"]
+        )
+        stands = samples["frames_total"] >= began + Radio().frames(15)
+        return shows(samples) and (stands or (in_order and (has_leader(samples) or not led)))
+
+    return scrape_when(run, is_settled)
 
 
 @pytest.fixture(scope="module")
@@ -73,13 +81,15 @@ def seen(tmp_path_factory):
             ("majority", {"controllers": [0, 1]}, lambda samples: samples["store_waiting"]),
         ):
             run.act(do="kill", **nodes)
-            scrapes[name] = scrape_when(run, shows)
+            if name == "majority":
+                scrapes[name] = scrape_when(run, shows)
+            else:
+                scrapes[name] = scrape_when_settled(run, shows, led=name != "gateway")
             run.act(do="restart", **nodes)
             eventually(lambda: not run.status()["down"], "the restart")
             scrape_when(run, is_well)
-        scrape_when_well(run)
         shard.process.kill()
-        scrapes["shard"] = scrape_when(run, lambda samples: samples["access_points_dark"])
+        scrapes["shard"] = scrape_when_settled(run, lambda samples: samples["access_points_dark"])
         (tmp / "alerts.yml").write_text(fetch(run, "/alerts.yml"))
         exposition = fetch(run, "/metrics")
     return tmp, scrapes, exposition

@@ -77,6 +77,23 @@ def test_without_the_losses_an_outage_under_long_bursts_is_not_shown(stage):
     assert forgotten(stage).verdicts[4] == "not shown"
 
 
+@pytest.mark.parametrize("majority", [True, False])
+@pytest.mark.parametrize(
+    ("bursty", "verdict"),
+    [(("r4", "r5"), "broken"), (("r0", "r2"), "broken"), (("r2", "r3"), "not shown")],
+)
+def test_w53_only_bursts_that_could_have_cut_a_relay_off_put_its_outage_in_doubt(
+    tmp_path, bursty, verdict, majority
+):
+    stage = Stage(tmp_path / "record", spare_link=True)
+    stage.event(150, "loss", rate=0.01, burst_ms=150, links=[list(bursty)])
+    for frame, do in () if majority else ((190, "kill"), (700, "restart")):
+        stage.event(frame, do, controllers=[0, 1])
+    stage.serve([3], (200, 0), (600, 2))
+    chatter(stage)
+    assert forgotten(stage).verdicts[4] == verdict
+
+
 @pytest.mark.parametrize("seed", range(6))
 def test_the_fold_neither_makes_nor_loses_an_outage(tmp_path, monkeypatch, seed):
     def drawn(name):

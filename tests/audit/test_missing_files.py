@@ -285,3 +285,17 @@ def test_a_short_part_of_a_copy_without_times_hides_no_breach_that_rests_on_othe
         os.utime(path, (1e9, 1e9))
     report = run_audit(record)
     assert report.breach_counts.keys() >= {"commit-does-not-rise", "uncommitted-epoch"} and not report.whole
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug W54 is open")
+def test_a_short_lost_table_in_a_copy_without_times_hides_no_outage(recording):
+    recording.stage.serve([3], (1250, 0), (1600, 2))
+    recording.stage.served.sort()
+    record = play(recording, 0, 1700)
+    recording.close()
+    assert "outage" in run_audit(record).breach_counts or pytest.fail("no outage was planted")
+    for path in sorted((record / "lost").iterdir())[-2:]:
+        pq.write_table(pq.read_table(path)[:0], path)
+    for path in record.rglob("*"):
+        os.utime(path, (1e9, 1e9))
+    assert "outage" in run_audit(record).breach_counts

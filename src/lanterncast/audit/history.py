@@ -33,6 +33,8 @@ class Situation(NamedTuple):
     cut: frozenset[Link]
     misconfigured: frozenset[int]
     reachable: frozenset[int]
+    unfed: frozenset[int]
+    """The gateways with no cable from a working head-end."""
     majority: bool
     settles: bool
     """False while a link loses too much or in long bursts, or no majority could plan around what is amiss."""
@@ -45,6 +47,11 @@ class Situation(NamedTuple):
     def down_links(self, mesh: Mesh) -> frozenset[Link]:
         """The unusable links, and those of relays that are not live."""
         return self.amiss.links | mesh.links_at(self.amiss.relays)
+
+    def with_bursts_blocking(self) -> "Situation":
+        """As if every link that loses in long bursts were blocked."""
+        long = {ends for ends, length_ms in self.amiss.bursts.items() if length_ms > SHORT_BURST_MS}
+        return self._replace(amiss=self.amiss._replace(links=self.amiss.links | long)) if long else self
 
 
 class History:
@@ -199,6 +206,7 @@ def _situation(world: World, amnesiacs: set[int]) -> Situation:
         cut=frozenset(world.cut),
         misconfigured=frozenset(world.misconfigured),
         reachable=world.reachable(),
+        unfed=frozenset(world.unfed_gateways()),
         majority=majority,
         settles=not (heavy or bursty) and (majority or not (amiss.relays or world.cut or world.loss)),
         why_unreachable=world.why_unreachable(),

@@ -1,17 +1,19 @@
 """No reachable access point is without the base layer for more than 3 s, unless it is excused."""
 
 from collections import defaultdict
+from collections.abc import Iterable
 from functools import reduce
 from itertools import pairwise
 
 from lanterncast.audit.commits import Commits
 from lanterncast.audit.extent import Extent
-from lanterncast.audit.history import SHORT_BURST_MS, History
+from lanterncast.audit.history import History, Situation
 from lanterncast.audit.pictures import GAP_S, LATE_S
 from lanterncast.audit.report import Clause, Excuse, Findings
 from lanterncast.audit.spans import FOREVER, Span, Steps, at_least, intersect, lasting, subtract, union
 from lanterncast.audit.spool import Service
 from lanterncast.model.history_cap import MAX_OUTAGE_S as MAX_OUTAGE_S
+from lanterncast.model.mesh import Mesh
 from lanterncast.model.score import heard_layers
 
 LAUNCH_S = 10.0
@@ -56,12 +58,14 @@ def check_outages(
     long = sorted((a, b, relay) for relay, spans in outages.items() for a, b in spans if b - a > limit)
     if not long:
         return []
-    for_all, by_relay = _head_end_excuses(history, service, limit), _plan_excuses(history, running, commits)
+    for_all = _head_end_excuses(history, service, limit)
+    by_relay = _plan_excuses(mesh, lasting(history.situations), running, commits)
     unknown = _unknown_plans(extent, running, commits)
-    perhaps = intersect(_without_majority(history), unknown) + _unknown_blocks(extent, history)
+    perhaps = intersect(_without_majority(history), unknown)
+    blocked = _unknown_blocks(extent, history, running, commits)
     excused: dict[str, dict[int, int]] = defaultdict(dict)
     for start, end, relay in long:
-        breaches = unexcused(relay, (start, end), for_all + by_relay[relay] + perhaps)
+        breaches = unexcused(relay, (start, end), for_all + by_relay[relay] + perhaps + blocked[relay])
         for a, b in breaches:
             what = f"was reachable without the base layer for {(b - a) * frame_s:.2f} s"
             findings.add(Clause.OUTAGE, a, relay, what)
@@ -92,11 +96,21 @@ def _unknown_plans(extent: Extent, running: Steps, commits: Commits) -> list[Spa
     )
 
 
-def _unknown_blocks(extent: Extent, history: History) -> list[Span]:
-    """When long bursts may have blocked a link, and `lost` is not there to show it."""
-    bursts = ((start, end, now.amiss.bursts.values()) for start, end, now in lasting(history.situations))
-    long = union((start, end) for start, end, lengths in bursts if max(lengths, default=0) > SHORT_BURST_MS)
-    return subtract(long, extent.air)
+def _unknown_blocks(extent: Extent, history: History, running: Steps, commits: Commits) -> list[list[Span]]:
+    """For each relay, when long bursts may have cut it off, or off its plans, and `lost` is not there."""
+    mesh = history.mesh
+    at_worst = [
+        (*span, worst)
+        for start, end, situation in lasting(history.situations)
+        if (worst := situation.with_bursts_blocking()) is not situation
+        for span in subtract([(start, end)], extent.air)
+    ]
+    spans = _plan_excuses(mesh, at_worst, running, commits)
+    for start, end, worst in at_worst:
+        joined = mesh.hops(worst.amiss.links, worst.amiss.relays, worst.unfed)
+        for own in (own for relay, own in enumerate(spans) if relay not in joined):
+            own.append((start, end))
+    return spans
 
 
 def _without_majority(history: History) -> list[Span]:
@@ -129,14 +143,15 @@ def _head_end_excuses(history: History, service: Service, limit: int) -> list[Sp
     return excuses
 
 
-def _plan_excuses(history: History, running: Steps, commits: Commits) -> list[list[Span]]:
+def _plan_excuses(
+    mesh: Mesh, situations: Iterable[tuple[int, int, Situation]], running: Steps, commits: Commits
+) -> list[list[Span]]:
     """For each relay, when there was no majority, and no plan that needs none could bring it the base layer.
 
     Those are the running plan, and its rescue, which the head-end can call by itself.
     """
-    mesh = history.mesh
     excuses: list[list[Span]] = [[] for _ in mesh.relays]
-    for start, end, situation in lasting(history.situations):
+    for start, end, situation in situations:
         for epoch_start, epoch_end, epoch in () if situation.majority else lasting([(0, 0), *running]):
             for span in intersect([(start, end)], [(epoch_start, epoch_end)]):
                 rescue = [epoch + 1] if epoch + 1 in commits.rescues else []

@@ -1,9 +1,14 @@
-# E40 (open): a hand-over jumps in a film that misstates its length
+# E40: a hand-over jumped in a film that misstates its length
 
-**Found by** an independent tester, a model, who tried the fix of E26: two MPEG-TS recordings joined end to end, and a Matroska film whose timestamps begin at 500 s.
+**Found by** an independent tester, a model, who tried the fix of E26: two MPEG-TS recordings joined end to end, and a Matroska film whose timestamps begin at 500 s. A developer, a model, then found the same in films that were cut short.
 
-**Cause.** The first states its last part's length, and the second its end. Play from the start goes by the true length, and a join by the stated one.
+**Cause.** The first states its last part's length, and the second its end. Play from the start goes by the true length, and a join went by the stated one.
+A join in an FLV film's first second could also ask for a place before its start, which FLV refuses, and the lap began again.
 
-**Fix.** None was tried. Measuring every film would delay each start, and joined recordings also need a seek that does not go by timestamps.
+**Fix.** The length is taken from the packets at the file's end. In a format that may be spliced, video/splices.py samples the timestamps by byte. If they step, the file is read through on the `Timeline`'s own clock, for its length and for a join.
 
-**Test.** `test_a_film_that_misstates_its_length_shows_what_it_would_have`, an expected failure.
+**Tried.** Keeping every seek at or after the start broke MPEG-TS, which finds its first keyframe only from before it. Measuring every film would delay each start by seconds.
+
+**Test.** Ten cases in tests/video/test_late_starts.py, which all failed without the fix. Of 35 films that ffmpeg wrote, joined at ten ticks each, nine had a wrong join before. With E41's fix none has.
+
+**Cost.** A second opening of each file: a join of those 6 s films takes about 5 ms more. A spliced file is read through before its first picture, and up to the place for a join. Samples can miss a splice whose step is small beside the stretch between two of them; a hand-over then jumps by that step.

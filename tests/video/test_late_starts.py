@@ -1,3 +1,4 @@
+import os
 from contextlib import closing
 from itertools import count
 from pathlib import Path
@@ -62,9 +63,57 @@ def test_a_film_without_timestamps_that_is_joined_late_shows_what_it_would_have(
     assert levels_at(path, [140]) == pytest.approx(levels_at(path, range(141))[-1:], abs=7)
 
 
+def assert_joins_anywhere(path, ticks):
+    steady = levels_at(path, range(max(ticks) + 1))
+    assert [levels_at(path, [tick])[0] for tick in ticks] == pytest.approx(
+        [steady[at] for at in ticks], abs=7
+    )
+
+
 @needs_ffmpeg
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug E40 is open")
 def test_a_film_that_misstates_its_length_shows_what_it_would_have(tmp_path):
+    """E40."""
     film, path = write_video(tmp_path / "film.mp4", seconds=2), str(tmp_path / "film.mkv")
     ffmpeg("-i", film, "-c copy -output_ts_offset 500", path)
-    assert levels_at(path, [100]) == pytest.approx(levels_at(path, range(101))[-1:], abs=4)
+    assert_joins_anywhere(path, [20, 100, 280])
+
+
+@needs_ffmpeg
+@pytest.mark.parametrize("sound_from_s", [None, 0])
+@pytest.mark.parametrize("offsets_s", [(0, 0, 0), (0, 4000, 9000), (900, 0, 50)], ids=str)
+def test_recordings_that_are_joined_end_to_end_show_what_they_would_have(tmp_path, offsets_s, sound_from_s):
+    """E40."""
+    with (path := tmp_path / "joined.ts").open("wb") as joined:
+        for at, (seconds, offset_s) in enumerate(zip((2, 1.5, 1), offsets_s, strict=True)):
+            film = write_video(tmp_path / f"{at}.mp4", seconds=seconds, sound_from_s=sound_from_s)
+            ffmpeg("-i", film, f"-c copy -output_ts_offset {offset_s}", part := tmp_path / f"{at}.ts")
+            joined.write(part.read_bytes())
+    assert_joins_anywhere(str(path), [20, 50, 75, 95, 120, 150, 220, 255, 430])
+
+
+@needs_ffmpeg
+@pytest.mark.parametrize("kind", ["mp4", "mkv", "flv"])
+def test_a_film_that_was_cut_short_shows_what_it_would_have(tmp_path, kind):
+    """E40."""
+    film, path = write_video(tmp_path / "whole.mp4", seconds=2), tmp_path / f"film.{kind}"
+    ffmpeg("-i", film, "-vf noise=alls=9:allf=t -c:v libx264 -bf 0 -g 10 -movflags faststart", path)
+    os.truncate(path, path.stat().st_size * 2 // 3)
+    assert_joins_anywhere(str(path), [20, 55, 100, 290])
+
+
+@needs_ffmpeg
+@pytest.mark.parametrize("kind", ["mp4", "ts"])
+@pytest.mark.parametrize("sound_s", [4, 40])
+def test_a_film_that_is_joined_after_its_last_picture_holds_it(tmp_path, kind, sound_s):
+    """E41."""
+    film, path = write_video(tmp_path / "short.mp4"), str(tmp_path / f"film.{kind}")
+    ffmpeg("-i", film, f"-f lavfi -i sine=d={sound_s} -c:v copy", path)
+    assert levels_at(path, [75]) == pytest.approx(levels_at(path, range(30))[-1:], abs=20)
+
+
+@needs_ffmpeg
+def test_a_film_that_is_joined_between_two_slides_shows_the_first(tmp_path):
+    """E41."""
+    film, path = write_video(tmp_path / "film.mp4", seconds=2), str(tmp_path / "slides.mkv")
+    ffmpeg("-i", film, "-vf select=not(between(n\\,5\\,50)) -fps_mode vfr", path)
+    assert_joins_anywhere(path, [20, 45, 55])

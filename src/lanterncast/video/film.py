@@ -21,9 +21,9 @@ from lanterncast.video.inlets import Inlet
 from lanterncast.video.media import Moment, Sound
 from lanterncast.video.pattern import slate
 from lanterncast.video.picture import PICTURES_PER_S
-from lanterncast.video.seeking import measured_length_s
+from lanterncast.video.seeking import length_s
 from lanterncast.video.sizes import Size
-from lanterncast.video.tracks import moments
+from lanterncast.video.tracks import Tracks, moments
 
 READ_AHEAD_MOMENTS = PICTURES_PER_S // 2
 NEAR_TICKS = PICTURES_PER_S
@@ -46,8 +46,8 @@ class FileSource:
         longer than `patience_s`."""
         self.is_up, self.lap_ticks = False, 0
         """The second is known from the first moment on."""
-        self._measured = (0, 0.0)
-        """The size and length of a file that states no length."""
+        self._measured: tuple[object, float] = (None, 0.0)
+        """The file's size and stated length, and its true length."""
         self._inlet, self._size, self._is_backup, self._patience_s = Inlet(path), size, is_backup, patience_s
         self._reader = ThreadPoolExecutor(1, "source")
         self._ahead: deque[Future[_Read]] = deque()
@@ -125,12 +125,9 @@ class FileSource:
             tick = 0
 
     def _length_s(self, container: InputContainer) -> float:
-        """A pipe has none."""
-        if container.duration or (size := container.size or 0) <= 0:
-            return (container.duration or 0) / av.time_base
-        if self._measured[0] != size:
+        if self._measured[0] != (stated := (container.size, container.duration)):
             with self._inlet.connection() as again:
-                self._measured = (size, measured_length_s(again))
+                self._measured = (stated, length_s(again, Tracks(again, self._size, is_feed=False).streams))
         return self._measured[1]
 
     def _lap(self, container: InputContainer, first_tick: int) -> Iterator[Moment | Sound]:

@@ -42,6 +42,8 @@ _NON_BLOCKING = {"fflags": "+4"}
 
 warnings.filterwarnings("ignore", category=av.UnusedOptionWarning)  # A format is known only once it is open.
 
+Packets = Iterator["av.Packet[Any]"]
+
 
 class Endpoint(NamedTuple):
     scheme: str
@@ -89,7 +91,7 @@ class Inlet:
             self._called.hang_up()
 
 
-def packets(container: InputContainer, streams: Sequence[Stream]) -> Iterator["av.Packet[Any]"]:
+def packets(container: InputContainer, streams: Sequence[Stream]) -> Packets:
     """Until the end. A camera that gives none for `READ_TIMEOUT_S` raises TimeoutError."""
     heard_s = time.monotonic()
     while streams:

@@ -1,39 +1,77 @@
-"""Finding a place in a file, whether or not it has an index, a stated length or timestamps."""
+"""Finding a place in a file, whether or not it has an index, a true stated length or timestamps."""
 
-from collections.abc import Iterator, Sequence
+import contextlib
+import math
+from collections.abc import Sequence
 from typing import Any
 
 import av
 from av.container import InputContainer
 from av.format import Flags
 from av.stream import Stream
+from av.video.stream import VideoStream
 
-from lanterncast.video.inlets import packets
+from lanterncast.video.inlets import Packets, packets
+from lanterncast.video.splices import is_spliced, on_one_clock
 
 STEPS_BACK_S = (0, 1, 2, 4, 8, 16, 32)
 """How far before a place its keyframe is looked for. Decoding more would keep viewers waiting."""
+MISSTATED_S = 0.25
+"""A stated length that is nearer to the true one stands."""
 
-Packets = Iterator["av.Packet[Any]"]
+
+def length_s(container: InputContainer, streams: Sequence[Stream]) -> float:
+    """Of those streams. It decodes nothing, and reads only the file's end if it can find that."""
+    start_s, stated_s = ((each or 0) / av.time_base for each in (container.start_time, container.duration))
+    if (read := _restamped(container, streams)) is None and stated_s:
+        end_s = _last_end_s(container, streams, start_s + stated_s)
+    else:
+        end_s = _end_s(read or packets(container, streams))
+    true_s = stated_s if end_s is None else end_s - start_s
+    return stated_s if stated_s and abs(true_s - stated_s) < MISSTATED_S else true_s
 
 
-def measured_length_s(container: InputContainer) -> float:
-    """Reads the whole file, but decodes none of it."""
-    read = _stamped(container, [*container.streams.video, *container.streams.audio])
-    ends = (_seconds(each, each.pts + (each.duration or 0)) for each in read if each.pts is not None)
-    return max(ends, default=0) - (container.start_time or 0) / av.time_base
+def _last_end_s(container: InputContainer, streams: Sequence[Stream], stated_end_s: float) -> float | None:
+    """The index of a file that was cut short points past its end."""
+    back_s = 1.0
+    while back_s < 2 * stated_end_s + 2:
+        with contextlib.suppress(av.FFmpegError):
+            _seek(container, stated_end_s - back_s)
+        if (end_s := _end_s(packets(container, streams))) is not None:
+            return end_s
+        back_s *= 2
+    return None
+
+
+def _end_s(read: Packets) -> float | None:
+    """Damage ends a lap, too."""
+    end_s = -math.inf
+    with contextlib.suppress(av.FFmpegError):
+        for each in read:
+            if each.pts is not None:
+                end_s = max(end_s, _seconds(each, each.pts + (each.duration or 0)))
+    return end_s if end_s > -math.inf else None
 
 
 def packets_from(container: InputContainer, streams: Sequence[Stream], start_s: float) -> Packets:
     """From a keyframe that is no later than that timestamp. The pictures' streams come first."""
-    if _has_no_timestamps(container):
-        return _from_last_keyframe(_stamped(container, streams), start_s)
+    if (read := _restamped(container, streams)) is not None:
+        return _from_last_keyframe(read, start_s)
     # A seek in a file with no index lands on any packet, and pictures begin only at the next keyframe.
     for back_s in STEPS_BACK_S:
-        container.seek(place := round((start_s - back_s) * av.time_base))
+        _seek(container, start_s - back_s)
         if _has_keyframe_by(packets(container, streams[:1]), start_s):
             break
-    container.seek(place)
+    _seek(container, start_s - back_s)
     return packets(container, streams)
+
+
+def _seek(container: InputContainer, stamp_s: float) -> None:
+    """MPEG-TS finds its first keyframe only from before its start, where FLV refuses to go."""
+    try:
+        container.seek(round(stamp_s * av.time_base))
+    except av.FFmpegError:
+        container.seek(container.start_time or 0)
 
 
 def _has_keyframe_by(read: Packets, start_s: float) -> bool:
@@ -46,8 +84,9 @@ def _has_keyframe_by(read: Packets, start_s: float) -> bool:
 def _from_last_keyframe(read: Packets, start_s: float) -> Packets:
     group: list[av.Packet[Any]] = []
     for packet in read:
-        reached = packet.pts is None or _seconds(packet, packet.pts) > start_s
-        if packet.is_keyframe and not reached:
+        stamp = packet.pts if isinstance(packet.stream, VideoStream) else None
+        reached = stamp is not None and _seconds(packet, stamp) > start_s
+        if packet.is_keyframe and stamp is not None and not reached:
             group.clear()
         group.append(packet)
         if reached:
@@ -56,18 +95,21 @@ def _from_last_keyframe(read: Packets, start_s: float) -> Packets:
     yield from read
 
 
-def _stamped(container: InputContainer, streams: Sequence[Stream]) -> Packets:
+def _restamped(container: InputContainer, streams: Sequence[Stream]) -> Packets | None:
+    """All of a file whose own timestamps do not tell the place."""
+    if container.format.flags & Flags.no_timestamps.value:
+        return _counted(packets(container, streams))
+    return on_one_clock(packets(container, streams)) if is_spliced(container, streams) else None
+
+
+def _counted(read: Packets) -> Packets:
     """A bare stream of pictures is given the times at which they would be decoded."""
-    is_bare, stamp = _has_no_timestamps(container), 0
-    for packet in packets(container, streams):
-        if is_bare and packet.size:
+    stamp = 0
+    for packet in read:
+        if packet.size:
             packet.pts = packet.dts = stamp
             stamp += packet.duration or 0
         yield packet
-
-
-def _has_no_timestamps(container: InputContainer) -> bool:
-    return bool(container.format.flags & Flags.no_timestamps.value)
 
 
 def _seconds(packet: "av.Packet[Any]", stamp: int) -> float:

@@ -76,7 +76,7 @@ class Timeline:
 
     def place_picture(self, stamp_s: float | None, length_s: float) -> int | None:
         """The tick at which to `put_picture`, unless another has it and this one is left out."""
-        time_s = self._place(False, stamp_s, length_s)
+        time_s = self.place(False, stamp_s, length_s)
         ticks = (_tick_of(time_s), _tick_of(time_s + JITTER * min(length_s, 1 / PICTURES_PER_S)))
         return next((tick for tick in ticks if tick > self._last_tick), None)
 
@@ -85,7 +85,7 @@ class Timeline:
         self._pictures.append((tick, picture))
 
     def add_sound(self, stamp_s: float | None, sound: Sound) -> None:
-        time_s = self._place(True, stamp_s, len(sound) / SAMPLES_PER_S)
+        time_s = self.place(True, stamp_s, len(sound) / SAMPLES_PER_S)
         self._sounds.append((round(time_s * SAMPLES_PER_S), sound))
 
     def take(self) -> Moment | Sound | None:
@@ -109,7 +109,8 @@ class Timeline:
             return sound
         return Moment(self._shown, sound if self._manner.has_sound else None, shows)
 
-    def _place(self, is_sound: bool, stamp_s: float | None, length_s: float) -> float:
+    def place(self, is_sound: bool, stamp_s: float | None, length_s: float) -> float:
+        """When a track's next piece is played, counted from the first piece of either."""
         track, other = (self._audio, self._video) if is_sound else (self._video, self._audio)
         time_s, before_s = self._time_of(track, other, stamp_s), track.end_s
         follows = abs(time_s - before_s) <= (SOUND_DRIFT_S if is_sound else MAX_SKEW_S)

@@ -15,20 +15,21 @@ from av.stream import Discard, Disposition
 from av.video.stream import VideoStream
 
 from lanterncast.video.fitting import Deinterlacer, Fitter
-from lanterncast.video.inlets import packets
+from lanterncast.video.inlets import Packets, packets
 from lanterncast.video.media import Moment, Sound
 from lanterncast.video.picture import PICTURES_PER_S
-from lanterncast.video.seeking import Packets, packets_from
+from lanterncast.video.seeking import packets_from
 from lanterncast.video.sizes import Size
 from lanterncast.video.slices import SAMPLES_PER_S
+from lanterncast.video.splices import SPLICE_S, may_be_spliced
 from lanterncast.video.timeline import CUSHION_S, MAX_SKEW_S, Manner, Timeline
 
 DECODER_THREADS = 3
 DECODER_LAG_PICTURES = 8
 PICTURE_LAG_S = (30, 600)
 """The least and the most of a file's sound that is read in search of the next picture."""
-SPLICE_S, LONGEST_PAUSE_S = 10.0, 3600.0
-"""A longer step in a file's timestamps is a splice. The first is for formats that are made to be spliced."""
+LONGEST_PAUSE_S = 3600.0
+"""A longer step in any file's timestamps is a splice."""
 
 Track = TypeVar("Track", VideoStream, AudioStream)
 
@@ -52,13 +53,14 @@ class Tracks:
         ]
         self._videos = self._chosen(playable)
         self._audios = self._chosen(_sounds_beside(self._videos, container))
+        self.streams = [*self._videos, *self._audios]
         for stream in container.streams:
-            if stream not in (*self._videos, *self._audios):
+            if stream not in self.streams:
                 stream.discard = Discard.all
         self._stated_shapes = {video.index: _stated_shape(video) for video in self._videos}
         waits = container.format.name == "hls" or (container.size or 0) > 0
         self._is_live = is_feed and not waits
-        spliced = container.format.flags & Flags.ts_discont.value
+        spliced = may_be_spliced(container)
         rate = min((float(video.average_rate or PICTURES_PER_S) for video in self._videos), default=1)
         self.manner = Manner(
             is_live=self._is_live,
@@ -73,6 +75,8 @@ class Tracks:
         self._arrival_s, self._start_s = 0.0, start_s
         self._early = start_s > -math.inf
         """The sound has yet to reach the start."""
+        self._passed: tuple[av.VideoFrame, float] | None = None
+        """The last picture before the start, with its shape. It holds until the next one."""
         self._stamps, self._resampler = _Stamps(), _Resampler()
 
     def read(self, lock: AbstractContextManager[object] = nullcontext()) -> Iterator[None]:  # noqa: B008
@@ -98,14 +102,14 @@ class Tracks:
             yield
         for picture in deinterlacer.flush():
             self._add_picture(picture, shape, lock)
+        self._hold_passed(math.inf, lock)
         self.timeline.ended = True
         yield
 
     def _packets(self) -> Packets:
-        streams = [*self._videos, *self._audios]
         if self._start_s == -math.inf:
-            return packets(self._container, streams)
-        return packets_from(self._container, streams, self._start_s)
+            return packets(self._container, self.streams)
+        return packets_from(self._container, self.streams, self._start_s)
 
     def _chosen(self, streams: Sequence[Track]) -> list[Track]:
         """As ffmpeg chooses. FLV has one stream for each codec of a track, of which one sends at a time."""
@@ -131,7 +135,24 @@ class Tracks:
         if stamp_s is not None and stamp_s < self._start_s and not self.has_had_picture:
             stamp_s, length_s = self._start_s, stamp_s + length_s - self._start_s
             if length_s < 0.5 / PICTURES_PER_S:  # A seek lands on a keyframe, which may be seconds early.
+                self._passed = frame, shape
                 return
+        self._hold_passed(stamp_s or 0, lock)
+        self._put_picture(frame, shape, stamp_s, length_s, lock)
+
+    def _hold_passed(self, until_s: float, lock: AbstractContextManager[object]) -> None:
+        passed, self._passed = self._passed, None
+        if passed and until_s > self._start_s + 1 / PICTURES_PER_S:
+            self._put_picture(*passed, self._start_s, 1 / PICTURES_PER_S, lock)
+
+    def _put_picture(
+        self,
+        frame: av.VideoFrame,
+        shape: float,
+        stamp_s: float | None,
+        length_s: float,
+        lock: AbstractContextManager[object],
+    ) -> None:
         with lock:
             tick = self.timeline.place_picture(stamp_s, length_s)
         if tick is not None:
@@ -142,6 +163,8 @@ class Tracks:
 
     def _add_sound(self, frame: av.AudioFrame, lock: AbstractContextManager[object]) -> None:
         self._early = self._early and (frame.time is None or frame.time < self._start_s)
+        if (frame.time or 0) > self._start_s + self.manner.picture_lag_s / 2:
+            self._hold_passed(math.inf, lock)
         for stamp_s, samples in () if self._early else self._resampler.parts(frame):
             with lock:
                 self.timeline.add_sound(stamp_s, samples)

@@ -37,7 +37,7 @@ def test_the_bound_allows_for_a_higher_layer_that_is_worth_more_a_slot():
     assert score(mesh, plan).floor_mbps == floor_bound(mesh, seconds=0).mbps == 2.25
 
 
-@settings(max_examples=60, deadline=None, derandomize=True)
+@settings(max_examples=60, deadline=None)
 @given(any_mesh(slots=(3, 5, 8, 12, 20)))
 def test_on_any_mesh_a_thinned_plan_is_within_the_bound(mesh):
     with suppress(UserError):
@@ -63,7 +63,7 @@ def test_a_cut_link_can_lower_the_bound():
     assert floor_bound(mesh, down(mesh, links=[(0, 5)]), seconds=60).floor == 1
 
 
-@settings(max_examples=60, deadline=None, derandomize=True)
+@settings(max_examples=60, deadline=None)
 @given(any_mesh(slots=(2, 3, 5, 8, 12)))
 def test_on_any_mesh_the_exact_plan_is_valid_and_within_the_bound(mesh):
     best = exact_plan(mesh)

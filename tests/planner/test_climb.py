@@ -90,7 +90,7 @@ def test_the_same_seed_finds_the_same_plan(scattered):
     assert searched(CITY, *scattered, STYLES[2]) == searched(CITY, *scattered, STYLES[2])
 
 
-@settings(max_examples=100, deadline=None, derandomize=True)
+@settings(max_examples=100, deadline=None)
 @given(any_mesh(), st.randoms(use_true_random=False))
 def test_on_any_mesh_a_search_finds_a_higher_lowest_rate_or_changes_nothing(mesh, dice):
     whole_layers = dice.random() < 0.3

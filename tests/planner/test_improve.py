@@ -274,7 +274,7 @@ def test_a_worn_plan_is_renewed_round_relays_that_stay_dead_and_then_left_alone(
     assert all(heard_layers(mesh, fresh))
 
 
-@settings(max_examples=120, deadline=None, derandomize=True)
+@settings(max_examples=120, deadline=None)
 @given(any_mesh(), st.randoms(use_true_random=False))
 def test_on_any_mesh_improving_ends_and_knows_its_own_cover(mesh, dice):
     try:

@@ -199,7 +199,7 @@ def test_whatever_comes_and_goes_everyone_with_a_path_has_the_base(shape):
         assert all(received[relay] for relay in mesh.hops(now.down_links))
 
 
-@settings(max_examples=150, deadline=None, derandomize=True)
+@settings(max_examples=150, deadline=None)
 @given(any_mesh(), st.randoms(use_true_random=False))
 def test_on_any_mesh_a_repair_is_valid_and_no_worse_than_none(mesh, dice):
     try:

@@ -55,6 +55,13 @@ def any_mesh(draw, slots=(2, 5, 12, 30, 120, 200)):
     )
 
 
+def test_q12_a_search_that_has_tried_having_no_senders_says_that_the_base_does_not_fit():
+    near = ["124567", "246789", "45679", "489", "5679", "69", "789", "9"]
+    links = [(relay, int(other)) for relay, others in enumerate(near) for other in others]
+    with pytest.raises(UserError, match="no room for the base layer"):
+        find_plan(drawn(links, {3: 1}, slots=3, layers=(2,)), steps=10, reserve=False, base_for_all=False)
+
+
 def single_failures(mesh):
     """The links that are down, and the relay that is dead, for each relay and each link."""
     for relay, near in enumerate(mesh.neighbours):
@@ -67,7 +74,7 @@ def darkened(mesh, plan, down, layer=1):
     return [relay for relay in mesh.hops(down) if heard[relay] < layer]
 
 
-@settings(max_examples=150, deadline=None, derandomize=True)
+@settings(max_examples=150, deadline=None)
 @given(any_mesh(), st.sampled_from(METHODS), st.booleans(), st.integers(0, 12), st.data())
 def test_any_mesh_gets_a_valid_plan_that_reaches_every_relay_or_a_refusal(mesh, method, reserve, steps, data):
     down = frozenset(pair for pair in mesh.links if data.draw(st.integers(0, 7)) == 7)
@@ -85,7 +92,7 @@ def test_any_mesh_gets_a_valid_plan_that_reaches_every_relay_or_a_refusal(mesh, 
     assert received == heard_layers(mesh, plan, down)
 
 
-@settings(max_examples=100, deadline=None, derandomize=True)
+@settings(max_examples=100, deadline=None)
 @given(any_mesh(slots=(400,)))
 def test_with_room_everyone_gets_everything_and_no_single_failure_darkens_a_relay(mesh):
     plan = find_plan(mesh, steps=0)

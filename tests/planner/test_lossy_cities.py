@@ -13,6 +13,7 @@ from lanterncast.maps.generate import SHAPES, generate_city
 from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Mesh, Radio, Site, link
 from lanterncast.model.plan import Conditions, Row
 from lanterncast.model.score import received_layers, score, tree_links, unusable_links
+from lanterncast.planner.local.draft import Draft
 from lanterncast.planner.local.improve import improve
 from lanterncast.planner.local.repair import repair
 from lanterncast.planner.methods import METHODS
@@ -61,6 +62,17 @@ def test_every_reachable_access_point_of_a_lossy_city_gets_more_than_the_base(re
     """Q1."""
     mesh = generate_city(relays, shape=shape, seed=seed, lossy_share=share)
     assert score(mesh, find_plan(mesh, steps=20)).floor_mbps > mesh.layers[0].mbps
+
+
+@pytest.mark.parametrize("weak", [0.5, 0.9])
+def test_q13_a_new_sender_is_not_sized_for_a_link_that_is_not_usable(weak):
+    """Only the gateway is reachable. It sends nothing, and then the base layer as a last resort."""
+    mesh = lossy(drawn([(0, 1)], {0: 1, 1: 1}, slots=12, layers=(4,)), {(0, 1): weak})
+    plan = find_plan(mesh, steps=0)
+    silent = replace(plan, rows=tuple(Row(row.parent, (), row.turns) for row in plan.rows))
+    draft = Draft(mesh, silent, Conditions.of(mesh))
+    assert draft.air.need[0].tolist() == [0, 4]
+    assert received_layers(mesh, repaired(mesh, silent, Conditions.of(mesh))) == [1, 1]
 
 
 def test_a_plan_that_leaves_somebody_dark_is_never_returned(monkeypatch):

@@ -9,25 +9,22 @@ import zlib
 from collections.abc import Iterator
 from http import HTTPStatus
 from http.client import HTTPException, HTTPResponse
+from http.cookiejar import CookieJar
 from urllib import request
 from urllib.error import HTTPError
 from urllib.parse import quote, unquote, urlsplit
 
 RETRY_S, RETRIES = 0.25, 40
 PIECE_BYTES = 2**16
-_GONE = (HTTPStatus.NOT_FOUND, HTTPStatus.GONE)
+_GONE = (HTTPStatus.NOT_FOUND, HTTPStatus.GONE, HTTPStatus.FORBIDDEN)
+"""Object stores give the last for what they lack."""
 
 
 class Downloads:
     def __init__(self, roots: str | None, timeout_s: float) -> None:
         self.timeout_s = timeout_s
         self._passwords = request.HTTPPasswordMgrWithDefaultRealm()
-        self._web = request.build_opener(
-            request.HTTPSHandler(context=ssl.create_default_context(cafile=roots)),
-            request.HTTPCookieProcessor(),
-            request.HTTPBasicAuthHandler(self._passwords),
-            request.HTTPDigestAuthHandler(self._passwords),
-        )
+        self._tls, self._cookies = ssl.create_default_context(cafile=roots), CookieJar()
 
     def whole(self, url: str, beginning: bytes, most_bytes: int) -> tuple[str, bytes | None]:
         """Where it was redirected to, and its body, unless that begins otherwise. It is tried once."""
@@ -83,8 +80,14 @@ class Downloads:
         asked = request.Request(
             quote(bare.geturl(), string.punctuation), None, headers | {"User-Agent": "lanterncast"}
         )
+        web = request.build_opener(  # Its handlers count failures, so none is used twice.
+            request.HTTPSHandler(context=self._tls),
+            request.HTTPCookieProcessor(self._cookies),
+            request.HTTPBasicAuthHandler(self._passwords),
+            request.HTTPDigestAuthHandler(self._passwords),
+        )
         try:
-            answer: HTTPResponse = self._web.open(asked, None, self.timeout_s)
+            answer: HTTPResponse = web.open(asked, None, self.timeout_s)
         except HTTPException:  # Its text may repeat the address.
             raise OSError("its address or its server's answer is malformed") from None
         return answer

@@ -53,6 +53,10 @@ class Fetcher:
             self._hls = None
             raise
 
+    def close(self) -> None:
+        if self._hls:
+            self._hls.close()
+
     def _with_ffmpeg(self) -> InputContainer:
         options = self._options | _RESUME | {"tls_verify": "1"}
         if self._url.startswith("rtsp"):

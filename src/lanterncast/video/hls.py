@@ -8,10 +8,12 @@ Invariant: no segment of a live playlist is played twice, and one is in hand whe
 
 import io
 import re
+import threading
 import time
 from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import dataclass
+from urllib.error import HTTPError
 from urllib.parse import urljoin
 
 import av
@@ -26,9 +28,11 @@ FIRST_SEGMENTS, LATER_SEGMENTS = 2, 3
 PATIENT_SEGMENTS = 4
 """A live playlist that has not grown for so long has stopped."""
 POLL_S = 0.5
+OPENING_TRIES = 3
 MAX_PLAYLIST_BYTES = 32 * 2**20
 
 _NAMES = re.compile(r'^[^#\s].*?(?=\s*$)|(?<=URI=")[^"]+', re.MULTILINE)
+_SOUNDS = re.compile(r'^#EXT-X-MEDIA:(?=.*TYPE=AUDIO).*URI="([^"]+)', re.MULTILINE)
 _ENCRYPTED = "crypto+"
 
 
@@ -61,16 +65,37 @@ class Hls:
         """By the order in which they are opened, since an address may be new at each connection."""
         self._joined: dict[str, _Live | None] = {}
         """This connection's playlists, by address."""
+        self._sounds: list[str] = []
+        self._is_outdated = threading.Event()
+        """A track that this connection lacks has come back, or the connection is over."""
 
     def open(self, segment_options: dict[str, str]) -> InputContainer:
         self._joined, self._variants, self._downloads.timeout_s = {}, {}, self._timeout_s[0]
+        self._is_outdated = threading.Event()
         options = {"http_persistent": "0", "http_multiple": "0"}
         options["seg_format_options"] = ":".join(map("=".join, segment_options.items()))
         container = av.open(self._url, format="hls", container_options=options, io_open=self._open)
         self._downloads.timeout_s = self._timeout_s[1]
+        for url, is_left_out in self._variants.items():
+            if is_left_out and (url in self._sounds or not container.streams.video):
+                threading.Thread(target=self._await, args=(url, self._is_outdated), daemon=True).start()
         return container
 
+    def close(self) -> None:
+        self._is_outdated.set()
+
+    def _await(self, url: str, is_outdated: threading.Event) -> None:
+        """FFmpeg takes no new track into a connection, so it is ended once the playlist could be joined."""
+        edges: set[int] = set()
+        while not is_outdated.wait(POLL_S):
+            with suppress(OSError, ValueError):
+                edges.add(_edge(text := self._playlist(url)))
+                if not self._live if "#EXT-X-ENDLIST" in text else len(edges) > 1:
+                    is_outdated.set()
+
     def _open(self, url: str, flags: int, options: dict[str, str]) -> io.BytesIO | PiecesReader:
+        if self._is_outdated.is_set():
+            raise ValueError("a track that it lacked is back")
         if live := self._joined.get(url):
             return io.BytesIO(self._reloaded(url, live).encode())
         if self._joined and url not in self._variants:
@@ -78,7 +103,7 @@ class Hls:
         self._joined[url] = None
         try:
             return io.BytesIO(
-                b"" if self._variants.get(url) else self._join(url, self._playlist(url)).encode()
+                b"" if self._variants.get(url) else self._join(url, self._first_playlist(url)).encode()
             )
         except (OSError, ValueError):
             if url not in self._variants:
@@ -88,7 +113,7 @@ class Hls:
 
     def _join(self, url: str, text: str) -> str:
         if "#EXT-X-STREAM-INF" in text:
-            self._variants = dict.fromkeys(_NAMES.findall(text), False)
+            self._variants, self._sounds = dict.fromkeys(_NAMES.findall(text), False), _SOUNDS.findall(text)
             return text
         live = self._live.get(place := len(self._joined))
         if "#EXT-X-ENDLIST" in text and live:
@@ -102,20 +127,16 @@ class Hls:
         self._note(live, text)
         while live.edge < live.wanted:
             time.sleep(POLL_S)
-            if _edge(text := self._playlist(url)) < live.edge or "#EXT-X-ENDLIST" in text:
-                raise ValueError("it has ended")
+            if _edge(text := self._latest(url, live)) < live.edge or "#EXT-X-ENDLIST" in text:
+                return self._join(url, text)
             self._note(live, text)
         self._joined[url], live.wanted = live, live.edge + LATER_SEGMENTS
         return live.text
 
     def _reloaded(self, url: str, live: _Live) -> str:
-        """One that fails, or comes from a stale cache, counts as unchanged."""
-        try:
-            text = self._playlist(url)
-        except (OSError, NoPlaylistError):
-            text = live.text
+        """One that comes from a stale cache counts as unchanged."""
         edge = live.edge
-        self._note(live, text)
+        self._note(live, self._latest(url, live))
         live.wanted, live.is_played = live.edge + LATER_SEGMENTS, True
         if live is next(each for each in self._joined.values() if each and each.is_played):
             for idle in (each for each in self._joined.values() if each and not each.is_played):
@@ -130,6 +151,21 @@ class Hls:
         if now_s - live.grew_s > patience_s and "#EXT-X-ENDLIST" not in live.text:
             raise TimeoutError("its playlist has stopped")
 
+    def _first_playlist(self, url: str) -> str:
+        """A variant is not left out for one bad answer."""
+        for _ in range((OPENING_TRIES - 1) * (url in self._variants)):
+            with suppress(HTTPError, ConnectionError):
+                return self._playlist(url)
+            time.sleep(POLL_S)
+        return self._playlist(url)
+
+    def _latest(self, url: str, live: _Live) -> str:
+        """One that fails counts as unchanged."""
+        try:
+            return self._playlist(url)
+        except (OSError, NoPlaylistError):
+            return live.text
+
     def _playlist(self, url: str) -> str:
         """Its names are made absolute, since FFmpeg does not learn of redirects."""
         place, data = self._downloads.whole(url, b"#EXTM3U", MAX_PLAYLIST_BYTES)
@@ -138,12 +174,16 @@ class Hls:
         return _NAMES.sub(lambda name: urljoin(place, name[0]), data.decode(errors="replace"))
 
     def _segment(self, url: str, options: dict[str, str]) -> Iterator[bytes]:
-        """Or a key. The options are those that FFmpeg would give its own protocols."""
+        """Or a key. The options are those that FFmpeg would give its own protocols. One that cannot be had
+        is passed over, unless the stream's own address fails too."""
         first, end = int(options.get("offset", 0)), int(options.get("end_offset", 0)) or None
         pieces = self._downloads.pieces(url.removeprefix(_ENCRYPTED), first, end)
         if url.startswith(_ENCRYPTED):
-            return _decrypted(pieces, bytes.fromhex(options["key"]), bytes.fromhex(options["iv"]))
-        return pieces
+            pieces = _decrypted(pieces, bytes.fromhex(options["key"]), bytes.fromhex(options["iv"]))
+        try:
+            yield from pieces
+        except OSError:
+            self._playlist(self._url)
 
 
 def _number(text: str, tag: str) -> int:

@@ -78,6 +78,7 @@ class Inlet:
                 stack.callback(self._called.hang_up)
                 container = _read(self._called)
             elif "://" in self._video and not self._video.startswith(LISTEN):
+                stack.callback(self._fetcher.close)
                 container = self._fetcher.open()
             else:
                 container = _open_with_ffmpeg(self._video)

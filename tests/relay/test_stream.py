@@ -334,6 +334,18 @@ def test_a_dark_relay_still_asks_for_a_lost_packet_which_may_begin_a_keyframe():
     assert stream.shed_below <= 40
 
 
+@pytest.mark.parametrize("in_bursts", [False, True])
+def test_a_dark_relay_fetches_a_keyframe_that_heavy_bursts_have_torn(in_bursts):
+    """Without bursts, so long a run of holes is an outage, and holds nothing worth the wait."""
+    stream, _, payloads = dark_relay()
+    stream.dark, stream.in_bursts = True, in_bursts
+    for seq in (20, 59):
+        stream.receive(seq, payloads[seq], PARENT, 1)
+    stream.seek_keyframe(1)
+    stream.mend(1, SOON)
+    assert (set(range(21, 59)) <= stream.holes.keys(), 40 in stream.holes) == (in_bursts, in_bursts)
+
+
 @pytest.mark.parametrize(("switched_frame", "fetched"), [(-1, True), (40, False)])
 def test_an_upper_layers_silence_is_fetched_after_a_burst_but_not_after_a_repair(switched_frame, fetched):
     asking = Asking(2, lambda neighbour: 0, lambda: {PARENT: 2}, [])

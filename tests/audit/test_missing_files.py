@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from lanterncast.audit import extent, run_audit
+from lanterncast.audit.spans import covers
 from lanterncast.cli.main import main
 from lanterncast.model import tables
 from lanterncast.model.errors import UserError
@@ -91,6 +92,15 @@ def test_a_gap_hides_no_breach_beside_it(recording):
     assert run_audit(record).verdicts == UNSHOWN | {1: "broken"}
 
 
+def test_w54_a_missing_file_of_losses_hides_no_breach_in_its_frames(recording):
+    recording.stage.packet(500, relay=1).bytes = 541
+    record = play(recording, 0, 1700)
+    recording.close()
+    sorted((record / "lost").iterdir())[1].unlink()
+    report = run_audit(record)
+    assert covers(report.air_gaps, 500) and report.verdicts == UNSHOWN | {1: "broken"}
+
+
 @pytest.mark.parametrize("early", ["commits.jsonl", *tables.COLUMNS])
 def test_a_backup_of_a_live_record_is_judged_as_far_as_its_oldest_part_goes(recording, tmp_path, early):
     recording.stage.commits.insert(1, (700, revised(FIRST_PLAN, 2)))
@@ -134,6 +144,7 @@ def test_a_backup_during_which_the_run_ended_is_not_whole(recording, tmp_path):
     record = play(recording, 900, 1700)
     recording.close()
     shutil.move(early, record / "commits.jsonl")
+    os.utime(record / "mesh.json", (0, 0))  # As in a run that took real time.
     with pytest.raises(UserError, match="cannot be judged"):  # Its only commit is in frame 0.
         run_audit(record)
 
@@ -146,7 +157,7 @@ def test_a_log_that_has_been_cut_or_removed_shows_nothing(recording):
     recording.close()
     assert not run_audit(record).ok
     (record / "events.jsonl").unlink()
-    assert run_audit(record).verdicts == UNSHOWN
+    assert set(run_audit(record).verdicts.values()) == {"not shown"}
 
 
 def test_what_a_full_disk_never_took_is_not_shown_until_it_does(recording, monkeypatch):
@@ -287,8 +298,8 @@ def test_a_short_part_of_a_copy_without_times_hides_no_breach_that_rests_on_othe
     assert report.breach_counts.keys() >= {"commit-does-not-rise", "uncommitted-epoch"} and not report.whole
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug W54 is open")
 def test_a_short_lost_table_in_a_copy_without_times_hides_no_outage(recording):
+    """W54."""
     recording.stage.serve([3], (1250, 0), (1600, 2))
     recording.stage.served.sort()
     record = play(recording, 0, 1700)

@@ -76,3 +76,9 @@ def test_a_break_that_began_before_those_pictures_is_not_taken_on_trust(stage, d
     """W52. r3 hears nothing, and says nothing of it."""
     stage.lost += [(frame, 2, 3, 2) for frame in range(deaf_from, LOST_FRAME)]
     assert clause in cut_off(stage, 8)().breach_counts
+
+
+def test_w54_nor_is_one_that_began_among_them(stage):
+    """The rows that were lost could not give r3 packets that it never heard."""
+    stage.lost += [(frame, 2, 3, 2) for frame in range(310, LOST_FRAME)]
+    assert {"outage", "served-unheard-video"} <= cut_off(stage, 500)().breach_counts.keys()

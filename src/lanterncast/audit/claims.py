@@ -25,9 +25,12 @@ BLOCK_FRAMES = 360_000
 
 
 class Claims:
-    """A relay serves nothing while it is dead or paused, nor after a restart until its next row."""
+    """A relay serves nothing while it is dead or paused, nor after a restart until its next row.
 
-    def __init__(self, table: TableReader, history: History, findings: Findings) -> None:
+    Where its rows may be `lacking`, it is taken to claim the base layer, which leaves it to the air to deny.
+    """
+
+    def __init__(self, table: TableReader, lacking: list[Span], history: History, findings: Findings) -> None:
         mesh = history.mesh
         self._top, limits = len(mesh.layers), {"relay": len(mesh.relays), "layers": len(mesh.layers) + 1}
         said = Service(len(mesh.relays), 2)
@@ -48,9 +51,11 @@ class Claims:
                     self.kills[relay].append(frame)
         self.steps = Service(len(mesh.relays), 2)
         for relay, (steps, down) in enumerate(zip(said, history.down, strict=True)):
-            self.steps.add(
-                relay, self._interrupted(relay, steps, down) if down or self.kills[relay] else steps
-            )
+            own = self._interrupted(relay, steps, down) if down or self.kills[relay] else steps
+            if lacking:
+                base, *upper = (at_least(own, k) for k in range(1, self._top + 1))
+                own = stacked([union(base + subtract(lacking, down)), *upper])
+            self.steps.add(relay, own)
         self._block: Span = (0, 0)
         self._keys = self._layers = np.empty(0, np.int64)
 

@@ -48,7 +48,7 @@ class Commits:
         """The longest of any plan."""
         self._unreadable: dict[int, str] = {}
         self._plans_from, self._judged_from = extent.plans_from, extent.start
-        self._has_rescues, self._last_epoch = extent.info.version >= 3, 0
+        self._has_rescues, self.last_epoch = extent.info.version >= 3, 0
         # One rescue plan is committed again and again, and turns seldom move.
         self._broken_rules = lru_cache(2)(partial(broken_rules, mesh))
         self._turns: list[tuple[Turn, ...]] = []
@@ -77,16 +77,16 @@ class Commits:
 
     def _take(self, epoch: int, frame: int) -> None:
         add, plan = self._findings.add, self.plan(epoch)
-        if self.frames and epoch <= self._last_epoch:
+        if self.frames and epoch <= self.last_epoch:
             add(
                 Clause.COMMIT_FALLS,
                 frame,
                 None,
-                f"epoch {epoch} was committed after epoch {self._last_epoch}",
+                f"epoch {epoch} was committed after epoch {self.last_epoch}",
             )
         follows_its_twin = epoch - 1 in self.frames or not self.frames  # The first may be an earlier run's.
-        if self.frames and epoch - self._last_epoch >= LEAP_EPOCHS and frame >= self._judged_from:
-            why = f"commits leap from epoch {self._last_epoch} to {epoch}, so the store had lost some"
+        if self.frames and epoch - self.last_epoch >= LEAP_EPOCHS and frame >= self._judged_from:
+            why = f"commits leap from epoch {self.last_epoch} to {epoch}, so the store had lost some"
             self._findings.doubt([2], why)
         may_be_twin = self._has_rescues and epoch % 2 == 0 and follows_its_twin
         if plan is None and epoch < self._plans_from:
@@ -103,7 +103,7 @@ class Commits:
             if may_be_twin and all(len(row.slots) <= 1 for row in plan.rows):
                 self.rescues.add(epoch)
         self.frames.setdefault(epoch, frame)
-        self._last_epoch = epoch
+        self.last_epoch = epoch
 
     def _check(self, plan: Plan, epoch: int, frame: int) -> None:
         if plan.epoch != epoch:

@@ -4,7 +4,7 @@ A run that was cut short leaves files that end at different frames. The judged p
 of them, by as long as a relay may take to report a break, so that a missing row is never read as a breach.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -19,30 +19,19 @@ from lanterncast.audit.inventory import (
     stated_ends,
 )
 from lanterncast.audit.pictures import LATE_S
-from lanterncast.audit.report import Clause
 from lanterncast.audit.spans import FOREVER, Span, intersect, subtract, union
 from lanterncast.audit.tables import TableReader
 from lanterncast.model.durable import End, unsaved_from, whole_spans
 from lanterncast.model.errors import UNJUDGEABLE, UserError
 from lanterncast.model.files import decode_json, read_text
-from lanterncast.model.history_cap import MAX_OUTAGE_S
 from lanterncast.model.mesh import Radio
 from lanterncast.model.record import RUN_MARK, VERSION, RunInfo
 from lanterncast.model.tables import COLUMNS, FORGOTTEN, TRIMMED_PLANS, Table, trimmed_before
 from lanterncast.model.world import USABLE_LOSS
 
 OPTIONAL_LOGS = ("viewers.jsonl", "pacing.jsonl", "sources.jsonl")
-
-_OF_SERVICE = (Clause.OUTAGE, Clause.OVERCLAIM, Clause.UNSTEADY)
-_RESTING_ON = {
-    "commits.jsonl": (Clause.UNCOMMITTED,),
-    "served": _OF_SERVICE,
-    "pictures": (*_OF_SERVICE, Clause.UNHEARD),
-}
-_RESTING_ON_THE_REST = (
-    *_OF_SERVICE,
-    *(Clause.UNHEARD, Clause.TOO_SOON, Clause.RAGGED_SWITCH, Clause.ROWS_RISE, Clause.MISCONFIGURED),
-)
+SLACK_S = 2 * LATE_S
+"""How far from its own frame a row can bear on a verdict, since a break is noticed late and dated back."""
 
 
 class EarlierReport(Struct):
@@ -91,18 +80,28 @@ class Extent:
         short = dict(self._short_parts(ends))
         self.doubts = list(self._unsaved())
         """Why it cannot show that any promise was kept."""
+        self.lost_ends: set[str] = set()
+        """The parts of a finished record that have less than their writers had saved."""
         self.cut_at: dict[str, int] = {}
         """Where each part stops that may have been copied too early, or cut on purpose."""
         if self.finished:
-            early = {name for name in short if is_older_than_its_end(directory / name, directory)}
-            doubted = short.keys() - early - COLUMNS.keys()
             ran_s = (self.info.last_frame or 0) * radio.frame_ms / 1000
             if short and self.info.mode == "run" and has_lost_its_times(directory, ran_s):
                 # Nothing tells an early copy from an edit, so it may neither blame nor clear the run.
-                doubted = {name for name in short if not missing.get(name)}
-                self.cut_at = {name: short[name] for name in doubted - early if short[name]}
-            self.finished = not early - {name for name in COLUMNS if missing[name]}
-            self.doubts += (f"{name} has lost its end" for name in sorted(doubted))
+                self.cut_at = {name: frame for name, frame in short.items() if not missing.get(name)}
+                self.lost_ends = set(self.cut_at)
+            else:
+                early = {name for name in short if is_older_than_its_end(directory / name, directory)}
+                self.lost_ends = short.keys() - early - COLUMNS.keys()
+                self.finished = not early - {name for name in COLUMNS if missing[name]}
+            self.doubts += (f"{name} has lost its end" for name in sorted(self.lost_ends))
+        self._slack = radio.frames(SLACK_S)
+        self._lacks = {name: [(frame - 1, FOREVER)] for name, frame in self.cut_at.items()}
+        if "lost" in self.cut_at:  # Unlike an event, a loss has no bearing on much later frames.
+            last = max(end.frame for part, end in ends.items() if part.startswith("lost/"))
+            self._lacks["lost"] = [(self.cut_at["lost"] - 1, last + 1)]
+        for name in ("sent", "lost"):
+            self._lacks[name] = union(self._lacks.get(name, []) + missing[name])
 
         sent_end = self.tables["sent"].end
         air = union(air) if air else [(0, sent_end if main else FOREVER)]
@@ -121,11 +120,12 @@ class Extent:
             self.notes.append(
                 f"the run or its record was cut short, so only frames before {self.end} are judged"
             )
-        air = subtract(air, union(missing["sent"] + missing["lost"]))
+        air, judged = subtract(air, self._lacks["sent"]), [(self.trimmed_before, self.end)]
         self.air = intersect(air, [(self.trimmed_before, horizon)])
-        """The spans in which `sent` and `lost` are whole."""
-        self.gaps = subtract([(self.trimmed_before, self.end)], air)
-        """Where else they are not, apart from what a size cap took."""
+        """The spans in which `sent` is whole."""
+        self._unsent = subtract(judged, air)
+        self.gaps = union(self._unsent + intersect(judged, self._lacks["lost"]))
+        """Where `sent` or `lost` is not whole, apart from what a size cap took."""
         self.doubts += [self._gap_words] if self.gaps else []
         self.notes += self._air_notes()
 
@@ -134,11 +134,20 @@ class Extent:
         spans = ", ".join(f"{start} to {end - 1}" for start, end in self.gaps)
         return f"the record lacks the transmissions or losses of frames {spans}"
 
-    def unsure_clauses(self, radio: Radio) -> Iterator[tuple[Clause, int]]:
-        """Those that such a part's lost end could make seem broken, each with a first frame."""
-        for name, frame in self.cut_at.items():
-            for clause in _RESTING_ON.get(name, _RESTING_ON_THE_REST):
-                yield clause, frame - radio.frames(2 * LATE_S + MAX_OUTAGE_S * (clause is Clause.OUTAGE))
+    def lacking(self, *names: str) -> list[Span]:
+        """The frames on which rows that these parts have lost could bear.
+
+        There each check assumes the rows that would be kindest to the run, so what it finds is a breach.
+        """
+        return self._widened(span for name in names for span in self._lacks.get(name, ()))
+
+    @property
+    def without_losses(self) -> list[Span]:
+        """Where the record cannot show that bursts had blocked a link."""
+        return self._widened([(0, self.trimmed_before), *self.gaps])
+
+    def _widened(self, spans: Iterable[Span]) -> list[Span]:
+        return union((max(a - self._slack, 0), min(b + self._slack, FOREVER)) for a, b in spans if a < b)
 
     def lines(self, name: str) -> Iterator[tuple[str, dict[str, Any]]]:
         """The objects in a JSON Lines file, up to where it is torn if it may be."""
@@ -234,7 +243,7 @@ class Extent:
             left = "failures" + " and long outages" * self.info.keeps_outages
             yield f"and it removed all but the {left} before frame {self.start}, so the figures begin there"
         if self.gaps:
-            yield f"{self._gap_words}: there {unchecked}"
+            yield self._gap_words + f": without transmissions, {unchecked}" * bool(self._unsent)
 
 
 def _lines_of(path: Path) -> Iterator[bytes]:

@@ -9,10 +9,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lanterncast.audit.delivery import HAD, MAX_BLOCK, TOO_SOON, UNHEARD, Holdings, deliver
+from lanterncast.audit.extent import Extent
 from lanterncast.audit.history import History, Situation
 from lanterncast.audit.pictures import SEQ_BITS, Footage, packet_keys
 from lanterncast.audit.report import Clause, Findings
-from lanterncast.audit.spans import FOREVER, lasting
+from lanterncast.audit.spans import FOREVER, lasting, subtract
 from lanterncast.audit.tables import Ints, Rows
 from lanterncast.audit.unrecorded import Unrecorded
 from lanterncast.audit.window import Sent, within
@@ -23,17 +24,25 @@ KEEP_S = 5.0
 class Hearing:
     def __init__(
         self,
+        extent: Extent,
         history: History,
         footage: Footage,
         unrecorded: Unrecorded,
         from_frame: int,
-        takes_time: bool,
         findings: Findings,
     ) -> None:
-        """With `takes_time`, it is also a breach to send a packet sooner than a radio could."""
         self._mesh = mesh = history.mesh
-        self._history, self._footage, self._findings = history, footage, findings
-        self._unrecorded, self._takes_time = unrecorded, takes_time
+        self._footage, self._unrecorded, self._findings = footage, unrecorded, findings
+        self._takes_time = extent.info.version >= 2
+        """Then it is also a breach to send a packet sooner than a radio could."""
+        self._without_pictures, without_events = map(extent.lacking, ("pictures", "events.jsonl"))
+        self._situations: list[tuple[int, int, Situation | None]] = [
+            (*span, situation)
+            for start, end, situation in lasting(history.situations)
+            for span in subtract([(start, end)], without_events)
+        ]
+        """None where events have been lost, which may have mended everything."""
+        self._situations += [(*span, None) for span in without_events]
         self.gateway = np.array([site.gateway for site in mesh.relays])
         self.keys = np.empty(0, np.int64)
         """The packets being followed, sorted."""
@@ -60,7 +69,7 @@ class Hearing:
         lost_sending, lost_relay = self._sorted_losses(lost)
         losses = np.searchsorted(lost_sending, sending)
         verdicts = np.empty(len(rows), np.int8)
-        for start, end, situation in lasting(self._history.situations):
+        for start, end, situation in self._situations:
             part = slice(*np.searchsorted(frame, (start, end)))
             if part.start < part.stop:
                 verdicts[part] = deliver(
@@ -83,6 +92,7 @@ class Hearing:
         cabled = self.gateway[relay]
         made = self._made(first_key[cabled], frame[cabled]) & self._made(key[cabled], frame[cabled])
         verdicts[cabled] = np.where(made, HAD, UNHEARD)
+        self._unrecorded.note_hearers(self.keys, self.holdings.heard)
         self._report(sent, Clause.UNHEARD, rows[verdicts == UNHEARD], "it had not heard it")
         if self._takes_time:
             self._report(sent, Clause.TOO_SOON, rows[verdicts == TOO_SOON], "it had only just got it")
@@ -100,6 +110,8 @@ class Hearing:
     def _made(self, key: Ints, frame: Ints) -> NDArray[np.bool_]:
         """Whether a head-end can have made each packet by that frame."""
         made = self._footage.existed(key, frame)
+        for start, _ in self._without_pictures:
+            made |= (frame >= start) & ~self._footage.existed(key, np.full(len(key), FOREVER))
         made[~made] = self._unrecorded.may_hold(key[~made], frame[~made])
         return made
 
@@ -157,8 +169,10 @@ class Hearing:
         order = np.argsort(sending)
         return sending[order], lost["relay"][order]
 
-    def _open_links(self, situation: Situation) -> NDArray[np.bool_]:
+    def _open_links(self, situation: Situation | None) -> NDArray[np.bool_]:
         """For each entry of the adjacency matrix, whether a packet gets through to its receiver."""
+        if situation is None:
+            return np.ones(len(self._receivers), np.bool_)
         is_open = ~np.isin(self._receivers, list(situation.amiss.relays))
         for a, b in situation.cut:
             for sender, receiver in ((a, b), (b, a)):

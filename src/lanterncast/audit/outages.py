@@ -58,10 +58,10 @@ def check_outages(
     long = sorted((a, b, relay) for relay, spans in outages.items() for a, b in spans if b - a > limit)
     if not long:
         return []
-    for_all = _head_end_excuses(history, service, limit)
+    for_all = _head_end_excuses(extent, history, service, limit)
     by_relay = _plan_excuses(mesh, lasting(history.situations), running, commits)
     unknown = _unknown_plans(extent, running, commits)
-    perhaps = intersect(_without_majority(history), unknown)
+    perhaps = intersect(_without_majority(history), unknown) + extent.lacking("events.jsonl")
     blocked = _unknown_blocks(extent, history, running, commits)
     excused: dict[str, dict[int, int]] = defaultdict(dict)
     for start, end, relay in long:
@@ -70,9 +70,7 @@ def check_outages(
             what = f"was reachable without the base layer for {(b - a) * frame_s:.2f} s"
             findings.add(Clause.OUTAGE, a, relay, what)
         if not breaches and unexcused(relay, (start, end), for_all + subtract(by_relay[relay], unknown)):
-            findings.doubt(
-                [4], f"the record lacks the plan or the losses that might excuse frame {start}'s outage"
-            )
+            findings.doubt([4], f"the record lacks what might excuse frame {start}'s outage")
         elif not breaches:
             waits = HEAD_END_WAITS if intersect([(start, end)], union(for_all)) else PLAN_WAITS
             longest = excused[AT_LAUNCH if at_launch(relay, start, end) else waits]
@@ -103,7 +101,7 @@ def _unknown_blocks(extent: Extent, history: History, running: Steps, commits: C
         (*span, worst)
         for start, end, situation in lasting(history.situations)
         if (worst := situation.with_bursts_blocking()) is not situation
-        for span in subtract([(start, end)], extent.air)
+        for span in intersect([(start, end)], extent.without_losses)
     ]
     spans = _plan_excuses(mesh, at_worst, running, commits)
     for start, end, worst in at_worst:
@@ -119,7 +117,7 @@ def _without_majority(history: History) -> list[Span]:
     )
 
 
-def _head_end_excuses(history: History, service: Service, limit: int) -> list[Span]:
+def _head_end_excuses(extent: Extent, history: History, service: Service, limit: int) -> list[Span]:
     """A restarted head-end may wait for the majority, unless it has already had its 3 s with one.
 
     Of two, each that works must be waiting. None is once a relay serves what can only be its video.
@@ -132,6 +130,7 @@ def _head_end_excuses(history: History, service: Service, limit: int) -> list[Sp
     served: list[Span] = []
     for steps in service if waits else ():
         served = union(served + at_least(steps, 1))
+    served = subtract(served, extent.lacking("served"))
     changes = [frame for frame, action in history.faults if action.head_ends]
     stale = history.mesh.radio.frames(LATE_S + GAP_S)
     excuses: list[Span] = []

@@ -7,7 +7,6 @@ from typing import Literal
 
 from msgspec import Struct
 
-from lanterncast.audit.spans import FOREVER
 from lanterncast.model.mesh import Mesh
 
 EXAMPLES_PER_CLAUSE = 10
@@ -78,8 +77,6 @@ class Findings:
         self._mesh = mesh
         self._examples: dict[Clause, list[Breach]] = {clause: [] for clause in Clause}
         self.counts: Counter[Clause] = Counter()
-        self.unsure_from = dict.fromkeys(Clause, FOREVER)
-        """From this frame on, the record lacks what could clear a seeming breach of each clause."""
         self._doubts: dict[int, str] = {}
 
     def doubt(self, promises: Iterable[int], why: str) -> None:
@@ -91,8 +88,6 @@ class Findings:
         return "; ".join(dict.fromkeys(why for _, why in sorted(self._doubts.items()))) or None
 
     def add(self, clause: Clause, frame: int | None, relay: int | None, what: str) -> None:
-        if frame is not None and frame >= self.unsure_from[clause]:
-            return
         self.counts[clause] += 1
         if self.room(clause):
             name = None if relay is None else self._mesh.relays[relay].id
@@ -258,7 +253,7 @@ class Report(Struct, kw_only=True):
 
     @property
     def _unshown(self) -> str:
-        *others, last = (str(number) for number, verdict in self.verdicts.items() if verdict == "not shown")
+        *others, last = (str(k) for k in PROMISES_PROPER if self.verdicts[k] == "not shown")
         return (
             f"promises {', '.join(others)} and {last} are not shown"
             if others

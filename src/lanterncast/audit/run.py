@@ -78,21 +78,21 @@ class Audit:
         self._extent = extent = Extent(directory, mesh.radio)
         for why in extent.doubts:
             findings.doubt(PROMISES_PROPER, why)
-        for clause, frame in extent.unsure_clauses(mesh.radio):
-            findings.unsure_from[clause] = min(frame, findings.unsure_from[clause])
-            findings.doubt([clause.value[0]], extent.doubts[-1])
+        if extent.cut_at.keys() - {"commits.jsonl"} or "events.jsonl" in extent.lost_ends:
+            findings.doubt([0, *[-1] * ("events.jsonl" in extent.lost_ends)], extent.doubts[0])
         self.history = History(extent, mesh, findings)
         self.commits = Commits(extent, mesh, findings)
         self._footage = Footage(extent.tables["pictures"], mesh, findings)
         self._unrecorded = Unrecorded(extent, self.history, self._footage, findings)
-        self._claims = Claims(extent.tables["served"], self.history, findings)
+        self._claims = Claims(extent.tables["served"], extent.lacking("served"), self.history, findings)
 
         end, self._first_frame = extent.end, extent.info.first_frame
         if self._first_frame is None:
             self._first_frame = timing.infer_first_frame(self.history, self._claims, end)
         start = end if self._first_frame is None else max(self._first_frame, extent.start)
         self.counted: Span = (min(start, end), end)
-        calm = self._clear_of(self.history.unsettled() + self._lossy())
+        unsettled = self.history.unsettled() + extent.lacking("events.jsonl")
+        calm = self._clear_of(unsettled + self._lossy() + extent.lacking("lost"))
 
         self._transmissions = 0
         self._delays: list[int] = []
@@ -116,7 +116,8 @@ class Audit:
         self._blame = blame_of(self.history, self.commits, self.running)
         self.darkness = Darkness(self.history, self.service, self._blame, self.counted)
         self.worth = worth_over_time(mesh, self._footage, self.commits, self.running)
-        steady = self._clear_of(self.history.unsettled()) if extent.steady_under_loss else calm
+        steady = self._clear_of(unsettled) if extent.steady_under_loss else calm
+        steady = subtract(steady, extent.lacking("served"))
         self.tallies: list[quality.Tally] = []
         self._waits: Counter[int | None] = Counter()
         """How many raises waited for each number of frames, or for ever."""
@@ -146,12 +147,11 @@ class Audit:
 
     def _replay_air(self, calm: list[Span], progress: Progress) -> tuple[Steps, list[Chains]]:
         mesh, findings, extent = self.mesh, self._findings, self._extent
-        schedule = ScheduleCheck(self.history, self.commits, calm, findings)
+        schedule = ScheduleCheck(extent, self.history, self.commits, calm, findings)
         collisions, table = CollisionCheck(mesh, findings), extent.tables["sent"]
         chains = []
-        takes_time = extent.info.version >= 2
         for whole in extent.air:
-            hearing = Hearing(self.history, self._footage, self._unrecorded, whole[0], takes_time, findings)
+            hearing = Hearing(extent, self.history, self._footage, self._unrecorded, whole[0], findings)
             decoding = Decoding(self._footage, hearing, self._claims, self.counted, whole[0])
             for start, end in table.windows(*whole):
                 sent = Sent.of(rows := table.read(start, end), mesh, findings)
@@ -174,13 +174,14 @@ class Audit:
 
     def _verify_service(self, chains: list[Chains]) -> Service:
         """Claims can be checked from the first keyframe whose packets were kept, until 1 s from the end."""
-        footage, checkable = self._footage, []
-        for start, end in self._extent.air:
+        extent, footage, checkable = self._extent, self._footage, []
+        for start, end in extent.air:
             first = footage.first_keyframe(start + 1, end) + footage.late_frames if start else 0
             checkable.append((first, end - 1 - footage.late_frames))
         leeway = Leeway.of(self.mesh.radio, footage, min(self.commits.cycle_frames, MAX_CYCLE_FRAMES))
+        checkable = subtract(union(checkable), extent.lacking("pictures"))
         return verified_service(
-            self.mesh, self._claims, chains, union(checkable), self._unrecorded, leeway, self._findings
+            self.mesh, extent, self._claims, chains, checkable, self._unrecorded, leeway, self._findings
         )
 
     def _report(self) -> Report:

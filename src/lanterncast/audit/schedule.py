@@ -7,9 +7,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lanterncast.audit.commits import Commits
+from lanterncast.audit.extent import Extent
 from lanterncast.audit.history import History
 from lanterncast.audit.report import Clause, Findings
-from lanterncast.audit.spans import FOREVER, Span, Steps, covers, lasting
+from lanterncast.audit.spans import FOREVER, Span, Steps, covers, lasting, subtract
 from lanterncast.audit.tables import Ints
 from lanterncast.audit.window import Sent
 from lanterncast.model.native import native
@@ -29,9 +30,12 @@ class _Grants(NamedTuple):
 
 
 class ScheduleCheck:
-    def __init__(self, history: History, commits: Commits, calm: list[Span], findings: Findings) -> None:
+    def __init__(
+        self, extent: Extent, history: History, commits: Commits, calm: list[Span], findings: Findings
+    ) -> None:
         self._history, mesh = history, history.mesh
         self._mesh, self._commits, self._calm, self._findings = mesh, commits, calm, findings
+        self._without_events, self._without_commits = map(extent.lacking, ("events.jsonl", "commits.jsonl"))
         self._grants = lru_cache(4)(self._tabulate)
         self._last_frame = np.full(len(mesh.relays), -1)
         self._last_epoch = np.full(len(mesh.relays), -1)
@@ -65,14 +69,16 @@ class ScheduleCheck:
             return f"sent in slot {sent.slot[row]}, though its site configuration was for another mesh"
 
         for start, end, situation in lasting(self._history.situations):
-            if situation.misconfigured:
-                first, last = np.searchsorted(sent.frame, (start, end))
+            for span in subtract([(start, end)], self._without_events) if situation.misconfigured else ():
+                first, last = np.searchsorted(sent.frame, span)
                 rows = first + np.flatnonzero(np.isin(sent.relay[first:last], list(situation.misconfigured)))
                 sent.report(self._findings, Clause.MISCONFIGURED, rows, what)
 
     def _check_epoch(self, sent: Sent, epoch: int) -> None:
         committed = self._commits.frames.get(epoch, FOREVER)
         rows = np.flatnonzero(sent.epoch == epoch)
+        if self._without_commits and epoch > self._commits.last_epoch:
+            committed = self._without_commits[0][0]  # At the soonest, by a line that has been lost.
         when = "never committed" if committed == FOREVER else f"not committed until frame {committed}"
         early = rows[: np.searchsorted(sent.frame[rows], committed)]
         sent.report(

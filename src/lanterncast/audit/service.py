@@ -8,9 +8,10 @@ from typing import NamedTuple
 
 from lanterncast.audit.claims import Claims
 from lanterncast.audit.decoding import Chains
+from lanterncast.audit.extent import Extent
 from lanterncast.audit.pictures import Footage
 from lanterncast.audit.report import Clause, Findings
-from lanterncast.audit.spans import Span, at_least, intersect, stacked, subtract, union
+from lanterncast.audit.spans import Span, at_least, covers, intersect, stacked, subtract, union
 from lanterncast.audit.spool import Service
 from lanterncast.audit.unrecorded import Unrecorded
 from lanterncast.model.mesh import Mesh, Radio
@@ -36,6 +37,7 @@ class Leeway(NamedTuple):
 
 def verified_service(
     mesh: Mesh,
+    extent: Extent,
     claims: Claims,
     chains: list[Chains],
     checkable: list[Span],
@@ -45,16 +47,21 @@ def verified_service(
 ) -> Service:
     service, overclaims = Service(len(mesh.relays), 2), []
     due_frames, slack_frames, notice_frames = leeway
+    unsaid, without_losses = extent.lacking("served", "events.jsonl"), extent.lacking("lost")
     for relay, steps in enumerate(claims.steps):
         # A relay that is stopped before it could notice a break has not lied, though its claim is cut short.
-        excused = union(claims.stale[relay] + [(stop - notice_frames, stop) for stop in claims.stops[relay]])
+        stopped = [(stop - notice_frames, stop) for stop in claims.stops[relay]]
+        excused = union(claims.stale[relay] + stopped + unsaid)
         levels = []
         for layers in range(1, len(mesh.layers) + 1):
             claimed = at_least(steps, layers)
             own = [chain for found in chains for chain in found.of(relay, layers)]
             decodable = union((chain.first_arrived, chain.last_arrived + due_frames) for chain in own)
             unsupported = subtract(intersect(claimed, checkable), decodable)
-            unsupported = subtract(unsupported, unrecorded.may_support(unsupported, layers, notice_frames))
+            # A loss that is not on record may have made its last picture late.
+            late = [(a, a + notice_frames) for a, _ in unsupported if covers(without_losses, a)]
+            trusted = union(late + unrecorded.may_support(relay, unsupported, layers, notice_frames))
+            unsupported = subtract(unsupported, trusted)
             levels.append(subtract(claimed, unsupported))
             allowed = union(
                 (c.first_arrived - EARLY_FRAMES, c.at_latest + due_frames + slack_frames) for c in own

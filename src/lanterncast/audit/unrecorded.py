@@ -7,11 +7,12 @@ directly follow a head-end's last picture, and only where it was lost from outsi
 """
 
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 from numpy.typing import NDArray
 
+from lanterncast.audit.delivery import Frames
 from lanterncast.audit.extent import Extent
 from lanterncast.audit.history import History
 from lanterncast.audit.pictures import SEQ_BITS, Footage
@@ -29,20 +30,25 @@ class _Tail:
     """Of the last picture on record."""
     lost_frame: int
     newest_keys: Ints
-    last_aired: int | None = None
+    last_had: Ints
+    """For each relay, when it last heard a base packet that followed. A gateway has all that aired."""
+    keys: Ints = field(default_factory=lambda: np.empty(0, np.int64))
+    """Of those packets."""
 
 
 class Unrecorded:
     def __init__(self, extent: Extent, history: History, footage: Footage, findings: Findings) -> None:
         self._footage, self._findings, self._late = footage, findings, footage.late_frames
         self._slots = np.array(history.mesh.whole_ladder)
+        self._gateways, relays = list(history.mesh.gateways), len(history.mesh.relays)
         notice, end = history.mesh.radio.frames(NOTICE_S), extent.tables["sent"].end
         losses = [(frame - notice, frame) for frame in history.head_ends_lost]
+        losses += [(start - notice, end) for start, _ in extent.lacking("events.jsonl")]
         if extent.info.mode == "run":
             touched = (frame + 1 for frame, action in history.faults if action.head_ends)
             losses.append((max([end - notice, *touched]), end))
         self._tails = [
-            _Tail(frame, lost, footage.newest_keys(frame + 1))
+            _Tail(frame, lost, footage.newest_keys(frame + 1), np.full(relays, frame))
             for since, lost in losses
             for frame in self._last_pictures(since, lost + self._late)
         ]
@@ -56,22 +62,29 @@ class Unrecorded:
             fits &= (ahead > 0) & (ahead <= frames * self._slots[layer])
             fits[fits] = ~self._footage.existed(key[fits], np.full(fits.sum(), FOREVER))
             if fits.any():
-                tail.last_aired = max(tail.last_aired or 0, int(frame[fits].max()))
+                tail.keys = np.union1d(tail.keys, key[fits])
+                tail.last_had[self._gateways] = tail.last_had[self._gateways].clip(frame[fits].max())
                 why = f"a lost head-end's pictures after frame {tail.picture_frame} are not on record"
                 self._findings.doubt([3, 4], why)
             found |= fits
         return found
 
-    def may_support(self, unsupported: list[Span], layers: int, notice_frames: int) -> list[Span]:
+    def note_hearers(self, keys: Ints, heard: Frames) -> None:
+        """`heard` has, for each of `keys` and each relay, when it was first heard."""
+        for tail in (tail for tail in self._tails if len(tail.keys)):
+            own = heard[np.isin(keys, tail.keys) & (keys >> SEQ_BITS == 1)]
+            tail.last_had = np.maximum(tail.last_had, own.max(axis=0, where=own < FOREVER, initial=0))
+
+    def may_support(self, relay: int, unsupported: list[Span], layers: int, notice_frames: int) -> list[Span]:
         """Of a relay's claims that the record does not support, those that begin where its rows end.
 
-        A picture's upper layers get their rows later than its base.
+        They hold only while it went on hearing. A picture's upper layers get their rows later than its base.
         """
         lead = self._late * (layers > 1)
         return union(
-            (start, min(end, tail.last_aired + notice_frames))
+            (start, min(end, int(tail.last_had[relay]) + notice_frames))
             for tail in self._tails
-            if tail.last_aired is not None
+            if len(tail.keys)
             for start, end in unsupported
             if -lead <= start - tail.picture_frame <= notice_frames
         )

@@ -33,7 +33,6 @@ class Sent(NamedTuple):
 
     def report(self, findings: Findings, clause: Clause, rows: Ints, what: Callable[[int], str]) -> None:
         """Counts each of these rows as a breach, and describes the first few."""
-        rows = rows[self.frame[rows] < findings.unsure_from[clause]]
         described = rows[: findings.room(clause)].tolist()
         for row in described:
             findings.add(clause, self.frame[row], self.relay[row], what(row))

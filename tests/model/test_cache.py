@@ -2,9 +2,11 @@ import os
 import subprocess
 import sys
 import tempfile
+import threading
 
 import pytest
 
+from lanterncast.model import cache
 from lanterncast.model.cache import cache_folder
 from lanterncast.model.errors import UserError
 
@@ -43,3 +45,51 @@ def test_a_folder_that_others_can_write_is_not_trusted(homeless):
     homeless.chmod(0o777)
     with pytest.raises(UserError, match="set XDG_CACHE_HOME"):
         cache_folder()
+
+
+START = """
+import os, sys
+from contextlib import ExitStack
+
+def say_writes(event, args):
+    opens = event == "open" and args[2] & (os.O_WRONLY | os.O_RDWR)
+    if (opens or event in ("os.mkdir", "os.utime")) and str(args[0]).startswith(sys.path[0]):
+        print(event, args[0])
+
+sys.addaudithook(say_writes)
+from lanterncast.controller.store import binary
+from lanterncast.model.mesh import Layer, Radio
+from lanterncast.model.native import native
+from lanterncast.net.config import LOOPBACK, Address
+from lanterncast.testbed.viewer_ports import claim_viewer_ports
+from lanterncast.video.clip import Clip
+
+native(lambda x: 2 * x)(21)
+Clip(Radio(slot_bytes=165), [Layer(0.1, 1)], None)
+claim_viewer_ports(Address(LOOPBACK, 8800), [], ExitStack())
+binary.shutil.which, binary._version = lambda _: None, lambda _: binary.OLDEST_VERSION
+binary._find()
+"""
+
+
+def test_t64_a_start_that_finds_all_in_the_cache_writes_nothing_there(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    monkeypatch.delenv("NUMBA_CACHE_DIR", raising=False)
+    (tmp_path / "start.py").write_text(START)
+    first, second = (
+        subprocess.check_output([sys.executable, tmp_path / "start.py"], text=True) for _ in "12"
+    )
+    assert first
+    assert second == ""
+
+
+def test_t64_a_write_that_hangs_is_left_and_others_are_dropped_until_it_ends(monkeypatch):
+    thaw, written = threading.Event(), []
+    monkeypatch.setattr(cache, "PATIENCE_S", 0)
+    cache.keep(thaw.wait)
+    monkeypatch.setattr(cache, "PATIENCE_S", None)
+    cache.keep(lambda: written.append("while frozen"))
+    thaw.set()
+    cache._overdue[0].join()
+    cache.keep(lambda: written.append("after"))
+    assert written == ["after"]

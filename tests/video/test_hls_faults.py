@@ -1,5 +1,7 @@
 """An HLS server that fails for a while, or for one of its files."""
 
+from types import SimpleNamespace
+
 import pytest
 
 from lanterncast.video import downloads, hls
@@ -92,3 +94,21 @@ def test_e45_a_film_goes_on_after_a_segment_that_is_always_refused(tmp_path, sta
         Inlet(f"{cdn}/cdn/v.m3u8").connection() as container,
     ):
         assert sum(len(packet.decode()) for packet in container.demux()) == 30
+
+
+def test_e47_an_idle_variant_whose_encoder_has_begun_again_is_not_waited_for_long(monkeypatch):
+    """In FFmpeg's place, a connection opens the playlists and then reloads only b."""
+    edges = {"a": iter([3, *range(4, 99)]), "b": iter([3, 60, 3, 3])}
+    opened, stream = [], hls.Hls("all", None, (1, 1))
+    stream._playlist = lambda url: (
+        master(0, 0)["live.m3u8"][0] if url == "all" else playlist(range(next(edges[url])))
+    )
+
+    def connect(*_, io_open, **__):
+        opened.append([io_open(url, 0, {}).read().count(b"#EXTINF") for url in ("all", "a", "b", "b")])
+        return SimpleNamespace()
+
+    monkeypatch.setattr(hls.av, "open", connect)
+    stream.open({})
+    stream.open({})
+    assert opened[1][1] == 4 + hls.LATER_SEGMENTS

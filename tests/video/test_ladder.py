@@ -1,5 +1,6 @@
 """The head-end encodes to a ladder that moves, live and in replay, and no move costs a picture."""
 
+import threading
 import time
 from contextlib import closing
 
@@ -96,3 +97,15 @@ def test_a_replay_replaces_its_repeats_even_if_it_can_never_encode_in_real_time(
             time.sleep(0.03)
     frames = decode([shot.layers for shot in shots])
     assert [read_tick(luma(frame)) for frame in frames] == list(range(30))
+
+
+def test_t65_no_picture_of_a_replay_waits_for_the_caches_disk(monkeypatch):
+    monkeypatch.setattr("lanterncast.video.clip.CLIP_SECONDS", 1)
+    thaw = threading.Event()
+    with closing(open_studio(SLOW_RADIO, SMALL_LAYERS, None, replay=True)) as studio:
+        monkeypatch.setattr("lanterncast.video.clip._save", lambda *_: thaw.wait())
+        try:
+            shots = [studio.begin(tick, THIN, 0).result(60) for tick in range(70)]
+        finally:
+            thaw.set()
+    assert len(decode([shot.layers for shot in shots])) == 70

@@ -1,22 +1,32 @@
-"""Where things that can be made again are kept between runs."""
+"""Where things that can be made again are kept between runs.
+
+Invariant: what is there is used without writing, and no write is waited for long. So a frozen disk costs only
+the keeping of what is new.
+"""
 
 import contextlib
+import errno
 import os
 import stat
 import tempfile
+import threading
+from collections.abc import Callable
 from pathlib import Path
 
-from lanterncast.model.durable import NO_ROOM
 from lanterncast.model.errors import UserError
+
+PATIENCE_S = 2.0
+
+_overdue: list[threading.Thread] = []
 
 
 def cache_folder() -> Path:
     """A folder that can be written: the user's cache or, without one, a private one for temporary files."""
     with contextlib.suppress(OSError, RuntimeError):  # The second is for a user who has no home.
         home = os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache"
-        return _writable(Path(home).absolute() / "lanterncast")
+        return writable(Path(home).absolute() / "lanterncast")
     with contextlib.suppress(OSError):
-        folder = _writable(Path(tempfile.gettempdir()) / f"lanterncast-cache-{os.getuid()}")
+        folder = writable(Path(tempfile.gettempdir()) / f"lanterncast-cache-{os.getuid()}")
         # Programs are run from it, and anyone could have made a folder of that name first.
         found = folder.lstat()
         if stat.S_ISDIR(found.st_mode) and found.st_uid == os.getuid() and not found.st_mode & 0o022:
@@ -24,11 +34,23 @@ def cache_folder() -> Path:
     raise UserError("there is no folder for a cache; set XDG_CACHE_HOME to one that can be written")
 
 
-def _writable(folder: Path) -> Path:
-    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-    try:
-        tempfile.TemporaryFile(dir=folder).close()
-    except OSError as error:
-        if error.errno not in NO_ROOM:  # What it holds is still of use.
-            raise
+def writable(folder: Path, mode: int = 0o700) -> Path:
+    """Makes it if need be, and raises OSError unless it may be written. A full one is still of use."""
+    if not folder.is_dir():
+        folder.mkdir(mode, parents=True, exist_ok=True)
+    if not os.access(folder, os.W_OK | os.X_OK):
+        raise PermissionError(errno.EACCES, os.strerror(errno.EACCES), str(folder))
     return folder
+
+
+def keep(write: Callable[[], object]) -> None:
+    """Changes the cache if its disk allows. While one change is overdue, the others are dropped."""
+
+    def try_to_write() -> None:
+        with contextlib.suppress(OSError):
+            write()
+
+    if not any(thread.is_alive() for thread in _overdue):
+        (thread := threading.Thread(target=try_to_write, name="cache", daemon=True)).start()
+        thread.join(PATIENCE_S)
+        _overdue[:] = [each for each in (*_overdue, thread) if each.is_alive()]

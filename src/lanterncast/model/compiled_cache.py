@@ -16,12 +16,16 @@ from functools import cache
 from pathlib import Path
 from typing import Any
 
-from numba.core.caching import FunctionCache, IndexDataCacheFile
+from numba.core.caching import FunctionCache, IndexDataCacheFile, _CacheLocator
 
+from lanterncast.model.cache import writable
 from lanterncast.model.interrupts import heed
 
 _IMPORT = re.compile(rb"^ *(?:from ([\w.]+) )?import (\([^)]*\)|.*)", re.MULTILINE)
 _SUM_BYTES = hashlib.sha256().digest_size
+
+# Numba's own test writes a file, and so would hold up every import while that disk is frozen.
+_CacheLocator.ensure_cache_path = lambda self: writable(Path(self.get_cache_path()), 0o777)  # type: ignore[method-assign]
 
 
 class CheckedCache(FunctionCache):

@@ -5,6 +5,7 @@ what it gave to each relay behind each front port, and gives it to another run o
 """
 
 import fcntl
+import os
 import socket
 import zlib
 from collections.abc import Iterator, Sequence
@@ -13,7 +14,7 @@ from functools import cache
 
 import msgspec
 
-from lanterncast.model.cache import cache_folder
+from lanterncast.model.cache import cache_folder, keep
 from lanterncast.model.durable import write_durably
 from lanterncast.model.errors import UserError
 from lanterncast.net.config import Address
@@ -84,13 +85,14 @@ def _by_preference(front: Address, taken: set[int], memory: Memory) -> list[int]
 def _remembered() -> Iterator[Memory]:
     """One run at a time. A memory that cannot be read or written is no reason not to run."""
     memory: Memory = {}
-    path = None
+    path, before = None, b""
     with ExitStack() as locked:
-        with suppress(OSError, UserError, msgspec.DecodeError):
+        with suppress(OSError, UserError):
             path = cache_folder() / "viewer-ports.json"
-            fcntl.flock(locked.enter_context(path.with_suffix(".lock").open("w")), fcntl.LOCK_EX)
-            memory = msgspec.json.decode(path.read_bytes(), type=Memory)
+            locked.callback(os.close, folder := os.open(path.parent, os.O_RDONLY))
+            fcntl.flock(folder, fcntl.LOCK_EX)
+        with suppress(OSError, msgspec.DecodeError):
+            memory = msgspec.json.decode(before := path.read_bytes(), type=Memory) if path else {}
         yield memory
-        if path:
-            with suppress(OSError):
-                write_durably(path, msgspec.json.encode(memory))
+        if path and (now := msgspec.json.encode(memory)) != before:
+            keep(lambda: write_durably(path, now))

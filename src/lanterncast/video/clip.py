@@ -6,6 +6,7 @@ it lacks is made again.
 """
 
 import contextlib
+import functools
 import hashlib
 import logging
 import math
@@ -13,7 +14,6 @@ import os
 import shutil
 import zlib
 from collections.abc import Iterator, Sequence
-from concurrent.futures import Future
 from pathlib import Path
 from typing import NamedTuple
 
@@ -21,7 +21,7 @@ import av
 import msgspec
 import numpy as np
 
-from lanterncast.model.cache import cache_folder
+from lanterncast.model.cache import cache_folder, keep
 from lanterncast.model.mesh import Layer, Radio
 from lanterncast.model.plan import Ladder
 from lanterncast.model.shows import Shows
@@ -58,8 +58,8 @@ class Clip:
         if not self._master:
             self._master = _make_master(video, picture_size(layers))
             _save(self._folder / "master", self._master)
-        with contextlib.suppress(OSError):
-            os.utime(self._folder)
+        if _by_age(self._folder.parent)[-1:] != [self._folder]:
+            keep(lambda: os.utime(self._folder))
         _keep_newest(self._folder.parent, MAX_CACHED_CLIPS)
         self._decoder = av.CodecContext.create("h264", "r")
         self._decoder.thread_count = 1
@@ -87,8 +87,8 @@ class Clip:
         """Empty unless it has been stored."""
         return _load(self._path(_folder(ladder), group))
 
-    def store(self, ladder: Ladder, group: Group, made: list[list[Future[Coded]]]) -> None:
-        _save(self._path(_folder(ladder), group), [[layer.result().data for layer in row] for row in made])
+    def store(self, ladder: Ladder, group: Group, rows: Rows) -> None:
+        _save(self._path(_folder(ladder), group), rows)
         _keep_newest(self._folder / "ladders", MAX_CACHED_LADDERS)
 
     def store_draft(self, group: Group, draft: Coded) -> None:
@@ -152,7 +152,8 @@ def _save(path: Path, rows: Rows) -> None:
     """With a checksum, since a power cut can leave a file of the right length with blocks of zeros."""
     data = msgspec.msgpack.encode(rows)
     partial = path.with_suffix(f".{os.getpid()}")
-    with contextlib.suppress(OSError):
+
+    def write() -> None:
         path.parent.mkdir(parents=True, exist_ok=True)
         try:
             partial.write_bytes(msgspec.msgpack.encode((zlib.crc32(data), data)))
@@ -160,8 +161,16 @@ def _save(path: Path, rows: Rows) -> None:
         finally:
             partial.unlink(missing_ok=True)
 
+    keep(write)
+
+
+def _by_age(folder: Path) -> list[Path]:
+    """The oldest first."""
+    with contextlib.suppress(OSError):
+        return sorted(folder.iterdir(), key=os.path.getmtime)
+    return []
+
 
 def _keep_newest(folder: Path, count: int) -> None:
-    with contextlib.suppress(OSError):
-        for old in sorted(folder.iterdir(), key=os.path.getmtime)[:-count]:
-            (shutil.rmtree if old.is_dir() else os.unlink)(old)
+    for old in _by_age(folder)[:-count]:
+        keep(functools.partial(shutil.rmtree, old) if old.is_dir() else old.unlink)

@@ -124,6 +124,7 @@ class Hls:
             first = _number(text, "MEDIA-SEQUENCE")
             live = self._live[place] = _Live(first + FIRST_SEGMENTS, -1, text, 0)
         live.grew_s, live.is_played = time.monotonic(), False
+        live.wanted = min(live.wanted, _edge(text) + LATER_SEGMENTS)  # An idle one's is only a guess.
         self._note(live, text)
         while live.edge < live.wanted:
             time.sleep(POLL_S)

@@ -4,22 +4,20 @@ Nothing waits for a retake, so it never repeats a picture itself, and no group n
 picture in hand at a time, and so takes little of the CPU.
 """
 
-from concurrent.futures import Future
-
 from lanterncast.model.plan import Ladder
 from lanterncast.video import slices
 from lanterncast.video.clip import Clip, Group, Rows
 from lanterncast.video.encoder import Encoder
-from lanterncast.video.layer import Coded
+from lanterncast.video.shelf import Made, Shelf
 
 
 class Retakes:
-    def __init__(self, clip: Clip, encoder: Encoder) -> None:
-        self._clip, self._encoder = clip, encoder
+    def __init__(self, clip: Clip, shelf: Shelf, encoder: Encoder) -> None:
+        self._clip, self._shelf, self._encoder = clip, shelf, encoder
         self._ladder: Ladder = ()
         self._groups: list[Group] = []
         """This ladder's groups that have repeats. The first is being encoded."""
-        self._made: list[list[Future[Coded]]] = []
+        self._made: Made = []
 
     def check(self, ladder: Ladder, group: Group, rows: Rows) -> None:
         """Takes each group that is about to be replayed."""
@@ -33,7 +31,7 @@ class Retakes:
         if self._made and not all(layer.done() for layer in self._made[-1]):
             return
         if self._made and len(self._made) == self._groups[0].ticks:
-            self._clip.store(self._ladder, self._groups.pop(0), self._made)
+            self._shelf.put(self._ladder, self._groups.pop(0), self._made)
             self._made = []
         if self._groups:
             job = self._clip.job(self._ladder, self._groups[0], len(self._made))

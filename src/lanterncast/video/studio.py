@@ -26,6 +26,7 @@ from lanterncast.video.layer import Coded, Job
 from lanterncast.video.media import Moment, Sound
 from lanterncast.video.picture import GAP_S, PICTURES_PER_S
 from lanterncast.video.retakes import Retakes
+from lanterncast.video.shelf import Made, Shelf
 from lanterncast.video.sizes import picture_size
 from lanterncast.video.sound import SoundEncoder
 from lanterncast.video.sources import check_source, check_sources, open_source
@@ -234,13 +235,14 @@ class _Replay(Studio):
         self._clip = clip
         super().__init__(radio, layers, self._clip.has_sound)
         self._ladder = self._whole
-        self._retakes = Retakes(self._clip, Encoder(radio, layers, self._sound_bytes_per_s))
+        self._shelf = Shelf(clip)
+        self._retakes = Retakes(clip, self._shelf, Encoder(radio, layers, self._sound_bytes_per_s))
         self._tick = -LONG_TICKS
         self._group, self._offset = Group(0, 0), 0
         self._short_until_tick = 0
         self._requests: list[KeyframeRequest] = []
         self._stored: Rows = []
-        self._made: list[list[Future[Coded]]] = []
+        self._made: Made = []
         """The pictures of this group that have been encoded for its present ladder."""
 
     def _begin(self, tick: int, ladder: Ladder, behind: int) -> Future[Shot]:
@@ -255,7 +257,7 @@ class _Replay(Studio):
         keyframe, self._tick, self._offset = resumed or self._tick < start, tick, self._offset + 1
         if keyframe:
             self._ladder, self._group, self._offset = ladder, Group(start % self._clip.ticks, ticks), 0
-            self._stored, self._made = self._clip.stored(ladder, self._group), []
+            self._stored, self._made = self._shelf.get(ladder, self._group), []
             self._retakes.check(ladder, self._group, self._stored)
         elif (thinner := tuple(map(min, ladder, self._ladder))) != self._ladder or any(due):
             keyframe = any(due) or bool(self._stored)  # the encoder has not seen the pictures before this one
@@ -268,6 +270,7 @@ class _Replay(Studio):
         self._requests.append(request)
 
     def close(self) -> None:
+        self._shelf.close()
         self._retakes.close()
         super().close()
 
@@ -279,7 +282,7 @@ class _Replay(Studio):
                 if not clip.stored(whole, group):
                     clip.store_draft(group, self._encoder.draft(clip.picture(group.start), ticks).result())
                     made = [self._encoder.encode(clip.job(whole, group, offset)) for offset in range(ticks)]
-                    storing.append(self._finisher.submit(clip.store, whole, group, made))
+                    storing.append(self._shelf.put(whole, group, made))
                 if len(storing) > 1:
                     storing.popleft().result()
 
@@ -293,5 +296,5 @@ class _Replay(Studio):
         layers = self._encode(job, tick, behind)
         self._made.append(layers)
         if len(self._made) == self._group.ticks:
-            self._finisher.submit(self._clip.store, self._ladder, self._group, self._made)
+            self._shelf.put(self._ladder, self._group, self._made)
         return layers

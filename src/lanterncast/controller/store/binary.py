@@ -79,6 +79,8 @@ def _find(spare: Path | None = None) -> Path:
     cache = cache_folder()
     prefix = cache / "etcd"
     binary = prefix / "bin" / "etcd"
+    if _is_fit(_version(binary)):  # Taking the lock is a write, and the disk may be frozen.
+        return binary
     try:
         with (cache / "etcd.lock").open("w") as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)

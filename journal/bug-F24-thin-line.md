@@ -15,4 +15,18 @@ and the table only when it changes or twice a second. Layers then return one at 
 
 **Cost.** Two small fields on the cables. A thin line drops to the base layer for a second or two once a minute, when the next layer is tried.
 
-**What is left.** The queue drains only at the line's spare rate, so a line that falls to little more than the base layer is dark for over 3 s. That is an expected failure. Only the head-end's log names the line, and not the page or the record, so the audit takes what it does to a switch for the system's fault.
+## A line that falls to little more than the base layer
+
+That was still dark for over 3 s, for three reasons.
+
+- The queue drained only at the line's spare rate. Now, once it is so long that every stamp is useless, only ten bare stamps a second follow, until one of them has arrived. Then a keyframe is sent.
+- The leader took the queue for the line's length ([T50](bug-T50-far-standby.md)), and committed leases of up to 1.9 s, so that the rescue took seconds to end. It now takes only a lag whose least is steady.
+  A first rule, that the lag must not double within 20 reports, let the top of a long queue through.
+- With two head-ends the gateway's grants came late to both, and the standby forwarded copies into the same queue. It now forwards only if its own claims get further.
+
+In the simulator a fall to 0.45 to 0.8 Mbps is dark for 1.4 to 2.7 s. On real processes, with `tc tbf` at 0.8 Mbps, it was dark for all 15 s that were watched, and now for 2.7 s.
+The next try of a second layer made it dark again for nearly 2 s.
+
+**What is left.** A feed of the base layer goes both as a datagram and on the connection, which takes about 0.8 Mbps on a real network. So 0.65 Mbps was dark for 6.7 s, and 0.8 behind a router with 1 MB of buffer for over 8.
+Sending it only once would halve that, but make every lost packet look like a queue; it was not built.
+Only the head-end's log names the line, and not the page or the record, so the audit takes what it does to a switch for the system's fault. That is an expected failure.

@@ -40,18 +40,25 @@ def test_f24_a_thin_line_carries_the_layers_that_fit(mbps, layers, head_ends, tm
     assert city.report.breach_counts.keys() <= {"unasked-switches", "ragged-switch", "running-rows-rise"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug F24 is open for a line this thin")
-def test_f24_a_line_that_falls_to_little_more_than_the_base_layer_is_soon_lit(tmp_path, monkeypatch):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug F24 is open: the record shows no line")
+def test_f24_the_audit_does_not_blame_the_system_for_a_thin_line(tmp_path, monkeypatch):
     with running(MESH, tmp_path, clean=False) as city:
+        throttle(city, monkeypatch, 1)
+        city.wait(12)
+    assert not city.report.breach_counts
+
+
+@pytest.mark.parametrize("head_ends", [1, 2])
+def test_f24_a_line_that_falls_to_little_more_than_the_base_layer_is_soon_lit(
+    head_ends, tmp_path, monkeypatch
+):
+    with running(MESH, tmp_path, head_ends=head_ends, clean=False) as city:
         throttle(city, monkeypatch, 0.48)
         city.wait(8)
     assert city.report.longest_outage_s < 3
 
 
-FORGETS = pytest.mark.xfail(raises=AssertionError, reason="bug F27 is open: a new process knows no line")
-
-
-@pytest.mark.parametrize("head_ends", [2, pytest.param(1, marks=FORGETS)])
+@pytest.mark.parametrize("head_ends", [2, 1])
 def test_f27_the_next_head_end_does_not_flood_a_thin_line(head_ends, tmp_path, monkeypatch):
     with running(MESH, tmp_path, head_ends=head_ends, clean=False) as city:
         for mbps, seconds in ((2, 2), (0.6, 8)):
@@ -66,13 +73,25 @@ def test_f27_the_next_head_end_does_not_flood_a_thin_line(head_ends, tmp_path, m
             assert not city.dark()
 
 
-def layers_fed(lags):
+def layers_fed(lags, *, restarted=False, cap=None):
     """After a report of each of these lags."""
-    lines, feed = Lines(MESH), Feed(Stamp(1, 0, 9, 0), (), [(layer, 0, b"") for layer in (1, 2, 3, 4)], 0)
+    lines, packets = Lines(MESH, restarted=restarted), [(layer, 0, b"") for layer in (1, 2, 3, 4)]
     for place, lag in enumerate(lags):
-        lines.hear(Report(0, 100 + 4 * place, [], feed_lag=lag))
-    [(_, fitted)] = lines.fit([(GATEWAY, feed)])
+        lines.hear(Report(0, 100 + 4 * place, [], feed_lag=lag, feed_cap=cap))
+    [(_, fitted)] = lines.fit([(GATEWAY, Feed(Stamp(1, 0, 9, 0), (), packets, 0, 100 + 4 * len(lags)))])
     return len(fitted.packets)
+
+
+def test_f27_a_restarted_head_end_sends_the_base_layer_until_the_gateway_says_what_it_had():
+    assert layers_fed([], restarted=True) == 1
+    assert [layers_fed([None], restarted=True, cap=cap) for cap in (None, 2, 0)] == [4, 2, 1]
+
+
+def test_f24_the_base_layer_waits_only_until_the_flood_has_arrived():
+    floods = [*range(1, 100, 3)]
+    assert layers_fed(floods) == 0
+    assert layers_fed([*floods, 5]) == 1
+    assert layers_fed([1] * 9 + [60] * 50) == 1
 
 
 def test_f24_a_line_that_is_only_long_or_is_catching_up_loses_nothing():

@@ -4,6 +4,7 @@ Nothing here bears on safety. It decides when a hand-over is worth making, and k
 gateway that only the standby can reach, or whose cable was cut for a moment.
 """
 
+import math
 from collections import deque
 from collections.abc import Iterator
 
@@ -58,6 +59,10 @@ class Peer:
         """Those that answer this head-end."""
         return self._arbiters.gateways & self._answering(frame)
 
+    def answered(self) -> dict[str, int]:
+        """As `Word.answered`."""
+        return {name: at for name, at in self._answered.items() if name in self._arbiters.gateways}
+
     def fitness(self, frame: int, source_rank: int) -> tuple[int, ...]:
         """The greater, the better a head-end would serve."""
         led = self._arbiters.has_majority(self._answering(frame))
@@ -71,10 +76,16 @@ class Peer:
         return frame - self._as_good_frame > WORSE_FOR_TERMS * self._arbiters.term_frames
 
     def forwards(self, frame: int, feed: Feed) -> Iterator[Forward]:
-        """For each gateway that answers only the other: this feed, and those that it has just missed."""
+        """For each gateway that answers only the other: this feed, and those that it has just missed.
+
+        If the other's claims get no further than its own, both wait in one queue, which copies would double.
+        """
         self._feeds.append((frame, feed))
-        word = self.word(frame)
-        for gateway in sorted(word.gateways - self.gateways(frame)) if word else ():
+        if (word := self.word(frame)) is None:
+            return
+        for gateway in sorted(word.gateways - self.gateways(frame)):
+            if word.answered[gateway] <= self._answered.get(gateway, -math.inf) + CLAIM_EVERY_FRAMES:
+                continue
             had = max(self._answered.get(gateway, frame - 1), self._forwarded.get(gateway, -1))
             self._forwarded[gateway] = frame
             yield Forward(gateway, [feed for at, feed in self._feeds if at > had])

@@ -60,7 +60,7 @@ class Station:
         """None while it stands by."""
         self.source_rank = 0
         """Which source it could show, counted from the one that the operator prefers."""
-        self._lookout, self._lines = Lookout(mesh, first_frame), Lines(mesh)
+        self._lookout, self._lines = Lookout(mesh, first_frame), Lines(mesh, restarted=first_frame > 0)
         self._rows: list[PictureRow] = []
         self._keyframe_requests: list[KeyframeRequest] = []
 
@@ -74,8 +74,8 @@ class Station:
             self.head_end.hear(message)
         elif isinstance(message, Report | Heartbeat):
             self._lookout.hear(message)
-        if isinstance(message, Report):
-            self._lines.hear(message)
+        if isinstance(message, Report) and self._lines.hear(message) and self.head_end:
+            self.head_end.hear(Alarm(message.frame, rescue=False))
         return []
 
     def tick(self, frame: int, pictures: Iterable[EncodedPicture]) -> list[Mail]:
@@ -278,6 +278,7 @@ class PairedStation(Station):
             leaving_ladder=leaving,
             baton=baton,
             controllers=self._peer.controllers(frame),
+            answered=self._peer.answered(),
         )
         # One that was away needs the running commit, and no controller may be there to send it.
         if word and word.epoch < max(self._commits, default=0) and frame >= self._resend_frame:

@@ -155,9 +155,11 @@ def test_every_picture_that_was_sent_is_on_record_though_the_head_ends_machine_h
     air, machines = start_all(start, folder)
     keeper = machines["head-end"].named("head-end").parent()
 
+    (launcher := keeper.parent()).suspend()  # or it would continue the keeper
     keeper.suspend()
     air.let_frames_pass(30)
     keeper.kill()
+    launcher.resume()
     air.until_recorded("pause", head_end=True)
     air.let_frames_pass(150)
 

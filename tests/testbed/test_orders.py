@@ -10,7 +10,7 @@ from lanterncast.model.mesh import load_mesh
 from lanterncast.model.scenario import Event
 from lanterncast.model.world import Action, State
 from lanterncast.net.config import LOOPBACK, Settings
-from lanterncast.testbed.keeper_messages import Changed, Roster
+from lanterncast.testbed.keeper_messages import Changed, Obeyed, Roster
 from lanterncast.testbed.layout import on_this_machine
 from lanterncast.testbed.live_run import LiveRun
 from lanterncast.testbed.roles import Role
@@ -113,6 +113,36 @@ def test_an_action_that_is_refused_is_not_carried_out(city, first, then, away):
         await asyncio.sleep(0)
         assert (live.world.relays[1], len(orders)) == (before, given)
 
+    asyncio.run(story())
+
+
+@pytest.mark.parametrize("is_called_off", [False, True])
+def test_a_disk_that_cannot_be_emptied_is_neither_used_nor_said_to_be_empty(city, is_called_off):
+    """W55."""
+
+    async def story():
+        live, orders = await counting(city)
+        live.faults._later = lambda _, call: timers.append(call)
+        live.faults.take_roster(CONTROLLER, Roster({}, {}, 0))
+        await live.perform(Event(0, "kill", controllers=(0,)))
+        answer = asyncio.create_task(live.perform(Event(0, "restart", controllers=(0,), disk="empty")))
+        await asyncio.sleep(0.1)
+        live._hear_keeper(CONTROLLER, Changed(0, orders[-1].life, State.DEAD))
+        live._hear_keeper(CONTROLLER, Obeyed(orders[-1].number))
+        await asyncio.sleep(0.1)
+        assert not answer.done()
+        if is_called_off:
+            await live.perform(Event(0, "kill", controllers=(0,)))
+            with pytest.raises(UserError, match="before its disk"):
+                await answer
+            return
+        timers.pop()()
+        await asyncio.sleep(0.1)
+        assert (orders[-1].do, orders[-1].disk) == ("restart", "empty") and not answer.done()
+        live._hear_keeper(CONTROLLER, Obeyed(orders[-1].number))
+        assert (await answer).disk == "empty"
+
+    timers = []
     asyncio.run(story())
 
 

@@ -64,6 +64,16 @@ def test_the_run_goes_on_without_a_shard_and_takes_it_back_when_it(fault, start,
     assert set(senders.to_pylist()) == set(range(6))
 
 
+def test_a_keeper_that_alone_is_stopped_costs_its_nodes_nothing(start, ladder):
+    """T62."""
+    run = start("run", ladder, *LEAN).until_ready()
+    for role in ("head-end", "controller:0", "relays:0"):
+        run.named(f"lc {role}").suspend()
+    run.let_frames_pass(200)
+    assert run.story() == []
+    assert run.stop()["ok"]
+
+
 def test_a_keeper_that_is_killed_comes_back_with_all_but_the_relay_that_the_operator_killed(start, ladder):
     run = start("run", ladder, "--shards", 2, *LEAN).until_ready()
     run.act(do="kill", relays=["b2"])

@@ -64,6 +64,14 @@ def test_viewers_keep_their_addresses(setup, tmp_path, caplog, words):
     assert len(set(ports)) == len(ports)
 
 
+def test_the_front_port_stays_unless_another_is_asked_for(setup, caplog):
+    """E42."""
+    before = setup("abc", "pq", "--first-port", "7000")
+    assert setup() == before and "links to" not in caplog.text
+    assert setup("abc", "pq", "--first-port", "6000").front.port == 6000
+    assert "links to hall:7000 must now lead to hall:6000" in caplog.text
+
+
 def test_it_says_so_when_viewers_must_move(setup, caplog):
     """E13."""
     setup(), setup("abc", "pr")

@@ -51,9 +51,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--first-port",
         type=between(int, 1, 65535),
-        default=DEFAULT_PORT,
         metavar="P",
-        help=f"the page's; the others follow it, one for each relay among them (default: {DEFAULT_PORT})",
+        help="the page's; the others follow it, one for each relay among them "
+        f"(default: as the folder has it, or {DEFAULT_PORT})",
     )
     options.add_settings(parser)
 
@@ -78,7 +78,7 @@ def run(args: argparse.Namespace) -> int:
         head_ends=head_ends,
         controllers=args.controllers,
         groups=args.relays,
-        first_port=args.first_port,
+        first_port=args.first_port or (earlier.front.port if earlier else DEFAULT_PORT),
         earlier=earlier,
     )
     words = {args.air: ["air"]}
@@ -93,6 +93,8 @@ def run(args: argparse.Namespace) -> int:
         log.info("the files that were replaced are in %s", aside)
     page_credential_in(args.out)
 
+    if earlier and earlier.front != cluster.front:
+        log.warning("warning: links to %s must now lead to %s", earlier.front, cluster.front)
     if earlier and (moved := moved_relays(cluster, earlier)):
         log.warning("warning: viewers of %d relays, such as %s, need new addresses", len(moved), moved[0])
     if len(set(head_ends)) == 1:

@@ -13,8 +13,10 @@ from lanterncast.model.scenario import Event
 from lanterncast.model.world import Action
 from lanterncast.testbed.faults import Faults
 from lanterncast.testbed.notes import Notes
+from lanterncast.testbed.roles import Role
 
 WRITTEN_S = 2
+_LOOK_S = 0.01
 
 
 class Acting:
@@ -53,6 +55,8 @@ class Acting:
             raise UserError(f"cannot {faults.in_words(asked)} now; out of reach: {away or 'its process'}")
         [action], in_force = faults.carry_out([action])
         await in_force.wait()
+        for controller in action.controllers if action.disk != "kept" else ():
+            await self._until_disk_replaced(controller)
         await _until_written(record)
         return replace(
             action,
@@ -60,6 +64,15 @@ class Acting:
             controllers=action.controllers + held.controllers,
             head_ends=action.head_ends + held.head_ends,
         )
+
+    async def _until_disk_replaced(self, controller: int) -> None:
+        """For as long as that takes. It is tried again and again, unless the controller is killed."""
+        role = Role("controller", controller)
+        node = self._faults.kept[role][controller]
+        while self._faults.orders.disks_awaited(role) or node.owed_disk != "kept":
+            if node.killed and node.owed_disk != "kept":
+                raise UserError(f"controller {controller} was killed before its disk could be replaced")
+            await asyncio.sleep(_LOOK_S)
 
 
 async def _until_written(record: RecordWriter) -> None:

@@ -25,7 +25,7 @@ class Node:
     started_with: tuple[Disk, bool] = ("kept", False)
     """Its disk, and whether it is misconfigured."""
     owed_disk: Disk = "kept"
-    """As ordered of a keeper that died before it had obeyed."""
+    """As ordered of a keeper that could not obey, or died first."""
 
     attached: bool = False
     """A relay's present process has reached its shard."""

@@ -10,6 +10,7 @@ from itertools import count
 
 from msgspec.structs import replace
 
+from lanterncast.model.scenario import Disk
 from lanterncast.model.world import State
 from lanterncast.testbed.keeper_messages import Order, Roster, ToKeeper
 from lanterncast.testbed.roles import Role
@@ -39,6 +40,10 @@ class Orders:
         for order in self._unconfirmed[role]:
             self._to_keeper(role, order)
         return list(self._unconfirmed[role])
+
+    def disks_awaited(self, role: Role) -> dict[int, Disk]:
+        """By life, each old or empty one that the keeper has yet to confirm."""
+        return {order.life: order.disk for order in self._unconfirmed[role] if order.disk != "kept"}
 
     def withdraw(self, role: Role) -> list[Order]:
         return self._unconfirmed.pop(role, [])

@@ -7,7 +7,6 @@ into every relay.
 import errno
 import fcntl
 import math
-import shutil
 import socket
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
@@ -143,13 +142,12 @@ class _HeadEndKeeper(Keeper):
 class _ControllerKeeper(Keeper):
     def __init__(self, cluster: Cluster, mesh: Mesh, role: Role, state_dir: Path) -> None:
         from lanterncast.controller import process as controller
-        from lanterncast.controller.store.disk import copy_disk
+        from lanterncast.testbed import disks
 
         super().__init__(cluster, mesh, str(role), role.nodes(cluster, mesh))
-        self._run_controller, self._copy_disk = controller.run_controller, copy_disk
+        self._run_controller, self._disks = controller.run_controller, disks
         self._disk = state_dir / f"controller-{role.number}"
         self._watermark = Watermark()
-        self._old_disk = self._disk.with_suffix(".old")
         try:
             self._disk.mkdir(mode=0o700, parents=True, exist_ok=True)
             self._lock = self._disk.with_suffix(".lock").open("w")
@@ -169,12 +167,7 @@ class _ControllerKeeper(Keeper):
         run_loop(self._run_controller(self.cluster, self.mesh, node, self._disk, self._watermark))
 
     def save_disk(self) -> None:
-        shutil.rmtree(self._old_disk, ignore_errors=True)
-        self._copy_disk(self._disk, self._old_disk)
+        self._disks.keep_copy(self._disk)
 
     def swap_disk(self, disk: Disk) -> None:
-        if disk != "kept":
-            shutil.rmtree(self._disk)
-            if disk == "old" and self._old_disk.exists():
-                self._copy_disk(self._old_disk, self._disk)
-            self._disk.mkdir(mode=0o700, exist_ok=True)
+        self._disks.swap(self._disk, disk)

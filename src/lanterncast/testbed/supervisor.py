@@ -45,7 +45,7 @@ class _Part:
     is_role: bool
     """The hub is not, and the run cannot go on without it."""
     may_pause: bool
-    """If not, the air waits for it, and it is no node. So it is continued whenever it is stopped."""
+    """If not, it is continued whenever it is stopped."""
     first_started_s: float = field(default_factory=time.monotonic)
     starts: int = 0
     stopped: bool = False
@@ -153,10 +153,11 @@ class Supervisor:
 
     def _notice(self, pid: int, status: int) -> None:
         part, _ = self._running[pid]
-        part.stopped = os.WIFSTOPPED(status)
-        if part.stopped and not part.may_pause:
-            signal_group(pid, signal.SIGCONT)
-        elif not part.stopped and not os.WIFCONTINUED(status):
+        part.stopped = os.WIFSTOPPED(status) and part.may_pause
+        if os.WIFSTOPPED(status):
+            if not part.may_pause:
+                signal_group(pid, signal.SIGCONT)
+        elif not os.WIFCONTINUED(status):
             self._notice_end(pid, status)
 
     def _notice_end(self, pid: int, status: int) -> None:

@@ -7,6 +7,7 @@ import time
 from collections import deque
 from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import closing
 from itertools import islice
 from typing import Protocol
 
@@ -100,7 +101,9 @@ def _check_pictures(video: str) -> None:
             tracks = Tracks(container, Size(160, 90), is_feed=is_live(video))
             if not tracks.manner.has_picture:
                 raise UserError(f"{name_of(video)}: has no video")
-            if not any(tracks.has_had_picture for _ in islice(tracks.read(), MAX_CHECKED_PACKETS)):
+            with closing(tracks.read()) as steps:
+                has_picture = any(tracks.has_had_picture for _ in islice(steps, MAX_CHECKED_PACKETS))
+            if not has_picture:
                 raise UserError(f"{name_of(video)}: no picture in it can be decoded")
     except (av.FFmpegError, ValueError, OSError) as error:
         raise UserError(f"{name_of(video)}: cannot be read as video: {cause_of(error)}") from error
@@ -177,8 +180,9 @@ class _LiveSource(Source):
         with self._changed:
             self._changed.wait_for(lambda: self._closed or manner.is_live or len(self._timelines) < 2)
             self._timelines.append(timeline)
+        steps = tracks.read(self._changed)
         try:
-            for _ in tracks.read(self._changed):
+            for _ in steps:
                 if tracks.has_had_picture and not started:
                     log.info("video from %s has started", name_of(self._video))
                     self._reported, started = "", True
@@ -191,6 +195,7 @@ class _LiveSource(Source):
                         return
         finally:
             timeline.ended = True
+            steps.close()
         if started or not manner.has_sound:
             self._report("it ended" if started else "no picture in it can be decoded")
         else:

@@ -2,8 +2,8 @@
 
 import math
 import time
-from collections.abc import Iterator, Sequence
-from contextlib import AbstractContextManager, nullcontext
+from collections.abc import Generator, Iterator, Sequence
+from contextlib import AbstractContextManager, ExitStack, closing, nullcontext
 from typing import TypeVar
 
 import av
@@ -16,6 +16,7 @@ from av.video.stream import VideoStream
 
 from lanterncast.video.fitting import Deinterlacer, Fitter
 from lanterncast.video.inlets import Packets, packets
+from lanterncast.video.interleaving import read_ahead, sound_first
 from lanterncast.video.media import Moment, Sound
 from lanterncast.video.picture import PICTURES_PER_S
 from lanterncast.video.seeking import packets_from
@@ -30,6 +31,8 @@ PICTURE_LAG_S = (30, 600)
 """The least and the most of a file's sound that is read in search of the next picture."""
 LONGEST_PAUSE_S = 3600.0
 """A longer step in any file's timestamps is a splice."""
+MP4_TAGS = ("avc1", "avc3", "hvc1", "hev1", "vp09", "av01", "mp4v")
+"""HLS does not say what its segments are."""
 
 Track = TypeVar("Track", VideoStream, AudioStream)
 
@@ -60,6 +63,8 @@ class Tracks:
         self._stated_shapes = {video.index: _stated_shape(video) for video in self._videos}
         waits = container.format.name == "hls" or (container.size or 0) > 0
         self._is_live = is_feed and not waits
+        is_mp4 = any(video.codec_context.codec_tag in MP4_TAGS for video in self._videos)
+        self._in_fragments = is_feed and waits and is_mp4 and bool(self._audios)
         spliced = may_be_spliced(container)
         rate = min((float(video.average_rate or PICTURES_PER_S) for video in self._videos), default=1)
         self.manner = Manner(
@@ -79,12 +84,20 @@ class Tracks:
         """The last picture before the start, with its shape. It holds until the next one."""
         self._stamps, self._resampler = _Stamps(), _Resampler()
 
-    def read(self, lock: AbstractContextManager[object] = nullcontext()) -> Iterator[None]:  # noqa: B008
-        """Yields after each packet, and at the end. It changes the timeline only under the lock."""
+    def read(self, lock: AbstractContextManager[object] = nullcontext()) -> Generator[None, None, None]:  # noqa: B008
+        """Yields after each packet, and at the end. It changes the timeline only under the lock. A feed's
+        must be closed before its container."""
+        with ExitStack() as stack:
+            read = self._packets()
+            if self._in_fragments:
+                read = sound_first(stack.enter_context(closing(read_ahead(read))))
+            yield from self._decode(read, lock)
+
+    def _decode(self, read: Packets, lock: AbstractContextManager[object]) -> Iterator[None]:
         deinterlacer, shape = Deinterlacer(), 1.0
         for decoder in (video.codec_context for video in self._videos):
             decoder.thread_type, decoder.thread_count = "AUTO", DECODER_THREADS
-        for packet in self._packets():
+        for packet in read:
             try:
                 frames = packet.decode()
             except av.FFmpegError:  # Damaged packets are passed over.

@@ -1,0 +1,49 @@
+"""Fragmented MP4, whose sound comes a whole fragment after its pictures."""
+
+import threading
+from contextlib import closing
+
+import pytest
+
+from lanterncast.video import interleaving
+from lanterncast.video.inlets import Inlet
+from lanterncast.video.tracks import Tracks
+from tests.video.test_feeds import ffmpeg, is_loud, needs_ffmpeg
+from tests.video.test_hls import site
+from tests.video.test_sources import SIZE
+
+pytestmark = needs_ffmpeg
+FILM = "-f lavfi -i testsrc=s=160x90:r=30:d=12 -f lavfi -i sine=d={} -c:v libx264 -pix_fmt yuv420p -g 120"
+HLS = "-hls_time 4 -hls_segment_type fmp4"
+
+
+def loudness(url):
+    with Inlet(url).connection() as container:
+        tracks = Tracks(container, SIZE, is_feed=True)
+        return [is_loud(moment) for _ in tracks.read() for moment in iter(tracks.timeline.take, None)]
+
+
+@pytest.mark.parametrize(
+    ("name", "options"), [("v.m3u8", HLS), ("v.mp4", "-movflags frag_keyframe+empty_moov")]
+)
+def test_e48_the_sound_has_no_holes_and_keeps_in_step(tmp_path, name, options):
+    ffmpeg(FILM.format(12), options, tmp_path / name)
+    with site(tmp_path, lambda _: None) as address:
+        loud = loudness(f"{address}/{name}")
+    assert len(loud) == pytest.approx(360, abs=3)
+    assert all(loud[1:355])
+
+
+def test_e48_pictures_go_on_when_the_sound_has_stopped(tmp_path, monkeypatch):
+    monkeypatch.setattr(interleaving, "LONGEST_FRAGMENT_S", 5)
+    ffmpeg(FILM.format(3), HLS, tmp_path / "v.m3u8")
+    with site(tmp_path, lambda _: None) as address:
+        loud = loudness(f"{address}/v.m3u8")
+    assert len(loud) == pytest.approx(360, abs=3)
+    assert all(loud[1:85]) and not any(loud[95:])
+
+
+def test_e48_a_reader_that_is_closed_has_let_go_of_its_container():
+    with closing(interleaving.read_ahead(iter(int, 1))) as endless:
+        assert next(endless) == 0
+    assert "fetch" not in {thread.name for thread in threading.enumerate()}

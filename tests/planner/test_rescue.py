@@ -36,6 +36,15 @@ def test_where_not_all_fit_it_serves_everyone_and_bears_more_than_an_ordinary_pl
     assert left[0] < left[1]
 
 
+def test_f8_a_crowded_frame_is_filled_with_the_senders_that_bridge_most_failures():
+    """The base layer takes two slots, and relays that won one each once kept each other out."""
+    mesh = generate_city(300, 1, "grid", radio=Radio(slots=60), layers=(Layer(0.8, 2),))
+    rescue = install(mesh).rescue
+    assert broken_rules(mesh, rescue) == []
+    assert sum(not row.slots for row in rescue.rows) > 20
+    assert sum(bool(stranded(mesh, rescue, links)) for links in disasters(mesh, 60)) <= 4
+
+
 def test_where_not_even_a_backbone_fits_there_is_none():
     assert install(generate_city(120, seed=1, radio=Radio(slots=12, interference_m=50_000))).rescue is None
 

@@ -1,7 +1,7 @@
 """What the simulator charges for things that take wall time in a real cluster.
 
-Each figure is no kinder than the one measured on a loaded machine. benchmarks/planning_costs.py checks those
-for planning, and benchmarks/store_speed.py shows the store's.
+Each figure covers what was measured on a loaded machine, but for the outliers in docs/simulation.md.
+benchmarks/planning_costs.py checks those for planning, and benchmarks/store_speed.py shows the store's.
 """
 
 from lanterncast.controller.effects import PlanDone, PlanFailed, SwapStore

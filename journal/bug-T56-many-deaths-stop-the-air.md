@@ -12,6 +12,12 @@ so its searches no longer grow with the deaths. In a staged lantern-bay with 200
 
 **Test.** `test_the_pages_searches_do_not_grow_with_the_deaths`: 30 deaths took 214 searches and 10 took 74; now 16 and 12.
 
-**What stays.** The page's sums still run in the conductor's loop, so any other slow one would hold up the air too.
+**The cause itself** was left by that fix: any other slow sum would have held up the air too. So the page now has a thread and an event loop of its own, and works on a `Mirror` of the run.
+The conductor's loop only copies the run when it is asked to, and carries out actions. Nothing is queued, so a slow page just looks less often.
+`test_t56_the_conductors_loop_turns_…` holds a sample, and then an answer, until that loop has turned.
+
+A process of its own was weighed. The front port's is restarted when it dies, and would forget a broken promise. A thread shares the interpreter, so the switch interval is cut from 5 ms to 0.2 ms.
 
 **Cost.** Where over four things change in one frame, darkness may go to the failure that completed a cut which never stood all at once. The audit's figures share this; its verdicts do not use it.
+
+With a sum of 4 s planted in each sample, a real run of three-roofs went from 0.10 of real time and stalls of 3.7 s to 0.998 and 0.04 s. Each request now costs the conductor one more copy of the run's state.

@@ -102,5 +102,5 @@ def searches_after_deaths(count):
 
 
 def test_the_pages_searches_do_not_grow_with_the_deaths():
-    """T56: the air waits for the loop in which this runs. Each death must still be charged with its own."""
+    """T56: the page lags for as long as this runs. Each death must still be charged with its own."""
     assert searches_after_deaths(30) < 2 * searches_after_deaths(10)

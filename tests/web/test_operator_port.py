@@ -3,6 +3,7 @@ import dataclasses
 import http.client
 import json
 import re
+import threading
 import urllib.request
 from unittest.mock import AsyncMock, Mock
 from urllib.parse import quote
@@ -191,6 +192,29 @@ def test_w18_the_page_admits_a_fault_in_its_sampling_and_outlives_it(run, ask):
     run.do("kill", controllers=[2])
     eventually(lambda: "Controller 2 down" in ask("/status").text)
     assert "lanterncast_monitor_up 1.0" in ask("/metrics").text
+
+
+@pytest.mark.parametrize("slow", ["log.Log.sample", "port.status"])
+def test_t56_the_conductors_loop_turns_however_long_the_pages_sums_take(run, monkeypatch, slow):
+    began, turned, seen = threading.Event(), threading.Event(), []
+
+    def until_it_has_turned(*_):
+        began.set()
+        seen.append(turned.wait(0 if seen else 20))
+
+    monkeypatch.setattr(f"lanterncast.web.operator.{slow}", until_it_has_turned)
+
+    async def conduct():
+        async with front_port(run, "127.0.0.1", 0) as port:
+            asking = asyncio.create_task(
+                asyncio.to_thread(urllib.request.urlopen, f"http://127.0.0.1:{port}/status")
+            )
+            await asyncio.to_thread(began.wait, 60)
+            turned.set()
+            (await asking).close()
+
+    asyncio.run(conduct())
+    assert seen[0]
 
 
 def test_a_busy_port_is_one_clear_line(run):

@@ -3,6 +3,7 @@
 The launcher and the simulator use it to carry out a scenario, and `audit` to replay one.
 """
 
+import copy
 from collections.abc import Iterable, Iterator, Sequence
 from enum import Enum
 from typing import NamedTuple, TypeVar
@@ -232,6 +233,18 @@ class World:
                 for seat in action.head_ends:
                     self.head_ends[seat] = after
         self._reachable = None
+
+    def copy(self) -> "World":
+        twin = copy.copy(self)
+        vars(twin).update((k, v.copy()) for k, v in vars(self).items() if isinstance(v, list | set | dict))
+        return twin
+
+    def follow(self, later: "World") -> None:
+        """Takes over the state of a `copy`. As with `apply`, only a change makes a new `reachable`."""
+        later._reachable = self._reachable
+        if vars(later) | {"viewers": None} != vars(self) | {"viewers": None}:
+            later._reachable = None
+        vars(self).update(vars(later))
 
     def block(self, links: Iterable[Link]) -> None:
         self.blocked, self._reachable = frozenset(links), None

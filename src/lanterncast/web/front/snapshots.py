@@ -1,4 +1,4 @@
-"""Passing the operator's requests on to the conductor, which the air waits for.
+"""Passing the operator's requests on to the conductor's process, which the air waits for.
 
 Invariant: whatever comes to the front port, the conductor is asked one thing at a time in three lanes:
 actions, monitoring and the page. After each, the lane rests for `REST` times as long as it took. All who ask

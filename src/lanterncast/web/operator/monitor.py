@@ -19,7 +19,7 @@ from lanterncast.model.plan import Ladder, Plan, ladder_of, whole_layers
 from lanterncast.model.score import rate_table
 from lanterncast.model.world import State, asks_of
 from lanterncast.web.operator.darkness import AIR_STOPPED, WHYS, DarkGroup, Darkness
-from lanterncast.web.operator.run import Ailment, RunView
+from lanterncast.web.operator.run import Ailment, RunState
 from lanterncast.web.operator.sources import failed
 from lanterncast.wire.store import NO_MAJORITY
 
@@ -51,7 +51,7 @@ class Promise(Struct, frozen=True):
 
 
 class Monitor:
-    def __init__(self, run: RunView) -> None:
+    def __init__(self, run: RunState) -> None:
         self.run = run
         self.mesh = mesh = run.world.mesh
         self.started_s = time.time()

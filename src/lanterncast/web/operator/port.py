@@ -7,8 +7,7 @@ import math
 import secrets
 import socket
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable
-from functools import partial
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from importlib import resources
 from pathlib import PurePath
 from typing import Any
@@ -27,11 +26,13 @@ from lanterncast.model.terms import TERMS
 from lanterncast.web.operator import metrics
 from lanterncast.web.operator.down import sentence
 from lanterncast.web.operator.log import Log
+from lanterncast.web.operator.mirror import Mirror
 from lanterncast.web.operator.monitor import Monitor
 from lanterncast.web.operator.reasons import free_slots, interferers, verdict
 from lanterncast.web.operator.run import RunView
 from lanterncast.web.operator.sources import read_choice
 from lanterncast.web.operator.status import status
+from lanterncast.web.operator.threads import ask, loop_in_a_thread
 
 SAMPLE_S = 0.1
 FAREWELL_S = 1
@@ -46,19 +47,30 @@ log = logging.getLogger(__name__)
 
 @contextlib.asynccontextmanager
 async def operator_server(run: RunView) -> AsyncIterator[Callable[[socket.socket], Awaitable[object]]]:
-    """Serves `run` until the block ends. Yields what takes a connection, which must come from `Snapshots`."""
-    app = operator_app(run)
+    """Serves `run` until the block ends. Yields what takes a connection, which must come from `Snapshots`.
+
+    The air waits for the caller's event loop, so the page has a thread and a loop of its own.
+    """
+    app, is_open = operator_app(Mirror(run)), True
     runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.5)
-    await runner.setup()
-    try:
-        assert runner.server
-        yield partial(asyncio.get_running_loop().connect_accepted_socket, runner.server)
-    finally:
-        await app[_FRONT].say_farewell()
-        await runner.cleanup()
+
+    async def take(connection: socket.socket) -> None:
+        if is_open and (server := runner.server):
+            await ask(loop, loop.connect_accepted_socket(server, connection))
+        else:
+            connection.close()
+
+    with loop_in_a_thread() as loop:
+        await ask(loop, runner.setup())
+        try:
+            yield take
+        finally:
+            await ask(loop, app[_FRONT].say_farewell())
+            is_open = False
+            await ask(loop, runner.cleanup())
 
 
-def operator_app(run: RunView) -> web.Application:
+def operator_app(run: Mirror) -> web.Application:
     front = _Front(run)
     app = web.Application(middlewares=[front.catch_up])
     app[_FRONT] = front
@@ -81,7 +93,7 @@ def operator_app(run: RunView) -> web.Application:
 
 
 class _Front:
-    def __init__(self, run: RunView) -> None:
+    def __init__(self, run: Mirror) -> None:
         self._run, self._mesh = run, run.world.mesh
         self._name = secrets.token_hex(8)  # A page left open since an earlier run on this port must reload.
         self._monitor = Monitor(run)
@@ -94,29 +106,37 @@ class _Front:
     async def sampling(self, app: web.Application) -> AsyncIterator[None]:
         async def keep_sampling() -> None:
             while True:
-                self._sample(SAMPLE_S)
+                with self._following():
+                    await self._run.refresh()
+                    self._sample(SAMPLE_S)
                 await asyncio.sleep(SAMPLE_S)
 
         task = asyncio.create_task(keep_sampling())
         yield
         task.cancel()
+        await asyncio.wait([task])
 
     def _sample(self, waited_s: float) -> None:
+        self._monitor.sample(waited_s)
+        self._log.sample()
+        self._monitor.follows = True
+
+    @contextlib.contextmanager
+    def _following(self) -> Iterator[None]:
         try:
-            self._monitor.sample(waited_s)
-            self._log.sample()
+            yield
         except Exception:
             if self._monitor.follows:
                 log.exception("the operator's page has stopped following the run")
             self._monitor.follows = False
-        else:
-            self._monitor.follows = True
 
     @web.middleware
     async def catch_up(self, request: web.Request, handler: Handler) -> web.StreamResponse:
-        """No answer says that the run is ready beside a count of the dark from before it was."""
-        if self._run.first_frame is not None and not self._monitor.saw_ready:
-            self._sample(0)
+        """No answer is older than its question, or says that the run is ready beside an earlier sample."""
+        with self._following():
+            await self._run.refresh()
+            if self._run.first_frame is not None and not self._monitor.saw_ready:
+                self._sample(0)
         return await handler(request)
 
     async def say_farewell(self) -> None:
@@ -156,7 +176,7 @@ class _Front:
             source = read_choice((await request.read()).decode(errors="replace"), self._run.source_state())
         except UserError as error:
             raise web.HTTPBadRequest(text=f"{error}\n") from error
-        self._run.choose_source(source)
+        await self._run.choose_source(source)
         return _json({"source": None if source is None else source + 1})
 
     async def mesh_for_page(self, request: web.Request) -> web.Response:

@@ -21,8 +21,8 @@ class Ailment(NamedTuple):
     """The gateway that gets no video for it."""
 
 
-class RunView(Protocol):
-    """The front port reads these ten times a second on the launcher's event loop, and changes none."""
+class RunState(Protocol):
+    """The page copies these ten times a second, and changes none."""
 
     @property
     def world(self) -> World:
@@ -105,6 +105,10 @@ class RunView(Protocol):
         """Those recorded since the last call. `world` shows each a frame or two sooner."""
 
     def source_state(self) -> SourceState: ...
+
+
+class RunView(RunState, Protocol):
+    """Used only on the conductor's event loop."""
 
     def choose_source(self, source: int | None) -> None:
         """Puts the source at this position before the others, at every head-end. None undoes that."""

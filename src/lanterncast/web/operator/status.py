@@ -16,7 +16,7 @@ from lanterncast.web.operator.down import (
 from lanterncast.web.operator.log import Log
 from lanterncast.web.operator.monitor import RESTARTS_WINDOW_S, Monitor
 from lanterncast.web.operator.reasons import thinning
-from lanterncast.web.operator.run import RunView
+from lanterncast.web.operator.run import RunState
 from lanterncast.web.operator.sources import backup_on_air, described
 
 SLOW = 0.95
@@ -69,7 +69,7 @@ def health(monitor: Monitor, log: Log) -> Health:
     return found[0] if found else Health("live", "Live")
 
 
-def _head_end(run: RunView, seat: int) -> str:
+def _head_end(run: RunState, seat: int) -> str:
     if (state := run.world.head_ends[seat]) is not State.LIVE:
         return str(state.value)
     if seat in run.world.isolated_head_ends:

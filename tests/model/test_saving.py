@@ -7,6 +7,7 @@ import shutil
 import threading
 import time
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -154,3 +155,12 @@ def test_restless_viewers_cannot_fill_the_disk_past_the_cap(tmp_path, monkeypatc
                 record._air._saver.save(), record._saver.save()
     assert (tmp_path / "viewers.jsonl").stat().st_size < 200_000
     assert (tmp_path / "mine.jsonl").read_text() == mine
+
+
+def test_w57_a_save_that_never_returns_is_trouble_too(tmp_path):
+    thawed = threading.Event()
+    saver = Saver(tmp_path, "main", [SimpleNamespace(save=lambda: thawed.wait(60))], 0, False)
+    until(lambda: saver.trouble == "its disk does not answer")
+    thawed.set()
+    saver.close()
+    assert saver.trouble is None

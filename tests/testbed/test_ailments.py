@@ -3,7 +3,9 @@
 import json
 import resource
 import shutil
+import uuid
 from contextlib import suppress
+from functools import partial
 
 import psutil
 import pyarrow.parquet as pq
@@ -142,3 +144,25 @@ def test_a_member_that_runs_but_cannot_write_is_listed_until_it_can(start, ladde
     eventually(lambda: any("salvage: Is a directory" in why for why in why_out()), "the member to be listed")
     obstacle.rmdir()
     eventually(lambda: not why_out(), "the member to be back")
+
+
+def test_w57_a_record_that_is_not_being_saved_is_not_live(tmp_path, start, ladder):
+    """The conductor writes `pictures`, and the recorder `sent`. A file in a folder's place stops either."""
+    run = start("run", ladder, *LEAN).until_ready()
+
+    def unsaved():
+        return [entry["why"] for entry in run.status().get("down", ()) if entry["kind"] == "record"]
+
+    def obstruct(table):
+        with suppress(OSError):
+            table.rename(tmp_path / uuid.uuid4().hex)
+            table.touch()
+        return table.is_file()
+
+    for table in (run.record / "pictures", run.record / "sent"):
+        eventually(partial(obstruct, table), "the folder to give way")
+        eventually(lambda: {"File exists", "Not a directory"} & set(unsaved()), "the page to notice")
+        assert run.status()["health"]["state"] != "live"
+        table.unlink()
+        table.mkdir(exist_ok=True)
+        eventually(lambda: not unsaved(), "the saving to go on")

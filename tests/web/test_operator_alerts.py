@@ -52,9 +52,8 @@ def scrape_when_settled(run, shows, *, led=True):
     began = scrape_when(run, shows)["frames_total"]
 
     def is_settled(samples):
-        in_order = samples["controller_majority"] and not (
-            samples["store_waiting"] or samples["store_members_out"]
-        )
+        passing = ("store_waiting", "store_members_out", "cables_broken", "rescue_running")
+        in_order = samples["controller_majority"] and not any(samples[name] for name in passing)
         stands = samples["frames_total"] >= began + Radio().frames(15)
         return shows(samples) and (stands or (in_order and (has_leader(samples) or not led)))
 
@@ -98,7 +97,7 @@ def seen(tmp_path_factory):
 def firing(seen, state, *, frames_go_on=True, **changed):
     """The alerts that fire after the cluster has been well and then in `state`, or gone if that is None.
 
-    The machine's load may slow the air or break a promise, or starve the encoder, so those are left out.
+    Load may slow the air or the disk, break a promise, or starve the encoder, so those are left out.
     `changed` gives other values for a metric in each scrape of the fault.
     """
     tmp, scrapes, _ = seen
@@ -106,7 +105,7 @@ def firing(seen, state, *, frames_go_on=True, **changed):
     values = {
         f"lanterncast_{name}": [well[name]] * SCRAPES + [after.get(name, "stale")] * SCRAPES
         for name in well
-        if not name.startswith(("real_time_factor", "promise_broken", "repeats_per"))
+        if not name.startswith(("real_time_factor", "promise_broken", "repeats_per", "record_unsaved"))
     }
     values |= {f"lanterncast_{name}": [well[name]] * SCRAPES + [*row] for name, row in changed.items()}
     values["up"] = [1] * SCRAPES + [int(bool(after))] * SCRAPES
@@ -157,6 +156,8 @@ def test_each_failure_fires_its_own_alerts(seen, state, alerts):
         ("rescue_running", [0] * (SCRAPES - 1) + [1], set()),
         ("relays_misconfigured", [1] * SCRAPES, {"RelaysMisconfigured"}),
         ("monitor_up", [0] * SCRAPES, {"MonitorDown"}),
+        ("record_unsaved", [1] * SCRAPES, {"RecordNotSaved"}),
+        ("servers_stopped", [1] * SCRAPES, {"ServerStopped"}),
         ("cables_broken", [1] * SCRAPES, {"CableBroken"}),
         ("store_members_out", [1] * SCRAPES, {"StoreMemberOut"}),
         ("repeats_per_second", [8] * SCRAPES, {"PicturesRepeated"}),

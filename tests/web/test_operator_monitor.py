@@ -352,6 +352,16 @@ def test_t32_a_stopped_viewer_server_is_not_live(run, monitor, log):
     assert told(log) == ["Server viewers:0.0 stopped"]
 
 
+def test_w57_nor_is_a_record_that_is_not_being_saved(run, monitor, log):
+    run.ailing = [Ailment("record", "", "No space left on device")]
+    wait(monitor, 0.1, log)
+    assert look(monitor, log)["health"] == {"state": "degraded", "text": "The record is not being saved"}
+    assert "lanterncast_record_unsaved 1.0" in metrics_text(monitor)
+    run.ailing = []
+    wait(monitor, 0.1, log)
+    assert told(log) == ["Record not being saved", "Record being saved again"]
+
+
 def test_a_rate_is_explained_by_every_thinned_layer_that_it_holds(run, monitor, log):
     """W15."""
     thin = plan(Row(None, ((0,), (1,), (3,))), Row(0, ((5,), (6,))), Row(1), Row(0))

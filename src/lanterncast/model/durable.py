@@ -128,7 +128,8 @@ class Saver:
         self._marked: tuple[int, int] | None = None
         self._mark_name = ""
         self._marked_ends: dict[str, End] = {}
-        self._failing = self._closed = False
+        self._failure: str | None = None
+        self._closed = False
         self._began_s = 0.0
         self._saving, self._woken = threading.Lock(), threading.Event()
         self._thread = threading.Thread(target=self._save_often, name=f"record-{share}", daemon=True)
@@ -148,6 +149,12 @@ class Saver:
     def is_held_up(self) -> bool:
         return self._saving.locked() and time.monotonic() - self._began_s > SAVE_S
 
+    @property
+    def trouble(self) -> str | None:
+        """Why nothing is being saved, if that is so."""
+        is_stuck = self._saving.locked() and time.monotonic() - self._began_s > 3 * SAVE_S
+        return "its disk does not answer" if is_stuck else self._failure
+
     def save_soon(self) -> None:
         self._woken.set()
 
@@ -159,12 +166,12 @@ class Saver:
             errors = [refusal] if refusal else [e for part in self._parts if (e := attempt(part.save))]
             if not errors and span[0] == self._span[0]:
                 errors += filter(None, [attempt(lambda: self._mark(span, ends))])
-            if errors and not self._failing:
-                why = getattr(errors[0], "strerror", None) or repr(errors[0])
+            why = (getattr(errors[0], "strerror", None) or repr(errors[0])) if errors else None
+            if why and not self._failure:
                 log.warning("cannot write the record (%s); the run goes on, and keeps trying", why)
             if errors and self._marked:
                 attempt(partial(self._rename_mark, self._name(self._marked) + UNSAVED))
-            self._failing = bool(errors)
+            self._failure = why
 
     def close(self) -> None:
         self._closed = True

@@ -119,6 +119,8 @@ class Recorded(_Message, frozen=True):
     epoch: int
     """The newest that any relay has sent."""
     collisions: int
+    trouble: str | None = None
+    """Why it cannot save its rows."""
 
 
 class Apply(_Message, frozen=True):

@@ -114,7 +114,8 @@ class LiveRun:
         self._lag_frames, self._late_frames = (max(mesh.radio.frames(s), 1) for s in (LAG_S, LATE_S))
         self._due_frame: int | None = 0
         self._untaken_events: list[tuple[Action, Cause | None]] = []
-        self._commit_frame = 0
+        self._commit_frame = self._saved_frame = 0
+        self._recorder_trouble: str | None = None
         self._first_fault: str | None = None
         self._viewer_ports = {relay: at[1] for relay, at in Ways.planned(cluster, mesh).addresses.items()}
         self._shards: set[Role] = set()
@@ -184,6 +185,11 @@ class LiveRun:
 
     def ailments(self) -> list[Ailment]:
         found = self._ailments.look(self.frame, store_waits=self.store_waits is not None)
+        if why := self._begun and (self.record.trouble or self._recorder_trouble):
+            unsaved_s = (self.frame - self._saved_frame) * self._mesh.radio.frame_ms / 1000
+            found.append(Ailment("record", "", why, unsaved_s))
+        else:
+            self._saved_frame = self.frame
         return found + self.launchers.ailments()
 
     def take_events(self) -> list[tuple[Action, Cause | None]]:
@@ -277,6 +283,7 @@ class LiveRun:
     def _begin_frame(self, began: air.Began) -> None:
         self.frame = began.frame
         self.running_epoch, self.collisions = began.recorded.epoch, began.recorded.collisions
+        self._recorder_trouble = began.recorded.trouble
         if self.first_frame is not None:
             self.faults.at = round(
                 max(self.frame + 1 - self.first_frame, 0) * self._mesh.radio.frame_ms / 1000, 4

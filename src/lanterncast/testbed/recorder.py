@@ -46,7 +46,9 @@ class _Recorder(Replica):
         self._writer.reached(self.air.frame)
         if self.air.frame % REPORT_EVERY_FRAMES == 0:
             self._epoch = int(sent["epoch"].max(initial=self._epoch))
-            self.hub.send(Recorded(self.air.frame, self._epoch, int(self.air.collisions)))
+            self.hub.send(
+                Recorded(self.air.frame, self._epoch, int(self.air.collisions), self._writer.trouble)
+            )
 
     def halt(self) -> None:
         self.close_record()

@@ -115,6 +115,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Promise {{ $labels.promise }} has been broken in this run."
+      - alert: LanterncastRecordNotSaved
+        expr: lanterncast_record_unsaved == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: The record is not being saved, so the audit cannot show these promises kept. /status says why.
+      - alert: LanterncastServerStopped
+        expr: lanterncast_servers_stopped > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "Viewer servers or front ports that are stopped: {{ $value }}. /status names them."
       - alert: LanterncastControllerDown
         expr: sum without (state) (lanterncast_controllers{state!="live"}) > 0 and lanterncast_ready == 1
         for: 1m

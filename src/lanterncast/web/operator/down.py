@@ -13,8 +13,9 @@ MOST_NAMED = 3
 _WORDS = {State.DEAD: "down", State.PAUSED: "paused"}
 _DONE = {"kill": "down", "pause": "paused", "isolate": "isolated", "cut": "cut"}
 _REMEDIES = {"cut": "mended", "isolated": "rejoined", "too lossy": "usable", "broken": "mended"}
+_REMEDIES["not being saved"] = "being saved again"
 MISCONFIGURED = "silent, because the site configuration was made for another mesh"
-_AILMENTS = {"cable": "broken", "store member": "out", "server": "stopped"}
+_AILMENTS = {"cable": "broken", "store member": "out", "server": "stopped", "record": "not being saved"}
 SOURCE_WORDS = {
     "held": "viewers see its last picture",
     "slate": "viewers see a slate",
@@ -24,7 +25,7 @@ SOURCE_WORDS = {
 
 class Fault(NamedTuple):
     kind: str
-    """source, head-end, cable, gateway, relay, link, controller, store member, server or role."""
+    """source, head-end, cable, gateway, relay, link, controller, store member, server, record or role."""
     name: str
     state: str
 

@@ -57,6 +57,7 @@ def _cluster(monitor: Monitor) -> Iterator[Metric]:
     )
     yield _metric("cables_broken", "Cables that carry nothing.", ailing["cable"] + len(world.cut_cables))
     yield _metric("servers_stopped", "Viewer servers and front ports that are stopped.", ailing["server"])
+    yield _metric("record_unsaved", "1 while the record cannot be written to its disk.", ailing["record"])
     yield _metric("store_waiting", "1 while the store waits for somebody.", run.store_waits is not None)
     yield _metric("head_end_up", "1 while a head-end is live.", bool(world.working_head_ends()))
     out = len(world.head_ends) - len(world.working_head_ends())

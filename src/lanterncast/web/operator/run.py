@@ -13,7 +13,7 @@ from lanterncast.wire.store import Awaited
 class Ailment(NamedTuple):
     """Something that does not work, although every node that it needs is live."""
 
-    kind: Literal["cable", "store member", "server"]
+    kind: Literal["cable", "store member", "server", "record"]
     name: str
     why: str = ""
     for_s: float = 0

@@ -58,6 +58,7 @@ def health(monitor: Monitor, log: Log) -> Health:
         (any(promise.state == "broken" for promise in monitor.promises()), "A promise was broken"),
         ((run.real_time_factor or 1) < SLOW, f"{run.real_time_factor or 1:.2f} of real time"),
         (monitor.rescue, "A rescue is running"),
+        (any(a.kind == "record" for a in monitor.ailments), "The record is not being saved"),
         (backup := backup_on_air(source), f"Backup source {backup} is on the air"),
         (down, f"{down:,} down, nobody dark"),
         (monitor.leader is None, "No controller leads"),

@@ -1,9 +1,15 @@
-# F26: a plan strips relays to the base seconds after heavy loss has ended (open)
+# F26: a plan strips relays to the base seconds after heavy loss has ended
 
-**Found by** `test_the_base_layer_survives_heavy_loss_and_the_others_return_after_it`, under a change that [F9's journal](bug-F9-signs-that-bursts-give.md) describes and that is not in.
+**Found by** `test_the_base_layer_survives_heavy_loss_and_the_others_return_after_it`, which unrelated changes kept upsetting. It passed by its seed's luck.
 
-**How it showed.** Every link lost 30% for 5 s. Relay 89 had all five layers back, and 4.8 s after the loss ended a plan left it only the base. The next five plans moved it to and fro for 1.4 s.
+**How it showed.** Every link of 120 relays lost 30% for 5 s. In 15 seeds of 21, somebody who had the layers back fell below three again, 4 to 10 s after the loss had ended.
 
-**Cause.** Not traced. It is likely that links were still believed unusable, and that the plans followed their reports one by one.
+**Cause.** While few relays were within reach of usable links, a plan gave those few everything and the rest only the base. Its lowest rate counted only the few, so it was 6.0 Mbps, and it left out no link.
+The controllers therefore remembered it as the best plan of all, in place of the good one. Whenever a link turned usable again, a repair set out from it, served what raises it could, and won by the sum of its rates.
 
-No fix was tried, and no test shows it on today's code.
+**Fix.** A commit's lowest rate, by which plans are remembered, counts everyone whom the plan reaches, unless the mesh file itself puts them beyond an unusable link. With that and [F28](bug-F28-a-hole-after-bursts.md)'s fix,
+nobody fell below three layers from 3.5 s after the loss, in 15 seeds. It costs one pass over the access points for each commit.
+
+**Wrong guesses.** Stale beliefs about idle links last up to 10 s, but only thin the ladder. Refusing the other start if it lowered the rate of anyone whom both had served did nothing, since that plan had served nobody.
+
+**Test.** `test_f26_...` in tests/controller/test_controller.py, which failed without the fix.

@@ -430,3 +430,23 @@ def test_improvements_wait_while_a_city_lights_up_but_not_for_its_last_few_repor
     room.planner, before = gaining, len(room.commits)
     room.wait(90)
     assert (len(room.commits) > before) == improves
+
+
+def test_f26_a_plan_for_a_city_that_loss_has_cut_off_is_never_gone_back_to():
+    """It gives the few who are left all that they ask, and everyone else the base layer."""
+    room = settled()
+
+    def lose(rate, links):
+        ways = [way for pair in links for way in (pair, pair[::-1])]
+        room.facts += [about(GRID, *way, room.frame, LinkState(rate, 5000)) for way in ways]
+        room.wait(200)
+
+    lose(0.3, GRID.links[::2])
+    lose(0.3, GRID.links)
+    room.cut_a_tree_link()
+    room.wait(200)
+    assert score(GRID, room.newest.plan).floor == 1
+    room.jobs.clear()
+    lose(0, GRID.links[::2])
+    offered = [job.earlier for _, job in room.jobs if job.earlier]
+    assert offered and all(score(GRID, plan).floor > 1 for plan in offered)

@@ -216,3 +216,11 @@ def test_f25_failures_that_no_leader_announces_hold_no_layer_back():
         channel.run(5 * SECOND)
         channel.run(SECOND, lossy(channel, lambda frame, layer: layer > 1))
         assert channel.run(2 * SECOND).relay.layers == 5
+
+
+def test_f28_a_hole_after_bursts_have_ended_holds_no_layer_back_for_a_minute():
+    """A new plan's change of path leaves one, though no link loses a packet."""
+    channel = Channel()
+    channel.run(20 * SECOND, bursts(channel, 0.5, losing(breaking(4)))).run(5 * SECOND)
+    channel.run(SECOND, lossy(channel, lambda frame, layer: layer == 4))
+    assert channel.run(5 * SECOND).relay.layers == 5

@@ -168,14 +168,14 @@ async def air_goes_on_when_one_hangs(head_ends):
         while not followers.may_start:
             await asyncio.sleep(0.01)
         followers.tick(10)
-        assert not followers.keep_up_with(10)
+        assert not followers.keep_up_with(10, 0.01)
         for line in lines[1:]:
             line.send(10)
             while followers._followers["head-end 1"].done_frame != 10:
                 await asyncio.sleep(0.01)
         changed.clear()
         await changed.wait()
-        goes_on = followers.keep_up_with(10)
+        goes_on = followers.keep_up_with(10, 0.01)
         for task in running:
             task.cancel()
         for line in lines:

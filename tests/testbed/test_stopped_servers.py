@@ -19,7 +19,7 @@ from lanterncast.testbed.roles import Role
 def test_t32_a_stopped_server_is_listed_at_once_and_replaced_after_six_seconds_in_a_row(name, monkeypatch):
     monkeypatch.setattr(launchers, "roles_of", lambda cluster: [])
     sent, watcher = [], launchers.Launchers(None, Mock(), Mock())
-    watcher._launchers.add(launcher := launchers._Launcher(SimpleNamespace(send=sent.append), 6))
+    watcher._launchers.add(launcher := launchers._Launcher(SimpleNamespace(send=sent.append), True))
 
     def beat(seconds, *stopped):
         for _ in range(round(seconds / BEAT_S)):

@@ -18,6 +18,8 @@ KEEP_ALIVE_S = 0.5
 instead, and there is time for only one, so a single lost packet would end the connection."""
 
 LENGTH = struct.Struct("!I")
+_ROUND_TRIP_US = struct.Struct("68xI")
+"""In Linux's `tcp_info`."""
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -129,6 +131,14 @@ class Channel(asyncio.BufferedProtocol, Generic[T]):
     @property
     def unsent_bytes(self) -> int:
         return self._transport.get_write_buffer_size() if self._transport else 0
+
+    @property
+    def round_trip_s(self) -> float:
+        """The cable's, as the kernel measures it. It is 0 on one machine."""
+        if not self._transport or self._connection.family == socket.AF_UNIX:
+            return 0
+        known = self._connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _ROUND_TRIP_US.size)
+        return float(_ROUND_TRIP_US.unpack(known)[0] / 1e6)
 
     def send(self, message: object) -> None:
         self.send_packed(packed(message))

@@ -19,6 +19,8 @@ from lanterncast.wire.cable import HEAD_END
 
 HEAD_END_LAG_FRAMES = 4
 """As long as a far shard has for its round trip. Leases allow the cable a frame more."""
+WORK_FRAMES, LONGEST_ROUND_TRIP_S = 2, 0.5
+"""One that is further away has its cable's round trip and so much for its work. Waiting would not help it."""
 LEFT_BEHIND_S = 0.25
 """For a head-end that is silent while the other answers."""
 STALL_S = 6
@@ -55,10 +57,14 @@ class Followers:
     def may_start(self) -> bool:
         return self._following().keys() | self._resting >= set(self._head_ends)
 
-    def keep_up_with(self, frame: int) -> bool:
+    def keep_up_with(self, frame: int, frame_s: float) -> bool:
+        def keeps_up(follower: _Follower) -> bool:
+            on_the_way = int(min(follower.channel.round_trip_s, LONGEST_ROUND_TRIP_S) / frame_s)
+            return frame - (follower.done_frame or 0) < max(HEAD_END_LAG_FRAMES, on_the_way + WORK_FRAMES)
+
         following = self._following().values()
         awaited = [each for each in following if each.silent_s < LEFT_BEHIND_S] or following
-        return all(frame - (each.done_frame or 0) < HEAD_END_LAG_FRAMES for each in awaited)
+        return all(map(keeps_up, awaited))
 
     def rest(self, names: Collection[str], *, and_no_others: bool) -> None:
         """Nothing is expected of these."""

@@ -111,7 +111,9 @@ class Hub:
             await asyncio.sleep(max(due_s, soonest_s) - time.monotonic())
             self._adjust_leads(behind=time.monotonic() - due_s > self._frame_s)
             batch = await self._gather()
-            await self._wait_for(lambda: None if self.followers.keep_up_with(self._frame) else HEAD_END)
+            await self._wait_for(
+                lambda: None if self.followers.keep_up_with(self._frame, self._frame_s) else HEAD_END
+            )
             await self._wait_for(self._late_for_the_record)
             self._find_donors()
             if not any(feed.can_give for feed in (self._recorder, *self._feeds())):

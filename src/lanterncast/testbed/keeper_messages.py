@@ -83,6 +83,14 @@ class Beat(_Message, frozen=True):
 
     roles: tuple[str, ...]
     stopped: tuple[str, ...] = ()
+    call: int = 0
+    """The last that it has heard on this line, if any."""
+
+
+class Call(_Message, frozen=True):
+    """Conductor to a far launcher, every `BEAT_S`. A machine that hears none is as good as lost."""
+
+    number: int
 
 
 class Crashed(_Message, frozen=True):
@@ -103,5 +111,5 @@ class Stop(_Message, frozen=True):
 
 ToKeeper = Welcome | Taken | Order | Scripted | Chosen | SaveDisk
 FromKeeper = Roster | Obeyed | Changed | Note
-ToLauncher = Replace | Stop
+ToLauncher = Call | Replace | Stop
 FromLauncher = Beat | Crashed

@@ -2,6 +2,7 @@
 
 A launcher does nothing but watch its roles and beat, so it is heard even from a machine that is overloaded.
 That is what tells a slow machine, which the air waits for, from a paused or lost one, which it leaves behind.
+A far one must also show that it hears, since a cable can fail in one direction.
 
 The air never waits for the processes that serve viewers, so it cannot notice one that is stopped. That too is
 heard from its launcher, which is told to replace it.
@@ -16,7 +17,7 @@ from lanterncast.model.hosts import is_loopback
 from lanterncast.net.braid import Braid
 from lanterncast.net.config import Cluster
 from lanterncast.net.processes import STUCK_S
-from lanterncast.testbed.keeper_messages import BEAT_S, Crashed, FromLauncher, Replace, ToLauncher
+from lanterncast.testbed.keeper_messages import BEAT_S, Call, Crashed, FromLauncher, Replace, ToLauncher
 from lanterncast.testbed.roles import Role, roles_of
 from lanterncast.web.operator.run import Ailment
 
@@ -31,9 +32,11 @@ SERVERS = ("viewers:", "front", "side-front")
 @dataclass(eq=False)
 class _Launcher:
     channel: Braid[FromLauncher]
-    silent_beats: int
+    is_here: bool
     roles: tuple[str, ...] = ()
     missed_beats: int = 0
+    calls: int = 0
+    answered: int = 0
     stopped_beats: dict[str, int] = field(default_factory=dict)
     """For how long each of its `SERVERS` has been stopped."""
 
@@ -61,7 +64,7 @@ class Launchers:
     async def admit(self, connection: socket.socket) -> None:
         here = connection.family == socket.AF_UNIX or is_loopback(connection.getsockname()[0])
         channel = Braid[FromLauncher](FromLauncher, lambda message: self._hear(launcher, message))
-        launcher = _Launcher(channel, SILENT_BEATS_HERE if here else SILENT_BEATS)
+        launcher = _Launcher(channel, here)
         await launcher.channel.open(connection)
         self._launchers.add(launcher)
         await launcher.channel.until_closed()
@@ -73,7 +76,10 @@ class Launchers:
             await asyncio.sleep(BEAT_S)
             for launcher in list(self._launchers):
                 launcher.missed_beats += 1
-                if launcher.missed_beats > launcher.silent_beats:
+                if not launcher.is_here:
+                    launcher.calls += 1
+                    launcher.channel.send(Call(launcher.calls))
+                if launcher.missed_beats > (SILENT_BEATS_HERE if launcher.is_here else SILENT_BEATS):
                     self._launchers.remove(launcher)
                     launcher.channel.close()
                     heard_elsewhere = {role for other in self._launchers for role in other.roles}
@@ -84,7 +90,9 @@ class Launchers:
             self._on_crash(self._roles.get(message.role, message.role))
             return
         self._give_up(set(message.stopped), "its process has been stopped from outside")
-        launcher.roles, launcher.missed_beats = message.roles, 0
+        if not message.call or message.call > launcher.answered:
+            launcher.missed_beats = 0
+        launcher.roles, launcher.answered = message.roles, message.call
         servers = (name for name in message.stopped if name.startswith(SERVERS))
         launcher.stopped_beats = {name: launcher.stopped_beats.get(name, 0) + 1 for name in servers}
         for name, beats in launcher.stopped_beats.items():

@@ -63,7 +63,7 @@ class Supervisor:
         self._parts: list[_Part] = []
         self._strangers = {child.pid for child in psutil.Process().children()}
         self._conductor = Braid[messages.ToLauncher](messages.ToLauncher, self._obey)
-        self._over = False
+        self._over, self._call = False, 0
         self._on_failure: Callable[[str], bool] = lambda reason: False
 
     def start(self, name: str, main: Main, *, is_role: bool, may_pause: bool = True) -> None:
@@ -84,6 +84,7 @@ class Supervisor:
             while not self._over:
                 connection = await dial(cluster.conductor, cluster.secret, messages.LAUNCHER, near=near)
                 self._conductor = Braid[messages.ToLauncher](messages.ToLauncher, self._obey)
+                self._call = 0
                 await self._conductor.open(connection)
                 stuck = watch_main_threads(self._unnoticed, self._notice)
                 await first_of(self._conductor.until_closed(), self._beat(), stuck)
@@ -108,10 +109,14 @@ class Supervisor:
     async def _beat(self) -> None:
         roles = tuple(part.name for part in self._parts if part.is_role)
         while not self._over or self._role_pids():
-            self._conductor.send(messages.Beat(roles, tuple(p.name for p in self._parts if p.stopped)))
+            stopped = tuple(part.name for part in self._parts if part.stopped)
+            self._conductor.send(messages.Beat(roles, stopped, self._call))
             await asyncio.sleep(messages.BEAT_S)
 
     def _obey(self, message: messages.ToLauncher) -> None:
+        if isinstance(message, messages.Call):
+            self._call = message.number
+            return
         if isinstance(message, messages.Stop):
             self._over = True
             _ask_to_end(self._role_pids())

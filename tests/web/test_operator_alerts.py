@@ -151,6 +151,7 @@ def test_each_failure_fires_its_own_alerts(seen, state, alerts):
     [
         ("source_up", [0] * SCRAPES, {"SourceDown"}),
         ("head_ends_down", [1] * SCRAPES, {"NoStandby"}),
+        ("controllers_down", [1] * SCRAPES, {"ControllerDown"}),
         ("sources_failed", [1] * SCRAPES, {"SourceFailed"}),
         ("rescue_running", [1] * SCRAPES, {"LongRescue"}),
         ("rescue_running", [0] * (SCRAPES - 1) + [1], set()),

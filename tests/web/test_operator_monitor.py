@@ -362,6 +362,13 @@ def test_w57_nor_is_a_record_that_is_not_being_saved(run, monitor, log):
     assert told(log) == ["Record not being saved", "Record being saved again"]
 
 
+@pytest.mark.parametrize("verb", ["kill", "pause", "isolate"])
+def test_w58_a_controller_counts_as_down_however_it_was_lost(run, monitor, verb):
+    assert "lanterncast_controllers_down 0.0" in metrics_text(monitor)
+    run.do(verb, controllers=[2])
+    assert "lanterncast_controllers_down 1.0" in metrics_text(monitor)
+
+
 def test_a_rate_is_explained_by_every_thinned_layer_that_it_holds(run, monitor, log):
     """W15."""
     thin = plan(Row(None, ((0,), (1,), (3,))), Row(0, ((5,), (6,))), Row(1), Row(0))

@@ -128,11 +128,11 @@ groups:
         annotations:
           summary: "Viewer servers or front ports that are stopped: {{ $value }}. /status names them."
       - alert: LanterncastControllerDown
-        expr: sum without (state) (lanterncast_controllers{state!="live"}) > 0 and lanterncast_ready == 1
+        expr: lanterncast_controllers_down > 0 and lanterncast_ready == 1
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "Controllers that are dead or paused: {{ $value }}."
+          summary: "Controllers that are dead, paused or isolated: {{ $value }}."
       - alert: LanterncastStoreMemberOut
         expr: lanterncast_store_members_out > 0
         for: 15s

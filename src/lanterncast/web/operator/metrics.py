@@ -48,6 +48,8 @@ def _cluster(monitor: Monitor) -> Iterator[Metric]:
     leads = {c: c == monitor.leader for c in range(len(world.controllers))}
     yield _metric("leader", "1 for the controller that leads.", leads, "controller")
     yield _metric("controllers", "Controllers in each state.", _by_state(world.controllers), "state")
+    away = len(world.controllers) - len(world.working_controllers())
+    yield _metric("controllers_down", "Controllers that are dead, paused or isolated.", away)
     yield _metric(
         "controller_majority", "1 while most controllers are together in the store.", monitor.majority
     )
@@ -83,8 +85,8 @@ def _cluster(monitor: Monitor) -> Iterator[Metric]:
     yield _metric("rescue_running", "1 while the city has only the base layer.", monitor.rescue is not None)
     gateways = [world.relays[relay] for relay in world.mesh.gateways]
     yield _metric("gateways", "Gateways in each state.", _by_state(gateways), "state")
-    away = Counter(role.partition(":")[0] for role in run.out_of_reach)
-    roles = {kind: away[kind] for kind in _ROLES}
+    kinds = Counter(role.partition(":")[0] for role in run.out_of_reach)
+    roles = {kind: kinds[kind] for kind in _ROLES}
     yield _metric("roles_out_of_reach", "Shards and keepers of nodes that do not answer.", roles, "kind")
     unasked = {cause: run.unasked.get(cause, 0) for cause in get_args(Cause)}
     yield _metric("node_failures_total", "Nodes that died or hung with nobody asking.", unasked, "cause")

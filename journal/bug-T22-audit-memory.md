@@ -1,6 +1,6 @@
 # T22: the audit of a long run ran out of memory
 
-**State:** the large causes are fixed. Memory **still grows a little**, with commits and outages, so that part is open.
+**State:** fixed. Memory grows only with what the report lists, and with what is named at the end.
 
 **Found by:** it is on the list of known bugs, which gives 15 GB at 72 hours. The record's cap is in bug-T22-long-runs.md.
 
@@ -64,9 +64,15 @@ viewers' counts, rows of `served`, what could be decoded, and what was served. R
 `test_a_longer_log_or_table_takes_no_more_memory` allows 8 bytes a line. Before, a pacing sample took 43, a `viewers` line 104, a scripted one 372, a row of `lost` 35 and one of `served` 243.
 With every block and spool made tiny, the old and new code gave the same report and page, or the same error, for 341 records: those that the audit's tests write, and some simulated and real ones.
 
+## A third pass
+
+Each commit took about 450 bytes. The commits and the epochs that ran are now on a `Shelf`, a temporary file that can be searched, and `Blame` is told only of the plans that ran near a failure or
+in darkness that a plan could explain. `test_more_commits_take_no_more_memory` was an expected failure, and passes with its limit of 8 bytes. With blocks of two rows, the old and new code gave the same
+report and page, or the same error, for 565 records: those that the tests write, eight simulated nights of the outside checker, and one real one. The three days were not audited again.
+
 ## What still grows
 
-- About 450 bytes for each commit, which `test_more_commits_take_no_more_memory` shows. It is expected to fail.
+- Each change of ladder, and each plan that ran near a failure. The report's page also draws every plan that ran.
 - Each failure, outage and spell of darkness, of which the report is made; and a little for each file.
 - The history of the one relay or access point in hand.
 

@@ -7,12 +7,12 @@ from functools import partial
 
 import pytest
 
-from lanterncast.audit import claims, examine, spool, tables, timing
+from lanterncast.audit import claims, examine, shelf, spool, tables, timing
 from lanterncast.model import files
 from lanterncast.model.record import RecordWriter
 from lanterncast.model.tables import TRIMMED, TRIMMED_PLANS, TableWriter
 from lanterncast.web.report.record import record_page
-from tests.audit.stage import FIRST_FRAME, FIRST_PLAN, Stage
+from tests.audit.stage import FIRST_FRAME, FIRST_PLAN, Stage, revised
 
 AIR_FRAMES = 300
 
@@ -145,8 +145,8 @@ def test_a_longer_log_or_table_takes_no_more_memory(played, tmp_path, record, mo
     assert (peaks[1] - peaks[0]) / 14_000 < 8
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T22: the audit keeps a little of each commit")
 def test_more_commits_take_no_more_memory(played, tmp_path, record):
+    """T22."""
     peaks = []
     for count in (2000, 6000):
         longer = capped(played, tmp_path / str(count), 200_000)
@@ -158,6 +158,7 @@ def test_more_commits_take_no_more_memory(played, tmp_path, record):
 
 def hold_little(monkeypatch, count):
     monkeypatch.setattr(spool, "HELD_NUMBERS", count)
+    monkeypatch.setattr(shelf, "BLOCK_ROWS", count)
     monkeypatch.setattr(timing, "SAMPLES_HELD", count)
     monkeypatch.setattr(claims, "BLOCK_FRAMES", 10 * count)
     monkeypatch.setattr(tables, "BLOCK_FRAMES", 10 * count)
@@ -169,6 +170,8 @@ def test_how_little_is_held_changes_nothing(stage, monkeypatch, disk):
     stage.event(300, "viewers", ap="ap3", counts=[0, 0, 1])
     stage.event(700, "kill", relays=["r2"])
     stage.event(900, "restart", relays=["r2"])
+    for epoch in range(2, 12):
+        stage.commit(140 * epoch, revised(FIRST_PLAN, epoch, r2={"slots": ((2, 3 + epoch % 2), (12,))}))
     stage.lost += [(frame, 1, 2, 1) for frame in (410, 1210)]
     stage.serve([2, 3], (700, 0), (1004, 2))
     record = stage.play().write()

@@ -1,13 +1,18 @@
 """The committed plans: they only rise, never change, and each keeps the rules."""
 
-from collections.abc import Iterable
+from bisect import bisect_left
+from collections.abc import Iterable, Iterator
 from functools import lru_cache, partial
+from heapq import merge
+from typing import NamedTuple
 
 from msgspec import structs
 
 from lanterncast.audit.extent import Extent
 from lanterncast.audit.history import frame_of
 from lanterncast.audit.report import PROMISES_PROPER, Clause, Findings
+from lanterncast.audit.shelf import Shelf
+from lanterncast.audit.spans import FOREVER
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import LOST_EPOCHS, Ladder, Plan, Row, Turn, ladder_of, load_plan
@@ -33,16 +38,26 @@ def changed_rows(mesh: Mesh, before: Plan, after: Plan, among: Iterable[int]) ->
     return frozenset(relay for relay, old, new in pairs if old != new and not only_thinned(old, new))
 
 
+class _Commit(NamedTuple):
+    epoch: int
+    frame: int
+    """In which it was first seen."""
+    is_rescue: int
+    ladder: int
+    """A position among the different ladders."""
+
+
 class Commits:
     def __init__(self, extent: Extent, mesh: Mesh, findings: Findings) -> None:
         self._folder, self._mesh, self._findings = extent.directory / "epochs", mesh, findings
         self.plan = lru_cache(PLANS_KEPT)(self._load)
         """The plan of a committed epoch, or None if its file is missing or damaged."""
-        self.frames: dict[int, int] = {}
-        """When each epoch was first seen committed."""
-        self.rescues: set[int] = set()
-        """The epochs that were committed only to stand by. Most never run."""
-        self.ladders: dict[int, Ladder] = {}
+        self._in_order = Shelf[tuple[int, int, int, int]](len(_Commit._fields))
+        """Each `_Commit` whose epoch and frame follow those before it. A long run has too many to hold."""
+        self._others: dict[int, _Commit] = {}
+        self._newest: _Commit | None = None
+        """The last of those in order."""
+        self._ladders: list[Ladder] = [()]
         self.control_share = 0.0
         self.cycle_frames = 1
         """The longest of any plan."""
@@ -56,9 +71,32 @@ class Commits:
             epoch, frame = fields.get("epoch"), frame_of(fields, place)
             if frame >= extent.whole_end:
                 break
-            if not isinstance(epoch, int | float) or epoch != int(epoch):
+            if not isinstance(epoch, int | float) or epoch != int(epoch) or abs(epoch) >= FOREVER**2:
                 raise UserError(f"{place}: 'epoch' is missing, or not a whole number")
             self._take(int(epoch), frame)
+
+    def __len__(self) -> int:
+        return len(self._in_order) + len(self._others)
+
+    def __contains__(self, epoch: int) -> bool:
+        return self._find(epoch).frame < FOREVER
+
+    def frame(self, epoch: int) -> int:
+        """In which it was first seen committed, or FOREVER."""
+        return self._find(epoch).frame
+
+    def is_rescue(self, epoch: int) -> bool:
+        """Whether it was committed only to stand by. Most of those never run."""
+        return bool(self._find(epoch).is_rescue)
+
+    def ladder(self, epoch: int) -> Ladder:
+        """Empty without its plan."""
+        return self._ladders[self._find(epoch).ladder]
+
+    def planned(self) -> Iterator[tuple[int, int]]:
+        """The frame and epoch of each that is no rescue, sorted."""
+        both = self._in_order, sorted(self._others.values(), key=lambda commit: (commit.frame, commit.epoch))
+        return merge(*(((frame, epoch) for epoch, frame, rescue, _ in some if not rescue) for some in both))
 
     def changed(self, before: int, after: int, among: Iterable[int] | None = None) -> frozenset[int]:
         """The relays whose rows differ between two epochs."""
@@ -68,41 +106,60 @@ class Commits:
 
     def is_trimmed(self, epoch: int) -> bool:
         """Whether a size cap has removed its plan."""
-        return epoch < self._plans_from and epoch in self.frames and self.plan(epoch) is None
+        return epoch < self._plans_from and epoch in self and self.plan(epoch) is None
 
     def widens(self, before: int, after: int) -> bool:
         """Whether a layer gains slots from one epoch to the other. A rescue sends no layer that could."""
-        pairs = zip(self.ladders.get(before, ()), self.ladders.get(after, ()), strict=False)
-        return self.rescues.isdisjoint((before, after)) and any(new > old for old, new in pairs)
+        pairs = zip(self.ladder(before), self.ladder(after), strict=False)
+        return not any(map(self.is_rescue, (before, after))) and any(new > old for old, new in pairs)
+
+    def _find(self, epoch: int) -> _Commit:
+        if self._newest and epoch == self._newest.epoch:
+            return self._newest
+        if self._newest and epoch < self._newest.epoch:
+            found = _Commit(*self._in_order[bisect_left(self._in_order, (epoch,))])
+            if found.epoch == epoch:
+                return found
+        return self._others.get(epoch, _Commit(epoch, FOREVER, False, 0))
+
+    def _keep(self, epoch: int, frame: int, is_rescue: bool, ladder: Ladder) -> None:
+        if ladder not in self._ladders:
+            self._ladders.append(ladder)
+        commit, last = _Commit(epoch, frame, is_rescue, self._ladders.index(ladder)), self._newest
+        if last is None or (epoch > last.epoch and frame >= last.frame):
+            self._in_order.append(commit)
+            self._newest = commit
+        else:
+            self._others[epoch] = commit
 
     def _take(self, epoch: int, frame: int) -> None:
         add, plan = self._findings.add, self.plan(epoch)
-        if self.frames and epoch <= self.last_epoch:
+        if len(self) and epoch <= self.last_epoch:
             add(
                 Clause.COMMIT_FALLS,
                 frame,
                 None,
                 f"epoch {epoch} was committed after epoch {self.last_epoch}",
             )
-        follows_its_twin = epoch - 1 in self.frames or not self.frames  # The first may be an earlier run's.
-        if self.frames and epoch - self.last_epoch >= LEAP_EPOCHS and frame >= self._judged_from:
+        follows_its_twin = epoch - 1 in self or not len(self)  # The first may be an earlier run's.
+        if len(self) and epoch - self.last_epoch >= LEAP_EPOCHS and frame >= self._judged_from:
             why = f"commits leap from epoch {self.last_epoch} to {epoch}, so the store had lost some"
             self._findings.doubt([2], why)
         may_be_twin = self._has_rescues and epoch % 2 == 0 and follows_its_twin
+        is_new, is_rescue = epoch not in self, False
         if plan is None and epoch < self._plans_from:
-            self.rescues.update([epoch] * may_be_twin)
+            is_rescue = may_be_twin
         elif plan is None:
             self._findings.doubt(PROMISES_PROPER, f"the record lacks a plan: {self._unreadable[epoch]}")
-        elif epoch in self.frames:
+        elif not is_new:
             for path in sorted(self._folder.glob(f"{epoch}.again-*.json")):
                 add(Clause.COMMIT_CHANGES, frame, None, f"epoch {epoch} has a second plan, {path.name}")
         else:
             self._check(plan, epoch, frame)
             self._measure_turns(plan)
-            self.ladders[epoch] = ladder_of(self._mesh, plan)
-            if may_be_twin and all(len(row.slots) <= 1 for row in plan.rows):
-                self.rescues.add(epoch)
-        self.frames.setdefault(epoch, frame)
+            is_rescue = may_be_twin and all(len(row.slots) <= 1 for row in plan.rows)
+        if is_new:
+            self._keep(epoch, frame, is_rescue, ladder_of(self._mesh, plan) if plan else ())
         self.last_epoch = epoch
 
     def _check(self, plan: Plan, epoch: int, frame: int) -> None:

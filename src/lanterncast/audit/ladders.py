@@ -4,6 +4,7 @@ A layer is worth the slots for which its pictures were encoded. The head-end is 
 no picture counts for more slots than some plan had given that layer within the last second.
 """
 
+from bisect import bisect_right
 from functools import cache, partial
 from typing import NamedTuple
 
@@ -11,7 +12,8 @@ import numpy as np
 
 from lanterncast.audit.commits import Commits
 from lanterncast.audit.pictures import Footage
-from lanterncast.audit.spans import Steps, lasting
+from lanterncast.audit.shelf import Running
+from lanterncast.audit.spans import FOREVER, lasting
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Ladder
 
@@ -30,21 +32,19 @@ class Worth(NamedTuple):
 
 
 def worth_over_time(
-    mesh: Mesh, footage: Footage, commits: Commits, running: Steps
+    mesh: Mesh, footage: Footage, commits: Commits, running: Running
 ) -> list[tuple[int, Worth]]:
     worth_of, whole = cache(partial(Worth.of, mesh)), mesh.whole_ladder
-    ran = ((start, end, commits.ladders.get(epoch, ())) for start, end, epoch in lasting([(0, 0), *running]))
-    plans = [
-        (start, end + footage.late_frames, ladder) for start, end, ladder in ran if len(ladder) == len(whole)
-    ]
-    starts, ends = np.array([plan[:2] for plan in plans], np.int64).reshape(-1, 2).T
     worths, encoded = [(0, worth_of(whole))], np.zeros((1, len(whole)), np.int64)
     for pictures in footage.parts():
         given = np.zeros_like(pictures.slots)
-        for at in np.flatnonzero((starts <= pictures.frame[-1]) & (pictures.frame[0] < ends)):
-            start, end, ladder = plans[at]
-            during = slice(*np.searchsorted(pictures.frame, (start, end)))
-            given[during] = np.maximum(given[during], ladder)
+        first = max(bisect_right(running, (pictures.frame[0] - footage.late_frames, FOREVER**2)) - 1, 0)
+        for start, end, epoch in lasting(map(running.__getitem__, range(first, len(running)))):
+            if start > pictures.frame[-1]:
+                break
+            if len(ladder := commits.ladder(epoch)) == len(whole):
+                during = slice(*np.searchsorted(pictures.frame, (start, end + footage.late_frames)))
+                given[during] = np.maximum(given[during], ladder)
         limit = np.where(given > 0, np.minimum(given, whole), whole)
         # A layer that a picture lacks is still worth what relays last had of it.
         said = np.concatenate([encoded[-1:], pictures.slots])

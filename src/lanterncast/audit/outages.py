@@ -3,14 +3,15 @@
 from collections import defaultdict
 from collections.abc import Iterable
 from functools import reduce
-from itertools import pairwise
+from itertools import chain, groupby, pairwise
 
 from lanterncast.audit.commits import Commits
 from lanterncast.audit.extent import Extent
 from lanterncast.audit.history import History, Situation
 from lanterncast.audit.pictures import GAP_S, LATE_S
 from lanterncast.audit.report import Clause, Excuse, Findings
-from lanterncast.audit.spans import FOREVER, Span, Steps, at_least, intersect, lasting, subtract, union
+from lanterncast.audit.shelf import Running
+from lanterncast.audit.spans import FOREVER, Span, at_least, intersect, lasting, subtract, union
 from lanterncast.audit.spool import Service
 from lanterncast.model.history_cap import MAX_OUTAGE_S as MAX_OUTAGE_S
 from lanterncast.model.mesh import Mesh
@@ -38,7 +39,7 @@ def check_outages(
     first_frame: int,
     extent: Extent,
     history: History,
-    running: Steps,
+    running: Running,
     commits: Commits,
     findings: Findings,
 ) -> list[Excuse]:
@@ -85,16 +86,16 @@ def check_outages(
     ]
 
 
-def _unknown_plans(extent: Extent, running: Steps, commits: Commits) -> list[Span]:
+def _unknown_plans(extent: Extent, running: Running, commits: Commits) -> list[Span]:
     """When a size cap has removed the running plan, or the commits that say which that was."""
-    return union(
-        (start, end)
-        for (start, epoch), (end, following) in pairwise([(0, 0), *running, (FOREVER, 0)])
-        if commits.is_trimmed(epoch) or (start < extent.start and following > epoch + 2)
+    steps = (
+        (start, commits.is_trimmed(epoch) or (start < extent.start and following > epoch + 2))
+        for (start, epoch), (_, following) in pairwise(chain([(0, 0)], running, [(FOREVER, 0)]))
     )
+    return at_least([next(alike) for _, alike in groupby(steps, key=lambda step: step[1])], True)
 
 
-def _unknown_blocks(extent: Extent, history: History, running: Steps, commits: Commits) -> list[list[Span]]:
+def _unknown_blocks(extent: Extent, history: History, running: Running, commits: Commits) -> list[list[Span]]:
     """For each relay, when long bursts may have cut it off, or off its plans, and `lost` is not there."""
     mesh = history.mesh
     at_worst = [
@@ -143,7 +144,7 @@ def _head_end_excuses(extent: Extent, history: History, service: Service, limit:
 
 
 def _plan_excuses(
-    mesh: Mesh, situations: Iterable[tuple[int, int, Situation]], running: Steps, commits: Commits
+    mesh: Mesh, situations: Iterable[tuple[int, int, Situation]], running: Running, commits: Commits
 ) -> list[list[Span]]:
     """For each relay, when there was no majority, and no plan that needs none could bring it the base layer.
 
@@ -151,9 +152,9 @@ def _plan_excuses(
     """
     excuses: list[list[Span]] = [[] for _ in mesh.relays]
     for start, end, situation in situations:
-        for epoch_start, epoch_end, epoch in () if situation.majority else lasting([(0, 0), *running]):
+        for epoch_start, epoch_end, epoch in () if situation.majority else lasting(chain([(0, 0)], running)):
             for span in intersect([(start, end)], [(epoch_start, epoch_end)]):
-                rescue = [epoch + 1] if epoch + 1 in commits.rescues else []
+                rescue = [epoch + 1] if commits.is_rescue(epoch + 1) else []
                 plans = filter(None, map(commits.plan, (epoch, *rescue)))
                 heard = [heard_layers(mesh, plan, situation.down_links(mesh)) for plan in plans]
                 for relay, own in enumerate(excuses):

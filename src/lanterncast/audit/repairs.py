@@ -4,7 +4,7 @@ from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from functools import partial
-from itertools import pairwise
+from itertools import chain, pairwise
 from typing import NamedTuple
 
 from lanterncast.audit.commits import Commits
@@ -12,13 +12,16 @@ from lanterncast.audit.darkness import Darkness, Spell
 from lanterncast.audit.history import History, Situation
 from lanterncast.audit.quality import Tally
 from lanterncast.audit.report import Repair
+from lanterncast.audit.shelf import Running
 from lanterncast.audit.spans import (
+    FOREVER,
     Span,
-    Steps,
+    at_least,
     covers,
     intersect,
     lasting,
     subtract,
+    touches,
     union,
     value_at,
     values_in,
@@ -48,9 +51,26 @@ def near_failures(history: History) -> list[Span]:
     return union((frame - lead - window, frame + window) for frame, _ in history.faults)
 
 
-def blame_of(history: History, commits: Commits, running: Steps) -> Blame:
-    blame = Blame(history.mesh)
-    changes: list[tuple[int, int | Situation]] = [*running, *history.situations]
+def _asked_about(history: History, commits: Commits, running: Running, service: Service) -> list[Span]:
+    """The frames in which it can matter to `Blame` which plan was running."""
+    radio = history.mesh.radio
+    lead, window, rebuild = (radio.frames(seconds) for seconds in (LEAD_S, WINDOW_S, REBUILD_S))
+    soon = union((frame, frame + rebuild + 1) for frame, _ in history.faults)
+    spans = near_failures(history)
+    spans += [(at, at + 1) for at, epoch in running if covers(soon, at) or covers(soon, commits.frame(epoch))]
+    unfed = union((start, end) for start, end, situation in lasting(history.situations) if situation.unfed)
+    for relay in (relay for relay, points in enumerate(history.mesh.access_points_at) if points):
+        no_matter = union(at_least(service[relay], 1) + subtract(history.unreachable[relay], unfed))
+        spans = union(spans + subtract([(0, FOREVER)], no_matter))
+    return union((start - window - 2, end + lead + 1) for start, end in spans)
+
+
+def blame_of(history: History, commits: Commits, running: Running, service: Service) -> Blame:
+    """It is told of no plan that it will not be asked about, since a long run has too many."""
+    blame, asked = Blame(history.mesh), _asked_about(history, commits, running, service)
+    ran = pairwise(chain(running, [(FOREVER, 0)]))
+    switches = ((start, epoch) for (start, epoch), (end, _) in ran if touches(asked, (start, end + 1)))
+    changes: list[tuple[int, int | Situation]] = [*switches, *history.situations]
     for frame, change in sorted(changes, key=lambda entry: entry[0]):
         if not isinstance(change, Situation):
             blame.switch(frame, partial(commits.plan, change))
@@ -66,7 +86,7 @@ class Repairs:
         self,
         history: History,
         commits: Commits,
-        running: Steps,
+        running: Running,
         service: Service,
         tallies: list[Tally],
         outages: dict[int, list[Span]],
@@ -174,7 +194,8 @@ class Repairs:
 
     def _answered_by(self, epoch: int, start: int) -> list[int]:
         """The failures for which a plan may have been started. Soon a later event takes over from each."""
-        decided = start if epoch in self._commits.rescues else self._commits.frames.get(epoch, start)
+        commits = self._commits
+        decided = commits.frame(epoch) if epoch in commits and not commits.is_rescue(epoch) else start
         faults, taken_over = self._history.faults, False
         first = bisect_left(faults, decided - self._mesh.radio.frames(REBUILD_S), key=lambda fault: fault[0])
         found, end = [], bisect_left(faults, decided + 1, key=lambda fault: fault[0])

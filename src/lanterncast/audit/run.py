@@ -4,6 +4,7 @@ import weakref
 from collections import Counter
 from collections.abc import Callable, Iterable
 from contextlib import ExitStack
+from heapq import merge
 from pathlib import Path
 
 import msgspec
@@ -25,8 +26,9 @@ from lanterncast.audit.repairs import Repairs, blame_of, near_failures
 from lanterncast.audit.report import PROMISES_PROPER, Clause, Findings, Repair, Report
 from lanterncast.audit.schedule import ScheduleCheck
 from lanterncast.audit.service import Leeway, verified_service
+from lanterncast.audit.shelf import Running
 from lanterncast.audit.snapshot import may_be_growing, snapshot
-from lanterncast.audit.spans import FOREVER, Span, Steps, covers, intersect, subtract, union
+from lanterncast.audit.spans import FOREVER, Span, covers, intersect, subtract, union
 from lanterncast.audit.spool import Service
 from lanterncast.audit.unrecorded import Unrecorded
 from lanterncast.audit.video import Video
@@ -113,7 +115,7 @@ class Audit:
             self.commits,
             findings,
         )
-        self._blame = blame_of(self.history, self.commits, self.running)
+        self._blame = blame_of(self.history, self.commits, self.running, self.service)
         self.darkness = Darkness(self.history, self.service, self._blame, self.counted)
         self.worth = worth_over_time(mesh, self._footage, self.commits, self.running)
         steady = self._clear_of(unsettled) if extent.steady_under_loss else calm
@@ -145,7 +147,7 @@ class Audit:
         lead = self.mesh.radio.frames(0.5)  # a break is dated from the last good picture before a fault
         return subtract([(0, FOREVER)], union((start - lead, end + settle) for start, end in troubled))
 
-    def _replay_air(self, calm: list[Span], progress: Progress) -> tuple[Steps, list[Chains]]:
+    def _replay_air(self, calm: list[Span], progress: Progress) -> tuple[Running, list[Chains]]:
         mesh, findings, extent = self.mesh, self._findings, self._extent
         schedule = ScheduleCheck(extent, self.history, self.commits, calm, findings)
         collisions, table = CollisionCheck(mesh, findings), extent.tables["sent"]
@@ -165,11 +167,11 @@ class Audit:
                 progress((end - extent.trimmed_before) / (table.end - extent.trimmed_before))
             chains.append(decoding.finish(whole[1]))
             self._delays += [] if decoding.delay_frames is None else [decoding.delay_frames]
-        planned = ((frame, e) for e, frame in self.commits.frames.items() if e not in self.commits.rescues)
-        unseen = [(frame, epoch) for frame, epoch in planned if not covers(extent.air, frame)]
-        running: Steps = []
-        for frame, epoch in sorted(unseen + schedule.running):
-            running += [(frame, epoch)] if not running or epoch > running[-1][1] else []
+        unseen = ((frame, epoch) for frame, epoch in self.commits.planned() if not covers(extent.air, frame))
+        running, newest = Running(2), None
+        for frame, epoch in merge(unseen, schedule.running):
+            if newest is None or epoch > newest:
+                running.append((frame, newest := epoch))
         return running, chains
 
     def _verify_service(self, chains: list[Chains]) -> Service:
@@ -237,7 +239,7 @@ class Audit:
             dark_aps_max=darkness.most_at_once(),
             dark_ap_s_by_reason=dark_by_reason,
             collisions=counts[Clause.COLLISION],
-            epochs=len(self.commits.frames),
+            epochs=len(self.commits),
             epochs_run=len(self.running),
             delay_ms_max=max(self._delays) * mesh.radio.frame_ms if self._delays else None,
             raises=raises,

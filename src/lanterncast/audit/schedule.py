@@ -10,7 +10,8 @@ from lanterncast.audit.commits import Commits
 from lanterncast.audit.extent import Extent
 from lanterncast.audit.history import History
 from lanterncast.audit.report import Clause, Findings
-from lanterncast.audit.spans import FOREVER, Span, Steps, covers, lasting, subtract
+from lanterncast.audit.shelf import Running
+from lanterncast.audit.spans import FOREVER, Span, covers, lasting, subtract
 from lanterncast.audit.tables import Ints
 from lanterncast.audit.window import Sent
 from lanterncast.model.native import native
@@ -39,8 +40,7 @@ class ScheduleCheck:
         self._grants = lru_cache(4)(self._tabulate)
         self._last_frame = np.full(len(mesh.relays), -1)
         self._last_epoch = np.full(len(mesh.relays), -1)
-        self.running: Steps = []
-        """The newest epoch on the air, from each frame on."""
+        self.running = Running(2)
 
     def check(self, sent: Sent) -> None:
         oversize = np.flatnonzero(sent.bytes > self._mesh.radio.slot_bytes)
@@ -75,7 +75,7 @@ class ScheduleCheck:
                 sent.report(self._findings, Clause.MISCONFIGURED, rows, what)
 
     def _check_epoch(self, sent: Sent, epoch: int) -> None:
-        committed = self._commits.frames.get(epoch, FOREVER)
+        committed = self._commits.frame(epoch)
         rows = np.flatnonzero(sent.epoch == epoch)
         if self._without_commits and epoch > self._commits.last_epoch:
             committed = self._without_commits[0][0]  # At the soonest, by a line that has been lost.
@@ -107,7 +107,8 @@ class ScheduleCheck:
         so_far = self.running[-1][1] if self.running else 0
         newest = np.maximum.accumulate(np.maximum.reduceat(sent.epoch, firsts).clip(so_far))
         rises = np.flatnonzero(np.diff(newest, prepend=so_far))
-        self.running += zip(sent.frame[firsts[rises]].tolist(), newest[rises].tolist(), strict=True)
+        for step in zip(sent.frame[firsts[rises]].tolist(), newest[rises].tolist(), strict=True):
+            self.running.append(step)
         for at in np.flatnonzero(np.minimum.reduceat(sent.epoch, firsts) < newest):
             if covers(self._calm, sent.frame[firsts[at]]):
                 rows = np.arange(firsts[at], ends[at])

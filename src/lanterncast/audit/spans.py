@@ -2,8 +2,10 @@
 
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator, Sequence
-from typing import TypeVar
+from itertools import chain, pairwise
+from typing import Any, TypeVar
 
+from lanterncast.audit.shelf import Running
 from lanterncast.model.durable import FOREVER as FOREVER
 
 Span = tuple[int, int]
@@ -53,19 +55,17 @@ def touches(spans: Sequence[Span], span: Span) -> bool:
     return before > 0 and span[0] < spans[before - 1][1]
 
 
-def lasting(changes: Sequence[tuple[int, T]]) -> Iterator[tuple[int, int, T]]:
+def lasting(changes: Iterable[tuple[int, T]]) -> Iterator[tuple[int, int, T]]:
     """Each value with the span for which it holds, leaving out those replaced in the same frame."""
-    ends = [frame for frame, _ in changes[1:]]
-    for (start, value), end in zip(changes, [*ends, FOREVER], strict=False):
-        if start < end:
-            yield start, end, value
+    padded: Iterable[tuple[int, Any]] = chain(changes, [(FOREVER, None)])
+    return ((start, end, value) for (start, value), (end, _) in pairwise(padded) if start < end)
 
 
 def at_least(steps: Steps, value: int) -> list[Span]:
     return union((start, end) for start, end, held in lasting(steps) if held >= value)
 
 
-def value_at(steps: Steps, frame: int) -> int:
+def value_at(steps: Steps | Running, frame: int) -> int:
     before = bisect_right(steps, (frame, FOREVER))
     return steps[before - 1][1] if before else 0
 

@@ -148,7 +148,7 @@ class _RecordPage:
         chart = self._chart(70, max([10, *(rows for _, _, rows in switches)]))
         chart.y_axis()
         for frame, epoch, rows in switches:
-            name, colour = ("rescue, epoch", WORST) if epoch in commits.rescues else ("epoch", COMMIT)
+            name, colour = ("rescue, epoch", WORST) if commits.is_rescue(epoch) else ("epoch", COMMIT)
             chart.bar(self._seconds(frame), rows, colour, f"{name} {epoch}, frame {frame}: {rows} rows")
         return self._finish(chart, "Rows changed by each plan that ran")
 

@@ -1,0 +1,62 @@
+"""A list of rows of numbers that only grows, and is on disk but for its end."""
+
+import os
+import struct
+import tempfile
+import weakref
+from collections.abc import Iterator
+from contextlib import suppress
+from typing import IO, Any, Generic, TypeVar
+
+BLOCK_ROWS = 512
+
+Row = TypeVar("Row", bound=tuple[int, ...])
+
+
+class Shelf(Generic[Row]):
+    """`bisect` works on it. What a full disk does not take stays in memory."""
+
+    def __init__(self, width: int) -> None:
+        self._row = struct.Struct(f"{width}q")
+        self._file: IO[bytes] | None = None
+        self._stored, self._held = 0, bytearray()
+        """How many rows are on disk, and those after them."""
+
+    def append(self, row: Row) -> None:
+        self._held += self._row.pack(*row)
+        if len(self) % BLOCK_ROWS == 0:
+            with suppress(OSError):
+                self._store()
+
+    def __len__(self) -> int:
+        return self._stored + len(self._held) // self._row.size
+
+    def __getitem__(self, at: int) -> Row:
+        return next(self._rows(range(len(self))[at], 1))
+
+    def __iter__(self) -> Iterator[Row]:
+        at = 0
+        while at < len(self):
+            for row in self._rows(at, BLOCK_ROWS):
+                at += 1
+                yield row
+
+    def _rows(self, first: int, most: int) -> Iterator[Row]:
+        size = self._row.size
+        if self._file and first < self._stored:
+            data = os.pread(self._file.fileno(), min(most, self._stored - first) * size, first * size)
+        else:
+            data = bytes(self._held[(first - self._stored) * size : (first - self._stored + most) * size])
+        rows: Iterator[Any] = self._row.iter_unpack(data)
+        return rows
+
+    def _store(self) -> None:
+        if self._file is None:
+            self._file = tempfile.TemporaryFile(buffering=0)  # noqa: SIM115
+            weakref.finalize(self, self._file.close)
+        if os.pwrite(self._file.fileno(), self._held, self._stored * self._row.size) == len(self._held):
+            self._stored, self._held = len(self), bytearray()
+
+
+Running = Shelf[tuple[int, int]]
+"""The newest epoch on the air, from each frame on."""

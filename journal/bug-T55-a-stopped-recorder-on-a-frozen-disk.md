@@ -6,8 +6,10 @@
 
 **Fix.** That look, now in `testbed/stuck.py`, also gives stops, so every change of state reaches the same handler whether or not a signal told of it.
 
-**Not chosen.** A limit on the hub's wait for the recorder. It would also cover one that hangs without being stopped, which still holds the air. But it would turn a recorder that is only starved of CPU into a gap in the record, and there was no time to test that under load.
+**The rest.** A recorder that hung without being stopped still held the air: for 11 s under a tracer, until that let go. The hub now says for how long it has stood still with no word from the recorder, and at 1.5 s the launcher kills it.
+A plain limit would turn a recorder that is starved of CPU into a gap in the record. So one with a thread that is running, or waits for a core, gets the 6 s that a shard gets.
+The first version then hung the conductor, which waited for the killed recorder while the tracer kept its end from it. Such a child now counts as stuck, like one in a disk.
 
-**Test.** The one that names T55 in tests/testbed/test_keepers.py.
+**Tests.** Those that name T55 in tests/testbed/test_keepers.py and test_rejoining.py.
 
-**Cost.** None.
+**Cost.** The record lacks the rows that the hung recorder held, and says so. One that spins still holds the air for over 3 s, which fails the audit.

@@ -1,20 +1,24 @@
 """A run's exit code covers what its record has lost."""
 
 import asyncio
+import random
+import signal
 from unittest.mock import Mock
 
 import pytest
 
 from lanterncast.cli.cluster_options import audit_and_report
+from lanterncast.cli.main import main
 from lanterncast.model.durable import FOREVER
 from lanterncast.model.mesh import load_mesh
 from lanterncast.model.world import Action
 from lanterncast.net.config import LOOPBACK, Settings
-from lanterncast.testbed import conductor
+from lanterncast.testbed import backlog
 from lanterncast.testbed.air_messages import Began, Recorded
 from lanterncast.testbed.launcher import Ending
 from lanterncast.testbed.layout import on_this_machine
 from lanterncast.testbed.live_run import LiveRun
+from tests.testbed.rig import QUICK
 
 
 @pytest.mark.parametrize(
@@ -54,19 +58,25 @@ def test_a_run_that_could_not_save_its_last_transmissions_says_so(tmp_path, monk
     assert audit_and_report(ending, Mock(open_ended=True), as_json=False) == code
 
 
-def test_a_run_that_stops_gives_its_recorder_time_once_the_disk_answers(monkeypatch):
-    """D31."""
-    monkeypatch.setattr(conductor, "STOP_S", 0.1)
-    stopping = Mock(live=Mock(halted=False))
+def test_a_service_that_gets_sigterm_tells_of_a_breach_and_leaves_word_for_the_next(
+    start, ladder, tmp_path, monkeypatch, caplog
+):
+    """W56."""
+    host = f"127.{random.randrange(1, 255)}.{random.randrange(255)}.1"
+    hosts = ["--air", host, "--controllers", host, "--relays", host, "--first-port", "12000"]
+    assert main(["setup", str(ladder), "--out", str(tmp_path / "cluster"), *hosts, *QUICK]) == 0
+    roles = ("air", "head-end", "controller:0", "shard:0", "relays:0")
+    air = start("node", tmp_path / "cluster", *roles, port=12000)
+    air.url = f"http://{host}:12000"
+    air.until_ready().named("relay b2").send_signal(signal.SIGABRT)
+    frame = air.until_recorded("kill", cause="crash")["frame"]
+    air.let_frames_pass(130)
+    air.process.send_signal(signal.SIGTERM)
+    assert air.wait() == 1 and f"BROKEN by a crash in frame {frame}" in air.stderr
 
-    async def thaw_late():
-        stop = asyncio.create_task(conductor.Conductor._stop(stopping, everywhere=False))
-        await asyncio.sleep(0.5)
-        assert not stop.done()
-        stopping.live.record.is_held_up = False
-        await stop
-
-    asyncio.run(thaw_late())
+    monkeypatch.setattr(backlog, "sys", Mock(executable="true"))  # an audit that finds nothing
+    asyncio.run(backlog._audit(air.record))
+    assert f"BROKEN by a crash in frame {frame}" in caplog.text
 
 
 @pytest.mark.parametrize(("still_s", "seen"), [(2.99, False), (3.01, True)])

@@ -7,10 +7,11 @@ import os
 import platform
 import signal
 import socket
+import subprocess
 import sys
 import threading
 import time
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 from types import SimpleNamespace
 
 import pytest
@@ -27,11 +28,21 @@ from lanterncast.testbed import keeper as keeper_module
 from lanterncast.testbed import keepers as keepers_module
 from lanterncast.testbed import supervisor as supervisor_module
 from lanterncast.testbed.keeper import Keeper
-from lanterncast.testbed.keeper_messages import Changed, Obeyed, Order, Roster, Taken, ToKeeper, Welcome
+from lanterncast.testbed.keeper_messages import (
+    Changed,
+    Obeyed,
+    Order,
+    Replace,
+    Roster,
+    Taken,
+    ToKeeper,
+    Welcome,
+)
 from lanterncast.testbed.keepers import Keepers
 from lanterncast.testbed.layout import on_this_machine
 from lanterncast.testbed.roles import Role
 from lanterncast.testbed.supervisor import Supervisor
+from tests.testbed.rig import eventually
 
 RELAYS = Role("relays", 0)
 
@@ -334,3 +345,42 @@ def test_a_part_that_may_not_pause_is_continued_though_it_is_stuck_in_a_disk(cit
     with closing(Supervisor()) as supervisor:
         supervisor.start("recorder", main, is_role=True, may_pause=False)
         asyncio.run(asyncio.wait_for(run(), 20))
+
+
+def test_a_part_that_is_only_short_of_cpu_is_not_taken_for_hung(tmp_path, monkeypatch):
+    """T55."""
+    signals = []
+
+    async def main():
+        (tmp_path / "busy").touch()
+        while True:
+            pass
+
+    with closing(Supervisor()) as supervisor, monkeypatch.context() as patch:
+        supervisor.start("recorder", main, is_role=True)
+        eventually((tmp_path / "busy").exists, "it to start")
+        time.sleep(0.5)
+        patch.setattr(supervisor_module, "signal_group", lambda _, number: signals.append(number))
+        supervisor._obey(Replace("recorder", unless_busy=True))
+        assert not signals
+        supervisor._obey(Replace("recorder"))
+        assert signals == [signal.SIGKILL]
+
+
+TRACER = """
+import ctypes, sys, time
+print(ctypes.CDLL(None).ptrace(0x4206, int(sys.argv[1]), 0, 0), flush=True)  # PTRACE_SEIZE
+time.sleep(30)
+"""
+
+
+def test_a_killed_child_that_a_debugger_holds_is_not_waited_for():
+    """T55."""
+    with subprocess.Popen(["sleep", "600"], start_new_session=True) as child, ExitStack() as ending:
+        ending.callback(child.kill)
+        words = [sys.executable, "-c", TRACER, str(child.pid)]
+        tracer = ending.enter_context(subprocess.Popen(words, stdout=subprocess.PIPE))
+        ending.callback(tracer.kill)
+        if int(tracer.stdout.readline()):
+            pytest.skip("tracing is not allowed here")
+        assert processes.end_groups([child.pid]) == [child.pid]

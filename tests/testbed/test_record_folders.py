@@ -6,6 +6,7 @@ import itertools
 import json
 import os
 import shutil
+import signal
 import threading
 from contextlib import ExitStack
 from pathlib import Path
@@ -327,8 +328,128 @@ def test_a_run_that_starts_on_a_frozen_disk_audits_and_counts_the_one_before_aft
     audited.assert_awaited_once_with([tmp_path / "record.1"])
 
 
+FREEZES = """
+import os, sys, time
+fsync, out = os.fsync, sys.argv[-1]
+def held_up(descriptor):
+    while os.readlink(f"/proc/self/fd/{descriptor}").startswith(out) and os.path.exists(f"{out}-frozen"):
+        time.sleep(0.05)
+    fsync(descriptor)
+os.fsync = held_up
+"""
+
+
+def test_a_run_starts_while_the_last_waits_to_save_its_end_and_neither_loses_a_row(start, ladder, tmp_path):
+    """T54, and D31."""
+    words = ("run", ladder, *LEAN, "--state", tmp_path / "state")
+    last = start(*words, program=with_patch(FREEZES)).until_ready()
+    (frozen := Path(f"{last.record}-frozen")).touch()
+    last.let_frames_pass(200)
+    last.process.send_signal(signal.SIGTERM)
+    eventually(lambda: "the next run may start" in last.stderr, "the last run to free its ports")
+    last.process.send_signal(signal.SIGTERM)
+
+    port = int(last.url.rpartition(":")[2])
+    run = start(*words, "--port", port, port=port, record=last.record).until_ready()
+    run.let_frames_pass(130)
+    frozen.unlink()
+
+    assert last.wait() == 0, last.stderr
+    assert run.stop()["whole"]
+    assert json.loads(Path(f"{run.record}.1/report.json").read_text())["whole"]
+
+
+def test_the_recorders_time_to_save_its_end_begins_once_the_disk_answers(tmp_path):
+    """D31."""
+    thawed, seen = threading.Event(), []
+    with ExitStack() as afterwards:
+        place = record_place.RecordPlace(Job(Scenario(1), tmp_path / "record"), afterwards)
+        place.writers.callback(thawed.wait)
+        place.leave()
+        threading.Timer(record_place.PATIENCE_S + 0.5, thawed.set).start()
+        place.release(lambda: seen.append(thawed.is_set()))
+    assert seen == [True]
+
+
+def test_a_run_that_lost_the_folder_to_another_that_waited_too_gets_it_afterwards(tmp_path, ladder):
+    """T54."""
+    with ExitStack() as afterwards:
+        job = Job(Scenario(1), tmp_path / "record")
+        first, second = (record_place.RecordPlace(job, afterwards) for _ in range(2))
+        first.claim(), RecordWriter(first.path, load_mesh(ladder), mode="run").close()
+        with pytest.raises(UserError, match="another run"):
+            second.claim()
+        first.leave(), first.release(), second.claim(), second.release()
+        assert (first.path.resolve().name, second.path.resolve().name) == ("record.1", "record")
+
+
+def test_a_record_that_is_renamed_while_its_run_goes_on_stays_whole(start, ladder, tmp_path):
+    """D35."""
+    run = start("run", ladder, *LEAN).until_ready()
+    eventually(lambda: any(run.record.glob("whole/air-0-*")), "the first rows")
+    was, run.record = run.record, run.record.rename(tmp_path / "opening night")
+    run.let_frames_pass(250)
+    assert run.stop()["whole"] and not was.exists()
+
+
+TURNS_READ_ONLY = """
+import errno, os, sys
+from lanterncast.testbed import conductor
+out, count, real = sys.argv[-1], conductor.Conductor._count, {"mkdir": os.mkdir, "rename": os.rename}
+def refusing(call):
+    def refuse(path, *args, **kwargs):
+        if str(path).startswith(out):
+            raise OSError(errno.EROFS, os.strerror(errno.EROFS))
+        return call(path, *args, **kwargs)
+    return refuse
+async def mend_and_count(self, first_frame):
+    vars(os).update(real)
+    await count(self, first_frame)
+vars(os).update({name: refusing(call) for name, call in real.items()})
+conductor.Conductor._count = mend_and_count
+"""
+
+
+@pytest.mark.parametrize("has_record", [True, False])
+def test_a_disk_that_has_turned_read_only_is_waited_out(start, ladder, tmp_path, has_record):
+    """T61. One that never took a record is likelier to be a mistake."""
+    out, scenario = tmp_path / "out", write_scenario(tmp_path, 0.5, controllers=1)
+    if has_record:
+        begin_record(out, ladder)
+    run = start("run", ladder, *LEAN, "--scenario", scenario, record=out, program=with_patch(TURNS_READ_ONLY))
+    assert run.wait() == (0 if has_record else 2), run.stderr
+    assert (out / "later.1/report.json").exists() if has_record else f"{out}: cannot start" in run.stderr
+
+
+@pytest.mark.parametrize("is_link", [True, False])
+@pytest.mark.parametrize("hangs", [True, False], ids=["hung", "dead"])
+def test_an_archive_behind_an_earlier_record_costs_the_new_one_nothing(
+    tmp_path, ladder, monkeypatch, hangs, is_link
+):
+    """T63."""
+    begin_record(archive := tmp_path / ("archive" if is_link else "record.1"), ladder)
+    if is_link:
+        (tmp_path / "record.1").symlink_to(archive)
+    stat, over = Path.stat, threading.Event()
+
+    def stat_unless_archived(path, **options):
+        if path.parent.name == "record.1":
+            over.wait(20 * hangs), over.set()
+            raise OSError(errno.ENOTCONN, "Transport endpoint is not connected")
+        return stat(path, **options)
+
+    monkeypatch.setattr(Path, "stat", stat_unless_archived)
+    with ExitStack() as afterwards:
+        afterwards.callback(over.set)
+        job = Job(Scenario(MAX_SECONDS), tmp_path / "record", 10**6, is_service=True)
+        place = record_place.RecordPlace(job, afterwards)
+        place.claim(), place.release()
+        assert place.kept and not (hangs and over.is_set())
+
+
 @pytest.mark.xfail(strict=True, raises=UserError, reason="bug T54 is open")
 def test_a_run_can_start_while_the_last_waits_to_close_its_record(tmp_path, ladder, monkeypatch):
+    """Without having said that it leaves, as when it was killed."""
     job, thawed = Job(Scenario(1), tmp_path / "record"), threading.Event()
     with ExitStack() as afterwards:
         last = record_place.RecordPlace(job, afterwards)

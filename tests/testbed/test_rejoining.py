@@ -182,3 +182,25 @@ def test_a_recorder_that_is_stopped_from_outside_holds_up_nothing(start, ladder)
     run.named("lc recorder").suspend()
     run.let_frames_pass(300)
     assert run.stop()["whole"]
+
+
+HANGS = """
+import time
+from lanterncast.testbed import recorder
+played = recorder._Recorder.played
+def hang_once(self):
+    played(self)
+    while self.air.frame == 400:
+        {hang}
+recorder._Recorder.played = hang_once
+import lanterncast.__main__
+"""
+
+
+@pytest.mark.parametrize("hang", ["time.sleep(600)", "pass"], ids=["asleep", "in a loop"])
+def test_a_recorder_that_hangs_is_replaced(start, ladder, hang):
+    """T55."""
+    run = start("run", ladder, *LEAN, program=("-c", HANGS.format(hang=hang)))
+    eventually(lambda: run.status() and len(whole_spans(run.record, "air")) == 2, "a second recorder")
+    run.let_frames_pass(250)
+    assert "recorder hangs" in run.stderr

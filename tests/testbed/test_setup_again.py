@@ -72,6 +72,15 @@ def test_the_front_port_stays_unless_another_is_asked_for(setup, caplog):
     assert "links to hall:7000 must now lead to hall:6000" in caplog.text
 
 
+def test_a_low_viewer_port_and_each_groups_own_viewer_host_stay(setup, tmp_path):
+    """E46."""
+    setup("abc", "pp")
+    edited = json.loads((path := tmp_path / "cluster/cluster.json").read_text())
+    edited["groups"][0]["viewer_host"], edited["relays"]["a1"]["viewer_port"] = "watch.example", 8080
+    path.write_text(json.dumps(edited))
+    assert addresses(load_cluster(path.parent)) == addresses(setup("abc", "pp"))
+
+
 def test_it_says_so_when_viewers_must_move(setup, caplog):
     """E13."""
     setup(), setup("abc", "pr")

@@ -148,11 +148,13 @@ def audit_and_report(ending: Ending, job: Job, *, as_json: bool) -> int:
         raise KeyboardInterrupt
     if ending.record and (code := audit_and_print(ending.record, as_json)):
         return code
+    return report_beside_the_audit(ending) or (130 if ending.interrupted and not job.open_ended else 0)
+
+
+def report_beside_the_audit(ending: Ending) -> int:
+    """What the run itself knows, though its record may lack it. Returns the exit code."""
     if ending.breach_seen:
-        print(
-            f"lanterncast: A PROMISE WAS BROKEN by {ending.breach_seen}, which the record lacks",
-            file=sys.stderr,
-        )
+        print(f"lanterncast: A PROMISE WAS BROKEN by {ending.breach_seen}, as the run saw", file=sys.stderr)
         return 1
     if not ending.record:
         raise UserError(f"no record could be saved in {ending.out}")
@@ -161,4 +163,4 @@ def audit_and_report(ending: Ending, job: Job, *, as_json: bool) -> int:
     if not closed or air_end <= ending.last_frame or unsaved_from(ending.record, "air") is not None:
         print(f"lanterncast: the end of the record could not be saved in {ending.out}", file=sys.stderr)
         return 2
-    return 130 if ending.interrupted and not job.open_ended else 0
+    return 0

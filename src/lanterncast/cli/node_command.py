@@ -55,10 +55,12 @@ def run(args: argparse.Namespace) -> int:
     cluster = replace(cluster, page_credential=page_credential_in(args.folder))
     job = options.job_from(args, mesh, len(cluster.controllers), len(cluster.head_ends))
     job = dataclasses.replace(job, is_service=job.open_ended)
-    with conduct(cluster, mesh, roles, state_dir, job) as ending:
+    with conduct(cluster, mesh, roles, state_dir, job) as finish:
+        ending = finish()
         if not (ending.suspended and ending.counted):
             return options.audit_and_report(ending, job, as_json=args.json)
-    log.info("the next run will audit this one; `lanterncast audit %s` does so now", ending.out)
+        log.info("the next run will audit this one; `lanterncast audit %s` does so now", ending.out)
+        code = options.report_beside_the_audit(ending)
     if args.json:
         print(json.dumps({"ended": args.roles}))
-    return 0
+    return code

@@ -69,8 +69,8 @@ def run_here(args: argparse.Namespace, mesh: Mesh, job: Job, state: Path | None,
             options.state_dir(state) as state_dir,
             _handed_over(cluster.page_credential),
         ):
-            ending = record.enter_context(conduct(cluster, mesh, roles_of(cluster), state_dir, job))
-        return options.audit_and_report(ending, job, as_json=args.json)
+            finish = record.enter_context(conduct(cluster, mesh, roles_of(cluster), state_dir, job))
+        return options.audit_and_report(finish(), job, as_json=args.json)
 
 
 @contextmanager

@@ -146,10 +146,6 @@ class Saver:
                 part.drop_unsaved()
 
     @property
-    def is_held_up(self) -> bool:
-        return self._saving.locked() and time.monotonic() - self._began_s > SAVE_S
-
-    @property
     def trouble(self) -> str | None:
         """Why nothing is being saved, if that is so."""
         is_stuck = self._saving.locked() and time.monotonic() - self._began_s > 3 * SAVE_S

@@ -124,9 +124,15 @@ def _groups_in_a_disk() -> set[int]:
     groups = set()
     for process in psutil.Process().children(recursive=True):
         with suppress(OSError):
-            if any(_stat(thread)[:1] == [b"D"] for thread in Path(f"/proc/{process.pid}/task").iterdir()):
+            states = [_stat(thread)[:1] for thread in Path(f"/proc/{process.pid}/task").iterdir()]
+            if [b"D"] in states or ([b"Z"] in states and _is_traced(process.pid)):
                 groups.add(os.getpgid(process.pid))
     return groups
+
+
+def _is_traced(pid: int) -> bool:
+    """Its debugger hears of its end first, and may keep that from its parent as long as a disk may."""
+    return b"\nTracerPid:\t0\n" not in Path(f"/proc/{pid}/status").read_bytes()
 
 
 def _stat(task: Path) -> list[bytes]:

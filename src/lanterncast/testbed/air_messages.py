@@ -112,6 +112,12 @@ class FollowerNews(_Message, frozen=True):
     stalled: bool
 
 
+class RecorderLate(_Message, frozen=True):
+    """Hub to conductor, again and again: the air stands still, and the recorder has made no progress."""
+
+    for_s: float
+
+
 class Recorded(_Message, frozen=True):
     """Recorder to hub."""
 
@@ -166,4 +172,4 @@ ToReplica = Physics | AskSnapshot | Snapshot | Advance | Lead | Excuse | Halt
 FromShard = Batch | RadioNews | AskSnapshot | Snapshot
 FromRecorder = Recorded | Snapshot
 FromConductor = Apply | Leave | Release | Allow | Halt
-ToConductor = Began | RadioNews | ShardNews | FollowerNews | Pictures | Halt
+ToConductor = Began | RadioNews | ShardNews | FollowerNews | RecorderLate | Pictures | Halt

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from lanterncast.model.errors import UNJUDGEABLE
 from lanterncast.net.processes import die_with_parent
-from lanterncast.testbed.folders import AUDITED, earlier_records, is_audited
+from lanterncast.testbed.folders import AUDITED, breach_seen_in, earlier_records, is_audited
 
 RETRY_S = 150
 """By then a killed run's record is read where it is, and needs no room for a copy."""
@@ -50,7 +50,9 @@ async def _audit(record: Path) -> bool:
     )
     last_words = (await audit.communicate())[1].decode(errors="replace").strip().rpartition("\n")[2]
     verdict = _VERDICTS.get(code := await audit.wait(), last_words or "it was cut short")
-    log.log(logging.WARNING if code else logging.INFO, "audit of %s: %s", record, verdict)
+    if breach := code != 1 and breach_seen_in(record):
+        verdict = f"A PROMISE WAS BROKEN by {breach}, which the record lacks"
+    log.log(logging.WARNING if code or breach else logging.INFO, "audit of %s: %s", record, verdict)
     if judged := code in _VERDICTS or UNJUDGEABLE in last_words:
         with suppress(OSError):
             (record / AUDITED).touch()

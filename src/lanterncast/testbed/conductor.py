@@ -7,7 +7,7 @@ import socket
 import time
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import AsyncExitStack, ExitStack, suppress
+from contextlib import AsyncExitStack, suppress
 from itertools import count
 
 from lanterncast.controller.installation import install
@@ -20,7 +20,13 @@ from lanterncast.net.config import Address, Cluster
 from lanterncast.net.connections import dial, listen, serve
 from lanterncast.net.processes import first_of
 from lanterncast.testbed.air_messages import CONDUCTOR, Halt, Release
-from lanterncast.testbed.folders import OPEN_ENDED, empty_record, is_inside_another, numbered_mark
+from lanterncast.testbed.folders import (
+    OPEN_ENDED,
+    breach_mark,
+    empty_record,
+    is_inside_another,
+    numbered_mark,
+)
 from lanterncast.testbed.job import Job, last_frame_of_any_run
 from lanterncast.testbed.keeper_messages import SaveDisk, Stop, Welcome
 from lanterncast.testbed.live_run import LiveRun
@@ -55,8 +61,7 @@ class Conductor:
         self.interrupted = self.suspended = False
         self._cluster, self._mesh, self._job = cluster, mesh, job
         self._url = ""
-        self._closing = ExitStack()
-        self._released = False
+        self._released = self._marked_breach = False
 
     def interrupt(self, *, suspend: bool) -> None:
         """`suspend`: another run will follow, so the other machines should wait for it."""
@@ -79,12 +84,10 @@ class Conductor:
             async with page:  # Its farewell needs the lines to be served still.
                 await self._conduct()
 
-        with self._closing:
-            self._closing.callback(self._place.release)
-            page = AsyncExitStack()
-            serve_page = await page.enter_async_context(operator_server(live))
-            roles = serve(listen(cluster.conductor), cluster.secret, admit)
-            await first_of(conduct(), roles, live.launchers.watch(), live.fronts.keep_told())
+        page = AsyncExitStack()
+        serve_page = await page.enter_async_context(operator_server(live))
+        roles = serve(listen(cluster.conductor), cluster.secret, admit)
+        await first_of(conduct(), roles, live.launchers.watch(), live.fronts.keep_told())
 
     async def _conduct(self) -> None:
         live = self.live
@@ -92,10 +95,10 @@ class Conductor:
         if self.interrupted:
             return
         scenario = self._job.scenario
-        self._closing.callback(self._discard_empty_record)
-        record = self._closing.enter_context(
+        self._place.writers.callback(self._discard_empty_record)
+        record = self._place.writers.enter_context(
             RecordWriter(
-                self._place.out,
+                self._place.path,
                 self._mesh,
                 mode="run",
                 controllers=len(self._cluster.controllers),
@@ -103,6 +106,7 @@ class Conductor:
                 head_ends=len(self._cluster.head_ends),
                 cap_bytes=self._job.cap_bytes,
                 take_folder=self._place.claim,
+                was_writable=is_inside_another(self._place.out),
             )
         )
         if is_inside_another(self._place.out):
@@ -123,7 +127,12 @@ class Conductor:
     def _discard_empty_record(self) -> None:
         """If the air never ran, the same command may be tried again."""
         if self._place.kept and not self._released:
-            empty_record(self._place.out)
+            empty_record(self._place.path)
+
+    def _mark_breach(self) -> None:
+        if not self._marked_breach and (breach := self.live.breach_seen):
+            self._marked_breach = True
+            self.live.record.mark(breach_mark(breach))
 
     async def _gather_roles(self) -> None:
         cluster, live = self._cluster, self.live
@@ -258,6 +267,7 @@ class Conductor:
         live, frame, running_s, stuck_s, said_slow = self.live, 0, 0, 0, False
         while True:
             await asyncio.sleep(1)
+            self._mark_breach()
             if not live.hub.is_open:
                 raise UserError(live.failure or "the air's hub has died, so the run cannot go on")
             running_s += self._released
@@ -284,7 +294,8 @@ class Conductor:
         waited_s = 0.0
         while not live.halted and live.hub.is_open and waited_s < STOP_S:
             await asyncio.sleep(_LOOK_S)
-            waited_s += _LOOK_S * (not live.record.is_held_up)  # The recorder's rows wait for the same disk.
+            waited_s += _LOOK_S
+        self._mark_breach()
         if everywhere:
             live.launchers.send_all(Stop())
             with suppress(TimeoutError):

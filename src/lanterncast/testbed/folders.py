@@ -4,7 +4,7 @@ import logging
 import os
 import re
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from itertools import filterfalse
 from pathlib import Path
 
@@ -13,13 +13,14 @@ from msgspec import DecodeError, Struct, json
 
 from lanterncast.model.durable import UNSAVED
 from lanterncast.model.errors import UserError
-from lanterncast.model.scratch import held
 from lanterncast.model.tables import FOLDERS, FORGOTTEN, LOGS, TRIMMED, TRIMMED_PLANS, Name
+from lanterncast.testbed.folder_lock import locked
 
 OPEN_ENDED = "open-ended"
 """An empty file in the record of a run without a scenario. Only such a record is ever deleted."""
 AUDITED = "audited"
 """An empty file in a record that a later run has audited."""
+_BROKEN_BY = "broken-by-"
 
 _FOLDERS, _COMMITS = (*FOLDERS, "whole"), "commits.jsonl"
 _COMMON_NAMES = {"mesh.json", "run.json", "report.json"}
@@ -28,7 +29,7 @@ _MARKS = f"{OPEN_ENDED}|{AUDITED}|(numbered-|{TRIMMED}|{TRIMMED_PLANS}|{FORGOTTE
 _OWN_FILES = {
     "": rf"(mesh|run|report)\.json|\.(mesh|run|report)|\.?({'|'.join(map(re.escape, LOGS))})|{_MARKS}",
     "epochs": r"\d+(\.again-in-frame-\d+)?\.json",
-    "whole": rf"\.?(air|main)-\d+(\.json|-\d+({UNSAVED})?)?|run-[0-9a-f]+|spared-\d+",
+    "whole": rf"\.?(air|main)-\d+(\.json|-\d+({UNSAVED})?)?|run-[0-9a-f]+|spared-\d+|{_BROKEN_BY}.+",
 }
 """By folder, tables aside. A name that begins with a dot is that of a file which is being written."""
 _INSIDE = "later"
@@ -38,16 +39,6 @@ log = logging.getLogger(__name__)
 
 class _Span(Struct):
     last_frame: int | None = None
-
-
-@contextmanager
-def followed(folder: Path) -> Iterator[Path]:
-    """A path that leads to this folder even after it has been moved."""
-    descriptor = os.open(folder, os.O_PATH | os.O_DIRECTORY)
-    try:
-        yield Path(f"/proc/self/fd/{descriptor}")
-    finally:
-        os.close(descriptor)
 
 
 def _contents(folder: Path) -> tuple[list[Path], list[Path]]:
@@ -104,13 +95,15 @@ def likely_place(out: Path) -> Path:
     if out.is_dir():
         own, others = _contents(out)
         only_commits = [path.name for path in (*own, *others)] == [_COMMITS]
-        if only_commits or any(is_record(r) or not any(r.glob("*")) for r in _later_folders(out)):
+        if only_commits or any(
+            r.is_symlink() or is_record(r) or not any(r.glob("*")) for r in _later_folders(out)
+        ):
             return next_numbered(whole / _INSIDE)
     return whole if out.is_symlink() else out  # Its target may have made way, and be gone.
 
 
 def _later_folders(out: Path) -> Iterator[Path]:
-    return filter(Path.is_dir, _numbered(out / _INSIDE).values())
+    return (path for path in _numbered(out / _INSIDE).values() if os.path.islink(path) or path.is_dir())
 
 
 def make_way_for_record(out: Path) -> Path:
@@ -121,13 +114,15 @@ def make_way_for_record(out: Path) -> Path:
         return place
     out = out.resolve()
     try:
-        with held(out):
+        with locked(out):
             earlier = next_numbered(out)
             with suppress(OSError):
                 (out / numbered_mark(earlier)).touch()
             out.rename(earlier)
     except BlockingIOError:
         raise in_use(out) from None
+    except FileNotFoundError:  # Another run had waited for it too.
+        return out
     except OSError as error:  # such as a mount point
         inside = next_numbered(out / _INSIDE)
         log.warning("%s cannot be moved (%s), so this record goes in %s", out, error.strerror, inside)
@@ -160,7 +155,14 @@ def earlier_records(out: Path) -> list[Path]:
     inside = is_inside_another(out)
     numbered = _numbered(out.with_name(_INSIDE) if inside else out) if out.parent.is_dir() else {}
     records = [numbered[number] for number in sorted(numbered, reverse=True)] + [out.parent] * inside
-    return [path for path in records if path != out and is_record(path)]
+    return [path for path in records if path != out and _is_record_at_hand(path)]
+
+
+def _is_record_at_hand(path: Path) -> bool:
+    """A link leads to the user's archive, which may be dead or hung."""
+    with suppress(OSError):
+        return not path.is_symlink() and is_record(path)
+    return False
 
 
 def restarts_before(out: Path) -> tuple[float, ...]:
@@ -169,6 +171,16 @@ def restarts_before(out: Path) -> tuple[float, ...]:
     return tuple(
         (saved if saved.exists() else begun).stat().st_mtime for begun, saved in marks if begun.exists()
     )
+
+
+def breach_mark(breach: str) -> str:
+    """An empty file that keeps what the run saw, since the cap or a full disk may keep it out of the rest."""
+    return f"whole/{_BROKEN_BY}{breach.replace(' ', '-')}"
+
+
+def breach_seen_in(record: Path) -> str | None:
+    marks = record.glob(f"whole/{_BROKEN_BY}*")
+    return next((mark.name.removeprefix(_BROKEN_BY).replace("-", " ") for mark in marks), None)
 
 
 def is_audited(record: Path) -> bool:
@@ -190,7 +202,7 @@ def cap_earlier_records(out: Path, cap_bytes: int) -> None:
     numbered = (
         r for r in earlier_records(out) if r != out.resolve().parent and (r / numbered_mark(r)).exists()
     )
-    records = [record for record in numbered if (record / OPEN_ENDED).exists() and not record.is_symlink()]
+    records = [record for record in numbered if (record / OPEN_ENDED).exists()]
     sizes = {record: sum(path.lstat().st_size for path in _contents(record)[0]) for record in records}
     total, audited = sum(sizes.values()), set(filter(is_audited, records))
     for record in sorted(records[:0:-1], key=lambda record: record not in audited):

@@ -114,7 +114,7 @@ class Hub:
             await self._wait_for(
                 lambda: None if self.followers.keep_up_with(self._frame, self._frame_s) else HEAD_END
             )
-            await self._wait_for(self._late_for_the_record)
+            await self._wait_for_the_record()
             self._find_donors()
             if not any(feed.can_give for feed in (self._recorder, *self._feeds())):
                 raise UserError(
@@ -202,6 +202,14 @@ class Hub:
             for number in late():
                 self._leave(number, stalled=True)
         return b"".join(self._shards[number].batches.pop(self._frame, b"") for number in sorted(self._shards))
+
+    async def _wait_for_the_record(self) -> None:
+        progress, silent_s = (self._recorder, self._recorded), 0.0
+        while not await self._wait_for(self._late_for_the_record, _PATIENCE_STEP_S):
+            before, progress = progress, (self._recorder, self._recorded)
+            is_silent = progress == before and self._late_for_the_record() == air.RECORDER
+            if silent_s := (silent_s + _PATIENCE_STEP_S) * is_silent:
+                self._conductor.send(air.RecorderLate(silent_s))
 
     def _late_for_the_record(self) -> str | None:
         if self._halting:

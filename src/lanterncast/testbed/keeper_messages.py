@@ -103,6 +103,8 @@ class Replace(_Message, frozen=True):
     """Conductor to launcher: this role's process hangs, so kill it and start another."""
 
     role: str
+    unless_busy: bool = False
+    """Not if it is running, or waits for a core."""
 
 
 class Stop(_Message, frozen=True):

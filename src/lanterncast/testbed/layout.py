@@ -96,13 +96,18 @@ def on_machines(
     head_ends = _in_their_seats(head_ends, [place.host for place in earlier.head_ends] if earlier else [])
     groups = _in_their_seats(groups, [place.host for place in old_groups])
     viewer_hosts = {place.host: place.viewer_host for place in old_groups}
-    kept = {name: place.viewer_port for name, place in before.items() if place.viewer_port > first_port}
+    seated = {(seat, place.host): place.viewer_host for seat, place in enumerate(old_groups)}
+    given_up = {0, first_port, *range(earlier.front.port if earlier else first_port, first_port)}
+    kept = {name: place.viewer_port for name, place in before.items() if place.viewer_port not in given_up}
     ports = filterfalse(set(kept.values()).__contains__, count(first_port))
 
     front, hub, conductor = (Address(air, next(ports)) for _ in range(3))
     source, *standby = [Address(host, next(ports)) for host in head_ends]
     members = tuple(ControllerPlace(host, next(ports), next(ports)) for host in controllers)
-    places = tuple(GroupPlace(Address(h, next(ports)), h, viewer_hosts.get(h, h)) for h in groups)
+    places = tuple(
+        GroupPlace(Address(host, next(ports)), host, seated.get((seat, host), viewer_hosts.get(host, host)))
+        for seat, host in enumerate(groups)
+    )
     homes = _groups_of_relays(mesh, len(groups), before if len(old_groups) == len(groups) else {})
     relays = {name: RelayPlace(group, kept.get(name) or next(ports)) for name, group in homes.items()}
     if next(ports) > 1 << 16:

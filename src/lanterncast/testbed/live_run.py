@@ -35,6 +35,7 @@ from lanterncast.testbed.acting import Acting
 from lanterncast.testbed.ailments import Ailments
 from lanterncast.testbed.cable_watch import CableWatch
 from lanterncast.testbed.faults import Faults
+from lanterncast.testbed.followers import STALL_S
 from lanterncast.testbed.fronts import Fronts
 from lanterncast.testbed.keeper_messages import (
     LAUNCHER,
@@ -61,6 +62,8 @@ LAG_S = 0.5
 """How far the air may run ahead of the conductor."""
 LATE_S = 0.05
 """How far it may run past an event that is due, or one whose processes have yet to be signalled."""
+RECORDER_S = 1.5
+"""For which the air stands still for a recorder that does nothing. A busy one gets `STALL_S`."""
 
 log = logging.getLogger(__name__)
 
@@ -263,6 +266,8 @@ class LiveRun:
                 self.halted = True
             case _ if self.ending:
                 pass
+            case air.RecorderLate(for_s) if for_s >= RECORDER_S:
+                self.launchers.send_all(Replace(air.RECORDER, unless_busy=for_s < STALL_S))
             case air.RadioNews():
                 self.faults.hear_radio(message)
             case air.FollowerNews():

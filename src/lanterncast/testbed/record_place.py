@@ -1,23 +1,27 @@
-"""Winning the folder for a run's record, without the broadcast waiting for its disk.
+"""Winning the folder for a run's record and giving it up, without any broadcast waiting for its disk.
 
-Invariant: no process of the run writes there until the folder has been found empty and is locked. A disk that
-answers promptly gives its refusals before the run starts. Otherwise the rows wait in memory.
+Invariant: no process of the run writes there until the folder has been found empty and is locked, and it
+stays locked until they have all finished. A disk that answers promptly gives its refusals before the run
+starts. Otherwise the rows wait in memory.
 """
 
 import asyncio
+import errno
 import logging
 import mmap
+import os
 import threading
 import time
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import ExitStack
 from pathlib import Path
 
 from lanterncast.model.durable import in_time, make_folder
-from lanterncast.model.errors import UserError
 from lanterncast.model.record import check_unused
-from lanterncast.model.scratch import held
 from lanterncast.testbed import folders
 from lanterncast.testbed.backlog import audit_in_turn, unaudited
+from lanterncast.testbed.folder_lock import locked, mark_as_leaving
 from lanterncast.testbed.job import Job
 
 PATIENCE_S = 3
@@ -29,60 +33,84 @@ log = logging.getLogger(__name__)
 
 class RecordPlace:
     def __init__(self, job: Job, afterwards: ExitStack) -> None:
-        """Make it before the recorder is forked. `kept` is good until `afterwards` is closed."""
-        self.kept: Path | None = None
-        """Leads to the record, even if the next run moves it. None until the folder is ours."""
+        """Make it before the recorder is forked. `path` is good until `afterwards` is closed."""
+        self._descriptor = os.open(os.devnull, os.O_PATH)
+        afterwards.callback(os.close, self._descriptor)
+        self.path = Path("/proc/self").resolve() / f"fd/{self._descriptor}"
+        """Once the folder is ours, this leads any process of the run there, however it is renamed."""
+        self.writers = ExitStack()
+        """Closed by `leave`."""
         self.restarts: list[float] = []
         """Filled in once the disk has answered."""
         self.owes_audits = job.is_service or job.continues
         """False once it is known that no earlier record awaits one."""
-        self._job, self._afterwards, self._found = job, afterwards, job.out
-        self._lock, self._way_made = ExitStack(), threading.Event()
+        self._job, self._found = job, job.out
+        self._lock, self._locked, self._way_made = ExitStack(), list[int](), threading.Event()
+        self._closed: Future[None] | None = None
         self._state = mmap.mmap(-1, 1)
         """Shared with the recorder."""
         if not in_time(self._make_way, PATIENCE_S):
-            log.warning("the disk of %s is held up; the run starts, and its record waits", job.out)
+            held_up = "the records before" if self._way_made.is_set() else "the disk of"
+            log.warning("the run starts without waiting for %s %s", held_up, job.out)
         self.out = self._found
 
+    @property
+    def kept(self) -> Path | None:
+        """`path`, if the folder has been ours."""
+        return self.path if self._state[0] == _OURS else None
+
     def _make_way(self) -> None:
-        job = self._job
         try:
-            self._found = folders.likely_place(job.out)
-            self._found = out = folders.make_way_for_record(job.out)
-            check_unused(out)
-            if job.open_ended and job.cap_bytes:
-                folders.cap_earlier_records(out, job.cap_bytes)
-            self.restarts += folders.restarts_before(out) if job.open_ended else ()
-            self.owes_audits = self.owes_audits and bool(unaudited(out))
+            self._found = folders.likely_place(self._job.out)
+            self._found = folders.make_way_for_record(self._job.out)
+            check_unused(self._found)
         finally:
             self._way_made.set()
+        try:
+            self._look_after_earlier(self._found)
+        except OSError as error:
+            log.warning("cannot look after the earlier records: %s", error)
+
+    def _look_after_earlier(self, out: Path) -> None:
+        job = self._job
+        if job.open_ended and job.cap_bytes:
+            folders.cap_earlier_records(out, job.cap_bytes)
+        self.restarts += folders.restarts_before(out) if job.open_ended else ()
+        self.owes_audits = self.owes_audits and bool(unaudited(out))
 
     def claim(self) -> None:
         """For the thread that saves the main share. After an error it may be tried again."""
         self._way_made.wait()
-        try:
-            if not self.kept:
+        if not self.kept:
+            try:
                 self._take_folder()
-        finally:
-            self._state[0] = _OURS if self.kept else _REFUSED
+            except BaseException:
+                self._state[0] = _REFUSED
+                raise
+            self._state[0] = _OURS
 
     def _take_folder(self) -> None:
+        if folders.is_record(self.out):  # Another run had waited for the same disk.
+            self.out = folders.make_way_for_record(self._job.out)
         make_folder(self.out)
         with ExitStack() as taking:
             try:
-                taking.enter_context(held(self.out))
+                descriptor = taking.enter_context(locked(self.out))
             except BlockingIOError:
                 raise folders.in_use(self.out) from None
             check_unused(self.out)
-            self.kept = self._afterwards.enter_context(folders.followed(self.out))
+            unlocked = os.open(".", os.O_PATH, dir_fd=descriptor)
+            os.dup2(unlocked, self._descriptor, inheritable=False)
+            os.close(unlocked)
             self._lock = taking.pop_all()
+            self._locked.append(descriptor)
 
     def await_claim(self) -> None:
         """The same, for the air's share."""
         while self._state[0] == _TRYING:
             time.sleep(_LOOK_S)
         if self._state[0] == _REFUSED:
-            raise UserError(f"it has no folder yet in {self.out}")
+            raise OSError(errno.ENOENT, "it has no folder yet")
 
     async def audit_earlier(self) -> None:
         """For a process of its own. The last record may have yet to make way."""
@@ -90,6 +118,22 @@ class RecordPlace:
             await asyncio.sleep(_LOOK_S)
         await audit_in_turn(unaudited(self.out))
 
-    def release(self) -> None:
-        """The next run may move the record."""
-        self._lock.close()
+    def leave(self) -> None:
+        """Begins to close the writers. From now on the next run waits for the folder, and is not refused."""
+        for descriptor in self._locked:
+            mark_as_leaving(descriptor)
+        closer = ThreadPoolExecutor(1)
+        self._closed = closer.submit(self.writers.close)
+        closer.shutdown(wait=False)
+
+    def release(self, await_recorder: Callable[[], None] = lambda: None) -> None:
+        """Waits for the disk without limit. Then the next run may move the record."""
+        closed, self._closed = self._closed, None
+        try:
+            if closed:
+                if wait([closed], PATIENCE_S).not_done:
+                    log.warning("the end of the record waits for its disk; the next run may start meanwhile")
+                closed.result()
+        finally:
+            await_recorder()
+            self._lock.close()

@@ -1,6 +1,7 @@
 """A replica of the air that owns no relays, and writes `sent` and `lost` off the frame's critical path."""
 
 import asyncio
+import signal
 from collections.abc import Callable
 from pathlib import Path
 
@@ -20,13 +21,14 @@ async def run_recorder(
     cap_bytes: int | None,
     claim: Callable[[], None] = lambda: None,
 ) -> None:
-    """Never returns, since a part of the run that ends is started again."""
+    """Returns only on SIGTERM, since a part of the run that ends is started again."""
     recorder = _Recorder(mesh, directory, cap_bytes, claim)
     try:
         await recorder.follow(cluster, cluster.caller_name(RECORDER), cluster.hub.host)
+        recorder.put_off_the_end()
     finally:
         recorder.close_record()
-    await asyncio.Event().wait()
+    await recorder.told_to_end.wait()
 
 
 class _Recorder(Replica):
@@ -36,6 +38,7 @@ class _Recorder(Replica):
         self._writer: AirWriter | None = None
         """Opened at the first frame."""
         self._epoch = 0
+        self.told_to_end = asyncio.Event()
 
     def played(self) -> None:
         if self._writer is None:
@@ -51,8 +54,12 @@ class _Recorder(Replica):
             )
 
     def halt(self) -> None:
-        self.close_record()
+        """It hangs up before it saves its last rows, so that nothing else waits for the disk."""
+        self.put_off_the_end()
         super().halt()
+
+    def put_off_the_end(self) -> None:
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, self.told_to_end.set)
 
     def close_record(self) -> None:
         writer, self._writer = self._writer, None

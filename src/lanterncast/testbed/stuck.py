@@ -25,6 +25,14 @@ async def watch_main_threads(pids: Callable[[], Collection[int]], notice: Callab
                 notice(pid, _STOPPED)
 
 
+def is_busy(pid: int) -> bool:
+    """Whether any of its threads is running, or waits for a core."""
+    with suppress(psutil.Error):
+        threads = psutil.Process(pid).threads()
+        return any(psutil.Process(thread.id).status() == psutil.STATUS_RUNNING for thread in threads)
+    return False
+
+
 def _is_stopped(pid: int) -> bool:
     with suppress(psutil.Error):
         return bool(psutil.Process(pid).status() == psutil.STATUS_STOPPED)

@@ -29,7 +29,7 @@ from lanterncast.net.processes import (
 from lanterncast.net.reporting import Failed, read_notes
 from lanterncast.testbed import keeper_messages as messages
 from lanterncast.testbed.restarts import LONGEST_WAIT_S, BackOff, cause_of_end, when
-from lanterncast.testbed.stuck import watch_main_threads
+from lanterncast.testbed.stuck import is_busy, watch_main_threads
 
 GRACE_S = 5
 
@@ -93,18 +93,19 @@ class Supervisor:
             adopt_orphans(False)
             asyncio.get_running_loop().remove_signal_handler(signal.SIGCHLD)
 
-    def close(self) -> None:
-        """Asks first, so that each keeper sees its own nodes gone."""
+    def close(self, patience_s: float = GRACE_S, *, sparing: str = "") -> None:
+        """Asks first, so that each keeper sees its own nodes gone. One that is spared is only asked."""
         _ask_to_end(self._running)
-        deadline_s = time.monotonic() + GRACE_S
-        for pid, (_, line) in self._running.items():
+        deadline_s = time.monotonic() + patience_s
+        doomed = [pid for pid, (part, _) in self._running.items() if part.name != sparing]
+        for pid in doomed:
             while (
                 not os.waitid(os.P_PID, pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)
                 and time.monotonic() < deadline_s
             ):
                 time.sleep(0.01)
-            line.close()
-        end_groups(self._running, GRACE_S)
+            self._running.pop(pid)[1].close()
+        end_groups(doomed, GRACE_S)
 
     async def _beat(self) -> None:
         roles = tuple(part.name for part in self._parts if part.is_role)
@@ -122,7 +123,8 @@ class Supervisor:
             _ask_to_end(self._role_pids())
             return
         for pid in self._role_pids():
-            if self._running[pid][0].name == message.role:
+            if self._running[pid][0].name == message.role and not (message.unless_busy and is_busy(pid)):
+                log.warning("%s hangs, so it is killed", message.role)
                 signal_group(pid, signal.SIGKILL)
 
     def _role_pids(self) -> list[int]:

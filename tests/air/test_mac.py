@@ -140,6 +140,20 @@ def test_an_alert_follows_the_next_hops_to_a_gateway_and_arrives_once_however_ma
     assert heard == [(0, 0, [b"down"])]
 
 
+@pytest.mark.parametrize("route", [mac.ALERT, mac.FACT])
+def test_f31_copies_of_a_crowd_of_facts_do_not_multiply_on_their_way(route):
+    air, heard = line(21), []
+    facts = [b"fact %d" % number for number in range(64)]
+    for frame in range(80):
+        notes = [item(route, 0, 0, fact) for fact in facts] * (frame == 0)
+        orders = {
+            r: order(air, range(5 * r, 5 * r + 3), *notes * (r == 20), next_hop=max(0, r - 1), up_copies=3)
+            for r in range(21)
+        }
+        heard += play(air, orders)[0].notes
+    assert sorted(heard) == sorted(facts)
+
+
 def test_notes_go_only_to_their_addressee_or_to_everyone():
     air = line()
     inboxes = play(

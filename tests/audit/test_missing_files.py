@@ -179,6 +179,13 @@ def test_a_backup_whose_cap_mark_is_older_than_its_tables_blames_nobody(record):
     assert report.all_kept and report.air_checked_from_frame == 600
 
 
+def test_w60_a_cap_that_leaves_no_transmission_to_check_leaves_the_rest_to_judge(recording):
+    record = play(recording, 0, 900)
+    tables.raise_mark(record, tables.TRIMMED, 800)
+    report = run_audit(record)
+    assert not report.transmissions and report.verdicts == UNSHOWN | {4: "kept"}
+
+
 def test_files_that_share_a_number_and_no_frame_are_all_read(record):
     """W27."""
     expected = run_audit(record)

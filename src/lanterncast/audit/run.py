@@ -58,7 +58,8 @@ def examine(directory: Path | str, progress: Progress | None = None) -> "Audit":
     if not (Path(directory) / "mesh.json").is_file():
         raise UserError(f"{directory} is not a record: it has no mesh.json")
     audit = Audit(Path(directory), progress or (lambda _: None))
-    if audit.report.ok and not (audit.report.transmissions and audit.counted[0] < audit.counted[1]):
+    aired = audit.report.transmissions or audit.report.air_checked_from_frame
+    if audit.report.ok and not (aired and audit.counted[0] < audit.counted[1]):
         raise UserError(f"{directory} {UNJUDGEABLE}: it holds no transmissions from a counted run")
     return audit
 
@@ -100,6 +101,8 @@ class Audit:
         self._delays: list[int] = []
         self.running, chains = self._replay_air(calm, progress)
         """The newest epoch on the air, from each frame on."""
+        if extent.trimmed_before and not self._transmissions:
+            findings.doubt([1, 2, 3], "a size cap left no transmission in the frames that are judged")
         self.service = self._verify_service(chains)
         """For each relay, the layers that it served from each frame on."""
         outages = find_outages(self.history, self.service, end)

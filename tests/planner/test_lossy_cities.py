@@ -208,7 +208,6 @@ def test_a_weak_link_that_no_gateway_reaches_changes_nothing(loss, weak):
     assert api.plan(street(link_loss=(((0, 1), loss), ((5, 6), weak))), steps=3) == plain
 
 
-@pytest.mark.xfail(strict=False, reason="Q11: one pass may leave somebody whom a second call lifts")
 @pytest.mark.parametrize("seed", [20, 95, 237])
 def test_a_second_repair_lifts_nobody_whom_the_first_left_behind(seed):
     """Q11."""

@@ -174,3 +174,13 @@ def test_nor_is_such_a_number_a_list_of_neighbours(imported):
     """J12."""
     table = 'id,lat,lon,parent\n1,52.5,13.4,\n1105,52.501,13.4,1\n7,52.502,13.4,"1,105"\n'
     assert imported(table)[0].links == ((0, 1), (1, 2))
+
+
+@pytest.mark.parametrize("name", ["447700900123", "4917612345678", "33612345678", "555-0102_roof"])
+def test_g11_a_number_that_has_lost_its_plus_or_is_joined_to_a_word_is_replaced(imported, name):
+    assert name not in imported(sites(name, "oak"))[0].relay_index
+
+
+@pytest.mark.parametrize("ids", [("647002123456", "647002ab3456"), ("202401150001", "500000000017")])
+def test_g11_long_ids_of_other_kinds_stay(imported, ids):
+    assert list(imported(sites(*ids))[0].relay_index) == list(ids)

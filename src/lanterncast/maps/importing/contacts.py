@@ -24,10 +24,17 @@ _CODED = re.compile(r"(?!PH-)([A-Z]{1,4}-1\d\d|SN-20\d\d)-\d{4}")
 """Local numbers hardly ever begin with 1. After `SN` there may be a year instead."""
 _GROUPS = re.compile(r"\d+(?:[ ()./_-]{1,3}\d+)+")
 _LONG_DIGITS = 9
-_SHORT = re.compile(r"(?<!\d)(\d{3,4}[ .-]\d{4}|\d\d([ .-]\d\d){3}|\d{3} \d\d \d{2,3}|0\d+[ /-]\d{5,})\b")
+_SHORT = re.compile(
+    r"(?<!\d)(\d{3,4}[ .-]\d{4}|\d\d([ .-]\d\d){3}|\d{3} \d\d \d{2,3}|0\d+[ /-]\d{5,})(?![^\W_])"
+)
 _ANNOUNCED = re.compile(r"(\+|\b(tel|telefon|phone|mob|mobile?|cell|call|fax)[\W_]*)\(?(\d[ ()./-]{0,3}){7}")
 _BARE = re.compile(r"(?<![^\W_])\d{9,15}(?![^\W_])")
-_DIALLED = re.compile(r"0[1-9]\d{7,9}|00[1-9]\d{10,12}|1?[2-9]\d\d[2-9]\d{6}")
+_DIALLED = re.compile(
+    r"0[1-9]\d{7,9}|00[1-9]\d{10,12}|1?[2-9]\d\d[2-9]\d{6}|(?!20[0-3]|.*0000)[2-9]\d{10,12}"
+)
+"""The last is a number whose + a spreadsheet has dropped, unless it begins with a year or is padded."""
+_HEX = re.compile(r"(?<![^\W_])(?=\d*[a-f])[\da-f]{12}(?![^\W_])")
+"""A MAC address with no colons. Now and then one has only digits."""
 
 
 def contacts_among(ids: Collection[str]) -> set[str]:
@@ -35,7 +42,7 @@ def contacts_among(ids: Collection[str]) -> set[str]:
     serials = _coded_serials(ids)
     texts = {name: _plain(name) for name in ids if name not in serials}
     bare = {name: _BARE.findall(text) for name, text in texts.items()}
-    votes = dict[int, int]()
+    votes = {12: -sum(bool(_HEX.search(text)) for text in texts.values())}
     for digits in (digits for runs in bare.values() for digits in runs):
         votes[len(digits)] = votes.get(len(digits), 0) + (1 if _DIALLED.fullmatch(digits) else -1)
     return {

@@ -176,6 +176,12 @@ def test_nor_is_such_a_number_a_list_of_neighbours(imported):
     assert imported(table)[0].links == ((0, 1), (1, 2))
 
 
+def test_j13_nor_are_several_such_numbers_parted_at_their_commas(imported):
+    rows = ["1,52.5,13.4,", "1105,52.501,13.4,1", "1106,52.502,13.4,", '7,52.503,13.4,"1,105; 1,106"']
+    mesh, _ = imported("\n".join(["id,lat,lon,neighbours", *rows]))
+    assert sorted(mesh.links) == [(0, 1), (1, 3), (2, 3)]
+
+
 @pytest.mark.parametrize("name", ["447700900123", "4917612345678", "33612345678", "555-0102_roof"])
 def test_g11_a_number_that_has_lost_its_plus_or_is_joined_to_a_word_is_replaced(imported, name):
     assert name not in imported(sites(name, "oak"))[0].relay_index

@@ -254,3 +254,19 @@ def test_e39_a_dead_variant_a_slow_first_answer_and_a_gzipped_playlist_are_borne
 
     with site(tmp_path, answer) as cdn:
         assert pictures(f"{cdn}/all.m3u8") == 30
+
+
+@pytest.mark.parametrize("name", ["s%d", "s%d.php"])
+def test_e49_a_segment_may_have_any_name(tmp_path, name):
+    write_programme(tmp_path, f"-hls_segment_filename {tmp_path}/cdn/{name}")
+    with site(tmp_path, lambda _: None) as cdn:
+        assert pictures(f"{cdn}/cdn/v.m3u8") == 45
+
+
+def test_e49_but_cannot_lead_to_a_local_file(tmp_path):
+    write_video(tmp_path / "private.ts")
+    (tmp_path / "list").write_text(f"ffconcat version 1.0\nfile {tmp_path}/private.ts\n")
+    for name in ("list", f"file:{tmp_path}/private.ts"):
+        (tmp_path / "v.m3u8").write_text(f"#EXTM3U\n#EXT-X-TARGETDURATION:1\n#EXTINF:1,\n{name}\n{END}")
+        with site(tmp_path, lambda _: None) as cdn, pytest.raises(UserError):
+            check_source(f"{cdn}/v.m3u8")

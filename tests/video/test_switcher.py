@@ -192,3 +192,16 @@ def test_w47_a_backup_that_goes_away_while_it_is_off_the_air_is_down_until_it_is
         assert any(stands("down") for _ in range(200))
         away.rename(film)
         assert any(stands("up") for _ in range(200))
+
+
+def test_w59_a_backup_that_is_emptied_while_it_is_off_the_air_is_down(tmp_path):
+    film = write_video(tmp_path / "film.mp4", seconds=2)
+    with closing(open_source(film, SIZE, is_backup=True)) as backup:
+        backup.moment(0)
+        for tick in range(91):
+            backup.rest(tick)
+        assert backup.is_up
+        Path(film).write_bytes(b"")
+        for tick in range(91, 181):
+            backup.rest(tick)
+        assert not backup.is_up

@@ -54,6 +54,8 @@ class FileSource:
         self._laps: Generator[_Read, None, None] | None = None
         self._path = path
         self._looked: Future[bool] | None = None
+        self._opened: tuple[int, ...] = ()
+        """What the file was when a look last opened it."""
         self._tick, self._hangs = 0, False
         self._last: _Read = None
 
@@ -78,14 +80,14 @@ class FileSource:
         return Moment(slate(self._size, tick), None if isinstance(last, Moment) else last, Shows.SLATE)
 
     def rest(self, tick: int) -> None:
-        """A file that has gone is down, though a lap of it is still open."""
+        """A file that has gone or been spoilt is down, though a lap of it is still open."""
         if tick % PICTURES_PER_S:
             return
         try:
             is_there = self._looked is None or self._looked.result(self._patience_s and 0)
         except TimeoutError:
             is_there = False
-        self._looked = self._reader.submit(os.access, self._path, os.R_OK) if is_there else None
+        self._looked = self._reader.submit(self._can_be_opened) if is_there else None
         if not is_there:
             self._let_go()
             self.is_up, self._laps, self._last = False, None, None
@@ -93,6 +95,15 @@ class FileSource:
     def close(self) -> None:
         self._let_go()
         self._reader.shutdown(wait=not self._hangs)
+
+    def _can_be_opened(self) -> bool:
+        with contextlib.suppress(av.FFmpegError, ValueError, OSError):
+            status = os.stat(self._path)
+            if (now := (status.st_ino, status.st_size, status.st_ctime_ns)) != self._opened:
+                with self._inlet.connection() as container:
+                    self._opened = now if container.streams.video else ()
+            return now == self._opened
+        return False
 
     def _let_go(self) -> None:
         while self._ahead:

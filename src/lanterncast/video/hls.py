@@ -33,6 +33,8 @@ MAX_PLAYLIST_BYTES = 32 * 2**20
 
 _NAMES = re.compile(r'^[^#\s].*?(?=\s*$)|(?<=URI=")[^"]+', re.MULTILINE)
 _SOUNDS = re.compile(r'^#EXT-X-MEDIA:(?=.*TYPE=AUDIO).*URI="([^"]+)', re.MULTILINE)
+_ANY_NAME = {"extension_picky": "0", "allowed_segment_extensions": "ALL"}
+"""FFmpeg's rules for names keep a playlist from reading local files, which none can here."""
 _ENCRYPTED = "crypto+"
 
 
@@ -72,7 +74,7 @@ class Hls:
     def open(self, segment_options: dict[str, str]) -> InputContainer:
         self._joined, self._variants, self._downloads.timeout_s = {}, {}, self._timeout_s[0]
         self._is_outdated = threading.Event()
-        options = {"http_persistent": "0", "http_multiple": "0"}
+        options = {"http_persistent": "0", "http_multiple": "0"} | _ANY_NAME
         options["seg_format_options"] = ":".join(map("=".join, segment_options.items()))
         container = av.open(self._url, format="hls", container_options=options, io_open=self._open)
         self._downloads.timeout_s = self._timeout_s[1]

@@ -86,10 +86,18 @@ def _rows(survey: Survey, value: object, names: set[str]) -> Iterator[Row]:
     elif isinstance(value, list):
         yield from (flatten(survey, item) if isinstance(item, dict) else {_ID: item} for item in value)
     elif text := text_of(value):
-        parts = [text] if text in names else re.split(r"[;,|]" if re.search(r"[;,|]", text) else " ", text)
-        if ungrouped(text) in names and not names.issuperset(parts):
-            parts = [ungrouped(text)]
-        yield from ({_ID: name} for part in parts if (name := part.strip("[]'\" ")))
+        marks = ("[;|]", ",") if re.search(r"[;,|]", text) else (" ",)
+        for name in filter(None, _parted(text, marks, names)):
+            yield {_ID: name}
+
+
+def _parted(text: str, marks: tuple[str, ...], names: set[str]) -> list[str]:
+    """At each kind of mark in turn, unless it is one id, perhaps with its digits grouped."""
+    if text in names or not marks:
+        return [text]
+    parts = [part.strip("[]'\" ") for part in re.split(marks[0], text)]
+    parts = [name for part in parts for name in _parted(part, marks[1:], names)]
+    return [ungrouped(text)] if ungrouped(text) in names and not names.issuperset(parts) else parts
 
 
 def _target(survey: Survey, links: Listing, owners: list[str], names: set[str], least: float) -> str | None:

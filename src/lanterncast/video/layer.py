@@ -102,7 +102,9 @@ class LayerEncoder:
         if below is None and job.draft and len((draft := job.draft.result()).data) <= limit:
             return draft
         if below is None:
-            code = partial(_standing_alone, self._vp9, job.picture, self._size, KEYFRAME_SPEED)
+            code = partial(
+                _standing_alone, self._vp9, job.picture, self._size, KEYFRAME_SPEED, QUICK_AND_BLURRED
+            )
             self._held = _fitted_alone(code, self._keyframes, limit)
             return self._held
         wanted = self._keyframes.first_try(limit / KEYFRAME_SLACK, below.coarseness)
@@ -158,7 +160,7 @@ class Drafter:
         self._vp9 = Vp9Encoder(size, thorough=True)
 
     def draft(self, picture: Picture, aim: float) -> Coded:
-        code = partial(_standing_alone, self._vp9, picture, self._size, DRAFT_SPEED)
+        code = partial(_standing_alone, self._vp9, picture, self._size, DRAFT_SPEED, COARSEST)
         return _fitted_alone(code, self._rate, aim * KEYFRAME_SLACK)
 
     def close(self) -> None:
@@ -190,9 +192,11 @@ def _fitted_alone(code: Callable[[float], Coded], rate: KeyframeRate, limit: flo
     return coded
 
 
-def _standing_alone(coder: Vp9Encoder, picture: Picture, size: Size, speed: int, coarseness: float) -> Coded:
+def _standing_alone(
+    coder: Vp9Encoder, picture: Picture, size: Size, speed: int, when_blurred: int, coarseness: float
+) -> Coded:
     is_blurred = coarseness > COARSEST
-    step = QUICK_AND_BLURRED if is_blurred and speed == KEYFRAME_SPEED else quantizer(coarseness)
+    step = when_blurred if is_blurred else quantizer(coarseness)
     coder.set_effort(step, speed)
     frame = coder.encode_keyframe(blurred(picture, size, coarseness - step) if is_blurred else picture)
     return Coded(slices.pack_layer(frame, size.width), coder.decoded(), coarseness, (frame,))

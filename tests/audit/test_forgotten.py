@@ -6,6 +6,7 @@ import pytest
 
 from lanterncast.audit import run_audit
 from lanterncast.model import history_cap, tables
+from lanterncast.model.breach_mark import breach_mark
 from lanterncast.model.record import RecordWriter
 from tests.audit.stage import END, FIRST_FRAME, FIRST_PLAN, LAST_FRAME, Stage, revised
 
@@ -117,3 +118,18 @@ def test_the_fold_neither_makes_nor_loses_an_outage(tmp_path, monkeypatch, seed)
     folded = forgotten(drawn("folded"))
     tables.trim(whole := drawn("whole").play().write(), 1)
     assert outages(folded) == outages(run_audit(whole))
+
+
+@pytest.mark.parametrize(
+    ("seen", "promise"),
+    [
+        ("a collision", 1),
+        ("a standstill of 4.2 s", 4),
+        ("a crash in frame 9", -1),
+        ("a stall in frame 9", -1),
+    ],
+)
+def test_w61_a_breach_that_only_the_runs_mark_still_shows_is_broken(stage, seen, promise):
+    (stage.play().write() / breach_mark(seen)).touch()
+    report = run_audit(stage.directory)
+    assert [(breach.promise, seen in breach.what) for breach in report.breaches] == [(promise, True)]

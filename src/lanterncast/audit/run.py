@@ -33,6 +33,7 @@ from lanterncast.audit.spool import Service
 from lanterncast.audit.unrecorded import Unrecorded
 from lanterncast.audit.video import Video
 from lanterncast.audit.window import Sent
+from lanterncast.model.breach_mark import breach_seen_in
 from lanterncast.model.durable import write_durably
 from lanterncast.model.errors import UNJUDGEABLE, UserError
 from lanterncast.model.mesh import load_mesh
@@ -41,6 +42,14 @@ from lanterncast.model.shows import Shows
 
 SETTLE_S = 5.0
 """How long after the last event or loss a run counts as one in which nothing fails."""
+
+_SEEN = {
+    "collision": Clause.COLLISION,
+    "crash": Clause.CRASH,
+    "stall": Clause.HANG,
+    "standstill": Clause.STALL,
+}
+"""By a word in the mark that a real run leaves."""
 
 Progress = Callable[[float], None]
 """Told the share of the air's record that has been checked."""
@@ -132,6 +141,10 @@ class Audit:
             self._waits.update(quality.raise_waits(stretches))
         quality.check_steadiness(mesh, self.tallies, findings)
         self._pacing = timing.Pacing(extent, mesh.radio, self.counted, findings)
+        seen = breach_seen_in(directory) or ""
+        for word, clause in _SEEN.items():
+            if word in seen.split() and not findings.counts[clause]:
+                findings.add(clause, None, None, f"the run saw {seen}, which the rest of its record lacks")
         self.report = self._report()
 
     def stretches_of(self, point: int) -> list[quality.Stretch]:

@@ -8,9 +8,10 @@ from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 
+from lanterncast.model.breach_mark import breach_seen_in
 from lanterncast.model.errors import UNJUDGEABLE
 from lanterncast.net.processes import die_with_parent
-from lanterncast.testbed.folders import AUDITED, breach_seen_in, earlier_records, is_audited
+from lanterncast.testbed.folders import AUDITED, earlier_records, is_audited
 
 RETRY_S = 150
 """By then a killed run's record is read where it is, and needs no room for a copy."""

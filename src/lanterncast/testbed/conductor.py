@@ -12,6 +12,7 @@ from itertools import count
 
 from lanterncast.controller.installation import install
 from lanterncast.controller.store.reader import committed
+from lanterncast.model.breach_mark import breach_mark
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.record import LINGER_S, RecordWriter
@@ -22,7 +23,6 @@ from lanterncast.net.processes import first_of
 from lanterncast.testbed.air_messages import CONDUCTOR, Halt, Release
 from lanterncast.testbed.folders import (
     OPEN_ENDED,
-    breach_mark,
     empty_record,
     is_inside_another,
     numbered_mark,

@@ -11,6 +11,7 @@ from pathlib import Path
 import psutil
 from msgspec import DecodeError, Struct, json
 
+from lanterncast.model.breach_mark import BROKEN_BY
 from lanterncast.model.durable import UNSAVED
 from lanterncast.model.errors import UserError
 from lanterncast.model.tables import FOLDERS, FORGOTTEN, LOGS, TRIMMED, TRIMMED_PLANS, Name
@@ -20,7 +21,6 @@ OPEN_ENDED = "open-ended"
 """An empty file in the record of a run without a scenario. Only such a record is ever deleted."""
 AUDITED = "audited"
 """An empty file in a record that a later run has audited."""
-_BROKEN_BY = "broken-by-"
 
 _FOLDERS, _COMMITS = (*FOLDERS, "whole"), "commits.jsonl"
 _COMMON_NAMES = {"mesh.json", "run.json", "report.json"}
@@ -29,7 +29,7 @@ _MARKS = f"{OPEN_ENDED}|{AUDITED}|(numbered-|{TRIMMED}|{TRIMMED_PLANS}|{FORGOTTE
 _OWN_FILES = {
     "": rf"(mesh|run|report)\.json|\.(mesh|run|report)|\.?({'|'.join(map(re.escape, LOGS))})|{_MARKS}",
     "epochs": r"\d+(\.again-in-frame-\d+)?\.json",
-    "whole": rf"\.?(air|main)-\d+(\.json|-\d+({UNSAVED})?)?|run-[0-9a-f]+|spared-\d+|{_BROKEN_BY}.+",
+    "whole": rf"\.?(air|main)-\d+(\.json|-\d+({UNSAVED})?)?|run-[0-9a-f]+|spared-\d+|{BROKEN_BY}.+",
 }
 """By folder, tables aside. A name that begins with a dot is that of a file which is being written."""
 _INSIDE = "later"
@@ -171,16 +171,6 @@ def restarts_before(out: Path) -> tuple[float, ...]:
     return tuple(
         (saved if saved.exists() else begun).stat().st_mtime for begun, saved in marks if begun.exists()
     )
-
-
-def breach_mark(breach: str) -> str:
-    """An empty file that keeps what the run saw, since the cap or a full disk may keep it out of the rest."""
-    return f"whole/{_BROKEN_BY}{breach.replace(' ', '-')}"
-
-
-def breach_seen_in(record: Path) -> str | None:
-    marks = record.glob(f"whole/{_BROKEN_BY}*")
-    return next((mark.name.removeprefix(_BROKEN_BY).replace("-", " ") for mark in marks), None)
 
 
 def is_audited(record: Path) -> bool:

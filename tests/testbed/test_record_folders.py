@@ -323,6 +323,7 @@ def test_a_run_that_starts_on_a_frozen_disk_audits_and_counts_the_one_before_aft
         place = record_place.RecordPlace(Job(Scenario(MAX_SECONDS), out, is_service=True), afterwards)
         restarts = place.restarts
         thawed.set(), place.claim(), place.release()
+        eventually(lambda: restarts, "the earlier records to be counted")  # The claim does not wait for that.
         assert len(restarts) == 1 and place.owes_audits
         asyncio.run(place.audit_earlier())
     audited.assert_awaited_once_with([tmp_path / "record.1"])

@@ -28,11 +28,14 @@ LOSSY = LinkState(0.5, 1000)
 class Watch:
     """A rescue starts as soon as it is called for, and ends as soon as it is over."""
 
-    def __init__(self, mesh=MESH, plan=PLAN):
+    def __init__(self, mesh=MESH, plan=PLAN, rescue_plan=None):
         self.frame, self.beliefs, self.fed, self.plan = 500, Beliefs(mesh), True, plan
         self.mesh, self.start, self.starts = mesh, None, []
         self.reach = Reach(mesh, self.beliefs)
-        self.rescue = Rescue(mesh, install(mesh).rescue_lease_frames, self.beliefs, self.reach)
+        site = install(mesh)
+        self.rescue = Rescue(
+            mesh, site.rescue_lease_frames, self.beliefs, self.reach, rescue_plan or site.rescue
+        )
         self.after(200, *(self.page(relay) for relay in range(len(mesh.relays))))
 
     def after(self, frames, *facts):
@@ -175,6 +178,14 @@ def test_it_lasts_while_relays_keep_joining_or_failures_keep_coming():
     assert watch.after(6, watch.page(C))
     assert watch.after(6, watch.page(A, lost=[B]))
     assert not watch.after(4)
+
+
+@pytest.mark.parametrize(("rescue_plan", "lasts"), [(None, True), (replace(PLAN, epoch=0), False)])
+def test_f8_news_of_a_district_that_it_misses_does_not_hold_up_the_repair(rescue_plan, lasts):
+    """In the second, x has no rescue slot, and is the only way to b and c."""
+    watch = Watch(rescue_plan=rescue_plan)
+    assert watch.after(25, watch.page(Q, Light.OVERDUE), watch.page(A, lost=[B]))
+    assert watch.after(15, watch.page(C, Light.BLANK)) == lasts
 
 
 def test_nothing_that_flaps_can_hold_the_city_in_it():

@@ -28,11 +28,11 @@ class Watch:
     def __init__(
         self, mesh: Mesh, beliefs: Beliefs, rescue_lease_frames: int, widest: Plan | None = None
     ) -> None:
-        """`rescue_lease_frames` is 0 if there is no rescue plan. `widest` is the plan that reaches most."""
+        """`rescue_lease_frames` is 0 if there is no rescue plan. `widest` is that plan, if it is known."""
         self.state = State.SERVING
         self.reach = Reach(mesh, beliefs)
         self._beliefs, self._widest, self._can_rescue = beliefs, widest, rescue_lease_frames > 0
-        self._rescue = Rescue(mesh, rescue_lease_frames, beliefs, self.reach)
+        self._rescue = Rescue(mesh, rescue_lease_frames, beliefs, self.reach, widest)
         self._needed = False
         self._joined_at = self._welcomed_at = 0
 

@@ -182,7 +182,7 @@ class Rig:
         """The newest commit that the store starts with, or else the line with which it stops."""
         while True:
             logs = "".join(map(Path.read_text, self.folder.glob("*.log")))
-            if stop := re.search("UserError: (.*)\n", logs):
+            if stop := re.search("(?:UserError|Unavailable): (.*)\n", logs):
                 return stop[1]
             if isinstance(read := await self.read(self.all[-1]), StoreRead):
                 return read.commit

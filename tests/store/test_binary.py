@@ -6,7 +6,7 @@ import pytest
 from lanterncast.controller.store import binary
 from lanterncast.controller.store.binary import find_etcd
 from lanterncast.controller.store.disk import Disk
-from lanterncast.model.errors import UserError
+from lanterncast.model.errors import Unavailable, UserError
 
 
 def find_afresh():
@@ -95,7 +95,7 @@ def test_a_cache_that_etcd_cannot_be_installed_into_gives_one_line(tmp_path):
 
 def test_two_controllers_cannot_share_a_folder(tmp_path):
     first = Disk(tmp_path / "state")
-    with pytest.raises(UserError, match="in use by another controller"):
+    with pytest.raises(Unavailable, match="in use by another controller"):
         Disk(tmp_path / "state")
     first.close()
     Disk(tmp_path / "state").close()

@@ -1,6 +1,7 @@
 """etcd as a controller's child: how it starts and ends, and who can reach it."""
 
 import asyncio
+import math
 
 import psutil
 import pytest
@@ -11,6 +12,8 @@ from lanterncast.controller.store.peers import AskStatus, Peers
 from lanterncast.controller.store.statuses import Running, Status, Waiting
 from tests.store.stories import (
     assert_holds,
+    commit_on_each,
+    run_of,
     status,
     with_controllers,
 )
@@ -26,9 +29,9 @@ def test_an_etcd_that_cannot_start_is_named_in_one_line(tmp_path):
     async def story():
         async with asyncio.timeout(PATIENCE_S), running_rig(tmp_path, 1, broken) as rig:
             assert not await rig.try_commit(0)
-            while "UserError" not in (log := rig.log(0).read_text()):
+            while "Unavailable" not in (log := rig.log(0).read_text()):
                 await asyncio.sleep(0.05)
-            assert f"UserError: {broken} does not start" in log and "-max-wals" in log
+            assert f"Unavailable: {broken} does not start" in log and "-max-wals" in log
 
     asyncio.run(story())
 
@@ -72,3 +75,18 @@ async def test_an_etcd_that_hangs_alone_is_replaced(rig):
     [etcd] = psutil.Process(rig.seats[0].pid).children()
     etcd.suspend()
     await assert_holds(rig, commit, 0)
+
+
+def test_t69_an_etcd_that_hangs_beside_a_dead_controller_is_not_waited_out(tmp_path, monkeypatch):
+    for patience in ("member.MISSED_PROBES", "leaving.LEADERLESS_S"):
+        monkeypatch.setattr(f"lanterncast.controller.store.{patience}", math.inf)
+
+    async def story(rig):
+        commit = await commit_on_each(rig)
+        await rig.until_witness_is_trusted()
+        [etcd] = psutil.Process(rig.seats[0].pid).children()
+        etcd.suspend()
+        rig.kill(1)
+        await assert_holds(rig, commit, 2, 0)
+
+    run_of(3, tmp_path, story)

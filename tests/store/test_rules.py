@@ -81,6 +81,13 @@ def test_an_election_among_all_members_is_never_cut_short():
     assert reason_to_stop(LEADERLESS, dict.fromkeys(range(3), LEADERLESS), 3) is None
 
 
+def test_t69_a_silent_etcd_is_stopped_at_once_if_the_others_need_it_for_a_leader():
+    two, led = dict.fromkeys(range(2), LEADERLESS), Running(OURS, has_leader=True)
+    assert reason_to_stop(LEADERLESS, two, 3, silent=True)[1] == 0 < reason_to_stop(LEADERLESS, two, 3)[1]
+    assert reason_to_stop(LEADERLESS, {0: LEADERLESS, 1: led, 2: led}, 3, silent=True)[1] > 0
+    assert reason_to_stop(LEADERLESS, two | {2: LEADERLESS}, 3, silent=True) is None
+
+
 def test_a_member_of_a_stillborn_cluster_gives_way_to_a_working_one():
     working = Running(Founding("theirs", ("x", "b", "c")), has_leader=True)
     assert reason_to_stop(LEADERLESS, {0: LEADERLESS, 1: working}, 3)[1] == 0

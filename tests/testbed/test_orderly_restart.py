@@ -1,5 +1,7 @@
 """The store's proof across an orderly stop of every role."""
 
+from lanterncast.net.config import load_cluster
+from lanterncast.net.connections import listen
 from tests.testbed.rig import Command
 from tests.testbed.test_machines import MACHINES, folder, start_air, start_all  # noqa: F401
 
@@ -21,4 +23,16 @@ def test_two_of_three_controllers_go_on_after_every_role_has_ended_with_the_run(
             machine.named(f"lc {name}")
     second = start_air(start, folder, program=("-c", AT_ONCE)).until_ready()
     second.stop()
+    assert second.epochs()[0] >= first.epochs()[-1]
+
+
+def test_t66_a_controller_that_cannot_start_does_not_end_the_run(start, folder):  # noqa: F811
+    first, machines = start_all(start, folder)
+    first.let_frames_pass(300)
+    first.stop()
+    assert [machine.wait() for machine in machines.values()] == [0] * len(MACHINES)
+
+    with listen(load_cluster(folder).controllers[2].store):
+        second, _ = start_all(start, folder)
+        second.stop(exit_code=1)  # A node has crashed.
     assert second.epochs()[0] >= first.epochs()[-1]

@@ -122,6 +122,13 @@ class Cluster(Struct, frozen=True, forbid_unknown_fields=True):
     def head_ends(self) -> tuple[Address, ...]:
         return (self.head_end, self.standby) if self.standby else (self.head_end,)
 
+    @property
+    def hosts(self) -> set[str]:
+        """Every name and address that a role listens on or dials."""
+        places = (self.front, self.hub, self.conductor, *self.head_ends, *(c.store for c in self.controllers))
+        named = ((group.shard.host, group.host, group.viewer_host) for group in self.groups)
+        return {place.host for place in places}.union(*named)
+
     def placed(self, mesh: Mesh) -> "Cluster":
         """With `relays` and `relay_groups` both filled in for this mesh."""
         ids, relays = [site.id for site in mesh.relays], self.relays

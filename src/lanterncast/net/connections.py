@@ -17,9 +17,9 @@ from collections.abc import Awaitable, Callable, Sequence
 from contextlib import ExitStack, suppress
 from typing import Any
 
-from lanterncast.model.errors import UserError
+from lanterncast.model.errors import Unavailable, UserError
 from lanterncast.model.hosts import is_loopback
-from lanterncast.net import tls
+from lanterncast.net import names, tls
 from lanterncast.net.config import LOOPBACK, Address
 
 MAX_HANDSHAKES = 1024
@@ -49,19 +49,19 @@ def bind(address: Address) -> socket.socket:
         family, place = _listening_place(address)
         bound = socket.socket(family)
     except (OSError, UnicodeError) as error:
-        raise UserError(f"cannot listen on {address}: {error}") from error
+        raise Unavailable(f"cannot listen on {address}: {error}") from error
     try:
         bound.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         bound.bind(place)
     except OSError as error:
         bound.close()
-        raise UserError(f"cannot listen on {address}: {error.strerror}") from error
+        raise Unavailable(f"cannot listen on {address}: {error.strerror}") from error
     return bound
 
 
 def _listening_place(address: Address) -> tuple[socket.AddressFamily, Any]:
     """Many systems list a machine's own name as loopback. The others know it by some other address."""
-    family, _, _, _, place = socket.getaddrinfo(address.host, address.port, type=socket.SOCK_STREAM)[0]
+    family, place = names.places_blocking(address)[0]
     if is_loopback(str(place[0])) and not is_loopback(address.host):
         own_name = address.host.lower().partition(".")[0] == socket.gethostname().lower().partition(".")[0]
         if own_name or place[0] == _DEBIAN_OWN_NAME:
@@ -75,7 +75,7 @@ def listen(address: Address) -> socket.socket:
         listener.listen(MAX_QUEUED)
     except OSError as error:
         listener.close()
-        raise UserError(f"cannot listen on {address}: {error.strerror}") from error
+        raise Unavailable(f"cannot listen on {address}: {error.strerror}") from error
     listener.setblocking(False)
     return listener
 
@@ -97,7 +97,7 @@ def listens_at(own: Address, dialled: Address) -> bool:
 
     def resolved(address: Address) -> set[object]:
         try:
-            return {found[4][0] for found in socket.getaddrinfo(address.host, address.port)}
+            return {place[0] for _, place in names.places_blocking(address)}
         except (OSError, UnicodeError):
             return {address.host}
 
@@ -214,14 +214,9 @@ async def dial_once(
     address: Address, secret: str, name: str, handshake_s: float = HANDSHAKE_S, *, near: bool = False
 ) -> socket.socket:
     loop = asyncio.get_running_loop()
-    try:
-        found = socket.getaddrinfo(
-            address.host, address.port, 0, socket.SOCK_STREAM, 0, socket.AI_NUMERICHOST
-        )
-    except socket.gaierror:
-        found = await loop.getaddrinfo(address.host, address.port, type=socket.SOCK_STREAM)
+    found = await names.places(address)
     with ExitStack() as on_failure:
-        beside = _connect_beside(found[0][4], secret) if near or address.host == LOOPBACK else None
+        beside = _connect_beside(found[0][1], secret) if near or address.host == LOOPBACK else None
         connection = on_failure.enter_context(beside or await _connect_far(found))
         # Giving up on a slow peer here could follow its admission, and it would take that for our death.
         async with asyncio.timeout(None if near else handshake_s):
@@ -232,9 +227,9 @@ async def dial_once(
     return connection
 
 
-async def _connect_far(found: Sequence[tuple[Any, ...]]) -> socket.socket:
+async def _connect_far(found: Sequence[names.Place]) -> socket.socket:
     """To the first of a name's addresses that answers."""
-    for family, *_, place in found:
+    for family, place in found:
         with suppress(OSError), ExitStack() as on_failure:
             connection = on_failure.enter_context(socket.socket(family))
             connection.setblocking(False)
@@ -245,15 +240,22 @@ async def _connect_far(found: Sequence[tuple[Any, ...]]) -> socket.socket:
     raise ConnectionError("unreachable")  # which is not the same as slow
 
 
+def _connect_far_blocking(found: Sequence[names.Place]) -> socket.socket:
+    for _, place in found:
+        with suppress(OSError):
+            return socket.create_connection(place[:2], CONNECT_S)
+    raise ConnectionError("unreachable")
+
+
 def dial_blocking(address: Address, secret: str, name: str, *, near: bool) -> socket.socket:
     """As `dial`, for a relay: starting an event loop would add a fifth to its memory."""
     while True:
         with suppress(OSError), ExitStack() as on_failure:
-            place = socket.getaddrinfo(address.host, address.port, type=socket.SOCK_STREAM)[0][4]
-            if near and (connection := _connect_beside(place, secret)):
+            found = names.places_blocking(address)
+            if near and (connection := _connect_beside(found[0][1], secret)):
                 _tune(on_failure.enter_context(connection))
             else:
-                far = socket.create_connection((address.host, address.port), CONNECT_S)
+                far = _connect_far_blocking(found)
                 _tune(on_failure.enter_context(far))
                 far.settimeout(HANDSHAKE_S)
                 secured = on_failure.enter_context(tls.context(secret, server=False).wrap_socket(far))

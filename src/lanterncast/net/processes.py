@@ -16,7 +16,7 @@ from typing import Any
 
 import psutil
 
-from lanterncast.model.errors import UserError
+from lanterncast.model.errors import Unavailable, UserError
 from lanterncast.net.reporting import Failed, report_through, tell_conductor
 
 STUCK_S = 6
@@ -186,7 +186,9 @@ def _last_words(error: BaseException) -> Failed | None:
     """For an error that is no fault of the program's, even from inside a task group."""
     if isinstance(error, BaseExceptionGroup):
         return next(filter(None, map(_last_words, error.exceptions)), None)
-    return Failed(str(error), isinstance(error, OSError)) if isinstance(error, UserError | OSError) else None
+    if not isinstance(error, UserError | OSError):
+        return None
+    return Failed(str(error), isinstance(error, OSError), isinstance(error, Unavailable | OSError))
 
 
 def fork(name: str, main: Callable[[], object], notes: socket.socket) -> int:

@@ -95,6 +95,8 @@ class Failed(Struct, frozen=True, tag=True, array_like=True):
     reason: str
     may_pass: bool = False
     """The system was short of something, such as files or memory."""
+    is_local: bool = False
+    """The trouble is that of the node's own machine."""
 
 
 class Scripted(Struct, frozen=True, tag=True, array_like=True):

@@ -55,6 +55,8 @@ log = logging.getLogger(__name__)
 class Conductor:
     def __init__(self, cluster: Cluster, mesh: Mesh, job: Job, place: RecordPlace) -> None:
         self.live = LiveRun(cluster, mesh)
+        if job.open_ended:
+            self.live.can_do_without = self._can_do_without
         self.ran_out = False
         """A run without a scenario has lasted as long as one can, so another must follow."""
         self._place = place

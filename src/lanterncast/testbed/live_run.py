@@ -112,6 +112,8 @@ class LiveRun:
         """How many nodes have been killed or paused with nobody asking, by cause."""
         self.restarts: Sequence[float] = ()
         self.ending = self.halted = False
+        self.can_do_without: Callable[[Sequence[Role]], bool] = lambda roles: False
+        """Whether the run may start though these roles are missing."""
 
         self._cluster, self._mesh = cluster, mesh
         self._lag_frames, self._late_frames = (max(mesh.radio.frames(s), 1) for s in (LAG_S, LATE_S))
@@ -122,6 +124,7 @@ class LiveRun:
         self._first_fault: str | None = None
         self._viewer_ports = {relay: at[1] for relay, at in Ways.planned(cluster, mesh).addresses.items()}
         self._shards: set[Role] = set()
+        self._failing: set[Role] = set()
         self._whys: dict[Role, str] = {}
         """Why the conductor has hung up on a role."""
         self.rostered: set[Role] = set()
@@ -325,10 +328,12 @@ class LiveRun:
                     self._tell_head_ends_of_sources()
                 if not standing_by and not self.ending:
                     self.record.source_on_air(self.frame, lineup.on_air + 1)
+            case Failed(reason, is_local=True) if not (self.ending or self._cannot_start_without(role)):
+                log.error("%s", reason)
             case Failed(reason):
                 self.fail(reason)
             case Changed(state=state, cause=cause) if not self.ending:
-                if state is State.DEAD and cause == "crash" and self.first_frame is None:
+                if state is State.DEAD and cause == "crash" and self._cannot_start_without(role):
                     self.fail(f"a process of {role} has crashed")
                 self.faults.hear_keeper(role, message)
             case Obeyed(number):
@@ -348,6 +353,15 @@ class LiveRun:
         elif not self.ending:
             log.error("%s", reason)
         return self.first_frame is None
+
+    def _cannot_start_without(self, failing: Role) -> bool:
+        """A controller or a head-end that fails as the run starts counts as one that has not come."""
+        if self.first_frame is not None:
+            return False
+        if failing.kind not in ("controller", "head-end"):
+            return True
+        self._failing.add(failing)
+        return not self.can_do_without([*self._failing.union(self.absent)])
 
     def _take_roster(self, role: Role, roster: Roster) -> None:
         self._viewer_ports.update(roster.viewer_ports)

@@ -23,7 +23,7 @@ from lanterncast.controller.store import files
 from lanterncast.controller.store.files import MARK, SALVAGE, Damage, Mark
 from lanterncast.controller.store.keys import Contents, revision_of
 from lanterncast.model.durable import sync
-from lanterncast.model.errors import UserError
+from lanterncast.model.errors import Unavailable
 from lanterncast.wire.store import Level
 
 RELEASED_DATA = "etcd"
@@ -50,7 +50,7 @@ class Disk:
             self._claim()
         except OSError as error:
             if error.errno not in _NO_ROOM:
-                raise UserError(f"{folder}: {error.strerror}") from error
+                raise Unavailable(f"{folder}: {error.strerror}") from error
 
     def close(self) -> None:
         self._writer.shutdown()
@@ -116,7 +116,7 @@ class Disk:
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError as error:
             os.close(descriptor)
-            raise UserError(f"{self.folder}: in use by another controller") from error
+            raise Unavailable(f"{self.folder}: in use by another controller") from error
         self._folder_fd = descriptor
 
     def _make_room(self) -> None:

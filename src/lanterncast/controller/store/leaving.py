@@ -26,11 +26,14 @@ def reason_to_stop(
     stragglers: int = 0,
     slow_starts: int = 0,
     witnesses_there: int = 1,
+    *,
+    silent: bool = False,
 ) -> tuple[str, float] | None:
     """For a member without a leader: why it should stop, and for how many seconds that must stay true.
 
     `stragglers` have neither answered nor refused, so they may be members that are only slow.
     `slow_starts`: so many of this controller's members in a row have ended before they could serve.
+    `silent`: its etcd has left the last probe unanswered.
     """
     running = [status for status in statuses.values() if isinstance(status, Running)]
     for status in led_members(statuses, seats).values():
@@ -53,6 +56,8 @@ def reason_to_stop(
         return "the members that are left name a leader that is gone", STUCK_S
     if own.starting and not witnesses_there and fellows < len(statuses) - len(troubles_of(statuses)) == seats:
         return "with no witness this cluster cannot begin, but one of every controller can", STRAGGLER_S
+    if len(running) < seats and silent:
+        return "etcd does not answer, and the others cannot elect a leader without it", 0
     if len(running) < seats:
         return "the members that are left cannot elect a leader", LEADERLESS_S
     return None

@@ -74,6 +74,10 @@ class Member:
         return self._copying.trouble
 
     @property
+    def is_silent(self) -> bool:
+        return self._missed_probes > 0
+
+    @property
     def hangs(self) -> bool:
         """Counting probes, not time, keeps a pause of the whole controller from looking like this."""
         return self._missed_probes >= MISSED_PROBES

@@ -39,7 +39,7 @@ from lanterncast.controller.store.statuses import Running, Status
 from lanterncast.controller.store.waiting import Place, Wait, WayIn
 from lanterncast.controller.store.waits import report_waits
 from lanterncast.controller.store.witness import Witnesses
-from lanterncast.model.errors import UserError
+from lanterncast.model.errors import Unavailable
 from lanterncast.net.config import Cluster
 from lanterncast.net.connections import listen, serve
 from lanterncast.net.transport import packed, receive
@@ -139,7 +139,7 @@ class Store:
             false_starts = false_starts + 1 if complaint else 0
             if false_starts and false_starts % MAX_FALSE_STARTS == 0:
                 if way_in.seed is not None:
-                    raise UserError(f"{self._binary.path} does not start: {complaint}")
+                    raise Unavailable(f"{self._binary.path} does not start: {complaint}")
                 log.warning("controller %d cannot rejoin the store: %s", self._seat, complaint)
 
     async def _serve(self, way_in: WayIn, tasks: asyncio.TaskGroup) -> str | None:
@@ -222,6 +222,7 @@ class Store:
                     self._roll.stragglers,
                     self._slow_starts,
                     self.witnesses.present,
+                    silent=member.is_silent,
                 )
             if verdict != held:
                 held, since = verdict, time.monotonic()

@@ -21,7 +21,7 @@ from lanterncast.model.scenario import MAX_SECONDS, Scenario
 from lanterncast.testbed import backlog, folders, record_place
 from lanterncast.testbed.folders import make_way_for_record
 from lanterncast.testbed.job import Job
-from tests.testbed.rig import LEAN, eventually, write_scenario
+from tests.testbed.rig import LEAN, Command, eventually, write_scenario
 
 RELEASED = Path(__file__).parent.parent / "released"
 
@@ -391,6 +391,30 @@ def test_a_record_that_is_renamed_while_its_run_goes_on_stays_whole(start, ladde
     was, run.record = run.record, run.record.rename(tmp_path / "opening night")
     run.let_frames_pass(250)
     assert run.stop()["whole"] and not was.exists()
+
+
+AS_AFTER_SETCAP = """
+import contextlib, ctypes, os, pathlib, tempfile
+from lanterncast.model.scenario import Scenario
+from lanterncast.testbed.job import Job
+from lanterncast.testbed.record_place import RecordPlace
+if not os.getuid():
+    with contextlib.suppress(OSError):
+        os.setuid(65534)
+ctypes.CDLL(None).prctl(4, 0, 0, 0, 0)  # PR_SET_DUMPABLE
+with tempfile.TemporaryDirectory(dir="/tmp") as folder, contextlib.ExitStack() as afterwards:
+    place = RecordPlace(Job(Scenario(1), pathlib.Path(folder, "record")), afterwards)
+    place.claim()
+    if not os.fork():
+        os._exit(not os.access(place.path, os.W_OK))
+    assert os.wait()[1] == 0
+"""
+
+
+def test_the_recorder_finds_the_folder_though_python_has_been_given_a_capability(start):
+    """D35."""
+    command = start(kind=Command, program=("-c", AS_AFTER_SETCAP))
+    assert command.wait() == 0, command.stderr
 
 
 TURNS_READ_ONLY = """

@@ -25,6 +25,7 @@ DISK_S = 0.25
 
 _HANDLED = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGCHLD)
 _PR_SET_PDEATHSIG = 1
+_PR_SET_DUMPABLE = 4
 _PR_SET_NAME = 15
 _PR_SET_CHILD_SUBREAPER = 36
 _prctl = ctypes.CDLL(None, use_errno=True).prctl
@@ -39,6 +40,11 @@ def die_with_parent() -> None:
 def adopt_orphans(adopting: bool) -> None:
     """Makes this process the parent of its children's orphans, so that it can wait for them too."""
     _prctl(_PR_SET_CHILD_SUBREAPER, adopting, 0, 0, 0)
+
+
+def open_to_children() -> None:
+    """Lets them follow its descriptors in /proc, which a Python that `setcap` has privileged would not."""
+    _prctl(_PR_SET_DUMPABLE, 1, 0, 0, 0)
 
 
 def give_way() -> None:

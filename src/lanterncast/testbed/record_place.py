@@ -19,6 +19,7 @@ from pathlib import Path
 
 from lanterncast.model.durable import in_time, make_folder
 from lanterncast.model.record import check_unused
+from lanterncast.net.processes import open_to_children
 from lanterncast.testbed import folders
 from lanterncast.testbed.backlog import audit_in_turn, unaudited
 from lanterncast.testbed.folder_lock import locked, mark_as_leaving
@@ -34,6 +35,7 @@ log = logging.getLogger(__name__)
 class RecordPlace:
     def __init__(self, job: Job, afterwards: ExitStack) -> None:
         """Make it before the recorder is forked. `path` is good until `afterwards` is closed."""
+        open_to_children()
         self._descriptor = os.open(os.devnull, os.O_PATH)
         afterwards.callback(os.close, self._descriptor)
         self.path = Path("/proc/self").resolve() / f"fd/{self._descriptor}"

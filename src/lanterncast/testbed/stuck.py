@@ -26,10 +26,10 @@ async def watch_main_threads(pids: Callable[[], Collection[int]], notice: Callab
 
 
 def is_busy(pid: int) -> bool:
-    """Whether any of its threads is running, or waits for a core."""
+    """Whether any of its threads is running or waits for a core, or the main one is being paged in."""
     with suppress(psutil.Error):
-        threads = psutil.Process(pid).threads()
-        return any(psutil.Process(thread.id).status() == psutil.STATUS_RUNNING for thread in threads)
+        states = {thread.id: psutil.Process(thread.id).status() for thread in psutil.Process(pid).threads()}
+        return psutil.STATUS_RUNNING in states.values() or states.get(pid) == psutil.STATUS_DISK_SLEEP
     return False
 
 

@@ -17,7 +17,7 @@ def test_a_large_seed_is_not_sent_again_while_etcd_is_still_reading_it():
     async def call(method, **request):
         calls.append(method)
         await asyncio.sleep(0.3 * (method == "kv/txn"))
-        return {}
+        return {"header": {"revision": 1}}
 
     async def story():
         client = Client(SimpleNamespace(call=call, ended=asyncio.Future()), None)

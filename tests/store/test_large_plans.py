@@ -1,27 +1,56 @@
 """Plans near the stated limit, on real processes."""
 
+import asyncio
 import base64
 import random
 
 import pytest
 from msgspec import structs
 
-from benchmarks.store_rig import commit_of
+from benchmarks.store_rig import PATIENCE_S, commit_of
 from lanterncast.controller.effects import StoreRead, StoreSwapped
 from tests.store.stories import commit_on_each, run_of
 
 pytestmark = pytest.mark.real_time
 
 
+def padded(epoch, size):
+    padding = base64.b85encode(random.Random(epoch).randbytes(size)).decode()
+    return structs.replace(commit_of(epoch), mesh_fingerprint=padding)
+
+
+@pytest.mark.parametrize("sizes", [[4_300_000], [250_000] * 18], ids=["one", "many"])
+def test_plans_of_over_4_mib_reach_a_member_that_rejoins_and_outlast_a_founding(sizes, tmp_path, monkeypatch):
+    """T71. How long that takes is not the point."""
+    monkeypatch.setattr("lanterncast.controller.store.store.DEADLINE_S", PATIENCE_S)
+
+    async def newest(rig, seat):
+        while not isinstance(seen := await rig.read(seat), StoreRead):
+            await asyncio.sleep(0.05)
+        return seen
+
+    async def story(rig):
+        last = await commit_on_each(rig)
+        for size in sizes:
+            last = padded(last.plan.epoch + 1, size)
+            while (seen := await newest(rig, 0)).commit != last:
+                await rig.swap(0, seen, last)
+        for seats in ([1], rig.all):
+            rig.kill(*seats)
+            await rig.start(*seats)
+            while (await newest(rig, 1)).commit != last:
+                await asyncio.sleep(0.05)
+
+    run_of(3, tmp_path, story)
+
+
 @pytest.mark.xfail(strict=False, reason="T60: it takes longer than the second in which a swap is answered")
 def test_a_plan_of_nearly_8_mib_is_committed(tmp_path):
-    padding = base64.b85encode(random.Random(0).randbytes(7_500_000)).decode()
-
     async def story(rig):
         last = await commit_on_each(rig)
         while not isinstance(seen := await rig.read(0), StoreRead):
             pass
-        large = structs.replace(commit_of(last.plan.epoch + 1), mesh_fingerprint=padding)
+        large = padded(last.plan.epoch + 1, 7_500_000)
         return await rig.swap(0, seen, large)
 
     assert isinstance(run_of(3, tmp_path, story), StoreSwapped)

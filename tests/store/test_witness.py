@@ -22,19 +22,28 @@ from tests.store.stories import (
 pytestmark = pytest.mark.real_time
 
 
-@with_controllers(3)
-async def test_a_rebooted_machine_with_an_old_disk_cannot_vouch_for_a_lagging_member(rig):
+async def commit_past_an_old_disk_and_a_lagging_member(rig):
+    """Neither controller 0's old disk nor controller 2 has it."""
     rig.remember_disks(0)
     await rig.isolate(2)
-    commit = await rig.commit(0, mark=7)
-    rig.kill(0, 1)
-    rig.reboot(0)
-    await rig.start(0, disk="old")
-    await rig.isolate(2, isolated=False)
+    return await rig.commit(0, mark=7)
+
+
+async def waits_for_controller_1(rig, commit):
     await nobody_commits(rig, 0, 2)
     await nobody_commits(rig, 0, 2)
     await rig.start(1)
     await assert_holds(rig, commit, 0, 1, 2)
+
+
+@with_controllers(3)
+async def test_a_rebooted_machine_with_an_old_disk_cannot_vouch_for_a_lagging_member(rig):
+    commit = await commit_past_an_old_disk_and_a_lagging_member(rig)
+    rig.kill(0, 1)
+    rig.reboot(0)
+    await rig.start(0, disk="old")
+    await rig.isolate(2, isolated=False)
+    await waits_for_controller_1(rig, commit)
 
 
 @with_controllers(3)
@@ -72,9 +81,7 @@ async def test_all_machines_lose_power_and_two_go_on_though_the_head_end_has_cra
 
 @with_controllers(3)
 async def test_a_head_end_that_lost_power_too_proves_nothing(rig):
-    rig.remember_disks(0)
-    await rig.isolate(2)
-    commit = await rig.commit(0, mark=7)
+    commit = await commit_past_an_old_disk_and_a_lagging_member(rig)
     cut_power(rig, 0, 1)
     rig.kill_head_end(reboot=True)
     rig.start_head_end()
@@ -147,10 +154,7 @@ async def test_a_head_end_that_was_away_while_there_were_two_does_not_pass_for_t
     rig.start_head_end()
     await rig.start(0, disk="empty")
     await rig.start(2)
-    await nobody_commits(rig, 0, 2)
-    await nobody_commits(rig, 0, 2)
-    await rig.start(1)
-    await assert_holds(rig, commit, 0, 1, 2)
+    await waits_for_controller_1(rig, commit)
 
 
 @with_controllers(3)

@@ -11,13 +11,12 @@ import asyncio
 import contextlib
 import os
 import time
-from base64 import b64decode
 from collections.abc import Awaitable, Callable
 
 import msgspec
 
 from lanterncast.controller.effects import StoreFailed, StoreRead, StoreSwapped, SwapStore
-from lanterncast.controller.store import keys
+from lanterncast.controller.store import keys, parts
 from lanterncast.controller.store.etcd import Etcd, EtcdError, Json
 from lanterncast.controller.store.keys import Contents, Entry, Version
 
@@ -44,7 +43,7 @@ class Client:
             await self._write(
                 "kv/txn",
                 compare=[{"key": keys.REVISION, "target": "VERSION", "version": 0}],
-                success=[_put(key, value) for key, value in seed.items()],
+                success=list(parts.puts(seed)),
             )
 
     async def open(self) -> None:
@@ -78,12 +77,12 @@ class Client:
     async def swap(self, swap: SwapStore) -> StoreSwapped | StoreFailed:
         version = Version(max(swap.revision + 1, self._base_revision), swap.head, os.urandom(8))
         written = msgspec.msgpack.encode(version)
-        changes = [_put(keys.REVISION, b"%d" % version.revision), _put(keys.HEAD, written)]
+        changes = list(parts.puts({keys.REVISION: b"%d" % version.revision, keys.HEAD: written}))
         if swap.commit:
             entry = Entry.of(swap.commit, swap.head.run_id)
             kept_from = keys.epoch_key(max(entry.epoch - keys.KEPT_EPOCHS + 1, 0))
             changes += [
-                _put(keys.epoch_key(entry.epoch), msgspec.msgpack.encode(entry)),
+                *parts.puts({keys.epoch_key(entry.epoch): msgspec.msgpack.encode(entry)}),
                 {"request_delete_range": {"key": keys.epoch_key(0), "range_end": kept_from}},
             ]
         answer, attempts = await self._write(
@@ -93,7 +92,7 @@ class Client:
             failure=[{"request_range": {"key": keys.HEAD}}],
         )
         if not answer.get("succeeded"):
-            found = _contents(answer["responses"][0].get("response_range", {}))
+            found = parts.joined(answer["responses"][0].get("response_range", {}).get("kvs", []))
             if found.get(keys.HEAD) != written:
                 return StoreFailed(refused=attempts == 1)
         await self._note_settled(version)
@@ -121,7 +120,7 @@ class Client:
         return [msgspec.msgpack.decode(value, type=Entry) for value in found.values()]
 
     async def _range(self, key: bytes, end: bytes = b"") -> Contents:
-        return _contents(await self._etcd.call("kv/range", key=key, range_end=end, serializable=True))
+        return (await parts.read_range(self._etcd, key, end))[0]
 
     async def _write(self, method: str, **request: object) -> tuple[Json, int]:
         """The first answer, and how many attempts were made.
@@ -157,15 +156,4 @@ class Client:
 
 async def changes_in(etcd: Etcd, since: int) -> tuple[Contents, int]:
     """What a member holds that is newer than etcd's own revision `since`, settled or not, and its latest."""
-    answer = await etcd.call(
-        "kv/range", key=b"\0", range_end=b"\0", min_mod_revision=since + 1, serializable=True
-    )
-    return _contents(answer), int(answer["header"]["revision"])
-
-
-def _put(key: bytes, value: bytes) -> Json:
-    return {"request_put": {"key": key, "value": value}}
-
-
-def _contents(answer: Json) -> Contents:
-    return {b64decode(pair["key"]): b64decode(pair["value"]) for pair in answer.get("kvs", ())}
+    return await parts.read_range(etcd, b"\0", b"\0", since)

@@ -27,6 +27,9 @@ That was still dark for over 3 s, for three reasons.
 In the simulator a fall to 0.45 to 0.8 Mbps is dark for 1.4 to 2.7 s. On real processes, with `tc tbf` at 0.8 Mbps, it was dark for all 15 s that were watched, and now for 2.7 s.
 The next try of a second layer made it dark again for nearly 2 s.
 
-**What is left.** A feed of the base layer goes both as a datagram and on the connection, which takes about 0.8 Mbps on a real network. So 0.65 Mbps was dark for 6.7 s, and 0.8 behind a router with 1 MB of buffer for over 8.
-Sending it only once would halve that, but make every lost packet look like a queue; it was not built.
-Only the head-end's log names the line, and not the page or the record, so the audit takes what it does to a switch for the system's fault. That is an expected failure.
+On a real network 0.65 Mbps was still dark for 6.7 s, and another tester had seen 0.8 dark for good. A feed of the base layer went both as a datagram and on the connection, which takes about 1 Mbps.
+So there is now a step below that, in which it goes only once. The tester's script gives one wait of 2.1 s. The layers return a second later for it, and a lost packet at that step costs a round trip.
+
+That tester also saw, by reading, that any one late report began the wait for the next layer anew, so that a line with jitter might never get it. Only a queue that stands does so now.
+
+**What is left.** Only the head-end's log names the line, and not the page or the record, so the audit takes what it does to a switch for the system's fault. That is an expected failure.

@@ -7,7 +7,7 @@ import pytest
 
 from lanterncast.head_end.lines import RETRY_S, Lines
 from lanterncast.head_end.peer import Peer
-from lanterncast.wire.cable import GATEWAY, Feed, Grant, Report, Stamp
+from lanterncast.wire.cable import DRAINING, GATEWAY, LEAN, Feed, Grant, Report, Stamp
 from lanterncast.wire.tenure import Arbiters
 from tests.simulation.stories import layers_at, running, sketch
 
@@ -73,18 +73,32 @@ def test_f27_the_next_head_end_does_not_flood_a_thin_line(head_ends, tmp_path, m
             assert not city.dark()
 
 
-def layers_fed(lags, *, restarted=False, cap=None):
+def feed_of(frame):
+    return Feed(Stamp(1, 0, 9, 0), (), [(layer, 0, b"") for layer in (1, 2, 3, 4)], 0, frame)
+
+
+def layers_fed(lags, *, restarted=False, feeding=True, cap=None):
     """After a report of each of these lags."""
-    lines, packets = Lines(MESH, restarted=restarted), [(layer, 0, b"") for layer in (1, 2, 3, 4)]
+    lines = Lines(MESH, restarted=restarted)
     for place, lag in enumerate(lags):
+        if feeding:
+            list(lines.fit([(GATEWAY, feed_of(100 + 4 * place))]))
         lines.hear(Report(0, 100 + 4 * place, [], feed_lag=lag, feed_cap=cap))
-    [(_, fitted)] = lines.fit([(GATEWAY, Feed(Stamp(1, 0, 9, 0), (), packets, 0, 100 + 4 * len(lags)))])
+    [(_, fitted)] = lines.fit([(GATEWAY, feed_of(110 + 4 * len(lags)))])
     return len(fitted.packets)
 
 
 def test_f27_a_restarted_head_end_sends_the_base_layer_until_the_gateway_says_what_it_had():
     assert layers_fed([], restarted=True) == 1
-    assert [layers_fed([None], restarted=True, cap=cap) for cap in (None, 2, 0)] == [4, 2, 1]
+    assert [layers_fed([None], restarted=True, cap=cap) for cap in (None, LEAN + 2, DRAINING)] == [4, 2, 1]
+
+
+def test_f30_a_standby_goes_on_from_what_the_gateway_has_however_long_that_has_been_prompt():
+    assert layers_fed([1] * 500, restarted=True, feeding=False, cap=LEAN + 2) == 2
+
+
+def test_f24_the_layers_return_to_a_line_with_jitter():
+    assert layers_fed([*range(1, 26, 2)] + ([1] * 9 + [9]) * 20) == 4
 
 
 def test_f24_the_base_layer_waits_only_until_the_flood_has_arrived():
@@ -102,8 +116,8 @@ def test_f24_a_line_that_is_only_long_or_is_catching_up_loses_nothing():
 
 def test_f24_the_layers_return_and_one_that_failed_is_tried_again_after_a_long_wait():
     fills = [*range(1, 26, 2)]
-    assert layers_fed(fills + [1] * 100) == 4
-    fails_at_3 = fills + [1] * 60 + fills
+    assert layers_fed(fills + [1] * 125) == 4
+    fails_at_3 = fills + [1] * 85 + fills
     assert layers_fed(fails_at_3 + [1] * 500) == 2
     assert layers_fed(fails_at_3 + [1] * round(25 * RETRY_S + 100)) == 4
 

@@ -5,12 +5,15 @@ import itertools
 import random
 import socket
 from contextlib import asynccontextmanager
+from unittest.mock import Mock
 
 import pytest
 
 from lanterncast.net import braid, parcels
 from lanterncast.net.braid import Braid
+from lanterncast.net.cables import Cables
 from lanterncast.net.transport import Channel, framed, packed, receive
+from lanterncast.wire.cable import GATEWAY, HEAD_END, LEAN, Feed, Stamp
 
 
 def datagrams_of(number, message, most_bytes=1448):
@@ -86,6 +89,21 @@ def test_the_connection_carries_long_messages_only_when_their_datagrams_fail(mon
             monkeypatch.setattr(parcels, "cut", lambda number, *rest: cut(number + 10**6, *rest))
             assert await bytes_on_the_connection(3 * braid.CREDIT) > 3 * braid.CREDIT * 20_000
             assert len(sender._kept) <= braid.CREDIT
+
+    asyncio.run(asyncio.wait_for(story(), 60))
+
+
+def test_f24_a_lean_feed_goes_once_and_in_its_turn(monkeypatch):
+    async def story():
+        async with two_ends() as (sender, _, heard):
+            cables, cut = Cables(Mock(), HEAD_END, 0, print), Mock(wraps=parcels.cut)
+            cables.plug("gateway 0", sender, near=False)
+            monkeypatch.setattr(parcels, "cut", cut)
+            monkeypatch.setattr("lanterncast.net.cables.packed", lambda feed: packed(b"%d" % feed.frame))
+            for frame, cap in enumerate((None, LEAN, LEAN + 1)):
+                cables.send(GATEWAY, Feed(Stamp(1, 0, 9, 0), (), [], 0, frame, cap))
+            assert [await heard.get() for _ in range(3)] == [b"0", b"1", b"2"]
+            assert [call.args[0] for call in cut.call_args_list] == [2, 4]
 
     asyncio.run(asyncio.wait_for(story(), 60))
 

@@ -232,7 +232,6 @@ class PairedStation(Station):
         self._shooting &= baton is not None
         self._number = baton.picture if baton else tick_at(self._mesh.radio, frame) + 1
         self._has_keyframe, self._picture_frame = False, frame
-        self._lines.take_over()
         # Within the first term only a claim of frame 0 can win, and it has no predecessor.
         tenure, first_frame = self._tenure, frame * (frame >= self._term_frames)
         seqs = baton.seqs if baton else ()

@@ -79,6 +79,13 @@ class Braid(Channel[T]):
         else:
             self._note(_MESSAGE, self._sent, payload)
 
+    def send_once(self, data: bytes) -> None:
+        if self._ours:
+            self._sent += 1
+            self._note(_MESSAGE, self._sent, data[LENGTH.size :])
+        else:
+            super().send_packed(data)
+
     def take(self, payload: bytes) -> None:
         if not self._ours:
             super().take(payload)

@@ -24,8 +24,10 @@ from lanterncast.wire.cable import (
     CONTROLLER,
     GATEWAY,
     HEAD_END,
+    LEAN,
     Alarm,
     Committed,
+    Feed,
     HeadEndStatus,
     Heartbeat,
     Message,
@@ -87,20 +89,20 @@ class Cables:
             detours = self._detours
             self._kept[-1].append((to, message))
             self._send_round(detours, to, message)
-        data = packed(message)
+        data, once = packed(message), isinstance(message, Feed) and message.cap == LEAN
         for name in self._peers:
             if is_among(name, (to,)) and name not in detours:
-                self._put(name, data)
+                self._put(name, data, once=once)
 
     def _send_round(self, detours: Mapping[str, Route], to: str, message: Message) -> None:
         for name, route in detours.items():
             if is_among(name, (to,)) and not self._is_blocked(name):
                 self._put(route[0], packed(Routed(self._name, route[1:], message)))
 
-    def _put(self, name: str, data: bytes) -> None:
+    def _put(self, name: str, data: bytes, *, once: bool = False) -> None:
         channel = self._peers.get(name)
         if channel and not self._is_blocked(name) and channel.unsent_bytes < MAX_BACKLOG_BYTES:
-            channel.send_packed(data)
+            (channel.send_once if once else channel.send_packed)(data)
 
     def _is_blocked(self, name: str) -> bool:
         return self.isolated or is_among(name, self.cut)

@@ -151,6 +151,10 @@ class Channel(asyncio.BufferedProtocol, Generic[T]):
         if self.unsent_bytes > MAX_UNSENT_BYTES:
             self.close()
 
+    def send_once(self, data: bytes) -> None:
+        """As `send_packed`, on a line with no room for copies."""
+        self.send_packed(data)
+
     def close(self) -> None:
         if self._transport:
             self._transport.abort()

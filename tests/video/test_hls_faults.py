@@ -9,7 +9,7 @@ from lanterncast.video.downloads import Downloads
 from lanterncast.video.inlets import Inlet
 from tests.video.clips import write_video
 from tests.video.test_feeds import ffmpeg, needs_ffmpeg
-from tests.video.test_hls import live, master, playlist, site, write_programme  # noqa: F401
+from tests.video.test_hls import live, master, pictures, playlist, site, write_programme  # noqa: F401
 
 pytestmark = needs_ffmpeg
 
@@ -112,3 +112,14 @@ def test_e47_an_idle_variant_whose_encoder_has_begun_again_is_not_waited_for_lon
     stream.open({})
     stream.open({})
     assert opened[1][1] == 4 + hls.LATER_SEGMENTS
+
+
+@pytest.mark.parametrize("status", [404, 500])
+@pytest.mark.parametrize("names", ["xv", "vx"])
+def test_e50_a_variant_whose_segments_cannot_be_had_is_left_out(tmp_path, names, status):
+    write_programme(tmp_path)
+    (tmp_path / "cdn/x.m3u8").write_text((tmp_path / "cdn/v.m3u8").read_text().replace("\nv", "\ngone"))
+    variants = "".join(f"#EXT-X-STREAM-INF:BANDWIDTH=1\n{name}.m3u8\n" for name in names)
+    (tmp_path / "cdn/all.m3u8").write_text(f"#EXTM3U\n{variants}")
+    with site(tmp_path, lambda asked: "gone" in asked.path and (status, {}, "")) as cdn:
+        assert pictures(f"{cdn}/cdn/all.m3u8") == 45

@@ -68,15 +68,31 @@ class Hls:
         self._joined: dict[str, _Live | None] = {}
         """This connection's playlists, by address."""
         self._sounds: list[str] = []
+        self._pictures: list[tuple[int, set[str]]] = []
+        """The variants that this connection has joined: the place of each, and what it names."""
+        self._unplayable: set[int] = set()
+        self._probed: str | None = None
+        """While it opens, the segment that FFmpeg last asked for."""
         self._is_outdated = threading.Event()
         """A track that this connection lacks has come back, or the connection is over."""
 
     def open(self, segment_options: dict[str, str]) -> InputContainer:
-        self._joined, self._variants, self._downloads.timeout_s = {}, {}, self._timeout_s[0]
-        self._is_outdated = threading.Event()
+        """FFmpeg gives up on all variants if the first segment of one fails, so that one is left out."""
+        self._is_outdated, self._unplayable = threading.Event(), set()
         options = {"http_persistent": "0", "http_multiple": "0"} | _ANY_NAME
         options["seg_format_options"] = ":".join(map("=".join, segment_options.items()))
-        container = av.open(self._url, format="hls", container_options=options, io_open=self._open)
+        while True:
+            self._joined, self._variants, self._downloads.timeout_s = {}, {}, self._timeout_s[0]
+            self._pictures, self._probed = [], ""
+            try:
+                container = av.open(self._url, format="hls", container_options=options, io_open=self._open)
+                break
+            except (av.FFmpegError, OSError):
+                blamed = {place for place, names in self._pictures if self._probed in names}
+                if not 0 < len(blamed) < len(self._pictures):
+                    raise
+                self._unplayable |= blamed
+        self._probed = None
         self._downloads.timeout_s = self._timeout_s[1]
         for url, is_left_out in self._variants.items():
             if is_left_out and (url in self._sounds or not container.streams.video):
@@ -101,17 +117,22 @@ class Hls:
         if live := self._joined.get(url):
             return io.BytesIO(self._reloaded(url, live).encode())
         if self._joined and url not in self._variants:
+            self._probed = None if self._probed is None else url.removeprefix(_ENCRYPTED)
             return PiecesReader(self._segment(url, options))
         self._joined[url] = None
+        if self._variants.get(url) or (place := len(self._joined)) in self._unplayable:
+            self._variants[url] = True
+            return io.BytesIO()
         try:
-            return io.BytesIO(
-                b"" if self._variants.get(url) else self._join(url, self._first_playlist(url)).encode()
-            )
+            text = self._join(url, self._first_playlist(url))
         except (OSError, ValueError):
             if url not in self._variants:
                 raise
             self._variants[url] = True
             return io.BytesIO()  # FFmpeg plays another.
+        if url in self._variants and url not in self._sounds:
+            self._pictures.append((place, set(_NAMES.findall(text))))
+        return io.BytesIO(text.encode())
 
     def _join(self, url: str, text: str) -> str:
         if "#EXT-X-STREAM-INF" in text:
@@ -186,6 +207,8 @@ class Hls:
         try:
             yield from pieces
         except OSError:
+            if self._probed is not None and len(self._pictures) > 1:
+                raise
             self._playlist(self._url)
 
 

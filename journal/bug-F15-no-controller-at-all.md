@@ -23,8 +23,22 @@ In the 2 s after 20 trunk relays and all controllers died, watching cost it 310 
 | Case | Why it must wait |
 |---|---|
 | The frame is too crowded for the rescue to reach a relay | That takes a new plan, and no plan may run that a majority has not committed. |
-| The only head-end restarts | It cannot tell the newest commit from an older one that a minority shows it, and to stamp an older one would break promise 2. [A standby](../docs/head-ends.md) remembers. |
+| The only head-end restarts, and a gateway has restarted too or is away | It cannot tell the newest commit from an older one that a minority shows it, and to stamp an older one would break promise 2. [A standby](../docs/head-ends.md) remembers. |
 
 For the second, take two histories in which the gateway restarts with the head-end, and only controller 2 is left, holding epoch 5. In one, the other two had committed and run epoch 7 while it was cut off.
 The head-end, the gateway and controller 2 see the same in both, so whatever they stamp in one they stamp in the other, where 5 and 6 have been overtaken. Epoch 7 may never have been committed.
-If every gateway has stayed up, they could vouch for the newest stamp, as they do for a standby. That narrower case is not impossible, and was not built. It is an expected failure beside the other tests.
+That case is an expected failure beside the other tests.
+
+## If every gateway has stayed up
+
+Stamps reach the air only through gateways. So a lone head-end that has had no commit for 0.5 s asks them all for their newest stamp, and stamps that epoch's rescue as a `Stopgap`.
+It needs no controller. The first proven commit goes on from the stopgap's stamp.
+
+- A gateway that has answered takes no older feed, since a dead predecessor's may still be on the line.
+- **A first design was unsafe**, and was dropped on paper: to take a surviving controller's commit of the vouched epoch. The predecessor may have settled on a later epoch that no gateway took,
+  so that later commits forget the older lease. The stopgap uses only the installation's lease, which every commit allows for.
+
+**Tests.** tests/wire/test_stopgap_model.py tries every history of 5 frames (once of 6) and 1,500 random ones of 25, and catches six planted bugs. `test_f15_the_only_head_end_restarts_with_no_majority` was a strict expected failure.
+
+**Cost.** Two new messages, 5 bytes in each feed, and a field in each commit. The city has only the base layer until a majority returns.
+The audit and the outside checker still excuse any wait of a restarted head-end with no majority, so only the tests above would see this fail.

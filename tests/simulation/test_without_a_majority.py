@@ -58,11 +58,30 @@ def test_f15_with_no_controller_a_relay_that_restarts_costs_nobody_a_layer(tmp_p
         assert (city.dark(), city.rescues) == ([], [])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug F15 is open for a lone head-end")
-def test_f15_the_only_head_end_restarts_with_no_majority(tmp_path):
+@pytest.mark.parametrize("dead", [[0, 1], [0, 1, 2]])
+def test_f15_the_only_head_end_restarts_with_no_majority(tmp_path, dead):
     with running(sketch("ga"), tmp_path) as city:
-        city.do("kill", controllers=[0, 1], head_end=True)
+        city.do("kill", controllers=dead, head_end=True)
+        for _ in range(2):
+            city.do("restart", head_end=True)
+            city.wait(4)
+            assert (city.dark(), city.rescuing) == ([], True)
+            city.do("kill", head_end=True)
         city.do("restart", head_end=True)
+        city.wait(2)
+        city.do("restart", controllers=["all"])
+        city.wait(5)
+        assert (city.dark(), city.rescuing) == ([], False)
+    assert not city.report.excused and city.report.longest_outage_s < 3
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="F15: nobody is left who knows the newest stamp"
+)
+def test_f15_the_only_head_end_restarts_with_its_gateway_and_no_majority(tmp_path):
+    with running(sketch("ga"), tmp_path) as city:
+        city.do("kill", controllers=[0, 1], head_end=True, relays=["g"])
+        city.do("restart", head_end=True, relays=["g"])
         city.wait(4)
     if not city.report.excused:
         pytest.fail("the wait was not excused")

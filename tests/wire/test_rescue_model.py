@@ -95,29 +95,36 @@ def moves(world, frame, commit):
                 yield ticked(world._replace(head_end=head_end, commits=commits), frame, *choice)
 
 
-def ticked(world, frame, news, alarm, approved=math.inf):
-    head_end = copy.copy(world.head_end)
-    head_end._lessor, head_end._starts = copy.copy(head_end._lessor), list(head_end._starts)
-    head_end._keyframe_requests, head_end.approved_epoch, head_end._frame = [], approved, frame
-    for message in [Committed(news, NONCE)] * bool(news) + [Alarm(frame)] * alarm:
-        head_end.hear(message)
-    feed, status, truth = head_end.tick(frame), head_end.take_status(), set(world.truth)
-    if stamp := feed and feed.stamp:
-        if stamp.epoch > world.commits[-1].plan.epoch + 1:
-            raise BreachError("an epoch was stamped before its commit")
-        known = min((at for at, epoch in truth if epoch == stamp.previous), default=stamp.start)
-        truth |= {(at, stamp.previous) for at in range(known, stamp.start)}
-        truth |= {(at, stamp.epoch) for at in range(stamp.start, stamp.horizon)}
+def check_stamp(stamp, truth, commits):
+    """Returns `truth` with what the stamp claims."""
+    if stamp.epoch > commits[-1].plan.epoch + 1:
+        raise BreachError("an epoch was stamped before its commit")
+    known = min((at for at, epoch in truth if epoch == stamp.previous), default=stamp.start)
+    truth |= {(at, stamp.previous) for at in range(known, stamp.start)}
+    truth |= {(at, stamp.epoch) for at in range(stamp.start, stamp.horizon)}
     frames, epochs = zip(*sorted(truth), strict=True) if truth else ((), ())
     if len(set(frames)) < len(frames) or list(epochs) != sorted(epochs):
         raise BreachError("the stamps are not true of one rising function")
+    return truth
+
+
+def ticked(world, frame, news, alarm, approved=math.inf):
+    head_end = copy.copy(world.head_end)
+    head_end._lessor, head_end._starts = copy.copy(head_end._lessor), list(head_end._starts)
+    head_end.stopgap = None  # `test_stopgap_model` has the gateways that it needs.
+    head_end._keyframe_requests, head_end.approved_epoch, head_end._frame = [], approved, frame
+    for message in [Committed(news, NONCE)] * bool(news) + [Alarm(frame)] * alarm:
+        head_end.hear(message)
+    feed, status, truth = head_end.tick(frame), head_end.take_status(), world.truth
+    if stamp := feed and feed.stamp:
+        truth = check_stamp(stamp, truth, world.commits)
     # A leader uses only these two fields, and of the first only whether it has reached the newest commit.
     running = status.running_epoch * (status.running_epoch >= world.commits[-1].plan.epoch)
     said = HeadEndStatus(NONCE, 0, 0, running, status.rescue)
     if (legacies := world.legacies) is not None:
-        stamped = max((0, *epochs, stamp.epoch if stamp else 0))
+        stamped = max((0, *(epoch for _, epoch in truth), stamp.epoch if stamp else 0))
         legacies = frozenset(each for each in (*legacies, head_end.legacy) if each and each.epoch >= stamped)
-    return World(head_end, world.commits, world.statuses | {said}, frozenset(truth), legacies)
+    return World(head_end, world.commits, world.statuses | {said}, truth, legacies)
 
 
 def check_alarms_suffice(world, frame):

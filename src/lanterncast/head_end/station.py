@@ -41,6 +41,7 @@ from lanterncast.wire.cable import (
     Heartbeat,
     Message,
     Report,
+    Voucher,
     Word,
 )
 from lanterncast.wire.tenure import Arbiters
@@ -70,7 +71,7 @@ class Station:
         return self.head_end.ladder if self.head_end else None
 
     def hear(self, message: Message) -> list[Mail]:
-        if self.head_end and isinstance(message, Committed | Alarm):
+        if self.head_end and isinstance(message, Committed | Alarm | Voucher):
             self.head_end.hear(message)
         elif isinstance(message, Report | Heartbeat):
             self._lookout.hear(message)
@@ -107,6 +108,8 @@ class Station:
             head_end.add_picture(picture)
         if feed := head_end.tick(frame):
             yield GATEWAY, feed
+        if inquiry := head_end.stopgap and head_end.stopgap.inquiry(frame):
+            yield GATEWAY, inquiry
         if status := head_end.take_status():
             yield CONTROLLER, status
         self._rows += head_end.packetizer.rows

@@ -1,8 +1,9 @@
 """What a gateway does with the head-ends' messages: it takes their feed, and is one of their arbiters."""
 
 from lanterncast.relay.relay import Relay
-from lanterncast.wire.cable import GATEWAY, Claim, Detour, Feed, Grant, Message
+from lanterncast.wire.cable import GATEWAY, Claim, Detour, Feed, Grant, Inquiry, Message, Voucher
 from lanterncast.wire.tenure import Bystander
+from lanterncast.wire.vouching import Recollection
 
 CLOCK_LAG_FRAMES = 4
 """A relay's frame is the last that it has heard, and a head-end may be so many further on."""
@@ -12,11 +13,14 @@ class Gateway:
     def __init__(self, relay: Relay) -> None:
         self._relay = relay
         self._arbiter = Bystander(GATEWAY, relay.config.index, relay.config.radio)
+        self._recollection = Recollection(f"{GATEWAY} {relay.config.index}")
 
-    def hear(self, message: Message) -> Grant | Detour | None:
-        """The answer goes to the head-ends. There is none until the relay knows the time."""
-        if isinstance(message, Feed):
+    def hear(self, message: Message) -> Grant | Detour | Voucher | None:
+        """The answer goes to the head-ends. There is no grant until the relay knows the time."""
+        if isinstance(message, Feed) and self._recollection.admits(message):
             self._relay.feed(message)
+        elif isinstance(message, Inquiry):
+            return self._recollection.answer(message)
         elif isinstance(message, Claim) and self._relay.frame:
             return self._arbiter.answer(message, self._relay.frame + CLOCK_LAG_FRAMES)
         return None

@@ -1,0 +1,47 @@
+"""The rescue that a lone head-end stamps after a restart, for as long as no leader proves a commit to it.
+
+Invariant: it is committed, no relay can hear of a newer epoch, and it starts past every horizon that one can.
+
+Stamps reach the air only through gateways, so their vouchers together cover all of them (`wire.vouching`).
+The newest epoch in those is a rescue, or was committed together with one. The last head-end may have stamped
+later epochs that no gateway took, and commits may since have forgotten this epoch's lease. So the stopgap has
+the installation's lease, which every commit allows for.
+"""
+
+from lanterncast.model.mesh import Mesh
+from lanterncast.wire.cable import STATUS_EVERY_FRAMES, Feed, Inquiry, Voucher, is_rescue
+from lanterncast.wire.leases import Lessor
+
+WAIT_S = 0.5
+"""A majority is usually much quicker. It is also more than nothing, so no predecessor's feed is as new."""
+
+
+class Stopgap:
+    def __init__(self, mesh: Mesh, nonce: int, first_frame: int) -> None:
+        self.lessor: Lessor | None = None
+        self._gateways, self._nonce = len(mesh.gateways), nonce
+        self._ask_frame = first_frame + max(1, mesh.radio.frames(WAIT_S))
+        self._vouchers: dict[str, Voucher] = {}
+
+    def inquiry(self, frame: int) -> Inquiry | None:
+        if self.lessor or frame < self._ask_frame:
+            return None
+        self._ask_frame = frame + STATUS_EVERY_FRAMES
+        return Inquiry(self._nonce, frame)
+
+    def hear(self, voucher: Voucher) -> None:
+        if voucher.nonce == self._nonce and voucher.stopgap_frames and not self.lessor:
+            self._vouchers = self._vouchers | {voucher.gateway: voucher}
+
+    def feed(self, frame: int, packets: list[tuple[int, int, bytes]]) -> Feed | None:
+        if len(self._vouchers) < self._gateways:
+            return None
+        newest = max(self._vouchers.values(), key=lambda voucher: voucher.epoch)
+        if self.lessor is None:
+            rescue = newest.epoch + (not is_rescue(newest.epoch))
+            horizon = max(voucher.horizon for voucher in self._vouchers.values())
+            self.lessor = Lessor(rescue, frame, newest.stopgap_frames, max(0, horizon - frame))
+        self.lessor.renew(frame)
+        return Feed(
+            self.lessor.stamp, (), packets, newest.site_fingerprint, frame, None, newest.stopgap_frames
+        )

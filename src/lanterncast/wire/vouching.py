@@ -1,0 +1,30 @@
+"""What a gateway remembers of its feeds, for a lone head-end that restarts and finds no majority.
+
+Invariant: a voucher covers every stamp that this gateway has taken from an earlier head-end, or ever will.
+
+From an inquiry on, it takes no older feed, though one may still be on a line. It has no disk, so after its
+own start it vouches only once it has been fed. That is enough, because a feed reaches only the process that
+it was sent to, and so is no older than any that an earlier process took.
+"""
+
+from msgspec.structs import replace
+
+from lanterncast.wire.cable import Feed, Inquiry, Voucher
+
+
+class Recollection:
+    def __init__(self, gateway: str) -> None:
+        self._voucher = Voucher(gateway, 0, 0, 0, 0, 0)
+        self._fence = 0
+
+    def admits(self, feed: Feed) -> bool:
+        if feed.frame < self._fence:
+            return False
+        old, stamp = self._voucher, feed.stamp
+        newest = max(old.epoch, stamp.epoch), max(old.horizon, stamp.horizon)
+        self._voucher = Voucher(old.gateway, 0, *newest, feed.stopgap_frames, feed.site_fingerprint)
+        return True
+
+    def answer(self, inquiry: Inquiry) -> Voucher | None:
+        self._fence = max(self._fence, inquiry.frame)
+        return replace(self._voucher, nonce=inquiry.nonce) if self._voucher.epoch else None

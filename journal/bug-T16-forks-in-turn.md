@@ -31,4 +31,14 @@ not merely unshown, because the air waits for a relay that thinks but not for on
 
 **The outages that grew** with the first fix, from 5.3-6.9 s to 5.8-10.7 s, were not traced. They are in air time, and the air used to stand for 2 s of the forking, which is the likely reason.
 
+**What forking ahead could gain** was measured later, without building it. A generated city of 220 relays ran on 3 cores of an overloaded machine, where it took about 1.9 cores while nothing failed.
+All but the gateways were killed and then restored. For the second row they were restarted while the gateways were paused, and the time counts from resuming those, so it is no exact stand-in.
+
+| Until all were lit | Runs | Wall, s | Air, s | CPU, s |
+|---|---|---|---|---|
+| As it is | 4 | 5.0 to 9.4 | 2.5 to 5.0 | 12.6 to 23.5, of which the keeper took 1.3 to 2.3 |
+| Already forked and booted | 2 | 2.6 and 4.8 | 1.1 and 1.2 | 7.9 and 10.0 |
+
+So a spare process for each killed relay might halve it, and the air would still slow. It would also move hundreds of forks to just after a mass failure, when the repair needs the cores, and do nothing for a restart that follows at once.
+
 **Test.** `test_a_crowd_of_restarts_is_forked_within_the_3_s`, an expected failure.

@@ -15,7 +15,7 @@ from lanterncast.net.config import LOOPBACK, Address, Cluster, Settings
 from lanterncast.video.clip import Clip
 from lanterncast.video.slices import playable
 from lanterncast.video.studio import open_studio
-from tests.video.clips import SLOW_RADIO, SMALL_LAYERS, decode, write_video
+from tests.video.clips import SLOW_RADIO, SMALL_LAYERS, decode, free_port, write_video
 
 MESH = SimpleNamespace(radio=SLOW_RADIO, layers=SMALL_LAYERS[:1])
 
@@ -89,3 +89,10 @@ def test_t26_a_cached_clip_with_a_block_of_zeros_is_made_again(film, tmp_path):
         path.write_bytes(data.replace(inside, bytes(len(inside))))
     again = Clip(MESH.radio, MESH.layers, str(film))
     assert not again.stored(ladder, group) and (again.picture(29) == last).all()
+
+
+def test_e51_a_source_cannot_listen_on_the_pages_port(tmp_path):
+    front = Address(LOOPBACK, free_port())
+    cluster = replace(cluster_of(f"listen:tcp://{LOOPBACK}:{front.port}", "live"), front=front)
+    with pytest.raises(UserError, match="the cluster itself uses port"):
+        prepare(cluster, MESH, 0, tmp_path)

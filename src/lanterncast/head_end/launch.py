@@ -5,13 +5,15 @@ operator's. From then on the show may be running, and a source that is away is a
 """
 
 import hmac
+import socket
 from contextlib import suppress
 from pathlib import Path
 
+from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.net.config import Cluster
 from lanterncast.video.clip import Clip
-from lanterncast.video.inlets import for_second_head_end
+from lanterncast.video.inlets import LISTEN, endpoint, for_second_head_end, name_of
 from lanterncast.video.studio import listed, prepare_again, prepare_studio
 
 
@@ -29,8 +31,21 @@ def prepare(cluster: Cluster, mesh: Mesh, seat: int, state_dir: Path) -> Clip | 
     with suppress(OSError):
         if mark.read_bytes() == checked:
             return prepare_again(mesh.radio, mesh.layers, videos, replay)
+    _check_ports(cluster, seat, videos)
     clip = prepare_studio(mesh.radio, mesh.layers, videos, replay)
     with suppress(OSError):
         state_dir.mkdir(mode=0o700, parents=True, exist_ok=True)
         mark.write_bytes(checked)
     return clip
+
+
+def _check_ports(cluster: Cluster, seat: int, videos: list[str]) -> None:
+    """The cluster's own may not be listening yet, so trying a port would not show that it is taken."""
+    own = cluster.head_ends[seat]
+    beside = [
+        place for place in (cluster.front, cluster.hub, cluster.conductor) if cluster.hub.host == own.host
+    ]
+    for video in (video for video in videos if video.startswith(LISTEN)):
+        wanted = endpoint(video)
+        if wanted.kind == socket.SOCK_STREAM and wanted.port in {place.port for place in (own, *beside)}:
+            raise UserError(f"{name_of(video)}: the cluster itself uses port {wanted.port}")

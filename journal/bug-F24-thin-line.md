@@ -30,6 +30,9 @@ The next try of a second layer made it dark again for nearly 2 s.
 On a real network 0.65 Mbps was still dark for 6.7 s, and another tester had seen 0.8 dark for good. A feed of the base layer went both as a datagram and on the connection, which takes about 1 Mbps.
 So there is now a step below that, in which it goes only once. The tester's script gives one wait of 2.1 s. The layers return a second later for it, and a lost packet at that step costs a round trip.
 
+At 0.65 Mbps the outage was then 4.2 s, since the flood's lost datagrams were all sent again on the connection. A line that drains now gives those up, and it is 2.0 s.
+
 That tester also saw, by reading, that any one late report began the wait for the next layer anew, so that a line with jitter might never get it. Only a queue that stands does so now.
 
-**What is left.** Only the head-end's log names the line, and not the page or the record, so the audit takes what it does to a switch for the system's fault. That is an expected failure.
+**What is left.** What a router has taken must still pass: with 1 MB of buffer, a fall to 0.8 Mbps was dark for 3.25 s. A bound on what is in flight would cure that, but would touch every healthy line, and was not built.
+Only the head-end's log names the line, and not the page or the record, so the audit takes what it does to a switch for the system's fault. That is an expected failure.

@@ -8,6 +8,9 @@ roll and another for etcd's tunnels. Then come the salvage, the offer, the elect
 
 **A failed attempt.** A follower refuses the founder's first tunnels, which are dialled again. Holding them until its etcd was ready gave 3.3 to 3.8 s, which is no better, and was not kept.
 
-**Not tried.** Sending a question behind the greeting, dialling tunnels during the wait, or letting a lone head-end inherit its epoch from the gateways, which would need no store.
+**A second.** Each controller kept eight spare connections to each other, for questions and tunnels alike. In the test's set-up the first commit came after 1.76 to 2.25 s, against 1.99 to 2.22.
+The offer already reaches the followers at 0.8 s, and the rest is etcd's election and the settlings. That was too little for a new mechanism, and was not kept.
+
+**Not tried.** Sending a question behind the greeting, or letting a lone head-end inherit its epoch from the gateways, which would need no store.
 
 **Test.** An expected failure in `tests/store/test_far_controllers.py`.

@@ -13,7 +13,7 @@ from lanterncast.net import braid, parcels
 from lanterncast.net.braid import Braid
 from lanterncast.net.cables import Cables
 from lanterncast.net.transport import Channel, framed, packed, receive
-from lanterncast.wire.cable import GATEWAY, HEAD_END, LEAN, Feed, Stamp
+from lanterncast.wire.cable import DRAINING, GATEWAY, HEAD_END, LEAN, Feed, Stamp
 
 
 def datagrams_of(number, message, most_bytes=1448):
@@ -104,6 +104,21 @@ def test_f24_a_lean_feed_goes_once_and_in_its_turn(monkeypatch):
                 cables.send(GATEWAY, Feed(Stamp(1, 0, 9, 0), (), [], 0, frame, cap))
             assert [await heard.get() for _ in range(3)] == [b"0", b"1", b"2"]
             assert [call.args[0] for call in cut.call_args_list] == [2, 4]
+
+    asyncio.run(asyncio.wait_for(story(), 60))
+
+
+def test_f24_a_line_that_drains_does_not_send_its_lost_flood_again(monkeypatch):
+    async def story():
+        async with two_ends() as (sender, _, heard):
+            cables, sender._may_send = Cables(Mock(), HEAD_END, 0, print), braid.CREDIT
+            cables.plug("gateway 0", sender, near=False)
+            cut = parcels.cut
+            monkeypatch.setattr(parcels, "cut", lambda number, *rest: cut(number + 10**6, *rest))
+            monkeypatch.setattr("lanterncast.net.cables.packed", lambda feed: packed(b"stamp"))
+            sender.send(bytes(20_000))
+            cables.send(GATEWAY, Feed(Stamp(1, 0, 9, 0), (), [], 0, 0, DRAINING))
+            assert await heard.get() == b"stamp"
 
     asyncio.run(asyncio.wait_for(story(), 60))
 

@@ -6,7 +6,8 @@ the connection carries only word of a long one, which the other end asks for if 
 That needs credit, which is given only while datagrams arrive. So where they do not pass, the connection
 carries everything.
 
-Invariant: each message is heard once and in order, from whichever way brings it first.
+Invariant: each message is heard once and in order, from whichever way brings it first, unless its sender has
+given it up.
 """
 
 import asyncio
@@ -86,6 +87,9 @@ class Braid(Channel[T]):
         else:
             super().send_packed(data)
 
+    def give_up_lost(self) -> None:
+        self._kept = dict.fromkeys(self._kept, b"")
+
     def take(self, payload: bytes) -> None:
         if not self._ours:
             super().take(payload)
@@ -158,7 +162,8 @@ class Braid(Channel[T]):
         while self._heard + 1 in self._ahead:
             self._heard += 1
             self._parcels.pop(self._heard, None)
-            super().take(self._ahead.pop(self._heard))
+            if payload := self._ahead.pop(self._heard):
+                super().take(payload)
 
 
 def _beside(connection: socket.socket) -> socket.socket | None:

@@ -22,6 +22,7 @@ from lanterncast.net.routes import BEAT_S, MISSED_BEATS, Beat, Route, Routed, Ro
 from lanterncast.net.transport import Channel, packed
 from lanterncast.wire.cable import (
     CONTROLLER,
+    DRAINING,
     GATEWAY,
     HEAD_END,
     LEAN,
@@ -89,10 +90,12 @@ class Cables:
             detours = self._detours
             self._kept[-1].append((to, message))
             self._send_round(detours, to, message)
-        data, once = packed(message), isinstance(message, Feed) and message.cap == LEAN
+        data, cap = packed(message), message.cap if isinstance(message, Feed) else None
         for name in self._peers:
             if is_among(name, (to,)) and name not in detours:
-                self._put(name, data, once=once)
+                if cap == DRAINING:
+                    self._peers[name].give_up_lost()
+                self._put(name, data, once=cap == LEAN)
 
     def _send_round(self, detours: Mapping[str, Route], to: str, message: Message) -> None:
         for name, route in detours.items():

@@ -155,6 +155,9 @@ class Channel(asyncio.BufferedProtocol, Generic[T]):
         """As `send_packed`, on a line with no room for copies."""
         self.send_packed(data)
 
+    def give_up_lost(self) -> None:
+        """What has been lost on the way so far need not be sent again."""
+
     def close(self) -> None:
         if self._transport:
             self._transport.abort()

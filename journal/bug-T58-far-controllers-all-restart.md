@@ -1,4 +1,4 @@
-# T58: far controllers that all restart with the only head-end break the 3 s (open)
+# T58: far controllers that all restart with the only head-end break the 3 s (partly open)
 
 **Found by** a developer, a model, on real processes in network namespaces: 30 relays on three cores, and a router of its own that held packets between controllers for 40 ms each way.
 In six restarts of every controller and the head-end, the outage was 2.9 to 3.4 s. With 1% loss and jitter as well it was up to 4.0 s, at 0.85 of real time.
@@ -11,6 +11,9 @@ roll and another for etcd's tunnels. Then come the salvage, the offer, the elect
 **A second.** Each controller kept eight spare connections to each other, for questions and tunnels alike. In the test's set-up the first commit came after 1.76 to 2.25 s, against 1.99 to 2.22.
 The offer already reaches the followers at 0.8 s, and the rest is etcd's election and the settlings. That was too little for a new mechanism, and was not kept.
 
-**Not tried.** Sending a question behind the greeting, or letting a lone head-end inherit its epoch from the gateways, which would need no store.
+**Not tried.** Sending a question behind the greeting.
+
+**If the gateways stay up,** the head-end no longer waits for the founding, since they vouch for it ([F15](bug-F15-no-controller-at-all.md)). On real processes with 6 relays, a viewer's wait in five restarts
+fell from 3.7 to 4.1 s to 1.2 to 1.6 s. With the gateway restarted too it is still 3.3 to 4.2 s, and the audit's longest outage 4.4 s.
 
 **Test.** An expected failure in `tests/store/test_far_controllers.py`.

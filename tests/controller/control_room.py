@@ -26,6 +26,8 @@ class ControlRoom:
         self.head_end = HeadEndStatus(nonce=1, epoch=0, start=0)
         self.head_end_listens = True
         self.planner = run_job
+        self.feed_lags = {mesh.gateways[0]: None}
+        """By the gateways that report."""
         self.world, self.agenda = World(mesh, count), Agenda(mesh.radio)
         self.options = PlannerOptions(method=method, first_steps=200)
         self.store = Store(count, self.agenda, random.Random(seed), self.commits.append, stored)
@@ -76,9 +78,10 @@ class ControlRoom:
     def _tick(self):
         self.controllers.frame = self.frame
         if self.frame % 5 == 0 or self.facts:
-            self.controllers.broadcast(
-                Report(self.mesh.gateways[0], self.frame, self.facts, fed_frame=self.frame)
-            )
+            for gateway, lag in self.feed_lags.items():
+                self.controllers.broadcast(
+                    Report(gateway, self.frame, self.facts, fed_frame=self.frame, feed_lag=lag)
+                )
             self.controllers.broadcast(self.head_end)
             self.facts = []
         self.agenda.advance()

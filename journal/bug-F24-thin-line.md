@@ -34,5 +34,9 @@ At 0.65 Mbps the outage was then 4.2 s, since the flood's lost datagrams were al
 
 That tester also saw, by reading, that any one late report began the wait for the next layer anew, so that a line with jitter might never get it. Only a queue that stands does so now.
 
-**What is left.** What a router has taken must still pass: with 1 MB of buffer, a fall to 0.8 Mbps was dark for 3.25 s. A bound on what is in flight would cure that, but would touch every healthy line, and was not built.
+A third tester found two head-ends still dark for 3.6 and 3.9 s at 1.2 Mbps, and at times for good at 0.8. A router's drops hold up the active one's claims more than the standby's, so the standby forwarded
+whole feeds into the same queue. A forward now carries the active one's step, and the standby goes no higher. In five runs at 1 and 1.2 Mbps the wait was then 0.7 to 1.6 s.
+
+**What is left.** With two head-ends, one of two runs at 0.8 Mbps still went dark after the try of a higher step, and stayed so. By the byte counts, the base layer and both head-ends' claims fill such a line.
+What a router has taken must still pass: with 1 MB of buffer, a fall to 0.8 Mbps was dark for 3.25 s. A bound on what is in flight would cure that, but would touch every healthy line, and was not built.
 Only the head-end's log names the line, and not the page or the record, so the audit takes what it does to a switch for the system's fault. That is an expected failure.

@@ -7,7 +7,7 @@ import pytest
 
 from lanterncast.head_end.lines import RETRY_S, Lines
 from lanterncast.head_end.peer import Peer
-from lanterncast.wire.cable import DRAINING, GATEWAY, LEAN, Feed, Grant, Report, Stamp
+from lanterncast.wire.cable import DRAINING, GATEWAY, LEAN, Feed, Forward, Grant, Report, Stamp
 from lanterncast.wire.tenure import Arbiters
 from tests.simulation.stories import layers_at, running, sketch
 
@@ -95,6 +95,16 @@ def test_f27_a_restarted_head_end_sends_the_base_layer_until_the_gateway_says_wh
 
 def test_f30_a_standby_goes_on_from_what_the_gateway_has_however_long_that_has_been_prompt():
     assert layers_fed([1] * 500, restarted=True, feeding=False, cap=LEAN + 2) == 2
+
+
+@pytest.mark.parametrize(("lags", "layers"), [([1] * 9, 4), ([1, 9], 1), ([*range(1, 26, 2), 1], 1)])
+def test_f24_the_standby_forwards_no_more_than_the_active_ones_line_bears(lags, layers):
+    active = Lines(MESH)
+    for place, lag in enumerate(lags):
+        list(active.fit([(GATEWAY, feed_of(100 + 4 * place))]))
+        active.hear(Report(0, 100 + 4 * place, [], feed_lag=lag))
+    [(_, feed)] = Lines(MESH).pass_on(active.capped(Forward("gateway 0", [feed_of(200)])))
+    assert len(feed.packets) == layers
 
 
 def test_f24_the_layers_return_to_a_line_with_jitter():

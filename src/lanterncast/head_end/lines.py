@@ -17,7 +17,7 @@ from collections.abc import Iterable, Iterator
 from msgspec.structs import replace
 
 from lanterncast.model.mesh import Mesh
-from lanterncast.wire.cable import DRAINING, GATEWAY, LEAN, Feed, Message, Report, is_among
+from lanterncast.wire.cable import DRAINING, GATEWAY, LEAN, Feed, Forward, Message, Report, is_among
 from lanterncast.wire.leases import CABLE_FRAMES, SLACK_FRAMES
 
 LATE_FRAMES = SLACK_FRAMES - CABLE_FRAMES
@@ -52,6 +52,15 @@ class Lines:
         line.hear(report)
         return was_draining and line.step != DRAINING
 
+    def capped(self, forward: Forward) -> Forward:
+        return replace(forward, cap=self._lines[forward.gateway].cap)
+
+    def pass_on(self, forward: Forward) -> Iterator[Mail]:
+        """For the standby, which knows too little of its line to see that it is full from the start."""
+        if forward.cap is not None and (line := self._lines.get(forward.gateway)):
+            line.step = min(line.step, forward.cap)
+        return self.fit((forward.gateway, feed) for feed in forward.feeds)
+
     def fit(self, mail: Iterable[Mail]) -> Iterator[Mail]:
         """The same mail, with each feed cut down to what its line carries."""
         for to, message in mail:
@@ -77,6 +86,13 @@ class _Line:
         self._changed_at = self._prompt_since = self._flooded_until = self._table_at = self._stamped_at = 0
         self._fed_at = -math.inf
         self._chunks: tuple[bytes, ...] = ()
+
+    @property
+    def cap(self) -> int | None:
+        """The most that may go to its gateway by another way."""
+        if self._queue:
+            return LEAN
+        return max(LEAN, self.step) if self.step < self._whole else None
 
     def hear(self, report: Report) -> None:
         if self._is_unknown or report.frame > self._fed_at + self._frames(STEP_S):

@@ -158,8 +158,8 @@ class PairedStation(Station):
             case Word():
                 self._peer.hear_word(message, direct=direct)
                 self._offered = message.baton
-            case Forward(gateway, feeds):
-                return list(self._lines.fit((gateway, feed) for feed in feeds))
+            case Forward():
+                return list(self._lines.pass_on(message))
             case Committed(commit):
                 self._commits[commit.plan.epoch] = commit
                 self._commits = dict(sorted(self._commits.items())[-KEPT_COMMITS:])
@@ -180,7 +180,7 @@ class PairedStation(Station):
             self._leaving |= self._should_leave(frame, head_end)
             for _, feed in mail[:1]:
                 if isinstance(feed, Feed):
-                    mail += self._to_peer(self._peer.forwards(frame, feed))
+                    mail += self._to_peer(map(self._lines.capped, self._peer.forwards(frame, feed)))
         if (shooting := self.ladder is not None) and not self._shooting:
             self._keyframe_requests.append(KeyframeRequest(tick_at(self._mesh.radio, frame), urgent=True))
         self._shooting = shooting

@@ -201,8 +201,7 @@ def test_a_held_layer_returns_once_frequent_bursts_are_over():
     assert channel.run(5 * SECOND).relay.layers == 5
 
 
-@pytest.mark.xfail(strict=True, reason="bug F9 is open: it costs rate")
-def test_the_leaders_first_word_frees_the_onset_of_rare_bursts():
+def test_f9_the_leaders_first_word_frees_the_onset_of_rare_bursts():
     channel = Channel()
     channel.run(10 * SECOND).relay.trouble(channel.frame)
     channel.run(2 * SECOND, bursts(channel, 1, losing(breaking(2, every_s=1))))
@@ -224,3 +223,12 @@ def test_f28_a_hole_after_bursts_have_ended_holds_no_layer_back_for_a_minute():
     channel.run(20 * SECOND, bursts(channel, 0.5, losing(breaking(4)))).run(5 * SECOND)
     channel.run(SECOND, lossy(channel, lambda frame, layer: layer == 4))
     assert channel.run(5 * SECOND).relay.layers == 5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug F9 is open: it costs rate")
+def test_rare_bursts_that_begin_within_a_minute_of_other_trouble_hold_no_layer_back():
+    channel = Channel()
+    channel.run(2 * SECOND).relay.trouble(channel.frame)
+    channel.run(8 * SECOND).relay.trouble(channel.frame)
+    channel.run(2 * SECOND, bursts(channel, 1, losing(breaking(2, every_s=1))))
+    assert channel.run(8 * SECOND, bursts(channel, 4, losing(lambda frame, layer: False))).relay.layers == 5

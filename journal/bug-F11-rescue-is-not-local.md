@@ -19,4 +19,16 @@ So I counted what a first plan keeps beside rescue plans of three widths:
 Only the narrowest leaves a second layer everywhere, and even it takes 35 to 40% of the slots, so the far side of town would still lose its top layers. And the rescue needs its width:
 with one slot, reports [starve the base layer](bug-Y3-notes-starve-the-base.md), and a clock cannot be measured in one frame, so deep cities light more slowly. That would trade promise 4 for locality, and it was not built.
 
+**Single failures.** Cities of 120 and 150 relays of all six shapes, half of them with 1% loss, each lost one trunk relay or link at a time: killed, cut, paused or rebooted. Each failure started from the same warm state.
+
+| Code | With a majority: failures, and rescues | Without |
+|---|---|---|
+| Before [F31](bug-F31-facts-multiply.md) was fixed | 148, 3 | 36, 4 |
+| After, in other cities | 150, 1 | 36, 2 |
+
+- The first three were one relay, and were F31.
+- With no majority, each rescue lit 33 to 103 access points that the running plan had left dark. No other plan is committed then, so it is the only cure.
+- One is open. A relay that is the only way to 110 others reboots, under 1% loss. They wait 0.75 s for a gap that nobody holds, and say that they are dark for long enough to call a rescue.
+  It was traced and not fixed. A rebooted sender could say that it has no history.
+
 **Test.** The expected failure `test_a_rescue_spares_the_far_side_of_town` in tests/simulation/test_known_breaches.py.

@@ -6,7 +6,8 @@
 |---|---|---|
 | `reboot` 1000, 20038 | 3.99, 3.46 | 81 and 63 hops |
 | `--radios`: `reboot` 20074 | 3.64 | 39 hops, with frames of 20 ms |
-| `--radios`: `reboot` 20014, 850010; `mass` 20024, 850017, 4200268 | 4.66, 3.87, 3.49, 3.88, 3.69 | Crowded |
+| `reboot` 8100004; `--radios`: `reboot` 8101002 | 3.30, 3.60 | 66 hops, and 37 of 20 ms |
+| `--radios`: `loss` 8200452 | 4.55 | Crowded |
 
 **Tests.** The expected failures in tests/simulation/test_known_breaches.py. Neither kind is shown to be impossible.
 
@@ -32,7 +33,52 @@ The figures move by about a keyframe's spacing. The two honest changes gained no
 The last two together might be. A rescue that used only every other slot could bear an error of half a slot, which is that wider bound. It would halve the rescue's room, silence the turns
 while clocks are coarse, and need a second scale in the header. Skipping the lease needs every gateway to fence off its old head-end's feeds. Both change what promise 1 rests on, and were not built.
 
+### A second attempt
+
+| Change, each by itself | A chain of 81 hops, s | `reboot` 8100004: a ring, 66 hops | `reboot` 20074: 40 hops of 20 ms |
+|---|---|---|---|
+| None | 3.90 | 3.30 | 3.64 |
+| Up to 8 rescue slots a relay, for more readings of the clock | 3.65 | | |
+| Up to 23 | 3.39 | No room: three slots, as before | 3.36 |
+| The time is copied at the frame's end, where the sender's bound holds, and not at its packets' mean | 3.66 | 3.04 | 3.42 |
+
+The last was built, in ten lines of `Timekeeping.hear`, and passed the tests of the bound's honesty. Half of its gain in the chain is the luck of a keyframe: the far end joined 0.1 s sooner.
+None of these cures a run, and the last spends slack that promise 1 has, so none was kept.
+
+**A limit.** While a relay's process sets its clock, a rebooted relay sends no sooner than two frames after it first hears a neighbour. The first commit comes after 0.64 s, or 0.82 s with frames of 20 ms.
+So no such design lights more than 118 hops in 3 s, or 54 of 20 ms. The runs above are within that, so it proves nothing about them. Nor does it cover a radio that measures its own oscillator.
+
 ## Crowded frames
+
+### What was kept
+
+The rules below were all about when to use the rescue. The larger fault was in its plan. The backbone's standbys were given slots all at once, most won one of the base layer's two, and all of those were then dropped.
+They are now added one at a time, and senders nearby may move to make room. Shortcuts between senders go first, and then relays whose neighbours hear the fewest senders.
+
+| On 11 crowded cities of 300 | Senders | Relays missed after 5 to 30% fail: mean | How often any | And when one link to a district is left |
+|---|---|---|---|---|
+| Before | 126 to 254 | 49 | 70% | 49% |
+| First fit, one at a time | 175 to 249 | 23 | 60% | 43% |
+| With room made, and by whom the neighbours hear | 183 to 279 | 4 | 12% | 19% |
+| And shortcuts first, as in a prototype of what was kept | | 3 | 13% | 19% |
+
+Shortcuts matter in sparse towns, where they took the mean from 12 to 5. Also, news from a district that the rescue is known to miss no longer prolongs it. By itself that took `reboot` 850010 from 3.77 to 2.79 s, and changed none of 11 other hard runs.
+Rules A and C on top of it made three of the 12 slower by 0.3 s or more, and were dropped again.
+
+| 70 crowded disasters of 300 relays, from seed 8200000 | Mean outage, s | Over 3 s | Worst, s |
+|---|---|---|---|
+| Before | 1.79 | 9 | 4.62 |
+| With both changes, and [F31](bug-F31-facts-multiply.md) fixed | 1.15 | 1 | 4.55 |
+
+The changes were chosen on some of the same cities. `reboot` 850010, and `mass` 850017 and 4200268, now keep the promise.
+
+**Tests.** The three named F8 in tests/planner/test_rescue.py, tests/controller/test_rescue.py and tests/simulation/test_known_breaches.py.
+
+**Cost.** Most senders of a crowded rescue now have no spare slot for reports. Working out the plan takes about 1.4 ms a relay, where it took 0.1 to 0.2, once in each launcher and keeper. A crowded mesh has a new site fingerprint.
+
+**Still open.** In `loss` 8200452 the rescue misses 122 relays, and the last few reports of cut links do not arrive for 4 s.
+
+### Earlier attempts
 
 Up to half of the relays have no rescue slot. The traces show two things.
 

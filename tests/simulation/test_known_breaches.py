@@ -40,9 +40,7 @@ def test_a_reboot_with_30_hops_and_frames_of_20_ms(tmp_path):
     [
         pytest.param(("reboot", 1000, False), id="a reboot with a path of 81 hops", marks=TOO_DEEP),
         pytest.param(("reboot", 20074, True), id="a reboot with 40 hops and frames of 20 ms", marks=TOO_DEEP),
-        pytest.param(("reboot", 850010, True), id="a reboot in a crowded frame", marks=TOO_CROWDED),
-        pytest.param(("mass", 850017, True), id="a mass failure in a crowded frame", marks=TOO_CROWDED),
-        pytest.param(("mass", 4200268, True), id="another in a crowded frame", marks=TOO_CROWDED),
+        pytest.param(("loss", 8200452, True), id="a cut after loss in a crowded frame", marks=TOO_CROWDED),
     ],
 )
 @pytest.mark.long
@@ -50,6 +48,23 @@ def test_a_disaster(disaster):
     run = play(disaster)
     assert run["warned"]
     raise_if_late(run["breaches"])
+
+
+@open_bug("F32")
+@pytest.mark.long
+def test_relays_switch_together_once_a_crowded_city_has_settled():
+    breaches = play(("loss", 8101009, True))["breaches"]
+    assert all(breach.startswith("promise 1 (ragged-switch)") for breach in breaches)
+    if breaches:
+        raise KnownBreachError(breaches[0])
+
+
+@pytest.mark.parametrize(("kind", "seed"), [("reboot", 850010), ("mass", 850017), ("mass", 4200268)])
+@pytest.mark.long
+def test_f8_a_disaster_in_a_crowded_frame(kind, seed):
+    run = play((kind, seed, True))
+    assert run["warned"]
+    assert run["breaches"] == []
 
 
 @open_bug("Y6", strict=True)

@@ -7,8 +7,8 @@
 **Cause.** While few relays were within reach of usable links, a plan gave those few everything and the rest only the base. Its lowest rate counted only the few, so it was 6.0 Mbps, and it left out no link.
 The controllers therefore remembered it as the best plan of all, in place of the good one. Whenever a link turned usable again, a repair set out from it, served what raises it could, and won by the sum of its rates.
 
-**Fix.** A commit's lowest rate, by which plans are remembered, counts everyone whom the plan reaches, unless the mesh file itself puts them beyond an unusable link. With that and [F28](bug-F28-a-hole-after-bursts.md)'s fix,
-nobody fell below three layers from 3.5 s after the loss, in 15 seeds. It costs one pass over the access points for each commit.
+**Fix.** A commit's lowest rate, by which plans are remembered, counts everyone whom the plan reaches, unless the mesh file itself puts them beyond an unusable link. With that and a first form of [F28](bug-F28-a-hole-after-bursts.md)'s fix,
+nobody was below three layers from 4 s after the loss, in 15 seeds. F28's journal has what the final form leaves. It costs one pass over the access points for each commit.
 
 **Wrong guesses.** Stale beliefs about idle links last up to 10 s, but only thin the ladder. Refusing the other start if it lowered the rate of anyone whom both had served did nothing, since that plan had served nobody.
 

@@ -3,11 +3,12 @@
 import pytest
 
 from lanterncast.controller.recovery import recovery_warning
+from lanterncast.maps.generate import generate_city
 from lanterncast.planner.search.first_plan import find_plan
 from lanterncast.testbed.simulation.random_runs import draw_run
 from lanterncast.testbed.simulation.swarm import run_seed
 from tests.simulation.lossy import Line
-from tests.simulation.stories import running
+from tests.simulation.stories import running, unaudited
 from tests.simulation.test_known_breaches import KnownBreachError, open_bug, raise_if_late
 
 
@@ -49,3 +50,15 @@ def test_heavy_bursts_20_hops_deep_make_at_most_four_changes_a_minute(tmp_path):
     assert report.breach_counts.keys() <= {"unasked-switches", "outage"}
     if report.breaches:
         raise KnownBreachError(report.breaches[0])
+
+
+@open_bug("F28")
+def test_nobody_is_held_on_the_base_layer_long_after_heavy_loss(tmp_path):
+    town = generate_city(120, seed=3)
+    with unaudited(town, tmp_path, seed=35) as city:
+        for rate, seconds in ((0.3, 5), (0, 10)):
+            city.do("loss", rate=rate)
+            city.wait(seconds)
+        held = [at.id for at in town.access_points if city.layers(at.relay) < min(2, at.asks)]
+    if held:
+        raise KnownBreachError(f"only the base layer at {held}")

@@ -2,9 +2,13 @@
 
 import threading
 from contextlib import closing
+from itertools import islice
+from types import SimpleNamespace
 
+import av
 import pytest
 
+from lanterncast.model.shows import Shows
 from lanterncast.video import interleaving
 from lanterncast.video.inlets import Inlet
 from lanterncast.video.tracks import Tracks
@@ -47,3 +51,15 @@ def test_e48_a_reader_that_is_closed_has_let_go_of_its_container():
     with closing(interleaving.read_ahead(iter(int, 1))) as endless:
         assert next(endless) == 0
     assert "fetch" not in {thread.name for thread in threading.enumerate()}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug E52 is open")
+def test_a_live_stream_that_comes_a_long_fragment_at_a_time_loses_no_picture(tmp_path):
+    ffmpeg(FILM.format(12), "-an -movflags frag_keyframe+empty_moov", path := tmp_path / "v.mp4")
+    with path.open("rb") as file, av.open(SimpleNamespace(read=file.read)) as container:
+        tracks, came = Tracks(container, SIZE, is_feed=True), []
+        steps = tracks.read()
+        for _ in range(3):
+            list(islice(steps, 120))
+            came += [tracks.timeline.take() for _ in range(120)]
+    assert [moment.shows for moment in came if moment].count(Shows.NEW) > 330

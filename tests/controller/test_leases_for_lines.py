@@ -2,6 +2,7 @@
 
 import pytest
 
+from lanterncast.controller.cables import cable
 from tests.controller.control_room import ControlRoom
 from tests.simulation.stories import sketch
 
@@ -35,3 +36,28 @@ def test_f29_the_lease_is_short_again_once_a_slow_line_is_gone(lags, leader_dies
 def test_f29_a_line_that_brings_every_picture_too_late_lengthens_no_lease():
     room, usual_frames = behind_a_slow_line(1000)
     assert room.newest.lease_frames == usual_frames
+
+
+def test_f33_controllers_that_restart_keep_the_lease_that_a_slow_line_needs():
+    room, usual_frames = behind_a_slow_line(40)
+    before = len(room.commits)
+    room.do("kill", "all")
+    room.do("restart", "all")
+    room.wait(400)
+    assert room.leaders()
+    assert all(commit.lease_frames >= usual_frames + 40 for commit in room.commits[before - 1 :])
+
+
+def test_f34_a_gateway_whose_pictures_all_come_too_late_is_fed_by_radio_until_its_line_clears():
+    room, _ = behind_a_slow_line(120)
+    assert cable(FAR) in room.newest.down_links
+    room.feed_lags[FAR] = 1
+    room.wait(400)
+    assert cable(FAR) not in room.jobs[-1][1].conditions.down_links
+
+
+def test_f34_but_late_pictures_are_better_than_none():
+    room, usual_frames = behind_a_slow_line(120)
+    room.feed_lags[NEAR] = 120
+    room.wait(200)
+    assert room.newest.lease_frames == usual_frames + 120

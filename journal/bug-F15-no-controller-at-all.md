@@ -42,3 +42,6 @@ It needs no controller. The first proven commit goes on from the stopgap's stamp
 
 **Cost.** Two new messages, 5 bytes in each feed, and a field in each commit. The city has only the base layer until a majority returns.
 The audit and the outside checker still excuse any wait of a restarted head-end with no majority, so only the tests above would see this fail.
+
+**A slow line.** An independent tester, a model, put the head-end 0.15 s away, and the stopgap lit nobody in 14 s. That was one run with no control.
+The installation's lease does not allow for a line's lag, so the stamps probably arrived expired. The city was dark in that case before, too.

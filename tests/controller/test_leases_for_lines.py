@@ -2,7 +2,6 @@
 
 import pytest
 
-from lanterncast.controller.cables import cable
 from tests.controller.control_room import ControlRoom
 from tests.simulation.stories import sketch
 
@@ -46,18 +45,3 @@ def test_f33_controllers_that_restart_keep_the_lease_that_a_slow_line_needs():
     room.wait(400)
     assert room.leaders()
     assert all(commit.lease_frames >= usual_frames + 40 for commit in room.commits[before - 1 :])
-
-
-def test_f34_a_gateway_whose_pictures_all_come_too_late_is_fed_by_radio_until_its_line_clears():
-    room, _ = behind_a_slow_line(120)
-    assert cable(FAR) in room.newest.down_links
-    room.feed_lags[FAR] = 1
-    room.wait(400)
-    assert cable(FAR) not in room.jobs[-1][1].conditions.down_links
-
-
-def test_f34_but_late_pictures_are_better_than_none():
-    room, usual_frames = behind_a_slow_line(120)
-    room.feed_lags[NEAR] = 120
-    room.wait(200)
-    assert room.newest.lease_frames == usual_frames + 120

@@ -12,3 +12,5 @@ A join in an FLV film's first second could also ask for a place before its start
 **Test.** Ten cases in tests/video/test_late_starts.py, which all failed without the fix. Of 35 films that ffmpeg wrote, joined at ten ticks each, nine had a wrong join before. With E41's fix none has.
 
 **Cost.** A second opening of each file: a join of those 6 s films takes about 5 ms more. A spliced file is read through before its first picture, and up to the place for a join. Samples can miss a splice whose step is small beside the stretch between two of them; a hand-over then jumps by that step.
+
+**Still open** for joined recordings of over ten minutes: see [E53](bug-E53-long-joined-film.md).

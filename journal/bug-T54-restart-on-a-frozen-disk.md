@@ -13,3 +13,6 @@ Meanwhile its lock is a shared one (`testbed/folder_lock.py`), for which the nex
 
 **Still open.** A process with a thread inside a frozen disk cannot exit, and if it is killed it keeps all its open files. So SIGKILL leaves the ports and the lock taken, and systemd, which waits for every process of a unit, does not start the next.
 The first needs the main share written by a process of its own, which was not built. `test_a_run_can_start_while_the_last_waits_to_close_its_record` is its expected failure.
+
+**Two more holes,** which an independent tester, a model, showed on real processes, and for which no fix was tried. A run that began on a frozen disk holds the earlier record's lock, which it never gives up for its successor, so that exits 2.
+And a restart takes 40 s, not 9, if the frozen disk also holds one controller's store.

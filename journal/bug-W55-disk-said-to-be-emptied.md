@@ -10,4 +10,4 @@
 
 **Tests.** Those that name W55 in tests/testbed/test_orders.py and test_disks.py.
 
-**Cost.** The request stays open for as long as the disk fails. The record has a `restart` and a `kill` for each try that failed. An `old` disk of which no copy could be kept is an empty one, and only the log says so.
+**Cost.** The request stayed open for as long as the disk failed, which was [T73](bug-T73-owed-disk-blocks-actions.md). The record has a `restart` and a `kill` for each try that failed. An `old` disk of which no copy could be kept is an empty one, and only the log says so.

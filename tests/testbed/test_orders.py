@@ -146,6 +146,19 @@ def test_a_disk_that_cannot_be_emptied_is_neither_used_nor_said_to_be_empty(city
     asyncio.run(story())
 
 
+def test_t73_a_disk_that_cannot_be_replaced_does_not_hold_up_the_next_action(city, monkeypatch):
+    monkeypatch.setattr("lanterncast.testbed.acting.DISK_S", 0, raising=False)
+
+    async def story():
+        live, _ = await counting(city)
+        live.faults.take_roster(CONTROLLER, Roster({}, {}, 0))
+        await live.perform(Event(0, "kill", controllers=(0,)))
+        with pytest.raises(UserError, match="cannot be replaced yet"):
+            await asyncio.wait_for(live.perform(Event(0, "restart", controllers=(0,), disk="empty")), 20)
+
+    asyncio.run(story())
+
+
 def test_a_kill_that_calls_off_a_restart_says_so(city):
     """W10."""
 

@@ -63,3 +63,11 @@ def test_a_live_stream_that_comes_a_long_fragment_at_a_time_loses_no_picture(tmp
             list(islice(steps, 120))
             came += [tracks.timeline.take() for _ in range(120)]
     assert [moment.shows for moment in came if moment].count(Shows.NEW) > 330
+
+
+@pytest.mark.xfail(reason="bug E54 is open")
+def test_a_film_goes_on_after_a_segment_that_was_cut_short(tmp_path):
+    ffmpeg(FILM.format(12), HLS, tmp_path / "v.m3u8")
+    (second := tmp_path / "v1.m4s").write_bytes(second.read_bytes()[: second.stat().st_size // 2])
+    with site(tmp_path, lambda _: None) as address, Inlet(f"{address}/v.m3u8").connection() as container:
+        assert max(frame.time for frame in container.decode(video=0)) > 11

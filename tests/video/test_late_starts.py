@@ -117,3 +117,26 @@ def test_a_film_that_is_joined_between_two_slides_shows_the_first(tmp_path):
     film, path = write_video(tmp_path / "film.mp4", seconds=2), str(tmp_path / "slides.mkv")
     ffmpeg("-i", film, "-vf select=not(between(n\\,5\\,50)) -fps_mode vfr", path)
     assert_joins_anywhere(path, [20, 45, 55])
+
+
+@pytest.fixture
+def long_and_joined(tmp_path, monkeypatch):
+    monkeypatch.setattr("lanterncast.video.splices.LONGEST_READ_S", 0.1, raising=False)
+    parts = [
+        Path(write_video(tmp_path / f"{seconds}.ts", seconds=seconds)).read_bytes() for seconds in (2, 1)
+    ]
+    (path := tmp_path / "joined.ts").write_bytes(b"".join(parts))
+    return str(path)
+
+
+def test_e53_long_recordings_that_are_joined_are_not_read_through_first(long_and_joined, monkeypatch):
+    monkeypatch.setattr(
+        "lanterncast.video.seeking.on_one_clock", read_through := Mock(side_effect=ValueError)
+    )
+    levels_at(long_and_joined, [20])
+    assert not read_through.called
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="bug E40 is open for long films")
+def test_long_recordings_that_are_joined_show_what_they_would_have(long_and_joined):
+    assert_joins_anywhere(long_and_joined, [45, 75, 130])

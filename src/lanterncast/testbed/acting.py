@@ -16,6 +16,8 @@ from lanterncast.testbed.notes import Notes
 from lanterncast.testbed.roles import Role
 
 WRITTEN_S = 2
+DISK_S = 15
+"""Actions are taken one at a time, so none may wait for ever."""
 _LOOK_S = 0.01
 
 
@@ -55,8 +57,15 @@ class Acting:
             raise UserError(f"cannot {faults.in_words(asked)} now; out of reach: {away or 'its process'}")
         [action], in_force = faults.carry_out([action])
         await in_force.wait()
-        for controller in action.controllers if action.disk != "kept" else ():
-            await self._until_disk_replaced(controller)
+        try:
+            async with asyncio.timeout(DISK_S):
+                for controller in action.controllers if action.disk != "kept" else ():
+                    await self._until_disk_replaced(controller)
+        except TimeoutError:
+            raise UserError(
+                f"the disk of controller {controller} cannot be replaced yet; "
+                "that is tried until it works, unless you kill the controller"
+            ) from None
         await _until_written(record)
         return replace(
             action,
@@ -66,7 +75,7 @@ class Acting:
         )
 
     async def _until_disk_replaced(self, controller: int) -> None:
-        """For as long as that takes. It is tried again and again, unless the controller is killed."""
+        """It is tried again and again, unless the controller is killed."""
         role = Role("controller", controller)
         node = self._faults.kept[role][controller]
         while self._faults.orders.disks_awaited(role) or node.owed_disk != "kept":

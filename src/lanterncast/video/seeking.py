@@ -12,7 +12,7 @@ from av.stream import Stream
 from av.video.stream import VideoStream
 
 from lanterncast.video.inlets import Packets, packets
-from lanterncast.video.splices import is_spliced, on_one_clock
+from lanterncast.video.splices import is_short_and_spliced, may_be_spliced, on_one_clock
 
 STEPS_BACK_S = (0, 1, 2, 4, 8, 16, 32)
 """How far before a place its keyframe is looked for. Decoding more would keep viewers waiting."""
@@ -24,6 +24,8 @@ def length_s(container: InputContainer, streams: Sequence[Stream]) -> float:
     """Of those streams. It decodes nothing, and reads only the file's end if it can find that."""
     start_s, stated_s = ((each or 0) / av.time_base for each in (container.start_time, container.duration))
     if (read := _restamped(container, streams)) is None and stated_s:
+        if may_be_spliced(container):  # FFmpeg has measured it by its end.
+            return stated_s
         end_s = _last_end_s(container, streams, start_s + stated_s)
     else:
         end_s = _end_s(read or packets(container, streams))
@@ -99,7 +101,7 @@ def _restamped(container: InputContainer, streams: Sequence[Stream]) -> Packets 
     """All of a file whose own timestamps do not tell the place."""
     if container.format.flags & Flags.no_timestamps.value:
         return _counted(packets(container, streams))
-    return on_one_clock(packets(container, streams)) if is_spliced(container, streams) else None
+    return on_one_clock(packets(container, streams)) if is_short_and_spliced(container, streams) else None
 
 
 def _counted(read: Packets) -> Packets:

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from itertools import pairwise
+from statistics import median
 from typing import NamedTuple
 
 from av.audio.stream import AudioStream
@@ -15,6 +16,8 @@ from lanterncast.video.timeline import MAX_SKEW_S, Manner, Timeline
 SPLICE_S = 10.0
 """A longer step forward is a splice, in a format that is made to be spliced."""
 SAMPLES, NEAREST_BYTES = 16, 2**14
+LONGEST_READ_S = 600
+"""A longer film is taken as it is stated. Viewers would have the slate while it was read through."""
 
 
 class _Mark(NamedTuple):
@@ -26,7 +29,7 @@ def may_be_spliced(container: InputContainer) -> bool:
     return bool(container.format.flags & Flags.ts_discont.value)
 
 
-def is_spliced(container: InputContainer, streams: Sequence[Stream]) -> bool:
+def is_short_and_spliced(container: InputContainer, streams: Sequence[Stream]) -> bool:
     """By samples, since a long film takes seconds to read. They are closer at both ends, where a short part
     is likeliest. The file is left at its start."""
     if not may_be_spliced(container) or container.format.flags & Flags.no_byte_seek.value:
@@ -48,7 +51,9 @@ def is_spliced(container: InputContainer, streams: Sequence[Stream]) -> bool:
     size = container.size or 0
     near = [NEAREST_BYTES << k for k in range((size // SAMPLES // NEAREST_BYTES).bit_length())]
     places = sorted({*range(0, size, size // SAMPLES + 1), *near, *(size - byte for byte in near)})
-    found = any(steps(*pair) for pair in pairwise(filter(None, map(mark, places))))
+    pairs = list(pairwise(filter(None, map(mark, places))))
+    length_s = size * median([abs(b.stamp_s - a.stamp_s) / (b.byte - a.byte) for a, b in pairs] or [0])
+    found = length_s <= LONGEST_READ_S and any(steps(*pair) for pair in pairs)
     container.seek(0, unsupported_byte_offset=True)
     return found
 

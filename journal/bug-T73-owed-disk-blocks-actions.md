@@ -1,0 +1,11 @@
+# T73: a disk that could not be emptied blocked every action
+
+**Found by** an independent tester, a model, who tried W55's fix on real processes with a read-only and a frozen disk. Even the `kill` that calls it off waited.
+
+**Cause.** W55's fix answered only once the disk was replaced, and the front port takes actions one at a time.
+
+**Fix.** After 15 s the answer is an error which says that the disk is not replaced yet, and is still being tried.
+
+**Test.** `test_t73_…` in tests/testbed/test_orders.py, which failed without the fix.
+
+**Cost.** Other actions still wait for those 15 s. This is the one error after which the action may yet happen.

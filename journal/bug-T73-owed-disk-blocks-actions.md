@@ -4,8 +4,8 @@
 
 **Cause.** W55's fix answered only once the disk was replaced, and the front port takes actions one at a time.
 
-**Fix.** After 15 s the answer is an error which says that the disk is not replaced yet, and is still being tried.
+**Fix.** After 7 s the answer is an error which says that the disk is not replaced yet, and is still being tried.
 
 **Test.** `test_t73_…` in tests/testbed/test_orders.py, which failed without the fix.
 
-**Cost.** Other actions still wait for those 15 s. This is the one error after which the action may yet happen.
+**Cost.** Other actions still wait for those 7 s. This is the one error after which the action may yet happen.

@@ -169,3 +169,9 @@ def test_t50_an_arbiter_whose_grants_come_too_late_to_use_does_not_count(round_t
     peer.hear_grant(Grant("gateway 0", 1, 7, 100, True, None), 100 + round_trip)
     assert bool(peer.gateways(103 + round_trip)) == answers
     assert not peer.gateways(115 + round_trip)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug F35 is open")
+def test_a_line_is_not_thinned_for_a_delay_that_sending_less_does_not_shorten():
+    wandering = [4] * 12 + [11] * 12 + [18] * 12
+    assert layers_fed(wandering * 40) == layers_fed([4] * 9)

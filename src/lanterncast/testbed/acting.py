@@ -16,7 +16,7 @@ from lanterncast.testbed.notes import Notes
 from lanterncast.testbed.roles import Role
 
 WRITTEN_S = 2
-DISK_S = 15
+DISK_S = 7
 """Actions are taken one at a time, so none may wait for ever."""
 _LOOK_S = 0.01
 

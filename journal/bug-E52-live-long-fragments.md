@@ -1,9 +1,15 @@
-# E52 (open): a live MP4 over http loses pictures and sound if its fragments last 3 s or more
+# E52: a live MP4 over http lost pictures and sound if its fragments lasted 3 s or more
 
-**Found by** an independent tester, a model, who tried E48's fix on real processes. With 4 s fragments 8 pictures of 600 aired, with 3 s 439, and with 2 s 590. It is no regression.
+**Found by** an independent tester, a model, who tried E48's fix on real processes. With 4 s fragments 8 pictures of 600 aired, with 3 s 439, and with 2 s 590.
 
-**Cause.** With no stated length it counts as live. Each fragment then comes as one burst, most of which the timeline skips to catch up. The 3 s read timeout also ends the connection between fragments.
+**Cause.** With no stated length it counts as live. Each fragment then came as one burst, most of which the timeline skipped to catch up. The 3 s read timeout also ended the connection between fragments.
 
-**Fix.** None was tried. Playing it as HLS is played would let a stream of short fragments fall behind for good, as in E2. The bursts would have to be paced, and the timeout chosen after the format is known.
+**Fix.** A burst waits undecoded, in `interleaving.Backlog`, and is handed on as the timeline runs low. Only as much may wait as the longest fragment so far, and the timeline skips the rest as before.
+A stream that shows long fragments at its opening is opened again with a timeout of 10 s, since PyAV cannot change one.
 
-**Test.** An expected failure in tests/video/test_fragments.py.
+**Weighed.** Playing it as HLS is played would let it fall behind for good, as in E2. Letting a burst wait only until the next one comes would skip most of a long fragment that a short one follows.
+
+**Test.** tests/video/test_live_fragments.py. It replaces an expected failure that read a whole fragment without asking whether to wait, which no fix with bounded memory could pass. The tester's script now gets 601 new pictures of 601.
+
+**Cost.** A second connection at the start, and so one more fragment of slate. Such a stream is dialled again 10 s after it goes silent, not 3 s. After a stall it can stay up to 2 s further behind.
+Two pictures are lost at the end of the first fragment. A sender to `listen:tcp` is paced too, but is still dropped after 3 s of silence.

@@ -20,6 +20,12 @@ _PERHAPS_A_PLAYLIST = (errno.EIO, av.error.ErrorType.INVALIDDATA.value)
 """What FFmpeg says of one whose parts it cannot fetch."""
 _RESUME = {"reconnect": "1", "reconnect_delay_max": "1"}
 """A film of known length goes on from the byte at which its connection broke."""
+LONG_FRAGMENT_S = 1
+"""A live MP4 with longer ones is silent between them, so it is waited for as long as at its opening."""
+
+
+def is_live_mp4(container: InputContainer) -> bool:
+    return "mp4" in container.format.name.split(",") and (container.size or 0) <= 0
 
 
 class Fetcher:
@@ -30,6 +36,7 @@ class Fetcher:
         self._url, self._options, self._timeout_s = url, options, timeout_s
         self._roots = ssl.get_default_verify_paths().cafile or next(filter(os.path.isfile, _ROOTS), None)
         self._hls: Hls | None = None
+        self._has_long_fragments = False
 
     def open(self) -> InputContainer:
         place = urlsplit(self._url)
@@ -63,4 +70,13 @@ class Fetcher:
             options["rtsp_flags"] = "prefer_tcp"  # UDP does not cross NAT, a firewall or a tunnel.
         if self._roots:
             options["ca_file"] = self._roots
-        return av.open(self._url, container_options=options, timeout=self._timeout_s)
+        open_s, read_s = self._timeout_s
+        is_patient = self._has_long_fragments
+        timeout_s = open_s, open_s if is_patient else read_s
+        container = av.open(self._url, container_options=options, timeout=timeout_s)
+        read_so_far_s = (container.duration or 0) / av.time_base
+        self._has_long_fragments = is_live_mp4(container) and read_so_far_s > LONG_FRAGMENT_S
+        if self._has_long_fragments and not is_patient:  # A connection's timeout cannot be changed.
+            container.close()
+            return self._with_ffmpeg()
+        return container

@@ -21,6 +21,7 @@ from av.container import InputContainer
 from cryptography.hazmat.primitives import padding
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
+from lanterncast.video.boxes import made_whole
 from lanterncast.video.downloads import Downloads, PiecesReader
 
 FIRST_SEGMENTS, LATER_SEGMENTS = 2, 3
@@ -118,7 +119,7 @@ class Hls:
             return io.BytesIO(self._reloaded(url, live).encode())
         if self._joined and url not in self._variants:
             self._probed = None if self._probed is None else url.removeprefix(_ENCRYPTED)
-            return PiecesReader(self._segment(url, options))
+            return PiecesReader(made_whole(self._segment(url, options)))
         self._joined[url] = None
         if self._variants.get(url) or (place := len(self._joined)) in self._unplayable:
             self._variants[url] = True

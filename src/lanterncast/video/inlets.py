@@ -107,6 +107,10 @@ def packets(container: InputContainer, streams: Sequence[Stream]) -> Packets:
             time.sleep(CAMERA_POLL_S)
 
 
+def seconds(packet: "av.Packet[Any]", stamp: int) -> float:
+    return float(stamp * (packet.time_base or 0))
+
+
 def is_live(video: str | None) -> bool:
     return video is not None and ("://" in video or video.startswith(LISTEN) or _is_camera(video))
 

@@ -8,14 +8,14 @@ import math
 import queue
 import threading
 from collections import deque
-from collections.abc import Generator
+from collections.abc import Callable, Generator
 from contextlib import suppress
 from typing import Any
 
 import av
 from av.audio.stream import AudioStream
 
-from lanterncast.video.inlets import Packets
+from lanterncast.video.inlets import Packets, seconds
 
 IN_STEP_S = 1.0
 """A picture that is so near the last sound does not wait."""
@@ -24,7 +24,39 @@ LONGEST_FRAGMENT_S = 15
 AHEAD_PACKETS = 1500
 
 
-def sound_first(read: Packets) -> Packets:
+class Backlog:
+    """What has come of a live stream and is not yet played. Up to one fragment of it is no lag."""
+
+    def __init__(self) -> None:
+        self.fragment_s = 0.0
+        """The longest so far."""
+        self._first_s = self._last_s = self._played_s = 0.0
+        """The first two are the newest fragment's."""
+        self._next_byte: int | None = None
+
+    @property
+    def may_wait(self) -> bool:
+        return abs(self._last_s - self._played_s) <= self.fragment_s
+
+    def coming(self, read: Packets) -> Packets:
+        """Only a fragment's index leaves a gap between the packets' bytes."""
+        for packet in read:
+            if packet.dts is not None:
+                stamp_s = _stamp_s(packet)
+                if packet.pos != self._next_byte:
+                    self._first_s = self._last_s = stamp_s
+                self._next_byte, self._last_s = (packet.pos or 0) + packet.size, max(self._last_s, stamp_s)
+                self.fragment_s = min(max(self.fragment_s, self._last_s - self._first_s), LONGEST_FRAGMENT_S)
+            yield packet
+
+    def played(self, read: Packets) -> Packets:
+        for packet in read:
+            if packet.dts is not None:
+                self._played_s = _stamp_s(packet)
+            yield packet
+
+
+def sound_first(read: Packets, fragment_s: Callable[[], float] = lambda: LONGEST_FRAGMENT_S) -> Packets:
     waiting: deque[av.Packet[Any]] = deque()
     sound_s, is_awaited, was_sound = math.inf, True, False
     for packet in read:
@@ -34,7 +66,7 @@ def sound_first(read: Packets) -> Packets:
             while waiting and _stamp_s(waiting[0]) <= sound_s:
                 yield waiting.popleft()
             continue
-        if waiting and not was_sound and abs(_stamp_s(packet) - _stamp_s(waiting[0])) > LONGEST_FRAGMENT_S:
+        if waiting and not was_sound and abs(_stamp_s(packet) - _stamp_s(waiting[0])) > fragment_s():
             is_awaited = False
         while waiting and (was_sound or not is_awaited or packet.dts is None):
             yield waiting.popleft()
@@ -77,4 +109,4 @@ def read_ahead(read: Packets) -> Generator["av.Packet[Any]", None, None]:
 
 
 def _stamp_s(packet: "av.Packet[Any]") -> float:
-    return float((packet.dts or 0) * packet.time_base)
+    return seconds(packet, packet.dts or 0)

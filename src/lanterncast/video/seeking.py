@@ -11,7 +11,7 @@ from av.format import Flags
 from av.stream import Stream
 from av.video.stream import VideoStream
 
-from lanterncast.video.inlets import Packets, packets
+from lanterncast.video.inlets import Packets, packets, seconds
 from lanterncast.video.splices import is_short_and_spliced, may_be_spliced, on_one_clock
 
 STEPS_BACK_S = (0, 1, 2, 4, 8, 16, 32)
@@ -51,7 +51,7 @@ def _end_s(read: Packets) -> float | None:
     with contextlib.suppress(av.FFmpegError):
         for each in read:
             if each.pts is not None:
-                end_s = max(end_s, _seconds(each, each.pts + (each.duration or 0)))
+                end_s = max(end_s, seconds(each, each.pts + (each.duration or 0)))
     return end_s if end_s > -math.inf else None
 
 
@@ -78,8 +78,8 @@ def _seek(container: InputContainer, stamp_s: float) -> None:
 
 def _has_keyframe_by(read: Packets, start_s: float) -> bool:
     for packet in read:
-        if packet.pts is not None and (packet.is_keyframe or _seconds(packet, packet.pts) > start_s):
-            return _seconds(packet, packet.pts) <= start_s
+        if packet.pts is not None and (packet.is_keyframe or seconds(packet, packet.pts) > start_s):
+            return seconds(packet, packet.pts) <= start_s
     return False
 
 
@@ -87,7 +87,7 @@ def _from_last_keyframe(read: Packets, start_s: float) -> Packets:
     group: list[av.Packet[Any]] = []
     for packet in read:
         stamp = packet.pts if isinstance(packet.stream, VideoStream) else None
-        reached = stamp is not None and _seconds(packet, stamp) > start_s
+        reached = stamp is not None and seconds(packet, stamp) > start_s
         if packet.is_keyframe and stamp is not None and not reached:
             group.clear()
         group.append(packet)
@@ -112,7 +112,3 @@ def _counted(read: Packets) -> Packets:
             packet.pts = packet.dts = stamp
             stamp += packet.duration or 0
         yield packet
-
-
-def _seconds(packet: "av.Packet[Any]", stamp: int) -> float:
-    return float(stamp * (packet.time_base or 0))

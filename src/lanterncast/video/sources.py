@@ -190,7 +190,7 @@ class _LiveSource(Source):
                     self._report("it sends only sound")
                 with self._changed:
                     self._silent_ticks *= not started
-                    self._changed.wait_for(lambda: self._closed or not timeline.is_full)
+                    self._changed.wait_for(lambda: self._closed or not tracks.is_full)
                     if self._closed:
                         return
         finally:

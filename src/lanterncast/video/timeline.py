@@ -74,6 +74,15 @@ class Timeline:
         """Whether its reader should wait."""
         return not self._manner.is_live and self._is_known(self._next_tick() + PICTURES_PER_S)
 
+    @property
+    def has_enough(self) -> bool:
+        """Whether a live feed can go on for a moment with no more, and would soon skip ahead if more came."""
+        if not self._first_s:
+            return False
+        return (
+            self._flowing_s() > STANDING_S / 2 or self._lead_s() - self._now_s() > MAX_BEHIND_S - STANDING_S
+        )
+
     def place_picture(self, stamp_s: float | None, length_s: float) -> int | None:
         """The tick at which to `put_picture`, unless another has it and this one is left out."""
         time_s = self.place(False, stamp_s, length_s)
@@ -190,11 +199,14 @@ class Timeline:
         return picture and sound
 
     def _catch_up(self) -> None:
-        now_s = self._now_s()
-        flowing = (track.last_s - now_s for track in (self._video, self._audio))
-        self._in_hand_s.append(min((each for each in flowing if each > -MAX_SKEW_S), default=0))
+        self._in_hand_s.append(self._flowing_s())
         if len(self._in_hand_s) == STANDING_TICKS and min(self._in_hand_s) > STANDING_S:
-            self._skip_to(now_s + min(self._in_hand_s) - 2 * CUSHION_S)
+            self._skip_to(self._now_s() + min(self._in_hand_s) - 2 * CUSHION_S)
+
+    def _flowing_s(self) -> float:
+        """How much is in hand of each track that has not paused."""
+        in_hand_s = (track.last_s - self._now_s() for track in (self._video, self._audio))
+        return min((each for each in in_hand_s if each > -MAX_SKEW_S), default=0)
 
     def _skip_to(self, time_s: float) -> None:
         self._tick = tick = _tick_of(time_s)

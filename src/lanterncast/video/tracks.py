@@ -14,9 +14,10 @@ from av.format import Flags
 from av.stream import Discard, Disposition
 from av.video.stream import VideoStream
 
+from lanterncast.video.fetching import is_live_mp4
 from lanterncast.video.fitting import Deinterlacer, Fitter
 from lanterncast.video.inlets import Packets, packets
-from lanterncast.video.interleaving import read_ahead, sound_first
+from lanterncast.video.interleaving import Backlog, read_ahead, sound_first
 from lanterncast.video.media import Moment, Sound
 from lanterncast.video.picture import PICTURES_PER_S
 from lanterncast.video.seeking import packets_from
@@ -65,6 +66,7 @@ class Tracks:
         self._is_live = is_feed and not waits
         is_mp4 = any(video.codec_context.codec_tag in MP4_TAGS for video in self._videos)
         self._in_fragments = is_feed and waits and is_mp4 and bool(self._audios)
+        self._backlog = Backlog() if is_feed and is_live_mp4(container) else None
         spliced = may_be_spliced(container)
         rate = min((float(video.average_rate or PICTURES_PER_S) for video in self._videos), default=1)
         self.manner = Manner(
@@ -84,12 +86,22 @@ class Tracks:
         """The last picture before the start, with its shape. It holds until the next one."""
         self._stamps, self._resampler = _Stamps(), _Resampler()
 
+    @property
+    def is_full(self) -> bool:
+        """Whether the reader of a feed should wait."""
+        if self._backlog:
+            return self._backlog.may_wait and self.timeline.has_enough
+        return self.timeline.is_full
+
     def read(self, lock: AbstractContextManager[object] = nullcontext()) -> Generator[None, None, None]:  # noqa: B008
         """Yields after each packet, and at the end. It changes the timeline only under the lock. A feed's
         must be closed before its container."""
         with ExitStack() as stack:
             read = self._packets()
-            if self._in_fragments:
+            if backlog := self._backlog:
+                read = stack.enter_context(closing(read_ahead(backlog.coming(read))))
+                read = backlog.played(sound_first(read, lambda: backlog.fragment_s) if self._audios else read)
+            elif self._in_fragments:
                 read = sound_first(stack.enter_context(closing(read_ahead(read))))
             yield from self._decode(read, lock)
 

@@ -1,15 +1,22 @@
 """An HLS server that fails for a while, or for one of its files."""
 
+import threading
+from contextlib import closing
+from itertools import count
 from types import SimpleNamespace
 
 import pytest
 
+from lanterncast.model.errors import UserError
 from lanterncast.video import downloads, hls
 from lanterncast.video.downloads import Downloads
 from lanterncast.video.inlets import Inlet
+from lanterncast.video.sources import check_source
+from lanterncast.video.tracks import Tracks
 from tests.video.clips import write_video
 from tests.video.test_feeds import ffmpeg, needs_ffmpeg
-from tests.video.test_hls import live, master, pictures, playlist, site, write_programme  # noqa: F401
+from tests.video.test_hls import END, live, master, pictures, playlist, site, write_programme  # noqa: F401
+from tests.video.test_sources import SIZE
 
 pytestmark = needs_ffmpeg
 
@@ -56,8 +63,8 @@ def test_e43_a_track_that_comes_back_ends_the_connection_that_lacks_it(tmp_path,
         with inlet.connection() as container:
             assert len(kinds(container)) == 1
             away.clear()
-            assert inlet._fetcher._hls._is_outdated.wait(60)
-            with pytest.raises(ValueError, match="is back"):
+            assert inlet._fetcher._hls._now.over.wait(60)
+            with pytest.raises(ConnectionError, match="is back"):
                 list(container.demux())
         with inlet.connection() as container:
             assert kinds(container) == {"video", "audio"}
@@ -122,4 +129,101 @@ def test_e50_a_variant_whose_segments_cannot_be_had_is_left_out(tmp_path, names,
     variants = "".join(f"#EXT-X-STREAM-INF:BANDWIDTH=1\n{name}.m3u8\n" for name in names)
     (tmp_path / "cdn/all.m3u8").write_text(f"#EXTM3U\n{variants}")
     with site(tmp_path, lambda asked: "gone" in asked.path and (status, {}, "")) as cdn:
+        assert pictures(f"{cdn}/cdn/all.m3u8") == 45
+
+
+@pytest.fixture
+def show(tmp_path):
+    """A live master of a better and a lesser variant. Each grows when it is fetched, and ends after 60."""
+    write_video(tmp_path / "part.ts", seconds=1)
+    state = SimpleNamespace(missing=set(), fetched=[], status=404)
+    edges = {"/a": count(3), "/b": count(3)}
+
+    def answer(asked):
+        if asked.path == "/live.m3u8":
+            return 200, {}, master(0, 0)["live.m3u8"][0]
+        if asked.path in edges:
+            text = playlist(range(edge := next(edges[asked.path])), END * (edge > 60))
+            return 200, {}, text.replace("?", f"?{asked.path[1]}")
+        state.fetched.append(variant := asked.path.partition("?")[2][0])
+        return variant in state.missing and (state.status, {}, "")
+
+    with site(tmp_path, answer) as state.address:
+        yield state
+
+
+@pytest.mark.parametrize("status", [403, 500])
+@pytest.mark.parametrize("missing", "ab")
+def test_e56_a_live_variant_whose_segments_are_missing_is_left_out_at_once(show, missing, status):
+    show.missing, show.status = {missing}, status
+    check_source(f"{show.address}/live.m3u8")
+    assert show.fetched.count(missing) <= (hls.MISSED_SEGMENTS if status == 403 else downloads.RETRIES)
+
+
+def test_e56_a_lone_live_playlist_whose_segments_are_missing_is_refused(show):
+    show.missing = {"a"}
+    with pytest.raises(UserError, match="its segments cannot be fetched"):
+        check_source(f"{show.address}/a")
+
+
+def test_e56_a_connection_ends_when_its_segments_go_missing(show):
+    with Inlet(f"{show.address}/a").connection() as container:
+        show.missing = {"a"}
+        with pytest.raises(ConnectionError, match="its segments cannot be fetched"):
+            list(container.demux())
+
+
+@pytest.fixture
+def two_languages(tmp_path, two_tracks):
+    """The one that is not played is in es.m3u8, and its segments' names end in ?es."""
+    (tmp_path / "es.m3u8").write_text((tmp_path / "v1.m3u8").read_text().replace(".ts", ".ts?es"))
+    spanish = '#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",NAME="es",DEFAULT=NO,URI="es.m3u8"'
+    (path := tmp_path / "all.m3u8").write_text(f"{path.read_text()}{spanish}\n")
+
+
+@pytest.mark.parametrize("away", ["es.m3u8", "?es"])
+def test_e57_a_language_that_is_not_played_is_neither_needed_nor_awaited(tmp_path, two_languages, away):
+    before = set(threading.enumerate())
+    with (
+        site(tmp_path, lambda asked: asked.path.endswith(away) and (404, {}, "")) as cdn,
+        Inlet(f"{cdn}/all.m3u8").connection() as container,
+    ):
+        assert kinds(container) == {"video", "audio"}
+        assert not [thread for thread in set(threading.enumerate()) - before if "_await" in thread.name]
+
+
+def test_e57_a_sound_is_not_back_while_its_segments_are_missing(tmp_path, two_tracks):
+    looks = threading.Semaphore(0)
+
+    def answer(asked):
+        if asked.path == "/v1.m3u8":
+            return looks.release()
+        return asked.path.startswith("/v1") and (404, {}, "")
+
+    with site(tmp_path, answer) as cdn, Inlet(f"{cdn}/all.m3u8").connection() as container:
+        assert all(looks.acquire(timeout=60) for _ in range(5))
+        assert sum(len(packet.decode()) for packet in container.demux()) == 60
+
+
+def test_e58_later_segments_are_fetched_while_the_first_plays(tmp_path):
+    ffmpeg("-f lavfi -i testsrc=s=160x90:r=30:d=20 -c:v mpeg2video -hls_list_size 0", tmp_path / "v.m3u8")
+    asked_for_last = threading.Event()
+    with (
+        site(tmp_path, lambda asked: asked.path == "/v9.ts" and asked_for_last.set()) as cdn,
+        Inlet(f"{cdn}/v.m3u8").connection() as container,
+        closing(Tracks(container, SIZE, is_feed=True).read()) as steps,
+    ):
+        next(steps)
+        assert asked_for_last.wait(20)
+
+
+def test_e59_a_master_may_announce_its_key(tmp_path):
+    (tmp_path / "key").write_bytes(bytes(range(16)))
+    (tmp_path / "key.txt").write_text(f"../key\n{tmp_path}/key\n")
+    write_programme(tmp_path, f"-hls_key_info_file {tmp_path}/key.txt")
+    variant = "#EXT-X-STREAM-INF:BANDWIDTH=1\nv.m3u8"
+    (tmp_path / "cdn/all.m3u8").write_text(
+        f'#EXTM3U\n#EXT-X-SESSION-KEY:METHOD=AES-128,URI="../key"\n{variant}\n'
+    )
+    with site(tmp_path, lambda _: None) as cdn:
         assert pictures(f"{cdn}/cdn/all.m3u8") == 45

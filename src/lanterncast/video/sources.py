@@ -7,8 +7,6 @@ import time
 from collections import deque
 from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor
-from contextlib import closing
-from itertools import islice
 from typing import Protocol
 
 import av
@@ -101,9 +99,7 @@ def _check_pictures(video: str) -> None:
             tracks = Tracks(container, Size(160, 90), is_feed=is_live(video))
             if not tracks.manner.has_picture:
                 raise UserError(f"{name_of(video)}: has no video")
-            with closing(tracks.read()) as steps:
-                has_picture = any(tracks.has_had_picture for _ in islice(steps, MAX_CHECKED_PACKETS))
-            if not has_picture:
+            if not tracks.gives_a_picture(MAX_CHECKED_PACKETS):
                 raise UserError(f"{name_of(video)}: no picture in it can be decoded")
     except (av.FFmpegError, ValueError, OSError) as error:
         raise UserError(f"{name_of(video)}: cannot be read as video: {cause_of(error)}") from error

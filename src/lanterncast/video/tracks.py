@@ -4,6 +4,7 @@ import math
 import time
 from collections.abc import Generator, Iterator, Sequence
 from contextlib import AbstractContextManager, ExitStack, closing, nullcontext
+from itertools import islice
 from typing import TypeVar
 
 import av
@@ -62,7 +63,8 @@ class Tracks:
             if stream not in self.streams:
                 stream.discard = Discard.all
         self._stated_shapes = {video.index: _stated_shape(video) for video in self._videos}
-        waits = container.format.name == "hls" or (container.size or 0) > 0
+        self._is_hls = container.format.name == "hls"
+        waits = self._is_hls or (container.size or 0) > 0
         self._is_live = is_feed and not waits
         is_mp4 = any(video.codec_context.codec_tag in MP4_TAGS for video in self._videos)
         self._in_fragments = is_feed and waits and is_mp4 and bool(self._audios)
@@ -93,6 +95,11 @@ class Tracks:
             return self._backlog.may_wait and self.timeline.has_enough
         return self.timeline.is_full
 
+    def gives_a_picture(self, most_packets: int) -> bool:
+        """In place of `read`, which can take until the next segment to close."""
+        steps = self._decode(self._packets(), nullcontext())
+        return any(self.has_had_picture for _ in islice(steps, most_packets))
+
     def read(self, lock: AbstractContextManager[object] = nullcontext()) -> Generator[None, None, None]:  # noqa: B008
         """Yields after each packet, and at the end. It changes the timeline only under the lock. A feed's
         must be closed before its container."""
@@ -103,6 +110,8 @@ class Tracks:
                 read = backlog.played(sound_first(read, lambda: backlog.fragment_s) if self._audios else read)
             elif self._in_fragments:
                 read = sound_first(stack.enter_context(closing(read_ahead(read))))
+            elif self._is_hls:  # Between its segments, requests wait for each other's answers.
+                read = stack.enter_context(closing(read_ahead(read)))
             yield from self._decode(read, lock)
 
     def _decode(self, read: Packets, lock: AbstractContextManager[object]) -> Iterator[None]:

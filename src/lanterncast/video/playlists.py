@@ -1,0 +1,57 @@
+"""What the text of an HLS playlist says."""
+
+import re
+from typing import NamedTuple
+from urllib.parse import urljoin
+
+END = "#EXT-X-ENDLIST"
+
+_LINES = re.compile(r"^[^#\s].*?(?=\s*$)", re.MULTILINE)
+_NAMES = re.compile(_LINES.pattern + r'|(?<=URI=")[^"]+', re.MULTILINE)
+_MEDIA = re.compile(r"^#EXT-X-MEDIA:(.*)", re.MULTILINE)
+_ATTRIBUTES = re.compile(r'([A-Z0-9-]+)=(?:"([^"]*)"|([^,\s]*))')
+
+
+class Role(NamedTuple):
+    """Of a playlist in its master."""
+
+    kind: str = "VIDEO"
+    group: str = ""
+    is_default: bool = False
+
+
+def roles(master: str) -> dict[str, Role]:
+    """By address. There are none if it is no master."""
+    if "#EXT-X-STREAM-INF" not in master:
+        return {}
+    found = dict.fromkeys(segments(master), Role())
+    for line in _MEDIA.findall(master):
+        said = {name: quoted or bare for name, quoted, bare in _ATTRIBUTES.findall(line)}
+        if "URI" in said:
+            found[said["URI"]] = Role(
+                said.get("TYPE", ""), said.get("GROUP-ID", ""), said.get("DEFAULT") == "YES"
+            )
+    return found
+
+
+def segments(text: str) -> list[str]:
+    return _LINES.findall(text)
+
+
+def names(text: str) -> list[str]:
+    """Its keys and initial sections too."""
+    return _NAMES.findall(text)
+
+
+def made_absolute(text: str, address: str) -> str:
+    return _NAMES.sub(lambda name: urljoin(address, name[0]), text)
+
+
+def number(text: str, tag: str) -> int:
+    found = re.search(rf"#EXT-X-{tag}:\s*(\d+)", text)
+    return int(found[1]) if found else 0
+
+
+def edge_of(text: str) -> int:
+    """The number that its next segment will have."""
+    return number(text, "MEDIA-SEQUENCE") + text.count("#EXTINF")

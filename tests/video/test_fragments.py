@@ -65,3 +65,11 @@ def test_e54_whole_boxes_are_unchanged_however_they_are_fetched():
     long_sized = b"\0\0\0\1mdat" + (19).to_bytes(8) + b"xyz"
     for data in (b"\0\0\0\x09moofx" + long_sized + b"\0\0\0\x0amdatxy", b"G" * 188):
         assert b"".join(made_whole(bytes([byte]) for byte in data)) == data
+
+
+@pytest.mark.parametrize("page", ["<!DOCTYPE html><p>Try later", '{"error": "busy"}', "Bad gateway"])
+def test_e61_an_error_page_in_a_segments_place_is_passed_over(tmp_path, page):
+    ffmpeg(FILM.format(12), HLS, tmp_path / "v.m3u8")
+    (tmp_path / "v1.m4s").write_text(page)
+    with site(tmp_path, lambda _: None) as address:
+        assert all(loudness(f"{address}/v.m3u8")[245:355] or [False])

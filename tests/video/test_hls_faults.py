@@ -8,7 +8,7 @@ from types import SimpleNamespace
 import pytest
 
 from lanterncast.model.errors import UserError
-from lanterncast.video import downloads, hls
+from lanterncast.video import downloads, hls, hls_tracks
 from lanterncast.video.downloads import Downloads
 from lanterncast.video.inlets import Inlet
 from lanterncast.video.sources import check_source
@@ -157,7 +157,7 @@ def show(tmp_path):
 def test_e56_a_live_variant_whose_segments_are_missing_is_left_out_at_once(show, missing, status):
     show.missing, show.status = {missing}, status
     check_source(f"{show.address}/live.m3u8")
-    assert show.fetched.count(missing) <= (hls.MISSED_SEGMENTS if status == 403 else downloads.RETRIES)
+    assert show.fetched.count(missing) <= (hls_tracks.MISSED_SEGMENTS if status == 403 else downloads.RETRIES)
 
 
 def test_e56_a_lone_live_playlist_whose_segments_are_missing_is_refused(show):

@@ -7,15 +7,16 @@ from lanterncast.video.downloads import PIECE_BYTES, PiecesReader
 
 MAX_BOX_BYTES = 2**30
 _HEAD_BYTES = 8
-_FIRST_KINDS = (b"styp", b"moof", b"sidx", b"emsg", b"prft")
+_MPEG_TS = b"G"
+"""Its segments may have an initial section too."""
 
 
 def made_whole(pieces: Iterator[bytes]) -> Iterator[bytes]:
     """Missing media become zeros, which decoders pass over, and boxes that no media follow are dropped.
-    Anything but an MP4 segment is left as it is."""
+    So is whatever is no box, such as a proxy's error page."""
     reader = PiecesReader(pieces)
     head, held = _take(reader, _HEAD_BYTES), b""
-    if len(head) == _HEAD_BYTES and head[4:] not in _FIRST_KINDS:
+    if head.startswith(_MPEG_TS):
         yield head
         yield from iter(lambda: reader.read(PIECE_BYTES), b"")
         return

@@ -55,3 +55,8 @@ def number(text: str, tag: str) -> int:
 def edge_of(text: str) -> int:
     """The number that its next segment will have."""
     return number(text, "MEDIA-SEQUENCE") + text.count("#EXTINF")
+
+
+def segment_s(text: str) -> int:
+    """The most that one may last."""
+    return max(number(text, "TARGETDURATION"), 1)

@@ -41,7 +41,9 @@ It needs no controller. The first proven commit goes on from the stopgap's stamp
 **Tests.** tests/wire/test_stopgap_model.py tries every history of 5 frames (once of 6) and 1,500 random ones of 25, and catches six planted bugs. `test_f15_the_only_head_end_restarts_with_no_majority` was a strict expected failure.
 
 **Cost.** Two new messages, 5 bytes in each feed, and a field in each commit. The city has only the base layer until a majority returns.
-The audit and the outside checker still excuse any wait of a restarted head-end with no majority, so only the tests above would see this fail.
+The audit and the outside checker no longer excuse this wait (W63).
+
+**Two head-ends** have no stopgap. If both restart with no majority, the city is dark until there is one, though every gateway stayed up. That is not shown to be impossible, and is an expected failure.
 
 **A slow line.** An independent tester, a model, put the head-end 0.15 s away, and the stopgap lit nobody in 14 s. That was one run with no control.
 The installation's lease does not allow for a line's lag, so the stamps probably arrived expired. The city was dark in that case before, too.

@@ -345,6 +345,29 @@ class TestBaseLayerInThreeSeconds:
         stage.serve(range(6), (1000, 0))
         assert stage.play().audit().ok == ok
 
+    @pytest.mark.parametrize(
+        ("story", "excused_until"),
+        [
+            ([], 1100),
+            ([(1050, "kill")], None),
+            ([(1050, "pause"), (1200, "resume")], 1200),
+            ([(1020, "kill"), (1050, "restart")], None),
+            ([(500, "kill"), (600, "restart")], 1100),
+            ([(1050, "cut")], None),
+            ([(1050, "cut"), (1200, "mend")], 1200),
+        ],
+    )
+    def test_w63_a_lone_one_may_wait_only_while_a_gateway_cannot_vouch(self, stage, story, excused_until):
+        stage.version = 3
+        stage.event(1000, "kill", head_end=True, controllers=[0, 1])
+        stage.event(1100, "restart", head_end=True)
+        for frame, do in story:
+            stage.event(frame, do, **{"cables": [[0, "r4"]]} if do in ("cut", "mend") else {"relays": ["r4"]})
+        stage.serve([4, 5], *[(500, 0), (704, 2)] * ((600, "restart") in story))
+        stage.serve(range(6), (1000, 0))
+        outages = (b.frame for b in stage.play().audit().breaches if (b.clause, b.relay) == ("outage", "r3"))
+        assert next(outages, None) == excused_until
+
     @pytest.mark.parametrize("majority_lost", [390, 600])
     def test_once_its_video_is_on_the_air_it_is_not_waiting(self, stage, majority_lost):
         """W40."""

@@ -59,7 +59,7 @@ class Record:
         self.pacing = read_lines(folder / "pacing.jsonl")
         run = json.loads((folder / "run.json").read_text())
         self.controllers, self.head_ends = run["controllers"], run.get("head_ends", 1)
-        self._has_rescues = run.get("version", 1) >= 3
+        self.has_rescues = run.get("version", 1) >= 3
         plans = {path.stem: json.loads(path.read_text()) for path in folder.glob("epochs/*.json")}
         self.plans = {int(name): plan for name, plan in plans.items() if name.isdigit()}
         self.second_versions = sorted(name for name in plans if not name.isdigit())
@@ -92,7 +92,7 @@ class Record:
 
     def rescue_of(self, epoch: int) -> list[dict]:
         """The plan that follows an odd epoch, if there is one."""
-        return [self.plans[epoch + 1]] if self._has_rescues and epoch % 2 and epoch + 1 in self.plans else []
+        return [self.plans[epoch + 1]] if self.has_rescues and epoch % 2 and epoch + 1 in self.plans else []
 
     @cached_property
     def interferes(self) -> np.ndarray:

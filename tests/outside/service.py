@@ -144,7 +144,7 @@ class Service:
     def _excused(self):
         """Without a majority, a relay may wait if the head-end is new, or only a new plan could feed it.
 
-        Neither the running plan nor its rescue is new.
+        Neither the running plan nor its rescue is new. A lone head-end can learn that from the gateways.
         """
         record, world = self._record, self._world
         excused, running = np.zeros_like(world.live), running_epoch(record)
@@ -153,7 +153,21 @@ class Service:
                 plans = [record.plans[running[start]], *record.rescue_of(running[start])]
                 fed = [world.reached(start, record.layers_sent(plan) > 0) for plan in plans]
                 excused[:, start:end] = ~np.any(fed, 0)[:, None]
-        return excused | (head_end_is_new(record, world) & ~world.majority)
+        waits = head_end_is_new(record, world) & ~world.majority
+        if record.head_ends == 1 and record.has_rescues:
+            waits &= ~self._gateways_remember()
+        return excused | waits
+
+    def _gateways_remember(self):
+        """By frame: each is live and cabled, and has had video by its cable since it last started."""
+        world, remember = self._world, np.ones(self._record.frames, bool)
+        for gateway in np.flatnonzero(self._record.gateway):
+            there = world.live[gateway] & world.cabled[gateway]
+            fed = there & (self.layers[gateway] > 0)
+            for start in [0, *world.frames_of("restart", gateway)]:
+                remember[start : start + np.flatnonzero(fed[start:]).min(initial=NEVER)] = False
+            remember &= there
+        return remember
 
 
 def head_end_is_new(record: Record, world: World) -> np.ndarray:

@@ -83,6 +83,7 @@ def test_a_picture_that_a_relay_fetched_after_a_restart_does_not_bridge_a_break_
 )
 def test_a_restarted_head_end_may_wait_only_while_those_that_count_are_no_majority(sound, story, owed):
     record = copy.deepcopy(sound)
+    record.has_rescues = False  # or its gateway could vouch for it
     befall(
         record,
         *({"frame": frame, "do": verb, "controllers": who, "disk": disk} for frame, verb, who, disk in story),
@@ -91,6 +92,19 @@ def test_a_restarted_head_end_may_wait_only_while_those_that_count_are_no_majori
     )
     silence_video(record, 290, 700)
     assert ("4 base-in-3-s" in clauses_of(record)) == owed
+
+
+@pytest.mark.parametrize("restarted", [[], ["gate"]])
+def test_w63_since_0_3_0_a_lone_one_may_wait_only_if_a_gateway_has_not_stayed_up(sound, restarted):
+    record = copy.deepcopy(sound)
+    befall(
+        record,
+        {"frame": 290, "do": "kill", "head_end": True, "relays": restarted, "controllers": [0, 1]},
+        {"frame": 300, "do": "restart", "head_end": True, "relays": restarted},
+    )
+    silence_video(record, 290, 700)
+    world = World(record)
+    assert Service(record, world, Hearing(record, world)).excused[B, 300:700].mean() == bool(restarted)
 
 
 def test_a_restarted_head_end_has_no_excuse_once_its_video_has_been_on_the_air(sound):

@@ -1,7 +1,10 @@
 """A failure that the running plan cannot bear, while no new plan can be committed."""
 
+from dataclasses import replace
+
 import pytest
 
+from lanterncast.head_end.stopgap import Stopgap
 from tests.simulation.stories import running, sketch
 
 
@@ -86,6 +89,25 @@ def test_f15_the_only_head_end_restarts_with_its_gateway_and_no_majority(tmp_pat
     if not city.report.excused:
         pytest.fail("the wait was not excused")
     assert city.report.longest_outage_s < 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F15: only a lone head-end has a stopgap")
+def test_f15_both_head_ends_restart_with_no_majority(tmp_path):
+    with running(sketch("ga"), tmp_path, head_ends=2) as city:
+        city.do("kill", controllers=[0, 1], head_ends=["all"])
+        city.do("restart", head_ends=["all"])
+        city.wait(4)
+    assert city.report.longest_outage_s < 3
+
+
+def test_w63_the_audit_sees_a_stopgap_that_fails(tmp_path, monkeypatch):
+    monkeypatch.setattr(Stopgap, "hear", lambda *_: None)
+    mesh = sketch("ga")
+    with running(replace(mesh, access_points=mesh.access_points[1:]), tmp_path, clean=False) as city:
+        city.do("kill", controllers=[0, 1], head_end=True)
+        city.do("restart", head_end=True)
+        city.wait(4)
+    assert [breach.clause for breach in city.report.breaches] == ["outage"]
 
 
 def test_f22_a_follower_that_missed_the_end_of_one_rescue_calls_the_next(tmp_path):

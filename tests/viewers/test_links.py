@@ -127,6 +127,23 @@ def test_behind_a_proxy_a_code_leads_to_the_host_that_the_phone_asked_for(front,
     assert re.search("<p>http://tv.test(:8080)?/view/ap0</p>", get(front, "/links", **proxy).text)
 
 
+@pytest.mark.parametrize(
+    ("host", "port", "place"),
+    [
+        ("tv.test", "8080", "tv.test:8080"),
+        ("tv.test", "8080, 81", "tv.test:8080"),
+        ("[2001:db8::1]", "8080", "[2001:db8::1]:8080"),
+        ("tv.test:8443", "8080", "tv.test:8443"),
+        ("tv.test", "80", "tv.test"),
+        ("tv.test", "1/x", "tv.test"),
+    ],
+)
+def test_e55_a_code_has_the_port_that_a_proxy_names_apart_from_the_host(front, host, port, place):
+    front.address = ("0.0.0.0", 9)
+    proxy = {"X-Forwarded-Host": host, "X-Forwarded-Port": port}
+    assert f"<p>http://{place}/view/ap0</p>" in get(front, "/links", **proxy).text
+
+
 @needs_chromium
 @pytest.mark.skipif(not shutil.which("zbarimg"), reason="needs zbarimg, from zbar-tools")
 def test_every_printed_code_scans_and_leads_to_its_access_point(front, browser, tmp_path):  # noqa: F811

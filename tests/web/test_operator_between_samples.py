@@ -2,6 +2,7 @@
 
 import pytest
 
+from lanterncast.web.operator.metrics import metrics_text
 from tests.web.staged_run import StagedRun
 from tests.web.test_operator_monitor import log, look, monitor, run, wait  # noqa: F401
 
@@ -59,3 +60,30 @@ def test_w8_a_pause_is_counted_once_though_its_relay_reports_it_afterwards(
     wait(monitor, 0.2, log)
     assert look(monitor, log)["dark_ap_s"] == pytest.approx(8.2 + reports_after_s)
     assert max(line["dark_longest_s"] for line in look(monitor, log)["failures"]) <= 9.01
+
+
+def counted(monitor):
+    """By the Prometheus counter, which would take a fall for a restart."""
+    rows = metrics_text(monitor).splitlines()
+    return sum(float(row.split()[-1]) for row in rows if row.startswith("lanterncast_dark_seconds_total"))
+
+
+@pytest.mark.parametrize("end_late_s", [0, 0.5])
+@pytest.mark.parametrize("start_late_s", [0, 0.8])
+@pytest.mark.parametrize(("dark_s", "promise"), [(2.8, "holding"), (3.2, "broken")])
+def test_w62_darkness_lasts_as_long_as_its_relay_says_however_late_the_news(
+    run, monitor, log, monkeypatch, dark_s, promise, start_late_s, end_late_s
+):
+    monkeypatch.setattr(StagedRun, "served_since", since := [0] * len(run.served))
+    lit, start = run.served[2], run.frame + 7
+    wait(monitor, start_late_s, log)
+    run.served[2], since[2] = 0, start
+    wait(monitor, dark_s + end_late_s - start_late_s, log)
+    counter = counted(monitor)
+    run.served[2], since[2] = lit, start + round(100 * dark_s)
+    wait(monitor, 1, log)
+    seen = look(monitor, log)
+    assert (seen["dark_ap_s"], seen["longest_outage_s"]) == (dark_s, dark_s)
+    assert sum(line["dark_ap_s"] for line in seen["failures"]) == pytest.approx(dark_s)
+    assert monitor.promises()[-1].state == promise
+    assert counted(monitor) == pytest.approx(max(counter, dark_s))

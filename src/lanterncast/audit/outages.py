@@ -122,6 +122,7 @@ def _head_end_excuses(extent: Extent, history: History, service: Service, limit:
     """A restarted head-end may wait for the majority, unless it has already had its 3 s with one.
 
     Of two, each that works must be waiting. None is once a relay serves what can only be its video.
+    Since 0.3.0 a lone one needs no controller while all the gateways can tell it their newest stamp.
     """
     waits: dict[int, list[Span]] = defaultdict(list)
     for start, end in _without_majority(history):
@@ -140,7 +141,23 @@ def _head_end_excuses(extent: Extent, history: History, service: Service, limit:
         since = max((frame for frame in changes if frame <= start), default=0)
         aired = min([end, *(first for first, _ in intersect(served, [(since + stale, end)]))])
         excuses += reduce(intersect, (union(waits[seat]) for seat in seats), [(start, aired)])
+    if excuses and history.head_ends == 1 and extent.info.version >= 3:
+        return intersect(union(excuses), _without_vouchers(extent, history, service))
     return excuses
+
+
+def _without_vouchers(extent: Extent, history: History, service: Service) -> list[Span]:
+    """When some gateway was down or uncabled, or had not been seen to take a feed since it started."""
+    gap, spans = history.mesh.radio.frames(GAP_S), []
+    for gateway in history.mesh.gateways:
+        unfed = union((a, b) for a, b, situation in lasting(history.situations) if gateway in situation.unfed)
+        fed = subtract(at_least(service[gateway], 1), union(unfed + extent.lacking("served")))
+        starts = (f for f, action in history.faults if action.do == "restart" and gateway in action.relays)
+        for start in (0, *starts):
+            since = (a + gap for a, b in intersect(fed, [(start, FOREVER)]) if b - a > gap)
+            spans.append((start, next(since, FOREVER)))
+        spans += unfed + history.down[gateway]
+    return union(spans)
 
 
 def _plan_excuses(

@@ -11,6 +11,13 @@ def asked_host(headers: Mapping[str, str]) -> str:
     return _forwarded(headers, "host") or headers.get("host", "")
 
 
+def asked_place(headers: Mapping[str, str]) -> str:
+    """`asked_host`, with the port that a proxy has named apart from it."""
+    host, port = asked_host(headers), _forwarded(headers, "port")
+    unusual = re.fullmatch(r"[0-9]{1,5}", port) and port not in ("80", "443")
+    return f"{host}:{port}" if host and unusual and not re.search(r":[0-9]+$", host) else host
+
+
 def asked_scheme(headers: Mapping[str, str]) -> str:
     """It is http unless a proxy says otherwise, as phones would not trust our own TLS."""
     return _forwarded(headers, "proto").lower() or "http"

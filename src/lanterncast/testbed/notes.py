@@ -86,7 +86,8 @@ class Notes:
             self._awaited.pop(controller, None)
         self.misconfigured.difference_update(killed.relays)
         for relay in killed.relays:
-            self.served_since[relay], self.served[relay] = frame, 0
+            if self.served[relay]:
+                self.served_since[relay], self.served[relay] = frame, 0
             for point in self.watching.keys() & self._mesh.access_points_at[relay]:
                 self._count_watchers(point, (0,) * len(self._mesh.layers))
 

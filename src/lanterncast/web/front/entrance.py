@@ -14,7 +14,7 @@ from msgspec import Struct
 from lanterncast.model.errors import UserError
 from lanterncast.model.hosts import EVERY_HOST, host_name, is_loopback
 from lanterncast.model.mesh import Mesh
-from lanterncast.model.proxies import asked_host, asked_scheme
+from lanterncast.model.proxies import asked_place, asked_scheme
 from lanterncast.model.world import State
 from lanterncast.net.config import Address, Cluster
 from lanterncast.relay.viewers.links import Names, path_to, relay_down, wrong_link
@@ -151,4 +151,4 @@ class Entrance:
 
 
 def _reached_as(request: web.Request) -> str:
-    return asked_host(request.headers) or request.host
+    return asked_place(request.headers) or request.host

@@ -149,6 +149,10 @@ class Ledger:
             zip(monitor.homes[darkness.now].tolist(), np.flatnonzero(darkness.now).tolist(), strict=True)
         )
         self._holders = {relay: failure for relay, failure in before.items() if relay in dark}
+        for relay in before.keys() - dark.keys():
+            spent_s = self._line(before[relay], relay).dark_s
+            late_s = float(darkness.added_s[monitor.mesh.access_points_at[relay][0]])
+            spent_s[relay] = max(0, round(spent_s[relay] + late_s, 6))
         for relay, point in dark.items():
             if frames := monitor.mesh.radio.frames(darkness.added_s[point]):
                 pieces = self._blame.for_darkness(

@@ -29,11 +29,15 @@ class Darkness:
         self.spell_s = np.zeros(len(homes))
         """How long each has been dark without a break."""
         self.added_s = np.zeros(len(homes))
-        """What the last sample added to that."""
+        """What the last sample added to that. It is negative when news comes late of a spell's end."""
         self.why = np.zeros(len(homes), dtype=np.intp)
         """As a position in `WHYS`: why each is dark, or would be."""
         self.total_s = np.zeros(len(WHYS))
         """Access-point seconds so far, for each of `WHYS`."""
+        self.peak_total_s = np.zeros(len(WHYS))
+        """The most that each has been, for counters, which may never fall."""
+        self._same_why_s = np.zeros(len(homes))
+        """The part of `spell_s` that has had the present reason."""
         self._lit_s = np.full(len(homes), np.inf)
         """The time since each was last counted as dark, before which no new spell can begin."""
         self._world, self._homes = world, homes
@@ -44,17 +48,31 @@ class Darkness:
         return int(self.now.sum())
 
     def sample(self, layers: NDArray[np.intp], counted_s: float, since_s: NDArray[np.float64]) -> None:
-        """`since_s` is how long ago each began to get its `layers`, which is where a new spell starts."""
-        world = self._world
+        """`since_s` is how long ago each began to get its `layers`, or 0 if that is unknown.
+
+        News comes late, so that is where a spell starts or ends. If unknown, it is at the sample before.
+        """
+        world, why_before = self._world, self.why
         if world.reachable() is not self._explained:  # Every event makes a new one.
             self._explained, reasons = world.reachable(), world.why_unreachable()
             whys = [WHYS.index(reasons.get(relay, Why.OUTAGE)) for relay in range(len(world.relays))]
             self.why = np.array(whys, dtype=np.intp)[self._homes]
         was_dark, self.now = self.now, layers == 0
-        self._lit_s = np.where(was_dark, 0, self._lit_s) + counted_s
-        self.added_s = np.clip(since_s, counted_s, self._lit_s) * self.now
+        began, ended = self.now & ~was_dark, was_dark & ~self.now
+        since_s = np.where(since_s > 0, since_s, counted_s)
+        self.added_s = np.select(
+            [began, ended, self.now],
+            [
+                np.minimum(since_s, self._lit_s + counted_s),
+                np.maximum(counted_s - since_s, -self._same_why_s),
+                counted_s,
+            ],
+        )
+        self._lit_s = np.where(self.now, 0, self._lit_s + counted_s - self.added_s)
         self.spell_s = (self.spell_s + self.added_s) * self.now
-        self.total_s += np.bincount(self.why, self.added_s, minlength=len(WHYS))
+        self._same_why_s = (self._same_why_s * (self.why == why_before) + self.added_s) * self.now
+        self.total_s += np.bincount(np.where(ended, why_before, self.why), self.added_s, minlength=len(WHYS))
+        self.peak_total_s = np.maximum(self.peak_total_s, self.total_s)
 
     def counts(self) -> NDArray[np.intp]:
         """How many are dark now for each of `WHYS`."""

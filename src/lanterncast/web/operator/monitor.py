@@ -19,6 +19,7 @@ from lanterncast.model.plan import Ladder, Plan, ladder_of, whole_layers
 from lanterncast.model.score import rate_table
 from lanterncast.model.world import State, asks_of
 from lanterncast.web.operator.darkness import AIR_STOPPED, WHYS, DarkGroup, Darkness
+from lanterncast.web.operator.outages import Outages
 from lanterncast.web.operator.run import Ailment, RunState
 from lanterncast.web.operator.sources import failed
 from lanterncast.wire.store import NO_MAJORITY
@@ -83,14 +84,11 @@ class Monitor:
         """The access points that have been reachable too briefly to count in the worst-served rate."""
         self.worst_served_mbps: float | None = None
         self.worst_access_point: int | None = None
-        self.longest_outage_s = 0.0
         self._reachable_s = np.zeros(len(self.homes))
         self._megabits = np.zeros(len(self.homes))
-        self._outage_s = np.zeros(len(self.homes))
-        self._overdue_s = np.zeros(len(self.homes))
+        self._outages, self._overdue = Outages(len(self.homes)), Outages(len(self.homes))
         self._paused_at = np.full(len(mesh.relays), -np.inf)
         """The last frame in which each relay was seen paused."""
-        self._base_was_late = False
         self._slowest = 1.0
         """The lowest real-time factor over a span that was all counted."""
         self._scripted: dict[int, tuple[int, ...]] = {}
@@ -135,6 +133,10 @@ class Monitor:
             names = [self.mesh.access_points[point].id for point in rest[:most_named]]
             groups.append(DarkGroup(AIR_STOPPED, len(rest), round(self.still_s, 1), names))
         return groups
+
+    @property
+    def longest_outage_s(self) -> float:
+        return self._outages.longest_s
 
     @property
     def unreachable_count(self) -> int:
@@ -220,6 +222,7 @@ class Monitor:
         self._check_commits(run.commits)
         # A paused relay is dark from now on, whatever it last said and whenever it said it.
         since = np.maximum(run.served_since, self.frame if run.first_frame is None else run.first_frame)
+        since = np.maximum(since, np.where(self.served, self._paused_at, 0))
         since_s = self.seconds(1) * (self.frame - since) * (self.served == run.served)
         self.darkness.sample(self.served[self.homes], self.counted_s, since_s[self.homes])
         self._time_outages(passed_s)
@@ -239,7 +242,7 @@ class Monitor:
         excused = ", while there was no controller majority" * (self.longest_outage_s > MAX_OUTAGE_S + 1e-6)
         still_s = max(self.run.longest_still_s, self.still_s * self.air_has_stopped)
         stood = f"the air stood still for {still_s:.1f} s"
-        late = (outage if ready else "late at launch") * self._base_was_late
+        late = (outage if ready else "late at launch") * (self._overdue.longest_s > MAX_OUTAGE_S + 1e-6)
         base = promise(
             "Base layer in 3 s",
             late or stood * (still_s > MAX_OUTAGE_S),
@@ -309,13 +312,13 @@ class Monitor:
 
     def _time_outages(self, passed_s: float) -> None:
         """An outage is overdue only for the time in which a majority could have mended it."""
-        dark = self.darkness.now & self.reachable[self.homes]
-        ready = self.run.first_frame is not None
-        self._outage_s = (self._outage_s + passed_s) * (dark & ready)
-        self._overdue_s = (self._overdue_s + passed_s) * (dark & self.run.world.has_majority())
-        self.longest_outage_s = max(self.longest_outage_s, float(self._outage_s.max(initial=0)))
-        if ready or self.now_s > LAUNCH_S:
-            self._base_was_late |= bool(self._overdue_s.max(initial=0) > MAX_OUTAGE_S + 1e-6)
+        darkness, reachable = self.darkness, self.reachable[self.homes]
+        ready, majority = self.run.first_frame is not None, self.run.world.has_majority()
+        added_s = darkness.added_s if ready else passed_s * darkness.now
+        self._outages.sample(darkness.now, added_s, reachable & ready, passed_s)
+        self._overdue.sample(darkness.now, added_s, reachable & majority, passed_s)
+        if not ready and self.now_s <= LAUNCH_S:
+            self._overdue.excuse()
 
     def _follow_rates(self) -> None:
         has, reachable = self.gets(), self.reachable[self.homes]

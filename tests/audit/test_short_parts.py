@@ -91,6 +91,29 @@ def test_w54_a_breach_stands_unless_the_lost_rows_could_clear_it(stage, plant, c
     assert not report.whole and report.verdicts[2] == "not shown"
 
 
+@pytest.mark.parametrize("part", PARTS)
+@pytest.mark.parametrize(("first", "cleared_by"), [(200, set()), (1000, {"events.jsonl", "served"})])
+def test_w54_so_do_unsteady_layers(stage, first, cleared_by, part):
+    stage.version = 3
+    stage.event(790, "viewers", ap="ap5", counts=[0, 1])
+    stage.event(1600, "viewers", ap="ap5", counts=[0, 2])
+    stage.commit(1600, revised(FIRST_PLAN, 3))
+    stage.lost += [(frame, 119, 2, 3) for frame in (791, 1603)]
+    stage.serve([5], (790, 2), (1600, 2))
+    stage.serve([1], *[(first + 50 * k, 1 + k % 2) for k in range(6)])
+    report = run_audit(cut(stage.play().write(), part, 800))
+    assert report.verdicts[0] == ("broken" if part not in cleared_by else "not shown")
+
+
+def test_w54_a_relay_whose_rows_are_lost_may_have_held_a_breaking_layer_back(stage):
+    stage.serve([5], (790, 2))
+    stage.serve([3], (1000, 1))
+    stage.play()
+    stage.sent = [p for p in stage.sent if (p.relay, p.layer, p.frame % 100) != (2, 2, 50) or p.frame < 1000]
+    assert stage.audit().all_kept
+    assert run_audit(cut(stage.directory, "served", 800)).verdicts[0] == "not shown"
+
+
 def test_w54_nor_do_the_times_of_the_copying_hide_one(stage):
     stage.event(300, "kill", controllers=[2])
     stage.event(900, "restart", controllers=[2])

@@ -52,13 +52,10 @@ def test_heavy_bursts_20_hops_deep_make_at_most_four_changes_a_minute(tmp_path):
         raise KnownBreachError(report.breaches[0])
 
 
-@open_bug("F28")
-def test_nobody_is_held_on_the_base_layer_long_after_heavy_loss(tmp_path):
+def test_f28_nobody_is_held_on_the_base_layer_long_after_heavy_loss(tmp_path):
     town = generate_city(120, seed=3)
     with unaudited(town, tmp_path, seed=35) as city:
         for rate, seconds in ((0.3, 5), (0, 10)):
             city.do("loss", rate=rate)
             city.wait(seconds)
-        held = [at.id for at in town.access_points if city.layers(at.relay) < min(2, at.asks)]
-    if held:
-        raise KnownBreachError(f"only the base layer at {held}")
+        assert not [at.id for at in town.access_points if city.layers(at.relay) < min(2, at.asks)]

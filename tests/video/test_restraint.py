@@ -225,6 +225,17 @@ def test_f28_a_hole_after_bursts_have_ended_holds_no_layer_back_for_a_minute():
     assert channel.run(5 * SECOND).relay.layers == 5
 
 
+@pytest.mark.parametrize("switching", [True, False])
+def test_f28_after_bursts_holes_keep_layers_held_only_if_no_switch_explains_them(switching):
+    channel = Channel()
+    assert channel.run(20 * SECOND, bursts(channel, 0.5, losing(breaking(4)))).relay.layers < 5
+    for _ in range(6):
+        if switching:
+            channel.relay.switch(channel.frame)
+        channel.run(20, lossy(channel)).run(80)
+    assert (channel.relay.layers == 5) is switching
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug F9 is open: it costs rate")
 def test_rare_bursts_that_begin_within_a_minute_of_other_trouble_hold_no_layer_back():
     channel = Channel()

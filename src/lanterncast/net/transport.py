@@ -18,7 +18,7 @@ KEEP_ALIVE_S = 0.5
 instead, and there is time for only one, so a single lost packet would end the connection."""
 
 LENGTH = struct.Struct("!I")
-_ROUND_TRIP_US = struct.Struct("68xI")
+_ROUND_TRIP_US, _BYTES_ACKED = struct.Struct("68xI"), struct.Struct("120xQ")
 """In Linux's `tcp_info`."""
 
 T = TypeVar("T")
@@ -135,10 +135,18 @@ class Channel(asyncio.BufferedProtocol, Generic[T]):
     @property
     def round_trip_s(self) -> float:
         """The cable's, as the kernel measures it. It is 0 on one machine."""
+        return (self._tcp_info(_ROUND_TRIP_US) or 0) / 1e6
+
+    @property
+    def acknowledged_bytes(self) -> int | None:
+        """By the other machine's kernel. None on one machine, or once the line has closed."""
+        return self._tcp_info(_BYTES_ACKED)
+
+    def _tcp_info(self, field: struct.Struct) -> int | None:
         if not self._transport or self._connection.family == socket.AF_UNIX:
-            return 0
-        known = self._connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _ROUND_TRIP_US.size)
-        return float(_ROUND_TRIP_US.unpack(known)[0] / 1e6)
+            return None
+        known = self._connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, field.size)
+        return int(field.unpack(known)[0])
 
     def send(self, message: object) -> None:
         self.send_packed(packed(message))

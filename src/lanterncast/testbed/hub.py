@@ -33,6 +33,7 @@ from lanterncast.testbed import air_messages as air
 from lanterncast.testbed.feeds import Feed
 from lanterncast.testbed.followers import STALL_S, Followers
 from lanterncast.testbed.portions import Divider
+from lanterncast.testbed.tether import Tether
 from lanterncast.wire.cable import HEAD_END
 from lanterncast.wire.leases import SENDER_ORDER_FRAMES
 
@@ -65,6 +66,7 @@ class _Shard:
     answered: float = math.inf
     """The newest frame for which it has given a batch. Nobody waits for one that has yet to join."""
     batches: dict[int, bytes] = field(default_factory=dict)
+    tether: Tether = field(default_factory=Tether)
     lead_frames: int = 0
     lead_since: int = 0
     """The frame in which its lead last changed."""
@@ -253,7 +255,8 @@ class Hub:
         self._leave(number)
         self._shards[number] = shard
         channel.send(self._physics)
-        await first_of(channel.until_closed(), shard.feed.run())
+        cut_off = [shard.tether.until_cut(lambda: shard.answered < self._frame)] if far else []
+        await first_of(shard.tether.hold(channel), shard.feed.run(), *cut_off)
         if self._shards.get(number) is shard:
             self._leave(number)
 
@@ -291,6 +294,7 @@ class Hub:
     def _hear_shard(self, number: int, shard: _Shard, message: air.FromShard) -> None:
         if self._shards.get(number) is not shard:
             return
+        shard.tether.heard = True
         match message:
             case air.Batch(frame, orders) if shard.feed.in_step:
                 if shard.answered == math.inf:

@@ -15,6 +15,8 @@ from lanterncast.net.reporting import Chosen, Note, Scripted
 
 LAUNCHER = "launcher"
 BEAT_S = 0.05
+SILENT_BEATS = 6
+"""The air stands still for so long when a machine goes."""
 
 
 class _Message(Struct, frozen=True, tag=True, array_like=True):

@@ -17,12 +17,18 @@ from lanterncast.model.hosts import is_loopback
 from lanterncast.net.braid import Braid
 from lanterncast.net.config import Cluster
 from lanterncast.net.processes import STUCK_S
-from lanterncast.testbed.keeper_messages import BEAT_S, Call, Crashed, FromLauncher, Replace, ToLauncher
+from lanterncast.testbed.keeper_messages import (
+    BEAT_S,
+    SILENT_BEATS,
+    Call,
+    Crashed,
+    FromLauncher,
+    Replace,
+    ToLauncher,
+)
 from lanterncast.testbed.roles import Role, roles_of
 from lanterncast.web.operator.run import Ailment
 
-SILENT_BEATS = 6
-"""The air stands still for so long when a machine goes."""
 SILENT_BEATS_HERE = 9
 """A launcher on the conductor's own machine is more likely to be short of CPU than gone."""
 SERVERS = ("viewers:", "front", "side-front")

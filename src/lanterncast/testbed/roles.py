@@ -20,13 +20,14 @@ from lanterncast.model.mesh import Mesh
 from lanterncast.model.scenario import Disk
 from lanterncast.net.config import Address, Cluster
 from lanterncast.net.connections import claim, listens_at
-from lanterncast.net.processes import run_loop
+from lanterncast.net.processes import first_of, run_loop
 from lanterncast.net.watermark import Watermark, handed_on
 from lanterncast.relay.config import RelayConfig
 from lanterncast.testbed.keeper import Keeper
 from lanterncast.testbed.keeper_messages import Welcome
 from lanterncast.testbed.machine import usable_cores
 from lanterncast.testbed.misconfiguring import misconfigured
+from lanterncast.testbed.tether import stay_tethered
 from lanterncast.wire.site import SiteConfig
 
 LIVE_ENCODING_CORES = 4
@@ -73,7 +74,7 @@ async def run_keeper(
 
 
 async def run_relays(cluster: Cluster, mesh: Mesh, role: Role, viewers_at: Mapping[int, Address]) -> None:
-    await _RelayKeeper(cluster, mesh, role, viewers_at).run()
+    await first_of(_RelayKeeper(cluster, mesh, role, viewers_at).run(), stay_tethered(cluster, role.number))
 
 
 class _RelayKeeper(Keeper):

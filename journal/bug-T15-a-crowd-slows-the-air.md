@@ -9,7 +9,7 @@
 **Checked** at a small scale only, with the cluster and the crowd on the same 4 cores of a busy machine. 4,000 viewers of the base layer came to 40 relays in 2 s (`benchmarks.viewers --come-back`), and 99% had a picture in 0.71 s.
 Every relay was then killed for 3 s. The longest freeze by the viewers' own clocks was 3.91 s, nobody had to reconnect, and the factor was 0.99. After a restart of 200 relays, none of the tester's 54 requests got 503.
 
-**Not measured** in this round: 900 relays, 40,000 viewers, a crowd that wants every layer, or several machines. The only figures for those are the first build's own, in crowds.md.
+**Not measured** since: 900 relays, 40,000 viewers, a crowd that wants every layer, or several machines. The only figures for those are the first build's own, in crowds.md.
 
 **Tests.** Those that name T15 in `tests/web/test_front_door.py`. Two were seen to fail, without the quick answer to links and without the ration of refusals.
 

@@ -51,6 +51,7 @@ from lanterncast.testbed.launchers import Launchers
 from lanterncast.testbed.nodes import action_on
 from lanterncast.testbed.notes import Notes
 from lanterncast.testbed.pace import Pace
+from lanterncast.testbed.recorder_watch import RecorderWatch
 from lanterncast.testbed.roles import Role
 from lanterncast.testbed.source_watch import SourceWatch
 from lanterncast.web.front.entrance import Ways
@@ -120,7 +121,7 @@ class LiveRun:
         self._due_frame: int | None = 0
         self._untaken_events: list[tuple[Action, Cause | None]] = []
         self._commit_frame = self._saved_frame = 0
-        self._recorder_trouble: str | None = None
+        self._recorder = RecorderWatch(mesh.radio, lambda: self._replace_recorder(unless_busy=True))
         self._first_fault: str | None = None
         self._viewer_ports = {relay: at[1] for relay, at in Ways.planned(cluster, mesh).addresses.items()}
         self._shards: set[Role] = set()
@@ -191,7 +192,7 @@ class LiveRun:
 
     def ailments(self) -> list[Ailment]:
         found = self._ailments.look(self.frame, store_waits=self.store_waits is not None)
-        if why := self._begun and (self.record.trouble or self._recorder_trouble):
+        if why := self._begun and (self.record.trouble or self._recorder.trouble):
             unsaved_s = (self.frame - self._saved_frame) * self._mesh.radio.frame_ms / 1000
             found.append(Ailment("record", "", why, unsaved_s))
         else:
@@ -270,7 +271,7 @@ class LiveRun:
             case _ if self.ending:
                 pass
             case air.RecorderLate(for_s) if for_s >= RECORDER_S:
-                self.launchers.send_all(Replace(air.RECORDER, unless_busy=for_s < STALL_S))
+                self._replace_recorder(unless_busy=for_s < STALL_S)
             case air.RadioNews():
                 self.faults.hear_radio(message)
             case air.FollowerNews():
@@ -288,10 +289,13 @@ class LiveRun:
                 self.launchers.send_all(Replace(str(Role("shard", number))))
         self.changed.set()
 
+    def _replace_recorder(self, *, unless_busy: bool) -> None:
+        self.launchers.send_all(Replace(air.RECORDER, unless_busy))
+
     def _begin_frame(self, began: air.Began) -> None:
         self.frame = began.frame
         self.running_epoch, self.collisions = began.recorded.epoch, began.recorded.collisions
-        self._recorder_trouble = began.recorded.trouble
+        self._recorder.hear(began)
         if self.first_frame is not None:
             self.faults.at = round(
                 max(self.frame + 1 - self.first_frame, 0) * self._mesh.radio.frame_ms / 1000, 4

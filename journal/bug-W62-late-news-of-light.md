@@ -10,6 +10,8 @@ The outage behind the promise was dated by arrival at both ends, so a late repor
 With 79 relays restarted three times the page gave 756 against the audit's 766, and the same longest outage. With all 199, on a loaded machine, it gave just what the relays had said, 1,626.
 The audit gave 1,772 there, since it also counts breaks that the air shows and no relay reported.
 
+The first version of this counted the launch's own darkness when it ended, so a launch of over 3 s read *broken*.
+
 **Test.** `test_w62_darkness_lasts_as_long_as_its_relay_says_however_late_the_news`.
 
 **Cost.** `dark_ap_s` and `longest_outage_s` can fall when the news arrives, and *broken* can show for that moment. A Prometheus counter may not fall, so it stands still until the total has caught up.

@@ -7,7 +7,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from lanterncast.cli.cluster_options import audit_and_report
+from lanterncast.cli.cluster_options import audit_and_report, report_without_an_audit
 from lanterncast.cli.main import main
 from lanterncast.model.durable import FOREVER
 from lanterncast.model.mesh import load_mesh
@@ -77,6 +77,18 @@ def test_a_service_that_gets_sigterm_tells_of_a_breach_and_leaves_word_for_the_n
     monkeypatch.setattr(backlog, "sys", Mock(executable="true"))  # an audit that finds nothing
     asyncio.run(backlog._audit(air.record))
     assert f"BROKEN by a crash in frame {frame}" in caplog.text
+
+
+@pytest.mark.parametrize(("outage_s", "code"), [(3, 0), (3.01, 1)])
+def test_w65_an_outage_that_the_page_is_sure_of_counts_unless_there_is_an_audit(
+    tmp_path, monkeypatch, outage_s, code
+):
+    monkeypatch.setattr("lanterncast.cli.audit_command.audit_and_print", lambda *_: 0)
+    (tmp_path / "whole").mkdir()
+    (tmp_path / f"whole/main-0-{FOREVER}").touch()
+    ending = Ending(tmp_path, tmp_path, True, True, True, None, outage_s=outage_s)
+    assert report_without_an_audit(ending) == code
+    assert audit_and_report(ending, Mock(open_ended=True), as_json=False) == 0
 
 
 @pytest.mark.parametrize(("still_s", "seen"), [(2.99, False), (3.01, True)])

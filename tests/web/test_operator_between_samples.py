@@ -1,8 +1,15 @@
 """What happens to a run between two of the page's samples, or is reported after them."""
 
+import asyncio
+
 import pytest
 
 from lanterncast.web.operator.metrics import metrics_text
+from lanterncast.web.operator.monitor import Monitor
+from lanterncast.web.operator.outages import SureOutages
+from lanterncast.web.operator.port import operator_server
+from lanterncast.web.operator.run import Ailment
+from lanterncast.wire.store import NO_MAJORITY, Awaited
 from tests.web.staged_run import StagedRun
 from tests.web.test_operator_monitor import log, look, monitor, run, wait  # noqa: F401
 
@@ -87,3 +94,44 @@ def test_w62_darkness_lasts_as_long_as_its_relay_says_however_late_the_news(
     assert sum(line["dark_ap_s"] for line in seen["failures"]) == pytest.approx(dark_s)
     assert monitor.promises()[-1].state == promise
     assert counted(monitor) == pytest.approx(max(counter, dark_s))
+
+
+@pytest.mark.parametrize(
+    ("doubt", "sure_s"),
+    [
+        (lambda run: None, 4),
+        (lambda run: [run.do(verb, relays=["far"]) for verb in ("kill", "restart")], 3.9),
+        (lambda run: run.do("kill", controllers=[0, 1]), 0),
+        (lambda run: setattr(run, "store_waits", Awaited((1,), False, NO_MAJORITY)), 0),
+        (lambda run: run.do("loss", rate=0.1, burst_ms=500), 0),
+        (lambda run: run.ailing.append(Ailment("cable", "head-end to gateway gate", unfed_gateway=0)), 0),
+    ],
+)
+def test_w65_the_page_is_sure_only_of_what_the_audit_must_count(run, monitor, log, doubt, sure_s):
+    doubt(run)
+    run.served[2] = 0
+    wait(monitor, 4, log)
+    assert monitor.sure_outages.longest_s == pytest.approx(max(sure_s - 1, 0))
+    run.served[2] = 1
+    wait(monitor, 1, log)
+    assert monitor.sure_outages.longest_s == pytest.approx(sure_s)
+
+
+def test_w65_it_tells_the_run_when_it_ends(run, monkeypatch):
+    async def story():
+        async with operator_server(run, told.append):
+            pass
+
+    monkeypatch.setattr(SureOutages, "longest_s", 3.5)
+    told = []
+    asyncio.run(story())
+    assert told == [3.5]
+
+
+@pytest.mark.parametrize(("launch_s", "promise"), [(4, "holding"), (10, "holding"), (10.5, "broken")])
+def test_w62_a_launch_that_ends_in_time_is_no_outage(run, launch_s, promise):
+    lit, run.served, run.first_frame = run.served, [0] * len(run.served), None
+    wait(monitor := Monitor(run), launch_s)
+    run.served, run.first_frame = lit, run.frame
+    wait(monitor, 1)
+    assert monitor.promises()[-1].state == promise

@@ -151,6 +151,14 @@ def audit_and_report(ending: Ending, job: Job, *, as_json: bool) -> int:
     return report_beside_the_audit(ending) or (130 if ending.interrupted and not job.open_ended else 0)
 
 
+def report_without_an_audit(ending: Ending) -> int:
+    from lanterncast.model.history_cap import MAX_OUTAGE_S
+
+    if not ending.breach_seen and round(ending.outage_s, 6) > MAX_OUTAGE_S:
+        ending = ending._replace(breach_seen=f"an outage of at least {ending.outage_s:.2f} s")
+    return report_beside_the_audit(ending)
+
+
 def report_beside_the_audit(ending: Ending) -> int:
     """What the run itself knows, though its record may lack it. Returns the exit code."""
     if ending.breach_seen:

@@ -60,7 +60,7 @@ def run(args: argparse.Namespace) -> int:
         if not (ending.suspended and ending.counted):
             return options.audit_and_report(ending, job, as_json=args.json)
         log.info("the next run will audit this one; `lanterncast audit %s` does so now", ending.out)
-        code = options.report_beside_the_audit(ending)
+        code = options.report_without_an_audit(ending)
     if args.json:
         print(json.dumps({"ended": args.roles}))
     return code

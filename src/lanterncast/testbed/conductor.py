@@ -59,6 +59,8 @@ class Conductor:
             self.live.can_do_without = self._can_do_without
         self.ran_out = False
         """A run without a scenario has lasted as long as one can, so another must follow."""
+        self.outage_s = 0.0
+        """The longest that the page is sure of, once the run has ended."""
         self._place = place
         self.interrupted = self.suspended = False
         self._cluster, self._mesh, self._job = cluster, mesh, job
@@ -87,7 +89,7 @@ class Conductor:
                 await self._conduct()
 
         page = AsyncExitStack()
-        serve_page = await page.enter_async_context(operator_server(live))
+        serve_page = await page.enter_async_context(operator_server(live, self._note_outage))
         roles = serve(listen(cluster.conductor), cluster.secret, admit)
         await first_of(conduct(), roles, live.launchers.watch(), live.fronts.keep_told())
 
@@ -130,6 +132,9 @@ class Conductor:
         """If the air never ran, the same command may be tried again."""
         if self._place.kept and not self._released:
             empty_record(self._place.path)
+
+    def _note_outage(self, outage_s: float) -> None:
+        self.outage_s = outage_s
 
     def _mark_breach(self) -> None:
         if not self._marked_breach and (breach := self.live.breach_seen):

@@ -19,7 +19,7 @@ from lanterncast.model.plan import Ladder, Plan, ladder_of, whole_layers
 from lanterncast.model.score import rate_table
 from lanterncast.model.world import State, asks_of
 from lanterncast.web.operator.darkness import AIR_STOPPED, WHYS, DarkGroup, Darkness
-from lanterncast.web.operator.outages import Outages
+from lanterncast.web.operator.outages import Outages, SureOutages
 from lanterncast.web.operator.run import Ailment, RunState
 from lanterncast.web.operator.sources import failed
 from lanterncast.wire.store import NO_MAJORITY
@@ -87,6 +87,7 @@ class Monitor:
         self._reachable_s = np.zeros(len(self.homes))
         self._megabits = np.zeros(len(self.homes))
         self._outages, self._overdue = Outages(len(self.homes)), Outages(len(self.homes))
+        self.sure_outages = SureOutages(len(self.homes))
         self._paused_at = np.full(len(mesh.relays), -np.inf)
         """The last frame in which each relay was seen paused."""
         self._slowest = 1.0
@@ -203,6 +204,7 @@ class Monitor:
     def sample(self, waited_s: float = 0) -> None:
         """`waited_s` is the wall time since the sample before."""
         run, world = self.run, self.run.world
+        launching = not self.saw_ready and self.now_s <= LAUNCH_S
         self.saw_ready = run.first_frame is not None
         passed_s, self.frame = self.seconds(run.frame - self.frame), run.frame
         self.still_s = self.still_s + waited_s if self.frame and not passed_s else 0
@@ -225,7 +227,7 @@ class Monitor:
         since = np.maximum(since, np.where(self.served, self._paused_at, 0))
         since_s = self.seconds(1) * (self.frame - since) * (self.served == run.served)
         self.darkness.sample(self.served[self.homes], self.counted_s, since_s[self.homes])
-        self._time_outages(passed_s)
+        self._time_outages(passed_s, launching=launching)
         if run.first_frame is not None:
             if self.seconds(self.frame - run.first_frame) > WORST_WINDOW_S:
                 self._slowest = min(self._slowest, run.real_time_factor or 1)
@@ -242,7 +244,8 @@ class Monitor:
         excused = ", while there was no controller majority" * (self.longest_outage_s > MAX_OUTAGE_S + 1e-6)
         still_s = max(self.run.longest_still_s, self.still_s * self.air_has_stopped)
         stood = f"the air stood still for {still_s:.1f} s"
-        late = (outage if ready else "late at launch") * (self._overdue.longest_s > MAX_OUTAGE_S + 1e-6)
+        overdue = (ready or self.now_s > LAUNCH_S) and self._overdue.longest_s > MAX_OUTAGE_S + 1e-6
+        late = (outage if ready else "late at launch") * overdue
         base = promise(
             "Base layer in 3 s",
             late or stood * (still_s > MAX_OUTAGE_S),
@@ -310,15 +313,16 @@ class Monitor:
             self._newest = plan
             self._plans_checked += 1
 
-    def _time_outages(self, passed_s: float) -> None:
+    def _time_outages(self, passed_s: float, *, launching: bool) -> None:
         """An outage is overdue only for the time in which a majority could have mended it."""
         darkness, reachable = self.darkness, self.reachable[self.homes]
         ready, majority = self.run.first_frame is not None, self.run.world.has_majority()
         added_s = darkness.added_s if ready else passed_s * darkness.now
         self._outages.sample(darkness.now, added_s, reachable & ready, passed_s)
         self._overdue.sample(darkness.now, added_s, reachable & majority, passed_s)
-        if not ready and self.now_s <= LAUNCH_S:
+        if launching:
             self._overdue.excuse()
+        self.sure_outages.sample(self.run, darkness, reachable & ready, passed_s)
 
     def _follow_rates(self) -> None:
         has, reachable = self.gets(), self.reachable[self.homes]

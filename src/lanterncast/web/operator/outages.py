@@ -3,12 +3,17 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from lanterncast.audit.history import SHORT_BURST_MS
+from lanterncast.model.blame import LEAD_S
+from lanterncast.web.operator.darkness import Darkness
+from lanterncast.web.operator.run import RunState
+
 
 class Outages:
     def __init__(self, access_points: int) -> None:
         self.longest_s = 0.0
         """It can fall, when news comes that an outage had ended before the last sample."""
-        self._longest_over_s = 0.0
+        self.longest_over_s = 0.0
         self._lasted_s, self._owed_s = np.zeros(access_points), np.zeros(access_points)
 
     def sample(
@@ -20,10 +25,39 @@ class Outages:
             owed, np.minimum(self._lasted_s + added_s, self._owed_s), self._lasted_s + np.minimum(added_s, 0)
         )
         goes_on = dark & owed
-        self._longest_over_s = float(lasted_s[~goes_on].max(initial=self._longest_over_s))
+        self.longest_over_s = float(lasted_s[~goes_on].max(initial=self.longest_over_s))
         self._lasted_s = lasted_s * goes_on
-        self.longest_s = float(self._lasted_s.max(initial=self._longest_over_s))
+        self.longest_s = float(self._lasted_s.max(initial=self.longest_over_s))
 
     def excuse(self) -> None:
-        """Those that are over do not count, nor the others until the next sample."""
-        self.longest_s = self._longest_over_s = 0.0
+        """Those that are over do not count."""
+        self.longest_s, self.longest_over_s = float(self._lasted_s.max(initial=0)), 0.0
+
+
+class SureOutages:
+    """Only the part of each that the audit must count too, for a verdict that is given without the audit.
+
+    So it leaves out what only the record can tell: when between two samples an event came, whether bursts cut
+    a link, since when a cable has been cut, and whether the controllers that are up had their disks.
+    """
+
+    def __init__(self, access_points: int) -> None:
+        self._outages = Outages(access_points)
+        self._was_owed = self._was_dark = np.zeros(access_points, dtype=bool)
+        self._reachable: frozenset[int] | None = None
+
+    @property
+    def longest_s(self) -> float:
+        """News of the end of one that goes on may be on its way."""
+        return max(self._outages.longest_over_s, self._outages.longest_s - LEAD_S)
+
+    def sample(
+        self, run: RunState, darkness: Darkness, reachable: NDArray[np.bool_], passed_s: float
+    ) -> None:
+        world = run.world
+        bursty = max(world.bursts.values(), default=0) > SHORT_BURST_MS
+        uncabled = any(ailment.unfed_gateway is not None for ailment in run.ailments())
+        owed = reachable & (world.has_majority() and not (run.store_waits or bursty or uncabled))
+        struck = darkness.now & ~self._was_dark & (world.reachable() is not self._reachable)
+        self._outages.sample(darkness.now, darkness.added_s, owed & self._was_owed & ~struck, passed_s)
+        self._was_owed, self._was_dark, self._reachable = owed, darkness.now, world.reachable()

@@ -46,10 +46,13 @@ log = logging.getLogger(__name__)
 
 
 @contextlib.asynccontextmanager
-async def operator_server(run: RunView) -> AsyncIterator[Callable[[socket.socket], Awaitable[object]]]:
+async def operator_server(
+    run: RunView, tell_outage_s: Callable[[float], None] = lambda _: None
+) -> AsyncIterator[Callable[[socket.socket], Awaitable[object]]]:
     """Serves `run` until the block ends. Yields what takes a connection, which must come from `Snapshots`.
 
     The air waits for the caller's event loop, so the page has a thread and a loop of its own.
+    In the end it tells the longest outage that it is sure of.
     """
     app, is_open = operator_app(Mirror(run)), True
     runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.5)
@@ -68,6 +71,7 @@ async def operator_server(run: RunView) -> AsyncIterator[Callable[[socket.socket
             await ask(loop, app[_FRONT].say_farewell())
             is_open = False
             await ask(loop, runner.cleanup())
+            tell_outage_s(app[_FRONT].sure_outage_s)
 
 
 def operator_app(run: Mirror) -> web.Application:
@@ -102,6 +106,10 @@ class _Front:
         self._encoded_plan: tuple[Plan | None, bytes] = None, b"null"
         files = (resources.files("lanterncast.web") / "static").iterdir()
         self._assets = {file.name: file.read_bytes() for file in files if file.name.startswith("operator")}
+
+    @property
+    def sure_outage_s(self) -> float:
+        return self._monitor.sure_outages.longest_s
 
     async def sampling(self, app: web.Application) -> AsyncIterator[None]:
         async def keep_sampling() -> None:

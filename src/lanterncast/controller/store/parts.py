@@ -9,11 +9,13 @@ from base64 import b64decode
 from collections import defaultdict
 from collections.abc import Iterator
 
-from lanterncast.controller.store.etcd import Etcd, Json
+from lanterncast.controller.store.etcd import Etcd, EtcdError, Json
 from lanterncast.controller.store.keys import Contents
 
 PART_BYTES, PAGE_KEYS = 500_000, 8
 _PART = b"#"
+_COMPACTED = "required revision has been compacted"
+"""etcd has dropped the revision of the first page, so the read must begin again."""
 
 
 def puts(contents: Contents) -> Iterator[Json]:
@@ -26,6 +28,15 @@ def puts(contents: Contents) -> Iterator[Json]:
 
 async def read_range(etcd: Etcd, key: bytes, end: bytes = b"", since: int = 0) -> tuple[Contents, int]:
     """What the member holds there that is newer than etcd's own revision `since`, and its latest."""
+    while True:
+        try:
+            return await _read_pages(etcd, key, end, since)
+        except EtcdError as error:
+            if _COMPACTED not in str(error):
+                raise
+
+
+async def _read_pages(etcd: Etcd, key: bytes, end: bytes, since: int) -> tuple[Contents, int]:
     request = {"range_end": end, "min_mod_revision": since and since + 1, "serializable": True}
     pairs: list[Json] = []
     revision = 0

@@ -26,9 +26,12 @@ MAX_HANDSHAKES = 1024
 MAX_QUEUED = 16_384
 """Connections that wait to be accepted. The system may allow fewer."""
 CONNECT_S = 0.5
+"""From one try at a connection to the next. The kernel would repeat its first packet only after 1 s."""
 HANDSHAKE_S = 10
 FIRST_HANDSHAKE_S = 0.5
 """A connection made as its listener dies may never hear of that. The wait doubles, for one that is slow."""
+HANDSHAKE_TRIPS = 3
+"""It takes two round trips, which are allowed for besides."""
 REDIAL_S = 0.05
 DEAD_PEER_S = 2
 RESEND_AFTER_US = 20_000
@@ -198,7 +201,7 @@ async def dial(address: Address, secret: str, name: str, *, near: bool = False) 
     warned, handshake_s = False, FIRST_HANDSHAKE_S
     while True:
         try:
-            return await dial_once(address, secret, name, handshake_s, near=near)
+            return await dial_once(address, secret, name, handshake_s, near=near, patient=True)
         except PermissionError:
             if not warned:
                 log.warning("%s: %s does not hold this cluster's secret", name, address)
@@ -211,15 +214,23 @@ async def dial(address: Address, secret: str, name: str, *, near: bool = False) 
 
 
 async def dial_once(
-    address: Address, secret: str, name: str, handshake_s: float = HANDSHAKE_S, *, near: bool = False
+    address: Address,
+    secret: str,
+    name: str,
+    handshake_s: float = HANDSHAKE_S,
+    *,
+    near: bool = False,
+    patient: bool = False,
 ) -> socket.socket:
+    """`patient`: it does not give up on a machine that is silent, which may only be far."""
     loop = asyncio.get_running_loop()
     found = await names.places(address)
     with ExitStack() as on_failure:
         beside = _connect_beside(found[0][1], secret) if near or address.host == LOOPBACK else None
-        connection = on_failure.enter_context(beside or await _connect_far(found))
+        connection, round_trip_s = (beside, 0.0) if beside else await _connect_far(address, found, patient)
+        on_failure.enter_context(connection)
         # Giving up on a slow peer here could follow its admission, and it would take that for our death.
-        async with asyncio.timeout(None if near else handshake_s):
+        async with asyncio.timeout(None if near else handshake_s + HANDSHAKE_TRIPS * round_trip_s):
             connection = await _secure(connection, secret, on_failure, server=False)
             await loop.sock_sendall(connection, name.encode().ljust(_NAME_BYTES))
             await _receive(connection, len(_ADMITTED))
@@ -227,17 +238,39 @@ async def dial_once(
     return connection
 
 
-async def _connect_far(found: Sequence[names.Place]) -> socket.socket:
-    """To the first of a name's addresses that answers."""
-    for family, place in found:
-        with suppress(OSError), ExitStack() as on_failure:
-            connection = on_failure.enter_context(socket.socket(family))
-            connection.setblocking(False)
-            async with asyncio.timeout(CONNECT_S):
-                await asyncio.get_running_loop().sock_connect(connection, place)
-            on_failure.pop_all()
-            return connection
-    raise ConnectionError("unreachable")  # which is not the same as slow
+async def _connect_far(
+    address: Address, found: Sequence[names.Place], patient: bool
+) -> tuple[socket.socket, float]:
+    """To the first of a name's addresses that answers, and how long that took. The tries overlap."""
+    tries: set[asyncio.Task[tuple[socket.socket, float] | None]] = set()
+    try:
+        while True:
+            for place in found:
+                tries.add(asyncio.create_task(_try_to_connect(place)))
+                ended, _ = await asyncio.wait(tries, timeout=CONNECT_S, return_when=asyncio.FIRST_COMPLETED)
+                for each in ended:
+                    tries.remove(each)
+                    if made := each.result():
+                        return made
+            if not (patient and tries):
+                raise ConnectionError("unreachable")  # which is not the same as slow
+            found = await names.places(address)
+    finally:
+        for each in tries:
+            if not (each.cancel() or each.cancelled()) and (spare := each.result()):
+                spare[0].close()
+
+
+async def _try_to_connect(place: names.Place) -> tuple[socket.socket, float] | None:
+    began_s = time.monotonic()
+    with suppress(OSError), ExitStack() as on_failure:
+        connection = on_failure.enter_context(socket.socket(place[0]))
+        connection.setblocking(False)
+        async with asyncio.timeout(DEAD_PEER_S):
+            await asyncio.get_running_loop().sock_connect(connection, place[1])
+        on_failure.pop_all()
+        return connection, time.monotonic() - began_s
+    return None
 
 
 def _connect_far_blocking(found: Sequence[names.Place]) -> socket.socket:

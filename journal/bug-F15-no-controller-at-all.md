@@ -45,5 +45,14 @@ The audit and the outside checker no longer excuse this wait (W63).
 
 **Two head-ends** have no stopgap. If both restart with no majority, the city is dark until there is one, though every gateway stayed up. That is not shown to be impossible, and is an expected failure.
 
-**A slow line.** An independent tester, a model, put the head-end 0.15 s away, and the stopgap lit nobody in 14 s. That was one run with no control.
-The installation's lease does not allow for a line's lag, so the stamps probably arrived expired. The city was dark in that case before, too.
+## Behind a slow line
+
+An independent tester, a model, put the head-end 0.15 s away, and the stopgap lit nobody in 14 s. The installation's lease does not allow for a line's lag, so the stamps arrived expired.
+
+The stopgap now has the commit's lease for a rescue, which does. That alone is the unsafe first design above. So a lone head-end now calls an epoch settled, which is what lets commits forget older leases,
+only once a gateway has reported running it. From then on that gateway vouches for nothing older. A gateway also keeps the lease of the newest epoch that it took, not of its last feed. The field in each commit is gone.
+
+**Tests.** Two named F15 in tests/head_end/test_slow_lines.py failed without the fix. The model's random walks did not find the unsafe history when the new rule was taken out, so it is spelt out beside them, and breaks promise 2 without the rule.
+The tester's script gave 14 s of 14 dark before, and 2.4 s after.
+
+**Cost.** A commit made within a few frames of an epoch's start keeps the older, longer lease as its longest. A line that becomes slow only after the majority is lost needs a new commit, and stays dark.

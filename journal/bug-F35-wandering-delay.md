@@ -1,9 +1,12 @@
-# F35 (open): a far head-end whose delay wanders leaves the city on the base layer
+# F35: a far head-end whose delay wanders left the city on the base layer
 
 **Found by** an independent tester, a model, who tried T67's fix on real processes, with 20 to 90 ms each way on a wide line. Before that fix the same line slowed the air to ten pictures a second, in all layers.
 
 **Cause.** head_end/lines.py takes a lag well above the least for a queue. A step back up needs a whole second without one, and nothing notices that sending less did not shorten the lag.
 
-**Fix.** None was tried.
+**Fix.** A lag that rises and comes back with nothing done about it is a *swing*. The second highest swing of the last 10 s is the line's own wander, and only a lag above that is a queue.
+One swing teaches nothing, since it may have been a cut, and nor does one so long that no stamp would be of use. A step that was given up at a lag which turns out to be wander is tried again at once, not after a minute.
 
-**Test.** An expected failure in tests/head_end/test_slow_lines.py.
+**Tests.** Those that name F35 in tests/head_end/test_slow_lines.py. The first was a strict expected failure. The tester's script gave 1.0 layers of 5 before, and 5.0 after.
+
+**Cost.** The first swing can still be taken for a queue, and the layers then return over some seconds. A line that wanders and then becomes thin is noticed later, by as much as it wanders.

@@ -7,7 +7,19 @@ import pytest
 
 from lanterncast.head_end.lines import RETRY_S, Lines
 from lanterncast.head_end.peer import Peer
-from lanterncast.wire.cable import DRAINING, GATEWAY, LEAN, Feed, Forward, Grant, Report, Stamp
+from lanterncast.head_end.station import Station
+from lanterncast.wire.cable import (
+    DRAINING,
+    GATEWAY,
+    LEAN,
+    Committed,
+    Feed,
+    Forward,
+    Grant,
+    Heartbeat,
+    Report,
+    Stamp,
+)
 from lanterncast.wire.tenure import Arbiters
 from tests.simulation.stories import layers_at, running, sketch
 
@@ -171,7 +183,46 @@ def test_t50_an_arbiter_whose_grants_come_too_late_to_use_does_not_count(round_t
     assert not peer.gateways(115 + round_trip)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug F35 is open")
 def test_a_line_is_not_thinned_for_a_delay_that_sending_less_does_not_shorten():
+    """Bug F35."""
     wandering = [4] * 12 + [11] * 12 + [18] * 12
     assert layers_fed(wandering * 40) == layers_fed([4] * 9)
+
+
+def test_f35_a_queue_is_still_seen_on_a_line_that_wanders():
+    assert layers_fed(([4] * 12 + [18] * 12) * 40 + [*range(4, 32, 2)]) == 1
+
+
+def test_f35_one_cut_is_not_taken_for_wander():
+    assert layers_fed([1] * 9 + [30, 15] + [1] * 9 + [*range(1, 26, 2)]) == 1
+
+
+def test_f15_the_stopgap_allows_for_a_slow_line(tmp_path, monkeypatch):
+    with running(MESH, tmp_path, clean=False) as city:
+        deliver = city.head_ends._to_gateway
+        monkeypatch.setattr(
+            city.head_ends, "_to_gateway", lambda *what: city._agenda.after(0.3, partial(deliver, *what))
+        )
+        city.wait(5)
+        city.do("kill", controllers=["all"], head_end=True)
+        city.do("restart", head_end=True)
+        city.wait(3)
+        assert (city.dark(), city.rescuing) == ([], True)
+        city.do("restart", controllers=["all"])
+        city.wait(5)
+        assert (city.dark(), city.rescuing) == ([], False)
+    assert city.report.breach_counts.keys() <= {"ragged-switch"}
+
+
+def test_f15_a_lone_head_end_calls_an_epoch_settled_only_once_a_gateway_runs_it(tmp_path):
+    """Or commits would forget a lease that a stopgap may still use."""
+    with running(MESH, tmp_path) as city:
+        commit = city.commits[max(city.commits)]
+    station = Station(MESH, 7, 0)
+    station.hear(Committed(commit, 7))
+    for frames, epoch in ((range(200), 0), (range(200, 202), commit.plan.epoch)):
+        for frame in frames:
+            station.hear(Report(0, frame, [], epoch=epoch))
+            station.hear(Heartbeat(0, 1, commit.plan.epoch))
+            station.tick(frame, [])
+        assert station.head_end.status.running_epoch == epoch

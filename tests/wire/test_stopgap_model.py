@@ -8,6 +8,7 @@ Every short history is tried, and then long ones at random, since a lease is for
 """
 
 import copy
+import math
 import os
 import random
 from itertools import product
@@ -117,6 +118,7 @@ def ticked(world, frame, news, alarm):
     head_end = copied(world.head_end)
     for message in [Committed(news, head_end._nonce)] * bool(news) + [Alarm(frame)] * alarm:
         head_end.hear(message)
+    head_end.aired_epoch = max((epoch for at, epoch in world.truth if at <= frame), default=0)
     feed, status = head_end.tick(frame), head_end.take_status()
     world = world._replace(
         head_end=head_end, status=HeadEndStatus(0, 0, 0, status.running_epoch, status.rescue)
@@ -231,3 +233,27 @@ def test_the_model_catches_a_stopgap(plant, monkeypatch):
     plant(monkeypatch)
     with pytest.raises(BreachError, match="rising"):
         walk(), explore()
+
+
+def after_a_short_lease_that_no_gateway_took():
+    """Too long a history for the walks to find. The stopgap has the first, long lease."""
+    commit = leader()
+    world = launched(commit, 3 * LONG)
+    short = commit(world.commits[-1], world.status, SHORT, State.SERVING)
+    world = world._replace(commits=(*world.commits, short))
+    for frame in range(1, 40):
+        *_, world = ticked(world, frame, short, False)
+    newest = commit(short, world.status, SHORT, State.SERVING)
+    *_, world = inquiring(world._replace(commits=(*world.commits, newest), head_end=started(40)), 41)
+    world = next(ticked(world, 41, None, False))
+    assert world.head_end.stopgap.lessor.stamp.horizon == 41 + 3 * LONG
+    world = world._replace(head_end=started(42))
+    for frame in range(42, 70):
+        world = next(ticked(world, frame, newest, False))
+
+
+def test_f15_commits_allow_for_a_stopgaps_lease_until_a_gateway_runs_a_newer_epoch(monkeypatch):
+    after_a_short_lease_that_no_gateway_took()
+    monkeypatch.setattr(HeadEnd, "aired_epoch", property(lambda _: math.inf, lambda *_: None), raising=False)
+    with pytest.raises(BreachError, match="rising"):
+        after_a_short_lease_that_no_gateway_took()

@@ -4,6 +4,7 @@ A line that is too thin fills up, and then the stamps arrive expired, so that no
 So a gateway says how late its feeds are. If they are late and not catching up, it gets the base layer alone,
 and then one step more at a time, up to the last that its line bore. A queue that has put the city in the dark
 anyway is first left to drain. The gateway repeats the step, for a head-end that is not feeding it yet.
+A lag that has lately come and gone by itself, more than once, is the line's own wander, and no queue.
 
 Invariant: a line loses its base layer only until what flooded it has arrived, and one that has never been
 late gets all of the feed.
@@ -81,6 +82,11 @@ class _Line:
         """As `Feed.cap`."""
         self._is_unknown, self._too_high = restarted, 0
         self._lags: deque[int] = deque(maxlen=LATELY_REPORTS)
+        self._swings: deque[int] = deque([0, 0], maxlen=LATELY_REPORTS)
+        """For each report, the peak of the lag that ended there with nothing done about it, or 0."""
+        self._peak = 0.0
+        self._too_late = 0
+        """The lag at which `_too_high` was given up."""
         self._queue: tuple[int, int] | None = None
         """The least lag since the line has had a queue, and its frame."""
         self._changed_at = self._prompt_since = self._flooded_until = self._table_at = self._stamped_at = 0
@@ -118,20 +124,31 @@ class _Line:
     def _follow(self, report: Report) -> None:
         """It goes on from what the gateway has had. Its own line may differ, and is measured anew."""
         self._lags.clear()
+        self._swings, self._peak = deque([0, 0], maxlen=LATELY_REPORTS), 0
         self._queue, self._too_high, self._is_unknown = None, 0, False
         self._go_to(self._whole if report.feed_cap is None else max(LEAN, report.feed_cap), report.frame)
 
     def _measure(self, frame: int, lag: int) -> None:
         self._lags.append(lag)
+        usual = self._usual_lag(lag)
         if self.step == DRAINING:
             if frame - lag >= self._changed_at:
                 self._go_to(LEAN, frame)
-        elif lag > min(self._lags) + QUEUED_FRAMES:
+        elif lag > usual:
             self._watch_queue(frame, lag)
         else:
-            self._queue, wait_s = None, RETRY_S if self.step + 1 == self._too_high else STEP_S
+            failed = self.step + 1 == self._too_high and self._too_late > sorted(self._swings)[-2]
+            self._queue, wait_s = None, RETRY_S if failed else STEP_S
             if self.step < self._whole and frame >= self._prompt_since + self._frames(wait_s):
                 self._go_to(self.step + 1, frame)
+
+    def _usual_lag(self, lag: int) -> int:
+        """The most that is no sign of a queue. Call for each report. One swing may have been a cut."""
+        least = min(self._lags)
+        peak, prompt = max(self._peak, lag), lag <= least + QUEUED_FRAMES
+        self._swings.append(int(peak) if prompt and peak <= least + FLOODED_FRAMES else 0)
+        self._peak = 0 if prompt else peak
+        return max(least + QUEUED_FRAMES, sorted(self._swings)[-2])
 
     def _watch_queue(self, frame: int, lag: int) -> None:
         if self._queue is None or lag < self._queue[0] or frame - lag < self._changed_at:
@@ -143,7 +160,8 @@ class _Line:
             log.warning(
                 "the line to gateway %s is too slow for the video, so it gets fewer layers", self._name
             )
-            self._too_high, self._flooded_until = self.step, frame
+            self._too_high, self._too_late, self._flooded_until = self.step, lag, frame
+            self._peak = math.inf
             self._go_to(LEAN, frame)
         elif frame - lag < self._flooded_until and lag > min(self._lags) + FLOODED_FRAMES:
             self._go_to(DRAINING, frame)

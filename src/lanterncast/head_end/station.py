@@ -59,6 +59,7 @@ class Station:
     def __init__(self, mesh: Mesh, nonce: int, first_frame: int) -> None:
         self.head_end: HeadEnd | None = HeadEnd(mesh, nonce, first_frame)
         """None while it stands by."""
+        self.head_end.aired_epoch = 0
         self.source_rank = 0
         """Which source it could show, counted from the one that the operator prefers."""
         self._lookout, self._lines = Lookout(mesh, first_frame), Lines(mesh, restarted=first_frame > 0)
@@ -75,6 +76,8 @@ class Station:
             self.head_end.hear(message)
         elif isinstance(message, Report | Heartbeat):
             self._lookout.hear(message)
+        if isinstance(message, Report) and self.head_end:
+            self.head_end.aired_epoch = max(self.head_end.aired_epoch, message.epoch)
         if isinstance(message, Report) and self._lines.hear(message) and self.head_end:
             self.head_end.hear(Alarm(message.frame, rescue=False))
         return []

@@ -3,9 +3,9 @@
 Invariant: it is committed, no relay can hear of a newer epoch, and it starts past every horizon that one can.
 
 Stamps reach the air only through gateways, so their vouchers together cover all of them (`wire.vouching`).
-The newest epoch in those is a rescue, or was committed together with one. The last head-end may have stamped
-later epochs that no gateway took, and commits may since have forgotten this epoch's lease. So the stopgap has
-the installation's lease, which every commit allows for.
+The newest epoch in those is a rescue, or was committed together with one. The stopgap has that commit's lease
+for a rescue, or a later one's, which allows for a slow line. Every commit since allows for that lease, until
+a gateway has run a newer epoch (`HeadEndStatus.running_epoch`). From then on the vouchers name that one.
 """
 
 from lanterncast.model.mesh import Mesh

@@ -22,7 +22,8 @@ class Recollection:
             return False
         old, stamp = self._voucher, feed.stamp
         newest = max(old.epoch, stamp.epoch), max(old.horizon, stamp.horizon)
-        self._voucher = Voucher(old.gateway, 0, *newest, feed.stopgap_frames, feed.site_fingerprint)
+        lease_frames = (feed if stamp.epoch >= old.epoch else old).stopgap_frames
+        self._voucher = Voucher(old.gateway, 0, *newest, lease_frames, feed.site_fingerprint)
         return True
 
     def answer(self, inquiry: Inquiry) -> Voucher | None:

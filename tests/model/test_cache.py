@@ -6,6 +6,7 @@ import threading
 
 import pytest
 
+from lanterncast.controller.store import binary
 from lanterncast.model import cache
 from lanterncast.model.cache import cache_folder
 from lanterncast.model.errors import UserError
@@ -93,3 +94,13 @@ def test_t64_a_write_that_hangs_is_left_and_others_are_dropped_until_it_ends(mon
     cache._overdue[0].join()
     cache.keep(lambda: written.append("after"))
     assert written == ["after"]
+
+
+def test_t77_the_etcd_in_a_cache_that_has_turned_read_only_is_used(tmp_path, monkeypatch):
+    (etcd := tmp_path / "lanterncast/etcd/bin/etcd").parent.mkdir(parents=True)
+    etcd.write_text("#!/bin/sh\necho etcd Version: 3.5.16\n")
+    etcd.chmod(0o755)
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    monkeypatch.setenv("PATH", "")
+    monkeypatch.setattr(cache.os, "access", lambda *_: False)
+    assert binary._find() == etcd

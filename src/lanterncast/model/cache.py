@@ -20,11 +20,18 @@ PATIENCE_S = 2.0
 _overdue: list[threading.Thread] = []
 
 
+def users_folder() -> Path | None:
+    """Whether or not it is there, or can be written."""
+    with contextlib.suppress(RuntimeError):  # The user has no home.
+        return Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache").absolute() / "lanterncast"
+    return None
+
+
 def cache_folder() -> Path:
     """A folder that can be written: the user's cache or, without one, a private one for temporary files."""
-    with contextlib.suppress(OSError, RuntimeError):  # The second is for a user who has no home.
-        home = os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache"
-        return writable(Path(home).absolute() / "lanterncast")
+    with contextlib.suppress(OSError):
+        if own := users_folder():
+            return writable(own)
     with contextlib.suppress(OSError):
         folder = writable(Path(tempfile.gettempdir()) / f"lanterncast-cache-{os.getuid()}")
         # Programs are run from it, and anyone could have made a folder of that name first.

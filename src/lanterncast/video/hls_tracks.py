@@ -65,7 +65,8 @@ class Connection:
             self.over.set()
 
     def owners(self, segment: str) -> list[Track]:
-        return [track for track in self.tracks.values() if segment in playlists.segments(track.text)]
+        naming = (track for track in self.tracks.values() if segment in track.text)
+        return [track for track in naming if segment in playlists.segments(track.text)]
 
     def counted(self, pieces: Iterator[bytes], owners: list[Track]) -> Iterator[bytes]:
         """Of a segment. FFmpeg would wait for ever for a live track whose segments are missing."""
@@ -88,10 +89,8 @@ class Connection:
             if track in read:
                 track.unread_s = 0
             elif track.live and track.unread_s is not None and END not in track.text:
-                track.unread_s += segment_s(read[0].text)
-                if self.has_stepped and track.unread_s >= 2 * (
-                    segment_s(track.text) + segment_s(read[0].text)
-                ):
+                track.unread_s += (read_s := segment_s(read[0].text))
+                if self.has_stepped and track.unread_s >= 2 * (segment_s(track.text) + read_s):
                     self.end("its picture and its sound have parted")
 
     def joined(self, kind: str) -> list[Track]:

@@ -54,6 +54,8 @@ class Timeline:
     def __init__(self, manner: Manner) -> None:
         self.ended = False
         """Set it when no more will come."""
+        self.picture_lag_s = manner.picture_lag_s
+        """Its reader may learn better."""
         self._manner = manner
         self._video, self._audio = _Track(), _Track()
         self._pictures: deque[tuple[int, Picture]] = deque()
@@ -193,7 +195,7 @@ class Timeline:
     def _is_known(self, tick: int) -> bool:
         manner, end_s = self._manner, (tick + 1) / PICTURES_PER_S
         picture = (
-            self._last_tick >= tick or self._audio.end_s >= end_s + manner.picture_lag_s * manner.has_picture
+            self._last_tick >= tick or self._audio.end_s >= end_s + self.picture_lag_s * manner.has_picture
         )
         sound = self._audio.end_s >= end_s or self._video.last_s >= end_s + MAX_SKEW_S or not manner.has_sound
         return picture and sound

@@ -5,7 +5,7 @@ import time
 from collections.abc import Generator, Iterator, Sequence
 from contextlib import AbstractContextManager, ExitStack, closing, nullcontext
 from itertools import islice
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import av
 import numpy as np
@@ -17,7 +17,7 @@ from av.video.stream import VideoStream
 
 from lanterncast.video.fetching import is_live_mp4
 from lanterncast.video.fitting import Deinterlacer, Fitter
-from lanterncast.video.inlets import Packets, packets
+from lanterncast.video.inlets import Packets, packets, seconds
 from lanterncast.video.interleaving import Backlog, read_ahead, sound_first
 from lanterncast.video.media import Moment, Sound
 from lanterncast.video.picture import PICTURES_PER_S
@@ -28,7 +28,8 @@ from lanterncast.video.splices import SPLICE_S, may_be_spliced
 from lanterncast.video.timeline import CUSHION_S, MAX_SKEW_S, Manner, Timeline
 
 DECODER_THREADS = 3
-DECODER_LAG_PICTURES = 8
+LAG_PICTURES = 64
+"""An encoder that looks ahead stores a picture long after its sound, and the decoder holds back a few more."""
 PICTURE_LAG_S = (30, 600)
 """The least and the most of a file's sound that is read in search of the next picture."""
 LONGEST_PAUSE_S = 3600.0
@@ -71,12 +72,14 @@ class Tracks:
         self._backlog = Backlog() if is_feed and is_live_mp4(container) else None
         spliced = may_be_spliced(container)
         rate = min((float(video.average_rate or PICTURES_PER_S) for video in self._videos), default=1)
+        self._gap_s, self._fed_s = 1 / rate, math.inf
+        """The longest time between two pictures, and the stamp of the last that was given to the decoder."""
         self.manner = Manner(
             is_live=self._is_live,
             has_picture=bool(self._videos),
             has_sound=bool(self._audios),
             max_step_s=MAX_SKEW_S if self._is_live else SPLICE_S if spliced else LONGEST_PAUSE_S,
-            picture_lag_s=float(np.clip(DECODER_LAG_PICTURES / rate, *PICTURE_LAG_S)),
+            picture_lag_s=PICTURE_LAG_S[0],
         )
         self.timeline = Timeline(self.manner)
         self.has_had_picture = False
@@ -119,6 +122,7 @@ class Tracks:
         for decoder in (video.codec_context for video in self._videos):
             decoder.thread_type, decoder.thread_count = "AUTO", DECODER_THREADS
         for packet in read:
+            self._allow_for_lag(packet)
             try:
                 frames = packet.decode()
             except av.FFmpegError:  # Damaged packets are passed over.
@@ -139,6 +143,15 @@ class Tracks:
         self._hold_passed(math.inf, lock)
         self.timeline.ended = True
         yield
+
+    def _allow_for_lag(self, packet: "av.Packet[Any]") -> None:
+        """Most formats state no true rate."""
+        if isinstance(packet.stream, VideoStream) and packet.pts is not None:
+            stamp_s = seconds(packet, packet.pts)
+            self._gap_s, self._fed_s = max(self._gap_s, stamp_s - self._fed_s), stamp_s
+        is_first_owed = not (self.has_had_picture or self._passed or self._is_hls)
+        lag_s = math.inf if is_first_owed else LAG_PICTURES * self._gap_s
+        self.timeline.picture_lag_s = min(max(lag_s, PICTURE_LAG_S[0]), PICTURE_LAG_S[1])
 
     def _packets(self) -> Packets:
         if self._start_s == -math.inf:
@@ -197,7 +210,7 @@ class Tracks:
 
     def _add_sound(self, frame: av.AudioFrame, lock: AbstractContextManager[object]) -> None:
         self._early = self._early and (frame.time is None or frame.time < self._start_s)
-        if (frame.time or 0) > self._start_s + self.manner.picture_lag_s / 2:
+        if (frame.time or 0) > self._start_s + self.timeline.picture_lag_s / 2:
             self._hold_passed(math.inf, lock)
         for stamp_s, samples in () if self._early else self._resampler.parts(frame):
             with lock:

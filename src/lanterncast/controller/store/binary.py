@@ -12,7 +12,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from lanterncast.model.cache import cache_folder
+from lanterncast.model.cache import cache_folder, users_folder
 from lanterncast.model.durable import sync
 from lanterncast.model.errors import UserError
 from lanterncast.net.processes import die_with_parent
@@ -22,6 +22,7 @@ UNFIT_VERSIONS = ((3, 5, 0), (3, 5, 1), (3, 5, 2), (3, 6, 0))
 """By etcd's own reports, the first three can skip a committed write, and the last crashes on old data."""
 FIT = "etcd 3.4.10 or later, other than 3.5.0 to 3.5.2 and 3.6.0"
 INSTALL_S = 600
+_CACHED = "etcd/bin/etcd"
 
 log = logging.getLogger(__name__)
 
@@ -76,11 +77,10 @@ def _find(spare: Path | None = None) -> Path:
                 "%s is etcd %s, which has not been tested with lanterncast", on_path, _dotted(version)
             )
         return Path(on_path).absolute()
+    if (own := users_folder()) and _is_fit(_version(own / _CACHED)):  # Its disk may be frozen, or read-only.
+        return own / _CACHED
     cache = cache_folder()
-    prefix = cache / "etcd"
-    binary = prefix / "bin" / "etcd"
-    if _is_fit(_version(binary)):  # Taking the lock is a write, and the disk may be frozen.
-        return binary
+    prefix, binary = cache / "etcd", cache / _CACHED
     try:
         with (cache / "etcd.lock").open("w") as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)

@@ -29,7 +29,7 @@ from lanterncast.video.timeline import CUSHION_S, MAX_SKEW_S, Manner, Timeline
 
 DECODER_THREADS = 3
 LAG_PICTURES = 64
-"""An encoder that looks ahead stores a picture long after its sound, and the decoder holds back a few more."""
+"""An encoder that looks ahead stores a picture long after its sound, and the decoder holds back more."""
 PICTURE_LAG_S = (30, 600)
 """The least and the most of a file's sound that is read in search of the next picture."""
 LONGEST_PAUSE_S = 3600.0

@@ -118,3 +118,8 @@ A district of most of the city does now take the rest with it, because in mass 6
 A ring that is cut as it reboots has a path of 70 hops or more. The warning counts 2.9 frames for each, which is the least, so detours of about 50 to 60 hops can be late unwarned. A city of 60 slots has no room for a fallback, and needs reports like any other plan. And in
 cities of 900 with the standard radio, a fallback that changes hundreds of rows reaches a dark district at about ten frames a hop, because each relay
 fetches all the rows before it passes them on. The lifeboat's table fitted one packet, and I underrated how much of its speed came from that.
+
+## Removed in 0.3.0
+
+[The rescue](rescue.md) replaced the fallback, and `lanterncast.planner.local.fallback` went with it. 0.2.0's manual had named that function, so a program that calls it now fails at the import.
+It was not put back, since no cluster would run the plans that it makes. The changelog names what to use in its place.

@@ -190,3 +190,25 @@ def test_g11_a_number_that_has_lost_its_plus_or_is_joined_to_a_word_is_replaced(
 @pytest.mark.parametrize("ids", [("647002123456", "647002ab3456"), ("202401150001", "500000000017")])
 def test_g11_long_ids_of_other_kinds_stay(imported, ids):
     assert list(imported(sites(*ids))[0].relay_index) == list(ids)
+
+
+@pytest.mark.parametrize("name", ["anna2125550123", "Cat07700900123", "Zoë07700900123"])
+def test_g12_a_number_straight_after_a_name_is_replaced(imported, name):
+    assert name not in imported(sites(name, "oak"))[0].relay_index
+
+
+@pytest.mark.parametrize("ids", [("SN2125550123", "AP2125550124"), ("abc012345678", "node000000017")])
+def test_g12_serial_numbers_with_letters_stay(imported, ids):
+    assert list(imported(sites(*ids))[0].relay_index) == list(ids)
+
+
+@pytest.mark.parametrize(
+    ("cell", "linked"),
+    [("Oak Park", []), ("Oak 1105 r99", [1, 2]), ("Oak 1105 Gone", [1, 2]), ('"1,105, 1,106"', [2, 3])],
+)
+def test_j14_no_piece_of_a_neighbours_name_is_taken_for_another_site(imported, cell, linked):
+    rows = [f"Mill,52.5,13.4,{cell}", "Oak,52.501,13.4,1", "1105,52.502,13.4,1", "1106,52.503,13.4,1"]
+    mesh, _ = imported(
+        "\n".join(["id,lat,lon,neighbours", *rows, "1,52.504,13.4,", "Pier,52.5,13.401,Mill;1"])
+    )
+    assert sorted(b for a, b in mesh.links if a == 0 and b != 5) == linked

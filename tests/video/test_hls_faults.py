@@ -227,3 +227,15 @@ def test_e59_a_master_may_announce_its_key(tmp_path):
     )
     with site(tmp_path, lambda _: None) as cdn:
         assert pictures(f"{cdn}/cdn/all.m3u8") == 45
+
+
+def test_e64_a_film_goes_on_after_its_server_has_lacked_everything_for_a_moment(tmp_path):
+    ffmpeg("-f lavfi -i testsrc=s=160x90:r=30:d=20 -c:v mpeg2video -hls_list_size 0", tmp_path / "v.m3u8")
+    faults = []
+    with (
+        site(tmp_path, lambda _: faults and faults.pop()) as cdn,
+        Inlet(f"{cdn}/v.m3u8").connection() as container,
+    ):
+        faults += [(404, {}, "")] * 20
+        assert sum(len(packet.decode()) for packet in container.demux()) == 600
+    assert not faults

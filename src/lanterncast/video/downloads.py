@@ -6,7 +6,7 @@ import ssl
 import string
 import time
 import zlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from http import HTTPStatus
 from http.client import HTTPException, HTTPResponse
 from http.cookiejar import CookieJar
@@ -43,15 +43,18 @@ class Downloads:
                 raise OSError("its server's answer broke off")
         return answer.url, data
 
-    def pieces(self, url: str, first: int = 0, end: int | None = None) -> Iterator[bytes]:
-        """As they come. After an error it goes on from the same byte. What the server lacks is empty."""
+    def pieces(
+        self, url: str, first: int = 0, end: int | None = None, lacks_all: Callable[[], bool] = lambda: False
+    ) -> Iterator[bytes]:
+        """As they come. After an error it goes on from the same byte. What the server lacks is empty, but
+        is waited for while it lacks everything."""
         for tries_left in reversed(range(RETRIES)):
             try:
                 for piece in self._pieces(url, first, end):
                     first += len(piece)
                     yield piece
             except (OSError, HTTPException) as error:
-                if isinstance(error, HTTPError) and error.code in _GONE:
+                if isinstance(error, HTTPError) and error.code in _GONE and not (tries_left and lacks_all()):
                     return
                 if not tries_left:
                     raise OSError(f"a part of it cannot be fetched: {error}") from error

@@ -184,7 +184,7 @@ class Hls:
         is passed over, unless the stream's own address fails too."""
         first, end = int(options.get("offset", 0)), int(options.get("end_offset", 0)) or None
         name = url.removeprefix(_ENCRYPTED)
-        pieces = self._downloads.pieces(name, first, end)
+        pieces = self._downloads.pieces(name, first, end, lambda: self._is_film_away(now))
         if url.startswith(_ENCRYPTED):
             pieces = _decrypted(pieces, bytes.fromhex(options["key"]), bytes.fromhex(options["iv"]))
         try:
@@ -194,6 +194,14 @@ class Hls:
                 now.end(MISSING)
             else:
                 self._playlist(self._url)
+
+    def _is_film_away(self, now: Connection) -> bool:
+        """All its other segments would be passed over at once, and it would begin again."""
+        if now.is_opening or self._live:
+            return False
+        with suppress(OSError, ValueError):
+            return not self._playlist(self._url)
+        return True
 
 
 def _decrypted(pieces: Iterator[bytes], key: bytes, first_block: bytes) -> Iterator[bytes]:

@@ -28,7 +28,8 @@ _SHORT = re.compile(
     r"(?<!\d)(\d{3,4}[ .-]\d{4}|\d\d([ .-]\d\d){3}|\d{3} \d\d \d{2,3}|0\d+[ /-]\d{5,})(?![^\W_])"
 )
 _ANNOUNCED = re.compile(r"(\+|\b(tel|telefon|phone|mob|mobile?|cell|call|fax)[\W_]*)\(?(\d[ ()./-]{0,3}){7}")
-_BARE = re.compile(r"(?<![^\W_])\d{9,15}(?![^\W_])")
+_BARE = re.compile(r"(?:(?<![^\W_])|(?<=[^\W\d]{3})(?<![a-f]{3}))\d{9,15}(?![^\W_])")
+"""Alone, or after a word. Fewer letters are a serial number's, and a to f may be a MAC address's."""
 _DIALLED = re.compile(
     r"0[1-9]\d{7,9}|00[1-9]\d{10,12}|1?[2-9]\d\d[2-9]\d{6}|(?!20[0-3]|.*0000)[2-9]\d{10,12}"
 )

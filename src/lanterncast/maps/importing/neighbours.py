@@ -86,8 +86,11 @@ def _rows(survey: Survey, value: object, names: set[str]) -> Iterator[Row]:
     elif isinstance(value, list):
         yield from (flatten(survey, item) if isinstance(item, dict) else {_ID: item} for item in value)
     elif text := text_of(value):
-        marks = ("[;|]", ",") if re.search(r"[;,|]", text) else (" ",)
-        for name in filter(None, _parted(text, marks, names)):
+        marks = ("[;|]", ", ", ",") if re.search(r"[;,|]", text) else (" ",)
+        parts = list(filter(None, _parted(text, marks, names)))
+        words = [part for part in parts if part not in names and not re.search(r"\d", part)]
+        is_one_name = marks == (" ",) and 2 * len(words) >= len(parts) > 1  # Of a site that the file lacks.
+        for name in [text] if is_one_name else parts:
             yield {_ID: name}
 
 

@@ -1,0 +1,11 @@
+# J14: a piece of a neighbour's name became a link
+
+**Found by** an independent tester, a model, on real processes. `Oak Park`, which the file lacked, was linked to `Oak`, and `1,105, 1,106` to site 1.
+
+**Cause.** A cell that is no id was parted at every space or comma, and each piece that is an id was believed.
+
+**Fix.** A comma with a space parts first. A cell stays whole, and is printed as dropped, if half of its words are neither ids nor hold a digit.
+
+**Test.** `test_j14_…` in tests/maps/test_weak_evidence.py, which failed without the fix.
+
+**Cost.** Of two names with only a space between them, both are dropped with a note if one is unknown. `Oak 2` is still linked to `Oak`.

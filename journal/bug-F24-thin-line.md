@@ -37,6 +37,10 @@ That tester also saw, by reading, that any one late report began the wait for th
 A third tester found two head-ends still dark for 3.6 and 3.9 s at 1.2 Mbps, and at times for good at 0.8. A router's drops hold up the active one's claims more than the standby's, so the standby forwarded
 whole feeds into the same queue. A forward now carries the active one's step, and the standby goes no higher. In five runs at 1 and 1.2 Mbps the wait was then 0.7 to 1.6 s.
 
-**What is left.** With two head-ends, one of two runs at 0.8 Mbps still went dark after the try of a higher step, and stayed so. By the byte counts, the base layer and both head-ends' claims fill such a line.
+At 0.8 Mbps two head-ends still stayed dark, in three runs of three. The base layer and both head-ends' claims and beats overfilled the line, since each claim and beat went both as a datagram and on the connection.
+They now go only once to a gateway that reports the lowest step, and such a line carries 0.68 Mbps. In four runs the longest wait was 1.8 to 2.3 s, though one ran at only 0.94 of real time. The test is `test_f24_…` in tests/testbed/test_routes.py.
+On such a line a lost claim now costs a round trip. Sending the base layer in every second frame would save perhaps 0.1 Mbps more, but would age every stamp, and was not built.
+
+**What is left.** Each of these is an expected failure. With two head-ends a line of 0.62 Mbps was dark for 8.2 s of 18.
 What a router has taken must still pass: with 1 MB of buffer, a fall to 0.8 Mbps was dark for 3.25 s. A bound on what is in flight would cure that, but would touch every healthy line, and was not built.
-Only the head-end's log names the line, and not the page or the record, so the audit takes what it does to a switch for the system's fault. That is an expected failure.
+Only the head-end's log names the line, and not the page or the record, so the audit takes what it does to a switch for the system's fault.

@@ -10,7 +10,7 @@ With the name server silent, restarts of the gateway, the head-end and two contr
 
 **Test.** `tests/testbed/test_names.py`.
 
-**Cost.** A start waits up to 1 s for names. A name that was unknown when a machine's command started is not inherited, and a command that starts during the failure still needs the name server.
+**Cost.** A start waits up to 1 s for names. [A name that appears later](bug-T79-name-found-late.md) was not inherited. A command that starts during the failure still needs the name server.
 
 **A lead that did not show.** One-way cuts between controllers, of all packets from one to another or of all new connections from one, beside restarts of the head-end and of each controller.
 The second gave at most 2.4 s.

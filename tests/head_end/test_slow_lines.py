@@ -1,5 +1,6 @@
 """Cables that are thin or long, in the simulator."""
 
+from dataclasses import replace
 from functools import partial
 
 import msgspec
@@ -8,6 +9,7 @@ import pytest
 from lanterncast.head_end.lines import RETRY_S, Lines
 from lanterncast.head_end.peer import Peer
 from lanterncast.head_end.station import Station
+from lanterncast.model.mesh import DEFAULT_LAYERS
 from lanterncast.wire.cable import (
     DRAINING,
     GATEWAY,
@@ -25,16 +27,18 @@ from tests.simulation.stories import layers_at, running, sketch
 
 MESH = sketch("gabc")
 TOO_FAR = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug T50 is open past a grant's term")
+NO_ROOM_FOR_CLAIMS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug F24 is open for two")
 
 
-def throttle(city, monkeypatch, mbps):
-    """What the head-ends send to gateway 0 queues for a line of this rate."""
+def throttle(city, monkeypatch, mbps, header_bytes=0):
+    """What the head-ends send to gateway 0 queues for a line of this rate, behind a buffer with no end."""
     deliver, free_s = city.head_ends._to_gateway, 0
 
     def queue(gateway, message):
         nonlocal free_s
         now_s = city.frame * city.mesh.radio.frame_ms / 1000
-        free_s = max(free_s, now_s) + len(msgspec.msgpack.encode(message)) * 8 / mbps / 1e6 * (gateway == 0)
+        size = len(msgspec.msgpack.encode(message)) + header_bytes
+        free_s = max(free_s, now_s) + size * 8 / mbps / 1e6 * (gateway == 0)
         city._agenda.after((free_s - now_s) * (gateway == 0), partial(deliver, gateway, message))
 
     monkeypatch.setattr(city.head_ends, "_to_gateway", queue)
@@ -67,6 +71,22 @@ def test_f24_a_line_that_falls_to_little_more_than_the_base_layer_is_soon_lit(
     with running(MESH, tmp_path, head_ends=head_ends, clean=False) as city:
         throttle(city, monkeypatch, 0.48)
         city.wait(8)
+    assert city.report.longest_outage_s < 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug F24 is open: the buffer must drain first")
+def test_f24_a_line_with_all_five_layers_that_falls_behind_a_large_buffer_is_soon_lit(tmp_path, monkeypatch):
+    with running(replace(sketch("gabc", asks=5), layers=DEFAULT_LAYERS), tmp_path, clean=False) as city:
+        throttle(city, monkeypatch, 0.5)
+        city.wait(8)
+    assert city.report.longest_outage_s < 3
+
+
+@pytest.mark.parametrize("head_ends", [1, pytest.param(2, marks=NO_ROOM_FOR_CLAIMS)])
+def test_f24_a_line_that_only_just_carries_the_base_layer_stays_lit(head_ends, tmp_path, monkeypatch):
+    with running(MESH, tmp_path, head_ends=head_ends, clean=False) as city:
+        throttle(city, monkeypatch, 0.53, header_bytes=130)
+        city.wait(14)
     assert city.report.longest_outage_s < 3
 
 
@@ -158,16 +178,26 @@ def test_t50_leases_grow_for_a_lone_head_end_that_is_far_from_its_gateway(tmp_pa
     assert city.report.breach_counts.keys() <= {"ragged-switch"}
 
 
+def move_the_standby(city, monkeypatch, one_way_s):
+    def far(deliver):
+        return lambda seat, *rest: city._agenda.after(one_way_s * seat, partial(deliver, seat, *rest))
+
+    for way in ("_arrive", "_hear"):
+        monkeypatch.setattr(city.head_ends, way, far(getattr(city.head_ends, way)))
+
+
+@TOO_FAR
+def test_t50_the_record_shows_a_standby_that_is_too_far_to_take_over(tmp_path, monkeypatch):
+    with running(MESH, tmp_path, head_ends=2, clean=False) as city:
+        move_the_standby(city, monkeypatch, 0.15)
+        city.wait(5)
+    assert (tmp_path / "events.jsonl").read_text()
+
+
 @pytest.mark.parametrize("one_way_s", [0.08, 0.11, pytest.param(0.15, marks=TOO_FAR)])
 def test_t50_a_standby_that_is_far_from_the_arbiters_takes_over(one_way_s, tmp_path, monkeypatch):
     with running(MESH, tmp_path, head_ends=2) as city:
-        arrive, hear = city.head_ends._arrive, city.head_ends._hear
-
-        def far(deliver):
-            return lambda seat, *rest: city._agenda.after(one_way_s * seat, partial(deliver, seat, *rest))
-
-        monkeypatch.setattr(city.head_ends, "_arrive", far(arrive))
-        monkeypatch.setattr(city.head_ends, "_hear", far(hear))
+        move_the_standby(city, monkeypatch, one_way_s)
         city.wait(1)
         city.do("kill", head_end=True)
         city.wait(4)

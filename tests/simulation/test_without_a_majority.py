@@ -3,9 +3,11 @@
 from dataclasses import replace
 
 import pytest
+from msgspec import structs
 
 from lanterncast.head_end.stopgap import Stopgap
-from tests.simulation.stories import running, sketch
+from lanterncast.model.mesh import Radio
+from tests.simulation.stories import parent_of, running, sketch
 
 
 def longest_outage_s(directory, disk=None):
@@ -88,6 +90,32 @@ def test_f15_the_only_head_end_restarts_with_its_gateway_and_no_majority(tmp_pat
         city.wait(4)
     if not city.report.excused:
         pytest.fail("the wait was not excused")
+    assert city.report.longest_outage_s < 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F15: it may have taken a newer stamp")
+def test_f15_the_only_head_end_restarts_while_a_gateway_is_away_and_there_is_no_majority(tmp_path):
+    with running(sketch("gah", gateways="gh"), tmp_path) as city:
+        city.do("kill", controllers=[0, 1], head_end=True, relays=["h"])
+        city.do("restart", head_end=True)
+        city.wait(4)
+    if not city.report.excused:
+        pytest.fail("the wait was not excused")
+    assert city.report.longest_outage_s < 3
+
+
+NO_NEW_PLAN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="F15: no plan can be committed")
+
+
+@pytest.mark.parametrize("dead", [[0], pytest.param([0, 1], marks=NO_NEW_PLAN)])
+def test_f15_a_relay_that_the_rescue_has_no_slot_for_is_lit_again(dead, tmp_path):
+    mesh = sketch("gacd", "gbec", asks=1, radio=Radio(slots=5))
+    crowd = tuple(structs.replace(site, x=0) for site in mesh.relays)
+    with running(replace(mesh, layers=mesh.layers[:1], relays=crowd), tmp_path, reserve=False) as city:
+        city.do("kill", controllers=dead)
+        city.wait(1)
+        city.do("kill", relays=[parent_of(city, "c")])
+        city.wait(4)
     assert city.report.longest_outage_s < 3
 
 

@@ -10,6 +10,7 @@ import pytest
 from lanterncast.net import names
 from lanterncast.net.config import LOOPBACK, Address
 from lanterncast.net.connections import dial_blocking, dial_once, listen, serve
+from lanterncast.testbed import keeper
 
 
 @pytest.fixture
@@ -63,3 +64,23 @@ def test_a_name_that_has_moved_is_followed_and_one_that_was_never_found_is_an_er
     server.address = None
     with pytest.raises(socket.gaierror):
         asyncio.run(names.places(Address("other.test", 7)))
+
+
+def test_t79_a_keeper_learns_a_name_that_appears_or_moves_after_its_start(server, monkeypatch):
+    """Its children inherit what it knows."""
+    monkeypatch.setattr(names, "LEARNING_S", 0.001)
+    monkeypatch.setattr(keeper, "adopt_orphans", lambda _: None)
+    monkeypatch.setattr(keeper.Keeper, "_stay_in_touch", lambda _: asyncio.Event().wait())
+
+    async def story():
+        server.address = None
+        running = asyncio.create_task(keeper.Keeper(SimpleNamespace(hosts=["peer.test"]), None, "", ()).run())
+        async with asyncio.timeout(30):
+            while not server.asked:
+                await asyncio.sleep(0.001)
+            for server.address in (LOOPBACK, "127.0.0.2"):
+                while names._known.get("peer.test") != [(socket.AF_INET, (server.address, 0))]:
+                    await asyncio.sleep(0.001)
+        running.cancel()
+
+    asyncio.run(story())

@@ -17,8 +17,10 @@ from lanterncast.net.routes import BEAT_S, MISSED_BEATS
 from lanterncast.net.transport import LENGTH, Channel
 from lanterncast.wire.cable import (
     CONTROLLER,
+    DRAINING,
     GATEWAY,
     HEAD_END,
+    LEAN,
     Alarm,
     Claim,
     Commit,
@@ -181,3 +183,15 @@ def test_t4_on_real_connections_a_commit_and_a_status_pass_through_a_gateway():
     far = Address("127.0.0.2", 0)
     with bind(far) as one, bind(far) as other, bind(Address(LOOPBACK, 0)) as closed:
         asyncio.run(story(*(Address(*held.getsockname()) for held in (one, other, closed))))
+
+
+@pytest.mark.parametrize("cap", [DRAINING, LEAN])
+def test_f24_nothing_goes_twice_to_a_gateway_whose_line_is_full(cap, monkeypatch):
+    wiring, once = Wiring(), []
+    monkeypatch.setattr(End, "send_once", lambda end, data: once.append(end.way))
+    for said, expected in ((cap, [(HEAD, GATEWAYS[0])] * 2), (LEAN + 1, [])):
+        wiring.hearers(GATEWAYS[0], HEAD_END, Report(4, 1, [], feed_cap=said))
+        once.clear()
+        wiring.nodes[HEAD].send(GATEWAY, Claim(0, 7, 1, stands=False))
+        wiring.nodes[HEAD].beat()
+        assert once == expected

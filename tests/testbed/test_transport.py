@@ -227,3 +227,22 @@ def test_a_line_with_a_long_round_trip_can_be_dialled(monkeypatch):
         server.cancel()
 
     asyncio.run(story())
+
+
+def test_t72_refusals_are_paced_while_an_older_try_is_silent(monkeypatch):
+    monkeypatch.setattr(connections, "CONNECT_S", 0.001)
+    monkeypatch.setattr(connections, "REDIAL_S", 3600)
+    tries = []
+
+    async def refused_but_for_the_first(place):
+        tries.append(place)
+        if len(tries) == 1:
+            await asyncio.Event().wait()
+
+    async def story():
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(dial(Address(FAR, 1), "secret", "gateway"), 0.2)
+
+    monkeypatch.setattr(connections, "_try_to_connect", refused_but_for_the_first)
+    asyncio.run(story())
+    assert len(tries) < 10

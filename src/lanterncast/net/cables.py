@@ -57,6 +57,8 @@ class Cables:
         self._name = f"{kind} {index}"
         self._on_message = on_message
         self._peers: dict[str, Channel[Carried]] = {}
+        self._lean: set[str] = set()
+        """The gateways whose lines, by their last reports, have no room for a copy of anything."""
         self._routes = Routes(self._name)
         self._detours: Mapping[str, Route] = {}
         self._kept: deque[list[tuple[str, Message]]] = deque([[]], maxlen=KEPT_BEATS)
@@ -95,7 +97,7 @@ class Cables:
             if is_among(name, (to,)) and name not in detours:
                 if cap == DRAINING:
                     self._peers[name].give_up_lost()
-                self._put(name, data, once=cap == LEAN)
+                self._put(name, data, once=cap == LEAN if isinstance(message, Feed) else name in self._lean)
 
     def _send_round(self, detours: Mapping[str, Route], to: str, message: Message) -> None:
         for name, route in detours.items():
@@ -118,7 +120,8 @@ class Cables:
     def beat(self) -> None:
         """`run` calls this every `BEAT_S`."""
         for name, beat in self._routes.beat(self._is_blocked).items():
-            self._peers[name].send(beat)
+            channel = self._peers[name]
+            (channel.send_once if name in self._lean else channel.send_packed)(packed(beat))
         before, self._detours = self._detours, self._routes.detours
         if opened := {name: route for name, route in self._detours.items() if route != before.get(name)}:
             for to, message in chain.from_iterable(self._kept):
@@ -166,6 +169,8 @@ class Cables:
         elif self._is_blocked(name):
             return
         elif not isinstance(message, Routed):
+            if isinstance(message, Report):
+                (self._lean.add if message.feed_cap in (DRAINING, LEAN) else self._lean.discard)(name)
             self._on_message(message)
         elif ahead := message.ahead:
             self._put(ahead[0], packed(Routed(message.sender, ahead[1:], message.message)))

@@ -254,6 +254,7 @@ async def _connect_far(
                         return made
             if not (patient and tries):
                 raise ConnectionError("unreachable")  # which is not the same as slow
+            await asyncio.sleep(REDIAL_S if ended else 0)
             found = await names.places(address)
     finally:
         for each in tries:

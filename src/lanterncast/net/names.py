@@ -7,6 +7,7 @@ Invariant: an old answer costs time and nothing else, since each role has its ow
 """
 
 import asyncio
+import itertools
 import os
 import socket
 import threading
@@ -21,6 +22,7 @@ from lanterncast.net.config import Address
 PROMPT_S = 0.1
 """A name with a known address waits no longer for a new one. A later answer serves the next caller."""
 LEARNING_S = 1
+RELEARNING_ROUNDS = 10
 
 Place = tuple[socket.AddressFamily, Any]
 """What a socket is made with, and bound or connected to."""
@@ -40,6 +42,15 @@ os.register_at_fork(after_in_child=_questions.clear)
 def learn(hosts: Iterable[str]) -> None:
     """Call before forking, so that a child that starts while the name server is away knows these."""
     futures.wait([_ask(host).answer for host in set(hosts)], LEARNING_S)
+
+
+async def keep_learning(hosts: Iterable[str]) -> None:
+    """Until cancelled, for a process that goes on forking. What its children find dies with them."""
+    wanted = set(hosts)
+    for turn in itertools.count(1):
+        await asyncio.sleep(LEARNING_S)
+        for host in wanted - _known.keys() if turn % RELEARNING_ROUNDS else wanted:
+            _ask(host)
 
 
 def places_blocking(address: Address) -> list[Place]:

@@ -24,6 +24,7 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.scenario import Disk
 from lanterncast.model.world import State
+from lanterncast.net import names
 from lanterncast.net.config import Cluster
 from lanterncast.net.connections import REDIAL_S, dial
 from lanterncast.net.processes import (
@@ -122,7 +123,9 @@ class Keeper:
             stuck = watch_main_threads(
                 self._with_a_disk, lambda _, status: self._notice(self._nodes[0], status)
             )
-            await first_of(self._stay_in_touch(), self._wind_up(), stuck)
+            await first_of(
+                self._stay_in_touch(), self._wind_up(), stuck, names.keep_learning(self.cluster.hosts)
+            )
         finally:
             self._kill(self._nodes)
             self._await_remains(self._nodes)

@@ -1,5 +1,7 @@
 """What a restart with an old or an empty disk may touch."""
 
+from contextlib import closing
+
 import pytest
 
 from lanterncast.model.mesh import load_mesh
@@ -23,7 +25,7 @@ def test_only_the_stores_own_files_are_replaced(ladder, tmp_path, is_link, disk,
     with on_this_machine(mesh := load_mesh(ladder), 1, Settings(), LOOPBACK, 0) as cluster:
         keeper = _ControllerKeeper(cluster, mesh, Role("controller", 0), state)
 
-    with keeper._lock:
+    with closing(keeper.folder):
         keeper.save_disk()
         for name in (names := ("salvage", "mark", "etcd/db")):
             (folder / name).write_text("new")

@@ -13,6 +13,7 @@ import threading
 from collections.abc import Callable
 from pathlib import Path
 
+from lanterncast.model.durable import in_time
 from lanterncast.model.errors import UserError
 
 PATIENCE_S = 2.0
@@ -52,12 +53,5 @@ def writable(folder: Path, mode: int = 0o700) -> Path:
 
 def keep(write: Callable[[], object]) -> None:
     """Changes the cache if its disk allows. While one change is overdue, the others are dropped."""
-
-    def try_to_write() -> None:
-        with contextlib.suppress(OSError):
-            write()
-
-    if not any(thread.is_alive() for thread in _overdue):
-        (thread := threading.Thread(target=try_to_write, name="cache", daemon=True)).start()
-        thread.join(PATIENCE_S)
-        _overdue[:] = [each for each in (*_overdue, thread) if each.is_alive()]
+    with contextlib.suppress(OSError):
+        in_time(write, PATIENCE_S, _overdue)

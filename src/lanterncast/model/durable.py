@@ -208,18 +208,28 @@ class Saver:
         return f"{self._share}-{span[0]}-{span[1]}"
 
 
-def in_time(action: Callable[[], None], seconds: float) -> bool:
-    """Runs it in a thread, and raises what it raised. After `seconds` it is left to go on alone."""
+def in_time(
+    action: Callable[[], object], seconds: float, overdue: list[threading.Thread] | None = None
+) -> bool:
+    """Runs it in a thread, and raises what it raised. After `seconds` it is left to go on alone.
+
+    `overdue` remembers those that were left. While one of them still goes on, no other is begun.
+    """
+    overdue = [] if overdue is None else overdue
+    if any(thread.is_alive() for thread in overdue):
+        return False
     outcome: list[Exception | None] = []
     thread = threading.Thread(target=lambda: outcome.append(attempt(action)), name="disk", daemon=True)
     thread.start()
     thread.join(seconds)
-    if (ended := bool(outcome)) and outcome[0]:
+    if not (ended := bool(outcome)):
+        overdue[:] = [*filter(threading.Thread.is_alive, overdue), thread]
+    elif outcome[0]:
         raise outcome[0]
     return ended
 
 
-def attempt(action: Callable[[], None]) -> Exception | None:
+def attempt(action: Callable[[], object]) -> Exception | None:
     """Whatever goes wrong with one save, there must be another."""
     try:
         action()

@@ -20,7 +20,7 @@ from functools import partial
 
 import msgspec
 
-from lanterncast.model.errors import UserError
+from lanterncast.model.errors import Unavailable, UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.scenario import Disk
 from lanterncast.model.world import State
@@ -37,7 +37,7 @@ from lanterncast.net.processes import (
     signal_group,
     stop_groups,
 )
-from lanterncast.net.reporting import Chosen, Scripted, read_notes
+from lanterncast.net.reporting import Chosen, Failed, Scripted, read_notes
 from lanterncast.net.transport import Channel, framed, packed
 from lanterncast.testbed import keeper_messages as messages
 from lanterncast.testbed.restarts import cause_of_end
@@ -105,6 +105,9 @@ class Keeper:
 
     def check(self, welcome: messages.Welcome) -> None:
         """Raises a `UserError` if its nodes could be of no use in that run."""
+
+    def check_disk(self, disk: Disk) -> None:
+        """Raises `OSError` or `Unavailable` if the nodes cannot start with such a disk yet."""
 
     def save_disk(self) -> None:
         """Called while the nodes are stopped."""
@@ -189,11 +192,14 @@ class Keeper:
         self._kill(nodes)
         self.misconfigured.difference_update(nodes)
         self.misconfigured.update(nodes * order.misconfigured)
-        if order.disk != "kept":
-            self._await_remains(nodes)
         try:
+            self.check_disk(order.disk)
+            if order.disk != "kept":
+                self._await_remains(nodes)
             self.swap_disk(order.disk)
-        except OSError as error:
+        except (OSError, Unavailable) as error:
+            if isinstance(error, Unavailable):
+                self._tell(packed(Failed(str(error), is_local=True)))
             self._give_up(dict.fromkeys(nodes, order.life), error)
         else:
             self._unborn |= dict.fromkeys(self.in_starting_order(nodes), order.life)
@@ -268,7 +274,7 @@ class Keeper:
         asyncio.get_running_loop().add_reader(ours, self._forward_notes, ours)
         self._pass_on(node, self._scripted.get(node, {}).values())
 
-    def _give_up(self, lives: dict[int, int], error: OSError) -> None:
+    def _give_up(self, lives: dict[int, int], error: Exception) -> None:
         """The conductor will order them started again, ever more slowly."""
         for node, life in lives.items():
             log.warning("cannot start %s: %s", self.title(node), error)

@@ -4,18 +4,16 @@ Each role imports only what it needs, once it has been forked: what the relays' 
 into every relay.
 """
 
-import errno
-import fcntl
 import math
 import socket
 from collections.abc import Iterable, Mapping, Sequence
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import Literal, NamedTuple, get_args
 
 import msgspec
 
-from lanterncast.model.durable import NO_ROOM
-from lanterncast.model.errors import UserError
+from lanterncast.model.errors import Unavailable, UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.scenario import Disk
 from lanterncast.net.config import Address, Cluster
@@ -66,7 +64,8 @@ async def run_keeper(
 ) -> None:
     """`apart`: some controller is another launcher's, so the next start may have to do without it."""
     if role.kind == "controller":
-        await _ControllerKeeper(cluster, mesh, role, state_dir).run()
+        with closing((controller := _ControllerKeeper(cluster, mesh, role, state_dir)).folder):
+            await controller.run()
     else:
         keeper = _HeadEndKeeper(cluster, mesh, role, state_dir, watermark := Watermark())
         with handed_on(watermark, cluster, str(role), leave=apart):  # While the keeper has its claim.
@@ -144,31 +143,26 @@ class _ControllerKeeper(Keeper):
     def __init__(self, cluster: Cluster, mesh: Mesh, role: Role, state_dir: Path) -> None:
         from lanterncast.controller import process as controller
         from lanterncast.testbed import disks
+        from lanterncast.testbed.controller_folder import ControllerFolder
 
         super().__init__(cluster, mesh, str(role), role.nodes(cluster, mesh))
         self._run_controller, self._disks = controller.run_controller, disks
-        self._disk = state_dir / f"controller-{role.number}"
+        self.folder = ControllerFolder(state_dir / f"controller-{role.number}")
         self._watermark = Watermark()
-        try:
-            self._disk.mkdir(mode=0o700, parents=True, exist_ok=True)
-            self._lock = self._disk.with_suffix(".lock").open("w")
-        except OSError as error:
-            if error.errno in (*NO_ROOM, errno.EROFS):  # The store waits that out.
-                return
-            raise
-        try:
-            fcntl.lockf(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except OSError as error:
-            raise UserError(f"{state_dir} is in use by another run") from error
+        with suppress(OSError, Unavailable):  # Each start tries again, and tells the conductor.
+            self.check_disk("kept")
 
     def title(self, node: int) -> str:
         return f"controller {node}"
 
     def main(self, node: int, life: int, welcome: Welcome, line: socket.socket) -> None:
-        run_loop(self._run_controller(self.cluster, self.mesh, node, self._disk, self._watermark))
+        run_loop(self._run_controller(self.cluster, self.mesh, node, self.folder.path, self._watermark))
+
+    def check_disk(self, disk: Disk) -> None:
+        self.folder.check(disk)
 
     def save_disk(self) -> None:
-        self._disks.keep_copy(self._disk)
+        self._disks.keep_copy(self.folder.path)
 
     def swap_disk(self, disk: Disk) -> None:
-        self._disks.swap(self._disk, disk)
+        self._disks.swap(self.folder.path, disk)

@@ -159,6 +159,24 @@ def test_t73_a_disk_that_cannot_be_replaced_does_not_hold_up_the_next_action(cit
     asyncio.run(story())
 
 
+@pytest.mark.parametrize("name", [0, "all"])
+def test_t73_only_an_action_that_may_name_the_same_controller_waits_for_its_disk(city, name):
+    async def story():
+        live, orders = await counting(city)
+        live.faults.take_roster(CONTROLLER, Roster({}, {}, 0))
+        await live.perform(Event(0, "kill", controllers=(0,)))
+        emptying = asyncio.create_task(live.perform(Event(0, "restart", controllers=(0,), disk="empty")))
+        await asyncio.sleep(0.1)
+        order = orders[-1]
+        killing = asyncio.create_task(live.perform(Event(0, "kill", controllers=(name,))))
+        await live.perform(Event(0, "kill", controllers=(1,)))
+        assert not killing.done() and live.world.controllers[0] is State.LIVE
+        live._hear_keeper(CONTROLLER, Obeyed(order.number))
+        assert (await emptying).disk == "empty" and 0 in (await killing).controllers
+
+    asyncio.run(story())
+
+
 def test_a_kill_that_calls_off_a_restart_says_so(city):
     """W10."""
 

@@ -1,7 +1,7 @@
 """Turning an event of a scenario, or of the operator's, into what is done to the running cluster."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 
 from msgspec.structs import replace
@@ -17,7 +17,7 @@ from lanterncast.testbed.roles import Role
 
 WRITTEN_S = 2
 DISK_S = 7
-"""Actions are taken one at a time, so none may wait for ever."""
+"""For which an answer waits for a disk, and so do other actions that may name its controller."""
 _LOOK_S = 0.01
 
 
@@ -25,6 +25,8 @@ class Acting:
     def __init__(self, faults: Faults, notes: Notes, running_plan: Callable[[], Plan | None]) -> None:
         self.has_old_disks = False
         self._faults, self._world, self._notes, self._running_plan = faults, faults.world, notes, running_plan
+        self._replacing: dict[int, asyncio.Event] = {}
+        """By controller: set once the action that replaces its disk has its answer."""
 
     def resolve(self, event: Event) -> Action:
         self._keep_dead(event)
@@ -45,6 +47,8 @@ class Acting:
     async def perform(self, event: Event, record: RecordWriter) -> Action:
         """Returns what was really done, once it is in force and on record."""
         faults = self._faults
+        while answered := self._replacement_before(event):
+            await answered.wait()
         if event.disk == "old" and not self.has_old_disks:
             raise UserError("old disks are kept only for a scenario that uses them")
         if event.do == "hand_over" and len(self._world.working_head_ends()) < len(self._world.head_ends):
@@ -56,16 +60,7 @@ class Acting:
             away = ", ".join(f"{role} ({why})" for role, why in faults.out_of_reach.items())
             raise UserError(f"cannot {faults.in_words(asked)} now; out of reach: {away or 'its process'}")
         [action], in_force = faults.carry_out([action])
-        await in_force.wait()
-        try:
-            async with asyncio.timeout(DISK_S):
-                for controller in action.controllers if action.disk != "kept" else ():
-                    await self._until_disk_replaced(controller)
-        except TimeoutError:
-            raise UserError(
-                f"the disk of controller {controller} cannot be replaced yet; "
-                "that is tried until it works, unless you kill the controller"
-            ) from None
+        await self._until_done(action.controllers if action.disk != "kept" else (), in_force)
         await _until_written(record)
         return replace(
             action,
@@ -73,6 +68,28 @@ class Acting:
             controllers=action.controllers + held.controllers,
             head_ends=action.head_ends + held.head_ends,
         )
+
+    def _replacement_before(self, event: Event) -> asyncio.Event | None:
+        """Otherwise neither action could be told whether the disk was replaced."""
+        named = event.controllers or ()
+        by_name = any(isinstance(controller, str) for controller in named)
+        return next((e for number, e in self._replacing.items() if by_name or number in named), None)
+
+    async def _until_done(self, disks: Sequence[int], in_force: asyncio.Event) -> None:
+        self._replacing |= dict.fromkeys(disks, answered := asyncio.Event())
+        try:
+            await in_force.wait()
+            async with asyncio.timeout(DISK_S):
+                for controller in disks:
+                    await self._until_disk_replaced(controller)
+        except TimeoutError:
+            raise UserError(
+                f"the disk of controller {controller} cannot be replaced yet; "
+                "that is tried until it works, unless you kill the controller"
+            ) from None
+        finally:
+            self._replacing = {number: e for number, e in self._replacing.items() if e is not answered}
+            answered.set()
 
     async def _until_disk_replaced(self, controller: int) -> None:
         """It is tried again and again, unless the controller is killed."""

@@ -2,7 +2,8 @@
 
 Invariant: whatever comes to the front port, the conductor is asked one thing at a time in three lanes:
 actions, monitoring and the page. After each, the lane rests for `REST` times as long as it took. All who ask
-the same while they wait get one answer, which was made after they asked.
+the same while they wait get one answer, which was made after they asked. Only an action that is still
+unanswered after `LONGEST_ACTION_S` is overtaken, since it waits for something other than the conductor.
 """
 
 import asyncio
@@ -18,6 +19,7 @@ from aiohttp import hdrs, web
 from lanterncast.web.front.answers import MAX_QUICK_BYTES, as_bytes, busy
 
 REST, LONGEST_REST_S = 4, 0.25
+LONGEST_ACTION_S = 0.5
 MAX_QUESTIONS = 16
 """Different ones that may wait. Those below always may, and ignore their query."""
 ALWAYS_ASKED = ("/status", "/metrics")
@@ -64,13 +66,16 @@ class Snapshots:
         began_s = time.monotonic()
         if method == hdrs.METH_GET:
             del self._waiting[target]
+        exchange = asyncio.create_task(self._exchange(method, target, body))
         try:
-            status, headers, content = await self._exchange(method, target, body)
-        except (OSError, EOFError):
-            status, headers, content = self._out_of_reach(target)
+            await asyncio.wait([exchange], timeout=LONGEST_ACTION_S if turn is self._actions else None)
         finally:
             rest_s = min(REST * (time.monotonic() - began_s), LONGEST_REST_S)
             asyncio.get_running_loop().call_later(rest_s, turn.release)
+        try:
+            status, headers, content = await exchange
+        except (OSError, EOFError):
+            status, headers, content = self._out_of_reach(target)
         answer = status, self._headers | headers, content
         if target == "/status" and status == 200:
             self._status = content

@@ -4,8 +4,8 @@
 
 **Cause.** The head-end tries its port while the page's is held but not yet listening, which the system allows.
 
-**Fix.** At a first start, the port is also compared with those that the cluster uses for the page, the air and the head-end on that machine.
+**Fix.** At a first start, the port is also compared with all that the cluster uses on that machine. The first fix left out those of controllers, shards, viewers and the standby.
 
-**Test.** `test_e51_…` in tests/head_end/test_launch.py, which failed without the fix.
+**Tests.** `test_e51_…` in tests/head_end/test_launch.py, which failed without the fix.
 
 **Cost.** None.

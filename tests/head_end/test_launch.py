@@ -1,17 +1,25 @@
 """What a head-end needs in order to start, at a cluster's first start and at later ones."""
 
 import shutil
-from contextlib import closing
+from contextlib import closing, nullcontext
 from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
-from lanterncast.head_end.launch import prepare
+from lanterncast.head_end.launch import _check_ports, prepare
 from lanterncast.model.errors import UserError
 from lanterncast.model.shows import Shows
-from lanterncast.net.config import LOOPBACK, Address, Cluster, Settings
+from lanterncast.net.config import (
+    LOOPBACK,
+    Address,
+    Cluster,
+    ControllerPlace,
+    GroupPlace,
+    RelayPlace,
+    Settings,
+)
 from lanterncast.video.clip import Clip
 from lanterncast.video.slices import playable
 from lanterncast.video.studio import open_studio
@@ -96,3 +104,18 @@ def test_e51_a_source_cannot_listen_on_the_pages_port(tmp_path):
     cluster = replace(cluster_of(f"listen:tcp://{LOOPBACK}:{front.port}", "live"), front=front)
     with pytest.raises(UserError, match="the cluster itself uses port"):
         prepare(cluster, MESH, 0, tmp_path)
+
+
+@pytest.mark.parametrize("is_beside", [True, False])
+@pytest.mark.parametrize("which", range(5), ids=["cable", "store", "shard", "viewers", "standby"])
+def test_e51_nor_on_any_other_of_the_clusters_on_its_machine(which, is_beside):
+    host, video = LOOPBACK if is_beside else "elsewhere", f"listen:tcp://{LOOPBACK}:{7000 + which}"
+    cluster = replace(
+        cluster_of(video, "live"),
+        controllers=(ControllerPlace(host, 7000, 7001),),
+        groups=(GroupPlace(Address(host, 7002), host, host),),
+        relays={"r0": RelayPlace(0, 7003)},
+        standby=Address(host, 7004),
+    )
+    with pytest.raises(UserError, match="the cluster itself uses port") if is_beside else nullcontext():
+        _check_ports(cluster, 0, [video])

@@ -72,6 +72,15 @@ def test_the_front_port_stays_unless_another_is_asked_for(setup, caplog):
     assert "links to hall:7000 must now lead to hall:6000" in caplog.text
 
 
+def test_a_front_port_that_was_edited_does_not_draw_the_others_after_it(setup, tmp_path):
+    """E63."""
+    setup("abc", "pq")
+    edited = json.loads((path := tmp_path / "cluster/cluster.json").read_text())
+    edited["front"]["port"] = 80
+    path.write_text(json.dumps(edited))
+    assert load_cluster(path.parent) == setup("abc", "pq")
+
+
 def test_a_low_viewer_port_and_each_groups_own_viewer_host_stay(setup, tmp_path):
     """E46."""
     setup("abc", "pp")

@@ -78,7 +78,7 @@ def run(args: argparse.Namespace) -> int:
         head_ends=head_ends,
         controllers=args.controllers,
         groups=args.relays,
-        first_port=args.first_port or (earlier.front.port if earlier else DEFAULT_PORT),
+        first_port=args.first_port,
         earlier=earlier,
     )
     words = {args.air: ["air"]}

@@ -41,11 +41,8 @@ def prepare(cluster: Cluster, mesh: Mesh, seat: int, state_dir: Path) -> Clip | 
 
 def _check_ports(cluster: Cluster, seat: int, videos: list[str]) -> None:
     """The cluster's own may not be listening yet, so trying a port would not show that it is taken."""
-    own = cluster.head_ends[seat]
-    beside = [
-        place for place in (cluster.front, cluster.hub, cluster.conductor) if cluster.hub.host == own.host
-    ]
+    taken = cluster.ports_on(cluster.head_ends[seat].host)
     for video in (video for video in videos if video.startswith(LISTEN)):
         wanted = endpoint(video)
-        if wanted.kind == socket.SOCK_STREAM and wanted.port in {place.port for place in (own, *beside)}:
+        if wanted.kind == socket.SOCK_STREAM and wanted.port in taken:
             raise UserError(f"{name_of(video)}: the cluster itself uses port {wanted.port}")

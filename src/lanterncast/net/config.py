@@ -129,6 +129,15 @@ class Cluster(Struct, frozen=True, forbid_unknown_fields=True):
         named = ((group.shard.host, group.host, group.viewer_host) for group in self.groups)
         return {place.host for place in places}.union(*named)
 
+    def ports_on(self, host: str) -> set[int]:
+        """Those on which its roles on that machine listen."""
+        of_controllers = (place for each in self.controllers for place in (each.cable, each.store))
+        places = (self.hub, self.conductor, *self.head_ends, *of_controllers, *(g.shard for g in self.groups))
+        groups = {number for number, group in enumerate(self.groups) if group.host == host}
+        ports = {place.port for place in places if place.host == host}
+        ports |= {place.viewer_port for place in self.relays.values() if place.group in groups}
+        return ports | {self.front.port} if groups or self.hub.host == host else ports
+
     def placed(self, mesh: Mesh) -> "Cluster":
         """With `relays` and `relay_groups` both filled in for this mesh."""
         ids, relays = [site.id for site in mesh.relays], self.relays

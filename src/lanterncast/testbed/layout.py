@@ -3,7 +3,7 @@
 import math
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
-from itertools import count, filterfalse
+from itertools import chain, count, filterfalse
 
 from msgspec.structs import replace
 
@@ -79,13 +79,13 @@ def on_machines(
     head_ends: Sequence[str],
     controllers: Sequence[str],
     groups: Sequence[str],
-    first_port: int,
+    first_port: int | None,
     earlier: Cluster | None = None,
 ) -> Cluster:
     """Ports run upward from `first_port`, and none is used twice, so any roles may share a machine.
 
     Of an `earlier` cluster, each machine keeps its seat, since its store is kept by that number, and viewers
-    keep their addresses.
+    keep their addresses. Without a `first_port` the page keeps its port too.
     """
     if len(groups) > len(mesh.relays):
         raise UserError(f"{len(groups)} groups of relays are more than the mesh's {len(mesh.relays)} relays")
@@ -97,9 +97,10 @@ def on_machines(
     groups = _in_their_seats(groups, [place.host for place in old_groups])
     viewer_hosts = {place.host: place.viewer_host for place in old_groups}
     seated = {(seat, place.host): place.viewer_host for seat, place in enumerate(old_groups)}
-    given_up = {0, first_port, *range(earlier.front.port if earlier else first_port, first_port)}
+    front_port, others_from = (first_port, first_port) if first_port else _first_ports(earlier)
+    given_up = {0, front_port, *range(_first_ports(earlier)[1], others_from)}
     kept = {name: place.viewer_port for name, place in before.items() if place.viewer_port not in given_up}
-    ports = filterfalse(set(kept.values()).__contains__, count(first_port))
+    ports = chain([front_port], filterfalse({front_port, *kept.values()}.__contains__, count(others_from)))
 
     front, hub, conductor = (Address(air, next(ports)) for _ in range(3))
     source, *standby = [Address(host, next(ports)) for host in head_ends]
@@ -114,6 +115,14 @@ def on_machines(
         raise UserError(f"there are too few ports above --first-port for {len(mesh.relays)} relays")
     cluster = Cluster(front, hub, conductor, source, members, places, settings, new_secret(), relays=relays)
     return replace(cluster, standby=next(iter(standby), None)).placed(mesh)
+
+
+def _first_ports(earlier: Cluster | None) -> tuple[int, int]:
+    """The page's, and where the others begin. They do not follow one that has been edited, as to 80."""
+    if not earlier:
+        return DEFAULT_PORT, DEFAULT_PORT
+    front, hub = earlier.front.port, earlier.hub.port
+    return front, hub if earlier.conductor.port == hub + 1 else front
 
 
 def _in_their_seats(hosts: Sequence[str], earlier: Sequence[str]) -> list[str]:

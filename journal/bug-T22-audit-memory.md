@@ -66,7 +66,7 @@ With every block and spool made tiny, the old and new code gave the same report 
 
 ## A third pass
 
-Each commit took about 450 bytes. The commits and the epochs that ran are now on a `Shelf`, a temporary file that can be searched, and `Blame` is told only of the plans that ran near a failure or
+Each commit took about 450 bytes. The commits and the epochs that ran are now on a `RowShelf`, a temporary file that can be searched, and `Blame` is told only of the plans that ran near a failure or
 in darkness that a plan could explain. `test_more_commits_take_no_more_memory` was an expected failure, and passes with its limit of 8 bytes. With blocks of two rows, the old and new code gave the same
 report and page, or the same error, for 565 records: those that the tests write, eight simulated nights of the outside checker, and one real one. The three days were not audited again.
 

@@ -11,7 +11,7 @@ from msgspec import structs
 from lanterncast.audit.extent import Extent
 from lanterncast.audit.history import frame_of
 from lanterncast.audit.report import PROMISES_PROPER, Clause, Findings
-from lanterncast.audit.shelf import Shelf
+from lanterncast.audit.shelf import RowShelf
 from lanterncast.audit.spans import FOREVER
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
@@ -52,7 +52,7 @@ class Commits:
         self._folder, self._mesh, self._findings = extent.directory / "epochs", mesh, findings
         self.plan = lru_cache(PLANS_KEPT)(self._load)
         """The plan of a committed epoch, or None if its file is missing or damaged."""
-        self._in_order = Shelf[tuple[int, int, int, int]](len(_Commit._fields))
+        self._in_order = RowShelf[tuple[int, int, int, int]](len(_Commit._fields))
         """Each `_Commit` whose epoch and frame follow those before it. A long run has too many to hold."""
         self._others: dict[int, _Commit] = {}
         self._newest: _Commit | None = None

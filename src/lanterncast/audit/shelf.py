@@ -13,7 +13,7 @@ BLOCK_ROWS = 512
 Row = TypeVar("Row", bound=tuple[int, ...])
 
 
-class Shelf(Generic[Row]):
+class RowShelf(Generic[Row]):
     """`bisect` works on it. What a full disk does not take stays in memory."""
 
     def __init__(self, width: int) -> None:
@@ -58,5 +58,5 @@ class Shelf(Generic[Row]):
             self._stored, self._held = len(self), bytearray()
 
 
-Running = Shelf[tuple[int, int]]
+Running = RowShelf[tuple[int, int]]
 """The newest epoch on the air, from each frame on."""

@@ -332,13 +332,15 @@ class LiveRun:
                     self._tell_head_ends_of_sources()
                 if not standing_by and not self.ending:
                     self.record.source_on_air(self.frame, lineup.on_air + 1)
-            case Failed(reason, is_local=True) if not (self.ending or self._cannot_start_without(role)):
-                log.error("%s", reason)
+            case Failed(reason, is_local=True) if not self.ending:
+                self._count_as_absent(role, reason)
+                if not self.failure:
+                    log.error("%s", reason)
             case Failed(reason):
                 self.fail(reason)
             case Changed(state=state, cause=cause) if not self.ending:
-                if state is State.DEAD and cause == "crash" and self._cannot_start_without(role):
-                    self.fail(f"a process of {role} has crashed")
+                if state is State.DEAD and cause == "crash":
+                    self._count_as_absent(role, f"a process of {role} has crashed")
                 self.faults.hear_keeper(role, message)
             case Obeyed(number):
                 for order in self.faults.orders.confirm(role, number):
@@ -358,14 +360,13 @@ class LiveRun:
             log.error("%s", reason)
         return self.first_frame is None
 
-    def _cannot_start_without(self, failing: Role) -> bool:
-        """A controller or a head-end that fails as the run starts counts as one that has not come."""
-        if self.first_frame is not None:
-            return False
-        if failing.kind not in ("controller", "head-end"):
-            return True
-        self._failing.add(failing)
-        return not self.can_do_without([*self._failing.union(self.absent)])
+    def _count_as_absent(self, failing: Role, reason: str) -> None:
+        """Ends a run that is starting, unless it can do without this controller or head-end too."""
+        if self.first_frame is None:
+            self._failing.add(failing)
+            is_spare = failing.kind in ("controller", "head-end")
+            if not (is_spare and self.can_do_without([*self._failing.union(self.absent)])):
+                self.fail(reason)
 
     def _take_roster(self, role: Role, roster: Roster) -> None:
         self._viewer_ports.update(roster.viewer_ports)

@@ -8,7 +8,7 @@ table".
 **Fix.** The run audits through a descriptor of the folder, which it opens while it holds the lock. Keeping the lock was the other way, but then the
 city would stay dark for the audit (T22).
 
-**Tests.** `tests/testbed/test_record_folders.py` forces the order. The tester's script is a race, and did not show the bug in one try before the
+**Tests.** `tests/testbed/test_moved_records.py` forces the order. The tester's script is a race, and did not show the bug in one try before the
 fix.
 
 **Cost.** None.

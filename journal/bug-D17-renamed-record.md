@@ -6,6 +6,6 @@
 
 **Fix.** A run marks a record with the number that it gives it, and deletes only one whose name and mark agree.
 
-**Tests.** `tests/testbed/test_record_folders.py`.
+**Tests.** `tests/testbed/test_earlier_records.py`.
 
 **Cost.** One more empty file in the record.

@@ -7,6 +7,6 @@ The third run deleted it, so its breach was never told.
 
 **Fix.** Audited records go first. The others go only to fit in twice the cap, and the log says that they were not audited.
 
-**Tests.** `tests/testbed/test_record_folders.py`.
+**Tests.** `tests/testbed/test_earlier_records.py`.
 
 **Cost.** Earlier records can take twice the cap. Sparing them without limit would let a run that keeps crashing fill the disk.

@@ -6,6 +6,6 @@
 
 **Fix.** It counts and deletes only the names that a run writes, and leaves a folder that holds anything else. Discarding the record of a failed start does the same.
 
-**Test.** The one that names D27 in `tests/testbed/test_record_folders.py`, on records of both releases.
+**Test.** The one that names D27 in `tests/testbed/test_earlier_records.py`, on records of both releases.
 
 **Cost.** A folder with a note or a `report.html` in it stays for good.

@@ -6,6 +6,6 @@
 
 **Fix.** A link is never a run's own, whether it stands for the record, one of its folders or a file. It is neither counted nor followed.
 
-**Test.** The one that names D32 in `tests/testbed/test_record_folders.py`.
+**Test.** The one that names D32 in `tests/testbed/test_earlier_records.py`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** They use a path through a descriptor that the launcher holds, as the final audit already did. The recorder follows it too, so the launcher makes itself dumpable, as it is anyway unless `setcap` has privileged its Python.
 
-**Tests.** Those that name D35 in tests/testbed/test_record_folders.py.
+**Tests.** Those that name D35 in tests/testbed/test_moved_records.py.
 
 **Cost.** If the folder is deleted, or moved to another disk, nothing more is written. The log and the exit code say so. What used to be written then could not be audited either.

@@ -8,6 +8,6 @@
 after any restart of the air, epochs go on, and the old record is audited in the background. Widening every frame number, on the air and in the audit,
 was too large a change to check.
 
-**Tests.** `tests/testbed/test_record_folders.py` with the limit brought forward, and `test_this_machine.py` for the limit. Nothing ran for 30 days.
+**Tests.** `tests/testbed/test_moved_records.py` with the limit brought forward, and `test_this_machine.py` for the limit. Nothing ran for 30 days.
 
 **Cost.** Viewers are dark for the length of a start, once in 30 days.

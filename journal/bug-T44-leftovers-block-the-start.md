@@ -9,6 +9,6 @@ A record's folders are made as soon as there is room, before any of its files.
 
 **A first attempt** took a lone `report.json` for a record, which an older test caught. `mesh.json`, `run.json` and `report.json` are likely names for the user's files, so they alone are no sign.
 
-**Tests.** Those that name T44 and T46 in `tests/testbed/test_record_folders.py`. One tries every pair of a record's entries.
+**Tests.** Those that name T44 and T46 in `tests/testbed/test_record_disks.py` and `tests/testbed/test_record_folders.py`. One tries every pair of a record's entries.
 
 **Cost.** None. It led to [D33](bug-D33-scenario-taken-for-a-record.md).

@@ -6,6 +6,6 @@
 
 **Fix.** So is a read-only one, if the folder holds an earlier record. Otherwise it is likelier to be a mistake, and is still refused.
 
-**Test.** The one that names T61 in tests/testbed/test_record_folders.py.
+**Test.** The one that names T61 in tests/testbed/test_record_disks.py.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** It now comes after the way has been made, and an error in it is a warning. Links, and records that cannot be read, are passed over.
 
-**Test.** The one that names T63 in tests/testbed/test_record_folders.py.
+**Test.** The one that names T63 in tests/testbed/test_earlier_records.py.
 
 **Cost.** A record behind a link is no longer audited by the next run, nor counted as a restart.

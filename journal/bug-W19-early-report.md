@@ -6,6 +6,6 @@
 
 **Fix.** A report counts if it ends where the run did, or if the next run has made it.
 
-**Tests.** `tests/testbed/test_record_folders.py`.
+**Tests.** `tests/testbed/test_earlier_records.py`.
 
 **Cost.** One more empty file in the record. Until the next run, the early report stays, and says that it is not whole.

@@ -6,6 +6,6 @@
 
 **Fix.** The process that audits is started unless the list is known to be empty, and makes its own once the disk has answered. The restarts are filled in then too.
 
-**Test.** The one that names W50 in `tests/testbed/test_record_folders.py`.
+**Test.** The one that names W50 in `tests/testbed/test_record_disks.py`.
 
 **Cost.** None.

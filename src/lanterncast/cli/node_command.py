@@ -12,7 +12,8 @@ from lanterncast.cli import cluster_options as options
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import load_mesh
 from lanterncast.net.config import MESH_FILE, load_cluster, page_credential_in
-from lanterncast.testbed.launcher import conduct, take_part
+from lanterncast.testbed.folders import numbered_mark
+from lanterncast.testbed.launcher import Ending, conduct, take_part
 from lanterncast.testbed.roles import roles_of
 
 AIR = "air"
@@ -59,8 +60,19 @@ def run(args: argparse.Namespace) -> int:
         ending = finish()
         if not (ending.suspended and ending.counted):
             return options.audit_and_report(ending, job, as_json=args.json)
-        log.info("the next run will audit this one; `lanterncast audit %s` does so now", ending.out)
+        _say_who_audits(ending)
         code = options.report_without_an_audit(ending)
     if args.json:
         print(json.dumps({"ended": args.roles}))
     return code
+
+
+def _say_who_audits(ending: Ending) -> None:
+    """A record may have been moved meanwhile, by the next run or by hand."""
+    if not ending.record:
+        return
+    now = ending.record.resolve()
+    if now == ending.out.resolve() or (now / numbered_mark(now)).exists():
+        log.info("the next run will audit this one; `lanterncast audit %s` does so now", now)
+    else:
+        log.info("the record has been moved, so only `lanterncast audit %s` will audit it", now)

@@ -15,7 +15,7 @@ from lanterncast.model.breach_mark import BROKEN_BY
 from lanterncast.model.durable import UNSAVED
 from lanterncast.model.errors import UserError
 from lanterncast.model.tables import FOLDERS, FORGOTTEN, LOGS, TRIMMED, TRIMMED_PLANS, Name
-from lanterncast.testbed.folder_lock import locked
+from lanterncast.testbed.folder_lock import FolderLocks
 
 OPEN_ENDED = "open-ended"
 """An empty file in the record of a run without a scenario. Only such a record is ever deleted."""
@@ -81,8 +81,9 @@ def empty_record(folder: Path) -> None:
             (folder / name).rmdir()
 
 
-def in_use(out: Path) -> UserError:
-    return UserError(f"another run is writing its record in {out}")
+class InUse(UserError):
+    def __init__(self, out: Path) -> None:
+        super().__init__(f"another run is writing its record in {out}")
 
 
 def likely_place(out: Path) -> Path:
@@ -106,7 +107,7 @@ def _later_folders(out: Path) -> Iterator[Path]:
     return (path for path in _numbered(out / _INSIDE).values() if os.path.islink(path) or path.is_dir())
 
 
-def make_way_for_record(out: Path) -> Path:
+def make_way_for_record(out: Path, locks: FolderLocks | None = None) -> Path:
     """Where the new record goes. An earlier one at `out` moves to `out.1`, or the next number."""
     if not is_record(out):
         if (place := likely_place(out)).parent == out.resolve():
@@ -114,13 +115,15 @@ def make_way_for_record(out: Path) -> Path:
         return place
     out = out.resolve()
     try:
-        with locked(out):
+        with (locks or FolderLocks()).hold(out):
+            if not any(out.iterdir()):  # Another run had waited too, and has made this one for itself.
+                return out
             earlier = next_numbered(out)
             with suppress(OSError):
                 (out / numbered_mark(earlier)).touch()
             out.rename(earlier)
     except BlockingIOError:
-        raise in_use(out) from None
+        raise InUse(out) from None
     except FileNotFoundError:  # Another run had waited for it too.
         return out
     except OSError as error:  # such as a mount point
@@ -138,6 +141,10 @@ def numbered_mark(record: Path) -> str:
 
 def is_inside_another(record: Path) -> bool:
     return record.name.startswith(f"{_INSIDE}.")
+
+
+def next_beside(record: Path) -> Path:
+    return next_numbered(record.with_name(_INSIDE) if is_inside_another(record) else record)
 
 
 def next_numbered(path: Path) -> Path:

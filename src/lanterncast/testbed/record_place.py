@@ -14,7 +14,7 @@ import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor, wait
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from lanterncast.model.durable import in_time, make_folder
@@ -22,7 +22,7 @@ from lanterncast.model.record import check_unused
 from lanterncast.net.processes import open_to_children
 from lanterncast.testbed import folders
 from lanterncast.testbed.backlog import audit_in_turn, unaudited
-from lanterncast.testbed.folder_lock import locked, mark_as_leaving
+from lanterncast.testbed.folder_lock import FolderLocks
 from lanterncast.testbed.job import Job
 
 PATIENCE_S = 3
@@ -47,7 +47,7 @@ class RecordPlace:
         self.owes_audits = job.is_service or job.continues
         """False once it is known that no earlier record awaits one."""
         self._job, self._found = job, job.out
-        self._lock, self._locked, self._way_made = ExitStack(), list[int](), threading.Event()
+        self._lock, self._locks, self._way_made = ExitStack(), FolderLocks(), threading.Event()
         self._closed: Future[None] | None = None
         self._state = mmap.mmap(-1, 1)
         """Shared with the recorder."""
@@ -64,7 +64,7 @@ class RecordPlace:
     def _make_way(self) -> None:
         try:
             self._found = folders.likely_place(self._job.out)
-            self._found = folders.make_way_for_record(self._job.out)
+            self._found = folders.make_way_for_record(self._job.out, self._locks)
             check_unused(self._found)
         finally:
             self._way_made.set()
@@ -92,20 +92,30 @@ class RecordPlace:
             self._state[0] = _OURS
 
     def _take_folder(self) -> None:
-        if folders.is_record(self.out):  # Another run had waited for the same disk.
-            self.out = folders.make_way_for_record(self._job.out)
+        try:
+            if folders.is_record(self.out):  # Another run had waited for the same disk.
+                self.out = folders.make_way_for_record(self._job.out, self._locks)
+            self._lock_folder()
+        except folders.InUse:
+            if not self._locks.is_leaving:
+                raise
+            self.out = folders.next_beside(self.out)  # Where its successor would have moved it.
+            self._lock_folder()
+            with suppress(OSError):
+                (self.path / folders.numbered_mark(self.out)).touch()
+
+    def _lock_folder(self) -> None:
         make_folder(self.out)
         with ExitStack() as taking:
             try:
-                descriptor = taking.enter_context(locked(self.out))
+                descriptor = taking.enter_context(self._locks.hold(self.out))
             except BlockingIOError:
-                raise folders.in_use(self.out) from None
+                raise folders.InUse(self.out) from None
             check_unused(self.out)
             unlocked = os.open(".", os.O_PATH, dir_fd=descriptor)
             os.dup2(unlocked, self._descriptor, inheritable=False)
             os.close(unlocked)
             self._lock = taking.pop_all()
-            self._locked.append(descriptor)
 
     def await_claim(self) -> None:
         """The same, for the air's share."""
@@ -122,8 +132,7 @@ class RecordPlace:
 
     def leave(self) -> None:
         """Begins to close the writers. From now on the next run waits for the folder, and is not refused."""
-        for descriptor in self._locked:
-            mark_as_leaving(descriptor)
+        self._locks.leave()
         closer = ThreadPoolExecutor(1)
         self._closed = closer.submit(self.writers.close)
         closer.shutdown(wait=False)

@@ -9,4 +9,4 @@ Now the front port lets the next action pass one that has had no answer for 0.5 
 
 **Tests.** `test_t73_…` in tests/testbed/test_orders.py and tests/web/test_action_turns.py, which failed without the fix.
 
-**Cost.** Other actions wait for up to 0.75 s, and those on that controller for up to 7 s. This is the one error after which the action may yet happen.
+**Cost.** Other actions wait for up to 0.75 s, a `kill` of that controller for the try in hand, and the rest on it for up to 7 s. This is the one error after which the action may yet happen.

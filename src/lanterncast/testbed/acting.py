@@ -25,8 +25,8 @@ class Acting:
     def __init__(self, faults: Faults, notes: Notes, running_plan: Callable[[], Plan | None]) -> None:
         self.has_old_disks = False
         self._faults, self._world, self._notes, self._running_plan = faults, faults.world, notes, running_plan
-        self._replacing: dict[int, asyncio.Event] = {}
-        """By controller: set once the action that replaces its disk has its answer."""
+        self._replacing: set[int] = set()
+        """The controllers whose disks an action that has no answer yet is replacing."""
 
     def resolve(self, event: Event) -> Action:
         self._keep_dead(event)
@@ -47,8 +47,8 @@ class Acting:
     async def perform(self, event: Event, record: RecordWriter) -> Action:
         """Returns what was really done, once it is in force and on record."""
         faults = self._faults
-        while answered := self._replacement_before(event):
-            await answered.wait()
+        while self._must_wait(event):
+            await asyncio.sleep(_LOOK_S)
         if event.disk == "old" and not self.has_old_disks:
             raise UserError("old disks are kept only for a scenario that uses them")
         if event.do == "hand_over" and len(self._world.working_head_ends()) < len(self._world.head_ends):
@@ -69,14 +69,18 @@ class Acting:
             head_ends=action.head_ends + held.head_ends,
         )
 
-    def _replacement_before(self, event: Event) -> asyncio.Event | None:
-        """Otherwise neither action could be told whether the disk was replaced."""
+    def _must_wait(self, event: Event) -> bool:
+        """Or neither action could be told whether the disk was replaced. A `kill` may come between tries."""
         named = event.controllers or ()
         by_name = any(isinstance(controller, str) for controller in named)
-        return next((e for number, e in self._replacing.items() if by_name or number in named), None)
+        return any(
+            event.do != "kill" or self._faults.orders.disks_awaited(Role("controller", controller))
+            for controller in self._replacing
+            if by_name or controller in named
+        )
 
     async def _until_done(self, disks: Sequence[int], in_force: asyncio.Event) -> None:
-        self._replacing |= dict.fromkeys(disks, answered := asyncio.Event())
+        self._replacing.update(disks)
         try:
             await in_force.wait()
             async with asyncio.timeout(DISK_S):
@@ -88,8 +92,7 @@ class Acting:
                 "that is tried until it works, unless you kill the controller"
             ) from None
         finally:
-            self._replacing = {number: e for number, e in self._replacing.items() if e is not answered}
-            answered.set()
+            self._replacing.difference_update(disks)
 
     async def _until_disk_replaced(self, controller: int) -> None:
         """It is tried again and again, unless the controller is killed."""

@@ -1,5 +1,6 @@
 """Cables that are thin or long, in the simulator."""
 
+from contextlib import contextmanager
 from dataclasses import replace
 from functools import partial
 
@@ -8,7 +9,7 @@ import pytest
 
 from lanterncast.head_end.lines import RETRY_S, Lines
 from lanterncast.head_end.peer import Peer
-from lanterncast.head_end.station import Station
+from lanterncast.head_end.station import PairedStation, Station
 from lanterncast.model.mesh import DEFAULT_LAYERS
 from lanterncast.wire.cable import (
     DRAINING,
@@ -256,3 +257,55 @@ def test_f15_a_lone_head_end_calls_an_epoch_settled_only_once_a_gateway_runs_it(
             station.hear(Heartbeat(0, 1, commit.plan.epoch))
             station.tick(frame, [])
         assert station.head_end.status.running_epoch == epoch
+
+
+@contextmanager
+def with_a_far_standby(directory, monkeypatch):
+    """0.2 s of round trip. As on real machines, it also learns the time one trip late."""
+    tick = PairedStation.tick
+    with running(MESH, directory, head_ends=2, clean=False) as city:
+        move_the_standby(city, monkeypatch, 0.1)
+        behind = iter(range(1, 11))
+
+        def tick_late(station, frame, pictures):
+            if station._seat and next(behind, None):
+                return []
+            return tick(station, frame - 10 * station._seat, pictures)
+
+        monkeypatch.setattr(PairedStation, "tick", tick_late)
+        city.wait(3)
+        yield city
+
+
+def test_f36_a_far_standby_helps_when_the_active_ones_cable_is_cut(tmp_path, monkeypatch):
+    with with_a_far_standby(tmp_path, monkeypatch) as city:
+        cut_off_from = city.head_ends._world.cut_off_from
+        monkeypatch.setattr(
+            city.head_ends._world, "cut_off_from", lambda seat: cut_off_from(seat) if seat else {"gateway 0"}
+        )
+        city.wait(6)
+        assert not city.dark()
+    assert city.report.longest_outage_s < 3
+
+
+def test_f36_a_far_standby_is_handed_over_to(tmp_path, monkeypatch):
+    with with_a_far_standby(tmp_path, monkeypatch) as city:
+        city.do("hand_over")
+        city.wait(3)
+        assert (city.head_ends.active, city.dark()) == (1, [])
+
+
+def test_f37_a_far_standby_lights_the_city_with_no_majority(tmp_path, monkeypatch):
+    with with_a_far_standby(tmp_path, monkeypatch) as city:
+        city.do("kill", controllers=[0, 1], head_end=True)
+        city.wait(4)
+        assert not city.dark()
+    assert city.report.longest_outage_s < 3
+
+
+def test_f37_leases_shrink_again_once_the_far_standby_is_gone(tmp_path, monkeypatch):
+    with with_a_far_standby(tmp_path, monkeypatch) as city:
+        long = city.commits[max(city.commits)].lease_frames
+        city.do("kill", head_ends=["standby"])
+        city.wait(3)
+        assert city.commits[max(city.commits)].lease_frames < long

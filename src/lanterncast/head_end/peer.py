@@ -27,26 +27,24 @@ class Peer:
         self._answering_until: dict[str, int] = {}
         self._forwarded: dict[str, int] = {}
         self._feeds: deque[tuple[int, Feed]] = deque(maxlen=arbiters.term_frames)
-        self._as_good_frame = self._direct_frame = 0
+        self._as_good_frame = 0
+        self._word_until = self._direct_until = self._silence_frames
 
-    def hear_word(self, word: Word, *, direct: bool) -> None:
-        self._word = word
-        self._direct_frame = word.frame if direct else self._direct_frame
+    def hear_word(self, word: Word, frame: int, *, direct: bool) -> None:
+        self._word, self._word_until = word, self._fresh_until(word.frame, frame)
+        self._direct_until = self._word_until if direct else self._direct_until
 
     def hear_grant(self, grant: Grant, frame: int) -> None:
-        """A far arbiter counts as answering, as long as each grant lasts until the next comes."""
-        self._answered[grant.arbiter], round_trip = grant.frame, frame - grant.frame
-        usable = round_trip + CLAIM_EVERY_FRAMES < self._arbiters.term_frames
-        patience = max(self._silence_frames, usable * (round_trip + self._silence_frames // 2))
-        self._answering_until[grant.arbiter] = grant.frame + patience
+        self._answered[grant.arbiter] = grant.frame
+        self._answering_until[grant.arbiter] = self._fresh_until(grant.frame, frame)
 
     def word(self, frame: int) -> Word | None:
         """The other's, unless it has fallen silent."""
-        return self._word if self._word and frame - self._word.frame <= self._silence_frames else None
+        return self._word if frame <= self._word_until else None
 
     def go_betweens(self, frame: int) -> list[str]:
         """While nothing comes on the other's own cable: a controller that answers both, or else all."""
-        if frame - self._direct_frame <= self._silence_frames:
+        if frame <= self._direct_until:
             return []
         ours, word = self.controllers(frame), self.word(frame)
         return sorted(ours & word.controllers)[:1] if word and ours & word.controllers else sorted(ours)
@@ -101,3 +99,12 @@ class Peer:
 
     def _answering(self, frame: int) -> set[str]:
         return {name for name, until in self._answering_until.items() if frame <= until}
+
+    def _fresh_until(self, dated: int, frame: int) -> int:
+        """A far node counts as answering, as long as each grant would last until the next comes.
+
+        A far head-end learns the time one trip late, so its word is a round trip old, as a grant is.
+        """
+        round_trip = frame - dated
+        usable = round_trip + CLAIM_EVERY_FRAMES < self._arbiters.term_frames
+        return dated + max(self._silence_frames, usable * (round_trip + self._silence_frames // 2))

@@ -159,7 +159,7 @@ class PairedStation(Station):
                 self._peer.hear_grant(message, self._frame)
                 return list(self._lines.fit([(message.arbiter, missed)] if missed else []))
             case Word():
-                self._peer.hear_word(message, direct=direct)
+                self._peer.hear_word(message, self._frame, direct=direct)
                 self._offered = message.baton
             case Forward():
                 return list(self._lines.pass_on(message))

@@ -22,5 +22,6 @@ class Gateway:
         elif isinstance(message, Inquiry):
             return self._recollection.answer(message)
         elif isinstance(message, Claim) and self._relay.frame:
+            self._relay.note_claim(message)
             return self._arbiter.answer(message, self._relay.frame + CLOCK_LAG_FRAMES)
         return None

@@ -3,14 +3,34 @@
 **Found by** the project's own disasters: `--radios`, `loss` 8101009, on commit 034bc85.
 
 **How it showed.** A river city of 900 relays has 60 slots, and a base layer of two. Every link loses 30% for 1.4 s, and 113 links are cut. Five seconds later
-the audit holds the mesh to have settled, and finds relays that still send epochs 21 and 23 while 25 runs. That breaks promise 1's switch in one frame. The first breaches that it lists are all of this kind.
+the audit holds the mesh to have settled, and finds relays that still send epochs 21 and 23 while 25 runs. That breaks promise 1's switch in one frame, and with it promise 3's rule for running rows. Nothing collides.
 
-**Cause, as far as it was traced.** The rescue ends 3.6 s after the last fault, and four more epochs follow, 0.2 to 0.3 s apart. The relay that was watched held table 17
-while 19 to 25 were stamped, and heard no new stamp for 0.5 s. That fits senders on its path that lack their rows, and so are silent but for their turns. They were not watched.
+**Cause.** The loss makes every relay report. With another seed in the same city, 4,300 alerts waited and 3 to 18 a frame reached the gateway, so the queues overflowed. A lost report comes again only after a longer and longer gap.
+The leader hears nothing new, and ends the rescue with 15 cut links unknown to it. Its plan feeds 262 relays over one of them. They go dark again, and get stamps only by turns, which is slower than a lease.
 
-**Whether a fix caused it** is not known. The same seed is clean on 47137e2, before [the fuller rescue plan](bug-F8-deep-and-crowded-cities.md) and [F31](bug-F31-facts-multiply.md).
-It still failed when this was written. Neither fix touches tables or stamps, but both change the whole course of the run, and the fuller plan leaves less room for reports. [An earlier build](rescue.md) had a breach of the same kind.
+**Wrong guesses.** That epochs overtook their tables: the tables could not cross the cut. And that [the fuller rescue plan](bug-F8-deep-and-crowded-cities.md) caused it: this city's rescue plan is the same as on 47137e2, where the seed is clean.
+[F31](bug-F31-facts-multiply.md) was not tried by itself. On a393a27 the seed passes, but only because a second rescue starts just in time.
 
-**Not tried.** No fix was. A repair that strands nobody could wait until the last table has crossed the city.
+## Attempts
 
-**Test.** The expected failure `test_relays_switch_together_once_a_crowded_city_has_settled` in tests/simulation/test_known_breaches.py.
+| | Rule |
+|---|---|
+| A | A rescue that can miss nobody lasts, up to its 3 s, while 20 relays that were dark have not said that they are lit. Their links are in the same reports. |
+| B | A repair is dropped if news that came while it was planned shows that it would darken 20 more relays than the running plan does. A large one takes 0.6 s. |
+
+The same disaster was played with six other seeds, and for 3 s longer. Seed 8101009 was played on 034bc85.
+
+| Rules | Ragged, of 6 | Had a second rescue | Dark access-point seconds, mean | Seed 8101009 |
+|---|---|---|---|---|
+| None | 0 | 5 | 3,824 | Ragged |
+| A | 2 | 2 | 3,153 | Clean |
+| B | 0 | 5 | 3,824 | Ragged |
+| A and B | 1 | 1 | 2,957 | |
+
+A spares most of the second blackouts. But it ends the rescue later, so a cut that is still unknown then shows after the 5 s. Applied to any rescue, it also kept three other crowded cities on the base layer about 1 s longer for nothing. It was not kept.
+
+B was kept, since it never commits what is known to be worse. With A it dropped two plans that each left 261 relays out. By itself it changed little, and it does not cure this bug.
+
+**Not tried.** Giving reports of cut links a queue of their own, ahead of those of loss and darkness.
+
+**Tests.** B has the one named F32 in tests/controller/test_controller.py. The bug has the expected failure `test_relays_switch_together_once_a_crowded_city_has_settled` in tests/simulation/test_known_breaches.py, which turns on the seed's luck.

@@ -18,8 +18,6 @@ so that needs no guess. Guesses still count for the wait of 1 s, and at once if 
 
 **Cost.** None was seen. In 48 fresh disasters of 300 relays, played from the same state with and without it, 47 had the same outage and rescues. The other had one rescue fewer, and 0.25 s for 0.86.
 
-**What still looks like it.** The outside checker's seed 7301 breaks `has-a-cause` on commit c79067f, and passes on 47137e2 by another course of events. The checker is right. Its record shows that 84 of 126 relays
-had been out of reach for over 3 s. Two more senders then died, which cut off nobody else, and nobody reachable was dark. The likely cause is that the leader took the district to have returned,
-and counts such relays at once if they are most of the city. That was not traced, and is left under [F11](bug-F11-rescue-is-not-local.md).
+**What looked like it.** [F38](bug-F38-returned-through-the-dead.md) and [F39](bug-F39-a-lost-word-of-return.md).
 
 **Not traced.** The row also has a relay that kept to the base layer for 9 s on two nights, which is probably the limit on changes of layer, and a storm's bystanders, which are [F11](bug-F11-rescue-is-not-local.md).

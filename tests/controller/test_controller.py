@@ -13,6 +13,7 @@ from lanterncast.model.score import score, stranded
 from lanterncast.wire.cable import AskFact, Commit, HeadEndStatus, Light, LinksFact, LinkState
 from tests.controller.control_room import GRID, ControlRoom
 from tests.controller.facts import CLEAR, DOWN, about, page
+from tests.simulation.stories import sketch
 
 
 def settled(**how):
@@ -450,3 +451,25 @@ def test_f26_a_plan_for_a_city_that_loss_has_cut_off_is_never_gone_back_to():
     lose(0, GRID.links[::2])
     offered = [job.earlier for _, job in room.jobs if job.earlier]
     assert offered and all(score(GRID, plan).floor > 1 for plan in offered)
+
+
+def test_f32_a_repair_is_dropped_if_later_news_shows_that_it_would_darken_many():
+    """It moves the district behind b to its other way in, which is reported cut while it is planned."""
+    mesh = sketch("gabcdefh", "gxb", "gpq", "gq")
+    a, b, x, p, q = 1, 2, 8, 9, 10
+    room = settled(mesh=mesh, method="greedy-backbone")
+    way_in = room.newest.plan.rows[b].parent
+
+    def by_the_other_way(mesh, job, options):
+        room.planner = run_job
+        room.facts.append(about(mesh, a + x - way_in, b, room.frame, DOWN))
+        conditions = replace(job.conditions, down_links=job.conditions.down_links | {link(way_in, b)})
+        done = run_job(mesh, replace(job, conditions=conditions), options)
+        rows = (replace(row, slots=()) if r == way_in else row for r, row in enumerate(done.plan.rows))
+        return replace(done, job=job, plan=replace(done.plan, rows=tuple(rows)))
+
+    room.planner = by_the_other_way
+    room.facts.append(about(mesh, q, 0, room.frame, DOWN))
+    room.wait(50)
+    assert {commit.plan.rows[b].parent for commit in room.commits} == {way_in}
+    assert room.newest.plan.rows[q].parent == p

@@ -12,7 +12,7 @@ from lanterncast.controller.reach import Reach
 from lanterncast.controller.rescue import Rescue
 from lanterncast.model.plan import Plan, Row
 from lanterncast.wire.cable import Light, LinksFact, LinkState, Report
-from tests.controller.facts import about, page
+from tests.controller.facts import DOWN, about, page
 from tests.simulation.stories import sketch
 
 #   g - a - b - c      The tree reaches b and c through a. Neither x nor c sends.
@@ -238,3 +238,29 @@ def test_a_city_that_is_mostly_behind_unusable_links_stays_in_it_while_that_last
     assert watch.after(2000, *dark)
     assert not watch.after(100, watch.page(G))
     assert len(watch.starts) == 1
+
+
+def test_f38_a_district_has_not_returned_if_the_way_to_it_is_through_the_dead():
+    """The district is behind b, which only a could hear. Once a is dead too, its report is only doubted."""
+    mesh = sketch("gab", "gxa", "gya", "gza", "xy", "bcdefhi")
+    g, a, b, x, y = range(5)
+    rows = (Row(None, ((0,),)), *(Row(g, ()) for _ in mesh.relays[1:]))
+    watch = Watch(mesh, replace(PLAN, rows=rows))
+    watch.after(200, watch.page(a, lost=[b]))
+    assert b not in watch.reach.reachable
+    watch.after(5, watch.page(g, lost=[a]), watch.page(x, lost=[a]))
+    watch.after(90, watch.page(y, lost=[a, x]))
+    assert b in watch.reach.returned()
+    assert watch.starts == []
+
+
+@pytest.mark.parametrize("lit", [True, False])
+def test_f39_in_bursts_a_lit_relay_behind_a_link_belies_the_report_that_it_is_down(lit, monkeypatch):
+    """Word of the link's return has been lost."""
+    monkeypatch.setattr(rescue, "MANY_RELAYS", 2)
+    watch = Watch()
+    watch.after(1, about(MESH, G, X, watch.frame, DOWN), about(MESH, G, P, watch.frame, DOWN))
+    watch.after(1, *(about(MESH, G, relay, watch.frame, LinkState(0.1, 100)) for relay in (X, P)))
+    watch.after(50, watch.page(A, lost=[B]), watch.page(P, lost=[Q]))
+    assert watch.starts == []
+    assert watch.after(30, *[watch.page(C)] * lit) != lit

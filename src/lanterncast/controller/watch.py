@@ -6,6 +6,7 @@ It needs no lead, store or planner: only the gateways' reports and the head-end'
 from enum import Enum, auto
 
 from lanterncast.controller.beliefs import Beliefs
+from lanterncast.controller.effects import PlanDone
 from lanterncast.controller.reach import Reach
 from lanterncast.controller.rescue import Rescue
 from lanterncast.model.mesh import Mesh
@@ -57,6 +58,11 @@ class Watch:
         else:
             over = self._rescue.is_over(frame, head_end.rescue_start)
             self.state = State.RETURNING if over else State.RESCUING
+
+    def is_outdated(self, repair: PlanDone, newest: Plan) -> bool:
+        """Whether news that came while it was planned shows that it would darken many who have video."""
+        running = newest if self.state is State.SERVING else self._widest or newest
+        return self.reach.harm(repair.plan, repair.job.conditions.down_links, running) >= self._rescue.many
 
     def take_alarm(self, frame: int) -> Alarm | None:
         """For what the last look found. A relay that turns up beside a sender needs only a keyframe."""

@@ -2,9 +2,13 @@
 
 python benchmarks/planning_costs.py [MESH SCENARIO]     (with no files: 40 of the swarm's cities)
 
+Jobs run in planner processes, as a controller's do. The simulator's own would add its garbage collection.
 Run it while the machine is busy. It exits 1 if a job took longer than it was charged.
 """
 
+import asyncio
+import functools
+import gc
 import json
 import statistics
 import sys
@@ -12,6 +16,10 @@ import tempfile
 import time
 
 from lanterncast.controller import jobs
+from lanterncast.controller.installation import install
+from lanterncast.controller.planner_worker import PlannerWorker
+from lanterncast.controller.process import NICENESS
+from lanterncast.model.garbage import collect_rarely
 from lanterncast.model.mesh import load_mesh
 from lanterncast.model.record import RecordWriter
 from lanterncast.model.scenario import load_scenario
@@ -22,11 +30,31 @@ from lanterncast.testbed.simulation.swarm import MOST_RELAYS
 timings = {kind: [] for kind in ("first", *costs.JOB_S)}
 
 
-def timed_job(mesh, job, options):
-    began = time.monotonic()
-    done = jobs.run_job(mesh, job, options)
-    timings[job.kind].append((time.monotonic() - began, costs.planning_s(mesh, done)))
-    return done
+def time_jobs(mesh, scenario, planner):
+    answers, plan = asyncio.Queue(), functools.partial(jobs.run_job, mesh, options=planner)
+    workers = {kind: PlannerWorker(plan, answers.put_nowait, nice) for kind, nice in NICENESS.items()}
+
+    async def start():
+        tasks = [asyncio.create_task(worker.run()) for worker in workers.values()]
+        await asyncio.sleep(0.1)
+        return tasks
+
+    def timed_job(_, job, __):
+        gc.disable()
+        began = time.monotonic()
+        workers[job.kind].submit(job)
+        done = runner.run(answers.get())
+        timings[job.kind].append((time.monotonic() - began, costs.planning_s(mesh, done)))
+        gc.enable()
+        return done
+
+    install(mesh)
+    gc.freeze()  # As in a controller, which is forked.
+    with asyncio.Runner() as runner, tempfile.TemporaryDirectory() as out:
+        _running, simulation.run_job = runner.run(start()), timed_job
+        with RecordWriter(out, mesh, mode="simulate") as record:
+            simulation.Simulation(mesh, scenario, record, simulation.Options(planner=planner)).play()
+    gc.unfreeze()
 
 
 def main():
@@ -35,11 +63,10 @@ def main():
         runs = [(mesh, load_scenario(sys.argv[2], mesh), jobs.PlannerOptions())]
     else:
         runs = [draw_run(seed, MOST_RELAYS, lossy=seed % 2 == 1) for seed in range(40)]
+    collect_rarely()
     jobs.warm_up()
-    simulation.run_job = timed_job
-    for mesh, scenario, planner in runs:
-        with tempfile.TemporaryDirectory() as out, RecordWriter(out, mesh, mode="simulate") as record:
-            simulation.Simulation(mesh, scenario, record, simulation.Options(planner=planner)).play()
+    for run in runs:
+        time_jobs(*run)
     for kind in filter(timings.get, costs.JOB_S):
         took, charged = zip(*timings[kind], strict=True)
         figures = {

@@ -1,13 +1,18 @@
 """The simulated store runs the product's rules, so the swarm tests promise 2 under the loss of disks."""
 
+import random
+
 import pytest
 from msgspec.structs import replace
 
+from lanterncast.controller.effects import Head, ReadStore, StoreFailed, StoreRead, StoreSwapped, SwapStore
 from lanterncast.controller.store import rules
 from lanterncast.controller.store.rules import founding
 from lanterncast.controller.store.statuses import Waiting
+from lanterncast.model.mesh import Radio
+from lanterncast.testbed.simulation.agenda import Agenda
 from lanterncast.testbed.simulation.random_runs import OLD_DISK_EVERY
-from lanterncast.testbed.simulation.store import LOST_COMMIT
+from lanterncast.testbed.simulation.store import LOST_COMMIT, Store
 from lanterncast.testbed.simulation.swarm import run_seed
 from lanterncast.wire.store import Level
 from tests.controller.control_room import ControlRoom
@@ -55,3 +60,25 @@ def test_a_survivor_goes_on_with_a_rebooted_machine_only_if_the_head_end_bears_w
     room.wait(300)
     assert (room.head.term > term) == head_end_runs
     assert room.newest == room.commits[-1]
+
+
+@pytest.mark.parametrize(("writes", "measured_s"), [(0, 2.63), (1000, 12.4)])
+def test_w67_a_rejoin_may_be_charged_as_long_as_the_slowest_that_was_measured(writes, measured_s):
+    agenda, chance = Agenda(Radio()), random.Random(0)
+    chance.uniform = max
+    store, answers = Store(3, agenda, chance, lambda commit: None), []
+
+    def ask(member, request, seconds):
+        store.submit(member, request, answers.append)
+        for _ in range(agenda.ticks(seconds)):
+            agenda.advance()
+            store.tick()
+        return answers.pop()
+
+    for _ in range(writes):
+        assert isinstance(ask(0, SwapStore(store.contents.revision, Head("", 1, 0, 0)), 0.02), StoreSwapped)
+    store.crash(1)
+    store.connect(1, True)
+    ask(0, ReadStore(), measured_s - 1)
+    assert isinstance(ask(1, ReadStore(), 1), StoreFailed)
+    assert isinstance(ask(1, ReadStore(), 1), StoreRead)

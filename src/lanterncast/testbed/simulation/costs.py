@@ -1,6 +1,6 @@
 """What the simulator charges for things that take wall time in a real cluster.
 
-Each figure covers what was measured on a loaded machine, but for the outliers in docs/simulation.md.
+Each figure covers what was measured on a loaded machine, with a core for each planner.
 benchmarks/planning_costs.py checks those for planning, and benchmarks/store_speed.py shows the store's.
 """
 
@@ -15,8 +15,12 @@ STORE_DEADLINE_S = 1.0
 STORE_ELECTION_S = (0.3, 0.5)
 STORE_RECOVERY_S = (0.1, 0.3)
 """From the return of the last member until a store that had lost its majority begins an election."""
-STORE_REJOIN_S = (0.3, 1.0)
-"""From a controller's start until its member votes again, given a majority to let it in."""
+STORE_REJOIN_S = (0.3, 2.7)
+"""From a controller's start until its member serves again, given a majority to let it in."""
+SNAPSHOT_REJOIN_S = (0.3, 12.5)
+"""The same, once etcd's log is so long that a newcomer is sent a snapshot."""
+SNAPSHOT_ENTRIES, REJOIN_ENTRIES = 1000, 10
+"""That length, and what a rejoin adds to the log. A write adds one."""
 RELAY_START_S = 0.1
 CONTROLLER_START_S = 0.1
 HEAD_END_START_S = 0.5
@@ -26,9 +30,9 @@ ENCODER_WAKE_S = 0.1
 """From when a standby is wanted until its first picture."""
 
 JOB_S = {
-    "repair": (0.02, 0.06, 0.007, 0.5),
-    "improve": (0.16, 0.21, 0.01, 0.3),
-    "search": (0.06, 0.1, 0.025, 0.3),
+    "repair": (0.04, 0.06, 0.007, 0.5),
+    "improve": (0.23, 0.21, 0.01, 0.3),
+    "search": (0.09, 0.1, 0.025, 0.3),
     "renew": (1.0, 2.0, 0.8, 0.3),
 }
 """Once, and for each thousand relays, links, and rows that it changes."""

@@ -91,6 +91,7 @@ class Store:
         self._founded_at: int | None = None
         self._doomed_since: dict[int, int] = {}
         self._forgetful: set[int] = set()
+        self._log_entries = 0
 
     def connect(self, member: int, connected: bool) -> None:
         self._members[member].connected = connected
@@ -183,7 +184,7 @@ class Store:
             # The leader would leap over the lost epochs, which the audit cannot call a breach.
             if seed.commit != self.contents.commit and 2 * len(self._forgetful) < len(self._members):
                 raise AssertionError(LOST_COMMIT)
-            self._founding, self._founded_at = replace(founding, waits=()), None
+            self._founding, self._founded_at, self._log_entries = replace(founding, waits=()), None, 0
             self.contents = replace(seed, revision=self._base_revision if seed.head else 0)
             for founder in founders:
                 self._seat(founder, seed)
@@ -193,7 +194,9 @@ class Store:
             if member.founding is self._founding or not member.connected or self._leader is None:
                 member.joins_at = None
             elif member.joins_at is None:
-                member.joins_at = self._after(costs.STORE_REJOIN_S)
+                self._log_entries += costs.REJOIN_ENTRIES
+                replays = self._log_entries < costs.SNAPSHOT_ENTRIES
+                member.joins_at = self._after(costs.STORE_REJOIN_S if replays else costs.SNAPSHOT_REJOIN_S)
             elif self._agenda.now >= member.joins_at:
                 self._seat(member, self.contents)
 
@@ -242,6 +245,7 @@ class Store:
         if swap.revision != self.contents.revision:
             return StoreFailed(refused=True)
         revision = max(swap.revision + 1, self._base_revision)
+        self._log_entries += 1
         self.contents = StoreRead(revision, swap.head, swap.commit or self.contents.commit)
         if swap.commit:
             self._on_commit(swap.commit)

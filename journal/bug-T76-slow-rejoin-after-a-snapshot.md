@@ -1,0 +1,15 @@
+# T76: after 1,000 commits a restarted member of the store takes up to 12 s to serve (open)
+
+**Found by** a developer, while measuring [what the simulator should charge](bug-W67-charges-below-the-measured.md).
+
+**How it showed.** On real processes and a busy machine, 119 restarts in a row each served within 1.4 s. Of the next 21, 14 took 2.4 to 12.4 s.
+In a second store, given 1,100 commits first, 5 of 10 did. A commit adds one entry to etcd's log and a restart about nine, so both had just passed `--snapshot-count=1000`. On one core, 3 of 12 restarts before that point took 2.6 s.
+
+**Cause, in part guessed.** The log says that the member is "slow to start". etcd serves no client until it has applied its own first proposal, and repeats that only after 5.4 s. The guess is that
+a newcomer's snapshot often holds that proposal already, so it never sees it applied. Its controller replaces the member after 2 s, and again after 4 s. Each try takes the same chance, which makes 2 + 4 + 5.4 s.
+
+**What it costs.** That controller cannot lead meanwhile. Its disk probably counts toward no commit either, so the loss of another would hold up repairs; that was not tried. No commit is at risk.
+
+**Not tried.** No fix was. Never replacing the member would cap the wait at 6 s, and lengthen the commoner one of 2.6 s. Starting the same member again on its own data should cure it, but the store's safety rests on never reading a member's data again.
+
+**Test.** The expected failure in tests/store/test_long_logs.py.

@@ -1,0 +1,22 @@
+# W67: the simulator charged less than was measured
+
+**Found by** the reading of the promises against the documents. docs/simulation.md admitted a search of 401 ms that was charged 152, and a rejoin of 5.6 s that was charged 1.
+
+**The search** was probably the measurement's fault. Jobs were timed inside the simulator, whose garbage collector now and then walks the whole city. Of 2,227 jobs timed with the collector watched, the one outlier took 337 ms, and 315 of them were a collection.
+A controller's planner is a small process of its own, so `benchmarks/planning_costs.py` now uses those.
+
+| Of 1,565 jobs in the swarm's cities, at a load of 40 to 60 on 32 cores | Over their charge | The worst, ms | Its charge | Now |
+|---|---|---|---|---|
+| Repairs | 10 | 49 | 33 | 53 |
+| Searches | 3 | 178 | 151 | 181 |
+| Improvements | 1 | 235 | 172 | 242 |
+
+The planner had a core to itself. With six simulations sharing its core, a search took up to 1.2 s, since searches yield to everything else. No charge covers that.
+
+**The rejoin** was real, and is [T76](bug-T76-slow-rejoin-after-a-snapshot.md). It was charged 0.3 to 1 s. It is now 0.3 to 2.7 s, and up to 12.5 s once the model's log has 1,000 entries.
+
+**What the higher charges broke.** One test, by another course of events: [F39](bug-F39-a-lost-word-of-return.md).
+
+**Not measured again.** Large cities, renewals, and the store's writes and elections. Their charges did not fall.
+
+**Test.** The one named W67 in tests/store/test_simulated_store.py.

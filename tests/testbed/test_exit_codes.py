@@ -91,6 +91,17 @@ def test_w65_an_outage_that_the_page_is_sure_of_counts_unless_there_is_an_audit(
     assert audit_and_report(ending, Mock(open_ended=True), as_json=False) == 0
 
 
+def test_w69_a_node_that_hangs_and_is_then_killed_has_failed_once(ladder):
+    with on_this_machine(mesh := load_mesh(ladder), 1, Settings(), LOOPBACK, 0) as cluster:
+        live = LiveRun(cluster, mesh)
+    live.record = Mock()
+    for verb in ("pause", "kill", "restart", "pause", "resume", "kill", "restart"):
+        live._record_event(900, Action(verb, relays=(1,), controllers=(0,)), "stall")
+    for verb, cause in (("pause", None), ("kill", "crash")):
+        live._record_event(900, Action(verb, relays=(1,)), cause)
+    assert live.unasked == {"stall": 6, "crash": 1}
+
+
 @pytest.mark.parametrize(("still_s", "seen"), [(2.99, False), (3.01, True)])
 def test_the_conductor_remembers_a_standstill_that_the_cap_may_forget(ladder, still_s, seen):
     """W34."""

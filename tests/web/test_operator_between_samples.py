@@ -135,3 +135,17 @@ def test_w62_a_launch_that_ends_in_time_is_no_outage(run, launch_s, promise):
     run.served, run.first_frame = lit, run.frame
     wait(monitor, 1)
     assert monitor.promises()[-1].state == promise
+
+
+@pytest.mark.parametrize(
+    ("links", "burst_ms", "promise"),
+    [(None, 500, "not shown"), (None, 100, "broken"), ([("hill", "far")], 500, "broken")],
+)
+def test_w68_an_outage_is_not_called_a_breach_if_bursts_may_have_cut_every_path(
+    run, monitor, log, links, burst_ms, promise
+):
+    run.do("loss", rate=0.2, burst_ms=burst_ms, links=links)
+    run.served[2] = 0
+    wait(monitor, 4, log)
+    base = monitor.promises()[-1]
+    assert (base.state, "bursts" in base.figure) == (promise, promise == "not shown")

@@ -110,6 +110,7 @@ class LiveRun:
         self.failure: str | None = None
         """Why the run cannot go on."""
         self.unasked = Counter[Cause]()
+        self._paused_by: dict[tuple[str, int], Cause | None] = {}
         """How many nodes have been killed or paused with nobody asking, by cause."""
         self.restarts: Sequence[float] = ()
         self.ending = self.halted = False
@@ -312,10 +313,22 @@ class LiveRun:
         self._untaken_events.append((action, cause))
         if action.relays:
             self.fronts.look_again()
-        if cause and action.do in ("kill", "pause"):
-            self.unasked[cause] += len(action.relays) + len(action.controllers) + len(action.head_ends)
+        self._count_failures(action, cause)
         if action.do == "kill":
             self._notes.forget(frame, action)
+
+    def _count_failures(self, action: Action, cause: Cause | None) -> None:
+        """One that hangs, or whose keeper crashes, is on record as paused and then as killed."""
+        for node in (
+            (kind, n) for kind in ("relays", "controllers", "head_ends") for n in getattr(action, kind)
+        ):
+            if action.do == "pause":
+                self._paused_by[node] = cause
+            goes_on = action.do == "kill" and self._paused_by.get(node) == cause
+            if cause and action.do in ("kill", "pause") and not goes_on:
+                self.unasked[cause] += 1
+            if action.do in ("kill", "resume"):
+                self._paused_by.pop(node, None)
 
     def _hear_keeper(self, role: Role, message: FromKeeper) -> None:
         nodes = self.faults.kept[role]

@@ -19,7 +19,7 @@ from lanterncast.model.plan import Ladder, Plan, ladder_of, whole_layers
 from lanterncast.model.score import rate_table
 from lanterncast.model.world import State, asks_of
 from lanterncast.web.operator.darkness import AIR_STOPPED, WHYS, DarkGroup, Darkness
-from lanterncast.web.operator.outages import Outages, SureOutages
+from lanterncast.web.operator.outages import Outages, SureOutages, past_no_long_bursts
 from lanterncast.web.operator.run import Ailment, RunState
 from lanterncast.web.operator.sources import failed
 from lanterncast.wire.store import NO_MAJORITY
@@ -87,6 +87,11 @@ class Monitor:
         self._reachable_s = np.zeros(len(self.homes))
         self._megabits = np.zeros(len(self.homes))
         self._outages, self._overdue = Outages(len(self.homes)), Outages(len(self.homes))
+        self._firm = np.zeros(len(mesh.relays), dtype=bool)
+        """Reachable, and not only by links that long bursts may have cut."""
+        self._firm_for: frozenset[int] | None = None
+        self._doubts: dict[str, None] = {}
+        """Why outages may have been no breach."""
         self.sure_outages = SureOutages(len(self.homes))
         self._paused_at = np.full(len(mesh.relays), -np.inf)
         """The last frame in which each relay was seen paused."""
@@ -241,7 +246,7 @@ class Monitor:
 
         collisions, plans, ready = self.run.collisions, self._plans_checked, self.run.first_frame is not None
         outage = f"longest outage {self.longest_outage_s:.1f} s"
-        excused = ", while there was no controller majority" * (self.longest_outage_s > MAX_OUTAGE_S + 1e-6)
+        excused = f", while {' or '.join(self._doubts)}" * (self.longest_outage_s > MAX_OUTAGE_S + 1e-6)
         still_s = max(self.run.longest_still_s, self.still_s * self.air_has_stopped)
         stood = f"the air stood still for {still_s:.1f} s"
         overdue = (ready or self.now_s > LAUNCH_S) and self._overdue.longest_s > MAX_OUTAGE_S + 1e-6
@@ -318,11 +323,19 @@ class Monitor:
         darkness, reachable = self.darkness, self.reachable[self.homes]
         ready, majority = self.run.first_frame is not None, self.run.world.has_majority()
         added_s = darkness.added_s if ready else passed_s * darkness.now
+        if (world := self.run.world).reachable() is not self._firm_for:  # Every event makes a new one.
+            self._firm_for, self._firm[:] = world.reachable(), False
+            self._firm[list(past_no_long_bursts(world))] = True
+        firm = self._firm[self.homes]
         self._outages.sample(darkness.now, added_s, reachable & ready, passed_s)
-        self._overdue.sample(darkness.now, added_s, reachable & majority, passed_s)
+        self._overdue.sample(darkness.now, added_s, firm & majority, passed_s)
         if launching:
             self._overdue.excuse()
-        self.sure_outages.sample(self.run, darkness, reachable & ready, passed_s)
+        self.sure_outages.sample(self.run, darkness, firm & ready, passed_s)
+        if ready and (darkness.now & reachable & ~firm).any():
+            self._doubts["long bursts may have cut links"] = None
+        if ready and not majority and (darkness.now & reachable).any():
+            self._doubts["there was no controller majority"] = None
 
     def _follow_rates(self) -> None:
         has, reachable = self.gets(), self.reachable[self.homes]

@@ -5,8 +5,17 @@ from numpy.typing import NDArray
 
 from lanterncast.audit.history import SHORT_BURST_MS
 from lanterncast.model.blame import LEAD_S
+from lanterncast.model.world import World
 from lanterncast.web.operator.darkness import Darkness
 from lanterncast.web.operator.run import RunState
+
+
+def past_no_long_bursts(world: World) -> frozenset[int]:
+    """The relays that stay reachable whatever bursts block. Only the record shows when they have."""
+    if long := [ends for ends, length_ms in world.bursts.items() if length_ms > SHORT_BURST_MS]:
+        world = world.copy()
+        world.block(long)
+    return world.reachable()
 
 
 class Outages:
@@ -37,8 +46,8 @@ class Outages:
 class SureOutages:
     """Only the part of each that the audit must count too, for a verdict that is given without the audit.
 
-    So it leaves out what only the record can tell: when between two samples an event came, whether bursts cut
-    a link, since when a cable has been cut, and whether the controllers that are up had their disks.
+    So it leaves out what only the record can tell: when between two samples an event came, since when a
+    cable has been cut, and whether the controllers that are up had their disks.
     """
 
     def __init__(self, access_points: int) -> None:
@@ -55,9 +64,8 @@ class SureOutages:
         self, run: RunState, darkness: Darkness, reachable: NDArray[np.bool_], passed_s: float
     ) -> None:
         world = run.world
-        bursty = max(world.bursts.values(), default=0) > SHORT_BURST_MS
         uncabled = any(ailment.unfed_gateway is not None for ailment in run.ailments())
-        owed = reachable & (world.has_majority() and not (run.store_waits or bursty or uncabled))
+        owed = reachable & (world.has_majority() and not (run.store_waits or uncabled))
         struck = darkness.now & ~self._was_dark & (world.reachable() is not self._reachable)
         self._outages.sample(darkness.now, darkness.added_s, owed & self._was_owed & ~struck, passed_s)
         self._was_owed, self._was_dark, self._reachable = owed, darkness.now, world.reachable()

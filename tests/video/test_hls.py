@@ -152,9 +152,16 @@ def test_e28_an_address_that_redirects_is_followed(tmp_path, certificate, name, 
 
 
 @pytest.mark.parametrize(
-    "options", ["-hls_key_info_file {}/key.txt", "-hls_flags single_file", "-hls_segment_type fmp4"]
+    "options",
+    [
+        "-hls_key_info_file {}/key.txt",
+        "-hls_flags single_file",
+        "-hls_segment_type fmp4",
+        "-hls_segment_type fmp4 -hls_flags single_file",
+    ],
 )
 def test_e28_encrypted_segments_and_byte_ranges_play(tmp_path, certificate, options):
+    """The last is E65."""
     (tmp_path / "key").write_bytes(bytes(range(16)))
     (tmp_path / "key.txt").write_text(f"../key\n{tmp_path}/key\n")
     write_programme(tmp_path, options.format(tmp_path))

@@ -1,6 +1,7 @@
 """An HLS server that fails for a while, or for one of its files."""
 
 import threading
+from collections import Counter
 from contextlib import closing
 from itertools import count
 from types import SimpleNamespace
@@ -239,3 +240,19 @@ def test_e64_a_film_goes_on_after_its_server_has_lacked_everything_for_a_moment(
         faults += [(404, {}, "")] * 20
         assert sum(len(packet.decode()) for packet in container.demux()) == 600
     assert not faults
+
+
+def test_e66_a_live_segment_that_comes_after_its_playlist_is_waited_for(tmp_path, monkeypatch):
+    monkeypatch.setattr(hls, "time", SimpleNamespace(monotonic=lambda: 0, sleep=lambda _: None))
+    write_video(tmp_path / "part.ts", seconds=1)
+    edges, asked_for = count(20), Counter()
+
+    def answer(asked):
+        if asked.path == "/v.m3u8":
+            return 200, {}, playlist(range(edge := next(edges)), END * (edge == 40))
+        asked_for[number := int(asked.path.partition("?")[2])] += 1
+        return number == 38 and asked_for[number] < 4 and (404, {}, "")
+
+    with site(tmp_path, answer) as cdn, Inlet(f"{cdn}/v.m3u8").connection() as container:
+        list(container.demux())
+    assert asked_for[38] == 4

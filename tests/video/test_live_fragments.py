@@ -102,11 +102,17 @@ def test_e52_the_picture_waits_only_a_fragment_for_sound_that_has_stopped(play):
 
 @pytest.mark.parametrize(("options", "timeout_s"), [("", 10), ("+frag_every_frame", 3)])
 def test_e52_only_long_fragments_are_waited_for_longer(tmp_path, options, timeout_s):
+    """And E67: a connection that works is not hung up on."""
+    asked = []
     body = fragmented(tmp_path / "v.mp4", [4, 8], options).read_bytes()
 
     def answer(request):
+        asked.append(request.path)
         chunks = f"{len(body):x}\r\n{body.decode('latin-1')}\r\n0\r\n\r\n"
         return 200, {"Content-Length": -1, "Transfer-Encoding": "chunked"}, chunks
 
-    with site(tmp_path, answer) as address, inlets.Inlet(f"{address}/live").connection() as container:
-        assert container.read_timeout == timeout_s
+    with site(tmp_path, answer) as address:
+        with (inlet := inlets.Inlet(f"{address}/live")).connection():
+            assert len(asked) == 1
+        with inlet.connection() as container:
+            assert container.read_timeout == timeout_s

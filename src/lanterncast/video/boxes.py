@@ -29,13 +29,13 @@ def made_whole(pieces: Iterator[bytes]) -> Iterator[bytes]:
             return
         held, left = held + head, size - len(head)
         if kind != b"mdat":
-            held += _take(reader, left)
-        else:
+            held, left = held + _take(reader, left), 0
+        if kind in (b"mdat", b"moov"):  # An initial section ends with the second, and may share their file.
             yield held
             held = b""
-            while left:
-                yield (part := reader.read(min(left, PIECE_BYTES)) or bytes(min(left, PIECE_BYTES)))
-                left -= len(part)
+        while left:
+            yield (part := reader.read(min(left, PIECE_BYTES)) or bytes(min(left, PIECE_BYTES)))
+            left -= len(part)
         head = _take(reader, _HEAD_BYTES)
 
 

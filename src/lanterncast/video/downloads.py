@@ -44,17 +44,17 @@ class Downloads:
         return answer.url, data
 
     def pieces(
-        self, url: str, first: int = 0, end: int | None = None, lacks_all: Callable[[], bool] = lambda: False
+        self, url: str, first: int = 0, end: int | None = None, may_come: Callable[[], bool] = lambda: False
     ) -> Iterator[bytes]:
         """As they come. After an error it goes on from the same byte. What the server lacks is empty, but
-        is waited for while it lacks everything."""
+        is waited for while it `may_come`."""
         for tries_left in reversed(range(RETRIES)):
             try:
                 for piece in self._pieces(url, first, end):
                     first += len(piece)
                     yield piece
             except (OSError, HTTPException) as error:
-                if isinstance(error, HTTPError) and error.code in _GONE and not (tries_left and lacks_all()):
+                if isinstance(error, HTTPError) and error.code in _GONE and not (tries_left and may_come()):
                     return
                 if not tries_left:
                     raise OSError(f"a part of it cannot be fetched: {error}") from error

@@ -21,7 +21,8 @@ _PERHAPS_A_PLAYLIST = (errno.EIO, av.error.ErrorType.INVALIDDATA.value)
 _RESUME = {"reconnect": "1", "reconnect_delay_max": "1"}
 """A film of known length goes on from the byte at which its connection broke."""
 LONG_FRAGMENT_S = 1
-"""A live MP4 with longer ones is silent between them, so it is waited for as long as at its opening."""
+"""A live MP4 with longer ones is silent between them, so its next connection is waited for as long as an
+opening. PyAV cannot change the timeout of the first."""
 
 
 def is_live_mp4(container: InputContainer) -> bool:
@@ -71,12 +72,8 @@ class Fetcher:
         if self._roots:
             options["ca_file"] = self._roots
         open_s, read_s = self._timeout_s
-        is_patient = self._has_long_fragments
-        timeout_s = open_s, open_s if is_patient else read_s
+        timeout_s = open_s, open_s if self._has_long_fragments else read_s
         container = av.open(self._url, container_options=options, timeout=timeout_s)
         read_so_far_s = (container.duration or 0) / av.time_base
         self._has_long_fragments = is_live_mp4(container) and read_so_far_s > LONG_FRAGMENT_S
-        if self._has_long_fragments and not is_patient:  # A connection's timeout cannot be changed.
-            container.close()
-            return self._with_ffmpeg()
         return container

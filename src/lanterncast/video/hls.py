@@ -184,7 +184,7 @@ class Hls:
         is passed over, unless the stream's own address fails too."""
         first, end = int(options.get("offset", 0)), int(options.get("end_offset", 0)) or None
         name = url.removeprefix(_ENCRYPTED)
-        pieces = self._downloads.pieces(name, first, end, lambda: self._is_film_away(now))
+        pieces = self._downloads.pieces(name, first, end, lambda: self._may_come(name, now))
         if url.startswith(_ENCRYPTED):
             pieces = _decrypted(pieces, bytes.fromhex(options["key"]), bytes.fromhex(options["iv"]))
         try:
@@ -195,10 +195,13 @@ class Hls:
             else:
                 self._playlist(self._url)
 
-    def _is_film_away(self, now: Connection) -> bool:
-        """All its other segments would be passed over at once, and it would begin again."""
-        if now.is_opening or self._live:
+    def _may_come(self, missing: str, now: Connection) -> bool:
+        """A live playlist may list a segment before it is there, and is read long before it is played. A
+        film whose server lacks everything would be passed over at once, and begin again."""
+        if now.is_opening:
             return False
+        if self._live:
+            return any(track.due_s(missing) > time.monotonic() for track in now.owners(missing))
         with suppress(OSError, ValueError):
             return not self._playlist(self._url)
         return True

@@ -43,6 +43,11 @@ class Track:
     unread_s: int | None = None
     """How much of the other tracks has been read since its own last segment, if it is being played."""
 
+    def due_s(self, segment: str) -> float:
+        """About when a live one is played, which is two segments after it is listed."""
+        newer = playlists.segments(self.text)[::-1].index(segment)
+        return self.live.grew_s + (2 - newer) * segment_s(self.text) if self.live else 0
+
 
 @dataclass
 class Connection:

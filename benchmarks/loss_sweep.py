@@ -12,7 +12,6 @@ A viewer is sent only its top layer's chain, so compare those bytes only with th
 import argparse
 import json
 import multiprocessing
-import socket
 import subprocess
 import sys
 import tempfile
@@ -25,6 +24,8 @@ from pathlib import Path
 
 from lanterncast.maps.generate import SHAPES, generate_city
 from lanterncast.model.mesh import load_mesh, mesh_json
+from lanterncast.net.config import LOOPBACK, Address
+from lanterncast.net.connections import bind
 
 CITIES = Path(__file__).parent / "cities"
 LOSSES = (0, 0.5, 1, 2, 3, 4, 6, 8, 10, 12, 16, 20)
@@ -56,9 +57,8 @@ def measure(case, seconds, seed, real):
 
 def watch(command, mesh, seconds):
     """The Mbps that each watcher got, once the first `SETTLE_S` were over."""
-    with socket.socket() as free:
-        free.bind(("127.0.0.1", 0))
-        port = free.getsockname()[1]
+    held = bind(Address(LOOPBACK, 0))
+    port = held.getsockname()[1]
     url, hops = f"http://127.0.0.1:{port}", mesh.hops()
     deepest = {point.relay: point for point in mesh.access_points if point.relay in hops}
     points = sorted(deepest.values(), key=lambda point: hops[point.relay])[-WATCHERS:]
@@ -75,7 +75,7 @@ def watch(command, mesh, seconds):
                 count += len(piece) * (now >= start)
         return round(8 * count / span_s / 1e6, 2)
 
-    with subprocess.Popen([*command, "--port", str(port)], stdout=subprocess.DEVNULL) as run:
+    with held, subprocess.Popen([*command, "--port", str(port)], stdout=subprocess.DEVNULL) as run:
         while run.poll() is None and not ready():
             time.sleep(0.1)
         with ThreadPoolExecutor(WATCHERS) as pool:

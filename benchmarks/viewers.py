@@ -19,7 +19,6 @@ import multiprocessing
 import random
 import resource
 import signal
-import socket
 import subprocess
 import sys
 import tempfile
@@ -36,7 +35,8 @@ import psutil
 
 from benchmarks.viewer_crowd import watch_all
 from lanterncast.model.mesh import load_mesh
-from lanterncast.net.config import load_cluster
+from lanterncast.net.config import LOOPBACK, Address, load_cluster
+from lanterncast.net.connections import bind
 from lanterncast.video import vp9, webm
 from lanterncast.video.pattern import Pattern, read_tick
 from lanterncast.video.sizes import picture_size
@@ -115,10 +115,9 @@ def psnr(frame, source):
 
 @contextmanager
 def own_run(args, frame_ms, figures):
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        port = probe.getsockname()[1]
-    url = f"http://127.0.0.1:{port}"
-    with tempfile.TemporaryDirectory() as folder:
+    with bind(Address(LOOPBACK, 0)) as held, tempfile.TemporaryDirectory() as folder:
+        port = held.getsockname()[1]  # If it were let go, another run could take it for a shard.
+        url = f"http://{LOOPBACK}:{port}"
         command = [sys.executable, "-m", "lanterncast", "run", args.mesh, "--out", f"{folder}/record"]
         command += ["--port", str(port), "--encoding", args.encoding]
         with subprocess.Popen(command, stdout=sys.stderr) as run:

@@ -19,3 +19,6 @@ The first needs the main share written by a process of its own, which was not bu
 - A run that began on a frozen disk held the earlier record's lock and never gave it up, so its successor exited 2. A run that leaves now shares every lock that it holds or takes later. If its successor wins the folder at the thaw, it saves its record under the next number.
 - A restart took 40 s, not 9, if the frozen disk also held a controller's store, whose keeper hung before it dialled. The keeper now waits 3 s and then reports its controller dead until the disk answers. That start took 12 s.
   The test is in tests/testbed/test_controller_folders.py. A run whose only controller is on that disk now exits 2 after three minutes, where it used to wait.
+
+**One failure of `test_a_run_starts_while_the_last_waits_…` was the machine's.** The air stood still for 3.7 s in frames 60 to 68, before the test had frozen anything. That run's log spans 85 s of the calendar for 10.6 s of the monotonic clock,
+and no file of any other job that was looked at was written in those 81 s. So the whole virtual machine had been suspended. Nothing was changed, and the test then passed six times of six on two cores.

@@ -5,10 +5,13 @@ its own pictures, and never the air.
 """
 
 import asyncio
+import errno
+import logging
 import socket
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from lanterncast.model.errors import Unavailable
 from lanterncast.model.garbage import collect_in_short_pauses
 from lanterncast.model.mesh import Layer
 from lanterncast.net.config import Address
@@ -17,6 +20,10 @@ from lanterncast.net.processes import die_if_stuck, first_of, give_way
 from lanterncast.relay.viewers.door import Door
 from lanterncast.relay.viewers.server import ViewerServer
 from lanterncast.relay.viewers.showing import Muxer
+
+REBIND_S = 1
+
+log = logging.getLogger(__name__)
 
 
 class Post(NamedTuple):
@@ -29,7 +36,7 @@ class Post(NamedTuple):
 
 
 async def run_viewers(posts: Sequence[Post], layers: Sequence[Layer], secret: str) -> None:
-    listeners = [listen(post.address) for post in posts]
+    listeners = [_listen_unless_taken(post.address) for post in posts]
     give_way()
     die_if_stuck()
     collect_in_short_pauses()
@@ -37,12 +44,20 @@ async def run_viewers(posts: Sequence[Post], layers: Sequence[Layer], secret: st
 
 
 async def serve_viewers(
-    posts: Sequence[Post], listeners: Sequence[socket.socket], layers: Sequence[Layer], secret: str
+    posts: Sequence[Post], listeners: Sequence[socket.socket | None], layers: Sequence[Layer], secret: str
 ) -> None:
-    """Until cancelled, which cuts every viewer off."""
+    """Until cancelled, which cuts every viewer off.
+
+    A post with no listener waits for its port. Its relay finds no server meanwhile, and reports that.
+    """
     door, muxer = Door(len(posts)), Muxer(layers)
 
-    async def serve(post: Post, listener: socket.socket) -> None:
+    async def serve(post: Post, listener: socket.socket | None) -> None:
+        if not listener:
+            log.warning("another program has %s, so that relay's viewers wait until it is free", post.address)
+        while not listener:
+            await asyncio.sleep(REBIND_S)
+            listener = _listen_unless_taken(post.address)
         server = ViewerServer(post.access_points, layers, muxer, door.connections, post.front)
         relay = serve_near(post.address, secret, server.follow)
         await first_of(door.admit(listener, server.http), relay, server.keep_telling())
@@ -51,3 +66,13 @@ async def serve_viewers(
         async with asyncio.TaskGroup() as tasks:
             for post, listener in zip(posts, listeners, strict=True):
                 tasks.create_task(serve(post, listener))
+
+
+def _listen_unless_taken(address: Address) -> socket.socket | None:
+    """Any other trouble, such as a wrong address, is raised."""
+    try:
+        return listen(address)
+    except Unavailable as error:
+        if getattr(error.__cause__, "errno", None) != errno.EADDRINUSE:
+            raise
+        return None

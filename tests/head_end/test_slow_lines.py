@@ -22,6 +22,7 @@ from lanterncast.wire.cable import (
     Heartbeat,
     Report,
     Stamp,
+    Word,
 )
 from lanterncast.wire.tenure import Arbiters
 from tests.simulation.stories import layers_at, running, sketch
@@ -309,3 +310,16 @@ def test_f37_leases_shrink_again_once_the_far_standby_is_gone(tmp_path, monkeypa
         city.do("kill", head_ends=["standby"])
         city.wait(3)
         assert city.commits[max(city.commits)].lease_frames < long
+
+
+def test_f40_the_way_round_by_a_far_standby_is_not_taken_for_a_queue():
+    station = PairedStation(MESH, 7, 100, 0, 3)
+    for frame in range(100, 200):
+        station._frame, cut = frame, frame >= 140
+        word = Word(frame - 14, False, False, frozenset({"gateway 0"}), (), 0, False, None, None)
+        station.hear(msgspec.structs.replace(word, answered={"gateway 0": frame - 28}))
+        if cut:
+            assert list(station._peer.forwards(frame, feed_of(frame)))
+        [(_, feed)] = station._lines.fit([(GATEWAY, feed_of(frame))])
+        station.hear(Report(0, frame, [], feed_lag=15 if cut else 1))
+    assert len(feed.packets) == 4

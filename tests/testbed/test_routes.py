@@ -195,3 +195,11 @@ def test_f24_nothing_goes_twice_to_a_gateway_whose_line_is_full(cap, monkeypatch
         wiring.nodes[HEAD].send(GATEWAY, Claim(0, 7, 1, stands=False))
         wiring.nodes[HEAD].beat()
         assert once == expected
+
+
+def test_f40_reports_still_go_round_a_cut_once_it_is_on_record():
+    wiring = Wiring()
+    wiring.sever(HEAD, GATEWAYS[0])
+    wiring.nodes[HEAD].cut = frozenset({GATEWAYS[0]})
+    wiring.beat(NOTICED_BEATS)
+    assert wiring.hearers(GATEWAYS[0], HEAD_END, Report(4, 1, [])) == [HEAD]

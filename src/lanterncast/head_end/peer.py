@@ -10,7 +10,7 @@ from collections.abc import Iterator
 
 from msgspec.structs import replace
 
-from lanterncast.wire.cable import Feed, Forward, Grant, Word
+from lanterncast.wire.cable import GATEWAY, Feed, Forward, Grant, Report, Word
 from lanterncast.wire.tenure import CLAIM_EVERY_FRAMES, Arbiters
 
 WORSE_FOR_TERMS = 3
@@ -27,11 +27,12 @@ class Peer:
         self._answering_until: dict[str, int] = {}
         self._forwarded: dict[str, int] = {}
         self._feeds: deque[tuple[int, Feed]] = deque(maxlen=arbiters.term_frames)
-        self._as_good_frame = 0
+        self._as_good_frame = self._word_age = 0
         self._word_until = self._direct_until = self._silence_frames
 
     def hear_word(self, word: Word, frame: int, *, direct: bool) -> None:
         self._word, self._word_until = word, self._fresh_until(word.frame, frame)
+        self._word_age = max(0, frame - word.frame)
         self._direct_until = self._word_until if direct else self._direct_until
 
     def hear_grant(self, grant: Grant, frame: int) -> None:
@@ -87,6 +88,13 @@ class Peer:
             had = max(self._answered.get(gateway, frame - 1), self._forwarded.get(gateway, -1))
             self._forwarded[gateway] = frame
             yield Forward(gateway, [feed for at, feed in self._feeds if at > had])
+
+    def less_the_way_round(self, report: Report) -> Report:
+        """A feed that goes by a far standby is late by about the age of its word, and that is no queue."""
+        forwarded = self._forwarded.get(f"{GATEWAY} {report.gateway}", -math.inf)
+        if report.feed_lag is None or report.frame > forwarded + self._word_age + self._silence_frames:
+            return report
+        return replace(report, feed_lag=max(0, report.feed_lag - self._word_age))
 
     def missed_feed(self, grant: Grant) -> Feed | None:
         """What a gateway missed, if it answers again after a short break. No relay could repair that gap."""

@@ -161,6 +161,8 @@ class PairedStation(Station):
             case Word():
                 self._peer.hear_word(message, self._frame, direct=direct)
                 self._offered = message.baton
+            case Report():
+                message = self._peer.less_the_way_round(message)
             case Forward():
                 return list(self._lines.pass_on(message))
             case Committed(commit):

@@ -35,6 +35,7 @@ from lanterncast.wire.cable import (
     Report,
     Rise,
     is_among,
+    kind_of,
 )
 
 MAX_BACKLOG_BYTES = 256 << 10
@@ -52,7 +53,7 @@ class Cables:
         self.isolated = False
         """While set, nothing goes in or out."""
         self.cut: frozenset[str] = frozenset()
-        """The same for these peers, or kinds of peer."""
+        """The same for these kinds of peer, and for the cables to these peers."""
         self._cluster = cluster
         self._name = f"{kind} {index}"
         self._on_message = on_message
@@ -174,5 +175,5 @@ class Cables:
             self._on_message(message)
         elif ahead := message.ahead:
             self._put(ahead[0], packed(Routed(message.sender, ahead[1:], message.message)))
-        elif not self._is_blocked(message.sender):
+        elif kind_of(message.sender) not in self.cut:
             self._on_message(message.message)

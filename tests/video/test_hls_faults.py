@@ -13,7 +13,7 @@ from lanterncast.video import downloads, hls, hls_tracks
 from lanterncast.video.downloads import Downloads
 from lanterncast.video.inlets import Inlet
 from lanterncast.video.sources import check_source
-from lanterncast.video.tracks import Tracks
+from lanterncast.video.tracks import Tracks, moments
 from tests.video.clips import write_video
 from tests.video.test_feeds import ffmpeg, needs_ffmpeg
 from tests.video.test_hls import END, live, master, pictures, playlist, site, write_programme  # noqa: F401
@@ -256,3 +256,11 @@ def test_e66_a_live_segment_that_comes_after_its_playlist_is_waited_for(tmp_path
     with site(tmp_path, answer) as cdn, Inlet(f"{cdn}/v.m3u8").connection() as container:
         list(container.demux())
     assert asked_for[38] == 4
+
+
+def test_e68_no_thread_reads_a_local_playlist_while_its_container_may_be_closed(tmp_path):
+    ffmpeg("-f lavfi -i testsrc=s=32x18:r=30:d=70 -c:v mpeg2video -hls_list_size 0", tmp_path / "v.m3u8")
+    before = set(threading.enumerate())
+    with Inlet(str(tmp_path / "v.m3u8")).connection() as container, closing(moments(container, SIZE)) as read:
+        next(read)
+        assert set(threading.enumerate()) <= before

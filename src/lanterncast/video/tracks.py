@@ -64,7 +64,7 @@ class Tracks:
             if stream not in self.streams:
                 stream.discard = Discard.all
         self._stated_shapes = {video.index: _stated_shape(video) for video in self._videos}
-        self._is_hls = container.format.name == "hls"
+        self._is_hls = is_feed and container.format.name == "hls"
         waits = self._is_hls or (container.size or 0) > 0
         self._is_live = is_feed and not waits
         is_mp4 = any(video.codec_context.codec_tag in MP4_TAGS for video in self._videos)

@@ -35,7 +35,7 @@ Old-town was simulated for 20 s at 3% in bursts, in 23 seeds, of which 18 were n
 
 Eight new runs of the hub, for 40 s at 3 and 10%, kept the limit. Seeds 4 and 821 were not traced.
 
-**Still open.** Bursts that begin within a minute of other trouble are not freed, which is the expected failure in tests/video/test_restraint.py. Nothing more was tried for those who see over four changes.
+**Still open.** Bursts that begin within a minute of other trouble are not freed, which is the expected failure in tests/video/test_restraint.py. [Y4's journal](bug-Y4-heavy-bursts.md) has what more was tried for those who see over four changes.
 
 ## Why the tester's script showed it with no loss
 

@@ -51,6 +51,27 @@ The product breaks the four changes a minute in every run at 20 hops and 20%, so
 
 **Tests.** tests/air/test_resends.py, and `test_y4_...` in tests/simulation/test_heavy_loss.py, which failed without the fix. An expected failure there holds the changes at 20 hops.
 
+## Can the count hold by construction?
+
+No. Every breach in about 45 further runs was in a bare row, at a relay whose base broke. Five runs of generated cities at 5 to 20% had none, and nor had six rows with bursts only on the first link.
+A break is two changes, so three in a minute pass the limit whatever else the relay does, unless it stays dark, which promise 4 forbids. It can only leave room for one break or two, by giving up its upper layers beforehand.
+
+Most of those breaches had one break or two, after rises that had lasted a second or two. Two ways to leave room were tried, in the simulator.
+
+| | Before | Keep two changes back among all bursts, and four after a break | Keep two for 10 s after a close call, and four after a second (kept) |
+|---|---|---|---|
+| Six rows that broke the limit | 6 | 2 | 4 |
+| Old-town at 3%, Mbps in three seeds | 3.8, 4.4, 4.4 | 2.6, 3.8, 3.1 | 3.8, 4.4, 4.4 |
+| Old-town at 10% | 1.5 | 1.3 | 1.5 |
+| 60 relays at 5% | 2.5 | 1.1 | 2.5 |
+| 8 hops at 5% | 2.0 | 1.3 | 2.0 |
+
+The first holds for any minute with one break, but costs cities up to half their rate where they kept the limit anyway, and still does not close the bug. The second costs them nothing, since their base is hardly ever delayed.
+A picture that comes too late counts as a close call, and one that never comes does not, since that may be a failure.
+
+The gain is small. Of 20 rows of 8 to 20 hops at 10 to 20% on new seeds, four broke the limit before and three after. Counting late pictures then mended one of those three, which is no independent test.
+Worst-served rates in those rows fell by at most 0.04 Mbps, from about 0.43. `test_y4_...` in tests/video/test_restraint.py failed without the change.
+
 ## What it and F9's fix cost the whole city
 
 lantern-bay with real processes on 32 cores, 3d72930 and dbbd3e8 in turn, three runs each. The second has the other fixes between them too, but not F25's.

@@ -110,8 +110,8 @@ class LiveRun:
         self.failure: str | None = None
         """Why the run cannot go on."""
         self.unasked = Counter[Cause]()
-        self._paused_by: dict[tuple[str, int], Cause | None] = {}
         """How many nodes have been killed or paused with nobody asking, by cause."""
+        self._paused_by: dict[tuple[str, int], Cause | None] = {}
         self.restarts: Sequence[float] = ()
         self.ending = self.halted = False
         self.can_do_without: Callable[[Sequence[Role]], bool] = lambda roles: False

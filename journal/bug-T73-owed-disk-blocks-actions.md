@@ -5,7 +5,7 @@
 **Cause.** W55's fix answered only once the disk was replaced, and the front port takes actions one at a time.
 
 **Fix.** After 7 s the answer is an error which says that the disk is not replaced yet, and is still being tried. At first that was all, so other actions waited for those 7 s.
-Now the front port lets the next action pass one that has had no answer for 0.5 s. Only an action that may name the same controller waits, since neither could otherwise be told whether the disk was replaced.
+Now the front port lets the next action pass one that has had no answer for 0.5 s. Only an action that may name the same controller waits, with those behind it ([D37](bug-D37-restart-undid-a-later-kill.md)), since neither could otherwise be told whether the disk was replaced.
 
 **Tests.** `test_t73_…` in tests/testbed/test_orders.py and tests/web/test_action_turns.py, which failed without the fix.
 

@@ -168,11 +168,36 @@ def test_t73_only_an_action_that_may_name_the_same_controller_waits_for_its_disk
         emptying = asyncio.create_task(live.perform(Event(0, "restart", controllers=(0,), disk="empty")))
         await asyncio.sleep(0.1)
         order = orders[-1]
-        killing = asyncio.create_task(live.perform(Event(0, "kill", controllers=(name,))))
         await live.perform(Event(0, "kill", controllers=(1,)))
+        killing = asyncio.create_task(live.perform(Event(0, "kill", controllers=(name,))))
+        await asyncio.sleep(0.1)
         assert not killing.done() and live.world.controllers[0] is State.LIVE
         live._hear_keeper(CONTROLLER, Obeyed(order.number))
         assert (await emptying).disk == "empty" and 0 in (await killing).controllers
+
+    asyncio.run(story())
+
+
+def test_d37_a_kill_is_not_undone_by_a_restart_that_came_before_it(city, monkeypatch):
+    monkeypatch.setattr("lanterncast.testbed.acting.DISK_S", 0.5)
+
+    async def failing_disk(live, orders):
+        while True:
+            await asyncio.sleep(0.01)
+            if live.faults.orders.disks_awaited(CONTROLLER):
+                live._hear_keeper(CONTROLLER, Changed(0, orders[-1].life, State.DEAD))
+                live._hear_keeper(CONTROLLER, Obeyed(orders[-1].number))
+
+    async def story():
+        live, orders = await counting(city)
+        live.faults._later = Mock()
+        live.faults.take_roster(CONTROLLER, Roster({}, {}, 0))
+        await live.perform(kill := Event(0, "kill", controllers=(0,)))
+        keeper = asyncio.create_task(failing_disk(live, orders))
+        empty = Event(0, "restart", controllers=(0,), disk="empty")
+        *_, killed = await asyncio.gather(*map(live.perform, (empty, empty, kill)), return_exceptions=True)
+        keeper.cancel()
+        assert (killed.do, orders[-1].do, live.faults.kept[CONTROLLER][0].killed) == ("kill", "kill", True)
 
     asyncio.run(story())
 

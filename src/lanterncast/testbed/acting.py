@@ -17,7 +17,7 @@ from lanterncast.testbed.roles import Role
 
 WRITTEN_S = 2
 DISK_S = 7
-"""For which an answer waits for a disk, and so do other actions that may name its controller."""
+"""For which an answer waits for a disk, and so does the next action that may name its controller."""
 _LOOK_S = 0.01
 
 
@@ -25,6 +25,8 @@ class Acting:
     def __init__(self, faults: Faults, notes: Notes, running_plan: Callable[[], Plan | None]) -> None:
         self.has_old_disks = False
         self._faults, self._world, self._notes, self._running_plan = faults, faults.world, notes, running_plan
+        self._in_turn = asyncio.Lock()
+        """Actions are carried out in the order in which they came, or an earlier could undo a later."""
         self._replacing: set[int] = set()
         """The controllers whose disks an action that has no answer yet is replacing."""
 
@@ -47,8 +49,9 @@ class Acting:
     async def perform(self, event: Event, record: RecordWriter) -> Action:
         """Returns what was really done, once it is in force and on record."""
         faults = self._faults
-        while self._must_wait(event):
-            await asyncio.sleep(_LOOK_S)
+        async with self._in_turn:
+            while self._must_wait(event):
+                await asyncio.sleep(_LOOK_S)
         if event.disk == "old" and not self.has_old_disks:
             raise UserError("old disks are kept only for a scenario that uses them")
         if event.do == "hand_over" and len(self._world.working_head_ends()) < len(self._world.head_ends):

@@ -2,8 +2,8 @@
 
 Invariant: whatever comes to the front port, the conductor is asked one thing at a time in three lanes:
 actions, monitoring and the page. After each, the lane rests for `REST` times as long as it took. All who ask
-the same while they wait get one answer, which was made after they asked. Only an action that is still
-unanswered after `LONGEST_ACTION_S` is overtaken, since it waits for something other than the conductor.
+the same while they wait get one answer, which was made after they asked. An action that the conductor has had
+for `LONGEST_ACTION_S` gives up its lane, since it waits for something else. The conductor keeps their order.
 """
 
 import asyncio
@@ -66,8 +66,10 @@ class Snapshots:
         began_s = time.monotonic()
         if method == hdrs.METH_GET:
             del self._waiting[target]
-        exchange = asyncio.create_task(self._exchange(method, target, body))
+        dialled = asyncio.ensure_future(self._dial())
+        exchange = asyncio.create_task(self._exchange(dialled, method, target, body))
         try:
+            await asyncio.wait([dialled])
             await asyncio.wait([exchange], timeout=LONGEST_ACTION_S if turn is self._actions else None)
         finally:
             rest_s = min(REST * (time.monotonic() - began_s), LONGEST_REST_S)
@@ -93,8 +95,10 @@ class Snapshots:
         content = json.dumps(last | {"ready": False, "health": health}).encode()
         return 503, {hdrs.CONTENT_TYPE: "application/json"}, content
 
-    async def _exchange(self, method: str, target: str, body: bytes) -> _Answer:
-        reader, writer = await asyncio.open_connection(sock=await self._dial())
+    async def _exchange(
+        self, dialled: Awaitable[socket.socket], method: str, target: str, body: bytes
+    ) -> _Answer:
+        reader, writer = await asyncio.open_connection(sock=await dialled)
         try:
             writer.write(f"{method} {target} HTTP/1.0\r\nContent-Length: {len(body)}\r\n\r\n".encode() + body)
             head = io.BytesIO(await reader.readuntil(b"\r\n\r\n"))

@@ -17,7 +17,7 @@ from lanterncast.testbed import controller_folder
 from lanterncast.testbed.keeper_messages import Changed, FromKeeper, Order
 from lanterncast.testbed.layout import on_this_machine
 from lanterncast.testbed.roles import Role, _ControllerKeeper
-from tests.testbed.rig import LEAN, write_scenario
+from tests.testbed.rig import LEAN, QUICK, eventually, write_scenario
 
 AT_MOST_S = 20
 
@@ -111,3 +111,16 @@ def test_t75_a_run_that_cannot_do_without_that_controller_says_why(start, ladder
         "run", ladder, *LEAN, "--state", tmp_path, "--scenario", write_scenario(tmp_path, 1, controllers=1)
     )
     assert run.wait() == 2 and "controller-0: it leads to no folder" in run.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug T75 is partly open")
+def test_t75_one_command_starts_again_without_a_controller_whose_disk_is_not_mounted(start, ladder, tmp_path):
+    (disk := tmp_path / "disk").mkdir(), (state := tmp_path / "state").mkdir()
+    (state / "controller-2").symlink_to(disk)
+    words = ("run", ladder, *QUICK, "--state", state)
+    start(*words).until_ready().stop()
+    disk.rename(tmp_path / "not mounted")
+
+    run = start(*words)
+    eventually(lambda: (status := run.status()).get("ready") or status.get("store_waits_for"), "a verdict")
+    assert run.status()["ready"]

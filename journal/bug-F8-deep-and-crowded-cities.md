@@ -7,7 +7,8 @@
 | `reboot` 1000, 20038 | 3.99, 3.46 | 81 and 63 hops |
 | `--radios`: `reboot` 20074 | 3.64 | 39 hops, with frames of 20 ms |
 | `reboot` 8100004; `--radios`: `reboot` 8101002 | 3.30, 3.60 | 66 hops, and 37 of 20 ms |
-| `--radios`: `loss` 8200452 | 4.55 | Crowded |
+| `--radios`: `loss` 8101036 | 5.38 | A ring of 41 hops, with frames of 20 ms |
+| `--radios`: `loss` 8200452 | 4.55 when the run ends; 8.05 in one that went on | Crowded |
 
 **Tests.** The expected failures in tests/simulation/test_known_breaches.py. Neither kind is shown to be impossible.
 
@@ -47,6 +48,12 @@ None of these cures a run, and the last spends slack that promise 1 has, so none
 
 **A limit.** While a relay's process sets its clock, a rebooted relay sends no sooner than two frames after it first hears a neighbour. The first commit comes after 0.64 s, or 0.82 s with frames of 20 ms.
 So no such design lights more than 118 hops in 3 s, or 54 of 20 ms. The runs above are within that, so it proves nothing about them. Nor does it cover a radio that measures its own oscillator.
+
+### A failure with no reboot
+
+In `loss` 8101036 every sender of a ring has one slot, and every link loses 12% for 1.1 s. Hundreds of relays go dark, and about 190 still are 1.3 s after the loss has ended. The leader has heard of five at most.
+77 relays then die, and it calls the rescue 0.9 s later. But the plan's lease is 80 frames, enough for the long way round, so the rescue starts 1.6 s after that. It lights everybody in 0.2 s.
+`plan` warns of this mesh, and foresees 4.8 s. No fix was tried: the lease is what promise 1 rests on. A spare slot for each sender, where the frame has room, might shorten the first half.
 
 ## Crowded frames
 

@@ -1,6 +1,6 @@
 """What the simulator charges for things that take wall time in a real cluster.
 
-Each figure covers what was measured on a loaded machine, with a core for each planner.
+Each figure covers what was measured on a loaded machine, but for the outliers in docs/simulation.md.
 benchmarks/planning_costs.py checks those for planning, and benchmarks/store_speed.py shows the store's.
 """
 

@@ -56,3 +56,6 @@ only once a gateway has reported running it. From then on that gateway vouches f
 The tester's script gave 14 s of 14 dark before, and 2.4 s after.
 
 **Cost.** A commit made within a few frames of an epoch's start keeps the older, longer lease as its longest. A line that becomes slow only after the majority is lost needs a new commit, and stays dark.
+
+**A lead that did not show.** A lone head-end that restarted while it could not hear its gateway's machine was said to be dark for 12 s. No connection can be made across such a cut, so its cable is broken for as long as that lasts.
+On real processes, after cuts of 1, 4 and 7 s, video was back within 0.9 s of the mend. An earlier run of the same script passed its deadline of 100 s on a busy machine, and its output was not kept.

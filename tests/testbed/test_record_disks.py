@@ -9,6 +9,7 @@ import signal
 import threading
 from contextlib import ExitStack
 from pathlib import Path
+from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import pytest
@@ -242,3 +243,19 @@ def test_t54_a_run_whose_successor_has_won_the_folder_saves_beside_it(tmp_path, 
         last.release(), run.release()
         assert (run.path.resolve(), last.out) == (out, tmp_path / "record.1")
     assert (last.out / "run.json").exists() and (last.out / "numbered-1").exists()
+
+
+def test_d38_a_run_that_waited_for_the_folder_is_not_refused_once_it_is_full(tmp_path, ladder, monkeypatch):
+    """If it were refused even once, its recorder would not wait for another try."""
+
+    def first_run_ends(_):
+        RecordWriter(first.path, load_mesh(ladder), mode="run").close()
+        first.release()
+
+    with ExitStack() as afterwards:
+        job = Job(Scenario(1), tmp_path / "record")
+        first, second = (record_place.RecordPlace(job, afterwards) for _ in range(2))
+        first.claim(), first.leave(), second.leave()
+        monkeypatch.setattr("lanterncast.testbed.folder_lock.time", SimpleNamespace(sleep=first_run_ends))
+        second.claim(), second.await_claim(), second.release()
+        assert (first.path.resolve().name, second.path.resolve().name) == ("record.1", "record")

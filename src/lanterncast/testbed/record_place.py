@@ -92,30 +92,47 @@ class RecordPlace:
             self._state[0] = _OURS
 
     def _take_folder(self) -> None:
-        try:
-            if folders.is_record(self.out):  # Another run had waited for the same disk.
-                self.out = folders.make_way_for_record(self._job.out, self._locks)
-            self._lock_folder()
-        except folders.InUse:
-            if not self._locks.is_leaving:
-                raise
-            self.out = folders.next_beside(self.out)  # Where its successor would have moved it.
-            self._lock_folder()
-            with suppress(OSError):
-                (self.path / folders.numbered_mark(self.out)).touch()
+        """Other runs may have waited for the same disk, so it goes on until it has a folder or is refused."""
+        while True:
+            try:
+                if folders.is_record(self.out):
+                    self.out = folders.make_way_for_record(self._job.out, self._locks)
+                if self._lock_folder(self.out):
+                    return
+            except folders.InUse:
+                if not self._locks.is_leaving:
+                    raise
+                if self._take_beside():
+                    return
 
-    def _lock_folder(self) -> None:
-        make_folder(self.out)
+    def _take_beside(self) -> bool:
+        """Where the run's successor would have moved its record."""
+        with suppress(folders.InUse):
+            if self._lock_folder(beside := folders.next_beside(self.out)):
+                self.out = beside
+                with suppress(OSError):
+                    (self.path / folders.numbered_mark(beside)).touch()
+                return True
+        return False
+
+    def _lock_folder(self, folder: Path) -> bool:
+        """False if another run has filled or moved it meanwhile."""
+        make_folder(folder)
         with ExitStack() as taking:
             try:
-                descriptor = taking.enter_context(self._locks.hold(self.out))
+                descriptor = taking.enter_context(self._locks.hold(folder))
             except BlockingIOError:
-                raise folders.InUse(self.out) from None
-            check_unused(self.out)
+                raise folders.InUse(folder) from None
+            except FileNotFoundError:
+                return False
+            if folders.is_record(folder):
+                return False
+            check_unused(folder)
             unlocked = os.open(".", os.O_PATH, dir_fd=descriptor)
             os.dup2(unlocked, self._descriptor, inheritable=False)
             os.close(unlocked)
             self._lock = taking.pop_all()
+        return True
 
     def await_claim(self) -> None:
         """The same, for the air's share."""

@@ -11,10 +11,12 @@ from lanterncast.head_end.lines import RETRY_S, Lines
 from lanterncast.head_end.peer import Peer
 from lanterncast.head_end.station import PairedStation, Station
 from lanterncast.model.mesh import DEFAULT_LAYERS
+from lanterncast.relay.reports import Collector
 from lanterncast.wire.cable import (
     DRAINING,
     GATEWAY,
     LEAN,
+    Claim,
     Committed,
     Feed,
     Forward,
@@ -323,3 +325,31 @@ def test_f40_the_way_round_by_a_far_standby_is_not_taken_for_a_queue():
         [(_, feed)] = station._lines.fit([(GATEWAY, feed_of(frame))])
         station.hear(Report(0, frame, [], feed_lag=15 if cut else 1))
     assert len(feed.packets) == 4
+
+
+def test_f41_a_claim_that_comes_too_late_does_not_take_away_the_allowance_for_its_line():
+    collector, lags = Collector(0, 4), set()
+    for frame in range(100, 300, 4):
+        collector.note_claim(Claim(1, 7, frame - (33 if frame % 24 == 0 else 28), stands=False), frame, 30)
+        lags.add(collector.report(frame + 3, frame).claim_lag)
+    assert lags == {28}
+
+
+THIN_WAY_ROUND = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug F42 is open")
+
+
+@pytest.mark.parametrize("mbps", [20, pytest.param(2, marks=THIN_WAY_ROUND)])
+def test_f42_the_base_layer_goes_round_a_cut_by_a_standby_on_a_thin_line(mbps, tmp_path, monkeypatch):
+    with running(sketch("ga", "hb", gateways="gh"), tmp_path, head_ends=2, clean=False) as city:
+        hear, free_s = city.head_ends._hear, 0
+
+        def queue(seat, station, message):
+            nonlocal free_s
+            now_s = city.frame * city.mesh.radio.frame_ms / 1000
+            free_s = max(free_s, now_s) + len(msgspec.msgpack.encode(message)) * 8 / mbps / 1e6 * seat
+            city._agenda.after((free_s - now_s) * seat, partial(hear, seat, station, message))
+
+        monkeypatch.setattr(city.head_ends, "_hear", queue)
+        monkeypatch.setattr(city.head_ends._world, "cut_off_from", lambda seat: () if seat else {"gateway 0"})
+        city.wait(8)
+    assert city.report.longest_outage_s < 3

@@ -7,6 +7,8 @@
 | `reboot` 1000, 20038 | 3.99, 3.46 | 81 and 63 hops |
 | `--radios`: `reboot` 20074 | 3.64 | 39 hops, with frames of 20 ms |
 | `reboot` 8100004; `--radios`: `reboot` 8101002 | 3.30, 3.60 | 66 hops, and 37 of 20 ms |
+| `--radios`: `blip` and `reboot` 9401008 | 5.94, 5.55 | 77 hops: the first with frames of 20 ms, the second crowded |
+| `--radios`: `mass` 9401010 | 4.11 | Crowded |
 | `--radios`: `loss` 8101036 | 5.38 | A ring of 41 hops, with frames of 20 ms |
 | `--radios`: `loss` 8200452 | 4.55 when the run ends; 8.05 in one that went on | Crowded |
 

@@ -66,11 +66,12 @@ Most of those breaches had one break or two, after rises that had lasted a secon
 | 60 relays at 5% | 2.5 | 1.1 | 2.5 |
 | 8 hops at 5% | 2.0 | 1.3 | 2.0 |
 
-The first holds for any minute with one break, but costs cities up to half their rate where they kept the limit anyway, and still does not close the bug. The second costs them nothing, since their base is hardly ever delayed.
+The first holds for any minute with one break, but costs cities up to half their rate where they kept the limit anyway, and still does not close the bug. The second cost them nothing in these runs, since their base is hardly ever delayed.
 A picture that comes too late counts as a close call, and one that never comes does not, since that may be a failure.
 
 The gain is small. Of 20 rows of 8 to 20 hops at 10 to 20% on new seeds, four broke the limit before and three after. Counting late pictures then mended one of those three, which is no independent test.
-Worst-served rates in those rows fell by at most 0.04 Mbps, from about 0.43. `test_y4_...` in tests/video/test_restraint.py failed without the change.
+Worst-served rates in those rows fell by at most 0.04 Mbps, from about 0.43. Old-town's leaf behind bursts of 300 ms pays more: in three seeds 0.89, 1.24 and 1.47 Mbps became 0.71, 0.92 and 1.47.
+`test_y4_...` in tests/video/test_restraint.py failed without the change.
 
 ## What it and F9's fix cost the whole city
 

@@ -4,7 +4,7 @@
 
 **Cause.** A cell that is no id was parted at every space or comma, and each piece that is an id was believed.
 
-**Fix.** A comma with a space parts first. A cell stays whole, and is printed as dropped, if half of its words are neither ids nor hold a digit.
+**Fix.** A comma with a space parts first. A cell stays whole, and is printed as dropped, if half of its words are no ids and it reads as a name (see J15).
 
 **Test.** `test_j14_…` in tests/maps/test_weak_evidence.py, which failed without the fix.
 

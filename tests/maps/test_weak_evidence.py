@@ -4,6 +4,7 @@ import json
 
 import pytest
 
+from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import mesh_json
 from tests.maps.test_contacts import sites
 from tests.maps.test_importing import gateways, links
@@ -212,3 +213,25 @@ def test_j14_no_piece_of_a_neighbours_name_is_taken_for_another_site(imported, c
         "\n".join(["id,lat,lon,neighbours", *rows, "1,52.504,13.4,", "Pier,52.5,13.401,Mill;1"])
     )
     assert sorted(b for a, b in mesh.links if a == 0 and b != 5) == linked
+
+
+def test_g13_serial_numbers_after_a_word_do_not_outvote_a_phone(imported):
+    serials = [f"ubnt000000000{n}" for n in range(3)]
+    ids = list(imported(sites(*serials, "2125550123"))[0].relay_index)
+    assert ids[:3] == serials and "2125550123" not in ids
+
+
+def row_of(names, cell):
+    rows = [f"{name},52.50{n},13.4,{cell.format(names[n - 1]) * bool(n)}" for n, name in enumerate(names)]
+    return "\n".join(["id,lat,lon,neighbours", *rows])
+
+
+@pytest.mark.parametrize("cell", ["{} (wifi)", "via {}"])
+@pytest.mark.parametrize("names", [["n0", "n1", "n2"], ["Oak", "Mill", "Pier"]])
+def test_j15_a_neighbour_with_a_remark_is_read(imported, names, cell):
+    assert sorted(imported(row_of(names, cell))[0].links) == [(0, 1), (1, 2)]
+
+
+def test_j15_no_links_are_made_up_where_every_neighbour_may_be_a_site_with_a_remark(imported):
+    with pytest.raises(UserError, match="names other sites"):
+        imported(row_of(["Oak", "Mill", "Pier"], "{} East"))

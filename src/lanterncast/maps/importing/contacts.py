@@ -28,8 +28,9 @@ _SHORT = re.compile(
     r"(?<!\d)(\d{3,4}[ .-]\d{4}|\d\d([ .-]\d\d){3}|\d{3} \d\d \d{2,3}|0\d+[ /-]\d{5,})(?![^\W_])"
 )
 _ANNOUNCED = re.compile(r"(\+|\b(tel|telefon|phone|mob|mobile?|cell|call|fax)[\W_]*)\(?(\d[ ()./-]{0,3}){7}")
-_BARE = re.compile(r"(?:(?<![^\W_])|(?<=[^\W\d]{3})(?<![a-f]{3}))\d{9,15}(?![^\W_])")
-"""Alone, or after a word. Fewer letters are a serial number's, and a to f may be a MAC address's."""
+_BARE = re.compile(r"(?<![^\W_])\d{9,15}(?![^\W_])")
+_AFTER_A_WORD = re.compile(r"(?<=[^\W\d_]{3})(?<![a-f]{3})\d{9,15}(?![^\W_])")
+"""Fewer letters are a serial number's, and a to f may be a MAC address's."""
 _DIALLED = re.compile(
     r"0[1-9]\d{7,9}|00[1-9]\d{10,12}|1?[2-9]\d\d[2-9]\d{6}|(?!20[0-3]|.*0000)[2-9]\d{10,12}"
 )
@@ -39,17 +40,20 @@ _HEX = re.compile(r"(?<![^\W_])(?=\d*[a-f])[\da-f]{12}(?![^\W_])")
 
 
 def contacts_among(ids: Collection[str]) -> set[str]:
-    """Ungrouped digits are serial numbers, unless most runs of that length could be dialled."""
     serials = _coded_serials(ids)
     texts = {name: _plain(name) for name in ids if name not in serials}
-    bare = {name: _BARE.findall(text) for name, text in texts.items()}
+    plainly = {name for name, text in texts.items() if _is_contact(text)}
+    return plainly | _dialled(texts, _BARE) | _dialled(texts, _AFTER_A_WORD)
+
+
+def _dialled(texts: dict[str, str], kind: re.Pattern[str]) -> set[str]:
+    """Ungrouped digits are serial numbers, unless most runs of that kind and length could be dialled."""
+    runs = {name: kind.findall(text) for name, text in texts.items()}
     votes = {12: -sum(bool(_HEX.search(text)) for text in texts.values())}
-    for digits in (digits for runs in bare.values() for digits in runs):
+    for digits in (digits for each in runs.values() for digits in each):
         votes[len(digits)] = votes.get(len(digits), 0) + (1 if _DIALLED.fullmatch(digits) else -1)
     return {
-        name
-        for name, text in texts.items()
-        if _is_contact(text) or any(_DIALLED.fullmatch(run) and votes[len(run)] > 0 for run in bare[name])
+        name for name in texts if any(_DIALLED.fullmatch(run) and votes[len(run)] > 0 for run in runs[name])
     }
 
 

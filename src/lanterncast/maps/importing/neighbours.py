@@ -37,7 +37,7 @@ def check_no_links_were_missed(survey: Survey) -> None:
         keyed = [
             ".".join(keys[:at]) for at, key in enumerate(keys) if at and key in names and not key.isdecimal()
         ]
-        links, owners = _listed(survey, sites, heading, names)
+        links, owners = _listed(survey, sites, heading, names, whole=False)
         # Numbers under `neighbours` may be counts, but hardly if every one is another site's id.
         may_be_ids = _means(heading, "neighbours") and not names_links(heading)
         least = max(1, len(owners)) if may_be_ids else math.inf
@@ -66,18 +66,20 @@ def _unread_headings(survey: Survey) -> Iterator[tuple[Listing, str, bool]]:
                 yield sites, heading, heading in users
 
 
-def _listed(survey: Survey, sites: Listing, heading: str, names: set[str]) -> tuple[Listing, list[str]]:
-    """A row for each neighbour, and the site that lists each."""
+def _listed(
+    survey: Survey, sites: Listing, heading: str, names: set[str], *, whole: bool = True
+) -> tuple[Listing, list[str]]:
+    """A row for each neighbour, and the site that lists each. Unless `whole`, for each word of a name too."""
     links, owners = Listing(sites.file, f"{sites.name}.{heading}".lstrip(".")), []
     for number in sites.headings[heading]:
         fields, where = sites.fields[number], f"{sites.wheres[number]}, {heading}"
-        for neighbour in _rows(survey, sites.rows[number][heading], names):
+        for neighbour in _rows(survey, sites.rows[number][heading], names, whole):
             links.add(neighbour, where)
             owners.append(fields.get("id") or fields.get("name", ""))
     return links, owners
 
 
-def _rows(survey: Survey, value: object, names: set[str]) -> Iterator[Row]:
+def _rows(survey: Survey, value: object, names: set[str], whole: bool) -> Iterator[Row]:
     if isinstance(value, dict) and "id" in value:
         yield flatten(survey, value)
     elif isinstance(value, dict):
@@ -88,10 +90,14 @@ def _rows(survey: Survey, value: object, names: set[str]) -> Iterator[Row]:
     elif text := text_of(value):
         marks = ("[;|]", ", ", ",") if re.search(r"[;,|]", text) else (" ",)
         parts = list(filter(None, _parted(text, marks, names)))
-        words = [part for part in parts if part not in names and not re.search(r"\d", part)]
-        is_one_name = marks == (" ",) and 2 * len(words) >= len(parts) > 1  # Of a site that the file lacks.
-        for name in [text] if is_one_name else parts:
+        for name in [text] if whole and marks == (" ",) and _is_one_name(parts, names) else parts:
             yield {_ID: name}
+
+
+def _is_one_name(words: list[str], names: set[str]) -> bool:
+    """Of a site that the file lacks, as `Oak Park`. A remark, as in `via Oak` or `n1 Wifi`, is not."""
+    is_a_name = all(word.isalpha() and word.istitle() for word in words)
+    return is_a_name and 2 * sum(word not in names for word in words) >= len(words)
 
 
 def _parted(text: str, marks: tuple[str, ...], names: set[str]) -> list[str]:

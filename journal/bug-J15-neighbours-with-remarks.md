@@ -1,0 +1,11 @@
+# J15: neighbours with a remark were not read, and links were made up by distance
+
+**Found by** an independent tester, a model, who tried the fix of J14 with `import`. It came from that fix.
+
+**Cause.** `n1 (wifi)` was kept whole as one unknown name. The check for unread links did the same, and so found nothing.
+
+**Fix.** Only capitalised words of letters stay together, and the check still looks at each word.
+
+**Test.** `test_j15_…` in tests/maps/test_weak_evidence.py, which failed without the fix.
+
+**Cost.** `oak park` in small letters is linked to `oak` again, with `park` printed as dropped. A column of only `Oak East` and the like is refused.

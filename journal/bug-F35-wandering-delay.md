@@ -5,7 +5,7 @@
 **Cause.** head_end/lines.py takes a lag well above the least for a queue. A step back up needs a whole second without one, and nothing notices that sending less did not shorten the lag.
 
 **Fix.** A lag that rises and comes back with nothing done about it is a *swing*. The second highest swing of the last 10 s is the line's own wander, and only a lag above that is a queue.
-One swing teaches nothing, since it may have been a cut, and nor does one so long that no stamp would be of use. A step that was given up at a lag which turns out to be wander is tried again at once, not after a minute.
+One swing teaches nothing, since it may have been a cut, and nor does one [longer than the slack in a lease](bug-F43-spikes-hide-a-thin-line.md). A step that was given up at a lag which turns out to be wander is tried again at once, not after a minute.
 
 **Tests.** Those that name F35 in tests/head_end/test_slow_lines.py. The first was a strict expected failure. The tester's script gave 1.0 layers of 5 before, and 5.0 after.
 

@@ -353,3 +353,7 @@ def test_f42_the_base_layer_goes_round_a_cut_by_a_standby_on_a_thin_line(mbps, t
         monkeypatch.setattr(city.head_ends._world, "cut_off_from", lambda seat: () if seat else {"gateway 0"})
         city.wait(8)
     assert city.report.longest_outage_s < 3
+
+
+def test_f43_spikes_that_no_lease_would_bear_do_not_hide_a_queue():
+    assert layers_fed(([1] * 9 + [30, 15]) * 4 + [1] * 9 + [*range(1, 26, 2)]) == 1

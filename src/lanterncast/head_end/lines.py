@@ -146,7 +146,7 @@ class _Line:
         """The most that is no sign of a queue. Call for each report. One swing may have been a cut."""
         least = min(self._lags)
         peak, prompt = max(self._peak, lag), lag <= least + QUEUED_FRAMES
-        self._swings.append(int(peak) if prompt and peak <= least + FLOODED_FRAMES else 0)
+        self._swings.append(int(peak) if prompt and peak <= least + SLACK_FRAMES else 0)
         self._peak = 0 if prompt else peak
         return max(least + QUEUED_FRAMES, sorted(self._swings)[-2])
 

@@ -10,3 +10,5 @@ One swing teaches nothing, since it may have been a cut, and nor does one [longe
 **Tests.** Those that name F35 in tests/head_end/test_slow_lines.py. The first was a strict expected failure. The tester's script gave 1.0 layers of 5 before, and 5.0 after.
 
 **Cost.** The first swing can still be taken for a queue, and the layers then return over some seconds. A line that wanders and then becomes thin is noticed later, by as much as it wanders.
+
+**What is left.** Wander of over 0.17 s is still taken for a queue, and leases allow only for the least lag. That is an expected failure beside the other tests.

@@ -357,3 +357,8 @@ def test_f42_the_base_layer_goes_round_a_cut_by_a_standby_on_a_thin_line(mbps, t
 
 def test_f43_spikes_that_no_lease_would_bear_do_not_hide_a_queue():
     assert layers_fed(([1] * 9 + [30, 15]) * 4 + [1] * 9 + [*range(1, 26, 2)]) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug F35 is open past a lease's slack")
+def test_f35_a_line_whose_delay_wanders_widely_keeps_its_layers():
+    assert layers_fed(([4] * 12 + [16] * 12 + [28] * 12) * 40) == 4

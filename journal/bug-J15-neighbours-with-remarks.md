@@ -4,8 +4,8 @@
 
 **Cause.** `n1 (wifi)` was kept whole as one unknown name. The check for unread links did the same, and so found nothing.
 
-**Fix.** Only capitalised words of letters stay together, and the check still looks at each word.
+**Fix.** Only capitalised words of letters stay together, and only if some other cell names a site.
 
 **Test.** `test_j15_…` in tests/maps/test_weak_evidence.py, which failed without the fix.
 
-**Cost.** `oak park` in small letters is linked to `oak` again, with `park` printed as dropped. A column of only `Oak East` and the like is refused.
+**Cost.** `oak park` in small letters is linked to `oak` again, with `park` printed as dropped.

@@ -4,7 +4,6 @@ import json
 
 import pytest
 
-from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import mesh_json
 from tests.maps.test_contacts import sites
 from tests.maps.test_importing import gateways, links
@@ -226,12 +225,7 @@ def row_of(names, cell):
     return "\n".join(["id,lat,lon,neighbours", *rows])
 
 
-@pytest.mark.parametrize("cell", ["{} (wifi)", "via {}"])
+@pytest.mark.parametrize("cell", ["{} (wifi)", "via {}", "{} East"])
 @pytest.mark.parametrize("names", [["n0", "n1", "n2"], ["Oak", "Mill", "Pier"]])
 def test_j15_a_neighbour_with_a_remark_is_read(imported, names, cell):
     assert sorted(imported(row_of(names, cell))[0].links) == [(0, 1), (1, 2)]
-
-
-def test_j15_no_links_are_made_up_where_every_neighbour_may_be_a_site_with_a_remark(imported):
-    with pytest.raises(UserError, match="names other sites"):
-        imported(row_of(["Oak", "Mill", "Pier"], "{} East"))

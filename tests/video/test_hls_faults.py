@@ -230,14 +230,15 @@ def test_e59_a_master_may_announce_its_key(tmp_path):
         assert pictures(f"{cdn}/cdn/all.m3u8") == 45
 
 
-def test_e64_a_film_goes_on_after_its_server_has_lacked_everything_for_a_moment(tmp_path):
+@pytest.mark.parametrize("fault", [(404, {}, ""), (200, {}, "<html>Back soon")], ids=["404", "E71"])
+def test_e64_a_film_goes_on_after_its_server_has_lacked_everything_for_a_moment(tmp_path, fault):
     ffmpeg("-f lavfi -i testsrc=s=160x90:r=30:d=20 -c:v mpeg2video -hls_list_size 0", tmp_path / "v.m3u8")
     faults = []
     with (
         site(tmp_path, lambda _: faults and faults.pop()) as cdn,
         Inlet(f"{cdn}/v.m3u8").connection() as container,
     ):
-        faults += [(404, {}, "")] * 20
+        faults += [fault] * 20
         assert sum(len(packet.decode()) for packet in container.demux()) == 600
     assert not faults
 
@@ -264,3 +265,18 @@ def test_e68_no_thread_reads_a_local_playlist_while_its_container_may_be_closed(
     with Inlet(str(tmp_path / "v.m3u8")).connection() as container, closing(moments(container, SIZE)) as read:
         next(read)
         assert set(threading.enumerate()) <= before
+
+
+@pytest.mark.parametrize(
+    ("name", "due_s"), [("s3", 104), ("s2", 102), ("s1", 100), ("new.key", 104), ("old.key", 100)]
+)
+def test_e69_e70_a_segment_or_key_is_awaited_only_for_what_is_in_hand(monkeypatch, name, due_s):
+    key = '#EXT-X-KEY:METHOD=AES-128,URI="{}.key"\n'.format
+    text = f"#EXT-X-TARGETDURATION:6\n{key('old')}#EXTINF:2,\ns1\n#EXTINF:2.0,\ns2\n"
+    text += f"{key('new')}#EXTINF:2,\ns3\n"
+    stream, live_part = hls.Hls("v", None, (1, 1)), hls_tracks.Live(0, 3, text, grew_s=100)
+    track = hls_tracks.Track("v", 0, hls_tracks.Role(), text, live_part)
+    stream._live[0], now = live_part, hls_tracks.Connection({}, tracks={"v": track}, is_opening=False)
+    for now_s in (due_s - 0.1, due_s + 0.1):
+        monkeypatch.setattr(hls, "time", SimpleNamespace(monotonic=lambda now_s=now_s: now_s))
+        assert stream._may_come(name, now) == (now_s < due_s)

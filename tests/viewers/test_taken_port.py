@@ -2,6 +2,9 @@
 
 import asyncio
 
+import pytest
+
+from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import DEFAULT_LAYERS
 from lanterncast.net.config import LOOPBACK, Address, new_secret
 from lanterncast.net.connections import bind, connect_near, listen
@@ -33,3 +36,14 @@ def test_t80_only_that_relay_goes_without_and_only_until_the_port_is_free(monkey
             both = first_of(process.run_viewers(posts, DEFAULT_LAYERS, secret), story(other_program))
             asyncio.run(asyncio.wait_for(both, 60))
     assert served == [free, taken]
+
+
+def test_t81_a_port_that_another_cluster_serves_is_refused(monkeypatch):
+    for whole_process in ("give_way", "die_if_stuck", "collect_in_short_pauses"):
+        monkeypatch.setattr(process, whole_process, lambda: None)
+
+    async def both(posts):
+        await first_of(*(process.run_viewers(posts, DEFAULT_LAYERS, new_secret()) for _ in range(2)))
+
+    with bind(Address(LOOPBACK, 0)) as held, pytest.raises(UserError, match="already running"):
+        asyncio.run(asyncio.wait_for(both([process.Post(Address(*held.getsockname()), ["a"])]), 20))

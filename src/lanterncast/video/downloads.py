@@ -7,6 +7,7 @@ import string
 import time
 import zlib
 from collections.abc import Callable, Iterator
+from email.message import Message
 from http import HTTPStatus
 from http.client import HTTPException, HTTPResponse
 from http.cookiejar import CookieJar
@@ -18,6 +19,8 @@ RETRY_S, RETRIES = 0.25, 40
 PIECE_BYTES = 2**16
 _GONE = (HTTPStatus.NOT_FOUND, HTTPStatus.GONE, HTTPStatus.FORBIDDEN)
 """Object stores give the last for what they lack."""
+_WEB_PAGE = (b"<!doctype html", b"<html")
+"""Some proxies give one, with status 200, for what they cannot reach."""
 
 
 class Downloads:
@@ -51,6 +54,8 @@ class Downloads:
         for tries_left in reversed(range(RETRIES)):
             try:
                 for piece in self._pieces(url, first, end):
+                    if not first and piece[:64].lstrip().lower().startswith(_WEB_PAGE):
+                        raise HTTPError(url, HTTPStatus.NOT_FOUND, "an error page", Message(), None)
                     first += len(piece)
                     yield piece
             except (OSError, HTTPException) as error:

@@ -201,7 +201,7 @@ class Hls:
         if now.is_opening:
             return False
         if self._live:
-            return any(track.due_s(missing) > time.monotonic() for track in now.owners(missing))
+            return any(track.due_s(missing) > time.monotonic() for track in now.tracks.values())
         with suppress(OSError, ValueError):
             return not self._playlist(self._url)
         return True

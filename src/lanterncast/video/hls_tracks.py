@@ -44,9 +44,14 @@ class Track:
     """How much of the other tracks has been read since its own last segment, if it is being played."""
 
     def due_s(self, segment: str) -> float:
-        """About when a live one is played, which is two segments after it is listed."""
-        newer = playlists.segments(self.text)[::-1].index(segment)
-        return self.live.grew_s + (2 - newer) * segment_s(self.text) if self.live else 0
+        """About when a live one is played, which is two segments after it is listed. A key or an initial
+        section is due with the first segment that follows it."""
+        if not self.live or segment not in playlists.names(self.text):
+            return 0
+        text, lengths_s = self.text, playlists.lengths_s(self.text)
+        following = len(playlists.segments(text[text.rindex(segment) :].partition("\n")[2]))
+        newer = following - (segment not in playlists.segments(text))
+        return self.live.grew_s + sum(lengths_s[-2:]) - sum(lengths_s[len(lengths_s) - newer :])
 
 
 @dataclass

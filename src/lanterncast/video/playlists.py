@@ -60,3 +60,7 @@ def edge_of(text: str) -> int:
 def segment_s(text: str) -> int:
     """The most that one may last."""
     return max(number(text, "TARGETDURATION"), 1)
+
+
+def lengths_s(text: str) -> list[float]:
+    return [float(each) for each in re.findall(r"#EXTINF:\s*(\d+(?:\.\d*)?)", text)]

@@ -22,6 +22,8 @@ def read_neighbours(survey: Survey) -> list[list[Span]]:
     for sites, heading, is_told in _unread_headings(survey):
         if is_told or (not survey.spans and _means(heading, "neighbours")):
             links, owners = _listed(survey, sites, heading, names)
+            if not _target(survey, links, owners, names, least=1):  # Each is a site with a remark.
+                links, owners = _listed(survey, sites, heading, names, whole=False)
             target = _target(survey, links, owners, names, least=0 if is_told else 1)
             if target and (is_told or not _are_counts(sites, heading, links)):
                 sites.read[heading] = "neighbours"

@@ -15,7 +15,7 @@ from lanterncast.model.errors import Unavailable
 from lanterncast.model.garbage import collect_in_short_pauses
 from lanterncast.model.mesh import Layer
 from lanterncast.net.config import Address
-from lanterncast.net.connections import listen, serve_near
+from lanterncast.net.connections import claim, listen, serve_near
 from lanterncast.net.processes import die_if_stuck, first_of, give_way
 from lanterncast.relay.viewers.door import Door
 from lanterncast.relay.viewers.server import ViewerServer
@@ -36,11 +36,16 @@ class Post(NamedTuple):
 
 
 async def run_viewers(posts: Sequence[Post], layers: Sequence[Layer], secret: str) -> None:
+    claims = [_claim(post.address) for post in posts]
     listeners = [_listen_unless_taken(post.address) for post in posts]
     give_way()
     die_if_stuck()
     collect_in_short_pauses()
-    await serve_viewers(posts, listeners, layers, secret)
+    try:
+        await serve_viewers(posts, listeners, layers, secret)
+    finally:
+        for each in claims:
+            each.close()
 
 
 async def serve_viewers(
@@ -66,6 +71,11 @@ async def serve_viewers(
         async with asyncio.TaskGroup() as tasks:
             for post, listener in zip(posts, listeners, strict=True):
                 tasks.create_task(serve(post, listener))
+
+
+def _claim(address: Address) -> socket.socket:
+    """Against every cluster. Waiting for another's port would take it at that one's next restart."""
+    return claim(address, "", f"a viewer server on {address.host}")
 
 
 def _listen_unless_taken(address: Address) -> socket.socket | None:

@@ -211,3 +211,22 @@ def test_a_kill_that_calls_off_a_restart_says_so(city):
         assert (await live.perform(Event(0, "kill", relays=("b0",)))).relays == (1,)
 
     asyncio.run(story())
+
+
+def test_d39_a_kill_in_the_same_frame_does_not_make_a_kept_disk_pass_for_empty(city):
+    async def story():
+        live, orders = await counting(city)
+        live.faults._later = lambda *_: None
+        live.faults.take_roster(CONTROLLER, Roster({}, {}, 0))
+        await live.perform(kill := Event(0, "kill", controllers=(0,)))
+        restart = asyncio.create_task(live.perform(Event(0, "restart", controllers=(0,), disk="empty")))
+        killing = asyncio.create_task(live.perform(kill))
+        await asyncio.sleep(0.1)
+        emptying = next(order for order in orders if order.disk == "empty")
+        live._hear_keeper(CONTROLLER, Changed(0, emptying.life, State.DEAD))
+        live._hear_keeper(CONTROLLER, Obeyed(orders[-1].number))
+        await killing
+        with pytest.raises(UserError, match="before its disk"):
+            await restart
+
+    asyncio.run(story())

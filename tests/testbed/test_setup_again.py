@@ -8,7 +8,8 @@ import pytest
 from msgspec.structs import replace
 
 from lanterncast.cli.main import main
-from lanterncast.model.mesh import load_mesh
+from lanterncast.maps.generate import generate_city
+from lanterncast.model.mesh import load_mesh, mesh_json
 from lanterncast.net.config import load_cluster
 from lanterncast.testbed.launcher import _side_front_hosts
 from lanterncast.testbed.roles import Role
@@ -155,3 +156,12 @@ def test_relays_on_the_airs_machine_leave_it_the_front_port(setup, viewer_host):
     groups = tuple(replace(group, viewer_host=viewer_host) for group in cluster.groups)
     hosts = [_side_front_hosts(replace(cluster, groups=groups), [Role("relays", n)]) for n in (0, 1)]
     assert hosts == [set(), {viewer_host}]
+
+
+def test_e72_a_cluster_that_grows_leaves_its_source_its_port(tmp_path):
+    places = "--air 127.0.0.1 --controllers 127.0.0.1 --relays 127.0.0.1 --first-port 9000"
+    for relays in (6, 20):
+        (mesh := tmp_path / "city.json").write_bytes(mesh_json(generate_city(relays, seed=1)))
+        words = f"setup {mesh} --out {tmp_path}/cluster {places} --video listen:tcp://127.0.0.1:9020"
+        assert main(words.split()) == 0
+    assert 9020 not in load_cluster(tmp_path / "cluster").ports_on("127.0.0.1")

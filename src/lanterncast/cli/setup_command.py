@@ -17,6 +17,7 @@ from lanterncast.model.scenario import MAX_CONTROLLERS, MAX_HEAD_ENDS
 from lanterncast.net.config import (
     MAX_GROUPS,
     PAGE_CREDENTIAL_FILE,
+    Cluster,
     page_credential_in,
 )
 from lanterncast.testbed.cluster_folder import UNITS_FOLDER, cluster_in, write_cluster_folder
@@ -80,6 +81,7 @@ def run(args: argparse.Namespace) -> int:
         groups=args.relays,
         first_port=args.first_port,
         earlier=earlier,
+        reserved=_ports_of_sources(earlier) if earlier else (),
     )
     words = {args.air: ["air"]}
     for role in roles_of(cluster):
@@ -117,3 +119,12 @@ def run(args: argparse.Namespace) -> int:
         print(f"The operator's page will be at http://{cluster.front}/")
         print(f"Its actions need the credential in {args.out / PAGE_CREDENTIAL_FILE}.")
     return 0
+
+
+def _ports_of_sources(earlier: Cluster) -> set[int]:
+    """Sources that have worked are not checked again, so a cluster that grows must leave them their ports."""
+    from lanterncast.head_end.launch import videos_of
+    from lanterncast.video.inlets import LISTEN, endpoint
+
+    videos = (video for seat in range(len(earlier.head_ends)) for video in videos_of(earlier, seat))
+    return {endpoint(video).port for video in videos if video.startswith(LISTEN)}

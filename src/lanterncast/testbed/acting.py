@@ -27,8 +27,9 @@ class Acting:
         self._faults, self._world, self._notes, self._running_plan = faults, faults.world, notes, running_plan
         self._in_turn = asyncio.Lock()
         """Actions are carried out in the order in which they came, or an earlier could undo a later."""
-        self._replacing: set[int] = set()
-        """The controllers whose disks an action that has no answer yet is replacing."""
+        self._replacing: dict[int, asyncio.Event] = {}
+        """The controllers whose disks an action that has no answer yet is replacing, and whether that is in
+        force. Only then does their keeper get the order."""
 
     def resolve(self, event: Event) -> Action:
         self._keep_dead(event)
@@ -77,13 +78,15 @@ class Acting:
         named = event.controllers or ()
         by_name = any(isinstance(controller, str) for controller in named)
         return any(
-            event.do != "kill" or self._faults.orders.disks_awaited(Role("controller", controller))
-            for controller in self._replacing
+            event.do != "kill"
+            or not in_force.is_set()
+            or self._faults.orders.disks_awaited(Role("controller", controller))
+            for controller, in_force in self._replacing.items()
             if by_name or controller in named
         )
 
     async def _until_done(self, disks: Sequence[int], in_force: asyncio.Event) -> None:
-        self._replacing.update(disks)
+        self._replacing |= dict.fromkeys(disks, in_force)
         try:
             await in_force.wait()
             async with asyncio.timeout(DISK_S):
@@ -95,7 +98,8 @@ class Acting:
                 "that is tried until it works, unless you kill the controller"
             ) from None
         finally:
-            self._replacing.difference_update(disks)
+            for controller in disks:
+                self._replacing.pop(controller, None)
 
     async def _until_disk_replaced(self, controller: int) -> None:
         """It is tried again and again, unless the controller is killed."""

@@ -1,7 +1,7 @@
 """Placing the roles: on this machine for `run`, or on several for `setup`."""
 
 import math
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
 from itertools import chain, count, filterfalse
 
@@ -81,11 +81,12 @@ def on_machines(
     groups: Sequence[str],
     first_port: int | None,
     earlier: Cluster | None = None,
+    reserved: Iterable[int] = (),
 ) -> Cluster:
     """Ports run upward from `first_port`, and none is used twice, so any roles may share a machine.
 
     Of an `earlier` cluster, each machine keeps its seat, since its store is kept by that number, and viewers
-    keep their addresses. Without a `first_port` the page keeps its port too.
+    keep their addresses. Without a `first_port` the page keeps its port too. No new port is a `reserved` one.
     """
     if len(groups) > len(mesh.relays):
         raise UserError(f"{len(groups)} groups of relays are more than the mesh's {len(mesh.relays)} relays")
@@ -100,7 +101,8 @@ def on_machines(
     front_port, others_from = (first_port, first_port) if first_port else _first_ports(earlier)
     given_up = {0, front_port, *range(_first_ports(earlier)[1], others_from)}
     kept = {name: place.viewer_port for name, place in before.items() if place.viewer_port not in given_up}
-    ports = chain([front_port], filterfalse({front_port, *kept.values()}.__contains__, count(others_from)))
+    taken = {front_port, *kept.values(), *reserved}
+    ports = chain([front_port], filterfalse(taken.__contains__, count(others_from)))
 
     front, hub, conductor = (Address(air, next(ports)) for _ in range(3))
     source, *standby = [Address(host, next(ports)) for host in head_ends]

@@ -280,3 +280,11 @@ def test_e69_e70_a_segment_or_key_is_awaited_only_for_what_is_in_hand(monkeypatc
     for now_s in (due_s - 0.1, due_s + 0.1):
         monkeypatch.setattr(hls, "time", SimpleNamespace(monotonic=lambda now_s=now_s: now_s))
         assert stream._may_come(name, now) == (now_s < due_s)
+
+
+def test_e73_a_local_playlist_is_refused_unless_it_has_ended(tmp_path):
+    ffmpeg("-f lavfi -i testsrc=s=160x90:r=30:d=20 -c:v mpeg2video", path := tmp_path / "v.m3u8")
+    check_source(str(path))
+    path.write_text(path.read_text().replace(END, ""))
+    with pytest.raises(UserError, match="give its http address"):
+        check_source(str(path))

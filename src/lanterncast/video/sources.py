@@ -96,6 +96,8 @@ def check_source(video: str | None) -> None:
 def _check_pictures(video: str) -> None:
     try:
         with Inlet(video).connection() as container:
+            if container.format.name == "hls" and not (is_live(video) or container.duration):
+                raise UserError(f"{video}: this playlist has not ended, so give its http address")
             tracks = Tracks(container, Size(160, 90), is_feed=is_live(video))
             if not tracks.manner.has_picture:
                 raise UserError(f"{name_of(video)}: has no video")

@@ -58,7 +58,7 @@ A break is two changes, so three in a minute pass the limit whatever else the re
 
 Most of those breaches had one break or two, after rises that had lasted a second or two. Two ways to leave room were tried, in the simulator.
 
-| | Before | Keep two changes back among all bursts, and four after a break | Keep two for 10 s after a close call, and four after a second (kept) |
+| | Before | Keep two changes back among all bursts, and four after a break | Keep two for 10 s after a close call, and four after a second (undone) |
 |---|---|---|---|
 | Six rows that broke the limit | 6 | 2 | 4 |
 | Old-town at 3%, Mbps in three seeds | 3.8, 4.4, 4.4 | 2.6, 3.8, 3.1 | 3.8, 4.4, 4.4 |
@@ -71,7 +71,7 @@ A picture that comes too late counts as a close call, and one that never comes d
 
 The gain is small. Of 20 rows of 8 to 20 hops at 10 to 20% on new seeds, four broke the limit before and three after. Counting late pictures then mended one of those three, which is no independent test.
 Worst-served rates in those rows fell by at most 0.04 Mbps, from about 0.43. Old-town's leaf behind bursts of 300 ms pays more: in three seeds 0.89, 1.24 and 1.47 Mbps became 0.71, 0.92 and 1.47.
-`test_y4_...` in tests/video/test_restraint.py failed without the change.
+A tester then found that the second held layers back after one short failure ([F44](bug-F44-a-failure-taken-for-close-calls.md)), and it was undone.
 
 ## What it and F9's fix cost the whole city
 

@@ -195,58 +195,17 @@ def test_f9_a_base_layer_that_bursts_make_nearly_late_keeps_the_changes_for_one_
     assert most_in_a_minute(channel, 5) <= MAX_SWITCHES_PER_MIN
 
 
-@pytest.mark.parametrize(
-    ("delays", "breaks"),
-    [
-        pytest.param({550: 70}, [3040], id="one close call keeps the changes for one break"),
-        pytest.param({550: 70, 700: 70}, [3040, 3540], id="two keep those for two"),
-    ],
-)
-def test_y4_bursts_that_delay_the_base_layer_leave_room_for_its_breaks(delays, breaks):
+def test_f44_one_short_failure_under_light_bursts_holds_no_layer_back():
+    """What the failure held up comes all at once after it, and too late."""
     channel = Channel()
 
     def fate(frame, layer):
-        if layer > 1:
-            return 5 if frame < 100 or 900 <= frame < 1040 or 1200 <= frame < 1340 else None
-        if any(0 <= frame - start < 8 for start in breaks):
-            return None
-        return delays.get(frame - frame % 10, 5)
-
-    channel.run(40 * SECOND, bursts(channel, 0.5, fate))
-    assert [layers for frame, layers in channel.relay.served if frame > 3000].count(0) == len(breaks)
-    assert most_in_a_minute(channel, 5) <= MAX_SWITCHES_PER_MIN
-
-
-def test_y4_a_base_layer_that_comes_too_late_is_a_close_call():
-    channel = Channel()
-
-    def fate(frame, layer):
-        if layer > 1:
-            return 5 if frame < 100 or frame >= 1000 else None
-        if 740 <= frame < 800:
-            return None if frame > 744 else 120
+        if 2010 <= frame < 2130:
+            return 2135 - frame if layer == 1 else None
         return 5
 
-    assert channel.run(15 * SECOND, bursts(channel, 0.5, fate)).relay.layers == 1
-
-
-def test_no_changes_are_kept_back_once_bursts_are_forgotten():
-    channel = Channel()
-    channel.run(10 * SECOND, bursts(channel, 0.5, lambda frame, layer: 70 if frame // 10 % 30 == 5 else 5))
-    channel.run(20 * SECOND).relay.set_bursts(False)
-    channel.run(SECOND, lossy(channel, lambda frame, layer: layer > 1))
-    assert channel.run(2 * SECOND, lossy(channel)).relay.layers == 5
-
-
-def test_a_lone_close_call_holds_no_layer_back_for_long():
-    channel = Channel()
-
-    def fate(frame, layer):
-        if layer > 1:
-            return None if 2040 <= frame < 2048 else 5
-        return 70 if 550 <= frame < 560 else 5
-
     assert channel.run(24 * SECOND, bursts(channel, 0.5, fate)).relay.layers == 5
+    assert 0 in dict(channel.relay.served).values()
 
 
 def test_a_held_layer_returns_once_frequent_bursts_are_over():

@@ -4,7 +4,7 @@
 
 **Cause.** It counted as a segment with nothing in it, and so did all the rest.
 
-**Fix.** An answer that begins as HTML counts as missing.
+**Fix.** An answer that begins as HTML or XML counts as missing. The first try missed a byte-order mark and `<?xml`, which the next tester found.
 
 **Test.** The second case of `test_e64_…` in tests/video/test_hls_faults.py, which failed without the fix.
 

@@ -229,3 +229,9 @@ def row_of(names, cell):
 @pytest.mark.parametrize("names", [["n0", "n1", "n2"], ["Oak", "Mill", "Pier"]])
 def test_j15_a_neighbour_with_a_remark_is_read(imported, names, cell):
     assert sorted(imported(row_of(names, cell))[0].links) == [(0, 1), (1, 2)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug J16 is open")
+def test_several_neighbours_with_remarks_are_read(imported):
+    rows = ["n0,52.5,13.4,", "n1,52.501,13.4,n0 (wifi); n2 (wifi)", "n2,52.502,13.4,"]
+    assert sorted(imported("\n".join(["id,lat,lon,neighbours", *rows]))[0].links) == [(0, 1), (1, 2)]

@@ -230,7 +230,11 @@ def test_e59_a_master_may_announce_its_key(tmp_path):
         assert pictures(f"{cdn}/cdn/all.m3u8") == 45
 
 
-@pytest.mark.parametrize("fault", [(404, {}, ""), (200, {}, "<html>Back soon")], ids=["404", "E71"])
+@pytest.mark.parametrize(
+    "fault",
+    [(404, {}, ""), *((200, {}, f"{start}<html>Back soon") for start in ("", "\xef\xbb\xbf", "<?xml?>"))],
+    ids=["404", "E71", "E71 with a mark", "E71 as XML"],
+)
 def test_e64_a_film_goes_on_after_its_server_has_lacked_everything_for_a_moment(tmp_path, fault):
     ffmpeg("-f lavfi -i testsrc=s=160x90:r=30:d=20 -c:v mpeg2video -hls_list_size 0", tmp_path / "v.m3u8")
     faults = []
@@ -288,3 +292,9 @@ def test_e73_a_local_playlist_is_refused_unless_it_has_ended(tmp_path):
     path.write_text(path.read_text().replace(END, ""))
     with pytest.raises(UserError, match="give its http address"):
         check_source(str(path))
+
+
+def test_e74_short_segments_do_not_make_a_long_one_before_them_due():
+    text = "".join(f"#EXTINF:{length_s},\ns{at}\n" for at, length_s in enumerate((4, 4, 1, 1)))
+    track = hls_tracks.Track("v", 0, hls_tracks.Role(), text, hls_tracks.Live(0, 4, text, grew_s=100))
+    assert track.due_s("s2") >= 104

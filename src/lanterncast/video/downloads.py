@@ -2,6 +2,7 @@
 
 import gzip
 import io
+import re
 import ssl
 import string
 import time
@@ -19,7 +20,7 @@ RETRY_S, RETRIES = 0.25, 40
 PIECE_BYTES = 2**16
 _GONE = (HTTPStatus.NOT_FOUND, HTTPStatus.GONE, HTTPStatus.FORBIDDEN)
 """Object stores give the last for what they lack."""
-_WEB_PAGE = (b"<!doctype html", b"<html")
+_WEB_PAGE = re.compile(rb"(\xef\xbb\xbf)?\s*<(!doctype html|html|\?xml)", re.IGNORECASE)
 """Some proxies give one, with status 200, for what they cannot reach."""
 
 
@@ -54,7 +55,7 @@ class Downloads:
         for tries_left in reversed(range(RETRIES)):
             try:
                 for piece in self._pieces(url, first, end):
-                    if not first and piece[:64].lstrip().lower().startswith(_WEB_PAGE):
+                    if not first and _WEB_PAGE.match(piece):
                         raise HTTPError(url, HTTPStatus.NOT_FOUND, "an error page", Message(), None)
                     first += len(piece)
                     yield piece

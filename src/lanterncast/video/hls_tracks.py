@@ -48,10 +48,10 @@ class Track:
         section is due with the first segment that follows it."""
         if not self.live or segment not in playlists.names(self.text):
             return 0
-        text, lengths_s = self.text, playlists.lengths_s(self.text)
+        text = self.text
         following = len(playlists.segments(text[text.rindex(segment) :].partition("\n")[2]))
         newer = following - (segment not in playlists.segments(text))
-        return self.live.grew_s + sum(lengths_s[-2:]) - sum(lengths_s[len(lengths_s) - newer :])
+        return self.live.grew_s + (2 - newer) * max(playlists.lengths_s(text), default=0)
 
 
 @dataclass

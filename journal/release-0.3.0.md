@@ -53,3 +53,17 @@ Most relays have one or two rescue slots there. My guess is that the dark relays
 - About one cold start in 35 of several at once crashed inside compiled code. Numba numbers its cache's files without a lock, so two processes wrote different code under one name.
 
 Figures marked † in the benchmarks page were measured between 3cb89ac and d4eea79.
+
+## What the bug fixes cost
+
+Release 0.2.0 (3cb89ac) and the fixed 0.3.0 ran alternately on a quiet 32-core machine, three times each. Each was judged by its own audit, and none broke a promise.
+
+| Lantern-bay | Build | Worst-served Mbps | Longest outage, s | Factor | Cores | PSS, GB | Ready after, s |
+|---|---|---|---|---|---|---|---|
+| Festival | 3cb89ac | 4.99, 4.72, 4.73 | 0.85, 0.89, 0.89 | 0.997–0.998 | 10.5–12.0 | 7.3–7.4 | 13.7–14.6 |
+| | 3dd4603 | 4.98, 4.95, 4.97 | 0.49, 0.63, 0.50 | 0.991–0.995 | 10.6–11.7 | 8.7–8.8 | 15.2–15.8 |
+| Storm | 3cb89ac | 3.96, 3.85, 3.73 | 1.85, 1.91, 1.98 | 0.993–0.997 | 15.7–17.6 | 8.1–8.3 | 13.6–14.1 |
+| | fe08ed6 | 4.45, 4.68, 4.69 | 1.92, 1.55, 1.51 | 0.978–0.990 | 17.6–18.1 | 9.4–9.6 | 15.0–15.5 |
+
+The festival's slowest picture went from 350–370 ms to 480–640. A storm's worst repair has 455 to 673 bystanders, where it had 4 to 31, though the two audits count them differently.
+Night 206 fell from at least 0.84 of hindsight to 0.65 by 47137e2, and to 0.62 with the simulator's higher charges. Which fix did that was not traced.

@@ -362,3 +362,14 @@ def test_f43_spikes_that_no_lease_would_bear_do_not_hide_a_queue():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug F35 is open past a lease's slack")
 def test_f35_a_line_whose_delay_wanders_widely_keeps_its_layers():
     assert layers_fed(([4] * 12 + [16] * 12 + [28] * 12) * 40) == 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug F45 is open")
+def test_a_standby_does_not_soon_try_again_a_step_that_the_active_one_took_back():
+    standby, layers = Lines(MESH), []
+    for place in range(250):
+        frame, cap = 100 + 4 * place, LEAN if place == 20 else None
+        [(_, feed)] = standby.pass_on(Forward("gateway 0", [feed_of(frame)], cap))
+        standby.hear(Report(0, frame, [], feed_lag=1))
+        layers.append(len(feed.packets))
+    assert max(layers[20:]) < layers[0]

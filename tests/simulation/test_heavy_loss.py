@@ -1,14 +1,17 @@
 """Promise 4 and the four changes a minute, at the heaviest loss that they cover."""
 
+from dataclasses import replace
+
 import pytest
 
 from lanterncast.controller.recovery import recovery_warning
 from lanterncast.maps.generate import generate_city
+from lanterncast.model.mesh import DEFAULT_LAYERS
 from lanterncast.planner.search.first_plan import find_plan
 from lanterncast.testbed.simulation.random_runs import draw_run
 from lanterncast.testbed.simulation.swarm import run_seed
 from tests.simulation.lossy import Line
-from tests.simulation.stories import running, unaudited
+from tests.simulation.stories import layers_at, running, sketch, unaudited
 from tests.simulation.test_known_breaches import KnownBreachError, open_bug, raise_if_late
 
 
@@ -59,3 +62,16 @@ def test_f28_nobody_is_held_on_the_base_layer_long_after_heavy_loss(tmp_path):
             city.do("loss", rate=rate)
             city.wait(seconds)
         assert not [at.id for at in town.access_points if city.layers(at.relay) < min(2, at.asks)]
+
+
+@open_bug("F46")
+def test_two_short_failures_among_light_bursts_hold_nobody_on_the_base_layer(tmp_path):
+    with unaudited(replace(sketch("gabcde", asks=5), layers=DEFAULT_LAYERS), tmp_path, seed=2) as city:
+        city.do("loss", rate=0.02, burst_ms=50)
+        city.wait(5)
+        for verb, seconds in (("pause", 0.8), ("resume", 2.2), ("kill", 0.6), ("restart", 6)):
+            city.do(verb, relays=("b",))
+            city.wait(seconds)
+        held = layers_at(city, "d") <= 1
+    if held:
+        raise KnownBreachError("still on the base layer")

@@ -9,3 +9,5 @@
 **Test.** `test_f41_…` in tests/head_end/test_slow_lines.py, which failed without the fix. The tester's script gave 11 commits in 20 s before, and 1 after.
 
 **Cost.** A standby that drifts out of range keeps its allowance, of at most 0.3 s, for as long as it is heard.
+
+**Still open.** The next tester, a model, saw 5 to 8 commits in 20 s with a round trip of 0.15 to 0.6 s. The last lag that came in time probably still swings too far. An expected failure in tests/head_end/test_slow_lines.py shows it.

@@ -373,3 +373,19 @@ def test_a_standby_does_not_soon_try_again_a_step_that_the_active_one_took_back(
         standby.hear(Report(0, frame, [], feed_lag=1))
         layers.append(len(feed.packets))
     assert max(layers[20:]) < layers[0]
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="bug F41 is open for a wide wander")
+def test_a_standby_whose_delay_wanders_widely_causes_few_commits(tmp_path, monkeypatch):
+    def wandering(deliver):
+        def send(seat, *rest):
+            one_way_s = 0.075 + 0.225 * abs(city.frame % 400 - 200) / 200
+            city._agenda.after(one_way_s * seat, partial(deliver, seat, *rest))
+
+        return send
+
+    with running(MESH, tmp_path, head_ends=2, clean=False) as city:
+        for way in ("_arrive", "_hear"):
+            monkeypatch.setattr(city.head_ends, way, wandering(getattr(city.head_ends, way)))
+        city.wait(20)
+    assert city.report.epochs <= 8

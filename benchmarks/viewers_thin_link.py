@@ -15,8 +15,7 @@ import numpy as np
 
 from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
 from lanterncast.video.studio import open_studio
-from tests.viewers.browsers import PROGRAMS, desk, open_browser
-from tests.viewers.chromium import ELSEWHERE
+from tests.viewers.browsers import PLAIN_HOSTS, PROGRAMS, desk, open_browser
 from tests.viewers.rooftop import Rooftop, ThinLink, shoot_in_a_loop
 
 FROZEN_S = 0.2
@@ -50,7 +49,8 @@ def measure(args, clip, mbps):
                     "Page.addScriptToEvaluateOnNewDocument", {"source": "delete MediaSource"}
                 )
             opened_s = time.time()
-            browser.get(f"http://{'127.0.0.1' if args.canvas else ELSEWHERE}:{link.port}/view/ap0")
+            host = "127.0.0.1" if args.canvas else PLAIN_HOSTS[args.browser]
+            browser.get(f"http://{host}:{link.port}/view/ap0")
             browser.execute_script(NOTE_PICTURES)
             time.sleep(args.seconds)
             noted, ended_s = browser.execute_script("return [noted, Date.now() / 1000]")

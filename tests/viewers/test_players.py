@@ -10,8 +10,7 @@ import pytest
 
 from lanterncast.relay.viewers import pages
 from tests.video.clips import TONE_HZ, loudest_hz
-from tests.viewers.browsers import PROGRAMS, desk, installed, listen, open_browser, running
-from tests.viewers.chromium import ELSEWHERE
+from tests.viewers.browsers import PLAIN_HOSTS, PROGRAMS, desk, installed, listen, open_browser, running
 from tests.viewers.rooftop import Rooftop, eventually, tick_in
 
 PLAYERS = {
@@ -51,13 +50,14 @@ def see_and_hear(env, left=0, top=0, width=640, height=360):
 
 @pytest.mark.parametrize("name", PROGRAMS)
 def test_a_browser_plays_picture_and_sound_over_plain_http(roof, name):
+    """Z8: with a library preloaded to resolve the name, WebKit's network process crashed now and then."""
     if not installed(*PROGRAMS[name]):
         pytest.skip(f"needs {name}, its driver, Xvfb and PulseAudio")
     with desk() as env, open_browser(name, env) as browser:
-        browser.get(roof.url("/view/ap0", ELSEWHERE))
-        assert not browser.execute_script("return isSecureContext")
+        browser.get(roof.url("/view/ap0", PLAIN_HOSTS[name]))
         for roof.brings in (3, 1, 2):
             eventually(lambda: f"{roof.brings} of 3" in browser.find_element("id", "quality").text)
+        assert not browser.execute_script("return isSecureContext")
         browser.find_element("id", "sound").click()
         see_and_hear(env, *browser.execute_script(PICTURE_ON_SCREEN))
 

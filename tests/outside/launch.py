@@ -70,8 +70,8 @@ class Launch:
 
 
 def free_port() -> int:
-    """Below the range from which the kernel hands out ports, so that no relay takes it first."""
-    for port in random.SystemRandom().sample(range(20_000, 32_000), 100):
+    """Below the ports that the kernel hands out and those of viewers, so that no relay takes it first."""
+    for port in random.SystemRandom().sample(range(16_000, 17_000), 100):
         with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
             return port
     raise OSError("no free port")

@@ -1,6 +1,10 @@
 """Small ladders and small files, so that real encoding stays cheap."""
 
+import itertools
+import os
+import random
 import socket
+from contextlib import suppress
 from fractions import Fraction
 from functools import cache
 
@@ -22,9 +26,24 @@ SMALL_LAYERS = (Layer(0.1, 1), Layer(0.3, 2), Layer(0.7, 4))
 TONE_HZ = 440
 
 
+def _own_ports():
+    """Below those of viewers and of the kernel, so that nothing takes one before it is bound.
+
+    Each worker has a share of its own, and goes round it from anywhere, as another suite may be running.
+    """
+    worker = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+    own = range(17_000 + worker % 30, 20_000, 30)
+    return itertools.cycle(random.SystemRandom().sample(own, len(own)))
+
+
+_ports = _own_ports()
+
+
 def free_port():
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        return probe.getsockname()[1]
+    for port in itertools.islice(_ports, 100):
+        with suppress(OSError), socket.create_server(("127.0.0.1", port)):
+            return port
+    raise OSError("no free port")
 
 
 def tone(first_sample, count, rate=48_000):

@@ -119,3 +119,11 @@ def test_e51_nor_on_any_other_of_the_clusters_on_its_machine(which, is_beside):
     )
     with pytest.raises(UserError, match="the cluster itself uses port") if is_beside else nullcontext():
         _check_ports(cluster, 0, [video])
+
+
+def test_e75_nor_once_the_source_has_worked_and_the_cluster_has_changed(tmp_path, monkeypatch):
+    monkeypatch.setattr("lanterncast.head_end.launch.prepare_studio", lambda *_: None)
+    cluster = cluster_of(f"listen:tcp://{LOOPBACK}:7000", "live")
+    prepare(cluster, MESH, 0, tmp_path)
+    with pytest.raises(UserError, match="the cluster itself uses port"):
+        prepare(replace(cluster, front=Address(LOOPBACK, 7000)), MESH, 0, tmp_path)

@@ -165,3 +165,25 @@ def test_e72_a_cluster_that_grows_leaves_its_source_its_port(tmp_path):
         words = f"setup {mesh} --out {tmp_path}/cluster {places} --video listen:tcp://127.0.0.1:9020"
         assert main(words.split()) == 0
     assert 9020 not in load_cluster(tmp_path / "cluster").ports_on("127.0.0.1")
+
+
+@pytest.mark.parametrize(
+    ("scheme", "relays", "head_end", "moves"),
+    [
+        ("tcp", "hall", "hall", True),
+        ("tcp", "p", "p", True),
+        ("tcp", "p", "hall", False),
+        ("udp", "hall", "hall", False),
+    ],
+)
+def test_e75_a_relay_that_meets_the_source_on_its_port_gives_way(
+    setup, caplog, scheme, relays, head_end, moves
+):
+    port = setup("a", "p").relays["a1"].viewer_port
+    before = setup("a", "p", "--video", f"listen:{scheme}://127.0.0.1:{port}").relays
+
+    after = setup("a", [relays], "--head-end", head_end).relays
+
+    assert [name for name in before if after[name] != before[name]] == ["a1"] * moves
+    assert (port in {place.viewer_port for place in after.values()}) != moves
+    assert not moves or "need new addresses" in caplog.text

@@ -4,6 +4,7 @@ import argparse
 import json
 import logging
 import shlex
+import socket
 import sys
 from pathlib import Path
 
@@ -122,9 +123,10 @@ def run(args: argparse.Namespace) -> int:
 
 
 def _ports_of_sources(earlier: Cluster) -> set[int]:
-    """Sources that have worked are not checked again, so a cluster that grows must leave them their ports."""
+    """The TCP ports that encoders already send to, which a cluster that grows or moves must leave them."""
     from lanterncast.head_end.launch import videos_of
     from lanterncast.video.inlets import LISTEN, endpoint
 
     videos = (video for seat in range(len(earlier.head_ends)) for video in videos_of(earlier, seat))
-    return {endpoint(video).port for video in videos if video.startswith(LISTEN)}
+    places = (endpoint(video) for video in videos if video.startswith(LISTEN))
+    return {place.port for place in places if place.kind == socket.SOCK_STREAM}

@@ -26,12 +26,12 @@ def videos_of(cluster: Cluster, seat: int) -> list[str]:
 def prepare(cluster: Cluster, mesh: Mesh, seat: int, state_dir: Path) -> Clip | None:
     """Returns the clip to replay, if any. Each head-end inherits it, and so needs neither file nor cache."""
     videos, replay = videos_of(cluster, seat), cluster.settings.encoding == "replay"
+    _check_ports(cluster, seat, videos)
     mark = state_dir / f"head-end-{seat}.sources"
     checked = hmac.digest(cluster.secret.encode(), f"sources {videos}".encode(), "sha256")
     with suppress(OSError):
         if mark.read_bytes() == checked:
             return prepare_again(mesh.radio, mesh.layers, videos, replay)
-    _check_ports(cluster, seat, videos)
     clip = prepare_studio(mesh.radio, mesh.layers, videos, replay)
     with suppress(OSError):
         state_dir.mkdir(mode=0o700, parents=True, exist_ok=True)

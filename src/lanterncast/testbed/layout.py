@@ -1,7 +1,7 @@
 """Placing the roles: on this machine for `run`, or on several for `setup`."""
 
 import math
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
 from itertools import chain, count, filterfalse
 
@@ -81,12 +81,13 @@ def on_machines(
     groups: Sequence[str],
     first_port: int | None,
     earlier: Cluster | None = None,
-    reserved: Iterable[int] = (),
+    reserved: Collection[int] = (),
 ) -> Cluster:
     """Ports run upward from `first_port`, and none is used twice, so any roles may share a machine.
 
     Of an `earlier` cluster, each machine keeps its seat, since its store is kept by that number, and viewers
-    keep their addresses. Without a `first_port` the page keeps its port too. No new port is a `reserved` one.
+    keep their addresses. Without a `first_port` the page keeps its port too. No new port is a `reserved` one,
+    and a relay on a head-end's machine gives such a port up.
     """
     if len(groups) > len(mesh.relays):
         raise UserError(f"{len(groups)} groups of relays are more than the mesh's {len(mesh.relays)} relays")
@@ -101,6 +102,9 @@ def on_machines(
     front_port, others_from = (first_port, first_port) if first_port else _first_ports(earlier)
     given_up = {0, front_port, *range(_first_ports(earlier)[1], others_from)}
     kept = {name: place.viewer_port for name, place in before.items() if place.viewer_port not in given_up}
+    homes = _groups_of_relays(mesh, len(groups), before if len(old_groups) == len(groups) else {})
+    beside = {name for name, group in homes.items() if groups[group] in head_ends}
+    kept = {name: port for name, port in kept.items() if name not in beside or port not in reserved}
     taken = {front_port, *kept.values(), *reserved}
     ports = chain([front_port], filterfalse(taken.__contains__, count(others_from)))
 
@@ -111,7 +115,6 @@ def on_machines(
         GroupPlace(Address(host, next(ports)), host, seated.get((seat, host), viewer_hosts.get(host, host)))
         for seat, host in enumerate(groups)
     )
-    homes = _groups_of_relays(mesh, len(groups), before if len(old_groups) == len(groups) else {})
     relays = {name: RelayPlace(group, kept.get(name) or next(ports)) for name, group in homes.items()}
     if next(ports) > 1 << 16:
         raise UserError(f"there are too few ports above --first-port for {len(mesh.relays)} relays")

@@ -8,4 +8,4 @@
 
 **Test.** `test_e74_…` in tests/video/test_hls_faults.py, which failed without the fix.
 
-**Cost.** While one long segment is listed among short ones, a segment that never comes is waited for too long, as in E69.
+**Cost.** While one long segment was listed among short ones, a segment that never came was waited for too long. That is E77.

@@ -298,3 +298,44 @@ def test_e74_short_segments_do_not_make_a_long_one_before_them_due():
     text = "".join(f"#EXTINF:{length_s},\ns{at}\n" for at, length_s in enumerate((4, 4, 1, 1)))
     track = hls_tracks.Track("v", 0, hls_tracks.Role(), text, hls_tracks.Live(0, 4, text, grew_s=100))
     assert track.due_s("s2") >= 104
+
+
+@pytest.mark.parametrize("first", ["gone", "empty"])
+def test_e76_a_local_master_that_lacks_its_first_variant_is_judged_by_the_next(tmp_path, first):
+    ffmpeg("-f lavfi -i testsrc=s=160x90:r=30:d=20 -c:v mpeg2video", variant := tmp_path / "v.m3u8")
+    (tmp_path / "empty.m3u8").touch()
+    variants = "".join(f"#EXT-X-STREAM-INF:BANDWIDTH=1\n{name}.m3u8\n" for name in (first, "v"))
+    (path := tmp_path / "all.m3u8").write_text(f"#EXTM3U\n{variants}")
+    check_source(str(path))
+    variant.write_text(variant.read_text().replace(END, ""))
+    with pytest.raises(UserError, match="give its http address"):
+        check_source(str(path))
+
+
+@pytest.mark.parametrize(
+    ("lengths_s", "asked_s", "given_up_s"),
+    [((6, 2, 2, 2, 2), 2, 6), ((2, 2, 2, 2, 2), 2, 6), ((4, 4, 1, 1, 4), 5, 9), ((4, 4, 4, 1, 1), 1, 9)],
+    ids=["a long one has been listed", "even", "little in hand", "much in hand"],
+)
+def test_e77_a_live_segment_is_awaited_for_what_is_in_hand_or_for_its_own_length(
+    monkeypatch, lengths_s, asked_s, given_up_s
+):
+    """In FFmpeg's place, it joins the playlist at 0 s. The one segment that is listed later never comes."""
+    clock, stream = SimpleNamespace(now_s=0), hls.Hls("v", None, (1, 1))
+    clock.monotonic = lambda: clock.now_s
+    listed = [f"#EXTINF:{length_s},\ns{at}\n" for at, length_s in enumerate(lengths_s)]
+    stream._playlist = lambda _: "#EXT-X-TARGETDURATION:6\n" + "".join(listed[: 5 if clock.now_s else 4])
+
+    def pieces(name, first, end, may_come):
+        while name == "s4" and may_come():
+            clock.now_s += 0.25
+        yield b"G" * (name != "s4")
+
+    monkeypatch.setattr(hls, "time", clock)
+    stream._downloads.pieces, stream._now.is_opening = pieces, False
+    for name in ("v", "s1", "s2", "s3"):
+        stream._open(name, 0, {}).read(1)
+    clock.now_s = asked_s
+    for name in ("v", "s4"):
+        stream._open(name, 0, {}).read(1)
+    assert clock.now_s == given_up_s

@@ -103,6 +103,8 @@ class Hls:
         if now.tracks and url not in now.roles:
             now.last_asked = url.removeprefix(_ENCRYPTED)
             pieces, owners = self._segment(url, options, now), now.owners(now.last_asked)
+            for owner in owners:
+                owner.ask(now.last_asked, time.monotonic())
             if any("#EXT-X-MAP" in track.text for track in owners):
                 pieces = made_whole(pieces)
             return PiecesReader(now.counted(pieces, owners))

@@ -1,5 +1,6 @@
 """The tracks of one HLS connection, and when it must be given up for another."""
 
+import math
 import threading
 from collections.abc import Iterator
 from dataclasses import dataclass, field
@@ -42,16 +43,28 @@ class Track:
     """Segments in a row that could not be had."""
     unread_s: int | None = None
     """How much of the other tracks has been read since its own last segment, if it is being played."""
+    ends_s: float = -math.inf
+    """When all that has been asked for will have been played."""
+    awaited_s: dict[str, float] = field(default_factory=dict)
+    """Until when, for the segment that was last asked for."""
+
+    def ask(self, segment: str, now_s: float) -> None:
+        """It is awaited while anything is in hand, or for as long as passing it over would cost."""
+        lengths_s = dict(zip(playlists.segments(self.text), playlists.lengths_s(self.text), strict=False))
+        length_s = lengths_s.get(segment, 0)
+        self.awaited_s = {segment: max(self.ends_s, now_s + length_s)}
+        self.ends_s = max(self.ends_s, now_s) + length_s
 
     def due_s(self, segment: str) -> float:
-        """About when a live one is played, which is two segments after it is listed. A key or an initial
-        section is due with the first segment that follows it."""
+        """When a live one is given up, which is at most two segments after it is listed. A key or an initial
+        section counts as listed with the first segment that follows it."""
         if not self.live or segment not in playlists.names(self.text):
             return 0
         text = self.text
         following = len(playlists.segments(text[text.rindex(segment) :].partition("\n")[2]))
         newer = following - (segment not in playlists.segments(text))
-        return self.live.grew_s + (2 - newer) * max(playlists.lengths_s(text), default=0)
+        latest_s = self.live.grew_s + (2 - newer) * max(playlists.lengths_s(text), default=0)
+        return min(self.awaited_s.get(segment, math.inf), latest_s)
 
 
 @dataclass

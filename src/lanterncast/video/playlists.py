@@ -1,6 +1,9 @@
 """What the text of an HLS playlist says."""
 
+import os
 import re
+from contextlib import suppress
+from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import urljoin
 
@@ -32,6 +35,16 @@ def roles(master: str) -> dict[str, Role]:
                 said.get("TYPE", ""), said.get("GROUP-ID", ""), said.get("DEFAULT") == "YES"
             )
     return found
+
+
+def has_ended(path: Path) -> bool:
+    """Of one on the disk. A master goes by the first of its variants that lists anything."""
+    text = os.fsdecode(path.read_bytes())
+    for name in segments(text) if roles(text) else ():
+        with suppress(OSError):
+            if segments(variant := os.fsdecode((path.parent / name).read_bytes())):
+                return END in variant
+    return END in text
 
 
 def segments(text: str) -> list[str]:

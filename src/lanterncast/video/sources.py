@@ -7,6 +7,7 @@ import time
 from collections import deque
 from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
 from typing import Protocol
 
 import av
@@ -19,6 +20,7 @@ from lanterncast.video.inlets import LISTEN, Inlet, cause_of, is_live, name_of
 from lanterncast.video.media import Moment
 from lanterncast.video.pattern import Pattern, slate
 from lanterncast.video.picture import PICTURES_PER_S
+from lanterncast.video.playlists import has_ended
 from lanterncast.video.sizes import Size
 from lanterncast.video.timeline import Timeline
 from lanterncast.video.tracks import Tracks
@@ -96,7 +98,8 @@ def check_source(video: str | None) -> None:
 def _check_pictures(video: str) -> None:
     try:
         with Inlet(video).connection() as container:
-            if container.format.name == "hls" and not (is_live(video) or container.duration):
+            is_endless = container.format.name == "hls" and not (is_live(video) or container.duration)
+            if is_endless and not has_ended(Path(video)):  # FFmpeg takes a length only from a first variant.
                 raise UserError(f"{video}: this playlist has not ended, so give its http address")
             tracks = Tracks(container, Size(160, 90), is_feed=is_live(video))
             if not tracks.manner.has_picture:

@@ -6,6 +6,6 @@
 
 **Fix.** A comma with a space parts first. A cell stays whole, and is printed as dropped, if half of its words are no ids and it reads as a name (see J15).
 
-**Test.** `test_j14_…` in tests/maps/test_weak_evidence.py, which failed without the fix.
+**Test.** In tests/maps/test_neighbour_cells.py. The fix of J16 has since replaced this rule and its cost.
 
 **Cost.** Of two names with only a space between them, both are dropped with a note if one is unknown. `Oak 2` is still linked to `Oak`.

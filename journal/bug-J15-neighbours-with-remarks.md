@@ -6,6 +6,6 @@
 
 **Fix.** Only capitalised words of letters stay together, and only if some other cell names a site.
 
-**Test.** `test_j15_…` in tests/maps/test_weak_evidence.py, which failed without the fix.
+**Test.** In tests/maps/test_neighbour_cells.py. The fix of J16 has since replaced this rule and its cost.
 
 **Cost.** `oak park` in small letters is linked to `oak` again, with `park` printed as dropped.

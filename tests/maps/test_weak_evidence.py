@@ -202,36 +202,7 @@ def test_g12_serial_numbers_with_letters_stay(imported, ids):
     assert list(imported(sites(*ids))[0].relay_index) == list(ids)
 
 
-@pytest.mark.parametrize(
-    ("cell", "linked"),
-    [("Oak Park", []), ("Oak 1105 r99", [1, 2]), ("Oak 1105 Gone", [1, 2]), ('"1,105, 1,106"', [2, 3])],
-)
-def test_j14_no_piece_of_a_neighbours_name_is_taken_for_another_site(imported, cell, linked):
-    rows = [f"Mill,52.5,13.4,{cell}", "Oak,52.501,13.4,1", "1105,52.502,13.4,1", "1106,52.503,13.4,1"]
-    mesh, _ = imported(
-        "\n".join(["id,lat,lon,neighbours", *rows, "1,52.504,13.4,", "Pier,52.5,13.401,Mill;1"])
-    )
-    assert sorted(b for a, b in mesh.links if a == 0 and b != 5) == linked
-
-
 def test_g13_serial_numbers_after_a_word_do_not_outvote_a_phone(imported):
     serials = [f"ubnt000000000{n}" for n in range(3)]
     ids = list(imported(sites(*serials, "2125550123"))[0].relay_index)
     assert ids[:3] == serials and "2125550123" not in ids
-
-
-def row_of(names, cell):
-    rows = [f"{name},52.50{n},13.4,{cell.format(names[n - 1]) * bool(n)}" for n, name in enumerate(names)]
-    return "\n".join(["id,lat,lon,neighbours", *rows])
-
-
-@pytest.mark.parametrize("cell", ["{} (wifi)", "via {}", "{} East"])
-@pytest.mark.parametrize("names", [["n0", "n1", "n2"], ["Oak", "Mill", "Pier"]])
-def test_j15_a_neighbour_with_a_remark_is_read(imported, names, cell):
-    assert sorted(imported(row_of(names, cell))[0].links) == [(0, 1), (1, 2)]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug J16 is open")
-def test_several_neighbours_with_remarks_are_read(imported):
-    rows = ["n0,52.5,13.4,", "n1,52.501,13.4,n0 (wifi); n2 (wifi)", "n2,52.502,13.4,"]
-    assert sorted(imported("\n".join(["id,lat,lon,neighbours", *rows]))[0].links) == [(0, 1), (1, 2)]

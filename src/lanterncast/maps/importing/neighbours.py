@@ -1,13 +1,14 @@
 """Links that stand in the sites' own records: a list of neighbours, or the id of a parent."""
 
 import math
-import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
+from functools import partial
+from typing import Any
 
+from lanterncast.maps.importing.cells import Cells, Entry, has_marks
 from lanterncast.maps.importing.columns import read_listing, texts_under, told
 from lanterncast.maps.importing.fields import span_of, text_of
 from lanterncast.maps.importing.headings import TOLD, Meaning, meaning_of
-from lanterncast.maps.importing.joining import ungrouped
 from lanterncast.maps.importing.records import flatten, names_links
 from lanterncast.maps.importing.survey import Listing, Row, Span, Survey
 from lanterncast.model.errors import UserError
@@ -18,32 +19,39 @@ _ID = "(key)"
 
 def read_neighbours(survey: Survey) -> list[list[Span]]:
     """The links under each such heading. Unless the user names it, it only stands in for a list of links."""
-    names, found = _names(survey), []
+    cells, found = Cells(survey.roofs), []
+    names = cells.names
     for sites, heading, is_told in _unread_headings(survey):
         if is_told or (not survey.spans and _means(heading, "neighbours")):
-            links, owners = _listed(survey, sites, heading, names)
-            if not _target(survey, links, owners, names, least=1):  # Each is a site with a remark.
-                links, owners = _listed(survey, sites, heading, names, whole=False)
+            read = partial(cells.entries, column_has_marks=any(map(has_marks, sites.values(heading))))
+            links, owners, entries = _listed(survey, sites, heading, read)
+            if not survey.by_range:
+                for row, entry in entries.items():
+                    _check_entry(entry.name, owners[row], links.wheres[row], cells)
             target = _target(survey, links, owners, names, least=0 if is_told else 1)
             if target and (is_told or not _are_counts(sites, heading, links)):
                 sites.read[heading] = "neighbours"
                 found.append(_spans(survey, links, owners, target, names))
+                for row, entry in entries.items():
+                    found[-1][row].title = entry.remark
     return found
 
 
 def check_no_links_were_missed(survey: Survey) -> None:
     """Raises a UserError if something unread names sites. Call before links are made up by distance."""
-    names, otherwise = _names(survey), "to read them as links, or --range-m to link sites by distance"
+    cells = Cells(survey.roofs)
+    names, otherwise = cells.names, "to read them as links, or --range-m to link sites by distance"
     for sites, heading, _ in _unread_headings(survey):
         keys = heading.split(".") if sites.name else []
         keyed = [
             ".".join(keys[:at]) for at, key in enumerate(keys) if at and key in names and not key.isdecimal()
         ]
-        links, owners = _listed(survey, sites, heading, names, whole=False)
+        links, owners, _ = _listed(survey, sites, heading, cells.pieces)
         # Numbers under `neighbours` may be counts, but hardly if every one is another site's id.
         may_be_ids = _means(heading, "neighbours") and not names_links(heading)
         least = max(1, len(owners)) if may_be_ids else math.inf
-        if keyed or _target(survey, links, owners, names, least):
+        is_hidden = _means(heading, "neighbours") and _hides_names(survey, sites, heading, cells)
+        if keyed or is_hidden or _target(survey, links, owners, names, least):
             raise UserError(
                 f"{sites}: {[*keyed, heading][0][:60]!r} names other sites;"
                 f" give --column neighbours=HEADING {otherwise}"
@@ -55,8 +63,30 @@ def check_no_links_were_missed(survey: Survey) -> None:
             )
 
 
-def _names(survey: Survey) -> set[str]:
-    return {name for roof in survey.roofs for name in (roof.id, *roof.aliases)} - {""}
+def _check_entry(text: str, owner: str, where: str, cells: Cells) -> None:
+    if not cells.is_name(text) and (others := cells.among_words(text) - cells.names_of(owner)):
+        raise UserError(
+            f"{where}: {text[:60]!r} is no site, but {min(others)[:60]!r} is; part neighbours with semicolons"
+            " and put remarks in brackets, as in 'a (roof); b', or remove it if it is a site that no file has"
+        )
+
+
+def _hides_names(survey: Survey, sites: Listing, heading: str, cells: Cells) -> bool:
+    """Whether half of the cells hold another site's name, in a form that was not read."""
+    links, owners, _ = _listed(survey, sites, heading, lambda cell: [Entry(text_of(cell))])
+    texts = [
+        (text, owner)
+        for row, owner in zip(links.rows, owners, strict=True)
+        if (text := text_of(row.get(_ID)))
+    ]
+
+    def hides(text: str, owner: str) -> bool:
+        others = cells.anywhere_in(text) - cells.names_of(owner)
+        return not text.isdecimal() and any(
+            not (name.isdecimal() and names_links(heading)) for name in others
+        )
+
+    return 2 * sum(hides(*each) for each in texts) >= max(1, len(texts))
 
 
 def _unread_headings(survey: Survey) -> Iterator[tuple[Listing, str, bool]]:
@@ -69,46 +99,30 @@ def _unread_headings(survey: Survey) -> Iterator[tuple[Listing, str, bool]]:
 
 
 def _listed(
-    survey: Survey, sites: Listing, heading: str, names: set[str], *, whole: bool = True
-) -> tuple[Listing, list[str]]:
-    """A row for each neighbour, and the site that lists each. Unless `whole`, for each word of a name too."""
-    links, owners = Listing(sites.file, f"{sites.name}.{heading}".lstrip(".")), []
+    survey: Survey, sites: Listing, heading: str, read: Callable[[object], Iterable[Entry]]
+) -> tuple[Listing, list[str], dict[int, Entry]]:
+    """A row for each neighbour, the site that lists each, and the entries of those rows that were text."""
+    links = Listing(sites.file, f"{sites.name}.{heading}".lstrip("."))
+    owners, entries = list[str](), dict[int, Entry]()
     for number in sites.headings[heading]:
         fields, where = sites.fields[number], f"{sites.wheres[number]}, {heading}"
-        for neighbour in _rows(survey, sites.rows[number][heading], names, whole):
-            links.add(neighbour, where)
+        value = sites.rows[number][heading]
+        for neighbour in _rows(survey, value) if isinstance(value, dict | list) else read(value):
+            if isinstance(neighbour, Entry):
+                entries[len(owners)] = neighbour
+            links.add({_ID: neighbour.name} if isinstance(neighbour, Entry) else neighbour, where)
             owners.append(fields.get("id") or fields.get("name", ""))
-    return links, owners
+    return links, owners, entries
 
 
-def _rows(survey: Survey, value: object, names: set[str], whole: bool) -> Iterator[Row]:
-    if isinstance(value, dict) and "id" in value:
+def _rows(survey: Survey, value: dict[str, Any] | list[Any]) -> Iterator[Row]:
+    if isinstance(value, list):
+        yield from (flatten(survey, item) if isinstance(item, dict) else {_ID: item} for item in value)
+    elif "id" in value:
         yield flatten(survey, value)
-    elif isinstance(value, dict):
+    else:
         for key, member in value.items():
             yield {_ID: key} | (flatten(survey, member) if isinstance(member, dict) else {"value": member})
-    elif isinstance(value, list):
-        yield from (flatten(survey, item) if isinstance(item, dict) else {_ID: item} for item in value)
-    elif text := text_of(value):
-        marks = ("[;|]", ", ", ",") if re.search(r"[;,|]", text) else (" ",)
-        parts = list(filter(None, _parted(text, marks, names)))
-        for name in [text] if whole and marks == (" ",) and _is_one_name(parts, names) else parts:
-            yield {_ID: name}
-
-
-def _is_one_name(words: list[str], names: set[str]) -> bool:
-    """Of a site that the file lacks, as `Oak Park`. A remark, as in `via Oak` or `n1 Wifi`, is not."""
-    is_a_name = all(word.isalpha() and word.istitle() for word in words)
-    return is_a_name and 2 * sum(word not in names for word in words) >= len(words)
-
-
-def _parted(text: str, marks: tuple[str, ...], names: set[str]) -> list[str]:
-    """At each kind of mark in turn, unless it is one id, perhaps with its digits grouped."""
-    if text in names or not marks:
-        return [text]
-    parts = [part.strip("[]'\" ") for part in re.split(marks[0], text)]
-    parts = [name for part in parts for name in _parted(part, marks[1:], names)]
-    return [ungrouped(text)] if ungrouped(text) in names and not names.issuperset(parts) else parts
 
 
 def _target(survey: Survey, links: Listing, owners: list[str], names: set[str], least: float) -> str | None:

@@ -1,0 +1,72 @@
+"""A cell of neighbours gives the links that it names, or an error that says why not (J14, J15, J16)."""
+
+import pytest
+
+from lanterncast.model.errors import UserError
+from tests.maps.test_importing import links
+
+NAMES = ("Oak", "Park", "Elm", "n1", "n3", "1", "1105", "1106")
+
+
+def town(cell, names=NAMES, other=""):
+    """The cell is Mill's. All stand within range of each other, so that links by distance would show."""
+    rows = [f"{name},52.500{n},13.4," for n, name in enumerate(names)]
+    return "\n".join(
+        ["id,lat,lon,neighbours", *rows, f'Mill,52.5,13.401,"{cell}"', f"Pier,52.5,13.402,{other}"]
+    )
+
+
+def of_mill(mesh):
+    return {pair.replace("Mill", "").strip("-") for pair in links(mesh)}
+
+
+@pytest.mark.parametrize(
+    ("cell", "linked"),
+    [
+        *((cell, "n1 n3") for cell in ("n1 (wifi); n3 (wifi)", "n1(wifi),n3(wifi)", "n1 (wifi) n3 (wifi)")),
+        *((cell, "n1 n3") for cell in ("n1 (roof, east; new), n3", "n1 n3 n99", "['n1', 'n3']", "n1\nn3")),
+        *((cell, "Oak") for cell in ("Oak (wifi)", "Oak (by Elm)", "Oak; Far Field", "Oak; Mill Lane; -1")),
+        ("Oak; Elm (fiber); Park (planned)", "Oak"),
+        ("Oak Elm 1105", "Oak Elm 1105"),
+        ("Oak; elm (wifi)", "Oak Elm"),
+        ("1,105, 1,106", "1105 1106"),
+        ("1,105 (wifi); 1 106", "1105 1106"),
+    ],
+)
+def test_ids_and_remarks_in_brackets_are_read(imported, cell, linked):
+    assert of_mill(imported(town(cell))[0]) == set(linked.split())
+
+
+@pytest.mark.parametrize("other", ["", "Oak", "Oak;Elm"])
+@pytest.mark.parametrize(
+    "cell", ["Elm Wifi", "Oak Lane", "Oak 2", "via n1", "n1 East; n3 East", "Oak 1105 Gone", "n1 [wifi]; n3"]
+)
+def test_an_id_among_other_words_is_neither_believed_nor_dropped(imported, cell, other):
+    with pytest.raises(UserError, match=r"line 10, neighbours: '.*' is no site, but '.*' is; .*brackets"):
+        imported(town(cell, other=other))
+
+
+@pytest.mark.parametrize(
+    "table",
+    [
+        town("Oak Park", other="Oak;Elm"),
+        town("Oak Park", (*NAMES, "Elm Street")),
+        town("Elm Street wifi", ("Oak", "Elm Street")),
+        town("Oak (south)", ("Oak", "Oak (north)")),
+    ],
+)
+def test_nor_is_what_the_rest_of_the_file_shows_may_be_one_name(imported, table):
+    with pytest.raises(UserError, match="is no site, but"):
+        imported(table)
+    assert imported(table, range_m=400)[0].links
+
+
+@pytest.mark.parametrize("name", ["Oak Park", "Oak (north)", "Park, Oak"])
+def test_an_id_stays_whole(imported, name):
+    assert of_mill(imported(town(name, ("Oak", "Park", f'"{name}"')))[0]) == {name}
+
+
+@pytest.mark.parametrize("cell", ["n1/n3", "n1:0.8; n3:0.9", "OAK; ELM", "Town Hall (n1)"])
+def test_no_links_are_made_by_distance_beside_neighbours_in_another_form(imported, cell):
+    with pytest.raises(UserError, match="'neighbours' names other sites"):
+        imported(town(cell))

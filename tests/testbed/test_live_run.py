@@ -3,12 +3,16 @@
 import asyncio
 import json
 from types import SimpleNamespace
+from unittest.mock import Mock
+
+import pytest
 
 from lanterncast.model.record import RecordWriter
 from lanterncast.model.scenario import Event
 from lanterncast.model.world import State
 from lanterncast.net.reporting import Served, Watching
-from lanterncast.testbed.keeper_messages import Changed, Obeyed
+from lanterncast.testbed.keeper_messages import Changed, Died, Obeyed, Roster
+from lanterncast.testbed.live_run import LiveRun
 from lanterncast.web.operator.run import Ailment
 from tests.testbed.test_faults import KEEPER
 from tests.testbed.test_orders import city, counting  # noqa: F401
@@ -26,11 +30,43 @@ def test_w11_a_killed_relays_last_notes_leave_it_no_viewers_and_no_video(city): 
         await live.perform(Event(0, "kill", relays=("b0",)))
         for message in (Watching(1, 0, (30, 0)), Served(1, [(0, 2)])):
             live._hear_keeper(KEEPER, message)
-        assert live.watching
+        assert live.served[1]
         live._hear_keeper(KEEPER, Obeyed(orders[-1].number))
         assert (live.watching, live.served[1]) == ({}, 0)
+        await live.perform(Event(0, "restart", relays=("b0",)))
+        live._notes.recount_watchers(KEEPER)
+        assert not live.watching
 
     asyncio.run(story())
+
+
+@pytest.mark.parametrize("same_keeper", [True, False])
+def test_w72_a_lost_machines_viewers_count_again_only_if_its_relays_lived(city, same_keeper):  # noqa: F811
+    async def story():
+        live, orders = await recording(city)
+        live._begun = True
+        live._hear_keeper(KEEPER, Watching(1, 0, (20, 0)))
+        before = dict(live.watching)
+        live._lose(KEEPER)
+        assert before and not live.watching
+        processes = {1: (orders[-1].life, State.LIVE)} if same_keeper else {}
+        live._hear_keeper(KEEPER, Roster(processes, {}, 0, orders[-1].number * same_keeper))
+        assert live.watching == (before if same_keeper else {})
+        recorded = [sum(call.args[2]) for call in live.record.real_viewers.call_args_list]
+        assert recorded == [20, 0, 20][: 2 + same_keeper]
+
+    asyncio.run(story())
+
+
+@pytest.mark.parametrize("cause", ["outside", "crash"])
+def test_w71_the_death_of_a_server_for_viewers_is_recorded_and_counted(city, cause):  # noqa: F811
+    live = LiveRun(city[1], city[0])
+    live.first_frame, live.record = 1, Mock()
+    for name in ("relays:1", "recorder"):
+        live.launchers._hear(None, Died(name, "outside"))
+    live.launchers._hear(None, Died("viewers:0.0", cause))
+    assert [(action.do, why) for action, why in live.take_events()] == [("kill", cause)]
+    assert live.unasked == {cause: 1} and bool(live.breach_seen) == (cause == "crash")
 
 
 def test_w9_the_page_gets_each_event_once(city):  # noqa: F811

@@ -14,6 +14,7 @@ from lanterncast.cli.main import main
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import load_mesh
 from lanterncast.net.config import LOOPBACK, Settings
+from lanterncast.net.connections import listen
 from lanterncast.testbed import job, layout, machine
 from lanterncast.testbed.units import unit_text
 from tests.testbed.rig import LEAN, PATIENCE_S, write_scenario
@@ -71,6 +72,13 @@ def test_of_two_runs_that_start_together_only_one_takes_the_usual_port(ladder, m
         place = (load_mesh(ladder), 1, Settings(), LOOPBACK, None)
         with layout.on_this_machine(*place) as first, layout.on_this_machine(*place) as second:
             assert first.front.port == port != second.front.port
+
+
+def test_t83_any_free_port_is_chosen_once_and_not_by_each_life_of_the_front(ladder):
+    with layout.on_this_machine(load_mesh(ladder), 1, Settings(), LOOPBACK, 0) as cluster:
+        for _ in range(2):
+            with listen(cluster.front) as life:
+                assert life.getsockname()[1] == cluster.front.port
 
 
 def test_a_dollar_in_the_path_of_python_is_not_doubled_where_systemd_would_not_halve_it():

@@ -65,7 +65,7 @@ def test_a_real_viewer_is_counted_on_record_while_it_watches(start, ladder):
 
 
 def test_a_viewer_server_that_is_stopped_is_shown_holds_up_nothing_and_is_replaced(start, ladder):
-    """T32."""
+    """T32, W71."""
     run = start("run", ladder, *LEAN).until_ready()
     url = f"{run.url}/watch/at-b2"
 
@@ -85,7 +85,9 @@ def test_a_viewer_server_that_is_stopped_is_shown_holds_up_nothing_and_is_replac
     eventually(lambda: not down(), "another server")
 
     assert len(list(itertools.islice(pictures(url), 10))) == 10
-    assert run.stop()["dark_ap_s"] == 0 and run.events() == []
+    assert run.stop()["dark_ap_s"] == 0
+    events = run.events()
+    assert events and all((e["do"], e["cause"], e["relays"]) == ("kill", "outside", []) for e in events)
 
 
 @pytest.mark.parametrize("victim", ["lc viewers:0.0", "lc front"])

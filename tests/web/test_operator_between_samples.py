@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from lanterncast.model.world import Action
 from lanterncast.web.operator.metrics import metrics_text
 from lanterncast.web.operator.monitor import Monitor
 from lanterncast.web.operator.outages import SureOutages
@@ -37,6 +38,12 @@ def test_w9_a_node_that_is_restarted_at_once_has_its_own_line_and_cause(run, mon
     wait(monitor, 1, log)
     points = sum(point.relay in dark for point in monitor.mesh.access_points)
     assert lines(monitor, log) == [("Link far to lane cut", 0), (text, points)]
+
+
+def test_w71_a_server_for_viewers_that_is_killed_has_its_line(run, monitor, log):
+    run.events.append((Action("kill"), "outside"))
+    wait(monitor, 0.1, log)
+    assert lines(monitor, log) == [("A server for viewers down", 0)]
 
 
 def test_w9_a_cause_that_comes_after_another_failure_goes_to_its_own(run, monitor, log):

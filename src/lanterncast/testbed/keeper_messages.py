@@ -95,10 +95,11 @@ class Call(_Message, frozen=True):
     number: int
 
 
-class Crashed(_Message, frozen=True):
-    """Launcher to conductor: this role's process has ended by its own fault, and will be started again."""
+class Died(_Message, frozen=True):
+    """Launcher to conductor: this role's process has ended unasked, and will be started again."""
 
     role: str
+    cause: Cause
 
 
 class Replace(_Message, frozen=True):
@@ -116,4 +117,4 @@ class Stop(_Message, frozen=True):
 ToKeeper = Welcome | Taken | Order | Scripted | Chosen | SaveDisk
 FromKeeper = Roster | Obeyed | Changed | Note
 ToLauncher = Call | Replace | Stop
-FromLauncher = Beat | Crashed
+FromLauncher = Beat | Died

@@ -14,6 +14,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from lanterncast.model.hosts import is_loopback
+from lanterncast.model.scenario import Cause
 from lanterncast.net.braid import Braid
 from lanterncast.net.config import Cluster
 from lanterncast.net.processes import STUCK_S
@@ -21,7 +22,7 @@ from lanterncast.testbed.keeper_messages import (
     BEAT_S,
     SILENT_BEATS,
     Call,
-    Crashed,
+    Died,
     FromLauncher,
     Replace,
     ToLauncher,
@@ -49,11 +50,14 @@ class _Launcher:
 
 class Launchers:
     def __init__(
-        self, cluster: Cluster, on_gone: Callable[[Role, str], None], on_crash: Callable[[Role | str], None]
+        self,
+        cluster: Cluster,
+        on_gone: Callable[[Role, str], None],
+        on_death: Callable[[Role | str, Cause], None],
     ) -> None:
-        """`on_gone(role, why)`: nobody should wait for it. `on_crash` gets a role, or a process's name."""
+        """`on_gone(role, why)`: nobody should wait for it. `on_death` gets a role, or a process's name."""
         self._roles = {str(role): role for role in roles_of(cluster)}
-        self._on_gone, self._on_crash = on_gone, on_crash
+        self._on_gone, self._on_death = on_gone, on_death
         self._launchers: set[_Launcher] = set()
 
     def send_all(self, message: ToLauncher) -> None:
@@ -92,8 +96,10 @@ class Launchers:
                     self._give_up(set(launcher.roles) - heard_elsewhere, "its machine has fallen silent")
 
     def _hear(self, launcher: _Launcher, message: FromLauncher) -> None:
-        if isinstance(message, Crashed):
-            self._on_crash(self._roles.get(message.role, message.role))
+        if isinstance(message, Died):
+            # A role's end from outside shows in its nodes, and the recorder's in the record's gap.
+            if message.cause == "crash" or message.role.startswith(SERVERS):
+                self._on_death(self._roles.get(message.role, message.role), message.cause)
             return
         self._give_up(set(message.stopped), "its process has been stopped from outside")
         if not message.call or message.call > launcher.answered:

@@ -44,7 +44,7 @@ def on_this_machine(
     *,
     head_ends: int = 1,
 ) -> Iterator[Cluster]:
-    """Only the front and the viewers' sockets are on `host`. Other ports are free ones, and held."""
+    """Only the front and the viewers' sockets are on `host`. Every port is chosen here, and held."""
     with ExitStack() as held:
 
         def free() -> Address:
@@ -52,10 +52,10 @@ def on_this_machine(
 
         groups = min(shards or shard_count(len(mesh.relays), usable_cores()), len(mesh.relays))
         front = _front(host, port, held)
-        held.enter_context(bind(front))  # or one of the relays may be given it as a free one
+        front_port = held.enter_context(bind(front)).getsockname()[1]
         ports = claim_viewer_ports(front, [site.id for site in mesh.relays], held)
         yield Cluster(
-            front=front,
+            front=Address(host, front_port),
             hub=free(),
             conductor=free(),
             head_end=free(),

@@ -86,7 +86,7 @@ class LiveRun:
             on_event=self._record_event,
             later=self._later,
         )
-        self.launchers = Launchers(cluster, self._give_up_on, self._hear_of_crash)
+        self.launchers = Launchers(cluster, self._give_up_on, self._hear_of_death)
         self.fronts = Fronts(self)
         self.world = self.faults.world
         self._pace = Pace(mesh.radio)
@@ -392,6 +392,7 @@ class LiveRun:
         if role.kind == "head-end":
             self.keepers.send(role, self.source.chosen)
         self.faults.take_roster(role, roster)
+        self._notes.recount_watchers(role)
         self.fronts.look_again()
 
     def _give_up_on(self, role: Role, why: str) -> None:
@@ -401,18 +402,19 @@ class LiveRun:
         else:
             self.keepers.hang_up(role)
 
-    def _hear_of_crash(self, role: Role | str) -> None:
+    def _hear_of_death(self, role: Role | str, cause: Cause) -> None:
         """This news races that of the role's line closing, and even that of its successor joining.
 
         So a role that seems to be in reach is made to join again, and its return is recorded as a crash's.
         """
-        if self.first_frame is None:
+        if self.first_frame is None and cause == "crash":
             self.fail(f"the process of {role} has crashed")
-        elif self.ending:
+        elif self.first_frame is None or self.ending:
             pass
         elif isinstance(role, str):  # It served viewers and had no nodes, so the event names none.
-            log.warning("%6.2f s: %s has crashed", self.faults.at, role)
-            self._record_event(self.frame + 1, Action("kill", self.faults.at), "crash")
+            log.warning("%6.2f s: %s has died (%s)", self.faults.at, role, cause)
+            self._record_event(self.frame + 1, Action("kill", self.faults.at), cause)
+            self.unasked[cause] += 1
         else:
             in_reach = role not in self.faults.out_of_reach
             self.faults.blame_crash(role)
@@ -424,6 +426,7 @@ class LiveRun:
         self.fronts.look_again()
         if self._begun and not self.ending:
             self.faults.lose(role, self._whys.get(role, "its connection has closed"), cause)
+            self._notes.recount_watchers(role)
 
     def _later(self, seconds: float, call: Callable[[], None]) -> None:
         asyncio.get_running_loop().call_later(seconds, lambda: None if self.ending else call())

@@ -22,6 +22,8 @@ class Notes:
         self.served = [0] * len(self._mesh.relays)
         self.served_since = [0] * len(self._mesh.relays)
         self.watching: dict[int, tuple[int, ...]] = {}
+        """By access point. Those of a keeper that is away are left out until it is back."""
+        self._said_watching: dict[int, tuple[int, ...]] = {}
         self.misconfigured: set[int] = set()
         """The relays that stay silent, because their site configuration is not this city's."""
         self.last_leader: int | None = None
@@ -62,7 +64,8 @@ class Notes:
                 self.served_since[relay], self.served[relay] = changes[-1]
             case Watching(relay, position, counts) if role.kind == "relays" and relay in nodes:
                 for point in self._mesh.access_points_at[relay][position : position + 1]:
-                    self._count_watchers(point, counts)
+                    self._said_watching[point] = counts
+                    self._count_watchers(relay)
             case Misconfigured(relay) if role.kind == "relays" and relay in nodes:
                 self.misconfigured.add(relay)
                 log.warning("%s", complaint(self._mesh, relay))
@@ -88,11 +91,22 @@ class Notes:
         for relay in killed.relays:
             if self.served[relay]:
                 self.served_since[relay], self.served[relay] = frame, 0
-            for point in self.watching.keys() & self._mesh.access_points_at[relay]:
-                self._count_watchers(point, (0,) * len(self._mesh.layers))
+            for point in self._mesh.access_points_at[relay]:
+                self._said_watching.pop(point, None)
+            self._count_watchers(relay)
 
-    def _count_watchers(self, access_point: int, counts: tuple[int, ...]) -> None:
-        self._record().real_viewers(self._frame(), access_point, counts)
-        self.watching[access_point] = counts
-        if not any(counts):
-            del self.watching[access_point]
+    def recount_watchers(self, role: Role) -> None:
+        """It has gone out of reach, or come back."""
+        for relay in self._faults.kept[role] if role.kind == "relays" else ():
+            self._count_watchers(relay)
+
+    def _count_watchers(self, relay: int) -> None:
+        node, nobody = self._faults.relays[relay], (0,) * len(self._mesh.layers)
+        is_gone = node.keeper in self._faults.out_of_reach or node.process is State.DEAD
+        for point in self._mesh.access_points_at[relay]:
+            counts = nobody if is_gone else self._said_watching.get(point, nobody)
+            if counts != self.watching.get(point, nobody):
+                self._record().real_viewers(self._frame(), point, counts)
+                self.watching[point] = counts
+                if not any(counts):
+                    del self.watching[point]

@@ -176,8 +176,8 @@ class Supervisor:
         if not part.is_role:
             self._on_failure(failure.reason if failure else f"the process of {part.name} has ended")
         elif not (part.could_not_start(failure) and self._on_failure(why)) and not self._over:
-            if status and cause_of_end(status) == "crash":  # A keeper ends in good order on SIGTERM.
-                self._conductor.send(messages.Crashed(part.name))
+            # Some end in good order on SIGTERM.
+            self._conductor.send(messages.Died(part.name, cause_of_end(status) if status else "outside"))
             self._restart_later(part, why)
             # Its nodes have been sent SIGKILL, but hold their ports and disks until they are gone.
             with one_signal_for_all_children(), suppress(OSError):

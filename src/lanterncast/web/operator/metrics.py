@@ -89,7 +89,7 @@ def _cluster(monitor: Monitor) -> Iterator[Metric]:
     roles = {kind: kinds[kind] for kind in _ROLES}
     yield _metric("roles_out_of_reach", "Shards and keepers of nodes that do not answer.", roles, "kind")
     unasked = {cause: run.unasked.get(cause, 0) for cause in get_args(Cause)}
-    yield _metric("node_failures_total", "Nodes that died or hung with nobody asking.", unasked, "cause")
+    yield _metric("node_failures_total", "Nodes and servers that died or hung unasked.", unasked, "cause")
     yield _metric("links_cut", "Links that are cut.", len(world.cut))
     yield _metric("collisions_total", "Collisions that the air has counted.", run.collisions)
     broken = _numbered(promise.state == "broken" for promise in monitor.promises())

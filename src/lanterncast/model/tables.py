@@ -91,6 +91,11 @@ class _File:
     path: Path | None = None
 
 
+def warm_up() -> None:
+    """pyarrow's first array imports pandas, which in the middle of a run would hold up the caller's loop."""
+    pa.array(np.empty(0))
+
+
 class TableWriter:
     """Writes rows, given in roughly rising frame order, as files that no other `part` will name.
 
@@ -115,8 +120,7 @@ class TableWriter:
         self._lock = threading.Lock()
         self.ends: dict[str, End] = {}
         """Empty until it has been given a row."""
-        # pyarrow's first array imports pandas, which in the middle of a run would hold up the caller's loop.
-        pa.array(np.empty(0))
+        warm_up()
 
     @property
     def unsaved_rows(self) -> int:

@@ -5,6 +5,7 @@ import signal
 from collections.abc import Callable
 from pathlib import Path
 
+from lanterncast.model import tables
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.record import AirWriter
 from lanterncast.net.config import Cluster
@@ -39,6 +40,10 @@ class _Recorder(Replica):
         """Opened at the first frame."""
         self._epoch = 0
         self.told_to_end = asyncio.Event()
+
+    def made(self, run_id: str) -> None:
+        """The air does not run yet. Once it does, it soon waits for a recorder that is still loading."""
+        tables.warm_up()
 
     def played(self) -> None:
         if self._writer is None:

@@ -11,5 +11,5 @@ A stream that shows long fragments at its opening has a timeout of 10 s from its
 
 **Test.** tests/video/test_live_fragments.py. It replaces an expected failure that read a whole fragment without asking whether to wait, which no fix with bounded memory could pass. The tester's script now gets 601 new pictures of 601.
 
-**Cost.** With fragments of over 3 s the first connection still times out, once. Such a stream is dialled again 10 s after it goes silent, not 3 s. After a stall it can stay up to 2 s further behind.
+**Cost.** With fragments of over 3 s the first connection still timed out, once, until E79. Such a stream is dialled again 10 s after it goes silent, not 3 s. After a stall it can stay up to 2 s further behind.
 Two pictures are lost at the end of the first fragment. A sender to `listen:tcp` is paced too, but is still dropped after 3 s of silence.

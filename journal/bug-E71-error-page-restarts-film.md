@@ -8,4 +8,4 @@
 
 **Test.** The second case of `test_e64_…` in tests/video/test_hls_faults.py, which failed without the fix.
 
-**Cost.** A page in JSON or plain text with status 200 still does this.
+**Cost.** A page in JSON or plain text with status 200 still did this, which is E78.

@@ -232,8 +232,19 @@ def test_e59_a_master_may_announce_its_key(tmp_path):
 
 @pytest.mark.parametrize(
     "fault",
-    [(404, {}, ""), *((200, {}, f"{start}<html>Back soon") for start in ("", "\xef\xbb\xbf", "<?xml?>"))],
-    ids=["404", "E71", "E71 with a mark", "E71 as XML"],
+    [
+        (404, {}, ""),
+        *((200, {}, f"{start}<html>Back soon") for start in ("", "\xef\xbb\xbf", "<?xml?>", "<!-- -->")),
+        *((200, {}, page) for page in ('{"error": "busy"}', "Gateway timeout", "", "Busy. " * 30_000)),
+        pytest.param(
+            (200, {}, "Busy".encode("utf-16").decode("latin-1")),
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug E78 is open for these"),
+        ),
+    ],
+    ids=[
+        *("404", "E71", "E71 with a mark", "E71 as XML", "E78 with a comment"),
+        *("E78 as JSON", "E78 as text", "E78 empty", "E78 long", "E78 as UTF-16"),
+    ],
 )
 def test_e64_a_film_goes_on_after_its_server_has_lacked_everything_for_a_moment(tmp_path, fault):
     ffmpeg("-f lavfi -i testsrc=s=160x90:r=30:d=20 -c:v mpeg2video -hls_list_size 0", tmp_path / "v.m3u8")
@@ -326,7 +337,7 @@ def test_e77_a_live_segment_is_awaited_for_what_is_in_hand_or_for_its_own_length
     listed = [f"#EXTINF:{length_s},\ns{at}\n" for at, length_s in enumerate(lengths_s)]
     stream._playlist = lambda _: "#EXT-X-TARGETDURATION:6\n" + "".join(listed[: 5 if clock.now_s else 4])
 
-    def pieces(name, first, end, may_come):
+    def pieces(name, first, end, may_come, *_):
         while name == "s4" and may_come():
             clock.now_s += 0.25
         yield b"G" * (name != "s4")
@@ -339,3 +350,22 @@ def test_e77_a_live_segment_is_awaited_for_what_is_in_hand_or_for_its_own_length
     for name in ("v", "s4"):
         stream._open(name, 0, {}).read(1)
     assert clock.now_s == given_up_s
+
+
+@pytest.mark.parametrize("key", ["sixteen letters.", "0123456789abcdef" * 4 + "\n"], ids=["plain", "hex"])
+def test_e78_a_key_may_be_text(tmp_path, key):
+    (tmp_path / "key").write_text(key)
+    (tmp_path / "key.txt").write_text(f"../key\n{tmp_path}/key\n")
+    write_programme(tmp_path, f"-hls_key_info_file {tmp_path}/key.txt")
+    with site(tmp_path, lambda _: None) as cdn:
+        assert pictures(f"{cdn}/cdn/v.m3u8") == 45
+
+
+def test_e78_media_may_begin_and_go_on_as_text(monkeypatch):
+    def answer(url, first, end):
+        yield from [b"G"] if first else [b"ID", b"3", b"\4\0", b"TAG"]
+        if not first:
+            raise OSError("its server's answer broke off")
+
+    monkeypatch.setattr(web := Downloads(None, 1), "_pieces", answer)
+    assert b"".join(web.pieces("v")) == b"ID3\4\0TAGG"

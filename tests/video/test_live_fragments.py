@@ -100,6 +100,12 @@ def test_e52_the_picture_waits_only_a_fragment_for_sound_that_has_stopped(play):
     assert sum(map(is_new, came)) > 550
 
 
+def as_stream(body):
+    """An answer of no stated length."""
+    chunks = f"{len(body):x}\r\n{body.decode('latin-1')}\r\n0\r\n\r\n"
+    return 200, {"Content-Length": -1, "Transfer-Encoding": "chunked"}, chunks
+
+
 @pytest.mark.parametrize(("options", "timeout_s"), [("", 10), ("+frag_every_frame", 3)])
 def test_e52_only_long_fragments_are_waited_for_longer(tmp_path, options, timeout_s):
     """And E67: a connection that works is not hung up on."""
@@ -108,11 +114,21 @@ def test_e52_only_long_fragments_are_waited_for_longer(tmp_path, options, timeou
 
     def answer(request):
         asked.append(request.path)
-        chunks = f"{len(body):x}\r\n{body.decode('latin-1')}\r\n0\r\n\r\n"
-        return 200, {"Content-Length": -1, "Transfer-Encoding": "chunked"}, chunks
+        return as_stream(body)
 
     with site(tmp_path, answer) as address:
         with (inlet := inlets.Inlet(f"{address}/live")).connection():
             assert len(asked) == 1
         with inlet.connection() as container:
-            assert container.read_timeout == timeout_s
+            assert float(container.read_timeout) == timeout_s
+
+
+def test_e79_the_first_connection_has_the_longer_timeout_too(tmp_path, monkeypatch):
+    """The shorter one is over before any read can begin."""
+    monkeypatch.setattr(inlets, "_TIMEOUTS_S", (300, 0))
+    body = fragmented(tmp_path / "v.mp4", [4, 8, 12, 16], " -qp 0").read_bytes()
+    with (
+        site(tmp_path, lambda _: as_stream(body)) as address,
+        inlets.Inlet(f"{address}/live").connection() as container,
+    ):
+        assert sum(bool(packet.size) for packet in container.demux(video=0)) == 600

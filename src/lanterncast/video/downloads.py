@@ -8,7 +8,6 @@ import string
 import time
 import zlib
 from collections.abc import Callable, Iterator
-from email.message import Message
 from http import HTTPStatus
 from http.client import HTTPException, HTTPResponse
 from http.cookiejar import CookieJar
@@ -20,8 +19,11 @@ RETRY_S, RETRIES = 0.25, 40
 PIECE_BYTES = 2**16
 _GONE = (HTTPStatus.NOT_FOUND, HTTPStatus.GONE, HTTPStatus.FORBIDDEN)
 """Object stores give the last for what they lack."""
-_WEB_PAGE = re.compile(rb"(\xef\xbb\xbf)?\s*<(!doctype html|html|\?xml)", re.IGNORECASE)
-"""Some proxies give one, with status 200, for what they cannot reach."""
+_NO_TEXT = re.compile(rb"[\x00-\x08\x0e-\x1f]")
+
+
+class _TextError(OSError):
+    """Some proxies give text, with status 200, for what they cannot reach."""
 
 
 class Downloads:
@@ -48,19 +50,25 @@ class Downloads:
         return answer.url, data
 
     def pieces(
-        self, url: str, first: int = 0, end: int | None = None, may_come: Callable[[], bool] = lambda: False
+        self,
+        url: str,
+        first: int = 0,
+        end: int | None = None,
+        may_come: Callable[[], bool] = lambda: False,
+        most_text_bytes: int = 0,
     ) -> Iterator[bytes]:
         """As they come. After an error it goes on from the same byte. What the server lacks is empty, but
-        is waited for while it `may_come`."""
+        is waited for while it `may_come`. It lacks what it answers with nothing, or with longer text."""
+        has_begun = False
         for tries_left in reversed(range(RETRIES)):
             try:
-                for piece in self._pieces(url, first, end):
-                    if not first and _WEB_PAGE.match(piece):
-                        raise HTTPError(url, HTTPStatus.NOT_FOUND, "an error page", Message(), None)
-                    first += len(piece)
+                pieces = self._pieces(url, first, end)
+                for piece in pieces if has_begun else _unless_text(pieces, most_text_bytes):
+                    first, has_begun = first + len(piece), True
                     yield piece
             except (OSError, HTTPException) as error:
-                if isinstance(error, HTTPError) and error.code in _GONE and not (tries_left and may_come()):
+                is_gone = isinstance(error, HTTPError) and error.code in _GONE
+                if (is_gone or isinstance(error, _TextError)) and not (tries_left and may_come()):
                     return
                 if not tries_left:
                     raise OSError(f"a part of it cannot be fetched: {error}") from error
@@ -100,6 +108,22 @@ class Downloads:
         except HTTPException:  # Its text may repeat the address.
             raise OSError("its address or its server's answer is malformed") from None
         return answer
+
+
+def _unless_text(pieces: Iterator[bytes], most_bytes: int) -> Iterator[bytes]:
+    """Media of any format, even encrypted, have a byte that is no text among their first few."""
+    held = b""
+    for piece in pieces:
+        held += piece
+        if _NO_TEXT.search(piece):
+            break
+        if len(held) > PIECE_BYTES:
+            raise _TextError
+    else:
+        if not 0 < len(held) <= most_bytes:
+            raise _TextError
+    yield held
+    yield from pieces
 
 
 class PiecesReader:

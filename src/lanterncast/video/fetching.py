@@ -7,6 +7,8 @@ where they are.
 import errno
 import os
 import ssl
+from dataclasses import dataclass
+from typing import cast
 from urllib.parse import urlsplit
 
 import av
@@ -21,8 +23,17 @@ _PERHAPS_A_PLAYLIST = (errno.EIO, av.error.ErrorType.INVALIDDATA.value)
 _RESUME = {"reconnect": "1", "reconnect_delay_max": "1"}
 """A film of known length goes on from the byte at which its connection broke."""
 LONG_FRAGMENT_S = 1
-"""A live MP4 with longer ones is silent between them, so its next connection is waited for as long as an
-opening. PyAV cannot change the timeout of the first."""
+"""A live MP4 with longer ones is silent between them, so it is waited for as long as an opening."""
+
+
+@dataclass
+class _Timeout:
+    """PyAV has no way to set another once a container is open, but takes this one's value at each `demux`."""
+
+    seconds: float
+
+    def __float__(self) -> float:
+        return float(self.seconds)
 
 
 def is_live_mp4(container: InputContainer) -> bool:
@@ -37,7 +48,6 @@ class Fetcher:
         self._url, self._options, self._timeout_s = url, options, timeout_s
         self._roots = ssl.get_default_verify_paths().cafile or next(filter(os.path.isfile, _ROOTS), None)
         self._hls: Hls | None = None
-        self._has_long_fragments = False
 
     def open(self) -> InputContainer:
         place = urlsplit(self._url)
@@ -72,8 +82,9 @@ class Fetcher:
         if self._roots:
             options["ca_file"] = self._roots
         open_s, read_s = self._timeout_s
-        timeout_s = open_s, open_s if self._has_long_fragments else read_s
-        container = av.open(self._url, container_options=options, timeout=timeout_s)
+        reading = _Timeout(read_s)
+        container = av.open(self._url, container_options=options, timeout=(open_s, cast(float, reading)))
         read_so_far_s = (container.duration or 0) / av.time_base
-        self._has_long_fragments = is_live_mp4(container) and read_so_far_s > LONG_FRAGMENT_S
+        if is_live_mp4(container) and read_so_far_s > LONG_FRAGMENT_S:
+            reading.seconds = open_s
         return container

@@ -11,6 +11,7 @@ import threading
 import time
 from collections.abc import Iterator
 from contextlib import suppress
+from functools import partial
 from urllib.error import HTTPError
 
 import av
@@ -31,6 +32,8 @@ PATIENT_SEGMENTS = 4
 POLL_S = 0.5
 OPENING_TRIES = 3
 MAX_PLAYLIST_BYTES = 32 * 2**20
+MAX_TEXT_KEY_BYTES = 66
+"""FFmpeg takes a key's first 16 bytes, so a line of hex digits serves as one."""
 
 _ANY_NAME = {"extension_picky": "0", "allowed_segment_extensions": "ALL"}
 """FFmpeg's rules for names keep a playlist from reading local files, which none can here."""
@@ -186,7 +189,9 @@ class Hls:
         is passed over, unless the stream's own address fails too."""
         first, end = int(options.get("offset", 0)), int(options.get("end_offset", 0)) or None
         name = url.removeprefix(_ENCRYPTED)
-        pieces = self._downloads.pieces(name, first, end, lambda: self._may_come(name, now))
+        is_key = any(name in playlists.keys(track.text) for track in now.tracks.values())
+        may_come = partial(self._may_come, name, now)
+        pieces = self._downloads.pieces(name, first, end, may_come, MAX_TEXT_KEY_BYTES * is_key)
         if url.startswith(_ENCRYPTED):
             pieces = _decrypted(pieces, bytes.fromhex(options["key"]), bytes.fromhex(options["iv"]))
         try:

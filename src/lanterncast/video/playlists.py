@@ -12,6 +12,7 @@ END = "#EXT-X-ENDLIST"
 _LINES = re.compile(r"^[^#\s].*?(?=\s*$)", re.MULTILINE)
 _NAMES = re.compile(_LINES.pattern + r'|(?<=URI=")[^"]+', re.MULTILINE)
 _MEDIA = re.compile(r"^#EXT-X-MEDIA:(.*)", re.MULTILINE)
+_KEYS = re.compile(r'#EXT-X-KEY:.*URI="([^"]+)')
 _ATTRIBUTES = re.compile(r'([A-Z0-9-]+)=(?:"([^"]*)"|([^,\s]*))')
 
 
@@ -54,6 +55,10 @@ def segments(text: str) -> list[str]:
 def names(text: str) -> list[str]:
     """Its keys and initial sections too."""
     return _NAMES.findall(text)
+
+
+def keys(text: str) -> list[str]:
+    return _KEYS.findall(text)
 
 
 def made_absolute(text: str, address: str) -> str:

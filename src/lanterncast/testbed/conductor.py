@@ -21,6 +21,7 @@ from lanterncast.net.config import Address, Cluster
 from lanterncast.net.connections import dial, listen, serve
 from lanterncast.net.processes import first_of
 from lanterncast.testbed.air_messages import CONDUCTOR, Halt, Release
+from lanterncast.testbed.cable_watch import FIRST_DIAL_S
 from lanterncast.testbed.folders import (
     OPEN_ENDED,
     empty_record,
@@ -226,7 +227,9 @@ class Conductor:
             self._released = True
 
     async def _warm_up(self) -> None:
+        """A run without a scenario starts without a cable that is cut, as it does without a machine."""
         live, mesh = self.live, self._mesh
+        next_doubt = mesh.radio.frames(FIRST_DIAL_S)
         while not self.interrupted:
             live.expect_event(live.frame + 1)  # The count may begin with any frame, and an event with it.
             await self._next_frame()
@@ -234,6 +237,9 @@ class Conductor:
             dark = [p.id for p in mesh.access_points if p.relay in reachable and not live.served[p.relay]]
             if live.frame and not dark and live.world.head_end is State.LIVE:
                 return
+            if self._job.open_ended and live.frame >= next_doubt:
+                next_doubt = live.frame + mesh.radio.frames(FIRST_DIAL_S)
+                live.cable_watch.doubt_the_unconnected()
             if live.frame > mesh.radio.frames(COLD_START_S):
                 who = f"{len(dark)} access points, such as {dark[0]!r}, have" if dark else "the mesh has"
                 raise UserError(f"after {COLD_START_S} s of air time, {who} no video")

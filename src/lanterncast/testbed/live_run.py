@@ -95,7 +95,7 @@ class LiveRun:
         self.watching, self.misconfigured = notes.watching, notes.misconfigured
         self.acting = Acting(self.faults, notes, self._running_plan)
         self._ailments = Ailments(self.world)
-        self._cable_watch = CableWatch(cluster, self.faults, self._later)
+        self.cable_watch = CableWatch(cluster, self.faults, self._later)
         self.frame: int = 0
         self.first_frame: int | None = None
         self.commits: deque[Plan] = deque(maxlen=16)
@@ -335,7 +335,7 @@ class LiveRun:
         match message:
             case Cabled(peers) if role.kind == "head-end" and not self.ending:
                 self._ailments.hear(role, message)
-                self._cable_watch.hear(role.number, peers)
+                self.cable_watch.hear(role.number, peers)
             case Cabled() | Seated():
                 self._ailments.hear(role, message)
             case Serving(relay) if role.kind == "relays" and relay in nodes:

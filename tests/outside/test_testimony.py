@@ -1,5 +1,6 @@
 """A real run, and forgeries of what was witnessed in it."""
 
+import gc
 import json
 import shutil
 
@@ -14,8 +15,16 @@ from tests.outside.trial import play
 from tests.outside.verdict import judge_folder
 
 
+@pytest.fixture
+def uncollected():
+    """Z11: the witness runs in this process, and a full collection would make it date a status late."""
+    gc.disable()
+    yield
+    gc.enable()
+
+
 @pytest.mark.real_time
-def test_a_real_run_is_believed_only_as_far_as_its_viewers_agree(tmp_path):
+def test_a_real_run_is_believed_only_as_far_as_its_viewers_agree(tmp_path, uncollected):
     trial = tmp_path / "trial"
     schedule = Schedule(
         {"seconds": 9},

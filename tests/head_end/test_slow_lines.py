@@ -364,15 +364,23 @@ def test_f35_a_line_whose_delay_wanders_widely_keeps_its_layers():
     assert layers_fed(([4] * 12 + [16] * 12 + [28] * 12) * 40) == 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug F45 is open")
-def test_a_standby_does_not_soon_try_again_a_step_that_the_active_one_took_back():
-    standby, layers = Lines(MESH), []
-    for place in range(250):
-        frame, cap = 100 + 4 * place, LEAN if place == 20 else None
-        [(_, feed)] = standby.pass_on(Forward("gateway 0", [feed_of(frame)], cap))
-        standby.hear(Report(0, frame, [], feed_lag=1))
-        layers.append(len(feed.packets))
-    assert max(layers[20:]) < layers[0]
+def test_f45_a_thin_line_settles_though_its_video_goes_round_by_the_standby(tmp_path, monkeypatch):
+    """Only what the active one sends is cut, since on real machines the gateway's reports go round."""
+    mesh = replace(sketch("ga", "hb", gateways="gh", asks=5), layers=DEFAULT_LAYERS)
+    with running(mesh, tmp_path, head_ends=2, clean=False) as city:
+        arrive = city.head_ends._arrive
+
+        def cut(seat, to, message):
+            if seat or to != "gateway 0":
+                arrive(seat, "gateway 2" if (seat, to) == (0, GATEWAY) else to, message)
+
+        monkeypatch.setattr(city.head_ends, "_arrive", cut)
+        city.wait(4)
+        throttle(city, monkeypatch, 3)
+        city.wait(14)
+        for _ in range(16):
+            city.wait(0.5)
+            assert (city.head_ends.active, layers_at(city, "a")) == (0, 3)
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="bug F41 is open for a wide wander")

@@ -54,7 +54,7 @@ class Lines:
         return was_draining and line.step != DRAINING
 
     def capped(self, forward: Forward) -> Forward:
-        return replace(forward, cap=self._lines[forward.gateway].cap)
+        return replace(forward, cap=self._lines[forward.gateway].cap_the_way_round())
 
     def pass_on(self, forward: Forward) -> Iterator[Mail]:
         """For the standby, which knows too little of its line to see that it is full from the start."""
@@ -93,11 +93,13 @@ class _Line:
         self._fed_at = -math.inf
         self._chunks: tuple[bytes, ...] = ()
 
-    @property
-    def cap(self) -> int | None:
-        """The most that may go to its gateway by another way."""
-        if self._queue:
-            return LEAN
+    def cap_the_way_round(self) -> int | None:
+        """The most that the standby may send. That is this step, so that a queue is blamed on the right one.
+
+        The whole feed floods a line at once, so it stops at the first sign of a queue.
+        """
+        if self._queue and self.step == self._whole:
+            self._fall(int(self._fed_at))
         return max(LEAN, self.step) if self.step < self._whole else None
 
     def hear(self, report: Report) -> None:
@@ -160,11 +162,14 @@ class _Line:
             log.warning(
                 "the line to gateway %s is too slow for the video, so it gets fewer layers", self._name
             )
-            self._too_high, self._too_late, self._flooded_until = self.step, lag, frame
-            self._peak = math.inf
-            self._go_to(LEAN, frame)
+            self._too_high, self._too_late = self.step, lag
+            self._fall(frame)
         elif frame - lag < self._flooded_until and lag > min(self._lags) + FLOODED_FRAMES:
             self._go_to(DRAINING, frame)
+
+    def _fall(self, frame: int) -> None:
+        self._flooded_until, self._peak = frame, math.inf
+        self._go_to(LEAN, frame)
 
     def _go_to(self, step: int, frame: int) -> None:
         self.step, self._changed_at, self._prompt_since = step, frame, frame

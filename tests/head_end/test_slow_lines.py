@@ -48,6 +48,14 @@ def throttle(city, monkeypatch, mbps, header_bytes=0):
     monkeypatch.setattr(city.head_ends, "_to_gateway", queue)
 
 
+def lengthen(city, monkeypatch, delay_s):
+    """What the head-ends send to the gateways arrives this much later."""
+    deliver = city.head_ends._to_gateway
+    monkeypatch.setattr(
+        city.head_ends, "_to_gateway", lambda *what: city._agenda.after(delay_s, partial(deliver, *what))
+    )
+
+
 @pytest.mark.parametrize("head_ends", [1, 2])
 @pytest.mark.parametrize(("mbps", "layers"), [(1, 1), (2.4, 3)])
 def test_f24_a_thin_line_carries_the_layers_that_fit(mbps, layers, head_ends, tmp_path, monkeypatch):
@@ -171,10 +179,7 @@ def test_f24_the_layers_return_and_one_that_failed_is_tried_again_after_a_long_w
 def test_t50_leases_grow_for_a_lone_head_end_that_is_far_from_its_gateway(tmp_path, monkeypatch):
     """The switch that brings the longer lease is itself heard late."""
     with running(MESH, tmp_path, clean=False) as city:
-        deliver = city.head_ends._to_gateway
-        monkeypatch.setattr(
-            city.head_ends, "_to_gateway", lambda *what: city._agenda.after(0.3, partial(deliver, *what))
-        )
+        lengthen(city, monkeypatch, 0.3)
         city.wait(3)
         assert not city.dark()
         city.wait(15)  # At first the delay looks like a queue.
@@ -233,10 +238,7 @@ def test_f35_one_cut_is_not_taken_for_wander():
 
 def test_f15_the_stopgap_allows_for_a_slow_line(tmp_path, monkeypatch):
     with running(MESH, tmp_path, clean=False) as city:
-        deliver = city.head_ends._to_gateway
-        monkeypatch.setattr(
-            city.head_ends, "_to_gateway", lambda *what: city._agenda.after(0.3, partial(deliver, *what))
-        )
+        lengthen(city, monkeypatch, 0.3)
         city.wait(5)
         city.do("kill", controllers=["all"], head_end=True)
         city.do("restart", head_end=True)
@@ -335,6 +337,26 @@ def test_f41_a_claim_that_comes_too_late_does_not_take_away_the_allowance_for_it
     assert lags == {28}
 
 
+def claim_lags(lags):
+    """What a gateway reports after each claim. None is a claim that does not come."""
+    collector, reported = Collector(0, 4), []
+    for place, lag in enumerate(lags):
+        frame = 100 + 4 * place
+        if lag is not None:
+            collector.note_claim(Claim(1, 7, frame - lag, stands=False), frame, 30)
+        reported.append(collector.report(frame, frame).claim_lag)
+    return reported
+
+
+def test_f41_the_allowance_outlasts_a_lull_and_the_silence_of_a_line_that_grows_longer():
+    assert min(claim_lags([28] * 25 + [8] * 100 + [None] * 12 + [60] * 9)) == 28
+    assert claim_lags([28] * 25 + [1] * 400)[-1] == 1
+
+
+def test_f41_claims_that_a_cut_held_up_leave_no_allowance():
+    assert claim_lags([1] * 25 + [*range(60, 0, -3), 1])[-1] == 1
+
+
 THIN_WAY_ROUND = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug F42 is open")
 
 
@@ -383,8 +405,7 @@ def test_f45_a_thin_line_settles_though_its_video_goes_round_by_the_standby(tmp_
             assert (city.head_ends.active, layers_at(city, "a")) == (0, 3)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="bug F41 is open for a wide wander")
-def test_a_standby_whose_delay_wanders_widely_causes_few_commits(tmp_path, monkeypatch):
+def test_f41_a_standby_whose_delay_wanders_widely_causes_few_commits(tmp_path, monkeypatch):
     def wandering(deliver):
         def send(seat, *rest):
             one_way_s = 0.075 + 0.225 * abs(city.frame % 400 - 200) / 200

@@ -6,6 +6,6 @@
 
 **Fix.** It gives the present name, and promises an audit only if the next run will find the record.
 
-**Test.** The one that names W66 in tests/testbed/test_moved_records.py. It calls the new function, so it was not seen to fail on the old code.
+**Test.** The one that names W66 in tests/testbed/test_moved_records.py. It goes through the `node` command, and both cases of a moved record fail with the fix reverted.
 
 **Cost.** None.

@@ -1,12 +1,14 @@
 """A record that is moved, or followed by another, while its command goes on."""
 
 import json
+from contextlib import nullcontext
 from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
 
-from lanterncast.cli.node_command import _say_who_audits
+from lanterncast.cli import node_command
+from lanterncast.cli.main import main
 from lanterncast.testbed.folders import make_way_for_record
 from tests.testbed.record_rig import begin_record, with_patch
 from tests.testbed.rig import LEAN, Command, eventually, write_scenario
@@ -84,12 +86,18 @@ def test_the_recorder_finds_the_folder_though_python_has_been_given_a_capability
 
 
 @pytest.mark.parametrize(("name", "is_found"), [("record", True), ("record.1", True), ("kept", False)])
-def test_the_last_line_after_sigterm_names_the_record_where_it_is(tmp_path, ladder, caplog, name, is_found):
+def test_the_last_line_after_sigterm_names_the_record_where_it_is(
+    tmp_path, ladder, caplog, monkeypatch, name, is_found
+):
     """W66."""
+    places = "--air hall --controllers hall --relays hall"
+    assert main(["setup", str(ladder), "--out", str(tmp_path / "cluster"), *places.split()]) == 0
     begin_record(out := tmp_path / "record", ladder)
     make_way_for_record(out) if name == "record.1" else out.rename(tmp_path / name)
     (held := tmp_path / "held").symlink_to(tmp_path / name)
+    monkeypatch.setattr(node_command, "conduct", lambda *_: nullcontext(lambda: Mock(out=out, record=held)))
+    monkeypatch.setattr(node_command.options, "report_without_an_audit", lambda ending: 0)
     with caplog.at_level("INFO"):
-        _say_who_audits(Mock(out=out, record=held))
+        assert main(["node", str(tmp_path / "cluster"), "air", "--out", str(out)]) == 0
     assert f"`lanterncast audit {tmp_path / name}`" in caplog.text
     assert ("the next run will audit" in caplog.text) == is_found

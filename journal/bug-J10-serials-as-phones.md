@@ -9,5 +9,6 @@ Cost: two seven-digit phone numbers after the same capitals would stay too.
 Still open, with an xfail: bare ten-digit ids, most of which could be dialled, are renamed (and that is printed). Keeping
 consecutive runs was considered and not tried, as it would publish an office's block of numbers. The same three ids are serial numbers in one file and
 phone numbers in another, so no rule that reads only the file gets both right. A renamed relay is the smaller harm.
+The converse is open too, with an xfail: a phone number stays among serial numbers of the very same form, most of which could not be dialled.
 
 The tests are in `tests/maps/test_weak_evidence.py`, and name the id.

@@ -202,6 +202,23 @@ def test_g12_serial_numbers_with_letters_stay(imported, ids):
     assert list(imported(sites(*ids))[0].relay_index) == list(ids)
 
 
+@pytest.mark.parametrize("mark", ["", "-"])
+def test_g13_nor_does_a_series_outvote_a_phone_of_its_own_form(imported, mark):
+    serials = [f"ubnt{mark}{digits}" for digits in ("0000000001", "0000000002", "0000000003", "4567890123")]
+    ids = list(imported(sites(*serials, f"anna{mark}2125550123"))[0].relay_index)
+    assert ids == [*serials, "site-1"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="J10: nothing tells it from the serial numbers")
+def test_a_phone_among_serial_numbers_of_the_very_same_form_is_replaced(imported):
+    assert "2125550123" not in imported(sites("0000000001", "0000000002", "2125550123"))[0].relay_index
+
+
+def test_g13_serial_numbers_after_different_names_still_vote_together(imported):
+    ids = ["oak-0000000001", "elm-1000000002", "ash-4567890123"]
+    assert list(imported(sites(*ids))[0].relay_index) == ids
+
+
 def test_g13_serial_numbers_after_a_word_do_not_outvote_a_phone(imported):
     serials = [f"ubnt000000000{n}" for n in range(3)]
     ids = list(imported(sites(*serials, "2125550123"))[0].relay_index)

@@ -47,13 +47,27 @@ def contacts_among(ids: Collection[str]) -> set[str]:
 
 
 def _dialled(texts: dict[str, str], kind: re.Pattern[str]) -> set[str]:
-    """Ungrouped digits are serial numbers, unless most runs of that kind and length could be dialled."""
-    runs = {name: kind.findall(text) for name, text in texts.items()}
-    votes = {12: -sum(bool(_HEX.search(text)) for text in texts.values())}
-    for digits in (digits for each in runs.values() for digits in each):
-        votes[len(digits)] = votes.get(len(digits), 0) + (1 if _DIALLED.fullmatch(digits) else -1)
+    """Ungrouped digits are serial numbers, unless most runs of that kind and length could be dialled.
+
+    Those that follow the same text are a series, which must not outvote the rest, so each also votes apart.
+    """
+    runs = [
+        (name, text[: run.start()], run[0]) for name, text in texts.items() for run in kind.finditer(text)
+    ]
+    uses = Counter(before for _, before, _ in runs)
+    macs = sum(bool(_HEX.search(text)) for text in texts.values())
+    together, apart = Counter[int](), Counter[tuple[str | None, int]]()
+    dialled = []
+    for name, before, digits in runs:
+        series, vote = before if uses[before] > 1 else None, 1 if _DIALLED.fullmatch(digits) else -1
+        together[len(digits)] += vote
+        apart[series, len(digits)] += vote
+        if vote > 0:
+            dialled.append((name, series, len(digits)))
     return {
-        name for name in texts if any(_DIALLED.fullmatch(run) and votes[len(run)] > 0 for run in runs[name])
+        name
+        for name, series, length in dialled
+        if max(together[length], apart[series, length]) > (macs if length == 12 else 0)
     }
 
 

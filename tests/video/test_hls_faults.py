@@ -1,5 +1,6 @@
 """An HLS server that fails for a while, or for one of its files."""
 
+import re
 import threading
 from collections import Counter
 from contextlib import closing
@@ -9,7 +10,7 @@ from types import SimpleNamespace
 import pytest
 
 from lanterncast.model.errors import UserError
-from lanterncast.video import downloads, hls, hls_tracks
+from lanterncast.video import downloads, hls, hls_tracks, playlists
 from lanterncast.video.downloads import Downloads
 from lanterncast.video.inlets import Inlet
 from lanterncast.video.sources import check_source
@@ -369,3 +370,49 @@ def test_e78_media_may_begin_and_go_on_as_text(monkeypatch):
 
     monkeypatch.setattr(web := Downloads(None, 1), "_pieces", answer)
     assert b"".join(web.pieces("v")) == b"ID3\4\0TAGG"
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        "-hls_key_info_file {}/key.txt",
+        "-hls_flags single_file",
+        "-hls_segment_type fmp4",
+        "-hls_segment_type fmp4 -hls_flags single_file",
+    ],
+)
+def test_e81_only_the_newest_of_a_live_playlist_is_kept_and_it_plays_the_same(tmp_path, monkeypatch, options):
+    """It grows by one at each fetch."""
+    monkeypatch.setattr(hls, "time", SimpleNamespace(monotonic=lambda: 0, sleep=lambda _: None))
+    (tmp_path / "key").write_bytes(bytes(range(16)))
+    (tmp_path / "key.txt").write_text(f"key\n{tmp_path}/key\n")
+    film = "-f lavfi -i testsrc=s=160x90:r=30:d=16 -c:v mpeg2video -g 30 -hls_time 1 -hls_list_size 0"
+    ffmpeg(film, options.format(tmp_path), path := tmp_path / "v.m3u8")
+    head, *parts = re.sub(r"(DURATION:|EXTINF:)[\d.]+", r"\g<1>0", path.read_text()).split("#EXTINF")
+
+    def played(kept):
+        monkeypatch.setattr(hls, "KEPT_SEGMENTS", kept, raising=False)
+        lists = ((200, {}, "#EXTINF".join([head, *parts[:edge]])) for edge in count(8))
+        with (
+            site(tmp_path, lambda asked: asked.path == "/v.m3u8" and next(lists)) as cdn,
+            (inlet := Inlet(f"{cdn}/v.m3u8")).connection() as container,
+        ):
+            listed = inlet._fetcher._hls._live[0].text.count("#EXTINF")
+            return listed, [bytes(packet) for packet in container.demux() if packet.size]
+
+    (listed, packets), (_, whole) = played(6), played(100)
+    assert packets == whole and len(whole) == 11 * 30
+    assert listed == 6
+
+
+def test_e81_what_dropped_segments_said_of_later_ones_is_kept():
+    key, part = '#EXT-X-KEY:METHOD=AES-128,URI="{}"\n'.format, "#EXTINF:2,\n#EXT-X-BYTERANGE:{}\ns\n".format
+    start, mapped = "#EXTM3U\n#EXT-X-TARGETDURATION:2\n", '#EXT-X-MAP:URI="init"\n'
+    text = (
+        f"{start}{key(0)}{part('9@0')}{key(1)}{mapped}{part(9)}{key(2)}{part('9@18')}{key(3)}{part('9@27')}"
+    )
+    assert playlists.newest(text, 1) == (
+        f"{start}#EXT-X-MEDIA-SEQUENCE:3\n{key(1)}{mapped}{key(2)}{key(3)}{part('9@27')}"
+    )
+    assert playlists.newest(text, 3) == text  # The second has no offset of its own.
+    assert playlists.newest(text, 4) == text

@@ -17,7 +17,7 @@ import av
 from av.container import InputContainer
 
 from lanterncast.model.shows import Shows
-from lanterncast.video.inlets import Inlet
+from lanterncast.video.inlets import Inlet, packets
 from lanterncast.video.media import Moment, Sound
 from lanterncast.video.pattern import slate
 from lanterncast.video.picture import PICTURES_PER_S
@@ -48,6 +48,8 @@ class FileSource:
         """The second is known from the first moment on."""
         self._measured: tuple[object, float] = (None, 0.0)
         """The file's size and stated length, and its true length."""
+        self._is_still = False
+        """It is a backup of one picture, however long that lasts, and no sound."""
         self._inlet, self._size, self._is_backup, self._patience_s = Inlet(path), size, is_backup, patience_s
         self._reader = ThreadPoolExecutor(1, "source")
         self._ahead: deque[Future[_Read]] = deque()
@@ -120,10 +122,12 @@ class FileSource:
                 self._inlet.connection() as container,
             ):
                 self.lap_ticks = math.floor(self._length_s(container) * PICTURES_PER_S + 0.25)
-                tick = tick % self.lap_ticks if self.lap_ticks >= SHORT_LAP_MOMENTS else 0
+                is_long = self.lap_ticks >= SHORT_LAP_MOMENTS and not self._is_still
+                tick = tick % self.lap_ticks if is_long else 0
                 lap = self._lap(container, tick)
                 opening += islice(lap, 2)
-                if self._is_backup and not tick and len(opening) == 1 and isinstance(opening[0], Moment):
+                is_slate = self._is_backup and not tick and (self._is_still or len(opening) == 1)
+                if is_slate and opening and isinstance(opening[0], Moment):
                     yield from repeat(Moment(opening[0].picture, None, Shows.SLATE))
                 yield from opening
                 for moment in lap:
@@ -137,9 +141,15 @@ class FileSource:
 
     def _length_s(self, container: InputContainer) -> float:
         if self._measured[0] != (stated := (container.size, container.duration)):
+            self._is_still = self._is_backup and self._has_one_packet()
             with self._inlet.connection() as again:
                 self._measured = (stated, length_s(again, Tracks(again, self._size, is_feed=False).streams))
         return self._measured[1]
+
+    def _has_one_packet(self) -> bool:
+        with self._inlet.connection() as again:
+            read = packets(again, Tracks(again, self._size, is_feed=False).streams)
+            return len(list(islice((packet for packet in read if packet.size), 2))) == 1
 
     def _lap(self, container: InputContainer, first_tick: int) -> Iterator[Moment | Sound]:
         start_s = (container.start_time or 0) / av.time_base + first_tick / PICTURES_PER_S

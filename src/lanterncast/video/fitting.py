@@ -13,6 +13,8 @@ from lanterncast.video.pattern import Picture
 from lanterncast.video.sizes import Size
 
 _TRANSPOSE = ("transpose", "cclock_flip")
+_ON_BLACK = [("format", "gbrap"), ("premultiply", "inplace=1"), ("setparams", "alpha_mode=straight")]
+"""The last keeps the scaler from undoing it."""
 _BT_709, _UNSTATED = 1, 2
 """Their numbers in `colorspace`."""
 
@@ -68,6 +70,7 @@ class Fitter:
         sides = (min(width, height * shape), min(height, width / shape))
         inner = ":".join(str(max(2, 2 * round(side / 2))) for side in sides)
         steps = [
+            *(_ON_BLACK if not self._peak_nits and _is_partly_transparent(frame) else []),
             *turns,
             *([("scale", inner), *hdr.tone_mapping(frame, self._peak_nits)] if self._peak_nits else []),
             ("scale", f"{inner}:out_color_matrix=bt709:out_range=tv"),
@@ -75,6 +78,14 @@ class Fitter:
             ("pad", f"{width}:{height}:-1:-1"),
         ]
         return _graph(frame, steps)
+
+
+def _is_partly_transparent(frame: av.VideoFrame) -> bool:
+    """Some screen recorders leave the channel at zero, and mean nothing by it."""
+    if not (frame.format.has_palette or any(each.is_alpha for each in frame.format.components)):
+        return False
+    alpha = frame.to_ndarray(format="rgba")[..., 3]
+    return bool(alpha.any() and alpha.min() < 0xFF)
 
 
 def _turns(frame: av.VideoFrame) -> list[tuple[str, str]]:

@@ -29,6 +29,8 @@ FIRST_SEGMENTS, LATER_SEGMENTS = 2, 3
 """How many new ones a live playlist must have to be joined, and joined again. FFmpeg begins three back."""
 PATIENT_SEGMENTS = 4
 """A live playlist that has not grown for so long has stopped."""
+KEPT_SEGMENTS = 2000
+"""Of a live playlist. Some list days of them, and going through those at each reload holds up the air."""
 POLL_S = 0.5
 OPENING_TRIES = 3
 MAX_PLAYLIST_BYTES = 32 * 2**20
@@ -106,7 +108,7 @@ class Hls:
         if now.tracks and url not in now.roles:
             now.last_asked = url.removeprefix(_ENCRYPTED)
             pieces, owners = self._segment(url, options, now), now.owners(now.last_asked)
-            for owner in owners:
+            for owner in (track for track in owners if track.live):
                 owner.ask(now.last_asked, time.monotonic())
             if any("#EXT-X-MAP" in track.text for track in owners):
                 pieces = made_whole(pieces)
@@ -182,7 +184,8 @@ class Hls:
         place, data = self._downloads.whole(url, b"#EXTM3U", MAX_PLAYLIST_BYTES)
         if data is None:
             raise NoPlaylistError("it is neither a video nor an HLS playlist")
-        return playlists.made_absolute(data.decode(errors="replace"), place)
+        text = data.decode(errors="replace")
+        return playlists.made_absolute(text if END in text else playlists.newest(text, KEPT_SEGMENTS), place)
 
     def _segment(self, url: str, options: dict[str, str], now: Connection) -> Iterator[bytes]:
         """Or a key. The options are those that FFmpeg would give its own protocols. One that cannot be had

@@ -61,6 +61,28 @@ def keys(text: str) -> list[str]:
     return _KEYS.findall(text)
 
 
+def newest(text: str, count: int) -> str:
+    """Only its last segments, with what the tags before them say of them."""
+    at = len(text)
+    for _ in range(count + 1):
+        if (at := text.rfind("\n#EXTINF", 0, at)) < 0:
+            return text
+    if not (last := _LINES.search(text, at)):
+        return text
+    dropped, kept = text[: last.end()], text[last.end() :]
+    if (part := re.search(r"#EXT-X-BYTERANGE:(.*)", kept)) and "@" not in part[1]:
+        return text  # Its place follows from all those before it.
+    mapped, keyed = dropped.rfind("#EXT-X-MAP"), dropped.rfind("#EXT-X-KEY")
+    lasting = sorted({dropped.rfind("#EXT-X-KEY", 0, max(mapped, 0)), mapped, keyed} - {-1})
+    lines = [
+        "#EXTM3U",
+        f"#EXT-X-TARGETDURATION:{number(text, 'TARGETDURATION')}",
+        f"#EXT-X-MEDIA-SEQUENCE:{edge_of(dropped)}",
+        *(dropped[at : dropped.index("\n", at)] for at in lasting),
+    ]
+    return "\n".join(lines) + kept
+
+
 def made_absolute(text: str, address: str) -> str:
     return _NAMES.sub(lambda name: urljoin(address, name[0]), text)
 

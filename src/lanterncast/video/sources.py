@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Protocol
 
 import av
+from av.stream import Disposition
 
 from lanterncast.model.errors import UserError
 from lanterncast.model.shows import MAX_SOURCES, SOURCE_DOWN_S, Shows
@@ -104,6 +105,8 @@ def _check_pictures(video: str) -> None:
             tracks = Tracks(container, Size(160, 90), is_feed=is_live(video))
             if not tracks.manner.has_picture:
                 raise UserError(f"{name_of(video)}: has no video")
+            if tracks.streams[0].disposition & Disposition.dependent:
+                raise UserError(f"{name_of(video)}: this picture is stored in tiles; save it as PNG or JPEG")
             if not tracks.gives_a_picture(MAX_CHECKED_PACKETS):
                 raise UserError(f"{name_of(video)}: no picture in it can be decoded")
     except (av.FFmpegError, ValueError, OSError) as error:

@@ -49,6 +49,7 @@ REAL_TIME = 0.98
 
 _LOOK_S = 0.05
 _REMIND_S = 10
+_LINGER_WALL_S = 3
 
 log = logging.getLogger(__name__)
 
@@ -265,16 +266,28 @@ class Conductor:
             while is_due():
                 yield live.acting.resolve(events.popleft())
 
+        is_cut_short = False
         while live.frame < last_frame + linger:
             if self.interrupted:
                 events.clear()
-                last_frame = min(last_frame, max(live.frame - linger, first_frame))
+                if not is_cut_short and live.long_dark_after(live.frame - linger):
+                    await self._linger(linger)
+                is_cut_short, last_frame = True, min(last_frame, max(live.frame - linger, first_frame))
             elif is_due():
                 live.faults.carry_out(due())
             live.expect_event(next_due())
             await self._next_frame()
         live.record.stop_counting(last_frame)
         self.ran_out = self._job.open_ended and not self.interrupted
+
+    async def _linger(self, frames: int) -> None:
+        """The last frames of a run are not counted, so an interrupt would cut an outage short."""
+        live, until = self.live, self.live.frame + frames
+        live.expect_event(None)
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_LINGER_WALL_S):
+                while live.frame < until:
+                    await self._next_frame()
 
     async def _watch_air(self) -> None:
         live, frame, running_s, stuck_s, said_slow = self.live, 0, 0, 0, False

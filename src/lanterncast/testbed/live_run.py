@@ -93,6 +93,7 @@ class LiveRun:
         self._notes = notes = Notes(self.faults, lambda: self.record, lambda: self.frame)
         self.served, self.served_since = notes.served, notes.served_since
         self.watching, self.misconfigured = notes.watching, notes.misconfigured
+        self.long_dark_after = notes.long_dark_after
         self.acting = Acting(self.faults, notes, self._running_plan)
         self._ailments = Ailments(self.world)
         self.cable_watch = CableWatch(cluster, self.faults, self._later)

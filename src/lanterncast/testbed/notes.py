@@ -3,6 +3,7 @@
 import logging
 from collections.abc import Callable
 
+from lanterncast.audit.outages import MAX_OUTAGE_S
 from lanterncast.model.record import RecordWriter
 from lanterncast.model.world import Action, State
 from lanterncast.net.reporting import Active, Leading, Misconfigured, Served, StoreWaits, Watching
@@ -21,6 +22,7 @@ class Notes:
         self._record, self._frame = record, frame
         self.served = [0] * len(self._mesh.relays)
         self.served_since = [0] * len(self._mesh.relays)
+        self._long_dark_until = 0
         self.watching: dict[int, tuple[int, ...]] = {}
         """By access point. Those of a keeper that is away are left out until it is back."""
         self._said_watching: dict[int, tuple[int, ...]] = {}
@@ -55,13 +57,27 @@ class Notes:
     def _is_present(self, controller: int) -> bool:
         return self._world.controllers[controller] is State.LIVE and controller not in self._world.isolated
 
+    def long_dark_after(self, frame: int) -> bool:
+        """Whether a reachable relay may have been dark for longer than is promised, at some later frame."""
+        now = self._frame()
+        return self._long_dark_until > frame or any(
+            self._is_long_dark(r, now) for r in self._world.reachable()
+        )
+
+    def _is_long_dark(self, relay: int, frame: int) -> bool:
+        since = self.served_since[relay]
+        return since > 0 and not self.served[relay] and frame - since >= self._mesh.radio.frames(MAX_OUTAGE_S)
+
     def hear(self, role: Role, message: FromKeeper, *, ending: bool) -> None:
         """Any other kind of message is passed over."""
         nodes = self._faults.kept[role]
         match message:
             case Served(relay, changes) if changes and role.kind == "relays" and relay in nodes:
                 self._record().served.add([(frame, relay, layers) for frame, layers in changes])
-                self.served_since[relay], self.served[relay] = changes[-1]
+                for frame, layers in changes:
+                    if self._is_long_dark(relay, frame):
+                        self._long_dark_until = max(self._long_dark_until, frame)
+                    self.served_since[relay], self.served[relay] = frame, layers
             case Watching(relay, position, counts) if role.kind == "relays" and relay in nodes:
                 for point in self._mesh.access_points_at[relay][position : position + 1]:
                     self._said_watching[point] = counts

@@ -38,7 +38,7 @@ function askForCredential() {
   });
 }
 
-/** Sends scenario events, or a choice of source, in turn, and stops at the first that is refused. */
+/** Sends scenario events, or a choice of source, in turn. One that cannot be carried out holds up no other. */
 async function send(event, ...rest) {
   const headers = { "Content-Type": "application/json" };
   if (credential) headers.Authorization = `Bearer ${credential}`;
@@ -52,8 +52,10 @@ async function send(event, ...rest) {
     if (credential) toast("That is not the page’s credential.");
     credential = await askForCredential();
     if (credential) await send(event, ...rest);
-  } else if (!response.ok) toast(await response.text());
-  else if (rest.length) await send(...rest);
+  } else {
+    if (!response.ok) toast(await response.text());
+    if (rest.length && (response.ok || response.status === 400)) await send(...rest);
+  }
 }
 
 const positionOf = (items, name) => items.findIndex(({ id }) => id === name);

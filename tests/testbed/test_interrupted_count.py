@@ -1,0 +1,26 @@
+"""Where an interrupt ends the count, with a conductor that has no processes and no clock."""
+
+import asyncio
+
+import pytest
+
+from lanterncast.net.reporting import Served
+from lanterncast.testbed.roles import Role
+from tests.testbed.test_real_cuts import Staged
+
+INTERRUPT, LINGER = 1000, 120
+
+
+@pytest.mark.parametrize(
+    ("changes", "counts_all"),
+    [([(660, 0)], True), ([(600, 0), (950, 1)], True), ([(500, 0), (850, 1)], False), ([(800, 0)], False)],
+    ids=["goes on", "has just ended", "ended earlier", "is short"],
+)
+def test_w74_an_interrupt_cuts_no_long_outage_short(ladder, monkeypatch, changes, counts_all):
+    monkeypatch.setattr("lanterncast.testbed.conductor._LINGER_WALL_S", None)
+    run = Staged(ladder, monkeypatch)
+    run.run_for(INTERRUPT)
+    run.live._hear_keeper(Role("relays"), Served(1, [(50, 1), *changes]))
+    run.conductor.interrupt(suspend=False)
+    asyncio.run(run.conductor._count(100))
+    run.live.record.stop_counting.assert_called_once_with(INTERRUPT if counts_all else INTERRUPT - LINGER)

@@ -11,6 +11,7 @@ from lanterncast.model.record import RecordWriter
 from lanterncast.model.scenario import Event
 from lanterncast.model.world import State
 from lanterncast.net.reporting import Served, Watching
+from lanterncast.testbed.air_messages import Began, Recorded
 from lanterncast.testbed.keeper_messages import Changed, Died, Obeyed, Roster
 from lanterncast.testbed.live_run import LiveRun
 from lanterncast.web.operator.run import Ailment
@@ -100,3 +101,24 @@ def test_w24_the_operators_choice_of_source_is_on_record(city, tmp_path):  # noq
     asyncio.run(story())
     lines = map(json.loads, (tmp_path / "record" / "sources.jsonl").read_text().splitlines())
     assert list(lines) == [{"frame": 7, "source": 1, "chosen": chosen} for chosen in (2, None)]
+
+
+@pytest.mark.parametrize("back_after", [0, 500])
+@pytest.mark.parametrize("cause", ["outside", "crash"])
+def test_w69_a_keeper_whose_line_closes_before_its_end_is_known_has_failed_once(city, cause, back_after):  # noqa: F811
+    async def story():
+        live, _ = await recording(city)
+        live._begun, live.keepers.hang_up = True, Mock()
+        live._lose(KEEPER)
+        await asyncio.sleep(0)
+        assert [(action.do, why) for action, why in live.take_events()] == [("pause", "outside")]
+        live.launchers._hear(None, Died(str(KEEPER), cause))
+        if back_after:
+            live._begin_frame(Began(live.frame + back_after, 0, 0, Recorded(0, 0, 0)))
+            assert live.unasked == {cause: 1}
+        live._hear_keeper(KEEPER, Roster({}, {}, 0, 0))
+        await asyncio.sleep(0)
+        assert ("kill", cause) in [(action.do, why) for action, why in live.take_events()]
+        assert live.unasked == {cause: 1}
+
+    asyncio.run(story())

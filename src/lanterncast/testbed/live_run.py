@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import socket
-from collections import Counter, deque
+from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 from functools import cached_property
 
@@ -34,6 +34,7 @@ from lanterncast.testbed import air_messages as air
 from lanterncast.testbed.acting import Acting
 from lanterncast.testbed.ailments import Ailments
 from lanterncast.testbed.cable_watch import CableWatch
+from lanterncast.testbed.failure_count import FailureCount
 from lanterncast.testbed.faults import Faults
 from lanterncast.testbed.followers import STALL_S
 from lanterncast.testbed.fronts import Fronts
@@ -110,9 +111,9 @@ class LiveRun:
         """Set by each frame."""
         self.failure: str | None = None
         """Why the run cannot go on."""
-        self.unasked = Counter[Cause]()
+        self._failures = FailureCount(mesh.radio)
+        self.unasked = self._failures.by_cause
         """How many nodes have been killed or paused with nobody asking, by cause."""
-        self._paused_by: dict[tuple[str, int], Cause | None] = {}
         self.restarts: Sequence[float] = ()
         self.ending = self.halted = False
         self.can_do_without: Callable[[Sequence[Role]], bool] = lambda roles: False
@@ -303,6 +304,7 @@ class LiveRun:
                 max(self.frame + 1 - self.first_frame, 0) * self._mesh.radio.frame_ms / 1000, 4
             )
         self.faults.in_force(began.frame, began.applied)
+        self._failures.begin_frame(began.frame)
         self.record.pace(began.frame, began.wall_s)
         self._pace.hear(began.frame, began.wall_s)
         self._allow_frames()
@@ -314,22 +316,9 @@ class LiveRun:
         self._untaken_events.append((action, cause))
         if action.relays:
             self.fronts.look_again()
-        self._count_failures(action, cause)
+        self._failures.hear(frame, action.do, self.faults.named(action), cause)
         if action.do == "kill":
             self._notes.forget(frame, action)
-
-    def _count_failures(self, action: Action, cause: Cause | None) -> None:
-        """One that hangs, or whose keeper crashes, is on record as paused and then as killed."""
-        for node in (
-            (kind, n) for kind in ("relays", "controllers", "head_ends") for n in getattr(action, kind)
-        ):
-            if action.do == "pause":
-                self._paused_by[node] = cause
-            goes_on = action.do == "kill" and self._paused_by.get(node) == cause
-            if cause and action.do in ("kill", "pause") and not goes_on:
-                self.unasked[cause] += 1
-            if action.do in ("kill", "resume"):
-                self._paused_by.pop(node, None)
 
     def _hear_keeper(self, role: Role, message: FromKeeper) -> None:
         nodes = self.faults.kept[role]

@@ -51,3 +51,9 @@ def test_an_added_field_is_no_misspelling_of_one_that_its_verb_does_not_read(tmp
     """W10."""
     text = '{"seconds": 5}\n{"at": 1, "do": "kill", "relays": ["a1"], "date": "Friday"}'
     assert parse_scenario(text, load_mesh(write_ladder(tmp_path))).events
+
+
+@pytest.mark.parametrize("word", ["", "0", "every"])
+def test_e86_a_word_that_names_no_cable_is_refused(tmp_path, word):
+    with pytest.raises(UserError, match="is not 'all'"):
+        parse_action({"do": "cut", "cables": [word]}, load_mesh(write_ladder(tmp_path)), 3, 1)

@@ -212,7 +212,8 @@ def _unknown_head_ends(event: Event, mesh: Mesh, head_ends: int) -> Iterator[str
             yield f"head-end {who!r} is not 0, 1, 'active', 'standby' or 'all'{one}"
     gateways = [mesh.relays[relay].id for relay in mesh.gateways]
     for ends in event.cables or ():
-        if ends != "all" and not (ends[0] in seats and ends[1] != ends[0] and ends[1] in (*gateways, *seats)):
+        seat, to = (None, None) if isinstance(ends, str) else ends
+        if ends != "all" and not (seat in seats and to != seat and to in (*gateways, *seats)):
             yield f"cable {ends!r} is not 'all', or a head-end's number with a gateway or the other head-end"
 
 

@@ -11,4 +11,4 @@ The handshake's first wait was 0.5 s too, though it takes two round trips, so a 
 
 **Cost.** Up to about four sockets for each silent peer, in place of one. Such a line takes three round trips to connect, and its lease must then be lengthened, so a launch is slow.
 
-**Left as it was.** The store's own questions between controllers, and a relay's line to its shard, still give up after 0.5 s. The store's elections and the air's frames need far shorter round trips than that.
+**Left as it was.** The store's own questions between controllers, and a relay's line to its shard, still give up after 0.5 s, which is [T84](bug-T84-far-controllers-never-connect.md). The store's elections and the air's frames need far shorter round trips than that.

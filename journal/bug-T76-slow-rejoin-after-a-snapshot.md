@@ -10,6 +10,13 @@ a newcomer's snapshot often holds that proposal already, so it never sees it app
 
 **What it costs.** That controller cannot lead meanwhile. Its disk probably counts toward no commit either, so the loss of another would hold up repairs; that was not tried. No commit is at risk.
 
-**Not tried.** No fix was. Never replacing the member would cap the wait at 6 s, and lengthen the commoner one of 2.6 s. Starting the same member again on its own data should cure it, but the store's safety rests on never reading a member's data again.
+**Tried,** with 14 restarts each, on real processes. As it is, after 1,100 commits, 7 took over 2 s, and 6 of those about 12 s.
+
+- With `--snapshot-count=100000` all took under 0.9 s, and with 20 the fault shows after 30 commits. So the snapshot is the cause. But a larger count only puts it off, while every member keeps that many plans in memory, and a newcomer must replay them.
+- Replacing the member after 0.25 s, and doubling that, still left 6 restarts of 2 to 9.9 s. It would also end members that are only slow, on a busy machine.
+
+Neither was kept.
+
+**Not tried.** Never replacing the member would cap the wait at 6 s, and lengthen that of 2.6 s. Starting the same member again on its own data should cure it, but the store's safety rests on never reading a member's data again.
 
 **Test.** The expected failure in tests/store/test_long_logs.py.

@@ -208,8 +208,7 @@ def test_messages_of_any_size_cross_the_network_whole_and_unreadable():
     assert len(on_the_wire) > 2 * sum(map(len, messages)) and b"lantern" not in on_the_wire
 
 
-def test_a_line_with_a_long_round_trip_can_be_dialled(monkeypatch):
-    """Bug T72."""
+def dial_across_a_long_line(dialler, monkeypatch):
     monkeypatch.setattr(connections, "DEAD_PEER_S", 30)
 
     async def story():
@@ -223,10 +222,20 @@ def test_a_line_with_a_long_round_trip_can_be_dialled(monkeypatch):
         monkeypatch.setattr(loop, "sock_connect", far_away)
         listener = listen(Address(FAR, 0))
         server = asyncio.create_task(serve(listener, "secret", lambda *_: asyncio.sleep(0)))
-        (await asyncio.wait_for(dial(Address(*listener.getsockname()), "secret", "gateway"), 30)).close()
+        (await asyncio.wait_for(dialler(Address(*listener.getsockname()), "secret", "gateway"), 30)).close()
         server.cancel()
 
     asyncio.run(story())
+
+
+def test_a_line_with_a_long_round_trip_can_be_dialled(monkeypatch):
+    """Bug T72."""
+    dial_across_a_long_line(dial, monkeypatch)
+
+
+@pytest.mark.xfail(reason="bug T84 is open")
+def test_a_controller_can_dial_another_across_a_long_line(monkeypatch):
+    dial_across_a_long_line(dial_once, monkeypatch)
 
 
 def test_t72_refusals_are_paced_while_an_older_try_is_silent(monkeypatch):

@@ -66,6 +66,10 @@ class Timeline:
         self._tick: int | None = None
         self._last_tick, self._wait_ticks = -math.inf, 0
         self._in_hand_s: deque[float] = deque(maxlen=STANDING_TICKS)
+        self._sound_put_off_s = 0.0
+        """How much later than its stamps say it is played, because it came too late."""
+        self._have_parted = False
+        """One track has led by too much. To wait for the other would only bring on the next skip."""
 
     @property
     def is_over(self) -> bool:
@@ -123,21 +127,37 @@ class Timeline:
     def place(self, is_sound: bool, stamp_s: float | None, length_s: float) -> float:
         """When a track's next piece is played, counted from the first piece of either."""
         track, other = (self._audio, self._video) if is_sound else (self._video, self._audio)
+        origin_s = track.origin_s
         time_s, before_s = self._time_of(track, other, stamp_s), track.end_s
+        if track.origin_s != origin_s:
+            self._sound_put_off_s = 0
         follows = abs(time_s - before_s) <= (SOUND_DRIFT_S if is_sound else MAX_SKEW_S)
         if is_sound and follows:
             time_s = before_s
         late_s = -math.inf if self._tick is None else self._tick / PICTURES_PER_S - time_s
         unnoticed_s = (1 / SAMPLES_PER_S) if is_sound else (1 / PICTURES_PER_S)
-        if is_sound and late_s > MAX_SKEW_S and track.origin_s is not None:  # Better out of step than silent.
-            track.origin_s, time_s = track.origin_s - late_s, time_s + late_s
-        elif self._manner.is_live and follows and unnoticed_s < late_s <= MAX_SKEW_S:
+        self._have_parted = self._have_parted and abs(time_s - other.last_s) > MAX_SKEW_S
+        if late_s > (0 if self._have_parted else MAX_SKEW_S):
+            time_s += self._put_off_sound(late_s) if is_sound else 0  # Better out of step than silent.
+        elif self._manner.is_live and follows and unnoticed_s < late_s:
             self._wait_ticks = max(self._wait_ticks, _tick_of(late_s + CUSHION_S))
+        elif self._manner.is_live and is_sound and 0 < min(self._sound_put_off_s, STANDING_S) <= -late_s:
+            self._sounds.clear()  # It is catching up.
+            time_s += self._put_off_sound(max(late_s, -self._sound_put_off_s))
         track.last_s, track.end_s = time_s, time_s + length_s
         self._first_s.setdefault(is_sound, time_s)
         if self._manner.is_live and self._lead_s() - self._now_s() > MAX_BEHIND_S:
             self._skip_to(self._lead_s() - MAX_SKEW_S)
+            self._have_parted, self._wait_ticks = True, 0
         return time_s
+
+    def _put_off_sound(self, by_s: float) -> float:
+        """Returns by how much it has."""
+        if self._audio.origin_s is None:
+            return 0
+        self._audio.origin_s -= by_s
+        self._sound_put_off_s += by_s
+        return by_s
 
     def _time_of(self, track: _Track, other: _Track, stamp_s: float | None) -> float:
         """At a splice a track takes the other's new clock, if it has one, and otherwise just goes on."""

@@ -230,3 +230,20 @@ def test_d39_a_kill_in_the_same_frame_does_not_make_a_kept_disk_pass_for_empty(c
             await restart
 
     asyncio.run(story())
+
+
+@pytest.mark.parametrize("away", [SHARD, KEEPER], ids=str)
+def test_d40_a_pause_holds_for_a_node_whose_machine_is_away(city, away):
+    async def story():
+        live, orders = await counting(city)
+        events, start = [], orders[-1]
+        live.faults._on_event = lambda frame, action, cause: events.append((action.do, action.relays))
+        live.faults.lose(away, "gone")
+        answer = await live.perform(Event(0, "pause", relays=("b0",)))
+        live.faults.take_roster(KEEPER, Roster({1: (start.life, State.LIVE)}, {}, 0, start.number))
+        live.faults.regain(away)
+        assert (answer.relays, live.world.relays[1], orders[-1].do) == ((1,), State.PAUSED, "pause")
+        await live.perform(Event(0, "resume", relays=("b0",)))
+        assert [verb for verb, relays in events if 1 in relays] == ["pause", "resume"]
+
+    asyncio.run(story())

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from lanterncast.model.errors import UserError
 from lanterncast.model.plan import Plan
 from lanterncast.model.record import RecordWriter
-from lanterncast.model.scenario import Event
+from lanterncast.model.scenario import Event, Verb
 from lanterncast.model.world import Action
 from lanterncast.testbed.faults import Faults
 from lanterncast.testbed.notes import Notes
@@ -33,7 +33,10 @@ class Acting:
 
     def resolve(self, event: Event) -> Action:
         self._keep_dead(event)
-        return self._resolve(event, self._running_plan())
+        action = self._resolve(event, self._running_plan())
+        if event.do == "pause":  # Those whose machine is away are paused only on record.
+            action = _joined(action, self._faults.running_unseen(self._named_already(event, "resume")))
+        return action
 
     def _resolve(self, event: Event, plan: Plan | None) -> Action:
         notes = self._notes
@@ -43,9 +46,12 @@ class Acting:
     def _keep_dead(self, event: Event) -> Action:
         if event.do != "kill":
             return Action(event.do)
+        return self._faults.keep_dead(self._named_already(event, "restart"))
+
+    def _named_already(self, event: Event, undo: Verb) -> Action:
+        """The nodes that a `kill` or `pause` names, and that are in that state on record."""
         named = event.head_ends or ("active",) * event.head_end
-        dead = replace(event, do="restart", head_end=False, head_ends=named)
-        return self._faults.keep_dead(self._resolve(dead, None))
+        return self._resolve(replace(event, do=undo, head_end=False, head_ends=named), None)
 
     async def perform(self, event: Event, record: RecordWriter) -> Action:
         """Returns what was really done, once it is in force and on record."""
@@ -66,12 +72,7 @@ class Acting:
         [action], in_force = faults.carry_out([action])
         await self._until_done(action.controllers if action.disk != "kept" else (), in_force)
         await _until_written(record)
-        return replace(
-            action,
-            relays=action.relays + held.relays,
-            controllers=action.controllers + held.controllers,
-            head_ends=action.head_ends + held.head_ends,
-        )
+        return asked if event.do == "pause" else _joined(action, held)
 
     def _must_wait(self, event: Event) -> bool:
         """Or neither action could be told whether the disk was replaced. A `kill` may come between tries."""
@@ -109,6 +110,15 @@ class Acting:
             if node.killed and node.owed_disk != "kept":
                 raise UserError(f"controller {controller} was killed before its disk could be replaced")
             await asyncio.sleep(_LOOK_S)
+
+
+def _joined(action: Action, more: Action) -> Action:
+    return replace(
+        action,
+        relays=action.relays + more.relays,
+        controllers=action.controllers + more.controllers,
+        head_ends=action.head_ends + more.head_ends,
+    )
 
 
 async def _until_written(record: RecordWriter) -> None:

@@ -4,14 +4,17 @@ from dataclasses import replace
 from unittest.mock import patch
 
 import pytest
+from msgspec import structs
 
 from lanterncast.maps.generate import generate_city
 from lanterncast.model.blame import Blame
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.plan import Row
 from lanterncast.planner.search.first_plan import find_plan
 from lanterncast.web.operator.log import Log
 from lanterncast.web.operator.monitor import Monitor
 from tests.web.staged_run import StagedRun
-from tests.web.test_operator_monitor import BY_HILL, BY_LANE, MESH, told, wait
+from tests.web.test_operator_monitor import BY_HILL, BY_LANE, GATE, MESH, plan, told, wait
 
 
 @pytest.fixture
@@ -104,3 +107,18 @@ def searches_after_deaths(count):
 def test_the_pages_searches_do_not_grow_with_the_deaths():
     """T56: the page lags for as long as this runs. Each death must still be charged with its own."""
     assert searches_after_deaths(30) < 2 * searches_after_deaths(10)
+
+
+def test_w76_a_cut_that_is_recorded_late_takes_over_the_darkness_of_its_district():
+    sites = [structs.replace(site, gateway=site.id in ("gate", "far")) for site in MESH.relays]
+    mesh = Mesh("two", MESH.radio, MESH.layers, tuple(sites), ((0, 1), (0, 3)), MESH.access_points)
+    monitor = Monitor(run := StagedRun(mesh, plan(Row(None, GATE), Row(0), Row(None), Row(0))))
+    log, run.served = Log(monitor), [3] * 4
+    wait(monitor, 2, log)
+    run.served = dark = [3, 3, 0, 3]
+    wait(monitor, 3, log)
+    run.do("cut", "outside", cables=[(0, "far")])
+    run.served = dark
+    wait(monitor, 5, log)
+    costs = {cost.failure.split()[0]: cost.dark_ap_s for cost in log.costs()}
+    assert costs == pytest.approx({"Video": 3, "Cable": 5}, abs=0.3)

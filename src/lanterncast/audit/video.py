@@ -20,7 +20,8 @@ class Video:
 
     def __init__(self, footage: Footage, history: History, counted: Span) -> None:
         self._frame_s, self._counted, self._footage = history.mesh.radio.frame_ms / 1000, counted, footage
-        down = union((start, end) for start, end, now in lasting(history.situations) if now.amiss.head_end)
+        gateways = frozenset(history.mesh.gateways)
+        down = union((start, end) for start, end, now in lasting(history.situations) if now.unfed == gateways)
         self._live = subtract([counted], down)
         self._layers = len(history.mesh.layers)
         self._shown = Counter(shows for _, shows in self._pictures())

@@ -50,7 +50,8 @@ Piece = tuple[int, int, int]
 class Amiss(NamedTuple):
     """What is out of order in a world, at one moment."""
 
-    head_end: bool
+    unfed: frozenset[int]
+    """Gateways with no cable from a working head-end."""
     relays: frozenset[int]
     links: frozenset[Link]
     """Those that are not usable."""
@@ -61,7 +62,7 @@ class Amiss(NamedTuple):
     @staticmethod
     def of(world: World) -> "Amiss":
         relays, links = frozenset(world.down_relays()), frozenset(world.unusable_links())
-        unfed = len(world.unfed_gateways()) == len(world.mesh.gateways)
+        unfed = frozenset(world.unfed_gateways())
         return Amiss(unfed, relays, links, world.blocked, world.loss, world.bursts)
 
 
@@ -69,23 +70,23 @@ class Amiss(NamedTuple):
 class _Faults:
     """The failure that put each thing out of order."""
 
-    head_end: int = _UNHURT
+    unfed: dict[int, int] = field(default_factory=dict)
     relays: dict[int, int] = field(default_factory=dict)
     links: dict[Link, int] = field(default_factory=dict)
     lossy: dict[Link, int] = field(default_factory=dict)
     cut_off: dict[int, int] | None = None
 
     def __bool__(self) -> bool:
-        return bool(self.relays or self.links or self.head_end != _UNHURT)
+        return bool(self.relays or self.links or self.unfed)
 
     def joined(self, later: "_Faults") -> "_Faults":
         """All that either has out of order, by the failure that came first."""
-        head_end = later.head_end if self.head_end == _UNHURT else self.head_end
-        return _Faults(head_end, later.relays | self.relays, later.links | self.links, later.lossy)
+        unfed = later.unfed | self.unfed
+        return _Faults(unfed, later.relays | self.relays, later.links | self.links, later.lossy)
 
     def since(self, first: int) -> "_Faults":
         return _Faults(
-            self.head_end if self.head_end >= first else _UNHURT,
+            {gateway: failure for gateway, failure in self.unfed.items() if failure >= first},
             {relay: failure for relay, failure in self.relays.items() if failure >= first},
             {ends: failure for ends, failure in self.links.items() if failure >= first},
         )
@@ -136,12 +137,12 @@ class Blame:
             stops_video |= failure in lossy.values()
         blocked = {ends: lossy.get(ends, failure) for ends in amiss.blocked}
         faults = _Faults(
-            (old.head_end if before.head_end else failure) if amiss.head_end else _UNHURT,
+            {gateway: old.unfed.get(gateway, failure) for gateway in amiss.unfed},
             {relay: old.relays.get(relay, failure) for relay in amiss.relays},
             {ends: old.links.get(ends, blocked.get(ends, failure)) for ends in amiss.links},
             lossy,
         )
-        took_down = failure in (faults.head_end, *faults.relays.values(), *faults.links.values())
+        took_down = failure in (*faults.unfed.values(), *faults.relays.values(), *faults.links.values())
         self._moments.append(_Moment(frame, faults, last.plan, failure, 2 if took_down else stops_video))
         if len(earlier := self._moments[self._at(frame - 1) + 1 : -1]) >= MOST_IN_A_FRAME:
             self._moments[-len(earlier) - 1 : -1] = [reduce(_Moment.joined, earlier)]
@@ -230,7 +231,10 @@ class Blame:
         if not faults or not hearers:
             return {}
         found: dict[int, int] = {}
-        todo = sorted((-min(faults.head_end, faults.relays.get(g, _UNHURT)), g) for g in self._mesh.gateways)
+        todo = sorted(
+            (-min(faults.unfed.get(g, _UNHURT), faults.relays.get(g, _UNHURT)), g)
+            for g in self._mesh.gateways
+        )
         while todo:
             negated, relay = heappop(todo)
             if relay not in found:

@@ -141,7 +141,9 @@ class Ledger:
         world = self._monitor.run.world
         now, unfed = Amiss.of(world), set(world.working_head_ends()) <= set(action.head_ends)
         relays, links = now.relays.union(action.relays), now.links.union(action.links or ())
-        return now._replace(head_end=now.head_end or unfed, relays=relays, links=links)
+        return now._replace(
+            unfed=frozenset(world.mesh.gateways) if unfed else now.unfed, relays=relays, links=links
+        )
 
     def _charge_darkness(self) -> None:
         monitor, darkness, before = self._monitor, self._monitor.darkness, self._holders

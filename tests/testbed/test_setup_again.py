@@ -9,10 +9,12 @@ from msgspec.structs import replace
 
 from lanterncast.cli.main import main
 from lanterncast.maps.generate import generate_city
+from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import load_mesh, mesh_json
 from lanterncast.net.config import load_cluster
+from lanterncast.testbed.keeper_messages import Welcome
 from lanterncast.testbed.launcher import _side_front_hosts
-from lanterncast.testbed.roles import Role
+from lanterncast.testbed.roles import Role, _RelayKeeper
 
 
 @pytest.fixture
@@ -187,3 +189,13 @@ def test_e75_a_relay_that_meets_the_source_on_its_port_gives_way(
     assert [name for name in before if after[name] != before[name]] == ["a1"] * moves
     assert (port in {place.viewer_port for place in after.values()}) != moves
     assert not moves or "need new addresses" in caplog.text
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug W73 is open")
+def test_a_machine_that_its_relays_have_left_cannot_keep_their_role(setup, ladder, monkeypatch):
+    monkeypatch.setattr("lanterncast.relay.erasure.warm_up", lambda *_: None)
+    mesh = load_mesh(ladder)
+    old, new = (setup("abc", [host]).placed(mesh) for host in ("127.0.0.2", "127.0.0.3"))
+    keeper = _RelayKeeper(old, mesh, Role("relays", 0), {})
+    with pytest.raises(UserError):
+        keeper._join(Welcome("run", new.agreement(mesh), head_ends=new.head_ends))

@@ -46,9 +46,10 @@ def test_e48_pictures_go_on_when_the_sound_has_stopped(tmp_path, monkeypatch):
 
 
 def test_e48_a_reader_that_is_closed_has_let_go_of_its_container():
+    before = set(threading.enumerate())
     with closing(interleaving.read_ahead(iter(int, 1))) as endless:
         assert next(endless) == 0
-    assert "fetch" not in {thread.name for thread in threading.enumerate()}
+    assert "fetch" not in {thread.name for thread in set(threading.enumerate()) - before}
 
 
 @pytest.mark.parametrize("kept", [0.0001, 0.002, 0.02, 0.5], ids=["a head", "the index", "its table", "half"])

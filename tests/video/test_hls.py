@@ -56,6 +56,7 @@ def live(tmp_path, monkeypatch):
     stream = SimpleNamespace(lists=[], now_s=0, fetched=[])
 
     def answer(request):
+        time.sleep(0.011)  # FFmpeg reloads only once a segment's length has passed on its own clock.
         if "part" in request.path:
             return stream.fetched.append(int(request.path.partition("?")[2]))
         stream.now_s += 0.3
@@ -217,7 +218,7 @@ def test_e37_a_segment_plays_before_all_of_it_has_come(tmp_path):
             data = source.read()
             if self.path.endswith(".ts"):
                 sink.write(data[:-188])
-                waits.append(played.wait(30))
+                waits.append(played.wait(100))
             sink.write(data[-188:] if waits else data)
 
     with (

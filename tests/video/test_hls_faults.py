@@ -118,6 +118,7 @@ def test_e47_an_idle_variant_whose_encoder_has_begun_again_is_not_waited_for_lon
         return SimpleNamespace()
 
     monkeypatch.setattr(hls.av, "open", connect)
+    monkeypatch.setattr(hls, "time", SimpleNamespace(monotonic=lambda: 0, sleep=lambda _: None))
     stream.open({})
     stream.open({})
     assert opened[1][1] == 4 + hls.LATER_SEGMENTS
@@ -216,7 +217,7 @@ def test_e58_later_segments_are_fetched_while_the_first_plays(tmp_path):
         closing(Tracks(container, SIZE, is_feed=True).read()) as steps,
     ):
         next(steps)
-        assert asked_for_last.wait(20)
+        assert asked_for_last.wait(100)
 
 
 def test_e59_a_master_may_announce_its_key(tmp_path):

@@ -5,7 +5,9 @@ import shutil
 import signal
 import socket
 import subprocess
+import time
 from contextlib import ExitStack, closing, suppress
+from types import SimpleNamespace
 
 import pytest
 from hypothesis import given
@@ -13,7 +15,7 @@ from hypothesis import strategies as st
 
 from lanterncast.model.errors import UserError
 from lanterncast.model.shows import Shows
-from lanterncast.video.ingest import chunks, rtmp, srt
+from lanterncast.video.ingest import chunks, door, rtmp, srt
 from lanterncast.video.inlets import check_form, for_second_head_end, name_of, public_name
 from lanterncast.video.sources import check_source, open_source
 from tests.testbed.rig import PATIENCE_S, eventually
@@ -66,7 +68,7 @@ def shows(source, level):
 
 
 @pytest.mark.parametrize("form", [RTMP, SRT])
-def test_only_the_key_gets_in_and_only_a_hung_sender_is_displaced(form, send, caplog):
+def test_only_the_key_gets_in_and_only_a_hung_sender_is_displaced(form, send, caplog, monkeypatch):
     port = free_port()
     url = form.format(port=port, key=KEY)
     with listening(url) as source:
@@ -75,7 +77,11 @@ def test_only_the_key_gets_in_and_only_a_hung_sender_is_displaced(form, send, ca
         assert source.moment(0).shows == Shows.SLATE and not source.is_up
         first = send(url, "black")
         shows(source, BLACK)
-        assert send(url, "white").wait(PATIENCE_S) != 0 and first.poll() is None
+        with monkeypatch.context() as held:  # The clock stands, so a sender that is starved is not silent.
+            now_s = time.monotonic()
+            held.setattr(door, "time", SimpleNamespace(monotonic=lambda: now_s))
+            eventually(lambda: source._inlet._door._sender.heard_s == now_s, "the first to be heard")
+            assert send(url, "white").wait(PATIENCE_S) != 0 and first.poll() is None
         first.send_signal(signal.SIGSTOP)
         until(source, lambda *_: not source.is_up)
         send(url, "white")

@@ -16,6 +16,8 @@ from tests.video.test_hls import site
 from tests.video.test_sources import SIZE
 
 pytestmark = needs_ffmpeg
+TIMEOUTS_S = inlets._TIMEOUTS_S
+"""As they are outside the tests."""
 FILM = "-f lavfi -i testsrc=s=160x90:r=30:d=20 -f lavfi -i sine=d={} -c:v libx264 -pix_fmt yuv420p"
 
 
@@ -107,8 +109,9 @@ def as_stream(body):
 
 
 @pytest.mark.parametrize(("options", "timeout_s"), [("", 10), ("+frag_every_frame", 3)])
-def test_e52_only_long_fragments_are_waited_for_longer(tmp_path, options, timeout_s):
+def test_e52_only_long_fragments_are_waited_for_longer(tmp_path, monkeypatch, options, timeout_s):
     """And E67: a connection that works is not hung up on."""
+    monkeypatch.setattr(inlets, "_TIMEOUTS_S", TIMEOUTS_S)
     asked = []
     body = fragmented(tmp_path / "v.mp4", [4, 8], options).read_bytes()
 

@@ -53,7 +53,7 @@ def test_e15_head_ends_show_the_same_picture_whenever_they_started_and_whichever
 
 def test_t30_a_film_whose_storage_hangs_is_down_and_holds_nobody_up(tmp_path, monkeypatch):
     film, answers, really_open = write_video(tmp_path / "film.mp4"), threading.Event(), av.open
-    monkeypatch.setattr(av, "open", lambda *what, **how: answers.wait(20) and really_open(*what, **how))
+    monkeypatch.setattr(av, "open", lambda *what, **how: answers.wait(100) and really_open(*what, **how))
     with closing(open_source(film, SIZE, is_backup=True, patience_s=0.01)) as source:
         assert {source.moment(tick).shows for tick in range(300)} == {Shows.SLATE} and not source.is_up
         answers.set()

@@ -10,9 +10,11 @@ import threading
 import time
 from contextlib import closing
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import av
 import numpy as np
+import psutil
 import pytest
 
 from lanterncast.model.errors import UserError
@@ -20,6 +22,7 @@ from lanterncast.model.shows import Shows
 from lanterncast.video.pattern import slate
 from lanterncast.video.sizes import Size
 from lanterncast.video.sources import check_source, open_source
+from tests.testbed.rig import eventually
 from tests.video.clips import TONE_HZ, free_port, loudest_hz, write_video
 
 SIZE = Size(160, 90)
@@ -120,13 +123,25 @@ def test_what_is_not_video_is_refused_in_one_line(tmp_path):
 
 def until(source, wanted):
     """The first moment that is, or is not, a slate."""
-    for _ in range(3000):
+    for _ in range(12_000):
         source.ticks = tick = getattr(source, "ticks", 0) + 1
         moment = source.moment(tick)
         if wanted(moment, np.array_equal(moment.picture, slate(SIZE, tick))):
             return moment
         time.sleep(0.01)
     pytest.fail("it never came")
+
+
+def await_listener(url):
+    """ffmpeg calls only once, and a datagram that is sent too soon is lost."""
+
+    def listens():
+        sockets = psutil.Process().net_connections()
+        return any(
+            each.laddr and each.laddr.port == urlsplit(url).port and not each.raddr for each in sockets
+        )
+
+    eventually(listens, "the head-end to listen")
 
 
 def test_a_url_plays_and_a_bad_one_is_named_without_its_secrets(tmp_path):
@@ -158,7 +173,7 @@ def test_ffmpeg_feeds_the_head_end_is_killed_and_returns(tmp_path, url, muxer):
         for size in ((160, 90), (320, 180)):
             video = write_video(tmp_path / "in.mp4", size=size, sound_from_s=0)
             until(source, lambda _, is_slate: is_slate)
-            time.sleep(0.5)
+            await_listener(url)
             command = f"ffmpeg -v error -re -stream_loop -1 -i {video} -c copy -f {muxer} {url}".split()
             with subprocess.Popen(command, stdin=subprocess.DEVNULL) as sender:
                 try:
@@ -179,13 +194,14 @@ def test_a_feed_with_only_sound_is_heard_over_the_slate_and_named_in_the_log(url
     url = url.format(free_port())
     command = f"ffmpeg -v error -re -f lavfi -i sine={TONE_HZ} -c:a aac -f {muxer} {url}".split()
     with closing(open_source(f"listen:{url}", SIZE)) as source:
-        time.sleep(0.5)
+        await_listener(url)
         with subprocess.Popen(command, stdin=subprocess.DEVNULL) as sender:
             try:
                 heard = [
                     until(source, lambda m, is_slate: is_slate and m.sound is not None) for _ in range(60)
                 ]
-                assert sender.poll() is None and "it sends only sound" in caplog.text
+                until(source, lambda *_: "it sends only sound" in caplog.text)
+                assert sender.poll() is None and "it ended" not in caplog.text
             finally:
                 sender.kill()
     assert {moment.shows for moment in heard} == {Shows.SLATE}

@@ -88,7 +88,8 @@ def seen(tmp_path_factory):
             eventually(lambda: not run.status()["down"], "the restart")
             scrape_when(run, is_well)
         shard.process.kill()
-        scrapes["shard"] = scrape_when_settled(run, lambda samples: samples["access_points_dark"])
+        counted = 'node_failures_total{cause="outside"}'  # Z13: it rises a second after the failure.
+        scrapes["shard"] = scrape_when_settled(run, lambda now: now["access_points_dark"] and now[counted])
         (tmp / "alerts.yml").write_text(fetch(run, "/alerts.yml"))
         exposition = fetch(run, "/metrics")
     return tmp, scrapes, exposition

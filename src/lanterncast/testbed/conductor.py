@@ -191,12 +191,12 @@ class Conductor:
         # Walking numba's and pyarrow's objects would hold up this loop for 0.1 to 0.3 s at a time.
         gc.freeze()
         await self._start_air()
-        await self._warm_up()
+        state = await self._warm_up()
         if self.interrupted:
             return
         live.first_frame = live.frame + 1
         live.record.start_counting(live.first_frame)
-        log.info("ready %.1f s after launch: every reachable access point has video", self._wall_s())
+        log.info("ready %.1f s after launch: %s", self._wall_s(), state)
         asyncio.get_running_loop().run_in_executor(None, self._job.on_ready, self._url)  # It may print.
         await self._count(live.first_frame)
 
@@ -227,8 +227,9 @@ class Conductor:
             live.hub.send(Release())
             self._released = True
 
-    async def _warm_up(self) -> None:
-        """A run without a scenario starts without a cable that is cut, as it does without a machine."""
+    async def _warm_up(self) -> str:
+        """Says who has video. A run without a scenario starts without a cable that is cut, as it does without
+        a machine, and does not end the show for those who have it because others are dark."""
         live, mesh = self.live, self._mesh
         next_doubt = mesh.radio.frames(FIRST_DIAL_S)
         while not self.interrupted:
@@ -237,13 +238,17 @@ class Conductor:
             reachable = live.world.reachable()
             dark = [p.id for p in mesh.access_points if p.relay in reachable and not live.served[p.relay]]
             if live.frame and not dark and live.world.head_end is State.LIVE:
-                return
+                break
             if self._job.open_ended and live.frame >= next_doubt:
                 next_doubt = live.frame + mesh.radio.frames(FIRST_DIAL_S)
                 live.cable_watch.doubt_the_unconnected()
             if live.frame > mesh.radio.frames(COLD_START_S):
                 who = f"{len(dark)} access points, such as {dark[0]!r}, have" if dark else "the mesh has"
-                raise UserError(f"after {COLD_START_S} s of air time, {who} no video")
+                trouble = f"after {COLD_START_S} s of air time, {who} no video"
+                if self._job.open_ended and dark and any(live.served[p.relay] for p in mesh.access_points):
+                    return trouble
+                raise UserError(trouble)
+        return "every reachable access point has video"
 
     async def _count(self, first_frame: int) -> None:
         live, scenario, frames = self.live, self._job.scenario, self._mesh.radio.frames

@@ -85,6 +85,15 @@ def test_rare_bursts_are_reported_once_by_their_length_and_are_over_within_three
     assert said[-1][0] < 1910 + 300
 
 
+@pytest.mark.parametrize(("gaps", "burst"), [([10], True), ([60], False), ([60, 10], True)])
+def test_f47_one_gap_that_is_too_long_for_a_burst_is_no_sign_of_bursts(gaps, burst):
+    neighbours = Neighbours(Radio(), [5])
+    listen(neighbours, range(100), lambda frame: 1)
+    for frame, gap in zip((200, 300), gaps, strict=False):
+        neighbours.hear(HEARD.pack(0, 1, gap, frame, 15, 1, gap, gap), frame + 1)
+    assert neighbours.has_had_burst is burst
+
+
 @pytest.mark.parametrize(("loss", "usable"), [(0.2, True), (0.24, False)])
 def test_the_controller_can_tell_a_link_just_past_the_usable_loss_from_one_at_it(loss, usable):
     neighbours = Neighbours(Radio(), [5])

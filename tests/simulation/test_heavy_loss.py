@@ -64,14 +64,22 @@ def test_f28_nobody_is_held_on_the_base_layer_long_after_heavy_loss(tmp_path):
         assert not [at.id for at in town.access_points if city.layers(at.relay) < min(2, at.asks)]
 
 
-@open_bug("F46")
-def test_two_short_failures_among_light_bursts_hold_nobody_on_the_base_layer(tmp_path):
-    with unaudited(replace(sketch("gabcde", asks=5), layers=DEFAULT_LAYERS), tmp_path, seed=2) as city:
+def layers_beyond(directory, *faults):
+    """In a row under light bursts, once these have befallen its third relay."""
+    with unaudited(replace(sketch("gabcde", asks=5), layers=DEFAULT_LAYERS), directory, seed=2) as city:
         city.do("loss", rate=0.02, burst_ms=50)
         city.wait(5)
-        for verb, seconds in (("pause", 0.8), ("resume", 2.2), ("kill", 0.6), ("restart", 6)):
+        for verb, seconds in faults:
             city.do(verb, relays=("b",))
             city.wait(seconds)
-        held = layers_at(city, "d") <= 1
-    if held:
+        return layers_at(city, "d")
+
+
+def test_f46_two_short_failures_among_light_bursts_hold_nobody_on_the_base_layer(tmp_path):
+    assert layers_beyond(tmp_path, ("pause", 0.8), ("resume", 2.2), ("kill", 0.6), ("restart", 6)) == 5
+
+
+@open_bug("F46")
+def test_two_failures_that_the_base_layer_outlasts_hold_nobody_on_it_among_light_bursts(tmp_path):
+    if layers_beyond(tmp_path, ("pause", 0.65), ("resume", 3), ("pause", 0.65), ("resume", 6)) <= 1:
         raise KnownBreachError("still on the base layer")

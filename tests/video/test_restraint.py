@@ -208,6 +208,18 @@ def test_f44_one_short_failure_under_light_bursts_holds_no_layer_back():
     assert 0 in dict(channel.relay.served).values()
 
 
+@pytest.mark.parametrize("stuttering", [False, True])
+def test_f46_stops_of_the_base_layer_are_failures_unless_bursts_have_made_it_stutter(stuttering):
+    channel, stops = Channel(), [range(1010, 1130), range(1510, 1630), range(2010, 2130)]
+
+    def fate(frame, layer):
+        if stuttering and 600 <= frame < 640:
+            return 645 - frame
+        return None if any(frame in stop for stop in stops) else 5
+
+    assert channel.run(25 * SECOND, bursts(channel, 0.5, fate)).relay.layers == (1 if stuttering else 5)
+
+
 def test_a_held_layer_returns_once_frequent_bursts_are_over():
     channel = Channel()
     assert channel.run(20 * SECOND, bursts(channel, 0.5, losing(breaking(4)))).relay.layers < 5
@@ -256,3 +268,13 @@ def test_rare_bursts_that_begin_within_a_minute_of_other_trouble_hold_no_layer_b
     channel.run(8 * SECOND).relay.trouble(channel.frame)
     channel.run(2 * SECOND, bursts(channel, 1, losing(breaking(2, every_s=1))))
     assert channel.run(8 * SECOND, bursts(channel, 4, losing(lambda frame, layer: False))).relay.layers == 5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug F47 is open: it costs rate")
+def test_a_cut_as_short_as_a_burst_holds_no_layer_back_after_other_failures():
+    channel = Channel()
+    for _ in range(2):
+        channel.run(6 * SECOND).run(SECOND, lossy(channel, lambda frame, layer: layer > 1))
+    assert channel.run(6 * SECOND).relay.layers == 5
+    channel.run(SECOND, bursts(channel, 1, losing(breaking(2, every_s=1))))
+    assert channel.run(6 * SECOND).relay.layers == 5

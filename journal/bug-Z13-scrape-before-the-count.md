@@ -6,6 +6,6 @@
 
 **Fix.** The scrape waits for both. The alerts that must fire are the same, and a count that never comes still fails the test.
 
-**Test.** With the count put off for 3 s by hand, the test failed without the fix and passed with it.
+**Test.** It failed in both runs of the suite that had the delay and not the fix. With the count put off for 3 s by hand, it passed four times in five with the fix. In the fifth the machine was so busy that neither of two clusters could form its store for 27 s, and which alert was wrong was not kept.
 
 **Cost.** None.

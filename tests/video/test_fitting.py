@@ -6,6 +6,7 @@ import av
 import numpy as np
 import pytest
 
+from lanterncast.video.fitting import Fitter
 from lanterncast.video.hdr import HLG, PQ
 from lanterncast.video.sizes import Size
 from lanterncast.video.sources import open_source
@@ -93,3 +94,22 @@ def test_an_interlaced_bar_is_one_sharp_bar_that_moves_one_way_at_its_own_speed(
     lefts = (rows[:, 0] > 128).argmax(axis=1)
     assert lefts[:30] == pytest.approx(np.arange(30) * 250 / 30, abs=6)
     assert np.diff(lefts[:30]).min() > 0 and lefts[30] == 0
+
+
+def fitted(**tags):
+    frame = av.VideoFrame.from_ndarray(np.arange(270 * 320).reshape(270, 320).astype(np.uint8), "yuv420p")
+    for name, value in tags.items():
+        setattr(frame, name, value)
+    return Fitter(SIZE).fit(frame, 1)
+
+
+@pytest.mark.parametrize(
+    ("tag", "value"), [("color_trc", 9), ("color_trc", 0), ("color_trc", 3), ("color_primaries", 0)]
+)
+def test_e85_a_rare_or_reserved_tag_that_is_not_needed_does_no_harm(tag, value):
+    assert np.array_equal(fitted(**{tag: value}), fitted(**{tag: 1}))
+
+
+@pytest.mark.xfail(strict=True, raises=av.FFmpegError, reason="bug E85 is open for matrices")
+def test_ycgco_is_converted():
+    assert not np.array_equal(fitted(colorspace=8), fitted(colorspace=1))

@@ -16,7 +16,7 @@ _TRANSPOSE = ("transpose", "cclock_flip")
 _ON_BLACK = [("format", "gbrap"), ("premultiply", "inplace=1"), ("setparams", "alpha_mode=straight")]
 """The last keeps the scaler from undoing it."""
 _BT_709, _UNSTATED = 1, 2
-"""Their numbers in `colorspace`."""
+"""Their numbers in `colorspace`, and in the other tags."""
 
 
 class Deinterlacer:
@@ -54,6 +54,9 @@ class Fitter:
         if frame.colorspace == _UNSTATED and is_hd and not frame.format.is_rgb:
             frame.colorspace = _BT_709  # As players take it. FFmpeg's scaler would take it for BT.601.
         peak_nits = hdr.peak_nits(frame)
+        if not (peak_nits or frame.format.name.startswith("xyz")):
+            # Neither is converted, yet the scaler refuses those that it does not know.
+            frame.color_trc = frame.color_primaries = _UNSTATED
         self._peak_nits = peak_nits and max(peak_nits, self._peak_nits)
         if (
             kind := (*_kind(frame), frame.rotation, frame.color_trc, self._peak_nits, pixel_shape)

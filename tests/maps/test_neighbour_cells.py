@@ -70,3 +70,30 @@ def test_an_id_stays_whole(imported, name):
 def test_no_links_are_made_by_distance_beside_neighbours_in_another_form(imported, cell):
     with pytest.raises(UserError, match="'neighbours' names other sites"):
         imported(town(cell))
+
+
+@pytest.mark.parametrize("other", ["", "Oak;3"])
+@pytest.mark.parametrize("cell", ["3,227", "3 227", "3,227 (wifi)", "3 227 (wifi)"])
+def test_j17_two_numbers_that_are_both_ids_are_not_one_grouped_number(imported, cell, other):
+    mesh, _ = imported(town(cell, ("3", "227", "3227", "Oak"), other))
+    assert of_mill(mesh) - {"Oak-Pier", "3-Pier"} == {"3", "227"}
+
+
+@pytest.mark.parametrize("mark", [", ", ",", "; "])
+@pytest.mark.parametrize("name", ["Oak (annex)", "Oak(2)", "(old) Oak", "Elm (old) Oak"])
+def test_j18_an_id_with_brackets_stays_whole_anywhere_in_a_list(imported, name, mark):
+    for cell in (f"Park{mark}{name}", f"{name}{mark}Park (wifi)"):
+        assert of_mill(imported(town(cell, ("Oak", "Elm", "Park", name)))[0]) == {"Park", name}
+
+
+def test_j18_such_an_id_may_have_a_remark_and_is_not_parted_if_the_file_lacks_it(imported):
+    mesh, notes = imported(town("(old) Oak (wifi); Elm", ("Oak", "Elm", "(old) Oak")))
+    assert of_mill(mesh) == {"(old) Oak", "Elm"}
+    assert [note.items for note in notes if "Brackets" in note.text] == [["(old) Oak (wifi)"]]
+    with pytest.raises(UserError, match="is no site, but"):
+        imported(town("(old) Oak; Elm"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug J19 is open")
+def test_a_site_with_brackets_that_the_file_lacks_is_not_taken_for_its_namesake(imported):
+    assert of_mill(imported(town("Elm; Oak (annex)"))[0]) == {"Elm"}

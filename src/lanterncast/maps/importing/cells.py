@@ -15,9 +15,10 @@ from lanterncast.maps.importing.survey import Roof
 
 _OUTSIDE_BRACKETS = r"(?![^()]{0,100}\))"
 _MARKS = tuple(f"{mark}{_OUTSIDE_BRACKETS}" for mark in ("[;|]", ", ", ","))
-_AFTER_A_REMARK = r"(?<=\))[, ]+(?![ (])"
+_AFTER_A_REMARK = r"(?<=\)) (?!\()"
 _MARK = re.compile(f"[;|,\n]{_OUTSIDE_BRACKETS}")
-_REMARKED = re.compile(r"([^()]+)\((.*)\)")
+_REMARKED = re.compile(r"([^()]+)((?:\((?:[^()]|\([^()]*\))*\) ?)+)")
+_QUOTES = "[]'\" "
 _MOST_WORDS = 12
 """Of a name that is looked for among others."""
 
@@ -38,23 +39,23 @@ class Cells:
         self.names = {name for roof in roofs for name in (roof.id, *roof.aliases)} - {""}
         self._aliases = {roof.id: roof.aliases for roof in roofs}
         self._ids_have_spaces = any(" " in roof.id for roof in roofs)
-        self._before_brackets = {roof.id.partition("(")[0].strip() for roof in roofs if "(" in roof.id}
+        self._before_brackets = {
+            loosely(name.partition("(")[0].strip()) for name in self.names if "(" in name
+        }
         self._by_words: dict[Callable[[str], Words], dict[Words, set[str]]] = {}
 
-    def entries(self, value: object, *, column_has_marks: bool) -> Iterator[Entry]:
+    def entries(self, value: object, *, column_has_marks: bool) -> list[Entry]:
         """Spaces part only what cannot be one name: words that all have digits, or a plain list of ids."""
         if isinstance(value, str) and text_of(value) not in self.names:
             value = value.strip().replace("\n", ";")
         spaces_part_ids = not (column_has_marks or self._ids_have_spaces)
         spaces_part_codes = not has_marks(value)
-        for text, remark in self._remarked(text_of(value)):
-            found = []
-            for name in filter(None, self._parted(text, _MARKS)):
-                words = [word.strip("[]'\"") for word in name.split()]
-                are_ids = spaces_part_ids and name not in self.names and all(map(self.is_name, words))
-                are_codes = spaces_part_codes and all(re.search(r"\d", word) for word in words)
-                found += words if are_ids or (are_codes and not self.is_name(name)) else [name]
-            yield from (Entry(name, remark if at == len(found) else "") for at, name in enumerate(found, 1))
+
+        def is_list(words: list[str]) -> bool:
+            are_codes = spaces_part_codes and all(re.search(r"\d", word) for word in words)
+            return are_codes or (spaces_part_ids and all(map(self.is_name, words)))
+
+        return self._entries(text_of(value), (*_MARKS, _AFTER_A_REMARK), is_list)
 
     def pieces(self, value: object) -> Iterator[Entry]:
         """Whatever may be an id, in a cell that is not known to hold neighbours."""
@@ -88,21 +89,54 @@ class Cells:
         runs = (words[at : at + more + 1] for at in range(len(words)) for more in range(_MOST_WORDS))
         return {name for run in runs for name in known.get(run, ())}
 
-    def _remarked(self, text: str) -> Iterator[tuple[str, str]]:
-        """Each stretch, with the remark that ends it. Beside `Oak (north)`, `Oak (south)` has none."""
-        for part in self._parted(text, (_MARKS[0], _AFTER_A_REMARK)):
-            found = None if part in self.names else _REMARKED.fullmatch(part)
-            stem = found[1].strip("[]'\" ") if found else ""
-            yield (stem, found[2]) if found and stem not in self._before_brackets else (part, "")
+    def _entries(
+        self, text: str, marks: tuple[str, ...], is_list: Callable[[list[str]], bool]
+    ) -> list[Entry]:
+        """Each stretch is tried as one id before it is parted further, and as a grouped number only after."""
+        if text in self.names or not text:
+            return [Entry(text)] if text else []
+        name, remark = self._remarked(text)
+        if name in self.names:
+            return [Entry(name, remark)]
+        if marks:
+            found = [
+                entry for part in _split(marks[0], text) for entry in self._entries(part, marks[1:], is_list)
+            ]
+        else:
+            words = _split(" ", name)
+            is_one = not is_list(words) or (self.is_name(name) and not self.names.issuperset(words))
+            *others, last = [name] if is_one else words
+            found = [*map(Entry, others), Entry(last, remark)]
+        if marks == (_AFTER_A_REMARK,) and found[1:] and not is_list([each.name for each in found]):
+            found = [Entry(name, remark)]
+        is_grouped = ungrouped(name) in self.names and not all(each.name in self.names for each in found)
+        return [Entry(ungrouped(name), remark)] if is_grouped else found
+
+    def _remarked(self, text: str) -> Entry:
+        """Beside `Oak (north)`, `Oak (south)` has no remark."""
+        head, _, rest = text.rpartition("(")
+        if "(" in head and head.strip() in self.names and rest.endswith(")"):
+            return Entry(head.strip(), f"({rest}")
+        found = _REMARKED.fullmatch(text)
+        name = found[1].strip(_QUOTES) if found else ""
+        ends = map(loosely, [name] if name in self.names else [name, name.rpartition(" ")[2]])
+        return (
+            Entry(name, found[2])
+            if found and name and self._before_brackets.isdisjoint(ends)
+            else Entry(text)
+        )
 
     def _parted(self, text: str, marks: tuple[str, ...]) -> list[str]:
         """At each kind of mark in turn, unless it is one id, perhaps with its digits grouped."""
         if text in self.names or not marks:
             return [text]
-        parts = [part.strip("[]'\" ") for part in re.split(marks[0], text)]
-        parts = [name for part in parts for name in self._parted(part, marks[1:])]
+        parts = [name for part in _split(marks[0], text) for name in self._parted(part, marks[1:])]
         is_grouped = ungrouped(text) in self.names and not self.names.issuperset(parts)
         return [ungrouped(text)] if is_grouped else parts
+
+
+def _split(mark: str, text: str) -> list[str]:
+    return [part.strip(_QUOTES) for part in re.split(mark, text)]
 
 
 def _spaced(text: str) -> Words:

@@ -34,6 +34,9 @@ def read_neighbours(survey: Survey) -> list[list[Span]]:
                 found.append(_spans(survey, links, owners, target, names))
                 for row, entry in entries.items():
                     found[-1][row].title = entry.remark
+                    if entry.remark:
+                        text = "Brackets after a neighbour hold a remark, and no part of its id"
+                        survey.note("assumed", text, f"{entry.name} {entry.remark}"[:60])
     return found
 
 

@@ -2,6 +2,8 @@ import dataclasses
 import itertools
 import random
 
+import pytest
+
 from lanterncast.controller.beliefs import Beliefs
 from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Mesh, Radio, Site
 from lanterncast.wire.cable import AskFact, LinksFact, LinkState, Report
@@ -168,6 +170,15 @@ def test_a_gateway_is_dead_while_its_reports_stop():
     assert down_after(beliefs, 5050) == {(5, 6)}
     beliefs.hear(5051, Report(6, 5051, []))
     assert down_after(beliefs, 5051) == set()
+
+
+@pytest.mark.parametrize(("missed", "down"), [(False, (6, 6)), (True, (5, 6))])
+def test_f48_a_silent_gateway_that_no_neighbour_has_lost_is_only_unfed(missed, down):
+    beliefs = surveyed(city(gateways=(0, 6)))
+    assert down_after(beliefs, 50, *[lost(5, 6, 45)] * missed) == {(5, 6)}
+    assert down_after(beliefs, 149) == {(5, 6)}
+    assert down_after(beliefs, 150) == {down}
+    assert down_after(beliefs, 200, lost(5, 6, 195)) == {(5, 6)}
 
 
 def test_inherited_links_are_avoided_until_reported_but_never_cut_a_relay_off():

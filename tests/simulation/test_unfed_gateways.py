@@ -1,8 +1,10 @@
-"""Bug F17: a gateway that is up, and that the controllers hear, gets no video from the only head-end."""
+"""Bugs F17 and F48: a gateway that is up gets no video from the only head-end."""
 
 import pytest
 
-from tests.simulation.stories import layers_at, running, sketch
+from lanterncast.relay.relay import Relay
+from tests.simulation.stories import layers_at, parent_of, running, sketch, unaudited
+from tests.simulation.test_known_breaches import KnownBreachError, open_bug
 
 
 @pytest.mark.parametrize("reserve", [True, False])
@@ -37,3 +39,36 @@ def test_one_that_no_radio_link_can_feed_relights_with_its_cable_and_needs_no_pl
         city.do("mend", cables=[[0, "h"]])
         city.wait(2)
         assert layers_at(city, "x") >= 3 and city.rescues == []
+
+
+def cut_uplink(city, name, monkeypatch):
+    """Its reports reach nobody either, which no scenario can order."""
+    gateway, take = city.mesh.relay_index[name], Relay.take_report
+    monkeypatch.setattr(Relay, "take_report", lambda at: None if at.config.index == gateway else take(at))
+    city.do("cut", cables=[[0, name]])
+
+
+@pytest.mark.parametrize("reserve", [True, False])
+def test_f48_one_that_has_lost_its_whole_uplink_is_fed_by_radio(reserve, tmp_path, monkeypatch):
+    with running(sketch("gahxyz", gateways="gh"), tmp_path, reserve=reserve) as city:
+        cut_uplink(city, "h", monkeypatch)
+        city.wait(4)
+        assert layers_at(city, "z") >= 3
+        city.do("kill", controllers=["leader"])
+        city.wait(3)
+        monkeypatch.undo()
+        city.do("mend", cables=[[0, "h"]])
+        city.wait(3)
+        assert layers_at(city, "z") >= 3 and city.rescues == []
+
+
+@open_bug("F48")
+def test_a_failure_behind_a_gateway_with_no_uplink_is_repaired(tmp_path, monkeypatch):
+    with unaudited(sketch("gahwxz", "wyz", gateways="gh"), tmp_path, reserve=False) as city:
+        cut_uplink(city, "h", monkeypatch)
+        city.wait(4)
+        city.do("kill", relays=[parent_of(city, "z")])
+        city.wait(5)
+        lit = layers_at(city, "z")
+    if not lit:
+        raise KnownBreachError("still dark")

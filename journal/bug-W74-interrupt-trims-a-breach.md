@@ -6,6 +6,8 @@
 
 **Fix.** If a reachable relay has been dark for 3 s at any time in those 1.2 s, the air first runs on for that long, and the count ends at the interrupt. Air that crawls gets 3 s of wall time for it.
 
+**A first form** passed over relays that had never had video, to spare a launch. A second tester showed the bug again with a machine that joined late. Those now count as dark since the count began.
+
 **Ruled out.** Running on at every stop would count the ends of other machines that are stopped at the same moment. The page's own figure is not sure of an outage that goes on until it is 4 s old ([W65](bug-W65-sigterm-after-an-outage.md)).
 
-**Test.** `test_w74_an_interrupt_cuts_no_long_outage_short`. **Cost.** Such a stop takes 1.2 s more.
+**Tests.** `test_w74_*`. **Cost.** Such a stop takes 1.2 s more.

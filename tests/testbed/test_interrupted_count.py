@@ -24,3 +24,14 @@ def test_w74_an_interrupt_cuts_no_long_outage_short(ladder, monkeypatch, changes
     run.conductor.interrupt(suspend=False)
     asyncio.run(run.conductor._count(100))
     run.live.record.stop_counting.assert_called_once_with(INTERRUPT if counts_all else INTERRUPT - LINGER)
+
+
+@pytest.mark.parametrize(("counted_s", "counts_all"), [(9, True), (0.5, False)])
+def test_w74_nor_that_of_a_latecomer_but_a_launch_is_no_outage(ladder, monkeypatch, counted_s, counts_all):
+    monkeypatch.setattr("lanterncast.testbed.conductor._LINGER_WALL_S", None)
+    run = Staged(ladder, monkeypatch)
+    run.run_for(INTERRUPT)
+    run.live.faults.at = counted_s
+    run.conductor.interrupt(suspend=False)
+    asyncio.run(run.conductor._count(100))
+    run.live.record.stop_counting.assert_called_once_with(INTERRUPT if counts_all else INTERRUPT - LINGER)

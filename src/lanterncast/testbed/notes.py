@@ -65,8 +65,10 @@ class Notes:
         )
 
     def _is_long_dark(self, relay: int, frame: int) -> bool:
+        """One that has never had video has been dark since the count began."""
         since = self.served_since[relay]
-        return since > 0 and not self.served[relay] and frame - since >= self._mesh.radio.frames(MAX_OUTAGE_S)
+        dark_s = (frame - since) * self._mesh.radio.frame_ms / 1000 if since else self._faults.at
+        return not self.served[relay] and dark_s >= MAX_OUTAGE_S
 
     def hear(self, role: Role, message: FromKeeper, *, ending: bool) -> None:
         """Any other kind of message is passed over."""

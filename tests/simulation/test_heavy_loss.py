@@ -83,3 +83,17 @@ def test_f46_two_short_failures_among_light_bursts_hold_nobody_on_the_base_layer
 def test_two_failures_that_the_base_layer_outlasts_hold_nobody_on_it_among_light_bursts(tmp_path):
     if layers_beyond(tmp_path, ("pause", 0.65), ("resume", 3), ("pause", 0.65), ("resume", 6)) <= 1:
         raise KnownBreachError("still on the base layer")
+
+
+@open_bug("F49")
+def test_an_unusable_side_link_holds_no_layer_back_after_failures(tmp_path):
+    mesh = replace(sketch("gabcd", "gb", "ac", asks=4), link_loss=(((0, 2), 0.85), ((1, 3), 0.85)))
+    with unaudited(mesh, tmp_path) as city:
+        city.wait(4)
+        for verb, seconds in (("kill", 0.3), ("restart", 4)) * 3:
+            city.do(verb, relays=["a"])
+            city.wait(seconds)
+        city.wait(3)
+        held = min(layers_at(city, name) for name in "gabcd") <= 1
+    if held:
+        raise KnownBreachError("still on the base layer")

@@ -13,4 +13,8 @@ The tester's script then showed 3.6 s without a picture by the wall clock, at 0.
 **Still open.** The gateway keeps its district's facts for its cable, so failures and asks behind it go unheard. Passing them on by radio was not tried: its own stamps draw facts towards it, so the route could loop.
 Nobody hears that the district is dark, so with no majority there may be no rescue. If one neighbour later loses the gateway, it is dead again, though another hears it.
 
+**A second tester** found two more cases on real processes. Of two gateways in a row that lose their uplinks together, the farther stays dark, since `_on_air` passes through no silent gateway.
+And one is worse than before the fix: relays with another way round used to report by it, and now report to the gateway that is fed by radio. After a second failure among them they stayed on the base layer, or were dark for 5.5 s with
+`--no-reserve`, where they had recovered in 1.5 s. The fix stays, because the old bug darkened a district after one fault with the default options.
+
 **Tests.** `test_f48_...` in tests/controller/test_beliefs.py and tests/simulation/test_unfed_gateways.py, which failed without the fix. The second file has an expected failure for what is left.

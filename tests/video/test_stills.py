@@ -45,6 +45,15 @@ def test_e82_what_is_transparent_is_black(kind, alphas, levels):
     assert picture[45, [40, 120]].tolist() == pytest.approx(levels, abs=2)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug E82 is partly open")
+def test_e82_so_is_it_in_a_clip_that_fades_in():
+    fitter, white = Fitter(SIZE), np.full((90, 160, 4), 255, np.uint8)
+    for lettering in (0, 255):
+        white[:, :80, 3], white[:, 80:, 3] = 0, lettering
+        picture = fitter.fit(av.VideoFrame.from_ndarray(white, "rgba"), 1)
+    assert picture[45, [40, 120]].tolist() == pytest.approx((16, 235), abs=2)
+
+
 def test_e83_a_picture_in_tiles_is_refused_by_name():
     with pytest.raises(UserError, match="stored in tiles"):
         check_source(str(FEEDS / "tiled.heic"))

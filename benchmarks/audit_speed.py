@@ -24,8 +24,8 @@ from lanterncast.audit import Audit, examine
 from lanterncast.audit.spans import value_at
 from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Mesh, Radio, Site
 from lanterncast.model.plan import Plan, Row
-from lanterncast.model.record import RecordWriter
-from lanterncast.model.tables import COLUMNS, TableWriter
+from lanterncast.record.record import RecordWriter
+from lanterncast.record.tables import COLUMNS, TableWriter
 
 
 def forge(directory: Path, hubs: int = 50, leaves: int = 20, frames: int = 6000, loss: float = 0.1) -> None:

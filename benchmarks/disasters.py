@@ -22,11 +22,11 @@ from lanterncast.controller.recovery import recovery_warning, worst_recovery_s
 from lanterncast.maps.generate import SHAPES, generate_city
 from lanterncast.maps.scenarios import generate_scenario
 from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
-from lanterncast.model.record import RecordWriter
 from lanterncast.model.scenario import Event, Scenario
-from lanterncast.testbed.simulation.random_runs import draw_radio
-from lanterncast.testbed.simulation.simulation import Simulation
-from lanterncast.testbed.simulation.stories import Stories
+from lanterncast.record.record import RecordWriter
+from lanterncast.simulation.random_runs import draw_radio
+from lanterncast.simulation.simulation import Simulation
+from lanterncast.simulation.stories import Stories
 
 KINDS = {
     "reboot": "everything reboots, and usually one blow follows",

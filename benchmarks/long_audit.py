@@ -19,7 +19,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from lanterncast.model.tables import TRIMMED, TRIMMED_PLANS, Name
+from lanterncast.record.tables import TRIMMED, TRIMMED_PLANS, Name
 
 COMMAND = Path(sys.executable).with_name("lanterncast")
 SEQS = 10**6

@@ -17,9 +17,9 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from lanterncast.audit import run_audit
-from lanterncast.model.record import RecordWriter
 from lanterncast.model.scenario import Scenario
-from lanterncast.testbed.simulation.simulation import Options, Simulation
+from lanterncast.record.record import RecordWriter
+from lanterncast.simulation.simulation import Options, Simulation
 from tests.simulation.lossy import LAYERS, Line
 
 CASES = {

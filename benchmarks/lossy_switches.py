@@ -22,7 +22,7 @@ from lanterncast.model.plan import Conditions, ladder_of
 from lanterncast.model.score import heard_layers
 from lanterncast.planner.search.first_plan import find_plan
 from lanterncast.relay.link_loss import CATCH_UP_S
-from lanterncast.testbed.simulation import simulation
+from lanterncast.simulation import simulation
 from tests.simulation.stories import running
 
 WATCHED_S, LARGE_ROWS = 2, 60

@@ -19,13 +19,13 @@ from lanterncast.controller import jobs
 from lanterncast.controller.installation import install
 from lanterncast.controller.planner_worker import PlannerWorker
 from lanterncast.controller.process import NICENESS
-from lanterncast.model.garbage import collect_rarely
 from lanterncast.model.mesh import load_mesh
-from lanterncast.model.record import RecordWriter
 from lanterncast.model.scenario import load_scenario
-from lanterncast.testbed.simulation import costs, simulation
-from lanterncast.testbed.simulation.random_runs import draw_run
-from lanterncast.testbed.simulation.swarm import MOST_RELAYS
+from lanterncast.record.record import RecordWriter
+from lanterncast.simulation import costs, simulation
+from lanterncast.simulation.random_runs import draw_run
+from lanterncast.simulation.swarm import MOST_RELAYS
+from lanterncast.system.garbage import collect_rarely
 
 timings = {kind: [] for kind in ("first", *costs.JOB_S)}
 

@@ -22,7 +22,6 @@ from msgspec.structs import replace
 
 from lanterncast.audit.commits import changed_rows
 from lanterncast.maps.generate import SHAPES, generate_city
-from lanterncast.model.garbage import collect_rarely
 from lanterncast.model.mesh import Link, Mesh, link, load_mesh
 from lanterncast.model.plan import Conditions, Plan, load_plan
 from lanterncast.model.rules import broken_rules
@@ -32,6 +31,7 @@ from lanterncast.planner.local.improve import improve
 from lanterncast.planner.local.repair import repair, warm_up
 from lanterncast.planner.local.standbys import Standbys
 from lanterncast.planner.search.first_plan import find_plan
+from lanterncast.system.garbage import collect_rarely
 
 CITIES = Path(__file__).parent / "cities"
 PARTS = ("single", "many", "loss", "night")

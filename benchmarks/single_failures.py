@@ -22,11 +22,11 @@ from lanterncast.audit.repairs import REBUILD_S
 from lanterncast.controller.jobs import PlannerOptions
 from lanterncast.model.mesh import link, load_mesh
 from lanterncast.model.plan import Conditions
-from lanterncast.model.record import RecordWriter
 from lanterncast.model.scenario import Scenario
 from lanterncast.model.score import score
 from lanterncast.planner.search.first_plan import find_plan
-from lanterncast.testbed.simulation.simulation import Options, Simulation
+from lanterncast.record.record import RecordWriter
+from lanterncast.simulation.simulation import Options, Simulation
 
 WATCH_S = REBUILD_S + 0.2
 """Long enough that the rows of the rebuilt reserve count."""

@@ -15,7 +15,7 @@ import psutil
 
 from benchmarks.store_rig import Rig, commit_of, running_rig
 from lanterncast.controller.effects import StoreRead, StoreSwapped
-from lanterncast.model.garbage import collect_rarely
+from lanterncast.system.garbage import collect_rarely
 
 IDLE_S = 5
 KILLS = 30

@@ -15,10 +15,10 @@ from pathlib import Path
 
 from lanterncast.audit import run_audit
 from lanterncast.model.mesh import load_mesh
-from lanterncast.model.record import RecordWriter
 from lanterncast.model.scenario import Scenario
-from lanterncast.testbed.simulation.simulation import Simulation
-from lanterncast.video.reassembly import WholePicture
+from lanterncast.record.record import RecordWriter
+from lanterncast.simulation.simulation import Simulation
+from lanterncast.stream.reassembly import WholePicture
 
 PLANNED_S, UNPLANNED_S = 0.5, 1.5
 WATCH_S = 4

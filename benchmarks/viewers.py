@@ -37,9 +37,9 @@ from benchmarks.viewer_crowd import watch_all
 from lanterncast.model.mesh import load_mesh
 from lanterncast.net.config import LOOPBACK, Address, load_cluster
 from lanterncast.net.connections import bind
-from lanterncast.video import vp9, webm
-from lanterncast.video.pattern import Pattern, read_tick
-from lanterncast.video.sizes import picture_size
+from lanterncast.sources.pattern import Pattern, read_tick
+from lanterncast.stream import vp9, webm
+from lanterncast.stream.sizes import picture_size
 
 LEAST_PSNR_DB = 20
 

@@ -13,8 +13,8 @@ from collections import Counter
 
 import numpy as np
 
+from lanterncast.encoding.studio import open_studio
 from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
-from lanterncast.video.studio import open_studio
 from tests.viewers.browsers import PLAIN_HOSTS, PROGRAMS, desk, open_browser
 from tests.viewers.rooftop import Rooftop, ThinLink, shoot_in_a_loop
 

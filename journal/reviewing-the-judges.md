@@ -99,10 +99,10 @@ It covers what judges in 3cb89ac to bfa7e87 and in 5547bd6 to 3d72930. Where it 
 | Change | Verdict |
 |---|---|
 | D23: the first commit may be a rescue; `check_resumed` | As strict as in 0.2.0, and it also compares every plan that both runs have. Being a rescue only narrows an excuse. |
-| W35: a leap makes promise 2 not shown | **It could not fire** after a real leap: [W36](bug-W36-a-leap-of-999.md). Planted. |
-| Plans that a cap removed | **Kinder**, twice: [W37](bug-W37-plans-that-a-cap-removed.md). Planted. The second review passed it. |
-| A viewer who leaves while pictures are coming | **Kinder**, with no bound: [W39](bug-W39-a-viewer-who-falls-behind.md). Planted. |
-| A restarted head-end's excuse | No kinder than in 0.2.0, but kinder than the contract: [W40](bug-W40-a-head-end-that-had-aired.md). Planted. |
+| W35: a leap makes promise 2 not shown | **It could not fire** after a real leap: [W36](bugs/bug-W36-a-leap-of-999.md). Planted. |
+| Plans that a cap removed | **Kinder**, twice: [W37](bugs/bug-W37-plans-that-a-cap-removed.md). Planted. The second review passed it. |
+| A viewer who leaves while pictures are coming | **Kinder**, with no bound: [W39](bugs/bug-W39-a-viewer-who-falls-behind.md). Planted. |
+| A restarted head-end's excuse | No kinder than in 0.2.0, but kinder than the contract: [W40](bugs/bug-W40-a-head-end-that-had-aired.md). Planted. |
 | The outside checker's excuse without a majority | It had not followed F15, and excused what the rescue could end. Neither judge does now, with or without a controller. Planted. |
 | `test_capped_record` compares two records without transmissions | Right. a1 is killed in frame 157 while a keyframe of 12 packets is on its way. Its last picture came in frame 149, so the break dates from 153, which only transmissions show. The test now bounds that difference too. |
 | `test_simulated_store` lets one crash through | Right: it is the simulated store's own report of a lost commit, which is the breach that the test looks for. |

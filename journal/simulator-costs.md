@@ -44,7 +44,7 @@ About 2,000 jobs were timed again, on a shared machine: the swarm's cities, old-
 Only nycmesh, whose largest hub has 102 links, was too kind. A repair under loss took 331 ms for a charge of 119, and a search 455 for 302, or 325 without loss. So repairs and searches
 now have the hubs' term too. One search of 396 in the swarm's cities took 401 ms for a charge of 152, and was not explained. Metro and renewals were not timed again.
 
-[W67](bug-W67-charges-below-the-measured.md) later explained that search, and a rejoin of 5.6 s.
+[W67](bugs/bug-W67-charges-below-the-measured.md) later explained that search, and a rejoin of 5.6 s.
 
 ## What is still too kind
 

@@ -37,5 +37,5 @@ def test_each_known_issue_has_an_expected_failure_and_a_journal_file():
     ]
     assert rows
     for first, *others in (row.split(", ") for row in rows):
-        assert any(ROOT.glob(f"journal/bug-{first}-*.md")), first
+        assert any(ROOT.glob(f"journal/bugs/bug-{first}-*.md")), first
         assert all(any(re.search(rf"\b{bug}\b", text) for text in tests) for bug in (first, *others)), first

@@ -2,9 +2,9 @@
 
 import pytest
 
-from lanterncast.testbed.viewer_ports import VIEWER_PORTS
+from lanterncast.cluster.viewer_ports import VIEWER_PORTS
+from tests.encoding import clips
 from tests.outside import launch
-from tests.video import clips
 
 
 @pytest.mark.parametrize("module", [launch, clips], ids=["outside", "video"])

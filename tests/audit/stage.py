@@ -15,9 +15,9 @@ from msgspec import structs
 from lanterncast.audit import run_audit
 from lanterncast.model.mesh import parse_mesh
 from lanterncast.model.plan import Plan, Row
-from lanterncast.model.record import RecordWriter
 from lanterncast.model.scenario import parse_event
 from lanterncast.model.world import State, World
+from lanterncast.record.record import RecordWriter
 
 FIRST_FRAME = 100
 LAST_FRAME = 1599

@@ -10,8 +10,8 @@ import pytest
 
 from lanterncast.audit import run_audit
 from lanterncast.cli.main import main
-from lanterncast.model import durable
-from lanterncast.model.record import AirWriter, RecordWriter
+from lanterncast.record.record import AirWriter, RecordWriter
+from lanterncast.system import durable
 from tests.audit.stage import END, FIRST_FRAME, LAST_FRAME, city
 
 

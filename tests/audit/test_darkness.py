@@ -6,7 +6,7 @@ import pytest
 
 from lanterncast.audit import run_audit
 from lanterncast.cli.main import main
-from lanterncast.model.record import VERSION
+from lanterncast.record.record import VERSION
 from tests.audit.stage import FIRST_PLAN, revised
 
 

@@ -9,8 +9,8 @@ import pytest
 
 from lanterncast.audit import claims, examine, shelf, spool, tables, timing
 from lanterncast.model import files
-from lanterncast.model.record import RecordWriter
-from lanterncast.model.tables import TRIMMED, TRIMMED_PLANS, TableWriter
+from lanterncast.record.record import RecordWriter
+from lanterncast.record.tables import TRIMMED, TRIMMED_PLANS, TableWriter
 from lanterncast.web.report.record import record_page
 from tests.audit.stage import FIRST_FRAME, FIRST_PLAN, Stage, revised
 

@@ -11,9 +11,9 @@ from msgspec.structs import replace
 from lanterncast.audit import extent, run_audit
 from lanterncast.audit.spans import covers
 from lanterncast.cli.main import main
-from lanterncast.model import tables
 from lanterncast.model.errors import UserError
 from lanterncast.model.world import World
+from lanterncast.record import tables
 from tests.audit.stage import FIRST_PLAN, LAST_FRAME, revised
 from tests.audit.test_cut_short import Recording
 

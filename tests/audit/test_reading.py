@@ -12,7 +12,7 @@ import pytest
 from lanterncast.audit import run_audit, tables
 from lanterncast.cli.main import main
 from lanterncast.model.errors import UserError
-from lanterncast.model.tables import trim
+from lanterncast.record.tables import trim
 from tests.audit.stage import FIRST_PLAN, revised
 
 

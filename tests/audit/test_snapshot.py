@@ -4,7 +4,7 @@ import sys
 
 import pytest
 
-from tests.testbed.rig import eventually
+from tests.cluster.rig import eventually
 
 SCRIPT = """
 import os, pathlib, sys

@@ -7,8 +7,8 @@ import pytest
 from lanterncast.audit import run_audit
 from lanterncast.cli.main import main
 from lanterncast.model.plan import LOST_EPOCHS
-from lanterncast.model.shows import Shows
-from lanterncast.model.tables import trim
+from lanterncast.record.shows import Shows
+from lanterncast.record.tables import trim
 from tests.audit.stage import FIRST_PLAN, revised
 
 

@@ -10,9 +10,9 @@ from lanterncast.controller.jobs import PlannerOptions, run_job
 from lanterncast.maps.generate import generate_city
 from lanterncast.model.scenario import Event
 from lanterncast.model.world import World
-from lanterncast.testbed.simulation.agenda import Agenda
-from lanterncast.testbed.simulation.controllers import Controllers
-from lanterncast.testbed.simulation.store import EMPTY, Store
+from lanterncast.simulation.agenda import Agenda
+from lanterncast.simulation.controllers import Controllers
+from lanterncast.simulation.store import EMPTY, Store
 from lanterncast.wire.cable import Alarm, HeadEndStatus, Heartbeat, Report
 from tests.controller.facts import DOWN, about, page
 

@@ -7,7 +7,7 @@ import pytest
 from lanterncast.controller.controller import Controller
 from lanterncast.maps.generate import generate_city
 from lanterncast.net.config import Settings
-from lanterncast.testbed.simulation import controllers
+from lanterncast.simulation import controllers
 from tests.controller.control_room import ControlRoom
 
 MESH = generate_city(4)

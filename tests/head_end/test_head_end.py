@@ -3,11 +3,11 @@ from itertools import pairwise
 import pytest
 from msgspec.structs import replace
 
+from lanterncast.encoding.synthetic import SyntheticSource
 from lanterncast.head_end.head_end import HeadEnd
 from lanterncast.maps.generate import generate_city
 from lanterncast.model.plan import Plan, Row
-from lanterncast.video.picture import EncodedPicture
-from lanterncast.video.synthetic import SyntheticSource
+from lanterncast.stream.picture import EncodedPicture
 from lanterncast.wire.cable import Commit, Committed
 from lanterncast.wire.leases import Leases, Lessor
 from lanterncast.wire.tables import Table

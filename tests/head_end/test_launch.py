@@ -8,9 +8,10 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from lanterncast.encoding.clip import Clip
+from lanterncast.encoding.studio import open_studio
 from lanterncast.head_end.launch import _check_ports, prepare
 from lanterncast.model.errors import UserError
-from lanterncast.model.shows import Shows
 from lanterncast.net.config import (
     LOOPBACK,
     Address,
@@ -20,10 +21,9 @@ from lanterncast.net.config import (
     RelayPlace,
     Settings,
 )
-from lanterncast.video.clip import Clip
-from lanterncast.video.slices import playable
-from lanterncast.video.studio import open_studio
-from tests.video.clips import SLOW_RADIO, SMALL_LAYERS, decode, free_port, write_video
+from lanterncast.record.shows import Shows
+from lanterncast.stream.slices import playable
+from tests.encoding.clips import SLOW_RADIO, SMALL_LAYERS, decode, free_port, write_video
 
 MESH = SimpleNamespace(radio=SLOW_RADIO, layers=SMALL_LAYERS[:1])
 

@@ -3,9 +3,9 @@
 import asyncio
 import socket
 
+from lanterncast.air.followers import Followers
 from lanterncast.net.braid import Braid
 from lanterncast.net.ticks import PictureLine, Tick
-from lanterncast.testbed.followers import Followers
 
 
 def row(picture):

@@ -12,8 +12,8 @@ from lanterncast.net.watermark import Watermark
 from lanterncast.wire import store
 from lanterncast.wire.cable import HEAD_END, Rise
 from lanterncast.wire.store import Level
+from tests.net.test_routes import CONTROLLERS, HEAD, LEADER, NOTICED_BEATS, Wiring
 from tests.simulation.stories import sketch
-from tests.testbed.test_routes import CONTROLLERS, HEAD, LEADER, NOTICED_BEATS, Wiring
 
 REACHED = Level(9, 1)
 

@@ -8,7 +8,7 @@ from lanterncast.cli.main import main
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import load_mesh
 from lanterncast.model.scenario import MAX_VIEWERS, parse_action, parse_scenario
-from tests.testbed.rig import write_ladder, write_scenario
+from tests.cluster.rig import write_ladder, write_scenario
 
 
 @pytest.mark.parametrize(

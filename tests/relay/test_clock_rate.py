@@ -3,11 +3,11 @@
 import pytest
 
 from lanterncast.model.mesh import Radio
-from lanterncast.model.record import RecordWriter
 from lanterncast.model.scenario import Scenario
+from lanterncast.record.record import RecordWriter
 from lanterncast.relay.clock import Clock
 from lanterncast.relay.clock_rate import RateFit, pack_rate
-from lanterncast.testbed.simulation.simulation import Simulation
+from lanterncast.simulation.simulation import Simulation
 from tests.simulation.stories import sketch
 
 RADIO = Radio()

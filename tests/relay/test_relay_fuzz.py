@@ -5,13 +5,13 @@ import numpy as np
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from lanterncast.air.air import Air
 from lanterncast.mac import fields
 from lanterncast.mac.radio import BACKLOG, HEARD, INBOX, READING, REPAIR, RUN, TABLE, VIDEO
 from lanterncast.model.mesh import DEFAULT_LAYERS, Mesh, Radio, Site
 from lanterncast.model.plan import Plan, Row
 from lanterncast.relay.config import RelayConfig
 from lanterncast.relay.relay import Relay
-from lanterncast.testbed.air import Air
 from lanterncast.wire.cable import Stamp
 from lanterncast.wire.notes import CHUNK
 from lanterncast.wire.site import SiteConfig

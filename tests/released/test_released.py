@@ -1,7 +1,7 @@
 """What each release wrote, in the folder of its name, means the same today.
 
 The plan's figures are the output of its `plan --json`, and the record is from its `run`. A simulated record
-is opened in tests/audit, and a cluster folder and a store folder in tests/testbed.
+is opened in tests/audit, and a cluster folder and a store folder in tests/cluster.
 """
 
 import json

@@ -8,9 +8,9 @@ from lanterncast.audit import run_audit
 from lanterncast.controller.jobs import PlannerOptions
 from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Mesh, Radio, Site, link
 from lanterncast.model.plan import Plan, Row
-from lanterncast.model.record import RecordWriter
 from lanterncast.model.scenario import Scenario
-from lanterncast.testbed.simulation.simulation import Options, Simulation
+from lanterncast.record.record import RecordWriter
+from lanterncast.simulation.simulation import Options, Simulation
 
 
 def sketch(*paths, gateways="g", asks=3, radio=None):

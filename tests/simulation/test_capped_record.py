@@ -6,12 +6,13 @@ import pyarrow.parquet as pq
 
 from lanterncast.audit.run import run_audit
 from lanterncast.cli.main import main
-from lanterncast.model import durable, history_cap, tables
 from lanterncast.model.mesh import load_mesh
-from lanterncast.model.record import RecordWriter
 from lanterncast.model.scenario import load_scenario
-from lanterncast.testbed.simulation.simulation import Simulation
-from tests.testbed.rig import write_ladder, write_scenario
+from lanterncast.record import history_cap, tables
+from lanterncast.record.record import RecordWriter
+from lanterncast.simulation.simulation import Simulation
+from lanterncast.system import durable
+from tests.cluster.rig import write_ladder, write_scenario
 
 CAP_BYTES = 120_000
 

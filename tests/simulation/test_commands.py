@@ -13,8 +13,8 @@ from lanterncast.model.plan import plan_json
 from lanterncast.model.scenario import FIELDS, parse_scenario, scenario_jsonl
 from lanterncast.planner.search.first_plan import find_plan
 from lanterncast.relay.relay import Relay
-from lanterncast.testbed.simulation.random_runs import draw_run
-from lanterncast.testbed.simulation.swarm import run_seed
+from lanterncast.simulation.random_runs import draw_run
+from lanterncast.simulation.swarm import run_seed
 
 CITY = generate_city(14, seed=3)
 SCENARIO = """{"seconds": 3, "seed": 5}

@@ -1,8 +1,8 @@
-"""The simulator's charges against the slowest planning jobs in journal/bug-W67-*.md."""
+"""The simulator's charges against the slowest planning jobs in journal/bugs/bug-W67-*.md."""
 
 import pytest
 
-from lanterncast.testbed.simulation.costs import JOB_S
+from lanterncast.simulation.costs import JOB_S
 
 STILL_TOO_KIND = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug W67 is open")
 

@@ -6,7 +6,7 @@ from benchmarks.disasters import play
 from lanterncast.mac.radio import OFFER
 from lanterncast.maps.generate import generate_city
 from lanterncast.relay.table_sync import TableSync
-from lanterncast.testbed.simulation.swarm import run_seed
+from lanterncast.simulation.swarm import run_seed
 from tests.simulation.stories import layers_at, parent_of, running, sketch
 
 

@@ -8,8 +8,8 @@ from lanterncast.controller.recovery import recovery_warning
 from lanterncast.maps.generate import generate_city
 from lanterncast.model.mesh import DEFAULT_LAYERS
 from lanterncast.planner.search.first_plan import find_plan
-from lanterncast.testbed.simulation.random_runs import draw_run
-from lanterncast.testbed.simulation.swarm import run_seed
+from lanterncast.simulation.random_runs import draw_run
+from lanterncast.simulation.swarm import run_seed
 from tests.simulation.lossy import Line
 from tests.simulation.stories import layers_at, running, sketch, unaudited
 from tests.simulation.test_known_breaches import KnownBreachError, open_bug, raise_if_late

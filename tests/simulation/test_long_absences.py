@@ -6,7 +6,7 @@ import pytest
 from lanterncast.mac import fields
 from lanterncast.model.mesh import Radio
 from lanterncast.relay.timekeeping import Timekeeping
-from lanterncast.testbed.simulation.swarm import run_seed
+from lanterncast.simulation.swarm import run_seed
 from tests.simulation.stories import layers_at, sketch, unaudited
 
 WRAP_FRAMES = 1 << 16

@@ -1,7 +1,7 @@
 import pytest
 
 from lanterncast.controller.jobs import vet
-from lanterncast.testbed.simulation import simulation
+from lanterncast.simulation import simulation
 from tests.simulation.stories import running, two_ways_round
 
 

@@ -7,7 +7,7 @@ import pytest
 from lanterncast.controller.links import Links
 from lanterncast.maps.generate import generate_city
 from lanterncast.model.mesh import Radio
-from lanterncast.testbed.simulation.swarm import run_seed
+from lanterncast.simulation.swarm import run_seed
 from tests.simulation.stories import layers_at, running, sketch
 
 TOWN = generate_city(120, seed=3)

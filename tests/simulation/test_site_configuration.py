@@ -6,10 +6,10 @@ import pytest
 
 from lanterncast.audit import run_audit
 from lanterncast.controller.installation import Installation, install
-from lanterncast.model.record import RecordWriter
 from lanterncast.model.scenario import Event, Scenario
+from lanterncast.record.record import RecordWriter
 from lanterncast.relay import relay as relay_module
-from lanterncast.testbed.simulation.simulation import Simulation
+from lanterncast.simulation.simulation import Simulation
 from tests.simulation.stories import running, sketch
 from tests.simulation.test_rescue_on_the_air import EVERYTHING, TOWN
 

@@ -4,7 +4,7 @@ import pytest
 
 from benchmarks.takeovers import PLANNED_S, UNPLANNED_S, Freezes, lose_the_active_one
 from lanterncast.head_end.tenure import Tenure
-from lanterncast.testbed.simulation.swarm import run_seed
+from lanterncast.simulation.swarm import run_seed
 from lanterncast.wire.tenure import term_frames
 from tests.simulation.stories import flap, layers_at, quick_line, running, sketch
 

@@ -1,6 +1,6 @@
 """Where a majority must wait, since going on could lose a commit. On real processes.
 
-The first test is the reason for the rest: journal/bug-T1-first-start.md and bug-T18-necessary-waits.md.
+The first test is the reason for the rest: journal/bugs/bug-T1-first-start.md and bug-T18-necessary-waits.md.
 """
 
 import pytest

@@ -10,10 +10,10 @@ from lanterncast.controller.store import rules
 from lanterncast.controller.store.rules import founding
 from lanterncast.controller.store.statuses import Waiting
 from lanterncast.model.mesh import Radio
-from lanterncast.testbed.simulation.agenda import Agenda
-from lanterncast.testbed.simulation.random_runs import OLD_DISK_EVERY
-from lanterncast.testbed.simulation.store import LOST_COMMIT, Store
-from lanterncast.testbed.simulation.swarm import run_seed
+from lanterncast.simulation.agenda import Agenda
+from lanterncast.simulation.random_runs import OLD_DISK_EVERY
+from lanterncast.simulation.store import LOST_COMMIT, Store
+from lanterncast.simulation.swarm import run_seed
 from lanterncast.wire.store import Level
 from tests.controller.control_room import ControlRoom
 

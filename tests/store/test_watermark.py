@@ -6,10 +6,10 @@ from types import SimpleNamespace
 
 import pytest
 
+from lanterncast.machines import roles
 from lanterncast.model.errors import UserError
 from lanterncast.net import watermark as module
 from lanterncast.net.watermark import RESTART_S, Watermark, handed_on
-from lanterncast.testbed import roles
 from lanterncast.wire.store import Level
 
 REACHED = Level(77, 3)

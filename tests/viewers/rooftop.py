@@ -16,12 +16,12 @@ from lanterncast.net.config import Address
 from lanterncast.net.connections import connect_near
 from lanterncast.relay.viewers.line import Poller, ViewerLine
 from lanterncast.relay.viewers.process import Post, serve_viewers
-from lanterncast.video import slices
-from lanterncast.video.packets import Packetizer
-from lanterncast.video.pattern import read_tick
-from lanterncast.video.picture import EncodedPicture, tick_at
-from lanterncast.video.reassembly import Reassembler
-from tests.video.clips import SLOW_RADIO, SMALL_LAYERS, small_clip
+from lanterncast.sources.pattern import read_tick
+from lanterncast.stream import slices
+from lanterncast.stream.packets import Packetizer
+from lanterncast.stream.picture import EncodedPicture, tick_at
+from lanterncast.stream.reassembly import Reassembler
+from tests.encoding.clips import SLOW_RADIO, SMALL_LAYERS, small_clip
 
 ACCESS_POINTS = ("ap0", "café/<b>roof</b> 50%")
 

@@ -18,8 +18,8 @@ from lanterncast.relay.viewers.line import News, Picture
 from lanterncast.relay.viewers.pacer import Pacer
 from lanterncast.relay.viewers.server import ViewerServer, first_place
 from lanterncast.relay.viewers.showing import Muxer, Place, Showing
-from lanterncast.video.slices import pack_base, unpack_base
-from tests.video.clips import SMALL_LAYERS
+from lanterncast.stream.slices import pack_base, unpack_base
+from tests.encoding.clips import SMALL_LAYERS
 from tests.viewers.rooftop import shoot_in_a_loop
 
 TICKS = [*range(30, 74), *range(300, 341), *range(600, 630)]

@@ -9,7 +9,7 @@ from importlib.resources import files
 import pytest
 
 from lanterncast.relay.viewers import pages
-from tests.video.clips import TONE_HZ, loudest_hz
+from tests.encoding.clips import TONE_HZ, loudest_hz
 from tests.viewers.browsers import PLAIN_HOSTS, PROGRAMS, desk, installed, listen, open_browser, running
 from tests.viewers.rooftop import Rooftop, eventually, tick_in
 

@@ -26,13 +26,13 @@ from lanterncast.relay.viewers.line import News, Picture, Poller, ViewerLine
 from lanterncast.relay.viewers.links import Names, path_to
 from lanterncast.relay.viewers.outlet import Outlet
 from lanterncast.relay.viewers.showing import Muxer, Place
-from lanterncast.video.packets import Packetizer
-from lanterncast.video.picture import EncodedPicture, tick_at
-from lanterncast.video.reassembly import Reassembler
-from lanterncast.video.sizes import Size
-from lanterncast.video.slices import playable
-from lanterncast.video.vp9 import layer_of, split_superframe
-from tests.video.clips import SLOW_RADIO, SMALL_LAYERS, small_clip
+from lanterncast.stream.packets import Packetizer
+from lanterncast.stream.picture import EncodedPicture, tick_at
+from lanterncast.stream.reassembly import Reassembler
+from lanterncast.stream.sizes import Size
+from lanterncast.stream.slices import playable
+from lanterncast.stream.vp9 import layer_of, split_superframe
+from tests.encoding.clips import SLOW_RADIO, SMALL_LAYERS, small_clip
 from tests.viewers.rooftop import ACCESS_POINTS, Rooftop, eventually, shoot_in_a_loop
 
 SIZE = Size(640, 360)

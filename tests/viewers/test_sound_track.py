@@ -7,8 +7,8 @@ import pytest
 
 from lanterncast.relay.viewers.line import Picture
 from lanterncast.relay.viewers.showing import Muxer, Place, Showing
-from lanterncast.video.slices import first_sound_packet, pack_base, unpack_base
-from tests.video.clips import SMALL_LAYERS, small_clip
+from lanterncast.stream.slices import first_sound_packet, pack_base, unpack_base
+from tests.encoding.clips import SMALL_LAYERS, small_clip
 
 
 @pytest.mark.parametrize("begins_with_sound", [False, True])

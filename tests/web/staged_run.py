@@ -12,11 +12,11 @@ from lanterncast.model.mesh import link
 from lanterncast.model.plan import Conditions
 from lanterncast.model.scenario import Event
 from lanterncast.model.score import heard_layers
-from lanterncast.model.shows import SourceState
 from lanterncast.model.world import State, World
 from lanterncast.net.config import Address
 from lanterncast.net.connections import listen
 from lanterncast.planner.local.repair import repair
+from lanterncast.record.shows import SourceState
 from lanterncast.web.front.certificate import Certificate
 from lanterncast.web.front.entrance import Ways
 from lanterncast.web.front.process import door_to

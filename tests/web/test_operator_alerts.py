@@ -12,7 +12,7 @@ import pytest
 
 from lanterncast.model.mesh import Radio
 from lanterncast.net.config import load_cluster
-from tests.testbed.rig import QUICK, Command, Run, eventually, write_ladder
+from tests.cluster.rig import QUICK, Command, Run, eventually, write_ladder
 
 pytestmark = pytest.mark.skipif(not shutil.which("promtool"), reason="needs promtool on PATH")
 

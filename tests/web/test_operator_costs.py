@@ -7,10 +7,10 @@ import pytest
 from msgspec import structs
 
 from lanterncast.maps.generate import generate_city
-from lanterncast.model.blame import Blame
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Row
 from lanterncast.planner.search.first_plan import find_plan
+from lanterncast.record.blame import Blame
 from lanterncast.web.operator.log import Log
 from lanterncast.web.operator.monitor import Monitor
 from tests.web.staged_run import StagedRun

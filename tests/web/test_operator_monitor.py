@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Mesh, Radio, Site
 from lanterncast.model.plan import Plan, Row
-from lanterncast.model.shows import Lineup, SourceState
+from lanterncast.record.shows import Lineup, SourceState
 from lanterncast.web.operator.log import Log
 from lanterncast.web.operator.metrics import metrics_text
 from lanterncast.web.operator.monitor import Monitor

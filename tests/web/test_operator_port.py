@@ -12,12 +12,12 @@ import pytest
 from aiohttp import ClientSession, Fingerprint, web
 from aiohttp.test_utils import make_mocked_request
 
+from lanterncast.cluster.layout import on_this_machine
 from lanterncast.maps.generate import generate_city
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import AccessPoint
 from lanterncast.net.config import Settings
 from lanterncast.planner.search.first_plan import find_plan
-from lanterncast.testbed.layout import on_this_machine
 from lanterncast.web.front.certificate import Certificate
 from lanterncast.web.operator.guard import guard
 from tests.viewers.rooftop import eventually

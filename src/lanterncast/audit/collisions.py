@@ -7,7 +7,7 @@ from lanterncast.audit.report import Clause, Findings
 from lanterncast.audit.tables import Ints
 from lanterncast.audit.window import Sent
 from lanterncast.model.mesh import Mesh
-from lanterncast.model.native import native
+from lanterncast.system.native import native
 
 MAX_ERROR_NS = 2**58
 

@@ -9,8 +9,8 @@ from lanterncast.audit.history import History
 from lanterncast.audit.report import DarkAccessPoint
 from lanterncast.audit.spans import Span, at_least, lasting, subtract
 from lanterncast.audit.spool import Service
-from lanterncast.model.blame import Blame
 from lanterncast.model.world import Why
+from lanterncast.record.blame import Blame
 
 
 class Spell(NamedTuple):

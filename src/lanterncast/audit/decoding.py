@@ -16,7 +16,7 @@ from lanterncast.audit.pictures import Footage
 from lanterncast.audit.spans import FOREVER, Span
 from lanterncast.audit.spool import Spool
 from lanterncast.audit.tables import Ints
-from lanterncast.model.native import native
+from lanterncast.system.native import native
 
 BATCH_PICTURES = 64
 

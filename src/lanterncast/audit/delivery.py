@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 from lanterncast.audit.pictures import SEQ_BITS
 from lanterncast.audit.spans import FOREVER
 from lanterncast.audit.tables import Ints
-from lanterncast.model.native import native, native_borrowing
+from lanterncast.system.native import native, native_borrowing
 
 MAX_BLOCK = 64
 FORWARD_SLOTS = 2

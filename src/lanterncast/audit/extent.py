@@ -21,13 +21,13 @@ from lanterncast.audit.inventory import (
 from lanterncast.audit.pictures import LATE_S
 from lanterncast.audit.spans import FOREVER, Span, intersect, subtract, union
 from lanterncast.audit.tables import TableReader
-from lanterncast.model.durable import End, unsaved_from, whole_spans
 from lanterncast.model.errors import UNJUDGEABLE, UserError
 from lanterncast.model.files import decode_json, read_text
 from lanterncast.model.mesh import Radio
-from lanterncast.model.record import RUN_MARK, VERSION, RunInfo
-from lanterncast.model.tables import COLUMNS, FORGOTTEN, TRIMMED_PLANS, Table, trimmed_before
 from lanterncast.model.world import USABLE_LOSS
+from lanterncast.record.record import RUN_MARK, VERSION, RunInfo
+from lanterncast.record.tables import COLUMNS, FORGOTTEN, TRIMMED_PLANS, Table, trimmed_before
+from lanterncast.system.durable import End, unsaved_from, whole_spans
 
 OPTIONAL_LOGS = ("viewers.jsonl", "pacing.jsonl", "sources.jsonl")
 SLACK_S = 2 * LATE_S

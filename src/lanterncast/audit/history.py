@@ -13,11 +13,11 @@ from lanterncast.audit.extent import Extent
 from lanterncast.audit.report import Clause, Findings
 from lanterncast.audit.spans import FOREVER, Span, lasting, union
 from lanterncast.audit.spool import Spool
-from lanterncast.model.blame import Amiss
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Link, Mesh
 from lanterncast.model.scenario import FIELDS, MAX_CONTROLLERS, Event, parse_event
 from lanterncast.model.world import Action, Why, World
+from lanterncast.record.blame import Amiss
 
 SHORT_BURST_MS = 100
 """Loss in bursts up to this long is no failure."""

@@ -12,10 +12,10 @@ from pathlib import Path
 
 from lanterncast.audit.spans import FOREVER, Span, union
 from lanterncast.audit.tables import TableReader, files_to_read
-from lanterncast.model.durable import End
 from lanterncast.model.errors import UserError
 from lanterncast.model.files import decode_json, read_text
-from lanterncast.model.tables import Name
+from lanterncast.record.tables import Name
+from lanterncast.system.durable import End
 
 
 def stated_ends(directory: Path) -> dict[str, End]:

@@ -13,9 +13,9 @@ from lanterncast.audit.report import Clause, Excuse, Findings
 from lanterncast.audit.shelf import Running
 from lanterncast.audit.spans import FOREVER, Span, at_least, intersect, lasting, subtract, union
 from lanterncast.audit.spool import Service
-from lanterncast.model.history_cap import MAX_OUTAGE_S as MAX_OUTAGE_S
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.score import heard_layers
+from lanterncast.record.history_cap import MAX_OUTAGE_S as MAX_OUTAGE_S
 
 LAUNCH_S = 10.0
 

@@ -27,10 +27,10 @@ from lanterncast.audit.spans import (
     values_in,
 )
 from lanterncast.audit.spool import Service
-from lanterncast.model.blame import LEAD_S, NOBODY, WINDOW_S, Blame
 from lanterncast.model.mesh import link
 from lanterncast.model.plan import Plan, children_of
 from lanterncast.model.world import Action
+from lanterncast.record.blame import LEAD_S, NOBODY, WINDOW_S, Blame
 
 REBUILD_S = 10.0
 """How long after a failure new plans are still charged to it, so that the rebuilt reserve is among them."""

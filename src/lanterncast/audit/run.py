@@ -33,12 +33,12 @@ from lanterncast.audit.spool import Service
 from lanterncast.audit.unrecorded import Unrecorded
 from lanterncast.audit.video import Video
 from lanterncast.audit.window import Sent
-from lanterncast.model.breach_mark import breach_seen_in
-from lanterncast.model.durable import write_durably
 from lanterncast.model.errors import UNJUDGEABLE, UserError
 from lanterncast.model.mesh import load_mesh
 from lanterncast.model.plan import MAX_CYCLE_FRAMES
-from lanterncast.model.shows import Shows
+from lanterncast.record.breach_mark import breach_seen_in
+from lanterncast.record.shows import Shows
+from lanterncast.system.durable import write_durably
 
 SETTLE_S = 5.0
 """How long after the last event or loss a run counts as one in which nothing fails."""

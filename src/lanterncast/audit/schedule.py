@@ -14,8 +14,8 @@ from lanterncast.audit.shelf import Running
 from lanterncast.audit.spans import FOREVER, Span, covers, lasting, subtract
 from lanterncast.audit.tables import Ints
 from lanterncast.audit.window import Sent
-from lanterncast.model.native import native
 from lanterncast.model.plan import MAX_CYCLE_FRAMES
+from lanterncast.system.native import native
 
 
 class _Grants(NamedTuple):

@@ -7,10 +7,10 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from lanterncast.model.durable import FOREVER, whole_spans
 from lanterncast.model.errors import UserError
-from lanterncast.model.scratch import scratch_folder
-from lanterncast.model.tables import COLUMNS
+from lanterncast.record.tables import COLUMNS
+from lanterncast.system.durable import FOREVER, whole_spans
+from lanterncast.system.scratch import scratch_folder
 
 QUIET_S = 120
 """A run moves its marks every second, and ends if its air stands still for a minute."""

@@ -6,7 +6,7 @@ from itertools import chain, pairwise
 from typing import Any, TypeVar
 
 from lanterncast.audit.shelf import Running
-from lanterncast.model.durable import FOREVER as FOREVER
+from lanterncast.system.durable import FOREVER as FOREVER
 
 Span = tuple[int, int]
 """A first frame, and the frame after the last. Lists of them are sorted and do not touch."""

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from lanterncast.audit.spans import FOREVER, Span
 from lanterncast.model.errors import UserError
-from lanterncast.model.tables import COLUMNS, Name, Table
+from lanterncast.record.tables import COLUMNS, Name, Table
 
 WINDOW_ROWS = 500_000
 WINDOW_FRAMES = 1000

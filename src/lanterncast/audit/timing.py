@@ -16,8 +16,8 @@ from lanterncast.audit.outages import LAUNCH_S, find_outages
 from lanterncast.audit.quality import WORST_WINDOW_S
 from lanterncast.audit.report import Clause, Findings
 from lanterncast.audit.spans import Span, subtract, union
-from lanterncast.model.history_cap import MAX_OUTAGE_S
 from lanterncast.model.mesh import Radio
+from lanterncast.record.history_cap import MAX_OUTAGE_S
 
 MIN_REAL_TIME = 0.9
 """Viewers live by the wall clock. Below this they did not get what the record shows."""

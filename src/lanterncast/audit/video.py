@@ -12,7 +12,7 @@ from lanterncast.audit.pictures import Footage
 from lanterncast.audit.quality import Stretch
 from lanterncast.audit.report import SourceOutage
 from lanterncast.audit.spans import Span, intersect, lasting, subtract, union
-from lanterncast.model.shows import SOURCE_DOWN_S, Shows
+from lanterncast.record.shows import SOURCE_DOWN_S, Shows
 
 
 class Video:

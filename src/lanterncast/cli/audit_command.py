@@ -11,8 +11,8 @@ from lanterncast.audit import Audit, Report, examine
 from lanterncast.audit.report import PROMISES, as_sentence
 from lanterncast.audit.run import save_report
 from lanterncast.cli.progress import progress_bar
-from lanterncast.model.garbage import collect_rarely
 from lanterncast.model.terms import TERMS
+from lanterncast.system.garbage import collect_rarely
 
 BREACHES_SHOWN = 20
 REPAIRS_SHOWN = 12

@@ -7,15 +7,15 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from lanterncast.cli.arguments import between
-from lanterncast.model.durable import FOREVER, unsaved_from, whole_spans
+from lanterncast.cluster.job import Job
+from lanterncast.cluster.launcher import Ending
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.scenario import MAX_SECONDS, Scenario, load_scenario
-from lanterncast.model.scratch import scratch_folder
 from lanterncast.net.config import LOOPBACK, Settings
 from lanterncast.planner.methods import METHODS
-from lanterncast.testbed.job import Job
-from lanterncast.testbed.launcher import Ending
+from lanterncast.system.durable import FOREVER, unsaved_from, whole_spans
+from lanterncast.system.scratch import scratch_folder
 
 OPEN_ENDED_CAP_MB = 1000
 
@@ -68,8 +68,8 @@ def _sources(given: list[str]) -> str | tuple[str, ...] | None:
     """Paths are made absolute, since a cluster's roles may be started elsewhere, as systemd does."""
     if not given:  # What is loaded now is in every relay, and slows its fork.
         return None
-    from lanterncast.video.inlets import is_live
-    from lanterncast.video.sources import check_forms
+    from lanterncast.sources.inlets import is_live
+    from lanterncast.sources.sources import check_forms
 
     check_forms(given)
     videos = tuple(video if is_live(video) else str(Path(video).absolute()) for video in given)
@@ -152,7 +152,7 @@ def audit_and_report(ending: Ending, job: Job, *, as_json: bool) -> int:
 
 
 def report_without_an_audit(ending: Ending) -> int:
-    from lanterncast.model.history_cap import MAX_OUTAGE_S
+    from lanterncast.record.history_cap import MAX_OUTAGE_S
 
     if not ending.breach_seen and round(ending.outage_s, 6) > MAX_OUTAGE_S:
         ending = ending._replace(breach_seen=f"an outage of at least {ending.outage_s:.2f} s")

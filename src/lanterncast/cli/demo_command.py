@@ -7,12 +7,12 @@ from pathlib import Path
 from lanterncast.cli import cluster_options as options
 from lanterncast.cli.arguments import between
 from lanterncast.cli.run_command import run_here
+from lanterncast.cluster.job import Job
+from lanterncast.machines.machine import usable_cores
 from lanterncast.maps.generate import generate_city
 from lanterncast.model.mesh import MAX_RELAYS
 from lanterncast.model.scenario import MAX_SECONDS, Scenario
-from lanterncast.model.scratch import scratch_folder
-from lanterncast.testbed.job import Job
-from lanterncast.testbed.machine import usable_cores
+from lanterncast.system.scratch import scratch_folder
 
 RELAYS_PER_CORE = 20
 ENCODER_CORES = 3

@@ -13,8 +13,8 @@ from lanterncast.cli.arguments import between
 from lanterncast.cli.map_options import in_words, mesh_counts, write_output
 from lanterncast.maps.importing import ImportOptions, Note, import_mesh
 from lanterncast.maps.importing.headings import FIELDS, IGNORED, MERCATOR
-from lanterncast.model.garbage import collect_rarely
 from lanterncast.model.mesh import DEFAULT_LAYERS, mesh_json
+from lanterncast.system.garbage import collect_rarely
 
 EXAMPLES, HEADINGS_SHOWN = 3, 40
 _FIELDS = (*FIELDS, IGNORED)

@@ -18,7 +18,7 @@ from contextlib import suppress
 
 from lanterncast.cli.output import outlive_readers
 from lanterncast.model.errors import UserError
-from lanterncast.model.interrupts import interrupted_by
+from lanterncast.system.interrupts import interrupted_by
 
 COMMANDS = {
     "demo": "run a built-in city, sized to this machine, and watch video cross it",

@@ -9,12 +9,12 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from lanterncast.cli import cluster_options as options
+from lanterncast.cluster.folders import numbered_mark
+from lanterncast.cluster.launcher import Ending, conduct, take_part
+from lanterncast.machines.roles import roles_of
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import load_mesh
 from lanterncast.net.config import MESH_FILE, load_cluster, page_credential_in
-from lanterncast.testbed.folders import numbered_mark
-from lanterncast.testbed.launcher import Ending, conduct, take_part
-from lanterncast.testbed.roles import roles_of
 
 AIR = "air"
 STATE_FOLDER = "store"

@@ -10,13 +10,13 @@ from pathlib import Path
 
 from lanterncast.cli import cluster_options as options
 from lanterncast.cli.arguments import between
+from lanterncast.cluster.job import Job
+from lanterncast.cluster.launcher import conduct
+from lanterncast.cluster.layout import on_this_machine
+from lanterncast.machines.roles import roles_of
 from lanterncast.model.mesh import Mesh, load_mesh
 from lanterncast.model.scenario import MAX_CONTROLLERS, MAX_HEAD_ENDS
 from lanterncast.net.config import MAX_GROUPS
-from lanterncast.testbed.job import Job
-from lanterncast.testbed.launcher import conduct
-from lanterncast.testbed.layout import on_this_machine
-from lanterncast.testbed.roles import roles_of
 
 _MEMORY = Path("/dev/shm")
 

@@ -12,6 +12,10 @@ from msgspec.structs import replace
 
 from lanterncast.cli import cluster_options as options
 from lanterncast.cli.arguments import between
+from lanterncast.cluster.cluster_folder import UNITS_FOLDER, cluster_in, write_cluster_folder
+from lanterncast.cluster.layout import DEFAULT_PORT, hosts_of_gateways, moved_relays, on_machines
+from lanterncast.cluster.units import unit_name, unit_text
+from lanterncast.machines.roles import roles_of
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import load_mesh
 from lanterncast.model.scenario import MAX_CONTROLLERS, MAX_HEAD_ENDS
@@ -21,10 +25,6 @@ from lanterncast.net.config import (
     Cluster,
     page_credential_in,
 )
-from lanterncast.testbed.cluster_folder import UNITS_FOLDER, cluster_in, write_cluster_folder
-from lanterncast.testbed.layout import DEFAULT_PORT, hosts_of_gateways, moved_relays, on_machines
-from lanterncast.testbed.roles import roles_of
-from lanterncast.testbed.units import unit_name, unit_text
 
 log = logging.getLogger(__name__)
 
@@ -125,7 +125,7 @@ def run(args: argparse.Namespace) -> int:
 def _ports_of_sources(earlier: Cluster) -> set[int]:
     """The TCP ports that encoders already send to, which a cluster that grows or moves must leave them."""
     from lanterncast.head_end.launch import videos_of
-    from lanterncast.video.inlets import LISTEN, endpoint
+    from lanterncast.sources.inlets import LISTEN, endpoint
 
     videos = (video for seat in range(len(earlier.head_ends)) for video in videos_of(earlier, seat))
     places = (endpoint(video) for video in videos if video.startswith(LISTEN))

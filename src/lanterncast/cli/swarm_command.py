@@ -10,8 +10,8 @@ from lanterncast.cli.progress import progress_bar
 from lanterncast.controller.recovery import AIM_S
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import MAX_RELAYS
-from lanterncast.model.record import check_unused
-from lanterncast.testbed.simulation.swarm import MOST_RELAYS, Outcome, run_seed, run_seeds
+from lanterncast.record.record import check_unused
+from lanterncast.simulation.swarm import MOST_RELAYS, Outcome, run_seed, run_seeds
 
 MOST_RUNS = 100_000
 

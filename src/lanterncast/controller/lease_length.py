@@ -11,8 +11,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lanterncast.model.mesh import Link, Mesh, link
-from lanterncast.model.native import native
 from lanterncast.model.plan import Plan
+from lanterncast.system.native import native
 from lanterncast.wire.leases import SLACK_FRAMES
 
 REPEATS_PER_HOP = 0.25

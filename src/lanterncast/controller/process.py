@@ -11,13 +11,13 @@ from lanterncast.controller.installation import install
 from lanterncast.controller.planner_worker import PlannerWorker
 from lanterncast.controller.store.binary import find_etcd
 from lanterncast.controller.store.store import Store
-from lanterncast.model.garbage import collect_rarely
 from lanterncast.model.mesh import Mesh
 from lanterncast.net.cables import Cables
 from lanterncast.net.config import Cluster
 from lanterncast.net.reporting import Leading, Seated, StoreWaits, tell_conductor
 from lanterncast.net.ticks import ticks
 from lanterncast.net.watermark import Watermark
+from lanterncast.system.garbage import collect_rarely
 from lanterncast.wire.cable import (
     CONTROLLER,
     HEAD_END,

@@ -9,12 +9,12 @@ import socket
 from contextlib import suppress
 from pathlib import Path
 
+from lanterncast.encoding.clip import Clip
+from lanterncast.encoding.studio import listed, prepare_again, prepare_studio
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.net.config import Cluster
-from lanterncast.video.clip import Clip
-from lanterncast.video.inlets import LISTEN, endpoint, for_second_head_end, name_of
-from lanterncast.video.studio import listed, prepare_again, prepare_studio
+from lanterncast.sources.inlets import LISTEN, endpoint, for_second_head_end, name_of
 
 
 def videos_of(cluster: Cluster, seat: int) -> list[str]:

@@ -4,14 +4,14 @@ import asyncio
 from collections import deque
 from concurrent.futures import Future, ThreadPoolExecutor
 
+from lanterncast.encoding.clip import Clip
+from lanterncast.encoding.studio import Shot, Video, open_studio
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Ladder
-from lanterncast.model.shows import MAX_SOURCES, SOURCE_DOWN_S
 from lanterncast.net.reporting import Sourced, new_choices, tell_conductor
-from lanterncast.video.clip import Clip
-from lanterncast.video.keyframes import KeyframeRequest
-from lanterncast.video.picture import PICTURES_PER_S, EncodedPicture, tick_at
-from lanterncast.video.studio import Shot, Video, open_studio
+from lanterncast.record.shows import MAX_SOURCES, SOURCE_DOWN_S
+from lanterncast.stream.keyframes import KeyframeRequest
+from lanterncast.stream.picture import PICTURES_PER_S, EncodedPicture, tick_at
 
 MAX_PICTURES_BEHIND = 7
 """An encoder that falls behind hurries. If even that is not enough, the air waits for it."""

@@ -6,6 +6,7 @@ import signal
 
 from msgspec.structs import replace
 
+from lanterncast.encoding.clip import Clip
 from lanterncast.head_end.launch import videos_of
 from lanterncast.head_end.lines import Mail
 from lanterncast.head_end.paced_studio import PacedStudio
@@ -17,7 +18,6 @@ from lanterncast.net.config import Cluster
 from lanterncast.net.reporting import Active, tell_conductor
 from lanterncast.net.ticks import PictureLine, Tick, ticks
 from lanterncast.net.watermark import Watermark
-from lanterncast.video.clip import Clip
 from lanterncast.wire.cable import CONTROLLER, HEAD_END, Message, Rise
 
 RETIRING_S = 3 * PATIENCE_S

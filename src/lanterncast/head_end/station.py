@@ -22,9 +22,9 @@ from lanterncast.head_end.peer import Peer
 from lanterncast.head_end.tenure import Standing, Tenure
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Ladder
-from lanterncast.video.keyframes import KeyframeRequest
-from lanterncast.video.packets import PictureRow
-from lanterncast.video.picture import PICTURES_PER_S, EncodedPicture, tick_at
+from lanterncast.stream.keyframes import KeyframeRequest
+from lanterncast.stream.packets import PictureRow
+from lanterncast.stream.picture import PICTURES_PER_S, EncodedPicture, tick_at
 from lanterncast.wire.cable import (
     CONTROLLER,
     GATEWAY,

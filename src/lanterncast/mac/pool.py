@@ -18,7 +18,7 @@ import numpy as np
 from lanterncast.mac.fields import wide
 from lanterncast.mac.radio import SPARE_BITS, YIELD_FRAMES
 from lanterncast.mac.state import COPY_BITS, OLDEST, Radios, item_at, peek, pop, video_queue
-from lanterncast.model.native import native_borrowing
+from lanterncast.system.native import native_borrowing
 
 
 @native_borrowing

@@ -14,8 +14,8 @@ from lanterncast.mac.fields import wide
 from lanterncast.mac.pool import lag_frames
 from lanterncast.mac.radio import FOLLOWER_BITS, MOST_FOLLOWERS
 from lanterncast.mac.state import OLDEST, RECENT_PACKETS, Radios, item_at, slot_number
-from lanterncast.model.native import native_borrowing
 from lanterncast.model.plan import FORWARD_SLOTS
+from lanterncast.system.native import native_borrowing
 
 REPEAT_FRAMES = 5
 """A listener that missed a packet longer ago than this has asked for it."""

@@ -27,8 +27,8 @@ from lanterncast.mac.state import (
     slot_number,
     video_queue,
 )
-from lanterncast.model.native import native_borrowing
 from lanterncast.model.plan import FORWARD_SLOTS
+from lanterncast.system.native import native_borrowing
 
 FLOODS_AT_ONCE = 4
 """A neighbour names only the first that it lacks, and may have had those after it."""

@@ -18,9 +18,9 @@ from contextlib import ExitStack, suppress
 from typing import Any
 
 from lanterncast.model.errors import Unavailable, UserError
-from lanterncast.model.hosts import is_loopback
 from lanterncast.net import names, tls
 from lanterncast.net.config import LOOPBACK, Address
+from lanterncast.system.hosts import is_loopback
 
 MAX_HANDSHAKES = 1024
 MAX_QUEUED = 16_384

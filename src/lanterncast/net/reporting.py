@@ -10,7 +10,7 @@ import socket
 import msgspec
 from msgspec import Struct
 
-from lanterncast.model.shows import Lineup
+from lanterncast.record.shows import Lineup
 from lanterncast.wire.store import Awaited
 
 MAX_NOTE_BYTES = 64 << 10

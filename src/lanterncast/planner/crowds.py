@@ -8,8 +8,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from lanterncast.model.native import native, native_borrowing
 from lanterncast.planner.graphs import Dice, Flags, Graph, Ints, among, roll
+from lanterncast.system.native import native, native_borrowing
 
 PATIENCE_STEPS = 150
 SENDER_PULL = 64

@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy import sparse
 
-from lanterncast.model.native import native, native_borrowing
+from lanterncast.system.native import native, native_borrowing
 
 Ints = NDArray[np.int64]
 Floats = NDArray[np.float64]

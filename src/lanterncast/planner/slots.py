@@ -9,8 +9,8 @@ place to where there is room.
 import numpy as np
 from numpy.typing import NDArray
 
-from lanterncast.model.native import native, native_borrowing
 from lanterncast.planner.graphs import Dice, Flags, Graph, Ints, among, roll
+from lanterncast.system.native import native, native_borrowing
 
 BARRED = 1 << 28
 EVICTIONS_PER_SENDER = 100

@@ -13,7 +13,7 @@ from itertools import accumulate
 from lanterncast.mac.radio import SPARE_BITS
 from lanterncast.model.mesh import Radio
 from lanterncast.model.world import USABLE_LOSS
-from lanterncast.video.picture import TARGET_SHARE
+from lanterncast.stream.picture import TARGET_SHARE
 
 BEARABLE_LOSS, REPAIRS_A_LOSS = 0.055, 2.2
 """What a layer's own slots can make up for, and what each loss beyond that takes. With less room, pictures

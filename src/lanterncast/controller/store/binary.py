@@ -12,10 +12,10 @@ import subprocess
 import sys
 from pathlib import Path
 
-from lanterncast.model.cache import cache_folder, users_folder
-from lanterncast.model.durable import sync
 from lanterncast.model.errors import UserError
 from lanterncast.net.processes import die_with_parent
+from lanterncast.system.cache import cache_folder, users_folder
+from lanterncast.system.durable import sync
 
 OLDEST_VERSION, FIRST_UNTESTED_VERSION = (3, 4, 10), (3, 6)
 UNFIT_VERSIONS = ((3, 5, 0), (3, 5, 1), (3, 5, 2), (3, 6, 0))

@@ -22,8 +22,8 @@ from pathlib import Path
 from lanterncast.controller.store import files
 from lanterncast.controller.store.files import MARK, SALVAGE, Damage, Mark
 from lanterncast.controller.store.keys import Contents, revision_of
-from lanterncast.model.durable import sync
 from lanterncast.model.errors import Unavailable
+from lanterncast.system.durable import sync
 from lanterncast.wire.store import Level
 
 RELEASED_DATA = "etcd"

@@ -6,8 +6,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from lanterncast.model.native import native
 from lanterncast.model.plan import MAX_CYCLE_FRAMES
+from lanterncast.system.native import native
 
 IDLE_PULL = 0.01
 """A relay without load still has a control turn, so larger crowds win ties."""

@@ -11,9 +11,9 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from lanterncast.model.native import native
 from lanterncast.model.plan import Slots
 from lanterncast.planner.graphs import Flags, Ints
+from lanterncast.system.native import native
 
 TURN = 1 << 14
 """Added to `blocked` for a slot in which the relay or an interferer has a control turn."""

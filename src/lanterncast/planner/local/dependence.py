@@ -2,9 +2,9 @@
 
 import numpy as np
 
-from lanterncast.model.native import native
 from lanterncast.planner.graphs import Flags, Ints
 from lanterncast.planner.local.reach import Links
+from lanterncast.system.native import native
 
 NEIGHBOURHOOD = 32
 """Senders searched for a way round one of them."""

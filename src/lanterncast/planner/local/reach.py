@@ -9,8 +9,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from lanterncast.model.native import native
 from lanterncast.planner.graphs import Flags, Floats, Ints
+from lanterncast.system.native import native
 
 STRETCH_COST = 0.15
 """A dark branch counts for this much less for each hop that its root would sink in the tree."""

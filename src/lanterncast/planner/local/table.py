@@ -6,11 +6,11 @@ from weakref import WeakKeyDictionary
 import numpy as np
 
 from lanterncast.model.mesh import Link, Mesh
-from lanterncast.model.native import native
 from lanterncast.model.plan import Row
 from lanterncast.planner.graphs import Ints
 from lanterncast.planner.local.airtime import TURN, Airtime, write
 from lanterncast.planner.local.reach import Links
+from lanterncast.system.native import native
 
 
 @dataclass(frozen=True)

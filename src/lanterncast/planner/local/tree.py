@@ -4,9 +4,9 @@ import heapq
 
 import numpy as np
 
-from lanterncast.model.native import native
 from lanterncast.planner.graphs import Flags, Floats, Ints
 from lanterncast.planner.local.reach import Links
+from lanterncast.system.native import native
 
 LEAST_SHORTCUT = 4
 """Hops that a new parent must save to be worth a changed row."""

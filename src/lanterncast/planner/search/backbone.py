@@ -8,9 +8,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from lanterncast.model.native import native, native_borrowing
 from lanterncast.planner.crowds import Crowds
 from lanterncast.planner.graphs import Dice, Flags, Graph, Ints, roll
+from lanterncast.system.native import native, native_borrowing
 
 HEAT = 1000
 """The unit of cost: at this heat, a move that costs this much is taken about one time in e."""

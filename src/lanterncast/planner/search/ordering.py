@@ -13,10 +13,10 @@ from typing import NamedTuple
 import numpy as np
 from scipy import sparse
 
-from lanterncast.model.native import native
 from lanterncast.model.plan import FORWARD_SLOTS, Plan, Row, Slots
 from lanterncast.planner.graphs import Ints
 from lanterncast.planner.search.schedule import Schedule
+from lanterncast.system.native import native
 
 PASSES = 8
 FRAMES_PER_LOSS = 50

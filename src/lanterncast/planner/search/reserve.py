@@ -9,9 +9,9 @@ from dataclasses import replace
 
 import numpy as np
 
-from lanterncast.model.native import native
 from lanterncast.planner.graphs import Dice, Flags, Graph, Ints
 from lanterncast.planner.search.schedule import SQUEEZES, Schedule
+from lanterncast.system.native import native
 
 BRIDGE = 1 << 20
 """The merit of reaching a dark sender, which lights its whole branch."""

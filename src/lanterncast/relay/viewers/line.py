@@ -15,8 +15,8 @@ from msgspec import Struct
 
 from lanterncast.model.plan import Ladder
 from lanterncast.net.transport import Deframer, packed
-from lanterncast.video.picture import PICTURES_PER_S
-from lanterncast.video.reassembly import Reassembler, WholePicture
+from lanterncast.stream.picture import PICTURES_PER_S
+from lanterncast.stream.reassembly import Reassembler, WholePicture
 
 GATHER_S = 0.1
 """The longest time between two messages while pictures come, unless the relay sleeps for longer."""

@@ -10,8 +10,8 @@ from urllib.parse import quote
 
 from aiohttp import web
 
-from lanterncast.model.hosts import EVERY_HOST, is_loopback
 from lanterncast.net.config import Address
+from lanterncast.system.hosts import EVERY_HOST, is_loopback
 
 LONGEST_GUESS = 64
 """No more of a wrong name than this is compared or shown."""

@@ -8,7 +8,7 @@ delay, which a player must allow for anyway, does not grow.
 from collections import deque
 
 from lanterncast.relay.viewers.line import Picture
-from lanterncast.video.picture import PICTURES_PER_S
+from lanterncast.stream.picture import PICTURES_PER_S
 
 REMEMBER_S = 2.5
 """How long the latest picture sets the measure: more than two keyframes."""

@@ -12,7 +12,6 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from lanterncast.model.errors import Unavailable
-from lanterncast.model.garbage import collect_in_short_pauses
 from lanterncast.model.mesh import Layer
 from lanterncast.net.config import Address
 from lanterncast.net.connections import claim, listen, serve_near
@@ -20,6 +19,7 @@ from lanterncast.net.processes import die_if_stuck, first_of, give_way
 from lanterncast.relay.viewers.door import Door
 from lanterncast.relay.viewers.server import ViewerServer
 from lanterncast.relay.viewers.showing import Muxer
+from lanterncast.system.garbage import collect_in_short_pauses
 
 REBIND_S = 1
 

@@ -16,9 +16,7 @@ from urllib.parse import unquote
 import msgspec
 from aiohttp import WSMsgType, hdrs, web
 
-from lanterncast.model.hosts import host_name
 from lanterncast.model.mesh import Layer, Mesh, Radio
-from lanterncast.model.proxies import asked_host
 from lanterncast.net.config import Address
 from lanterncast.net.transport import Channel
 from lanterncast.relay.viewers import pages
@@ -28,7 +26,9 @@ from lanterncast.relay.viewers.line import MAX_WAITING_PICTURES, Counts, News
 from lanterncast.relay.viewers.links import TRAILING, Names, elsewhere, relay_down, wrong_link
 from lanterncast.relay.viewers.pacer import Pacer
 from lanterncast.relay.viewers.showing import BINARY, PADDING, PONG, TEXT, Muxer, Place, message
-from lanterncast.video.sizes import picture_size
+from lanterncast.stream.sizes import picture_size
+from lanterncast.system.hosts import host_name
+from lanterncast.system.proxies import asked_host
 
 WRITE_EVERY_S = {5000: 0.2, 200: 0.165, 0: 0.06}
 """From so many connections up. A write costs nearly the same whatever it holds, so a crowd gets fewer."""

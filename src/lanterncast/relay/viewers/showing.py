@@ -12,8 +12,8 @@ from typing import NamedTuple
 
 from lanterncast.model.mesh import Layer
 from lanterncast.relay.viewers.line import MAX_WAITING_PICTURES, Picture
-from lanterncast.video import slices, webm
-from lanterncast.video.sizes import picture_size
+from lanterncast.stream import slices, webm
+from lanterncast.stream.sizes import picture_size
 
 TEXT, BINARY, PONG = 0x81, 0x82, 0x8A
 HEADER, PADDING = b"\x00", b"\xff"

@@ -19,8 +19,8 @@ from aiohttp import web
 from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Middleware
 
-from lanterncast.model.hosts import host_name, is_loopback
-from lanterncast.model.proxies import HOST_HEADERS, asked_host
+from lanterncast.system.hosts import host_name, is_loopback
+from lanterncast.system.proxies import HOST_HEADERS, asked_host
 from lanterncast.web.front.answers import BUSY, MAX_QUICK_BYTES, close_afterwards
 from lanterncast.web.front.entrance import Entrance
 from lanterncast.web.front.lobby import Lobby

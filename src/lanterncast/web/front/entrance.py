@@ -12,12 +12,12 @@ from aiohttp import web
 from msgspec import Struct
 
 from lanterncast.model.errors import UserError
-from lanterncast.model.hosts import EVERY_HOST, host_name, is_loopback
 from lanterncast.model.mesh import Mesh
-from lanterncast.model.proxies import asked_place, asked_scheme
 from lanterncast.model.world import State
 from lanterncast.net.config import Address, Cluster
 from lanterncast.relay.viewers.links import Names, path_to, relay_down, wrong_link
+from lanterncast.system.hosts import EVERY_HOST, host_name, is_loopback
+from lanterncast.system.proxies import asked_place, asked_scheme
 from lanterncast.web import link_sheet
 from lanterncast.web.front.answers import as_bytes, busy
 from lanterncast.web.front.rations import Ration

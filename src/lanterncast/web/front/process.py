@@ -8,13 +8,13 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 
 from lanterncast.model.errors import UserError
-from lanterncast.model.garbage import collect_rarely
-from lanterncast.model.hosts import is_loopback
 from lanterncast.model.mesh import Mesh
 from lanterncast.net.config import Address, Cluster
 from lanterncast.net.connections import REDIAL_S, dial, dial_once, listen
 from lanterncast.net.processes import die_if_stuck, first_of, give_way
 from lanterncast.net.transport import Channel
+from lanterncast.system.garbage import collect_rarely
+from lanterncast.system.hosts import is_loopback
 from lanterncast.web.front.certificate import Certificate
 from lanterncast.web.front.door import Door
 from lanterncast.web.front.entrance import Entrance, Ways

@@ -9,10 +9,10 @@ from collections import defaultdict
 import numpy as np
 from msgspec import Struct
 
-from lanterncast.model.blame import LEAD_S, NOBODY, Amiss, Blame
-from lanterncast.model.blame import WINDOW_S as WINDOW_S
 from lanterncast.model.plan import Plan
 from lanterncast.model.world import Action, World
+from lanterncast.record.blame import LEAD_S, NOBODY, Amiss, Blame
+from lanterncast.record.blame import WINDOW_S as WINDOW_S
 from lanterncast.web.operator.darkness import WHYS
 from lanterncast.web.operator.monitor import Monitor
 

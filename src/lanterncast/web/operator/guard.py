@@ -14,7 +14,7 @@ import hmac
 from aiohttp import web
 from aiohttp.typedefs import Handler, Middleware
 
-from lanterncast.model.hosts import host_name, is_loopback
+from lanterncast.system.hosts import host_name, is_loopback
 
 HEADERS = {
     "Content-Security-Policy": (

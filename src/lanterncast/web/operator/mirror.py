@@ -8,8 +8,8 @@ import asyncio
 from collections.abc import Sequence
 
 from lanterncast.model.scenario import Cause, Event
-from lanterncast.model.shows import SourceState
 from lanterncast.model.world import Action
+from lanterncast.record.shows import SourceState
 from lanterncast.web.operator.run import Ailment, RunView
 from lanterncast.web.operator.threads import ask
 

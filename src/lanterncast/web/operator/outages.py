@@ -4,8 +4,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lanterncast.audit.history import SHORT_BURST_MS
-from lanterncast.model.blame import LEAD_S
 from lanterncast.model.world import World
+from lanterncast.record.blame import LEAD_S
 from lanterncast.web.operator.darkness import Darkness
 from lanterncast.web.operator.run import RunState
 

@@ -5,8 +5,8 @@ from typing import Literal, NamedTuple, Protocol
 
 from lanterncast.model.plan import Plan
 from lanterncast.model.scenario import Cause, Event
-from lanterncast.model.shows import SourceState
 from lanterncast.model.world import Action, World
+from lanterncast.record.shows import SourceState
 from lanterncast.wire.store import Awaited
 
 

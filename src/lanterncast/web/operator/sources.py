@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from lanterncast.model.errors import UserError
 from lanterncast.model.files import decode_json
-from lanterncast.model.shows import Lineup, SourceState
+from lanterncast.record.shows import Lineup, SourceState
 
 
 class _Choice(Struct, forbid_unknown_fields=True):

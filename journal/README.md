@@ -1,0 +1,84 @@
+# The journal
+
+Each file here records one design decision: the problem, the options with their numbers, and what failed. `bugs/` has a file for each bug, and `paths/` has the
+designs that lost a trade-off, as patches. Files name packages as they were at the time: `testbed` has since become `cluster`, `air`, `faults`, `machines` and `simulation`,
+`video` has become `sources`, `encoding` and `stream`, and `record` and `system` have left `model`.
+
+- [Aiming shifts](aiming-shifts.md)
+- [Checking `served` against the air](audit.md)
+- [A backup source](backup-source.md)
+- [Which failure a loss belongs to](blame.md)
+- [Proving that a floor is the best](bound.md)
+- [Bridging a switch](bridging-a-switch.md)
+- [Bursts, and beliefs that hold still](bursts.md)
+- [Chains of layers, and touching up](chains.md)
+- [Checking lossy cities from outside](checking-lossy-cities-from-outside.md)
+- [Choosing the ladder, and what the reserve may cost](choosing-the-ladder.md)
+- [Time: copy the best neighbour, and keep an honest bound](clock.md)
+- [Lighting up where the frame is crowded](crowded-frames.md)
+- [Keeping a crowd away from the air](crowds.md)
+- [A record that survives its run](durable-record.md)
+- [Repeating what the next sender does not echo](echoes.md)
+- [An encoder with little slack](encoder-speed.md)
+- [Lost packets: a sliding-window code, on request and ahead of need](error-repair.md)
+- [Inferring failures from neighbours' reports](failure-inference.md)
+- [Fairness over time](fairness-over-time.md)
+- [Falling back by one rule](fallback.md)
+- [The first end-to-end version](first-end-to-end.md)
+- [The alerts' test once saw no majority beside a dead shard](flaky-alerts-during-a-founding.md)
+- [Control that radios forward](forwarding-radios.md)
+- [Going on without a machine, and taking it back](healing.md)
+- [Heavy bursts, and changes that were freed by mistake](heavy-bursts.md)
+- [Holding back a layer that keeps breaking](holding-back-a-layer.md)
+- [Importing: decide, and say so](importing.md)
+- [Ingest from another machine](ingest.md)
+- [Judging the rescue from outside](judging-the-rescue.md)
+- [Faults, and knowing what really happened](keepers.md)
+- [How large keyframes are, and when they come](keyframes.md)
+- [One picture size, and an encoder for each layer](layer-structure.md)
+- [The lifeboat](lifeboat.md)
+- [Lines between machines that lose packets](lines-between-machines.md)
+- ["Live" while it is not](live-while-it-is-not.md)
+- [Local repair against a full replan](local-repair.md)
+- [Running 900 relay processes in lock-step](lock-step-air.md)
+- [Long pauses and cuts, in the swarm and in a model](long-absences.md)
+- [Moving the ladder in repairs](moving-ladder.md)
+- [The operator's page: what it may claim, and how it stays smooth](operator-page.md)
+- [The page's credential](page-credential.md)
+- [Hiding the round trip](pipelined-air.md)
+- [Pooled slots, and why delay was the limit](pooled-slots.md)
+- [Holding each layer to its slots](rate-control.md)
+- [When a relay hands a picture over, and what it then claims](reassembly.md)
+- [The record's size](record.md)
+- [What a relay costs, and how to wake it less](relay-cpu.md)
+- [What 0.2.0 gained, and what it cost](release-0.2.0.md)
+- [What 0.3.0 gained, and what it cost](release-0.3.0.md)
+- [Relighting a dark district](relighting.md)
+- [After a repair: replay what was missed, or wait for a keyframe?](replaying-a-break.md)
+- [The rescue](rescue.md)
+- [What to hold back for failures](reserve.md)
+- [Whether the judges had grown kinder](reviewing-the-judges.md)
+- [How far the two critical paths are from the machine's limits](roofline.md)
+- [Searching for the tree, the slots and the layers](search.md)
+- [Searching all night](searching-all-night.md)
+- [A shard once found its port taken](shard-port-taken.md)
+- [What the simulator charges](simulator-costs.md)
+- [The site configuration, and its seal](site-configuration.md)
+- [Ordering slots so that packets do not wait](slot-order.md)
+- [Sizing slots by loss](slots-for-loss.md)
+- [A restarted head-end that made no picture for 4 to 10 s](slow-head-end-start.md)
+- [A standby head-end](standby-head-end.md)
+- [Standby senders, or repair by the controller alone](standby-senders.md)
+- [Starting a relay over the air](starting-a-relay.md)
+- [Beliefs that hold still under standing loss](still-beliefs.md)
+- [How the store takes back a controller whose disk may be old](store-recovery.md)
+- [Taking the disk off the store's start](store-syncs.md)
+- [How controllers reach etcd, and etcd its peers](store-transport.md)
+- [Going on after a power cut: the head-end as the store's witness](store-witness.md)
+- [Surviving takeovers](surviving-takeovers.md)
+- [What the swarm found](swarm.md)
+- [Switching epochs: one epoch everywhere, timed by the head-end](switching-epochs.md)
+- [The last tenth of a night's rate](the-last-tenth.md)
+- [Choosing layers and a decoder in the viewer's page](viewer-page.md)
+- [A viewer's port](viewer-ports.md)
+- [Serving viewers from inside a relay](viewer-server.md)

@@ -1,0 +1,13 @@
+# Y6: two patterns of failure still break the 3 s (open)
+
+**Found by** the simulator's swarm, in the first build of 0.3.0.
+
+**Cause.** With a gateway, one head-end and most controllers lost together, the survivor cannot rule out a newer epoch. And if each head-end is lost within 0.13 s of taking over, neither makes a picture.
+
+**Fix.** None. [Surviving takeovers](../surviving-takeovers.md) shows two histories that the survivor cannot tell apart, in one of which going on breaks promise 2. The argument was read again, and holds.
+
+**Test.** The two expected failures with this id in tests/simulation/test_known_breaches.py.
+
+**Tried or weighed.** A gateway's keeper could remember the epoch across a restart of the process. That does nothing for a machine that reboots or stays dead, which are the cases that matter, so it was not built.
+
+**Cost.** The outage lasts until the majority returns.

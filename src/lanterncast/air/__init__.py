@@ -1,0 +1,1 @@
+"""The emulated air: radios, clocks, interference and loss, and the processes that play them."""

@@ -1,0 +1,175 @@
+"""What the air's hub says to its replicas and to the conductor, and what they answer."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from lanterncast.air.portions import Portion
+from lanterncast.model.mesh import Link
+from lanterncast.net.ticks import Pictures
+
+CONDUCTOR = "conductor"
+RECORDER = "recorder"
+
+
+class _Message(Struct, frozen=True, tag=True, array_like=True):
+    pass
+
+
+class Switch(_Message, frozen=True):
+    relay: int
+    do: Literal["boot", "silence", "resume"]
+    life: int = 0
+    """Of the process whose radio this is."""
+
+
+class Cut(_Message, frozen=True):
+    links: tuple[Link, ...]
+    cut: bool
+
+
+class Loss(_Message, frozen=True):
+    rate: float
+    links: tuple[Link, ...] | None
+    burst_ms: float = 0
+
+
+Command = Switch | Cut | Loss
+
+
+class Physics(_Message, frozen=True):
+    """Hub to replica, first of all."""
+
+    run_id: str
+    mesh_fingerprint: str
+    seed: int
+    offset_ms: float
+    drift_ppm: float
+
+
+class AskSnapshot(_Message, frozen=True):
+    """A joining shard to the hub, and the hub to a replica that is in step."""
+
+
+class Snapshot(_Message, frozen=True):
+    """One piece of the answer. The hub passes them on, and then every `Advance` since."""
+
+    deflated: bytes
+    first: bool
+    last: bool
+
+
+class Advance(_Message, frozen=True):
+    """Hub to replica: play the frame before `frame` with `batch`, apply `commands`, then wake the relays."""
+
+    frame: int
+    batch: bytes | Portion
+    commands: list[Command]
+
+
+class Lead(_Message, frozen=True):
+    """Hub to shard: ask the relays for their orders this many frames earlier than they must be asked."""
+
+    frames: int
+
+
+class Excuse(_Message, frozen=True):
+    """Hub to shard: these relays are known to be stopped or dead, so do not wait for their orders."""
+
+    relays: tuple[int, ...]
+
+
+class Halt(_Message, frozen=True):
+    """Conductor to hub, and hub to recorder and conductor: the run is over."""
+
+
+class Batch(_Message, frozen=True):
+    """Shard to hub: its relays' orders for one frame. The first is empty, and says that it has joined."""
+
+    frame: int
+    orders: bytes
+
+
+class RadioNews(_Message, frozen=True):
+    """Shard to conductor, through the hub."""
+
+    relay: int
+    life: int
+    news: Literal["attached", "detached", "stalled", "answering"]
+
+
+class ShardNews(_Message, frozen=True):
+    """Hub to conductor."""
+
+    shard: int
+    news: Literal["joined", "left", "stalled"]
+
+
+class FollowerNews(_Message, frozen=True):
+    """Hub to conductor: the head-end or a controller has stopped answering its ticks, or answers again."""
+
+    name: str
+    stalled: bool
+
+
+class RecorderLate(_Message, frozen=True):
+    """Hub to conductor, again and again: the air stands still, and the recorder has made no progress."""
+
+    for_s: float
+
+
+class Recorded(_Message, frozen=True):
+    """Recorder to hub."""
+
+    frame: int
+    epoch: int
+    """The newest that any relay has sent."""
+    collisions: int
+    trouble: str | None = None
+    """Why it cannot save its rows."""
+
+
+class Apply(_Message, frozen=True):
+    """Conductor to hub: what holds from the next frame on. `excused` relays are let off at once."""
+
+    commands: list[Command]
+    excused: tuple[int, ...]
+    isolated: tuple[int, ...]
+    resting: tuple[str, ...]
+    """The followers that are not live."""
+    cut: tuple[frozenset[str], ...] = ()
+    hand_overs: int = 0
+    """As in a `Tick`."""
+
+
+class Leave(_Message, frozen=True):
+    """Conductor to hub: this shard cannot answer, so go on without it until it joins again."""
+
+    shard: int
+
+
+class Release(_Message, frozen=True):
+    """Conductor to hub: frame 0 may be played."""
+
+
+class Began(_Message, frozen=True):
+    """Hub to conductor, for each frame. It answers with `Allow`."""
+
+    frame: int
+    wall_s: float
+    applied: int
+    """How many more `Apply` messages are in force from this frame on."""
+    recorded: Recorded
+
+
+class Allow(_Message, frozen=True):
+    """Conductor to hub: no frame after this one may begin until I say so."""
+
+    frame: int
+
+
+ToReplica = Physics | AskSnapshot | Snapshot | Advance | Lead | Excuse | Halt
+FromShard = Batch | RadioNews | AskSnapshot | Snapshot
+FromRecorder = Recorded | Snapshot
+FromConductor = Apply | Leave | Release | Allow | Halt
+ToConductor = Began | RadioNews | ShardNews | FollowerNews | RecorderLate | Pictures | Halt

@@ -1,0 +1,231 @@
+"""A shard of the air: a replica that hands one group of relays their inboxes, and collects their orders.
+
+Each inbox is answered by one order, so an order counts only if it answers the last inbox sent. The shard
+plays the next frame while its relays think. It waits for a relay that is merely slow, but not for one that
+is known to be stopped, nor past `STALL_S`.
+
+Its relays stay attached while it is out of touch with the hub. When it has joined again it names them all,
+and the conductor switches their radios on. One that has a machine of its own takes part only while it reaches
+theirs, so a cut between the two holds nobody up, and is on record as the shard's absence.
+"""
+
+import asyncio
+import logging
+import select
+import socket
+from collections.abc import Sequence
+from typing import Literal
+
+from msgspec.structs import replace
+
+from lanterncast.air.air_messages import AskSnapshot, Batch, RadioNews, Switch
+from lanterncast.air.replica import Replica
+from lanterncast.machines.tether import TETHER, Tether
+from lanterncast.model.mesh import Mesh
+from lanterncast.net.config import Cluster
+from lanterncast.net.connections import REDIAL_S, listen, serve
+from lanterncast.net.processes import first_of
+from lanterncast.net.transport import Deframer, framed
+
+STALL_S = 2
+MAX_ORDER_BYTES = 4 << 20
+
+_WATCH_STEP_S = 0.25
+_FEW_ANSWERS, _NAP_S = 12, 0.001
+
+log = logging.getLogger(__name__)
+
+
+async def run_shard(cluster: Cluster, mesh: Mesh, group: int) -> None:
+    """Serves one run after another, until it is ended."""
+    address, relays_host = cluster.groups[group].shard, cluster.groups[group].host
+    shard = Shard(cluster, mesh, cluster.relays_of(group, len(mesh.relays)))
+
+    async def stay_in_step() -> None:
+        while True:
+            await shard.follow(cluster, f"shard {group}", address.host)
+            shard.fall_out()
+            await asyncio.sleep(REDIAL_S)
+
+    async def stay_in_step_while_tethered() -> None:
+        while True:
+            await shard.tether.until_whole()
+            await first_of(stay_in_step(), shard.tether.until_cut())
+            log.warning("shard:%d leaves the air until it reaches its relays on %s", group, relays_host)
+            shard.fall_out()
+            shard.detach_all()  # Or it would wait, once it is back, for TCP to try their lines again.
+
+    in_step = stay_in_step if relays_host == address.host else stay_in_step_while_tethered
+    await first_of(serve(listen(address), cluster.secret, shard.attach), in_step(), shard.watch())
+
+
+class _Radio:
+    """The connection to one relay's process."""
+
+    __slots__ = ("connection", "deframer", "life", "on", "owed", "relay", "stalled", "unsent")
+
+    def __init__(self, relay: int, life: int, connection: socket.socket) -> None:
+        self.relay, self.life, self.connection = relay, life, connection
+        self.deframer = Deframer(MAX_ORDER_BYTES)
+        self.unsent = b""
+        self.owed = 0
+        self.on = self.stalled = False
+
+
+class Shard(Replica):
+    def __init__(self, cluster: Cluster, mesh: Mesh, relays: Sequence[int]) -> None:
+        super().__init__(mesh, relays)
+        self.tether = Tether()
+        self._cluster = cluster
+        self._names = {f"relay {relay}": relay for relay in relays}
+        self._radios: dict[int, _Radio] = {}
+        self._by_fd: dict[int, _Radio] = {}
+        self._poller = select.epoll()
+        self._in_step = False
+        self._asked_frame = 0
+        """The newest for which the relays have been asked."""
+        self._gathering = False
+        self._awaited: set[int] = set()
+        self._orders: dict[int, bytes] = {}
+        self._loop = asyncio.get_running_loop()
+        self._listen()
+
+    async def attach(self, name: str, connection: socket.socket) -> None:
+        if name == TETHER:
+            await self.tether.admit(connection)
+            return
+        name, _, life = (self._cluster.name_in_run(name) or "").rpartition(" ")
+        relay = self._names.get(name)
+        before = None if relay is None else self._radios.get(relay)
+        if relay is None or not life.isdecimal() or (before and before.life > int(life)):
+            connection.close()
+            return
+        if before:
+            self._detach(before)
+        radio = self._radios[relay] = self._by_fd[connection.fileno()] = _Radio(relay, int(life), connection)
+        self._poller.register(connection, select.EPOLLIN)
+        self._tell(radio, "attached")
+        self._move_on()
+
+    async def watch(self) -> None:
+        """Gives up on relays once none has answered for `STALL_S`."""
+        progress, idle_s = None, 0.0
+        while True:
+            await asyncio.sleep(_WATCH_STEP_S)
+            before, progress = progress, (self._asked_frame, len(self._awaited))
+            idle_s = idle_s + _WATCH_STEP_S if progress == before and self._awaited else 0
+            if idle_s >= STALL_S:
+                for relay in self._awaited:
+                    self._radios[relay].stalled = True
+                    self._tell(self._radios[relay], "stalled")
+                self.excuse(tuple(self._awaited))
+
+    def made(self, run_id: str) -> None:
+        if run_id != self._cluster.run_id:
+            self._cluster = replace(self._cluster, run_id=run_id)
+            self.detach_all()
+        self.hub.send(AskSnapshot())
+
+    def restored(self) -> None:
+        self._in_step, self._asked_frame = True, self.air.frame + 1
+        self.hub.send(Batch(self._asked_frame, b""))
+        for radio in self._radios.values():
+            self._tell(radio, "attached")
+
+    def fall_out(self) -> None:
+        self._in_step, self._gathering, self.lead_frames = False, False, 0
+        self._awaited.clear()
+        self._orders.clear()
+        for radio in self._radios.values():
+            radio.on = radio.stalled = False
+
+    def detach_all(self) -> None:
+        for radio in list(self._radios.values()):
+            self._detach(radio)
+
+    def switched(self, switch: Switch) -> None:
+        self._awaited.discard(switch.relay)
+        self._orders.pop(switch.relay, None)
+        if radio := self._radios.get(switch.relay):
+            radio.on = switch.do != "silence" and switch.life == radio.life
+
+    def gather(self) -> None:
+        """The relays have answered meanwhile, and the next frame may be waiting to be played."""
+        self._take_answers()
+
+    def excuse(self, relays: Sequence[int]) -> None:
+        for relay in self._radios.keys() & relays:
+            self._radios[relay].on = False
+            self._awaited.discard(relay)
+        self._move_on()
+
+    def _move_on(self) -> None:
+        """Sends the batch once it is whole, and then wakes the relays if the next is due."""
+        while self._in_step and not self._awaited:
+            if self._gathering:
+                self.hub.send(Batch(self._asked_frame, self.air.compact(list(self._orders.items()))))
+                self._gathering = False
+                self._orders.clear()
+            if self._asked_frame > self.air.frame + self.lead_frames:
+                return
+            self._asked_frame, self._gathering = self._asked_frame + 1, True
+            for relay, inbox in self.air.wakes(self._asked_frame - self.air.frame - 1):
+                if (radio := self._radios.get(relay)) and radio.on:
+                    radio.owed += 1
+                    self._awaited.add(relay)
+                    self._send(radio, framed(inbox))
+
+    def _take_answers(self) -> None:
+        for fd, events in self._poller.poll(0, len(self._names)):
+            if events == select.EPOLLOUT:
+                self._send(self._by_fd[fd], b"")
+            else:
+                self._receive(self._by_fd[fd])
+        self._move_on()
+        if len(self._awaited) > _FEW_ANSWERS:  # Waking for each of them would cost more than reading it.
+            self._loop.remove_reader(self._poller.fileno())
+            self._loop.call_later(_NAP_S, self._listen)
+
+    def _listen(self) -> None:
+        self._loop.add_reader(self._poller.fileno(), self._take_answers)
+
+    def _send(self, radio: _Radio, data: bytes) -> None:
+        was_blocked = bool(radio.unsent)
+        data = radio.unsent + data
+        try:
+            radio.unsent = data[radio.connection.send(data) :]
+        except BlockingIOError:
+            radio.unsent = data
+        except OSError:
+            self._detach(radio)
+            return
+        if was_blocked != bool(radio.unsent):
+            self._poller.modify(radio.connection, select.EPOLLIN | (select.EPOLLOUT if radio.unsent else 0))
+
+    def _receive(self, radio: _Radio) -> None:
+        try:
+            orders = radio.deframer.read(radio.connection)
+        except OSError:
+            self._detach(radio)
+            return
+        self.tether.heard = True
+        radio.owed = max(radio.owed - len(orders), 0)
+        if radio.owed or not orders:
+            return
+        if radio.relay in self._awaited:
+            self._awaited.remove(radio.relay)
+            self._orders[radio.relay] = orders[-1]
+        elif radio.stalled:
+            radio.stalled = False
+            self._tell(radio, "answering")
+
+    def _detach(self, radio: _Radio) -> None:
+        self._poller.unregister(radio.connection)
+        del self._radios[radio.relay], self._by_fd[radio.connection.fileno()]
+        radio.connection.close()
+        self._awaited.discard(radio.relay)
+        self._tell(radio, "detached")
+
+    def _tell(self, radio: _Radio, news: Literal["attached", "detached", "stalled", "answering"]) -> None:
+        if self._in_step:
+            self.hub.send(RadioNews(radio.relay, radio.life, news))

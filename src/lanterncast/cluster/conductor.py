@@ -1,0 +1,357 @@
+"""The course of a run: gather the roles, start the air, count, play the scenario, and stop in good order."""
+
+import asyncio
+import gc
+import logging
+import socket
+import time
+from collections import deque
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import AsyncExitStack, suppress
+from itertools import count
+
+from lanterncast.air.air_messages import CONDUCTOR, Halt, Release
+from lanterncast.air.pace import WINDOW_S
+from lanterncast.cluster.folders import (
+    OPEN_ENDED,
+    empty_record,
+    is_inside_another,
+    numbered_mark,
+)
+from lanterncast.cluster.job import Job, last_frame_of_any_run
+from lanterncast.cluster.live_run import LiveRun
+from lanterncast.cluster.record_place import RecordPlace
+from lanterncast.controller.installation import install
+from lanterncast.controller.store.reader import committed
+from lanterncast.faults.cable_watch import FIRST_DIAL_S
+from lanterncast.machines.keeper_messages import SaveDisk, Stop, Welcome
+from lanterncast.machines.roles import Role
+from lanterncast.model.errors import UserError
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.world import Action, State
+from lanterncast.net.config import Address, Cluster
+from lanterncast.net.connections import dial, listen, serve
+from lanterncast.net.processes import first_of
+from lanterncast.record.breach_mark import breach_mark
+from lanterncast.record.record import LINGER_S, RecordWriter
+from lanterncast.web.front.process import FRONT, PAGE
+from lanterncast.web.operator.port import operator_server
+
+START_S = 180
+"""Wall time for the nodes to start and the first plan to be committed, beyond the search itself."""
+LATECOMERS_S = 30
+"""After which a run with no scenario starts without machines that it can do without."""
+COLD_START_S = 30
+"""Air time for the base layer to reach everyone. The promise is 10."""
+AIR_STUCK_S = 60
+STOP_S = 20
+REAL_TIME = 0.98
+
+_LOOK_S = 0.05
+_REMIND_S = 10
+_LINGER_WALL_S = 3
+
+log = logging.getLogger(__name__)
+
+
+class Conductor:
+    def __init__(self, cluster: Cluster, mesh: Mesh, job: Job, place: RecordPlace) -> None:
+        self.live = LiveRun(cluster, mesh)
+        if job.open_ended:
+            self.live.can_do_without = self._can_do_without
+        self.ran_out = False
+        """A run without a scenario has lasted as long as one can, so another must follow."""
+        self.outage_s = 0.0
+        """The longest that the page is sure of, once the run has ended."""
+        self._place = place
+        self.interrupted = self.suspended = False
+        self._cluster, self._mesh, self._job = cluster, mesh, job
+        self._url = ""
+        self._released = self._marked_breach = False
+
+    def interrupt(self, *, suspend: bool) -> None:
+        """`suspend`: another run will follow, so the other machines should wait for it."""
+        self.interrupted, self.suspended, self.ran_out = True, suspend, False
+        self.live.changed.set()
+
+    async def run(self) -> None:
+        cluster, live = self._cluster, self.live
+
+        async def admit(name: str, connection: socket.socket) -> None:
+            purpose, _, port = name.partition(" ")
+            if purpose == PAGE and connection.family == socket.AF_UNIX:
+                await serve_page(connection)
+            elif purpose == FRONT:
+                await live.fronts.admit(port, connection)
+            else:
+                await live.admit(name, connection)
+
+        async def conduct() -> None:
+            async with page:  # Its farewell needs the lines to be served still.
+                await self._conduct()
+
+        page = AsyncExitStack()
+        serve_page = await page.enter_async_context(operator_server(live, self._note_outage))
+        roles = serve(listen(cluster.conductor), cluster.secret, admit)
+        await first_of(conduct(), roles, live.launchers.watch(), live.fronts.keep_told())
+
+    async def _conduct(self) -> None:
+        live = self.live
+        installation, _ = await asyncio.gather(asyncio.to_thread(install, self._mesh), self._gather_roles())
+        if self.interrupted:
+            return
+        scenario = self._job.scenario
+        self._place.writers.callback(self._discard_empty_record)
+        record = self._place.writers.enter_context(
+            RecordWriter(
+                self._place.path,
+                self._mesh,
+                mode="run",
+                controllers=len(self._cluster.controllers),
+                seed=scenario.seed,
+                head_ends=len(self._cluster.head_ends),
+                cap_bytes=self._job.cap_bytes,
+                take_folder=self._place.claim,
+                was_writable=is_inside_another(self._place.out),
+            )
+        )
+        if is_inside_another(self._place.out):
+            record.mark(numbered_mark(self._place.out))
+        if self._job.open_ended:
+            record.mark(OPEN_ENDED)
+            live.restarts = self._place.restarts
+        sites = tuple(installation.site(relay).pack() for relay in range(len(self._mesh.relays)))
+        agreement, head_ends = self._cluster.agreement(self._mesh), self._cluster.head_ends
+        live.begin(record, Welcome(self._job.run_id, agreement, sites=sites, head_ends=head_ends))
+        try:
+            await first_of(self._read_commits(), self._watch_air(), self._play())
+        except BaseException:
+            await self._stop(everywhere=live.first_frame is None)
+            raise
+        await self._stop(everywhere=not (self.suspended or self.ran_out))
+
+    def _discard_empty_record(self) -> None:
+        """If the air never ran, the same command may be tried again."""
+        if self._place.kept and not self._released:
+            empty_record(self._place.path)
+
+    def _note_outage(self, outage_s: float) -> None:
+        self.outage_s = outage_s
+
+    def _mark_breach(self) -> None:
+        if not self._marked_breach and (breach := self.live.breach_seen):
+            self._marked_breach = True
+            self.live.record.mark(breach_mark(breach))
+
+    async def _gather_roles(self) -> None:
+        cluster, live = self._cluster, self.live
+
+        async def reach_hub() -> None:
+            await live.hub.open(await dial(cluster.hub, cluster.secret, CONDUCTOR, near=True))
+            await self._wait_wall(lambda: live.fronts.port is not None, float("inf"))
+            self._url = f"http://{Address(cluster.front.host, live.fronts.port or 0)}/"
+            for waited_s in count(_REMIND_S, _REMIND_S):
+                if await self._wait_wall(lambda: not live.absent, _REMIND_S):
+                    return
+                absent = ", ".join(map(str, live.absent))
+                if self._job.open_ended and waited_s >= LATECOMERS_S and self._can_do_without(live.absent):
+                    log.warning("starting without %s, which can join later", absent)
+                    return
+                log.info("waiting for %s", absent)
+
+        async def give_up() -> None:
+            await self._wait_wall(lambda: False, float("inf"))
+
+        await first_of(reach_hub(), give_up())
+
+    def _can_do_without(self, absent: Sequence[Role]) -> bool:
+        """The first plan needs a gateway and a majority, and the broadcast a head-end."""
+        cluster, kinds = self._cluster, [role.kind for role in absent]
+        lost_groups = {role.number for role in absent if role.kind in ("shard", "relays")}
+        gateways = (relay for relay, site in enumerate(self._mesh.relays) if site.gateway)
+        return (
+            kinds.count("head-end") < len(cluster.head_ends)
+            and 2 * kinds.count("controller") < len(cluster.controllers)
+            and any(cluster.group_of(gateway) not in lost_groups for gateway in gateways)
+        )
+
+    async def _read_commits(self) -> None:
+        live = self.live
+        # Until its keeper has answered, a controller may be one of an earlier run.
+        while not all(role in live.rostered or role in live.absent for role in live.faults.kept):
+            await asyncio.sleep(_LOOK_S)
+        async for commit, frame in committed(self._cluster):
+            live.hear_commit(commit, frame)
+
+    async def _play(self) -> None:
+        live = self.live
+        log.info(
+            "planning, and starting %d relays; the operator's page is at %s", len(live.served), self._url
+        )
+        # Walking numba's and pyarrow's objects would hold up this loop for 0.1 to 0.3 s at a time.
+        gc.freeze()
+        await self._start_air()
+        state = await self._warm_up()
+        if self.interrupted:
+            return
+        live.first_frame = live.frame + 1
+        live.record.start_counting(live.first_frame)
+        log.info("ready %.1f s after launch: %s", self._wall_s(), state)
+        asyncio.get_running_loop().run_in_executor(None, self._job.on_ready, self._url)  # It may print.
+        await self._count(live.first_frame)
+
+    async def _start_air(self) -> None:
+        live = self.live
+
+        def unattached() -> list[int]:
+            relays = enumerate(live.world.relays)
+            return [r for r, state in relays if state is State.LIVE and not live.faults.relays[r].attached]
+
+        def is_ready() -> bool:
+            return live.planned and not unattached()
+
+        def awaits_store() -> bool:
+            """The log and the page say for whom, and starting again would not bring them."""
+            return self._job.open_ended and not live.planned and live.store_waits is not None
+
+        patience_s = START_S + self._cluster.settings.first_plan_seconds
+        while not (is_ready() or self.interrupted):
+            await self._wait_wall(lambda: not awaits_store(), float("inf"))
+            if await self._wait_wall(lambda: is_ready() or awaits_store(), patience_s):
+                continue
+            if live.planned:
+                raise UserError(f"{len(unattached())} relays did not reach their shard in {patience_s:g} s")
+            why = f": {live.store_waits}" if live.store_waits else ""
+            raise UserError(f"the controllers committed no plan in {patience_s:g} s{why}")
+        if not self.interrupted:
+            live.hub.send(Release())
+            self._released = True
+
+    async def _warm_up(self) -> str:
+        """Says who has video. A run without a scenario starts without a cable that is cut, as it does without
+        a machine, and does not end the show for those who have it because others are dark."""
+        live, mesh = self.live, self._mesh
+        next_doubt = mesh.radio.frames(FIRST_DIAL_S)
+        while not self.interrupted:
+            live.expect_event(live.frame + 1)  # The count may begin with any frame, and an event with it.
+            await self._next_frame()
+            reachable = live.world.reachable()
+            dark = [p.id for p in mesh.access_points if p.relay in reachable and not live.served[p.relay]]
+            if live.frame and not dark and live.world.head_end is State.LIVE:
+                break
+            if self._job.open_ended and live.frame >= next_doubt:
+                next_doubt = live.frame + mesh.radio.frames(FIRST_DIAL_S)
+                live.cable_watch.doubt_the_unconnected()
+            if live.frame > mesh.radio.frames(COLD_START_S):
+                who = f"{len(dark)} access points, such as {dark[0]!r}, have" if dark else "the mesh has"
+                trouble = f"after {COLD_START_S} s of air time, {who} no video"
+                if self._job.open_ended and dark and any(live.served[p.relay] for p in mesh.access_points):
+                    return trouble
+                raise UserError(trouble)
+        return "every reachable access point has video"
+
+    async def _count(self, first_frame: int) -> None:
+        live, scenario, frames = self.live, self._job.scenario, self._mesh.radio.frames
+        events = deque(scenario.events)
+        last_frame, linger = first_frame + max(frames(scenario.seconds), 1) - 1, frames(LINGER_S)
+        last_frame = (
+            min(last_frame, last_frame_of_any_run(self._mesh.radio)) if self._job.open_ended else last_frame
+        )
+        live.acting.has_old_disks = any(event.disk == "old" for event in events)
+        if live.acting.has_old_disks:
+            live.keepers.send_all(SaveDisk())
+
+        def next_due() -> int | None:
+            return first_frame + frames(events[0].at) if events else None
+
+        def is_due() -> bool:
+            return (frame := next_due()) is not None and frame <= live.frame + 1
+
+        def due() -> Iterator[Action]:
+            while is_due():
+                yield live.acting.resolve(events.popleft())
+
+        is_cut_short = False
+        while live.frame < last_frame + linger:
+            if self.interrupted:
+                events.clear()
+                if not is_cut_short and live.long_dark_after(live.frame - linger):
+                    await self._linger(linger)
+                is_cut_short, last_frame = True, min(last_frame, max(live.frame - linger, first_frame))
+            elif is_due():
+                live.faults.carry_out(due())
+            live.expect_event(next_due())
+            await self._next_frame()
+        live.record.stop_counting(last_frame)
+        self.ran_out = self._job.open_ended and not self.interrupted
+
+    async def _linger(self, frames: int) -> None:
+        """The last frames of a run are not counted, so an interrupt would cut an outage short."""
+        live, until = self.live, self.live.frame + frames
+        live.expect_event(None)
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_LINGER_WALL_S):
+                while live.frame < until:
+                    await self._next_frame()
+
+    async def _watch_air(self) -> None:
+        live, frame, running_s, stuck_s, said_slow = self.live, 0, 0, 0, False
+        while True:
+            await asyncio.sleep(1)
+            self._mark_breach()
+            if not live.hub.is_open:
+                raise UserError(live.failure or "the air's hub has died, so the run cannot go on")
+            running_s += self._released
+            stuck_s = stuck_s + self._released if live.frame == frame else 0
+            frame, factor = live.frame, live.real_time_factor
+            if stuck_s:  # So that a standstill is on record, however the run ends.
+                live.record.pace(frame, time.monotonic())
+            if stuck_s >= AIR_STUCK_S:
+                raise UserError(f"the air has been stuck in frame {frame} for {AIR_STUCK_S} s")
+            if factor and factor < REAL_TIME and running_s > WINDOW_S and not said_slow:
+                said_slow = True
+                log.warning("the air has slowed to %.2f of real time, which leaves it as correct", factor)
+
+    async def _stop(self, *, everywhere: bool) -> None:
+        """The air stops first, so that the record does not show the nodes' ends as failures.
+
+        If a broadcast has been broken off, the other machines are left to wait for the next.
+        """
+        live = self.live
+        live.ending = True
+        if self._released and self.interrupted:
+            live.record.pace(live.frame, time.monotonic())
+        live.hub.send(Halt())
+        waited_s = 0.0
+        while not live.halted and live.hub.is_open and waited_s < STOP_S:
+            await asyncio.sleep(_LOOK_S)
+            waited_s += _LOOK_S
+        self._mark_breach()
+        if everywhere:
+            live.launchers.send_all(Stop())
+            with suppress(TimeoutError):
+                async with asyncio.timeout(STOP_S):
+                    await live.keepers.until_all_left()
+        live.hub.close()
+
+    async def _next_frame(self) -> None:
+        await self.live.changed.wait()
+        self.live.changed.clear()
+        self._raise_failure()
+
+    async def _wait_wall(self, holds: Callable[[], bool], seconds: float) -> bool:
+        """False if the time runs out first. An interrupt ends the wait too."""
+        while not (holds() or self.interrupted):
+            self._raise_failure()
+            if seconds <= 0:
+                return False
+            await asyncio.sleep(_LOOK_S)
+            seconds -= _LOOK_S
+        return True
+
+    def _raise_failure(self) -> None:
+        if self.live.failure:
+            raise UserError(self.live.failure)
+
+    def _wall_s(self) -> float:
+        return time.monotonic() - self._job.launched_s

@@ -1,0 +1,39 @@
+"""What a run is asked to do."""
+
+import secrets
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from lanterncast.model.mesh import Radio
+from lanterncast.model.scenario import MAX_SECONDS, Scenario
+from lanterncast.system.durable import FOREVER
+
+
+@dataclass(frozen=True)
+class Job:
+    scenario: Scenario
+    out: Path
+    cap_bytes: int | None = None
+    on_ready: Callable[[str], None] = lambda url: None
+    """Called with the front port's URL when the run begins to count."""
+    is_service: bool = False
+    """SIGTERM leaves the other machines waiting for the next run, and the record for that run to audit."""
+    continues: bool = False
+    """It follows at once on a run that went on for as long as one can."""
+    launched_s: float = field(default_factory=time.monotonic)
+    run_id: str = field(default_factory=lambda: secrets.token_hex(8))
+
+    @property
+    def open_ended(self) -> bool:
+        """It has no scenario, and runs until it is interrupted."""
+        return self.scenario.seconds == MAX_SECONDS and not self.scenario.events
+
+    def sequel(self) -> "Job":
+        return Job(self.scenario, self.out, self.cap_bytes, is_service=self.is_service, continues=True)
+
+
+def last_frame_of_any_run(radio: Radio) -> int:
+    """A minute before an event's time or a frame's number would pass its limit."""
+    return min(radio.frames(MAX_SECONDS), FOREVER) - radio.frames(60)

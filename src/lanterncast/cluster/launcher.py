@@ -1,0 +1,283 @@
+"""Starting some or all of a cluster's roles on this machine, and leaving no process behind.
+
+Every process is forked, from this one or from a keeper, and dies with its parent.
+"""
+
+import asyncio
+import logging
+import signal
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager
+from functools import cache, partial
+from pathlib import Path
+from typing import TYPE_CHECKING, NamedTuple
+
+from msgspec.structs import replace
+
+from lanterncast.air.air_messages import RECORDER, Physics
+from lanterncast.cluster.job import Job
+from lanterncast.machines.log_pipe import log_never_waits
+from lanterncast.machines.machine import check_memory, claim_file_descriptors
+from lanterncast.machines.posts import viewer_addresses, viewer_servers
+from lanterncast.machines.roles import Role, run_keeper, run_relays
+from lanterncast.machines.supervisor import Main, Supervisor
+from lanterncast.model.errors import UserError
+from lanterncast.model.mesh import Mesh
+from lanterncast.net import names
+from lanterncast.net.config import Cluster
+from lanterncast.net.connections import listens_at
+from lanterncast.net.processes import first_of
+from lanterncast.system.interrupts import heed, interrupted_by
+
+if TYPE_CHECKING:
+    from lanterncast.cluster.conductor import Conductor
+    from lanterncast.cluster.record_place import RecordPlace
+
+EXPLAIN_AFTER_S = 5
+SAVING_S = 20
+"""For the recorder's last rows, from when the disk has taken the rest of the record."""
+HUB, FRONT, SIDE_FRONT = "hub", "front", "side-front"
+_NEVER_PAUSED = (RECORDER, "head-end", "controller", "relays")
+"""The air waits for the recorder. The rest are keepers, whose nodes would run on and count as paused."""
+
+log = logging.getLogger(__name__)
+
+
+class Ending(NamedTuple):
+    out: Path
+    """Where the record was written."""
+    record: Path | None
+    """Leads to it, even once the next run has moved it. None if it never had a folder."""
+    counted: bool
+    """The run became ready, so there is a record worth auditing."""
+    interrupted: bool
+    suspended: bool
+    """A service was sent SIGTERM."""
+    breach_seen: str | None
+    last_frame: int = -1
+    """The last counted one."""
+    outage_s: float = 0
+    """The longest that the page is sure of. The audit knows better."""
+
+
+@contextmanager
+def conduct(
+    cluster: Cluster, mesh: Mesh, roles: Sequence[Role], state_dir: Path, job: Job
+) -> Iterator[Callable[[], Ending]]:
+    """Runs the air's hub, its recorder and the conductor here, together with `roles`.
+
+    Then it yields what waits for the record's end to be saved. Free all that the next run needs first.
+    """
+    with ExitStack() as afterwards:
+        with log_never_waits():
+            while (finish := _conduct_once(cluster, mesh, roles, state_dir, job, afterwards)) is None:
+                log.warning("the run has lasted as long as one can, so another takes over with a new record")
+                afterwards.close()
+                job = job.sequel()
+        yield finish
+
+
+def _conduct_once(
+    cluster: Cluster, mesh: Mesh, roles: Sequence[Role], state_dir: Path, job: Job, afterwards: ExitStack
+) -> Callable[[], Ending] | None:
+    @cache
+    def place() -> "RecordPlace":
+        from lanterncast.cluster.record_place import RecordPlace
+
+        made = afterwards.enter_context(_named_in_errors(RecordPlace(job, afterwards)))
+        afterwards.callback(_await_record, made, supervisor)
+        return made
+
+    def finish() -> Ending:
+        _await_record(place(), supervisor)
+        live = conductor.live
+        counted = live.first_frame is not None
+        return Ending(
+            place().out,
+            place().kept,
+            counted,
+            conductor.interrupted,
+            conductor.suspended,
+            live.breach_seen,
+            (live.record.info.last_frame if counted else None) or -1,
+            conductor.outage_s,
+        )
+
+    supervisor = Supervisor()
+    with ExitStack() as held, _forked(_mains(cluster, mesh, roles, state_dir, held, job, place), supervisor):
+        in_run = replace(cluster, run_id=job.run_id)
+        try:
+            conductor = asyncio.run(_conduct(in_run, mesh, job, supervisor, place()))
+        finally:
+            place().leave()
+    return None if conductor.ran_out else finish
+
+
+@contextmanager
+def _named_in_errors(place: "RecordPlace") -> Iterator["RecordPlace"]:
+    try:
+        yield place
+    except UserError as error:
+        raise UserError(str(error).replace(str(place.path), str(place.out))) from error
+
+
+def _await_record(place: "RecordPlace", supervisor: Supervisor) -> None:
+    """An interrupt would lose the rows that wait, and could not end a process that is inside a disk."""
+    with ExitStack() as deaf:
+        for number in _interrupts():
+            deaf.callback(signal.signal, number, signal.signal(number, signal.SIG_IGN))
+        place.release(partial(supervisor.close, SAVING_S))
+
+
+def take_part(cluster: Cluster, mesh: Mesh, roles: Sequence[Role], state_dir: Path) -> None:
+    """Runs `roles` for an air that is elsewhere, until it ends a run or this process is interrupted."""
+    with (
+        log_never_waits(),
+        ExitStack() as held,
+        _forked(_mains(cluster, mesh, roles, state_dir, held)) as supervisor,
+    ):
+        asyncio.run(_outlast(cluster, supervisor))
+
+
+def _mains(
+    cluster: Cluster,
+    mesh: Mesh,
+    roles: Sequence[Role],
+    state_dir: Path,
+    held: ExitStack,
+    job: Job | None = None,
+    find_place: "Callable[[], RecordPlace | None]" = lambda: None,
+) -> Iterator[tuple[str, Main]]:
+    """What to fork, in an order that keeps the relays small and lets the rest share compiled code."""
+    check_memory(sum(len(role.nodes(cluster, mesh)) for role in roles if role.kind == "relays"))
+    claim_file_descriptors(max((len(role.nodes(cluster, mesh)) for role in roles), default=0))
+    names.learn(cluster.hosts)
+    shards = [role for role in roles if role.kind == "shard"]
+    controllers = [role for role in roles if role.kind == "controller"]
+    servers: dict[str, Main] = {}
+    for role in roles:
+        if role.kind == "head-end":
+            apart = len(controllers) < len(cluster.controllers)
+            yield str(role), partial(run_keeper, cluster, mesh, role, state_dir, apart=apart)
+        elif role.kind == "relays":
+            addresses = viewer_addresses(cluster, mesh, role.number, held)
+            yield str(role), partial(run_relays, cluster, mesh, role, addresses)
+            for number, server in enumerate(viewer_servers(cluster, mesh, addresses)):
+                servers[f"viewers:{role.number}.{number}"] = server
+    if servers:
+        import lanterncast.relay.viewers.process  # noqa: F401
+    yield from servers.items()
+    for host in _side_front_hosts(cluster, roles):
+        yield SIDE_FRONT, partial(_run_front, cluster, mesh, host)
+    if job:
+        yield FRONT, partial(_run_front, cluster, mesh, None)
+
+        from lanterncast.air.hub import run_hub
+
+        scenario = job.scenario
+        physics = Physics(job.run_id, mesh.digest, scenario.seed, scenario.offset_ms, scenario.drift_ppm)
+        yield HUB, partial(run_hub, replace(cluster, run_id=job.run_id), mesh, physics)
+    place = find_place()  # It loads pyarrow, and may refuse, which should not wait for the compiler.
+    if controllers:
+        from lanterncast.controller.process import preload
+
+        with _explaining_a_wait("compiling the planner; later runs will not need to"):
+            preload(mesh)
+        for role in controllers:
+            yield str(role), partial(run_keeper, cluster, mesh, role, state_dir)
+    if job or shards:
+        from lanterncast.air.replica import warm_up
+        from lanterncast.air.shard import run_shard
+
+        with _explaining_a_wait("compiling the air; later runs will not need to"):
+            warm_up(mesh)
+        for role in shards:
+            yield str(role), partial(run_shard, cluster, mesh, role.number)
+    if job and place:
+        from lanterncast.air.recorder import run_recorder
+
+        in_run = replace(cluster, run_id=job.run_id)
+        yield RECORDER, partial(run_recorder, in_run, mesh, place.path, job.cap_bytes, place.await_claim)
+        if place.owes_audits:
+            yield "audits", place.audit_earlier
+
+
+def _side_front_hosts(cluster: Cluster, roles: Sequence[Role]) -> set[str]:
+    """The air's machine has the front port itself, whatever name its viewers know it by."""
+    groups = (cluster.groups[role.number] for role in roles if role.kind == "relays")
+    apart = (
+        group for group in groups if not listens_at(cluster.front, replace(cluster.front, host=group.host))
+    )
+    return {group.viewer_host for group in apart} - {cluster.front.host}
+
+
+async def _run_front(cluster: Cluster, mesh: Mesh, side_host: str | None) -> None:
+    from lanterncast.web.front.process import run_front, run_side_front
+
+    await (run_side_front(cluster, mesh, side_host) if side_host else run_front(cluster, mesh))
+
+
+@contextmanager
+def _explaining_a_wait(line: str) -> Iterator[None]:
+    """By an alarm, since a thread would not be safe to fork beside."""
+    before = signal.signal(signal.SIGALRM, lambda *_: log.info(line))
+    signal.alarm(EXPLAIN_AFTER_S)
+    try:
+        yield
+    finally:
+        signal.alarm(0)
+        signal.signal(signal.SIGALRM, before)
+
+
+@contextmanager
+def _forked(mains: Iterable[tuple[str, Main]], supervisor: Supervisor | None = None) -> Iterator[Supervisor]:
+    """The recorder is left to save its last rows."""
+    supervisor = supervisor or Supervisor()
+    with interrupted_by(_interrupts()), ExitStack() as ending:
+        ending.callback(supervisor.close, sparing=RECORDER)
+        for name, main in mains:
+            heed()
+            supervisor.start(name, main, is_role=name != HUB, may_pause=not name.startswith(_NEVER_PAUSED))
+        heed()
+        yield supervisor
+
+
+def _interrupts() -> list[signal.Signals]:
+    """SIGINT even in a script's background job, which begins deaf to it, but not SIGHUP under `nohup`."""
+    hang_up = [] if signal.getsignal(signal.SIGHUP) is signal.SIG_IGN else [signal.SIGHUP]
+    return [signal.SIGINT, signal.SIGTERM, *hang_up]
+
+
+def _on_interrupt(handler: Callable[[signal.Signals], object]) -> None:
+    for number in _interrupts():
+        asyncio.get_running_loop().add_signal_handler(number, handler, number)
+
+
+async def _conduct(
+    cluster: Cluster, mesh: Mesh, job: Job, supervisor: Supervisor, place: "RecordPlace"
+) -> "Conductor":
+    from lanterncast.cluster.conductor import Conductor
+
+    async def supervise() -> None:
+        await supervisor.run(cluster, conductor.live.fail, near=True)
+        await asyncio.Event().wait()
+
+    conductor = Conductor(cluster, mesh, job, place)
+    _on_interrupt(lambda number: conductor.interrupt(suspend=job.is_service and number == signal.SIGTERM))
+    await first_of(conductor.run(), supervise())
+    return conductor
+
+
+async def _outlast(cluster: Cluster, supervisor: Supervisor) -> None:
+    reasons: list[str] = []
+    over = asyncio.Event()
+
+    def fail(reason: str) -> bool:
+        reasons.append(reason)
+        over.set()
+        return True
+
+    _on_interrupt(lambda _: over.set())
+    await first_of(over.wait(), supervisor.run(cluster, fail, near=False))
+    if reasons:
+        raise UserError(reasons[0])

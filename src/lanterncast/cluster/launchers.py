@@ -1,0 +1,116 @@
+"""The conductor's end of its lines to the launchers, by which it knows which machines run.
+
+A launcher does nothing but watch its roles and beat, so it is heard even from a machine that is overloaded.
+That is what tells a slow machine, which the air waits for, from a paused or lost one, which it leaves behind.
+A far one must also show that it hears, since a cable can fail in one direction.
+
+The air never waits for the processes that serve viewers, so it cannot notice one that is stopped. That too is
+heard from its launcher, which is told to replace it.
+"""
+
+import asyncio
+import socket
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from lanterncast.machines.keeper_messages import (
+    BEAT_S,
+    SILENT_BEATS,
+    Call,
+    Died,
+    FromLauncher,
+    Replace,
+    ToLauncher,
+)
+from lanterncast.machines.roles import Role, roles_of
+from lanterncast.model.scenario import Cause
+from lanterncast.net.braid import Braid
+from lanterncast.net.config import Cluster
+from lanterncast.net.processes import STUCK_S
+from lanterncast.system.hosts import is_loopback
+from lanterncast.web.operator.run import Ailment
+
+SILENT_BEATS_HERE = 9
+"""A launcher on the conductor's own machine is more likely to be short of CPU than gone."""
+SERVERS = ("viewers:", "front", "side-front")
+"""How the names of the processes that serve viewers begin."""
+
+
+@dataclass(eq=False)
+class _Launcher:
+    channel: Braid[FromLauncher]
+    is_here: bool
+    roles: tuple[str, ...] = ()
+    missed_beats: int = 0
+    calls: int = 0
+    answered: int = 0
+    stopped_beats: dict[str, int] = field(default_factory=dict)
+    """For how long each of its `SERVERS` has been stopped."""
+
+
+class Launchers:
+    def __init__(
+        self,
+        cluster: Cluster,
+        on_gone: Callable[[Role, str], None],
+        on_death: Callable[[Role | str, Cause], None],
+    ) -> None:
+        """`on_gone(role, why)`: nobody should wait for it. `on_death` gets a role, or a process's name."""
+        self._roles = {str(role): role for role in roles_of(cluster)}
+        self._on_gone, self._on_death = on_gone, on_death
+        self._launchers: set[_Launcher] = set()
+
+    def send_all(self, message: ToLauncher) -> None:
+        for launcher in self._launchers:
+            launcher.channel.send(message)
+
+    def ailments(self) -> list[Ailment]:
+        return [
+            Ailment("server", name, for_s=beats * BEAT_S)
+            for launcher in self._launchers
+            for name, beats in launcher.stopped_beats.items()
+        ]
+
+    async def admit(self, connection: socket.socket) -> None:
+        here = connection.family == socket.AF_UNIX or is_loopback(connection.getsockname()[0])
+        channel = Braid[FromLauncher](FromLauncher, lambda message: self._hear(launcher, message))
+        launcher = _Launcher(channel, here)
+        await launcher.channel.open(connection)
+        self._launchers.add(launcher)
+        await launcher.channel.until_closed()
+        self._launchers.discard(launcher)
+
+    async def watch(self) -> None:
+        """Counts its own steps, so that time for which the conductor was held up counts against nobody."""
+        while True:
+            await asyncio.sleep(BEAT_S)
+            for launcher in list(self._launchers):
+                launcher.missed_beats += 1
+                if not launcher.is_here:
+                    launcher.calls += 1
+                    launcher.channel.send(Call(launcher.calls))
+                if launcher.missed_beats > (SILENT_BEATS_HERE if launcher.is_here else SILENT_BEATS):
+                    self._launchers.remove(launcher)
+                    launcher.channel.close()
+                    heard_elsewhere = {role for other in self._launchers for role in other.roles}
+                    self._give_up(set(launcher.roles) - heard_elsewhere, "its machine has fallen silent")
+
+    def _hear(self, launcher: _Launcher, message: FromLauncher) -> None:
+        if isinstance(message, Died):
+            # A role's end from outside shows in its nodes, and the recorder's in the record's gap.
+            if message.cause == "crash" or message.role.startswith(SERVERS):
+                self._on_death(self._roles.get(message.role, message.role), message.cause)
+            return
+        self._give_up(set(message.stopped), "its process has been stopped from outside")
+        if not message.call or message.call > launcher.answered:
+            launcher.missed_beats = 0
+        launcher.roles, launcher.answered = message.roles, message.call
+        servers = (name for name in message.stopped if name.startswith(SERVERS))
+        launcher.stopped_beats = {name: launcher.stopped_beats.get(name, 0) + 1 for name in servers}
+        for name, beats in launcher.stopped_beats.items():
+            if beats % round(STUCK_S / BEAT_S) == 0:
+                launcher.channel.send(Replace(name))
+
+    def _give_up(self, names: set[str], why: str) -> None:
+        for name in sorted(names & self._roles.keys()) if names else ():
+            self._on_gone(self._roles[name], why)

@@ -1,0 +1,189 @@
+"""Placing the roles: on this machine for `run`, or on several for `setup`."""
+
+import math
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from contextlib import ExitStack, contextmanager
+from itertools import chain, count, filterfalse
+
+from msgspec.structs import replace
+
+from lanterncast.cluster.viewer_ports import claim_among_runs, claim_viewer_ports
+from lanterncast.machines.machine import usable_cores
+from lanterncast.model.errors import UserError
+from lanterncast.model.mesh import Mesh
+from lanterncast.net.config import (
+    LOOPBACK,
+    Address,
+    Cluster,
+    ControllerPlace,
+    GroupPlace,
+    RelayPlace,
+    Settings,
+    new_secret,
+)
+from lanterncast.net.connections import bind, listen
+
+DEFAULT_PORT = 8800
+RELAYS_PER_SHARD = 125
+CORES_PER_SHARD = 3
+
+
+def shard_count(relays: int, cores: int) -> int:
+    """Each shard repeats the physics, so more of them pay only while cores are left for their relays."""
+    return max(1, min(math.ceil(relays / RELAYS_PER_SHARD), cores // CORES_PER_SHARD))
+
+
+@contextmanager
+def on_this_machine(
+    mesh: Mesh,
+    controllers: int,
+    settings: Settings,
+    host: str,
+    port: int | None,
+    shards: int | None = None,
+    *,
+    head_ends: int = 1,
+) -> Iterator[Cluster]:
+    """Only the front and the viewers' sockets are on `host`. Every port is chosen here, and held."""
+    with ExitStack() as held:
+
+        def free() -> Address:
+            return Address(*held.enter_context(bind(Address(LOOPBACK, 0))).getsockname())
+
+        groups = min(shards or shard_count(len(mesh.relays), usable_cores()), len(mesh.relays))
+        front = _front(host, port, held)
+        front_port = held.enter_context(bind(front)).getsockname()[1]
+        ports = claim_viewer_ports(front, [site.id for site in mesh.relays], held)
+        yield Cluster(
+            front=Address(host, front_port),
+            hub=free(),
+            conductor=free(),
+            head_end=free(),
+            standby=free() if head_ends > 1 else None,
+            controllers=tuple(
+                ControllerPlace(LOOPBACK, free().port, free().port) for _ in range(controllers)
+            ),
+            groups=tuple(GroupPlace(free(), LOOPBACK, host) for _ in range(groups)),
+            settings=settings,
+            secret=new_secret(),
+            relays={site.id: RelayPlace(n % groups, ports[site.id]) for n, site in enumerate(mesh.relays)},
+            page_credential=new_secret(),
+        )
+
+
+def on_machines(
+    mesh: Mesh,
+    settings: Settings,
+    *,
+    air: str,
+    head_ends: Sequence[str],
+    controllers: Sequence[str],
+    groups: Sequence[str],
+    first_port: int | None,
+    earlier: Cluster | None = None,
+    reserved: Collection[int] = (),
+) -> Cluster:
+    """Ports run upward from `first_port`, and none is used twice, so any roles may share a machine.
+
+    Of an `earlier` cluster, each machine keeps its seat, since its store is kept by that number, and viewers
+    keep their addresses. Without a `first_port` the page keeps its port too. No new port is a `reserved` one,
+    and a relay on a head-end's machine gives such a port up.
+    """
+    if len(groups) > len(mesh.relays):
+        raise UserError(f"{len(groups)} groups of relays are more than the mesh's {len(mesh.relays)} relays")
+    before, old_groups = (earlier.relays, earlier.groups) if earlier else ({}, ())
+    controllers = _in_their_seats(
+        controllers, [place.host for place in earlier.controllers] if earlier else []
+    )
+    head_ends = _in_their_seats(head_ends, [place.host for place in earlier.head_ends] if earlier else [])
+    groups = _in_their_seats(groups, [place.host for place in old_groups])
+    viewer_hosts = {place.host: place.viewer_host for place in old_groups}
+    seated = {(seat, place.host): place.viewer_host for seat, place in enumerate(old_groups)}
+    front_port, others_from = (first_port, first_port) if first_port else _first_ports(earlier)
+    given_up = {0, front_port, *range(_first_ports(earlier)[1], others_from)}
+    kept = {name: place.viewer_port for name, place in before.items() if place.viewer_port not in given_up}
+    homes = _groups_of_relays(mesh, len(groups), before if len(old_groups) == len(groups) else {})
+    beside = {name for name, group in homes.items() if groups[group] in head_ends}
+    kept = {name: port for name, port in kept.items() if name not in beside or port not in reserved}
+    taken = {front_port, *kept.values(), *reserved}
+    ports = chain([front_port], filterfalse(taken.__contains__, count(others_from)))
+
+    front, hub, conductor = (Address(air, next(ports)) for _ in range(3))
+    source, *standby = [Address(host, next(ports)) for host in head_ends]
+    members = tuple(ControllerPlace(host, next(ports), next(ports)) for host in controllers)
+    places = tuple(
+        GroupPlace(Address(host, next(ports)), host, seated.get((seat, host), viewer_hosts.get(host, host)))
+        for seat, host in enumerate(groups)
+    )
+    relays = {name: RelayPlace(group, kept.get(name) or next(ports)) for name, group in homes.items()}
+    if next(ports) > 1 << 16:
+        raise UserError(f"there are too few ports above --first-port for {len(mesh.relays)} relays")
+    cluster = Cluster(front, hub, conductor, source, members, places, settings, new_secret(), relays=relays)
+    return replace(cluster, standby=next(iter(standby), None)).placed(mesh)
+
+
+def _first_ports(earlier: Cluster | None) -> tuple[int, int]:
+    """The page's, and where the others begin. They do not follow one that has been edited, as to 80."""
+    if not earlier:
+        return DEFAULT_PORT, DEFAULT_PORT
+    front, hub = earlier.front.port, earlier.hub.port
+    return front, hub if earlier.conductor.port == hub + 1 else front
+
+
+def _in_their_seats(hosts: Sequence[str], earlier: Sequence[str]) -> list[str]:
+    """The same hosts. Each that had one of these seats has it again, and the rest fill the others."""
+    rest, seats = list(hosts), dict[int, str]()
+    for seat, host in enumerate(earlier[: len(hosts)]):
+        if host in rest:
+            seats[seat] = rest.pop(rest.index(host))
+    return [seats.get(seat) or rest.pop(0) for seat in range(len(hosts))]
+
+
+def _groups_of_relays(mesh: Mesh, groups: int, before: Mapping[str, RelayPlace]) -> dict[str, int]:
+    """A relay stays in its group, unless that would leave some group empty."""
+    sectors = dict(zip((site.id for site in mesh.relays), _districts(mesh, groups), strict=True))
+    kept = {name: before[name].group if name in before else group for name, group in sectors.items()}
+    return kept if set(kept.values()) == set(sectors.values()) else sectors
+
+
+def moved_relays(cluster: Cluster, earlier: Cluster) -> list[str]:
+    """Those whose viewers need another address."""
+
+    def address(of: Cluster, name: str) -> tuple[str, int]:
+        hosts = dict(enumerate(group.viewer_host for group in of.groups))
+        return hosts.get(of.relays[name].group, ""), of.relays[name].viewer_port
+
+    stayers = (name for name in cluster.relays if name in earlier.relays)
+    return [name for name in stayers if address(cluster, name) != address(earlier, name)]
+
+
+def hosts_of_gateways(cluster: Cluster, mesh: Mesh) -> set[str]:
+    return {cluster.groups[cluster.group_of(r)].host for r, site in enumerate(mesh.relays) if site.gateway}
+
+
+def _districts(mesh: Mesh, groups: int) -> tuple[int, ...]:
+    """Equal sectors around the gateways. Video flows outward, so a sector carries little for the rest."""
+    gateways = [site for site in mesh.relays if site.gateway]
+
+    def place(relay: int) -> tuple[int, float]:
+        site = mesh.relays[relay]
+        number, gateway = min(
+            enumerate(gateways), key=lambda g: math.dist((g[1].x, g[1].y), (site.x, site.y))
+        )
+        return number, math.atan2(site.y - gateway.y, site.x - gateway.x)
+
+    ranks = {relay: rank for rank, relay in enumerate(sorted(range(len(mesh.relays)), key=place))}
+    return tuple(ranks[relay] * groups // len(ranks) for relay in range(len(ranks)))
+
+
+def _front(host: str, port: int | None, held: ExitStack) -> Address:
+    """The port asked for; with none, the usual one if it is free, or else any."""
+    if port in (None, DEFAULT_PORT) and not claim_among_runs(f"front-{DEFAULT_PORT}", held) and port is None:
+        port = 0
+    try:
+        listen(Address(host, DEFAULT_PORT if port is None else port)).close()
+    except UserError:
+        if port is not None:
+            raise
+        return _front(host, 0, held)
+    return Address(host, DEFAULT_PORT if port is None else port)

@@ -1,0 +1,422 @@
+"""What is known of a running cluster: gathered from the hub, the keepers and the store, and recorded."""
+
+import asyncio
+import logging
+import socket
+from collections import deque
+from collections.abc import Callable, Mapping, Sequence
+from functools import cached_property
+
+from msgspec.structs import replace
+
+from lanterncast.air import air_messages as air
+from lanterncast.air.followers import STALL_S
+from lanterncast.air.pace import Pace
+from lanterncast.audit.outages import MAX_OUTAGE_S
+from lanterncast.cluster.fronts import Fronts
+from lanterncast.cluster.keepers import Keepers
+from lanterncast.cluster.launchers import Launchers
+from lanterncast.cluster.recorder_watch import RecorderWatch
+from lanterncast.cluster.source_watch import SourceWatch
+from lanterncast.controller.installation import Installation, install
+from lanterncast.controller.recovery import recovery_warning
+from lanterncast.faults.acting import Acting
+from lanterncast.faults.ailments import Ailments
+from lanterncast.faults.cable_watch import CableWatch
+from lanterncast.faults.failure_count import FailureCount
+from lanterncast.faults.faults import Faults
+from lanterncast.faults.nodes import action_on
+from lanterncast.faults.notes import Notes
+from lanterncast.machines.keeper_messages import (
+    LAUNCHER,
+    Changed,
+    FromKeeper,
+    Obeyed,
+    Replace,
+    Roster,
+    Welcome,
+)
+from lanterncast.machines.roles import Role
+from lanterncast.model.errors import UserError
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.plan import Plan
+from lanterncast.model.scenario import Cause, Event
+from lanterncast.model.world import Action, State
+from lanterncast.net.config import Cluster
+from lanterncast.net.reporting import (
+    Cabled,
+    Chosen,
+    Failed,
+    Seated,
+    Serving,
+    Sourced,
+)
+from lanterncast.net.ticks import Pictures
+from lanterncast.net.transport import Channel
+from lanterncast.record.record import RecordWriter
+from lanterncast.record.shows import SourceState
+from lanterncast.web.front.entrance import Ways
+from lanterncast.web.operator.run import Ailment
+from lanterncast.wire.cable import Commit, is_rescue
+from lanterncast.wire.store import Awaited
+
+LAG_S = 0.5
+"""How far the air may run ahead of the conductor."""
+LATE_S = 0.05
+"""How far it may run past an event that is due, or one whose processes have yet to be signalled."""
+RECORDER_S = 1.5
+"""For which the air stands still for a recorder that does nothing. A busy one gets `STALL_S`."""
+
+log = logging.getLogger(__name__)
+
+
+class LiveRun:
+    """It is also the `RunView` that the operator's page reads."""
+
+    record: RecordWriter
+    """Set by `begin`."""
+
+    def __init__(self, cluster: Cluster, mesh: Mesh) -> None:
+        self.hub = Channel[air.ToConductor](air.ToConductor, self._hear_hub)
+        self.keepers = Keepers(cluster, self._hear_keeper, self._lose)
+        self.faults = Faults(
+            cluster,
+            mesh,
+            to_hub=self.hub.send,
+            to_keeper=self.keepers.send,
+            on_event=self._record_event,
+            later=self._later,
+        )
+        self.launchers = Launchers(cluster, self._give_up_on, self._hear_of_death)
+        self.fronts = Fronts(self)
+        self.world = self.faults.world
+        self._pace = Pace(mesh.radio)
+        self._notes = notes = Notes(self.faults, lambda: self.record, lambda: self.frame)
+        self.served, self.served_since = notes.served, notes.served_since
+        self.watching, self.misconfigured = notes.watching, notes.misconfigured
+        self.long_dark_after = notes.long_dark_after
+        self.acting = Acting(self.faults, notes, self._running_plan)
+        self._ailments = Ailments(self.world)
+        self.cable_watch = CableWatch(cluster, self.faults, self._later)
+        self.frame: int = 0
+        self.first_frame: int | None = None
+        self.commits: deque[Plan] = deque(maxlen=16)
+        """The newest ordinary ones."""
+        self.planned = False
+        """Whether an epoch has been committed in this run."""
+        self.running_epoch = 0
+        self.collisions = 0
+        self.source = SourceWatch(mesh.radio)
+        self.changed = asyncio.Event()
+        """Set by each frame."""
+        self.failure: str | None = None
+        """Why the run cannot go on."""
+        self._failures = FailureCount(mesh.radio)
+        self.unasked = self._failures.by_cause
+        """How many nodes have been killed or paused with nobody asking, by cause."""
+        self.restarts: Sequence[float] = ()
+        self.ending = self.halted = False
+        self.can_do_without: Callable[[Sequence[Role]], bool] = lambda roles: False
+        """Whether the run may start though these roles are missing."""
+
+        self._cluster, self._mesh = cluster, mesh
+        self._lag_frames, self._late_frames = (max(mesh.radio.frames(s), 1) for s in (LAG_S, LATE_S))
+        self._due_frame: int | None = 0
+        self._untaken_events: list[tuple[Action, Cause | None]] = []
+        self._commit_frame = self._saved_frame = 0
+        self._recorder = RecorderWatch(mesh.radio, lambda: self._replace_recorder(unless_busy=True))
+        self._first_fault: str | None = None
+        self._viewer_ports = {relay: at[1] for relay, at in Ways.planned(cluster, mesh).addresses.items()}
+        self._shards: set[Role] = set()
+        self._failing: set[Role] = set()
+        self._whys: dict[Role, str] = {}
+        """Why the conductor has hung up on a role."""
+        self.rostered: set[Role] = set()
+        self._begun, self._run_id = False, ""
+
+    @property
+    def absent(self) -> list[Role]:
+        shards = (Role("shard", number) for number in range(len(self._cluster.groups)))
+        return self.keepers.absent + [shard for shard in shards if shard not in self._shards]
+
+    @cached_property
+    def installation(self) -> Installation:
+        return install(self._mesh)
+
+    @property
+    def rescue(self) -> Plan | None:
+        if not is_rescue(self.running_epoch) or (plan := self.installation.rescue) is None:
+            return None
+        return replace(
+            plan, epoch=self.running_epoch, ladder=self.commits[-1].ladder if self.commits else None
+        )
+
+    @property
+    def out_of_reach(self) -> Mapping[str, str]:
+        """Each keeper or shard that is away, such as "shard:3", and why."""
+        return {str(role): why for role, why in self.faults.out_of_reach.items()}
+
+    async def admit(self, name: str, connection: socket.socket) -> None:
+        await (self.launchers.admit(connection) if name == LAUNCHER else self.keepers.admit(name, connection))
+
+    def begin(self, record: RecordWriter, welcome: Welcome) -> None:
+        """Has every keeper start its nodes, now or when it comes."""
+        self.record, self._begun, self._run_id = record, True, welcome.run_id
+        for role in self.absent:
+            self.faults.lose(role, "it has not come")
+        self.keepers.welcome(welcome)
+
+    @property
+    def real_time_factor(self) -> float | None:
+        return self._pace.real_time_factor
+
+    @property
+    def longest_still_s(self) -> float:
+        return self._pace.longest_still_s
+
+    @property
+    def breach_seen(self) -> str | None:
+        """In words. A full disk or the cap may keep it out of the record."""
+        stood = self.longest_still_s > MAX_OUTAGE_S
+        standstill = f"a standstill of {self.longest_still_s:.1f} s" if stood else None
+        return "a collision" if self.collisions else self._first_fault or standstill
+
+    @property
+    def leader(self) -> int | None:
+        return self._notes.leader
+
+    @property
+    def active_head_end(self) -> int | None:
+        return self._notes.active_head_end
+
+    @property
+    def store_waits(self) -> Awaited | None:
+        return self._notes.store_waits
+
+    def ailments(self) -> list[Ailment]:
+        found = self._ailments.look(self.frame, store_waits=self.store_waits is not None)
+        if why := self._begun and (self.record.trouble or self._recorder.trouble):
+            unsaved_s = (self.frame - self._saved_frame) * self._mesh.radio.frame_ms / 1000
+            found.append(Ailment("record", "", why, unsaved_s))
+        else:
+            self._saved_frame = self.frame
+        return found + self.launchers.ailments()
+
+    def take_events(self) -> list[tuple[Action, Cause | None]]:
+        events, self._untaken_events = self._untaken_events, []
+        return events
+
+    def source_state(self) -> SourceState:
+        return self.source.at(self.frame)
+
+    def choose_source(self, source: int | None) -> None:
+        self.source.chosen = Chosen(source, self.source.chosen.frozen)
+        if self._begun and not self.ending:
+            self.record.source_chosen(self.frame, None if source is None else source + 1)
+        self._tell_head_ends_of_sources()
+
+    def _tell_head_ends_of_sources(self) -> None:
+        for role in self.rostered:
+            if role.kind == "head-end":
+                self.keepers.send(role, self.source.chosen)
+
+    def viewer_address(self, relay: int) -> tuple[str, int] | None:
+        group, away = self._cluster.group_of(relay), self.faults.out_of_reach
+        if relay not in self._viewer_ports or Role("relays", group) in away or Role("shard", group) in away:
+            return None
+        return self._cluster.groups[group].viewer_host, self._viewer_ports[relay]
+
+    def expect_event(self, frame: int | None) -> None:
+        """Lets the air run on to the next event, which is due in `frame`, or for good if there is none."""
+        if frame != self._due_frame:
+            self._due_frame = frame
+            self._allow_frames()
+
+    def _allow_frames(self) -> None:
+        allowed = self.frame + (self._late_frames if self.faults.under_way else self._lag_frames)
+        if self._due_frame is not None:
+            allowed = min(allowed, self._due_frame + self._late_frames - 1)
+        self.hub.send(air.Allow(allowed))
+
+    def _running_plan(self) -> Plan | None:
+        plans = [plan for plan in self.commits if plan.epoch <= self.running_epoch] or self.commits
+        return plans[-1] if plans else None
+
+    async def perform(self, event: Event) -> Action:
+        if self.first_frame is None or self.ending:
+            raise UserError("the run is not counting")
+        return await self.acting.perform(event, self.record)
+
+    def hear_commit(self, commit: Commit, seen_frame: int | None) -> None:
+        """A stored plan for another mesh is no part of this run. No earlier run's epoch airs in this one,
+        so only the very last is recorded, to show where this run goes on from."""
+        if commit.mesh_fingerprint == self._mesh.fingerprint:
+            if not self.commits and (warning := recovery_warning(self._mesh, commit.plan)):
+                log.warning("%s", warning)
+            self.commits.append(commit.plan)
+            self.planned |= commit.run_id == self._run_id
+            frame = self.frame if seen_frame is None else min(seen_frame, self.frame)
+            self._commit_frame = max(frame, self._commit_frame)
+            plans = self.installation.plans_of(commit)
+            for plan in plans if commit.run_id == self._run_id else plans[-1:]:
+                self.record.commit(self._commit_frame, plan)
+            log.debug("frame %d: epoch %d is committed", self.frame, commit.plan.epoch)
+
+    def _hear_hub(self, message: air.ToConductor) -> None:
+        match message:
+            case air.Began():
+                self._begin_frame(message)
+            case Pictures(rows):
+                self.record.pictures.add(rows)
+                self.source.hear(rows)
+            case air.Halt():
+                self.halted = True
+            case _ if self.ending:
+                pass
+            case air.RecorderLate(for_s) if for_s >= RECORDER_S:
+                self._replace_recorder(unless_busy=for_s < STALL_S)
+            case air.RadioNews():
+                self.faults.hear_radio(message)
+            case air.FollowerNews():
+                self.faults.hear_follower(message)
+            case air.ShardNews(number, "joined"):
+                self._shards.add(Role("shard", number))
+                self._whys.pop(Role("shard", number), None)
+                self.faults.regain(Role("shard", number))
+                self.fronts.look_again()
+            case air.ShardNews(number, "left"):
+                self._lose(Role("shard", number))
+            case air.ShardNews(number, "stalled"):
+                self._whys[Role("shard", number)] = "no answer to the air"
+                self._lose(Role("shard", number), "stall")
+                self.launchers.send_all(Replace(str(Role("shard", number))))
+        self.changed.set()
+
+    def _replace_recorder(self, *, unless_busy: bool) -> None:
+        self.launchers.send_all(Replace(air.RECORDER, unless_busy))
+
+    def _begin_frame(self, began: air.Began) -> None:
+        self.frame = began.frame
+        self.running_epoch, self.collisions = began.recorded.epoch, began.recorded.collisions
+        self._recorder.hear(began)
+        if self.first_frame is not None:
+            self.faults.at = round(
+                max(self.frame + 1 - self.first_frame, 0) * self._mesh.radio.frame_ms / 1000, 4
+            )
+        self.faults.in_force(began.frame, began.applied)
+        self._failures.begin_frame(began.frame)
+        self.record.pace(began.frame, began.wall_s)
+        self._pace.hear(began.frame, began.wall_s)
+        self._allow_frames()
+
+    def _record_event(self, frame: int, action: Action, cause: Cause | None) -> None:
+        self.record.event(frame, action, cause)
+        if cause in ("crash", "stall"):
+            self._first_fault = self._first_fault or f"a {cause} in frame {frame}"
+        self._untaken_events.append((action, cause))
+        if action.relays:
+            self.fronts.look_again()
+        self._failures.hear(frame, action.do, self.faults.named(action), cause)
+        if action.do == "kill":
+            self._notes.forget(frame, action)
+
+    def _hear_keeper(self, role: Role, message: FromKeeper) -> None:
+        nodes = self.faults.kept[role]
+        match message:
+            case Cabled(peers) if role.kind == "head-end" and not self.ending:
+                self._ailments.hear(role, message)
+                self.cable_watch.hear(role.number, peers)
+            case Cabled() | Seated():
+                self._ailments.hear(role, message)
+            case Serving(relay) if role.kind == "relays" and relay in nodes:
+                self._ailments.hear(role, message)
+            case Sourced(lineup, standing_by) if role.kind == "head-end":
+                if self.source.hear_lineup(self.frame, message):
+                    self._tell_head_ends_of_sources()
+                if not standing_by and not self.ending:
+                    self.record.source_on_air(self.frame, lineup.on_air + 1)
+            case Failed(reason, is_local=True) if not self.ending:
+                self._count_as_absent(role, reason)
+                if not self.failure:
+                    log.error("%s", reason)
+            case Failed(reason):
+                self.fail(reason)
+            case Changed(state=state, cause=cause) if not self.ending:
+                if state is State.DEAD and cause == "crash":
+                    self._count_as_absent(role, f"a process of {role} has crashed")
+                self.faults.hear_keeper(role, message)
+            case Obeyed(number):
+                for order in self.faults.orders.confirm(role, number):
+                    if order.do == "kill":
+                        self._notes.forget(self.frame, action_on((nodes[n] for n in order.nodes), "kill", 0))
+            case Roster() if not self.ending:
+                self._take_roster(role, message)
+            case _:
+                self._notes.hear(role, message, ending=self.ending)
+
+    def fail(self, reason: str) -> bool:
+        """Ends a run that is still starting, and says if it did. One that counts carries on."""
+        if self.first_frame is None:
+            self.failure = self.failure or reason
+            self.changed.set()
+        elif not self.ending:
+            log.error("%s", reason)
+        return self.first_frame is None
+
+    def _count_as_absent(self, failing: Role, reason: str) -> None:
+        """Ends a run that is starting, unless it can do without this controller or head-end too."""
+        if self.first_frame is None:
+            self._failing.add(failing)
+            is_spare = failing.kind in ("controller", "head-end")
+            if not (is_spare and self.can_do_without([*self._failing.union(self.absent)])):
+                self.fail(reason)
+
+    def _take_roster(self, role: Role, roster: Roster) -> None:
+        self._viewer_ports.update(roster.viewer_ports)
+        self._whys.pop(role, None)
+        self.rostered.add(role)
+        for point, counts in self.world.viewers.items():
+            keeper, scripted = self.faults.scripted(point, counts)
+            if keeper == role:
+                self.keepers.send(role, scripted)
+        if role.kind == "head-end":
+            self.keepers.send(role, self.source.chosen)
+        self.faults.take_roster(role, roster)
+        self._notes.recount_watchers(role)
+        self.fronts.look_again()
+
+    def _give_up_on(self, role: Role, why: str) -> None:
+        self._whys[role] = why
+        if role.kind == "shard":
+            self.hub.send(air.Leave(role.number))
+        else:
+            self.keepers.hang_up(role)
+
+    def _hear_of_death(self, role: Role | str, cause: Cause) -> None:
+        """This news races that of the role's line closing, and even that of its successor joining.
+
+        So a role that seems to be in reach is made to join again, and its return is recorded as a crash's.
+        """
+        if self.first_frame is None and cause == "crash":
+            self.fail(f"the process of {role} has crashed")
+        elif self.first_frame is None or self.ending:
+            pass
+        elif isinstance(role, str):  # It served viewers and had no nodes, so the event names none.
+            log.warning("%6.2f s: %s has died (%s)", self.faults.at, role, cause)
+            self._record_event(self.frame + 1, Action("kill", self.faults.at), cause)
+            self.unasked[cause] += 1
+        else:
+            in_reach = role not in self.faults.out_of_reach
+            self.faults.blame_crash(role)
+            if in_reach:
+                self._give_up_on(role, "it has crashed")
+
+    def _lose(self, role: Role, cause: Cause = "outside") -> None:
+        self._shards.discard(role)
+        self.fronts.look_again()
+        if self._begun and not self.ending:
+            self.faults.lose(role, self._whys.get(role, "its connection has closed"), cause)
+            self._notes.recount_watchers(role)
+
+    def _later(self, seconds: float, call: Callable[[], None]) -> None:
+        asyncio.get_running_loop().call_later(seconds, lambda: None if self.ending else call())

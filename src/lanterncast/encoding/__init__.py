@@ -1,0 +1,1 @@
+"""Pictures and sound into layers that fit their slots."""

@@ -1,0 +1,1 @@
+"""Making faults on a running cluster, and noticing those that nobody ordered."""

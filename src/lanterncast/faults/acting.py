@@ -1,0 +1,130 @@
+"""Turning an event of a scenario, or of the operator's, into what is done to the running cluster."""
+
+import asyncio
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from lanterncast.faults.faults import Faults
+from lanterncast.faults.notes import Notes
+from lanterncast.machines.roles import Role
+from lanterncast.model.errors import UserError
+from lanterncast.model.plan import Plan
+from lanterncast.model.scenario import Event, Verb
+from lanterncast.model.world import Action
+from lanterncast.record.record import RecordWriter
+
+WRITTEN_S = 2
+DISK_S = 7
+"""For which an answer waits for a disk, and so does the next action that may name its controller."""
+_LOOK_S = 0.01
+
+
+class Acting:
+    def __init__(self, faults: Faults, notes: Notes, running_plan: Callable[[], Plan | None]) -> None:
+        self.has_old_disks = False
+        self._faults, self._world, self._notes, self._running_plan = faults, faults.world, notes, running_plan
+        self._in_turn = asyncio.Lock()
+        """Actions are carried out in the order in which they came, or an earlier could undo a later."""
+        self._replacing: dict[int, asyncio.Event] = {}
+        """The controllers whose disks an action that has no answer yet is replacing, and whether that is in
+        force. Only then does their keeper get the order."""
+
+    def resolve(self, event: Event) -> Action:
+        self._keep_dead(event)
+        action = self._resolve(event, self._running_plan())
+        if event.do == "pause":  # Those whose machine is away are paused only on record.
+            action = _joined(action, self._faults.running_unseen(self._named_already(event, "resume")))
+        return action
+
+    def _resolve(self, event: Event, plan: Plan | None) -> Action:
+        notes = self._notes
+        leader = notes.last_leader if notes.leader is None else notes.leader
+        return self._world.resolve(event, plan, leader, notes.last_active)
+
+    def _keep_dead(self, event: Event) -> Action:
+        if event.do != "kill":
+            return Action(event.do)
+        return self._faults.keep_dead(self._named_already(event, "restart"))
+
+    def _named_already(self, event: Event, undo: Verb) -> Action:
+        """The nodes that a `kill` or `pause` names, and that are in that state on record."""
+        named = event.head_ends or ("active",) * event.head_end
+        return self._resolve(replace(event, do=undo, head_end=False, head_ends=named), None)
+
+    async def perform(self, event: Event, record: RecordWriter) -> Action:
+        """Returns what was really done, once it is in force and on record."""
+        faults = self._faults
+        async with self._in_turn:
+            while self._must_wait(event):
+                await asyncio.sleep(_LOOK_S)
+        if event.disk == "old" and not self.has_old_disks:
+            raise UserError("old disks are kept only for a scenario that uses them")
+        if event.do == "hand_over" and len(self._world.working_head_ends()) < len(self._world.head_ends):
+            raise UserError("a hand-over needs both head-ends, and one is down")
+        held = self._keep_dead(event)
+        asked = self.resolve(replace(event, at=faults.at))
+        action = faults.within_reach(asked)
+        if action != asked and not (action.relays or action.controllers or action.head_end):
+            away = ", ".join(f"{role} ({why})" for role, why in faults.out_of_reach.items())
+            raise UserError(f"cannot {faults.in_words(asked)} now; out of reach: {away or 'its process'}")
+        [action], in_force = faults.carry_out([action])
+        await self._until_done(action.controllers if action.disk != "kept" else (), in_force)
+        await _until_written(record)
+        return asked if event.do == "pause" else _joined(action, held)
+
+    def _must_wait(self, event: Event) -> bool:
+        """Or neither action could be told whether the disk was replaced. A `kill` may come between tries."""
+        named = event.controllers or ()
+        by_name = any(isinstance(controller, str) for controller in named)
+        return any(
+            event.do != "kill"
+            or not in_force.is_set()
+            or self._faults.orders.disks_awaited(Role("controller", controller))
+            for controller, in_force in self._replacing.items()
+            if by_name or controller in named
+        )
+
+    async def _until_done(self, disks: Sequence[int], in_force: asyncio.Event) -> None:
+        self._replacing |= dict.fromkeys(disks, in_force)
+        try:
+            await in_force.wait()
+            async with asyncio.timeout(DISK_S):
+                for controller in disks:
+                    await self._until_disk_replaced(controller)
+        except TimeoutError:
+            raise UserError(
+                f"the disk of controller {controller} cannot be replaced yet; "
+                "that is tried until it works, unless you kill the controller"
+            ) from None
+        finally:
+            for controller in disks:
+                self._replacing.pop(controller, None)
+
+    async def _until_disk_replaced(self, controller: int) -> None:
+        """It is tried again and again, unless the controller is killed."""
+        role = Role("controller", controller)
+        node = self._faults.kept[role][controller]
+        while self._faults.orders.disks_awaited(role) or node.owed_disk != "kept":
+            if node.killed and node.owed_disk != "kept":
+                raise UserError(f"controller {controller} was killed before its disk could be replaced")
+            await asyncio.sleep(_LOOK_S)
+
+
+def _joined(action: Action, more: Action) -> Action:
+    return replace(
+        action,
+        relays=action.relays + more.relays,
+        controllers=action.controllers + more.controllers,
+        head_ends=action.head_ends + more.head_ends,
+    )
+
+
+async def _until_written(record: RecordWriter) -> None:
+    """So that whoever is answered finds the event on record, unless the disk is held up."""
+    is_written = record.written()
+    with suppress(TimeoutError):
+        async with asyncio.timeout(WRITTEN_S):
+            while not is_written():
+                await asyncio.sleep(0.002)

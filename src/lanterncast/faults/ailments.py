@@ -1,0 +1,91 @@
+"""What is wrong with nodes that are live, from their own notes: broken cables, and members out of the store.
+
+Nothing is taken to work until a node has said so. Time counts against a thing only while all that it needs
+is live, and is forgiven only once it has worked for a while, so nothing hides by restarting or flapping.
+"""
+
+from collections.abc import Iterator
+from itertools import combinations
+
+from lanterncast.machines.roles import Role
+from lanterncast.model.world import State, World
+from lanterncast.net.reporting import Cabled, Seated, Serving
+from lanterncast.web.operator.run import Ailment
+from lanterncast.wire.cable import is_among
+
+GRACE_S = 2
+"""For a node that has just started to dial, or to rejoin the store."""
+STEADY_S = 10
+
+_Thing = tuple[Role, str | None]
+"""A node with the name of a peer for a cable, or with None for its member of the store."""
+
+
+class Ailments:
+    def __init__(self, world: World) -> None:
+        self._world = world
+        self._peers: dict[Role, frozenset[str]] = {}
+        self._troubles: dict[Role, str | None] = {}
+        self._serving: dict[int, bool] = {}
+        """Only of the relays whose viewer server has ever failed them."""
+        self._ailing_s: dict[_Thing, float] = {}
+        self._well_s: dict[_Thing, float] = {}
+        self._frame = 0
+
+    def hear(self, role: Role, note: Cabled | Seated | Serving) -> None:
+        if isinstance(note, Cabled):
+            self._peers[role] = note.peers
+        elif isinstance(note, Serving):
+            if not note.works or note.relay in self._serving:
+                self._serving[note.relay] = note.works
+        else:
+            self._troubles[role] = note.trouble
+
+    def look(self, frame: int, *, store_waits: bool) -> list[Ailment]:
+        """Call often. While the store waits for somebody, that says all there is to say of its members."""
+        passed_s, self._frame = (frame - self._frame) * self._world.mesh.radio.frame_ms / 1000, frame
+        found = []
+        for thing, ailment in (
+            *self._cables(),
+            *self._viewer_lines(),
+            *(() if store_waits else self._members()),
+        ):
+            self._well_s[thing] = 0 if ailment else self._well_s.get(thing, 0) + passed_s
+            if ailment is None:
+                if self._well_s[thing] >= STEADY_S:
+                    self._ailing_s.pop(thing, None)
+                continue
+            for_s = self._ailing_s[thing] = self._ailing_s.get(thing, -passed_s) + passed_s
+            if for_s >= GRACE_S:
+                found.append(ailment._replace(for_s=for_s))
+        return found
+
+    def _cables(self) -> Iterator[tuple[_Thing, Ailment | None]]:
+        world, sites = self._world, self._world.mesh.relays
+        roles = [Role("head-end", seat) for seat in world.working_head_ends()]
+        roles += [Role("controller", number) for number in sorted(world.working_controllers())]
+        ends = [(role, f"{role.kind} {role.number}") for role in roles]
+        gateways = [relay for relay in world.mesh.gateways if world.relays[relay] is State.LIVE]
+        cables = [(*end, f"gateway {relay}", relay) for end in ends for relay in gateways]
+        for role, name, peer, gateway in (*cables, *((*a, b[1], None) for a, b in combinations(ends, 2))):
+            at_head_end = role.kind == "head-end"
+            on_record = at_head_end and is_among(peer, world.cut_off_from(role.number))
+            if on_record or peer in self._peers.get(role, ()):
+                yield (role, peer), None
+            else:
+                unfed = gateway if at_head_end else None
+                near = role.kind if at_head_end and len(world.head_ends) == 1 else name
+                far = peer if gateway is None else f"gateway {sites[gateway].id}"
+                yield (role, peer), Ailment("cable", f"{near} to {far}", unfed_gateway=unfed)
+
+    def _viewer_lines(self) -> Iterator[tuple[_Thing, Ailment | None]]:
+        for relay, works in self._serving.items():
+            if self._world.relays[relay] is State.LIVE:
+                name = f"relay {self._world.mesh.relays[relay].id} to its viewers"
+                yield (Role("relays"), name), None if works else Ailment("cable", name)
+
+    def _members(self) -> Iterator[tuple[_Thing, Ailment | None]]:
+        for controller in sorted(self._world.working_controllers()):
+            role = Role("controller", controller)
+            trouble = self._troubles.get(role, "it has not started")
+            yield (role, None), None if trouble is None else Ailment("store member", str(controller), trouble)

@@ -1,0 +1,81 @@
+"""Cuts of the head-ends' cables that came from outside, for the record.
+
+A cut excuses an outage, so only what the cluster cannot have done to itself counts as one: a connection
+between two machines that ended, and stayed away, while the same two processes ran on.
+At a start there is none to end, so one that is not made counts.
+"""
+
+from collections.abc import Callable
+from functools import partial
+
+from lanterncast.faults.faults import Faults
+from lanterncast.faults.nodes import Node
+from lanterncast.machines.roles import Role
+from lanterncast.model.world import Action, Cable, State
+from lanterncast.net.config import Cluster
+from lanterncast.system.hosts import is_loopback
+from lanterncast.wire.cable import GATEWAY, HEAD_END
+
+REDIAL_S = 0.3
+"""For a node to dial again, or for news of its death to arrive."""
+FIRST_DIAL_S = 3
+"""For a node that may only just have started."""
+
+
+class CableWatch:
+    def __init__(
+        self, cluster: Cluster, faults: Faults, later: Callable[[float, Callable[[], None]], object]
+    ) -> None:
+        self._cluster, self._faults, self._later = cluster, faults, later
+        self._connected: set[Cable] = set()
+
+    def hear(self, seat: int, peers: frozenset[str]) -> None:
+        """Whom a head-end is connected to now."""
+        faults = self._faults
+        for cable, name in self._cables(seat).items():
+            if name in peers:
+                self._connected.add(cable)
+                if faults.severed.pop(cable, False):
+                    faults.record_from_outside(Action("mend", cables=(cable,)), "it is connected again")
+            elif cable in self._connected:
+                self._connected.remove(cable)
+                self._judge_later(REDIAL_S, cable, "its connection was lost")
+
+    def doubt_the_unconnected(self) -> None:
+        """For a start that lacks video. A cable may have been cut before it."""
+        for seat in range(len(self._faults.world.head_ends)):
+            for cable in self._cables(seat):
+                if cable not in self._connected:
+                    self._judge_later(FIRST_DIAL_S, cable, "it does not connect")
+
+    def _cables(self, seat: int) -> dict[Cable, str]:
+        """Each with the name of its far end."""
+        world = self._faults.world
+        cables = {Cable(seat, relay): f"{GATEWAY} {relay}" for relay in world.mesh.gateways}
+        if seat == 0 and len(world.head_ends) > 1:
+            cables[Cable(0, None)] = f"{HEAD_END} 1"
+        return cables
+
+    def _judge_later(self, seconds: float, cable: Cable, why: str) -> None:
+        self._later(seconds, partial(self._judge, cable, self._lives(cable), why))
+
+    def _judge(self, cable: Cable, lives: list[int] | None, why: str) -> None:
+        faults = self._faults
+        hosts = {node.keeper.host(self._cluster) for node in self._ends(cable)}
+        networked = len(hosts) > 1 and not all(map(is_loopback, hosts))
+        news = cable not in self._connected and cable not in faults.severed
+        if news and networked and lives and lives == self._lives(cable):
+            faults.severed[cable] = cable not in faults.world.cut_cables
+            if faults.severed[cable]:
+                faults.record_from_outside(Action("cut", cables=(cable,)), why)
+
+    def _lives(self, cable: Cable) -> list[int] | None:
+        """None unless both ends are live."""
+        ends = self._ends(cable)
+        live = all(node.state_on_record(self._faults.world) is State.LIVE for node in ends)
+        return [node.life for node in ends] if live else None
+
+    def _ends(self, cable: Cable) -> list[Node]:
+        kept, (seat, gateway) = self._faults.kept, cable
+        far = kept[Role("head-end", 1)][1] if gateway is None else self._faults.relays[gateway]
+        return [kept[Role("head-end", seat)][seat], far]

@@ -1,0 +1,345 @@
+"""Carrying out events on a running cluster, recording what happens to it unasked, and healing that.
+
+The world, the air and the record agree: an action's commands reach the air together, it is recorded with
+the frame from which they hold, and only then is any process signalled. News only changes what is known of a
+node; `_settle` then records the difference from the world. A node that dies or hangs unasked is restarted.
+"""
+
+import asyncio
+import logging
+from collections import defaultdict, deque
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from dataclasses import dataclass, field
+from itertools import count
+from typing import Literal
+
+from msgspec.structs import replace
+
+from lanterncast.air.air_messages import Apply, Command, Cut, FollowerNews, Loss, RadioNews, Switch
+from lanterncast.faults.nodes import Node, action_on
+from lanterncast.faults.orders import Orders, processes_after
+from lanterncast.machines.keeper_messages import Changed, Order, Roster, ToKeeper
+from lanterncast.machines.restarts import when
+from lanterncast.machines.roles import Role, roles_of
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.scenario import Cause, Disk, Verb
+from lanterncast.model.world import Action, Cable, State, World
+from lanterncast.net.config import Cluster
+from lanterncast.net.reporting import Scripted
+
+HUNG_S = 1
+"""For a node that has stalled to answer after all, before it is restarted."""
+
+_RESULTS: dict[Verb, State] = {
+    "kill": State.DEAD,
+    "pause": State.PAUSED,
+    "resume": State.LIVE,
+    "restart": State.LIVE,
+}
+_STEPS: dict[tuple[State, State], Verb] = {
+    (State.LIVE, State.PAUSED): "pause",
+    (State.LIVE, State.DEAD): "kill",
+    (State.PAUSED, State.LIVE): "resume",
+    (State.PAUSED, State.DEAD): "kill",
+    (State.DEAD, State.LIVE): "restart",
+}
+"""From the state on record to the true one. A new process stays dead on record until it can take part."""
+
+log = logging.getLogger(__name__)
+
+
+@dataclass
+class _Pending:
+    actions: Sequence[tuple[Action, Cause | None]] = ()
+    why: str = ""
+    orders: Sequence[tuple[Role, ToKeeper]] = ()
+    done: asyncio.Event = field(default_factory=asyncio.Event)
+
+
+class Faults:
+    def __init__(
+        self,
+        cluster: Cluster,
+        mesh: Mesh,
+        *,
+        to_hub: Callable[[Apply], None],
+        to_keeper: Callable[[Role, ToKeeper], None],
+        on_event: Callable[[int, Action, Cause | None], None],
+        later: Callable[[float, Callable[[], None]], object],
+    ) -> None:
+        self.world = World(mesh, len(cluster.controllers), head_ends=len(cluster.head_ends))
+        self.at = 0.0
+        """The time to give to what is noticed now."""
+        self.out_of_reach: dict[Role, str] = {}
+        """Keepers and shards that are away, and why. Their nodes count as paused."""
+        self.severed: dict[Cable, bool] = {}
+        """Cables that are really cut, so that no action can mend them. With each, whether it is mended once
+        it connects: not while an action's own `cut` stands."""
+        self._cluster, self._mesh = cluster, mesh
+        self._to_hub, self._on_event, self._later = to_hub, on_event, later
+        self.orders = Orders(to_keeper, self.out_of_reach)
+        self.kept = {
+            role: {number: Node(role, number) for number in role.nodes(cluster, mesh)}
+            for role in roles_of(cluster)
+            if role.kind != "shard"
+        }
+        self.relays = [self.kept[Role("relays", cluster.group_of(r))][r] for r in range(len(mesh.relays))]
+        self._followers = [
+            node for nodes in self.kept.values() for node in nodes.values() if not node.is_relay
+        ]
+        self._lives = count(1)
+        self._hand_overs = 0
+        self._pending: deque[_Pending] = deque()
+
+    @property
+    def under_way(self) -> bool:
+        """Whether the hub has been told of something that is not yet known to be in force."""
+        return bool(self._pending)
+
+    def carry_out(self, actions: Iterable[Action]) -> tuple[list[Action], asyncio.Event]:
+        """Each action changes `world` before the next is drawn. Returns them less the nodes and cables
+        that could not follow yet, and an event that is set once all are in force."""
+        done: list[Action] = []
+        commands: list[Command] = []
+        orders: list[tuple[Role, ToKeeper]] = []
+        for action in actions:
+            nodes = self.named(action)
+            if action.do == "viewers":
+                orders.append(self.scripted(action.access_point, action.counts))
+            elif action.do in ("kill", "pause", "resume", "restart"):
+                orders += self._order(
+                    action.do, nodes, action.disk, by_hand=True, misconfigured=action.misconfigured
+                )
+                following = [node for node in nodes if node.state(self.out_of_reach) is _RESULTS[action.do]]
+                if action.do == "pause":
+                    following = [node for node in following if node.state_on_record(self.world) is State.LIVE]
+                action = action_on(following, action.do, action.at, action.disk, action.misconfigured)
+            elif action.do == "mend":
+                self.severed |= {cable: True for cable in action.cables if cable in self.severed}
+                action = replace(action, cables=tuple(c for c in action.cables if c not in self.severed))
+            self._hand_overs += action.do == "hand_over"
+            self.world.apply(action)
+            commands += self._commands(action, nodes)
+            done.append(action)
+        return done, self._apply(commands, _Pending([(action, None) for action in done], orders=orders))
+
+    def within_reach(self, action: Action) -> Action:
+        """The same, less the nodes that could not follow it now."""
+        if action.do not in ("resume", "restart"):
+            return action
+        nodes = [n for n in self.named(action) if not (n.stalled or n.is_away(self.out_of_reach))]
+        return action_on(nodes, action.do, action.at, action.disk, action.misconfigured)
+
+    def record_from_outside(self, action: Action, why: str) -> None:
+        self.world.apply(action := replace(action, at=self.at))
+        self._apply([], _Pending([(action, "outside")], why))
+
+    def keep_dead(self, named: Action) -> Action:
+        """A `kill` holds too for nodes that are dead already, and would be restarted. Returns which."""
+        nodes = [node for node in self.named(named) if not node.killed]
+        for role, order in self._order("kill", nodes, by_hand=True):
+            self.orders.give(role, order)
+        return action_on(nodes, "kill", named.at)
+
+    def running_unseen(self, named: Action) -> Action:
+        """Those of its nodes that have been started, and would run on once their machine is back."""
+        nodes = (n for n in self.named(named) if n.life and n.process is State.LIVE and not n.stalled)
+        return action_on((node for node in nodes if node.is_away(self.out_of_reach)), named.do, named.at)
+
+    def in_force(self, frame: int, applied: int) -> None:
+        """The hub has begun `frame` with this many more of our messages."""
+        for _ in range(applied):
+            pending = self._pending.popleft()
+            for action, cause in pending.actions:
+                self._on_event(frame, action, cause)
+                if action.do != "viewers":
+                    why = pending.why and f" ({pending.why})"
+                    log.info("%6.2f s: %s%s", action.at, self.in_words(action), why)
+            for role, order in pending.orders:
+                self.orders.give(role, order)
+            pending.done.set()
+
+    def in_words(self, action: Action) -> str:
+        return action.in_words(self._mesh, len(self.world.head_ends))
+
+    def scripted(self, access_point: int, counts: tuple[int, ...]) -> tuple[Role, Scripted]:
+        relay = self._mesh.access_points[access_point].relay
+        position = self._mesh.access_points_at[relay].index(access_point)
+        return self.relays[relay].keeper, Scripted(relay, position, counts)
+
+    def lose(self, role: Role, why: str, cause: Cause = "outside") -> None:
+        """Its machine may be dead or only cut off. Either way its nodes are not live until it is back."""
+        self.out_of_reach.setdefault(role, why)
+        nodes = self._nodes_of(role)
+        for node in nodes if role.kind == "shard" else ():
+            node.attached = node.stalled = False
+        self._blame([node for node in nodes if node.state_on_record(self.world) is State.LIVE], cause)
+        self._settle(nodes, f"{role}: {self.out_of_reach[role]}")
+
+    def blame_crash(self, role: Role) -> None:
+        """Its line may have closed already, and then only its nodes' next event can have the true cause."""
+        self.lose(role, "it has crashed", "crash")
+        self._blame(self._nodes_of(role), "crash")
+
+    def regain(self, role: Role) -> None:
+        if self.out_of_reach.pop(role, None):
+            self._settle(self._nodes_of(role), f"{role} is back")
+
+    def take_roster(self, role: Role, roster: Roster) -> None:
+        nodes = self._nodes_of(role)
+        first = [node for node in nodes if not node.life and node.process is State.LIVE]
+        if not (roster.obeyed or roster.processes):  # It is a new keeper, and no life is given twice.
+            for order in self.orders.withdraw(role):
+                for number in order.nodes if order.disk != "kept" else ():
+                    self.kept[role][number].owed_disk = order.disk
+        coming = [o for p in self._pending for to, o in p.orders if to == role and isinstance(o, Order)]
+        processes = processes_after(roster, self.orders.give_again(role, roster) + coming)
+        for node in nodes:
+            life, state = processes.get(node.number, (None, State.DEAD))
+            if life == node.life and node.process is not State.DEAD:
+                node.process = state
+            elif node.life:
+                node.end_life()
+        self.out_of_reach.pop(role, None)
+        self._start(first)
+        self._settle(nodes, f"{role} is back")
+        self._heal([node for node in nodes if node.process is State.DEAD or node.stalled])
+
+    def hear_keeper(self, role: Role, change: Changed) -> None:
+        node = self.kept[role].get(change.node)
+        if node is None or change.life != node.life or node.process is State.DEAD:
+            return
+        node.process, node.stalled = change.state, False
+        why = "it crashed" if change.cause == "crash" else "signalled from outside"
+        if change.state is State.DEAD:
+            node.end_life()
+            if disk := self.orders.disks_awaited(role).get(node.life):
+                node.owed_disk, why = disk, "its disk could not be replaced"
+        self._blame([node], change.cause)
+        self._settle([node], why)
+        self._heal([node] if change.state is State.DEAD else [])
+
+    def hear_radio(self, news: RadioNews) -> None:
+        node = self.relays[news.relay] if 0 <= news.relay < len(self.relays) else None
+        if node is None or news.life != node.life or node.process is State.DEAD:
+            return
+        if news.news in ("stalled", "answering"):
+            self._hear_of_stall(node, news.news == "stalled")
+        else:
+            # If its process has died, the keeper will say why.
+            node.attached = news.news == "attached"
+            self._settle([node], "")
+
+    def hear_follower(self, news: FollowerNews) -> None:
+        for node in self._followers:
+            if node.follower_name == news.name:
+                self._hear_of_stall(node, news.stalled)
+
+    def _hear_of_stall(self, node: Node, stalled: bool) -> None:
+        if stalled and node.state(self.out_of_reach) is State.LIVE:
+            node.stalled, node.cause = True, "stall"
+            self._settle([node], "no answer to the air")
+            self._heal([node], HUNG_S)
+        elif not stalled and node.stalled:
+            node.stalled = False
+            self._settle([node], "answering the air again")
+
+    def _heal(self, nodes: Iterable[Node], least_wait_s: float = 0) -> None:
+        waiting: dict[float, dict[Node, int]] = defaultdict(dict)
+        for node in nodes:
+            if not node.killed:
+                waiting[max(node.back_off.next_wait_s(), least_wait_s)][node] = node.life
+        for wait_s, lives in waiting.items():
+            log.warning("will %s %s", self.in_words(action_on(lives, "restart", 0)), when(wait_s))
+            self._later(wait_s, lambda lives=lives: self._restart(lives))  # type: ignore[misc]
+
+    def _restart(self, lives: dict[Node, int]) -> None:
+        """Unless something else has happened to them meanwhile."""
+        nodes = [node for node, life in lives.items() if node.life == life and not node.killed]
+        nodes = [
+            n for n in nodes if (n.process is State.DEAD or n.stalled) and n.keeper not in self.out_of_reach
+        ]
+        for node in nodes:
+            node.end_life()
+        self._settle(nodes, "it hangs")
+        self._start(nodes)
+        self._settle(nodes, "nobody had asked for its end")
+
+    def _start(self, nodes: Sequence[Node]) -> None:
+        """Without waiting for a frame, since the air may be held. No radio comes on before its turn."""
+        by_disk: dict[Disk, list[Node]] = defaultdict(list)
+        for node in nodes:
+            by_disk[node.owed_disk].append(node)
+        for disk, some in by_disk.items():
+            for role, order in self._order("restart", some, disk):
+                self.orders.give(role, order)
+
+    def _order(
+        self,
+        do: Literal["kill", "pause", "resume", "restart"],
+        nodes: Sequence[Node],
+        disk: Disk = "kept",
+        *,
+        by_hand: bool = False,
+        misconfigured: bool = False,
+    ) -> Iterator[tuple[Role, ToKeeper]]:
+        """A keeper that is away obeys when it is back."""
+        life = next(self._lives)
+        numbers: dict[Role, list[int]] = defaultdict(list)
+        for node in nodes:
+            if by_hand:
+                node.killed, node.cause = do == "kill", "outside"
+            if do == "kill":
+                node.end_life()
+            elif do == "restart":
+                node.begin_life(life, disk, misconfigured)
+            node.process = _RESULTS[do]
+            numbers[node.keeper].append(node.number)
+        return ((role, Order(do, tuple(some), disk, life, misconfigured)) for role, some in numbers.items())
+
+    def _settle(self, nodes: Collection[Node], why: str) -> None:
+        changed: dict[tuple[Verb, Cause, tuple[Disk, bool]], list[Node]] = defaultdict(list)
+        for node in nodes:
+            if verb := _STEPS.get((node.state_on_record(self.world), node.state(self.out_of_reach))):
+                changed[verb, node.cause, node.started_with if verb == "restart" else ("kept", False)].append(
+                    node
+                )
+        actions = [
+            (action_on(some, verb, self.at, *how), cause) for (verb, cause, how), some in changed.items()
+        ]
+        for action, _ in actions:
+            self.world.apply(action)
+        switches = [switch for node in nodes for switch in node.switch_radio(self.world)]
+        if actions or switches:
+            self._apply(list(switches), _Pending(actions, why), excusing=True)
+
+    def _apply(self, commands: list[Command], pending: _Pending, *, excusing: bool = False) -> asyncio.Event:
+        world = self.world
+        excused = [c.relay for c in commands if excusing and isinstance(c, Switch) and c.do == "silence"]
+        resting = [n.follower_name for n in self._followers if n.state_on_record(world) is not State.LIVE]
+        cut = tuple(map(world.cut_off_from, range(len(world.head_ends))))
+        self._to_hub(
+            Apply(commands, tuple(excused), tuple(world.isolated), tuple(resting), cut, self._hand_overs)
+        )
+        self._pending.append(pending)
+        return pending.done
+
+    def _commands(self, action: Action, nodes: Iterable[Node]) -> Sequence[Command]:
+        if action.do in ("cut", "mend"):
+            return [Cut(action.links or (), action.do == "cut")]
+        if action.do == "loss":
+            return [Loss(action.rate, action.links, action.burst_ms)]
+        return [switch for node in nodes for switch in node.switch_radio(self.world)]
+
+    def named(self, action: Action) -> list[Node]:
+        nodes = [self.relays[relay] for relay in action.relays]
+        nodes += (self.kept[Role("controller", number)][number] for number in action.controllers)
+        return [*nodes, *(self.kept[Role("head-end", seat)][seat] for seat in action.head_ends)]
+
+    def _nodes_of(self, role: Role) -> Collection[Node]:
+        return self.kept[Role("relays", role.number) if role.kind == "shard" else role].values()
+
+    @staticmethod
+    def _blame(nodes: Iterable[Node], cause: Cause) -> None:
+        for node in nodes:
+            node.cause = cause

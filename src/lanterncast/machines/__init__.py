@@ -1,0 +1,1 @@
+"""The processes on one machine: roles, their keepers and their supervisor."""

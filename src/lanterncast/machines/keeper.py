@@ -1,0 +1,368 @@
+"""A keeper: the parent of a group of relays, a controller or the head-end, on the machine where they run.
+
+It has done the slow imports once, so a node starts in the time of a fork. It carries out the conductor's
+orders with real signals, and waits until each has taken effect, so that any other change that the system
+reports must have come from outside. It starts a node only when told to. Its nodes carry on while the
+conductor is out of reach. One that cannot be started is reported dead, and the others carry on.
+"""
+
+import asyncio
+import logging
+import os
+import secrets
+import signal
+import socket
+from collections import deque
+from collections.abc import Collection, Iterable, Sequence
+from contextlib import ExitStack, suppress
+from dataclasses import dataclass
+from functools import partial
+
+import msgspec
+
+from lanterncast.machines import keeper_messages as messages
+from lanterncast.machines.restarts import cause_of_end
+from lanterncast.machines.stuck import watch_main_threads
+from lanterncast.model.errors import Unavailable, UserError
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.scenario import Disk
+from lanterncast.model.world import State
+from lanterncast.net import names
+from lanterncast.net.config import Cluster
+from lanterncast.net.connections import REDIAL_S, dial
+from lanterncast.net.processes import (
+    adopt_orphans,
+    end_groups,
+    first_of,
+    fork,
+    is_gone,
+    one_signal_for_all_children,
+    signal_group,
+    stop_groups,
+)
+from lanterncast.net.reporting import Chosen, Failed, Scripted, read_notes
+from lanterncast.net.transport import Channel, framed, packed
+
+MAX_KEPT_NOTES = 20_000
+GOODBYE_S = 5
+REMAINS_S = 3
+"""For which a keeper waits for a node that is stuck in a disk, before it ends or swaps that disk."""
+
+_LOOK_S = 0.05
+_ANY_CHANGE = os.WEXITED | os.WSTOPPED | os.WCONTINUED
+
+log = logging.getLogger(__name__)
+
+
+@dataclass
+class _Child:
+    pid: int
+    life: int
+    line: socket.socket
+    state: State = State.LIVE
+
+
+class Keeper:
+    """A role gives `main`, and may give its nodes a disk or scripted viewers."""
+
+    def __init__(self, cluster: Cluster, mesh: Mesh, name: str, nodes: Sequence[int]) -> None:
+        self.cluster, self.mesh = cluster, mesh
+        self.viewer_ports: dict[int, int] = {}
+        self.misconfigured: set[int] = set()
+        """The nodes whose last start was to be with a wrong site configuration."""
+        self.retiring_s = 0.0
+        """If not 0, a keeper that is told to end passes SIGTERM on, and gives its nodes so long to go."""
+        self._name, self._nodes = name, nodes
+        self._welcome: messages.Welcome | None = None
+        self._children: dict[int, _Child] = {}
+        self._unborn: dict[int, int] = {}
+        """The life of each node that waits to be forked, in order."""
+        self._remains: dict[int, int] = {}
+        """The group of each killed node that is stuck in a disk. Its next life waits for that to end."""
+        self._held: set[int] = set()
+        """Those that were paused while they waited for that. They are forked when they are resumed."""
+        self._next_birth: asyncio.Handle | None = None
+        self._obeyed = 0
+        self._conductor: Channel[messages.ToKeeper] | None = None
+        self._welcomed = False
+        self._stopping = asyncio.Event()
+        self._failure: UserError | None = None
+        self._kept: deque[bytes] = deque(maxlen=MAX_KEPT_NOTES)
+        """The last notes told, since those on their way are lost with a line."""
+        self._told = 0
+        self._scripted: dict[int, dict[int, Scripted | Chosen]] = {}
+
+    def main(self, node: int, life: int, welcome: messages.Welcome, line: socket.socket) -> None:
+        """One life of one node, in its own process."""
+        raise NotImplementedError
+
+    def title(self, node: int) -> str:
+        """What `ps` calls the node."""
+        raise NotImplementedError
+
+    def in_starting_order(self, nodes: Iterable[int]) -> Iterable[int]:
+        return nodes
+
+    def check(self, welcome: messages.Welcome) -> None:
+        """Raises a `UserError` if its nodes could be of no use in that run."""
+
+    def check_disk(self, disk: Disk) -> None:
+        """Raises `OSError` or `Unavailable` if the nodes cannot start with such a disk yet."""
+
+    def save_disk(self) -> None:
+        """Called while the nodes are stopped."""
+
+    def swap_disk(self, disk: Disk) -> None:
+        """Called while the nodes are dead."""
+
+    async def run(self) -> None:
+        """Returns on SIGINT or SIGTERM."""
+        adopt_orphans(True)
+        loop = asyncio.get_running_loop()
+        loop.add_signal_handler(signal.SIGCHLD, self._notice_changes)
+        for number in (signal.SIGINT, signal.SIGTERM):
+            loop.add_signal_handler(number, self._stopping.set)
+        try:
+            stuck = watch_main_threads(
+                self._with_a_disk, lambda _, status: self._notice(self._nodes[0], status)
+            )
+            await first_of(
+                self._stay_in_touch(), self._wind_up(), stuck, names.keep_learning(self.cluster.hosts)
+            )
+        finally:
+            self._kill(self._nodes)
+            self._await_remains(self._nodes)
+        if self._failure:
+            raise self._failure
+
+    async def _stay_in_touch(self) -> None:
+        name = f"{self._name} {secrets.token_hex(8)}"
+        while True:
+            channel = Channel[messages.ToKeeper](messages.ToKeeper, self._obey)
+            self._conductor, self._welcomed = channel, False
+            await channel.open(await dial(self.cluster.conductor, self.cluster.secret, name))
+            await channel.until_closed()
+            self._welcomed = False
+            await asyncio.sleep(REDIAL_S)
+
+    async def _wind_up(self) -> None:
+        await self._stopping.wait()
+        with suppress(TimeoutError):
+            async with asyncio.timeout(self.retiring_s):
+                for child in self._children.values() if self.retiring_s else ():
+                    signal_group(child.pid, signal.SIGTERM)
+                while any(child.state is State.LIVE for child in self._children.values()):
+                    await asyncio.sleep(0.01)
+        self._kill(self._nodes)
+        with suppress(TimeoutError):
+            async with asyncio.timeout(GOODBYE_S):
+                while self._conductor and self._conductor.unsent_bytes:
+                    await asyncio.sleep(0.01)
+
+    def _obey(self, message: messages.ToKeeper) -> None:
+        try:
+            match message:
+                case Scripted():
+                    self._scripted.setdefault(message.relay, {})[message.position] = message
+                    self._pass_on(message.relay, [message])
+                case Chosen():
+                    for node in self._nodes:
+                        self._scripted[node] = {0: message}
+                        self._pass_on(node, [message])
+                case messages.Welcome():
+                    self._join(message)
+                case messages.Taken():
+                    raise UserError("another process already has this role in the run")
+                case messages.Order():
+                    with one_signal_for_all_children():
+                        self._carry_out(message)
+                    self._obeyed = message.number
+                    self._tell(packed(messages.Obeyed(message.number)))
+                case messages.SaveDisk():
+                    self._save_disk_at_rest()
+        except UserError as error:
+            self._failure = UserError(f"{self._name}: {error}")
+            self._stopping.set()
+
+    def _carry_out(self, order: messages.Order) -> None:
+        nodes = [node for node in order.nodes if node in self._nodes]
+        if order.do != "restart":
+            {"kill": self._kill, "pause": self._pause, "resume": self._resume}[order.do](nodes)
+            return
+        self._kill(nodes)
+        self.misconfigured.difference_update(nodes)
+        self.misconfigured.update(nodes * order.misconfigured)
+        try:
+            self.check_disk(order.disk)
+            if order.disk != "kept":
+                self._await_remains(nodes)
+            self.swap_disk(order.disk)
+        except (OSError, Unavailable) as error:
+            if isinstance(error, Unavailable):
+                self._tell(packed(Failed(str(error), is_local=True)))
+            self._give_up(dict.fromkeys(nodes, order.life), error)
+        else:
+            self._unborn |= dict.fromkeys(self.in_starting_order(nodes), order.life)
+            self._start_in_turn()
+
+    def _save_disk_at_rest(self) -> None:
+        running = [node for node, child in self._children.items() if child.state is State.LIVE]
+        self._pause(running)
+        try:
+            self.save_disk()
+        except OSError as error:
+            log.warning("%s cannot keep a copy of its disk: %s", self._name, error)
+        self._resume(running)
+
+    def _join(self, welcome: messages.Welcome) -> None:
+        if welcome.agreement != self.cluster.agreement(self.mesh):
+            raise UserError(
+                "this machine's mesh, or its groups of relays or head-ends, are not those that the air runs"
+            )
+        self.check(welcome)
+        if welcome.run_id != self.cluster.run_id:
+            self._kill(self._nodes)
+            self._kept.clear()
+            self._scripted.clear()
+            self._welcome, self._told, self._obeyed = welcome, 0, 0
+            self.cluster = msgspec.structs.replace(self.cluster, run_id=welcome.run_id)
+        unheard = list(self._kept)[max(len(self._kept) - (self._told - welcome.heard), 0) :]
+        processes = {node: (child.life, child.state) for node, child in self._children.items()}
+        processes |= {
+            node: (life, State.PAUSED if node in self._held else State.LIVE)
+            for node, life in self._unborn.items()
+        }
+        roster = packed(messages.Roster(processes, self.viewer_ports, self._told, self._obeyed))
+        if self._conductor:
+            self._conductor.send_packed(b"".join([*unheard, roster]))
+        self._welcomed = True
+
+    def _tell(self, data: bytes) -> None:
+        self._kept.append(data)
+        self._told += 1
+        if self._conductor and self._welcomed:
+            self._conductor.send_packed(data)
+
+    def _start_in_turn(self) -> None:
+        """One in each turn of the loop, so that no order or note waits behind hundreds of forks."""
+        if self._next_birth:
+            self._next_birth.cancel()
+        self._remains = {node: group for node, group in self._remains.items() if not is_gone(group)}
+        loop = asyncio.get_running_loop()
+        ready = (node for node in self._unborn if node not in self._remains and node not in self._held)
+        if (node := next(ready, None)) is not None:
+            self._start(node)
+            self._next_birth = loop.call_soon(self._start_in_turn)
+        elif self._remains:
+            self._next_birth = loop.call_later(_LOOK_S, self._start_in_turn)
+
+    def _start(self, node: int) -> None:
+        life = self._unborn.pop(node)
+        if not self._welcome or self._stopping.is_set():
+            return
+        try:
+            ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+            with theirs, ExitStack() as on_failure:
+                on_failure.enter_context(ours)
+                pid = fork(self.title(node), partial(self.main, node, life, self._welcome, theirs), theirs)
+                on_failure.pop_all()
+        except OSError as error:
+            self._give_up({node: life}, error)
+            return
+        ours.setblocking(False)
+        self._children[node] = _Child(pid, life, ours)
+        asyncio.get_running_loop().add_reader(ours, self._forward_notes, ours)
+        self._pass_on(node, self._scripted.get(node, {}).values())
+
+    def _give_up(self, lives: dict[int, int], error: Exception) -> None:
+        """The conductor will order them started again, ever more slowly."""
+        for node, life in lives.items():
+            log.warning("cannot start %s: %s", self.title(node), error)
+            self._tell(packed(messages.Changed(node, life, State.DEAD)))
+
+    def _kill(self, nodes: Collection[int]) -> None:
+        for node in nodes:
+            self._unborn.pop(node, None)
+            self._held.discard(node)
+        doomed = {node: self._children.pop(node) for node in nodes if node in self._children}
+        with one_signal_for_all_children():
+            stuck = end_groups([child.pid for child in doomed.values()])
+        for node, child in doomed.items():
+            if child.pid in stuck:
+                log.warning(
+                    "%s is stuck in a disk, and cannot start again until that answers", self.title(node)
+                )
+                self._remains[node] = child.pid
+                asyncio.get_running_loop().call_soon(self._start_in_turn)
+            self._forward_notes(child.line)
+            asyncio.get_running_loop().remove_reader(child.line)
+            child.line.close()
+
+    def _await_remains(self, nodes: Collection[int]) -> None:
+        if groups := [group for node, group in self._remains.items() if node in nodes]:
+            end_groups(groups, REMAINS_S)
+
+    def _pause(self, nodes: Collection[int]) -> None:
+        self._held |= self._unborn.keys() & self._remains.keys() & set(nodes)
+        for node in (self._unborn.keys() & nodes) - self._held:
+            self._start(node)
+        children = [self._children[node] for node in nodes if node in self._children]
+        stop_groups([child.pid for child in children if child.state is State.LIVE])
+        for child in children:
+            signal_group(
+                child.pid, signal.SIGSTOP
+            )  # One that was stopped from outside has its group running.
+            child.state = State.PAUSED
+
+    def _resume(self, nodes: Iterable[int]) -> None:
+        for node in nodes:
+            if node in self._held:
+                self._held.remove(node)
+                self._start_in_turn()
+            elif child := self._children.get(node):
+                signal_group(child.pid, signal.SIGCONT)
+                child.state = State.LIVE
+                self._pass_on(node, self._scripted.get(node, {}).values())
+
+    def _notice_changes(self) -> None:
+        with suppress(ChildProcessError):
+            if not os.waitid(os.P_ALL, 0, _ANY_CHANGE | os.WNOHANG | os.WNOWAIT):
+                return
+            nodes = {child.pid: node for node, child in self._children.items()}
+            with one_signal_for_all_children():
+                while (change := os.waitpid(-1, os.WNOHANG | os.WUNTRACED | os.WCONTINUED))[0]:
+                    pid, status = change
+                    if pid in nodes:
+                        self._notice(nodes[pid], status)
+
+    def _with_a_disk(self) -> list[int]:
+        """A controller or a head-end has a keeper to itself. Relays have no disk, and are many."""
+        return [child.pid for child in self._children.values()] if len(self._nodes) == 1 else []
+
+    def _notice(self, node: int, status: int) -> None:
+        if os.WIFSTOPPED(status) or os.WIFCONTINUED(status):
+            child, state = self._children[node], State.PAUSED if os.WIFSTOPPED(status) else State.LIVE
+            if child.state is not state:
+                child.state = state
+                self._tell(packed(messages.Changed(node, child.life, state)))
+                self._pass_on(node, self._scripted.get(node, {}).values())
+        else:
+            life = self._children[node].life
+            self._kill([node])
+            if not self._stopping.is_set():  # Or the conductor would order a restart that cannot come.
+                self._tell(packed(messages.Changed(node, life, State.DEAD, cause_of_end(status))))
+
+    def _pass_on(self, node: int, scripted: Iterable[Scripted | Chosen]) -> None:
+        """A node that is not running is told the latest when it runs again."""
+        child = self._children.get(node)
+        if child and child.state is State.LIVE:
+            with suppress(OSError):
+                for message in scripted:
+                    child.line.send(msgspec.msgpack.encode(message))
+
+    def _forward_notes(self, line: socket.socket) -> None:
+        notes, ended = read_notes(line)
+        for note in notes:
+            self._tell(framed(note))
+        if ended:
+            asyncio.get_running_loop().remove_reader(line)

@@ -1,0 +1,39 @@
+"""Sharing a group's relays among the processes that serve their viewers."""
+
+import math
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import ExitStack
+from functools import partial
+
+from lanterncast.machines.supervisor import Main
+from lanterncast.model.mesh import Mesh
+from lanterncast.net.config import Address, Cluster
+from lanterncast.net.connections import bind
+
+RELAYS_PER_SERVER = 40
+"""More share the work of making WebM. Fewer use more cores for a large crowd."""
+
+
+def viewer_addresses(cluster: Cluster, mesh: Mesh, group: int, held: ExitStack) -> dict[int, Address]:
+    """By relay. A port that is left to the system is chosen here, and `held`."""
+    place, addresses = cluster.groups[group], {}
+    for relay in cluster.relays_of(group, len(mesh.relays)):
+        port = cluster.relays[mesh.relays[relay].id].viewer_port
+        port = port or held.enter_context(bind(Address(place.viewer_host, 0))).getsockname()[1]
+        addresses[relay] = Address(place.viewer_host, port)
+    return addresses
+
+
+def viewer_servers(cluster: Cluster, mesh: Mesh, addresses: Mapping[int, Address]) -> Iterator[Main]:
+    posts = [
+        (address, [mesh.access_points[point].id for point in mesh.access_points_at[relay]])
+        for relay, address in addresses.items()
+    ]
+
+    async def serve(share: Sequence[tuple[Address, list[str]]]) -> None:
+        from lanterncast.relay.viewers.process import Post, run_viewers
+
+        await run_viewers([Post(*post, cluster.front) for post in share], mesh.layers, cluster.secret)
+
+    servers = math.ceil(len(posts) / RELAYS_PER_SERVER)
+    return (partial(serve, posts[first::servers]) for first in range(servers))

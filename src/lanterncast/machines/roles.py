@@ -1,0 +1,168 @@
+"""The roles that a machine can take, each a process of its own.
+
+Each role imports only what it needs, once it has been forked: what the relays' keeper imports is mapped
+into every relay.
+"""
+
+import math
+import socket
+from collections.abc import Iterable, Mapping, Sequence
+from contextlib import closing, suppress
+from pathlib import Path
+from typing import Literal, NamedTuple, get_args
+
+import msgspec
+
+from lanterncast.machines.keeper import Keeper
+from lanterncast.machines.keeper_messages import Welcome
+from lanterncast.machines.machine import usable_cores
+from lanterncast.machines.misconfiguring import misconfigured
+from lanterncast.machines.tether import stay_tethered
+from lanterncast.model.errors import Unavailable, UserError
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.scenario import Disk
+from lanterncast.net.config import Address, Cluster
+from lanterncast.net.connections import claim, listens_at
+from lanterncast.net.processes import first_of, run_loop
+from lanterncast.net.watermark import Watermark, handed_on
+from lanterncast.relay.config import RelayConfig
+from lanterncast.wire.site import SiteConfig
+
+LIVE_ENCODING_CORES = 4
+
+Kind = Literal["head-end", "controller", "shard", "relays"]
+
+
+class Role(NamedTuple):
+    kind: Kind
+    number: int = 0
+
+    def __str__(self) -> str:
+        return self.kind if self == ("head-end", 0) else f"{self.kind}:{self.number}"
+
+    def host(self, cluster: Cluster) -> str:
+        if self.kind == "head-end":
+            return cluster.head_ends[self.number].host
+        if self.kind == "controller":
+            return cluster.controllers[self.number].host
+        group = cluster.groups[self.number]
+        return group.shard.host if self.kind == "shard" else group.host
+
+    def nodes(self, cluster: Cluster, mesh: Mesh) -> Sequence[int]:
+        if self.kind in ("shard", "relays"):
+            return cluster.relays_of(self.number, len(mesh.relays))
+        return range(self.number, self.number + 1)
+
+
+def roles_of(cluster: Cluster) -> list[Role]:
+    counts = {"head-end": len(cluster.head_ends), "controller": len(cluster.controllers)}
+    return [Role(kind, n) for kind in get_args(Kind) for n in range(counts.get(kind, len(cluster.groups)))]
+
+
+async def run_keeper(
+    cluster: Cluster, mesh: Mesh, role: Role, state_dir: Path, *, apart: bool = False
+) -> None:
+    """`apart`: some controller is another launcher's, so the next start may have to do without it."""
+    if role.kind == "controller":
+        with closing((controller := _ControllerKeeper(cluster, mesh, role, state_dir)).folder):
+            await controller.run()
+    else:
+        keeper = _HeadEndKeeper(cluster, mesh, role, state_dir, watermark := Watermark())
+        with handed_on(watermark, cluster, str(role), leave=apart):  # While the keeper has its claim.
+            await keeper.run()
+
+
+async def run_relays(cluster: Cluster, mesh: Mesh, role: Role, viewers_at: Mapping[int, Address]) -> None:
+    await first_of(_RelayKeeper(cluster, mesh, role, viewers_at).run(), stay_tethered(cluster, role.number))
+
+
+class _RelayKeeper(Keeper):
+    def __init__(self, cluster: Cluster, mesh: Mesh, role: Role, viewers_at: Mapping[int, Address]) -> None:
+        from lanterncast.relay import erasure
+        from lanterncast.relay.process import run_relay
+
+        erasure.warm_up(mesh.radio.payload_bytes)
+        relays = role.nodes(cluster, mesh)
+        super().__init__(cluster, mesh, str(role), relays)
+        self._run_relay = run_relay
+        self._place = cluster.groups[role.number]
+        self._hops = mesh.hops()
+        self._viewers_at = viewers_at
+        self.viewer_ports = {relay: address.port for relay, address in viewers_at.items()}
+
+    def title(self, node: int) -> str:
+        return f"relay {self.mesh.relays[node].id}"
+
+    def in_starting_order(self, nodes: Iterable[int]) -> Iterable[int]:
+        """Forks come one by one. No controller leads without a gateway, and the mesh lights up from there."""
+        return sorted(nodes, key=lambda relay: self._hops.get(relay, math.inf))
+
+    def main(self, node: int, life: int, welcome: Welcome, line: socket.socket) -> None:
+        site = SiteConfig.unpack(welcome.sites[node])
+        if node in self.misconfigured:
+            site = misconfigured(self.mesh, node, lambda relay: SiteConfig.unpack(welcome.sites[relay]))
+        config = RelayConfig.of(self.mesh, site, discipline=self.cluster.settings.discipline)
+        access_points = len(self.mesh.access_points_at[node])
+        self._run_relay(self.cluster, config, life, self._place, self._viewers_at[node], access_points, line)
+
+
+class _HeadEndKeeper(Keeper):
+    def __init__(
+        self, cluster: Cluster, mesh: Mesh, role: Role, state_dir: Path, watermark: Watermark
+    ) -> None:
+        from lanterncast.head_end import launch
+        from lanterncast.head_end import process as head_end
+
+        if cluster.settings.encoding == "auto":
+            encoding = "live" if usable_cores() >= LIVE_ENCODING_CORES else "replay"
+            settings = msgspec.structs.replace(cluster.settings, encoding=encoding)
+            cluster = msgspec.structs.replace(cluster, settings=settings)
+        super().__init__(cluster, mesh, str(role), role.nodes(cluster, mesh))
+        self._run_head_end = head_end.run_head_end
+        self._watermark = watermark
+        self._seat, self._address = role.number, cluster.head_ends[role.number]
+        self._claim = claim(self._address, cluster.secret, str(role))
+        self.retiring_s = head_end.RETIRING_S * (len(cluster.head_ends) > 1)
+        self._clip = launch.prepare(cluster, mesh, role.number, state_dir)
+
+    def title(self, node: int) -> str:
+        return f"head-end {node}" if node else "head-end"
+
+    def check(self, welcome: Welcome) -> None:
+        if not listens_at(self._address, dialled := welcome.head_ends[self._seat]):
+            raise UserError(
+                f"it would listen on {self._address}, but the gateways dial {dialled}; give this machine "
+                "that name or address, or run `lanterncast setup` again and restart every machine"
+            )
+
+    def main(self, node: int, life: int, welcome: Welcome, line: socket.socket) -> None:
+        run_loop(self._run_head_end(self.cluster, self.mesh, node, self._watermark, self._clip))
+
+
+class _ControllerKeeper(Keeper):
+    def __init__(self, cluster: Cluster, mesh: Mesh, role: Role, state_dir: Path) -> None:
+        from lanterncast.controller import process as controller
+        from lanterncast.machines import disks
+        from lanterncast.machines.controller_folder import ControllerFolder
+
+        super().__init__(cluster, mesh, str(role), role.nodes(cluster, mesh))
+        self._run_controller, self._disks = controller.run_controller, disks
+        self.folder = ControllerFolder(state_dir / f"controller-{role.number}")
+        self._watermark = Watermark()
+        with suppress(OSError, Unavailable):  # Each start tries again, and tells the conductor.
+            self.check_disk("kept")
+
+    def title(self, node: int) -> str:
+        return f"controller {node}"
+
+    def main(self, node: int, life: int, welcome: Welcome, line: socket.socket) -> None:
+        run_loop(self._run_controller(self.cluster, self.mesh, node, self.folder.path, self._watermark))
+
+    def check_disk(self, disk: Disk) -> None:
+        self.folder.check(disk)
+
+    def save_disk(self) -> None:
+        self._disks.keep_copy(self.folder.path)
+
+    def swap_disk(self, disk: Disk) -> None:
+        self._disks.swap(self.folder.path, disk)

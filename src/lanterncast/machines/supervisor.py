@@ -1,0 +1,191 @@
+"""The launcher's children: it starts a role again when it ends unasked, and speaks for this machine."""
+
+import asyncio
+import logging
+import os
+import signal
+import socket
+import time
+from collections.abc import Callable, Collection, Coroutine
+from contextlib import suppress
+from dataclasses import dataclass, field
+from typing import Any
+
+import msgspec
+import psutil
+
+from lanterncast.machines import keeper_messages as messages
+from lanterncast.machines.restarts import LONGEST_WAIT_S, BackOff, cause_of_end, when
+from lanterncast.machines.stuck import is_busy, watch_main_threads
+from lanterncast.net.braid import Braid
+from lanterncast.net.config import Cluster
+from lanterncast.net.connections import dial
+from lanterncast.net.processes import (
+    adopt_orphans,
+    end_groups,
+    first_of,
+    fork,
+    one_signal_for_all_children,
+    run_loop,
+    signal_group,
+)
+from lanterncast.net.reporting import Failed, read_notes
+
+GRACE_S = 5
+
+Main = Callable[[], Coroutine[Any, Any, None]]
+
+log = logging.getLogger(__name__)
+
+
+@dataclass(eq=False)
+class _Part:
+    name: str
+    main: Main
+    is_role: bool
+    """The hub is not, and the run cannot go on without it."""
+    may_pause: bool
+    """If not, it is continued whenever it is stopped."""
+    first_started_s: float = field(default_factory=time.monotonic)
+    starts: int = 0
+    stopped: bool = False
+    back_off: BackOff = field(default_factory=BackOff)
+
+    def could_not_start(self, failure: Failed | None) -> bool:
+        young = time.monotonic() - self.first_started_s < LONGEST_WAIT_S
+        return failure is not None and self.starts == 1 and (young or not failure.may_pass)
+
+
+class Supervisor:
+    def __init__(self) -> None:
+        self._running: dict[int, tuple[_Part, socket.socket]] = {}
+        """By process id, with the line that carries its last words."""
+        self._parts: list[_Part] = []
+        self._strangers = {child.pid for child in psutil.Process().children()}
+        self._conductor = Braid[messages.ToLauncher](messages.ToLauncher, self._obey)
+        self._over, self._call = False, 0
+        self._on_failure: Callable[[str], bool] = lambda reason: False
+
+    def start(self, name: str, main: Main, *, is_role: bool, may_pause: bool = True) -> None:
+        self._parts.append(_Part(name, main, is_role, may_pause))
+        self._fork(self._parts[-1])
+
+    async def run(self, cluster: Cluster, on_failure: Callable[[str], bool], *, near: bool) -> None:
+        """Until the conductor has ended the run, and every role has ended.
+
+        `on_failure` hears of a part that cannot be started again, or could not be started in the first place.
+        It returns whether that is the end of this launcher. If it is not, a role is tried again.
+        """
+        self._on_failure = on_failure
+        asyncio.get_running_loop().add_signal_handler(signal.SIGCHLD, self._notice_changes)
+        self._notice_changes()
+        adopt_orphans(True)
+        try:
+            while not self._over:
+                connection = await dial(cluster.conductor, cluster.secret, messages.LAUNCHER, near=near)
+                self._conductor = Braid[messages.ToLauncher](messages.ToLauncher, self._obey)
+                self._call = 0
+                await self._conductor.open(connection)
+                stuck = watch_main_threads(self._unnoticed, self._notice)
+                await first_of(self._conductor.until_closed(), self._beat(), stuck)
+        finally:
+            self._over = True
+            adopt_orphans(False)
+            asyncio.get_running_loop().remove_signal_handler(signal.SIGCHLD)
+
+    def close(self, patience_s: float = GRACE_S, *, sparing: str = "") -> None:
+        """Asks first, so that each keeper sees its own nodes gone. One that is spared is only asked."""
+        _ask_to_end(self._running)
+        deadline_s = time.monotonic() + patience_s
+        doomed = [pid for pid, (part, _) in self._running.items() if part.name != sparing]
+        for pid in doomed:
+            while (
+                not os.waitid(os.P_PID, pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+                and time.monotonic() < deadline_s
+            ):
+                time.sleep(0.01)
+            self._running.pop(pid)[1].close()
+        end_groups(doomed, GRACE_S)
+
+    async def _beat(self) -> None:
+        roles = tuple(part.name for part in self._parts if part.is_role)
+        while not self._over or self._role_pids():
+            stopped = tuple(part.name for part in self._parts if part.stopped)
+            self._conductor.send(messages.Beat(roles, stopped, self._call))
+            await asyncio.sleep(messages.BEAT_S)
+
+    def _obey(self, message: messages.ToLauncher) -> None:
+        if isinstance(message, messages.Call):
+            self._call = message.number
+            return
+        if isinstance(message, messages.Stop):
+            self._over = True
+            _ask_to_end(self._role_pids())
+            return
+        for pid in self._role_pids():
+            if self._running[pid][0].name == message.role and not (message.unless_busy and is_busy(pid)):
+                log.warning("%s hangs, so it is killed", message.role)
+                signal_group(pid, signal.SIGKILL)
+
+    def _role_pids(self) -> list[int]:
+        return [pid for pid, (part, _) in self._running.items() if part.is_role]
+
+    def _fork(self, part: _Part) -> None:
+        ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        with theirs:
+            self._running[fork(f"lc {part.name}", lambda: run_loop(part.main()), theirs)] = part, ours
+        part.starts += 1
+
+    def _restart_later(self, part: _Part, why: str) -> None:
+        def restart() -> None:
+            try:
+                if not self._over:
+                    self._fork(part)
+            except OSError as error:
+                self._restart_later(part, f"cannot start {part.name}: {error}")
+
+        wait_s = part.back_off.next_wait_s()
+        log.warning("%s; starting it again %s", why, when(wait_s))
+        asyncio.get_running_loop().call_later(wait_s, restart)
+
+    def _notice_changes(self) -> None:
+        for pid in list(self._running):
+            changed, status = os.waitpid(pid, os.WNOHANG | os.WUNTRACED | os.WCONTINUED)
+            if changed:
+                self._notice(pid, status)
+
+    def _unnoticed(self) -> Collection[int]:
+        self._notice_changes()
+        return self._running
+
+    def _notice(self, pid: int, status: int) -> None:
+        part, _ = self._running[pid]
+        part.stopped = os.WIFSTOPPED(status) and part.may_pause
+        if os.WIFSTOPPED(status):
+            if not part.may_pause:
+                signal_group(pid, signal.SIGCONT)
+        elif not os.WIFCONTINUED(status):
+            self._notice_end(pid, status)
+
+    def _notice_end(self, pid: int, status: int) -> None:
+        part, line = self._running.pop(pid)
+        with line:
+            notes, _ = read_notes(line)
+        failure = msgspec.msgpack.decode(notes[0], type=Failed) if notes else None
+        why = failure.reason if failure else f"{part.name} has ended"
+        if not part.is_role:
+            self._on_failure(failure.reason if failure else f"the process of {part.name} has ended")
+        elif not (part.could_not_start(failure) and self._on_failure(why)) and not self._over:
+            # Some end in good order on SIGTERM.
+            self._conductor.send(messages.Died(part.name, cause_of_end(status) if status else "outside"))
+            self._restart_later(part, why)
+            # Its nodes have been sent SIGKILL, but hold their ports and disks until they are gone.
+            with one_signal_for_all_children(), suppress(OSError):
+                children = {child.pid for child in psutil.Process().children()}
+                end_groups({pid, *children - self._strangers - self._running.keys()})
+
+
+def _ask_to_end(pids: Collection[int]) -> None:
+    for pid in pids:
+        signal_group(pid, signal.SIGTERM)
+        signal_group(pid, signal.SIGCONT)

@@ -1,0 +1,260 @@
+"""The record's Parquet tables: their columns, and a writer for one process's part of one."""
+
+import re
+import threading
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, Literal, NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+from numpy.typing import NDArray
+
+from lanterncast.system.durable import End, make_folder, sync, write_durably
+
+Table = Literal["sent", "lost", "pictures", "served"]
+
+COLUMNS: dict[Table, dict[str, str]] = {
+    "sent": {
+        "frame": "int64",
+        "slot": "int32",
+        "relay": "int32",
+        "epoch": "int64",
+        "layer": "int32",
+        "seq": "int64",
+        "seq_from": "int64",
+        "bytes": "int32",
+        "error_ns": "int64",
+    },
+    "lost": {"frame": "int64", "slot": "int32", "relay": "int32", "sender": "int32"},
+    "pictures": {
+        "frame": "int64",
+        "picture": "int64",
+        "layer": "int32",
+        "first_seq": "int64",
+        "last_seq": "int64",
+        "bytes": "int32",
+        "keyframe": "bool",
+        "slots": "int32",
+        "shows": "int8",
+    },
+    "served": {"frame": "int64", "relay": "int32", "layers": "int32"},
+}
+FOLDERS = ("epochs", *COLUMNS)
+"""Those that a record begins with."""
+LOGS = ("commits.jsonl", "events.jsonl", "pacing.jsonl", "sources.jsonl", "viewers.jsonl")
+NULLABLE = ("seq", "seq_from")
+"""Columns in which -1 in memory stands for null in the file."""
+
+TRIMMED = "trimmed-before-frame-"
+"""Begins the name of an empty file that says from which frame on `sent` and `lost` are whole."""
+
+TRIMMED_PLANS = "trimmed-before-epoch-"
+"""The same for the epoch from which every plan is kept."""
+
+FORGOTTEN = "forgotten-before-frame-"
+"""The same for the frame from which all else is kept."""
+
+SPARED = "whole/spared-"
+"""The same for an earlier epoch whose plan is kept too."""
+
+FILE_ROWS = 200_000
+FILE_FRAMES = 2000
+
+
+class Name(NamedTuple):
+    """What a `TableWriter`'s name for a file says."""
+
+    part: str
+    number: int
+    last_frame: int
+    first_frame: int
+
+    @staticmethod
+    def of(path: Path) -> "Name | None":
+        name = re.fullmatch(r"(\d{10})-(\d{10})-(.+)-(\d+)\.parquet", path.name)
+        return Name(name[3], int(name[4]), int(name[2]), int(name[1])) if name else None
+
+    def __str__(self) -> str:
+        return f"{self.first_frame:010}-{self.last_frame:010}-{self.part}-{self.number}.parquet"
+
+
+@dataclass
+class _File:
+    number: int
+    batches: list[NDArray[Any]] = field(default_factory=list)
+    rows: int = 0
+    saved_batches: int = 0
+    path: Path | None = None
+
+
+def warm_up() -> None:
+    """pyarrow's first array imports pandas, which in the middle of a run would hold up the caller's loop."""
+    pa.array(np.empty(0))
+
+
+class TableWriter:
+    """Writes rows, given in roughly rising frame order, as files that no other `part` will name.
+
+    Each file appears whole or not at all. The newest is written anew by each `save` until it is full, so
+    the same rows end as the same bytes however often they were saved. A full file is saved at once, unless
+    `saved_elsewhere` says that another thread calls `save`.
+    """
+
+    def __init__(
+        self,
+        directory: Path,
+        table: Table,
+        part: str = "0",
+        cap_bytes: int | None = None,
+        saved_elsewhere: bool = False,
+    ) -> None:
+        self._directory, self._table, self._part, self._cap_bytes = Path(directory), table, part, cap_bytes
+        self._saved_elsewhere = saved_elsewhere
+        self._dtype = np.dtype(list(COLUMNS[table].items()))
+        self._filling = _File(0)
+        self._full: list[_File] = []
+        self._lock = threading.Lock()
+        self.ends: dict[str, End] = {}
+        """Empty until it has been given a row."""
+        warm_up()
+
+    @property
+    def unsaved_rows(self) -> int:
+        return sum(file.rows for file in self._full)
+
+    def add(self, rows: NDArray[Any] | Iterable[Sequence[int]]) -> None:
+        """Takes a structured array with the table's column names, or tuples in column order."""
+        batch = rows.copy() if isinstance(rows, np.ndarray) else np.array(list(map(tuple, rows)), self._dtype)
+        if len(batch):
+            file = self._filling
+            file.batches.append(batch)
+            file.rows += len(batch)
+            name = f"{self._table}/{self._part}"
+            newest = max(int(batch["frame"].max()), self.ends[name].frame if self.ends else 0)
+            self.ends = {name: End(newest, files=file.number + 1)}
+            if file.rows >= FILE_ROWS or batch["frame"][-1] >= file.batches[0]["frame"][0] + FILE_FRAMES:
+                self.flush()
+
+    def flush(self) -> None:
+        """Ends the newest file."""
+        with self._lock:
+            if self._filling.batches:
+                self._full = [*self._full, self._filling]
+                self._filling = _File(self._filling.number + 1)
+        if not self._saved_elsewhere:
+            self.save()
+
+    def close(self) -> None:
+        if not self._filling.number and not self._filling.batches:
+            self._filling.batches.append(np.empty(0, self._dtype))
+        self.flush()
+
+    def save(self) -> None:
+        with self._lock:
+            full, filling = self._full, self._filling
+        for file in full:
+            self._write(file)
+            with self._lock:
+                self._full = [other for other in self._full if other is not file]
+        self._write(filling)
+        if full and self._cap_bytes is not None:
+            trim(self._directory, self._cap_bytes)
+
+    def drop_unsaved(self) -> None:
+        with self._lock:
+            self._full = []
+
+    def _write(self, file: _File) -> None:
+        batches = file.batches[:]
+        if (count := len(batches)) == file.saved_batches:
+            return
+        if all(batch.dtype == batches[0].dtype for batch in batches):
+            # Joined as bytes: numpy would copy a structured array one field at a time.
+            batches = [np.concatenate([batch.view(np.uint8) for batch in batches]).view(batches[0].dtype)]
+        columns = {
+            name: np.concatenate([batch[name] for batch in batches], dtype=kind, casting="unsafe")
+            for name, kind in COLUMNS[self._table].items()
+        }
+        frames = columns["frame"]
+        first, last = (max(frames.min(), 0), max(frames.max(), 0)) if len(frames) else (0, 0)
+        path = self._directory / self._table / str(Name(self._part, file.number, last, first))
+        arrays = {
+            name: pa.array(values, mask=values < 0 if name in NULLABLE else None)
+            for name, values in columns.items()
+        }
+        encoded = pa.BufferOutputStream()
+        pq.write_table(pa.table(arrays), encoded, compression="zstd")
+        if file.path is not None:
+            with suppress(FileNotFoundError):  # a cap may have taken it
+                file.path.replace(path)  # first, so that no row is ever in two files
+        file.path = path
+        make_folder(path.parent)
+        write_durably(path, memoryview(encoded.getvalue()))
+        file.saved_batches = count
+
+
+def written_files(directory: Path, *tables: Table) -> dict[Path, Name]:
+    """Only those that a `TableWriter` has named. Anything else in a record's folder is left alone."""
+    names = ((path, Name.of(path)) for table in tables for path in directory.glob(f"{table}/*.parquet"))
+    return {path: name for path, name in names if name and re.fullmatch(r"\w+", name.part)}
+
+
+def size_of(path: Path) -> int:
+    """0 for a file that has gone, as one that is being written or trimmed may have."""
+    try:
+        return path.stat().st_size
+    except FileNotFoundError:
+        return 0
+
+
+def trimmed_before(directory: Path, kind: str = TRIMMED) -> int:
+    """What a mark of this kind says: 0 unless a cap has trimmed the record."""
+    marks = (path.name.removeprefix(kind) for path in directory.glob(f"{kind}*"))
+    return max((int(mark) for mark in marks if mark.isdecimal()), default=0)
+
+
+def trim(directory: Path, cap_bytes: int) -> None:
+    """Deletes the oldest files of `sent` and `lost` until the record fits, but never the newest `sent` file.
+
+    The plans that ran only before what is left go with them.
+    Several processes may do so at once. The mark is made first, so no record lacks rows without saying so.
+    """
+    last_frames = {path: name.last_frame for path, name in written_files(directory, "sent", "lost").items()}
+    others = [*written_files(directory, "pictures", "served"), *directory.glob("epochs/*.json")]
+    others += (directory / name for name in (*FOLDERS, "whole", *LOGS, "mesh.json", "run.json"))
+    sizes = {path: size_of(path) for path in (*last_frames, *others, *directory.glob("whole/*"))}
+    newest = max((last for path, last in last_frames.items() if path.parent.name == "sent"), default=0)
+    excess = sum(sizes.values()) - cap_bytes
+    for path, last in sorted(last_frames.items(), key=lambda entry: (entry[1], entry[0])):
+        if excess <= 0 or last >= newest:
+            break
+        if last:
+            raise_mark(directory, TRIMMED, last + 1)
+            path.unlink(missing_ok=True)
+            excess -= sizes[path]
+    if trimmed_before(directory):
+        _trim_plans(directory)
+
+
+def _trim_plans(directory: Path) -> None:
+    """A relay's epoch never falls, so the lowest is in the oldest file. A second plan for an epoch stays."""
+    with suppress(FileNotFoundError):
+        oldest = written_files(directory, "sent")
+        epochs = pq.read_table(min(oldest), columns=["epoch"])["epoch"].to_numpy() if oldest else np.zeros(0)
+        lowest = int(epochs[epochs > 0].min()) if epochs.any() else 0
+        for path in directory.glob("epochs/*.json"):
+            is_old = path.stem.isdecimal() and int(path.stem) < lowest
+            if is_old and not (directory / f"{SPARED}{path.stem}").exists():
+                raise_mark(directory, TRIMMED_PLANS, lowest)
+                path.unlink()
+
+
+def raise_mark(directory: Path, kind: str, number: int) -> None:
+    if number > (before := trimmed_before(directory, kind)):
+        (directory / f"{kind}{number}").touch()
+        sync(directory)
+        (directory / f"{kind}{before}").unlink(missing_ok=True)

@@ -1,0 +1,288 @@
+"""A whole cluster in one process: the production state machines and air, on a virtual clock.
+
+Nothing here reads the wall clock or an unseeded source of chance, so a seed fixes the whole record.
+"""
+
+import logging
+import random
+from collections.abc import Callable, Iterable
+from functools import partial
+
+from msgspec import Struct
+
+from lanterncast.air.air import Air
+from lanterncast.controller.effects import PlanDone, PlanJob
+from lanterncast.controller.installation import install
+from lanterncast.controller.jobs import PlannerOptions, run_job, vet
+from lanterncast.machines.misconfiguring import complaint, misconfigured
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.plan import Plan
+from lanterncast.model.scenario import Event, Scenario, Verb, parse_event
+from lanterncast.model.world import Action, World
+from lanterncast.planner.turns import Turns
+from lanterncast.record.record import LINGER_S, RecordWriter
+from lanterncast.relay.config import RelayConfig
+from lanterncast.relay.gateway import Gateway
+from lanterncast.relay.relay import Relay
+from lanterncast.simulation import costs
+from lanterncast.simulation.agenda import Agenda, Process
+from lanterncast.simulation.controllers import Controllers
+from lanterncast.simulation.head_ends import HeadEnds
+from lanterncast.simulation.store import Store
+from lanterncast.system.garbage import collect_rarely
+from lanterncast.wire.cable import CONTROLLER, Commit, Grant, Message, Voucher, is_rescue
+
+WARM_UP_LIMIT_S = 15
+"""Well past the promised 10 s. The run then counts anyway, so that `audit` can say who is dark."""
+
+log = logging.getLogger(__name__)
+
+
+class Options(Struct, frozen=True, kw_only=True):
+    planner: PlannerOptions = PlannerOptions()
+    first_plan: Plan | None = None
+    """Run this instead of searching for one."""
+    discipline: bool = True
+    """False leaves the relays' clocks uncorrected, to show the collisions that follow."""
+
+
+class _RelayNode(Process):
+    relay: Relay | None = None
+    """None while the process starts."""
+    gateway: Gateway | None = None
+
+
+class Simulation:
+    def __init__(
+        self, mesh: Mesh, scenario: Scenario, record: RecordWriter, options: Options | None = None
+    ) -> None:
+        collect_rarely()
+        self.mesh, self.scenario, self.record = mesh, scenario, record
+        record.info.head_ends = scenario.head_ends
+        self.world = World(mesh, scenario.controllers, head_ends=scenario.head_ends)
+        self.commits: dict[int, Commit] = {}
+        self.first_frame: int | None = None
+        self.first_plan_left_frame: int | None = None
+        """When a second epoch began to run."""
+        self._options = options or Options()
+        given = self._options.first_plan
+        self.installation = install(mesh, Turns.of(given) if given else None)
+        self.rescues: list[int] = []
+        """The rescue epochs that have run."""
+        self.misconfigured: set[int] = set()
+        """The relays that have found their site configuration wrong since they last started."""
+        self._chance = random.Random(scenario.seed)
+        self._agenda = Agenda(mesh.radio)
+        self._air = Air(
+            mesh,
+            seed=scenario.seed,
+            offset_ms=scenario.offset_ms,
+            drift_ppm=scenario.drift_ppm,
+            owned=range(len(mesh.relays)),
+        )
+        self._orders: dict[int, bytes] = {}
+        self._relays = [_RelayNode() for _ in mesh.relays]
+        for index, node in enumerate(self._relays):
+            self._boot_relay(index, node)
+        self.head_ends = HeadEnds(
+            self.world,
+            self._agenda,
+            self._chance,
+            to_controllers=lambda to, message: self.controllers.hear(message, to=to),
+            to_gateway=self._to_gateway,
+        )
+        self._store = Store(
+            scenario.controllers, self._agenda, self._chance, self._committed, witnesses=scenario.head_ends
+        )
+        self.controllers: Controllers = Controllers(
+            self.installation,
+            self.world,
+            self._agenda,
+            self._store,
+            run_id=f"seed {scenario.seed}",
+            plan=self._plan,
+            to_head_end=partial(self.head_ends.deliver, CONTROLLER),
+        )
+
+    @property
+    def frame(self) -> int:
+        """The next to be played."""
+        return int(self._air.frame)
+
+    @property
+    def plan(self) -> Plan:
+        """The ordinary one that runs, or last ran."""
+        return self.commits[self.head_ends.running_epoch - self.rescuing or min(self.commits)].plan
+
+    @property
+    def rescuing(self) -> bool:
+        return is_rescue(self.head_ends.running_epoch)
+
+    def relay(self, index: int) -> Relay | None:
+        return self._relays[index].relay
+
+    def layers(self, index: int) -> int:
+        """What a relay hands its viewers now."""
+        node = self._relays[index]
+        return node.relay.pictures.layers if node.live and node.relay else 0
+
+    def dark(self) -> list[int]:
+        """The relays that have a reachable access point but no base layer."""
+        at = self.mesh.access_points_at
+        return sorted(relay for relay in self.world.reachable() if at[relay] and not self.layers(relay))
+
+    def play(
+        self,
+        progress: Callable[[float], None] = lambda seconds: None,
+        skip: tuple[float, float] | None = None,
+    ) -> None:
+        """The whole scenario, but for the seconds of `skip`. `progress` is told the seconds played."""
+        first_frame = self.warm_up()
+        frames = self.mesh.radio.frames
+        due = list(reversed(self.scenario.events))
+        while (elapsed := self.frame - first_frame) < frames(self.scenario.seconds):
+            if skip and elapsed == frames(skip[0]):
+                self.skip(frames(skip[1]) - elapsed)
+            while due and first_frame + frames(due[-1].at) <= self.frame:
+                self.perform(due.pop())
+            self.step()
+            progress(elapsed * self.mesh.radio.frame_ms / 1000)
+        self.finish()
+
+    def warm_up(self) -> int:
+        """Plays until every reachable access point has the base layer, and starts counting there."""
+        while not self.commits:
+            self._tick_cables()
+        while self.dark() and self.frame < self.mesh.radio.frames(WARM_UP_LIMIT_S):
+            self.step()
+        self.first_frame = self.frame
+        self._store.save_disks()
+        self.record.start_counting(self.frame)
+        return self.frame
+
+    def wait(self, seconds: float) -> None:
+        for _ in range(self.mesh.radio.frames(seconds)):
+            self.step()
+
+    def skip(self, frames: int) -> None:
+        """So many frames pass in which nobody thinks or sends, and every oscillator runs on."""
+        self._air.skip(frames)
+
+    def finish(self) -> None:
+        self.record.stop_counting(self.frame - 1)
+        self.wait(LINGER_S)
+
+    def do(self, verb: Verb, **fields: object) -> Action:
+        """A scenario's event, now: `do("kill", relays=["busiest"], controllers=["leader"])`."""
+        at = (self.frame - (self.first_frame or 0)) * self.mesh.radio.frame_ms / 1000
+        line = {"at": at, "do": verb, **fields}
+        return self.perform(
+            parse_event(line, self.mesh, self.scenario.controllers, verb, self.scenario.head_ends)
+        )
+
+    def perform(self, event: Event) -> Action:
+        action = self.world.resolve(event, self.plan, self.controllers.leader, self.head_ends.active)
+        self.world.apply(action)
+        self.record.event(self.frame, action)
+        if action.do == "viewers":
+            self._tell_viewers(action.access_point)
+        elif action.do == "loss":
+            self._air.set_loss(action.rate, action.links, action.burst_ms)
+        elif action.do in ("cut", "mend"):
+            self._air.set_cut(action.links or (), action.do == "cut")
+        self.controllers.carry_out(action)
+        for index in action.relays:
+            self._act_on_relay(action.do, index)
+        self.head_ends.carry_out(action)
+        return action
+
+    def step(self) -> None:
+        """Plays one frame."""
+        self._tick_cables()
+        self._feed_gateways()
+        batch = self._air.compact(list(self._orders.items()))
+        self._orders.clear()
+        self._wake(self._air.wakes())
+        self._air.step(batch)
+        self.record.sent.add(self._air.sent())
+        self.record.lost.add(self._air.lost())
+        self.record.reached(self.frame)
+
+    def _wake(self, inboxes: Iterable[tuple[int, memoryview]]) -> None:
+        for index, inbox in inboxes:
+            relay = self._relays[index].relay
+            assert relay is not None
+            self._orders[index] = relay.step(inbox)
+            if relay.misconfigured and index not in self.misconfigured:
+                self.misconfigured.add(index)
+                log.warning("%s", complaint(self.mesh, index))
+            if served := relay.pictures.served:
+                self.record.served.add([(frame, index, layers) for frame, layers in served])
+                served.clear()
+            if self.mesh.relays[index].gateway and (report := relay.take_report()):
+                self.controllers.broadcast(report)
+                self._agenda.after(costs.CABLE_S, partial(self.head_ends.deliver, f"gateway {index}", report))
+
+    def _tick_cables(self) -> None:
+        self.controllers.frame = self.head_ends.frame = self.frame
+        self._agenda.advance()
+        self._store.witnesses_answer = self.head_ends.answering
+        self.controllers.tick()
+
+    def _feed_gateways(self) -> None:
+        if rows := self.head_ends.tick():
+            self.record.pictures.add(rows)
+        if self.first_plan_left_frame is None and self.head_ends.running_epoch > 1:
+            self.first_plan_left_frame = self.frame
+        if self.rescuing and self.head_ends.running_epoch not in self.rescues[-1:]:
+            self.rescues.append(self.head_ends.running_epoch)
+
+    def _to_gateway(self, index: int, message: Message) -> None:
+        node = self._relays[index]
+        if node.gateway:
+            node.run(partial(self._hear_at_gateway, node.gateway, message), droppable=True)
+
+    def _hear_at_gateway(self, gateway: Gateway, message: Message) -> None:
+        if isinstance(answer := gateway.hear(message), Grant | Voucher):
+            sender = answer.arbiter if isinstance(answer, Grant) else answer.gateway
+            self._agenda.after(costs.CABLE_S, partial(self.head_ends.deliver, sender, answer))
+
+    def _plan(self, job: PlanJob) -> PlanDone:
+        if job.plan is None and self._options.first_plan:
+            return vet(self.mesh, job, self._options.first_plan)
+        return run_job(self.mesh, job, self._options.planner)
+
+    def _committed(self, commit: Commit) -> None:
+        self.commits[commit.plan.epoch] = commit
+        for plan in self.installation.plans_of(commit):
+            self.record.commit(self.frame, plan)
+
+    def _act_on_relay(self, verb: Verb, index: int) -> None:
+        node = self._relays[index]
+        if verb == "restart":
+            node = self._relays[index] = _RelayNode()
+            self._agenda.after(costs.RELAY_START_S, partial(node.run, partial(self._boot_relay, index, node)))
+        elif verb == "resume":
+            if node.relay:
+                self._air.resume(index)
+            node.resume()
+        else:
+            self._air.silence(index)
+            node.kill() if verb == "kill" else node.pause()
+
+    def _boot_relay(self, index: int, node: _RelayNode) -> None:
+        site = self.installation.site(index)
+        if index in self.world.misconfigured:
+            site = misconfigured(self.mesh, index, self.installation.site)
+        node.relay = Relay(RelayConfig.of(self.mesh, site, discipline=self._options.discipline))
+        node.gateway = Gateway(node.relay) if node.relay.config.gateway else None
+        self._air.boot(index)
+        self.misconfigured.discard(index)
+        for point in self.mesh.access_points_at[index]:
+            if point in self.world.viewers:
+                self._tell_viewers(point)
+
+    def _tell_viewers(self, point: int) -> None:
+        index = self.mesh.access_points[point].relay
+        if relay := self._relays[index].relay:
+            relay.set_viewers(self.mesh.access_points_at[index].index(point), self.world.viewers[point])

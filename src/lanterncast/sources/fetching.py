@@ -1,0 +1,90 @@
+"""Opening a URL with FFmpeg.
+
+The TLS library in PyAV's wheel looks for the system's roots only where Red Hat keeps them, so it is told
+where they are.
+"""
+
+import errno
+import os
+import ssl
+from dataclasses import dataclass
+from typing import cast
+from urllib.parse import urlsplit
+
+import av
+from av.container import InputContainer
+
+from lanterncast.sources.hls import Hls, NoPlaylistError
+
+_WHEELS_ROOTS = "/etc/pki/tls/cert.pem"
+_ROOTS = (_WHEELS_ROOTS, "/etc/ssl/certs/ca-certificates.crt", "/etc/ssl/cert.pem", "/etc/ssl/ca-bundle.pem")
+_PERHAPS_A_PLAYLIST = (errno.EIO, av.error.ErrorType.INVALIDDATA.value)
+"""What FFmpeg says of one whose parts it cannot fetch."""
+_RESUME = {"reconnect": "1", "reconnect_delay_max": "1"}
+"""A film of known length goes on from the byte at which its connection broke."""
+LONG_FRAGMENT_S = 1
+"""A live MP4 with longer ones is silent between them, so it is waited for as long as an opening."""
+
+
+@dataclass
+class _Timeout:
+    """PyAV has no way to set another once a container is open, but takes this one's value at each `demux`."""
+
+    seconds: float
+
+    def __float__(self) -> float:
+        return float(self.seconds)
+
+
+def is_live_mp4(container: InputContainer) -> bool:
+    return "mp4" in container.format.name.split(",") and (container.size or 0) <= 0
+
+
+class Fetcher:
+    """One URL's connections, one after another."""
+
+    def __init__(self, url: str, options: dict[str, str], timeout_s: tuple[float, float]) -> None:
+        """The timeouts are for opening and for reading."""
+        self._url, self._options, self._timeout_s = url, options, timeout_s
+        self._roots = ssl.get_default_verify_paths().cafile or next(filter(os.path.isfile, _ROOTS), None)
+        self._hls: Hls | None = None
+
+    def open(self) -> InputContainer:
+        place = urlsplit(self._url)
+        path, on_the_web = place.path.lower(), place.scheme in ("http", "https")
+        if path.endswith(".mpd"):
+            raise ValueError("DASH is not read; give the stream's HLS address")
+        if not self._hls and not (on_the_web and path.endswith(".m3u8")):
+            try:
+                container = self._with_ffmpeg()
+            except av.FFmpegError as error:
+                if not (on_the_web and error.errno in _PERHAPS_A_PLAYLIST):
+                    raise
+            else:
+                if container.format.name != "hls" or not on_the_web:
+                    return container
+                container.close()
+        self._hls = self._hls or Hls(self._url, self._roots, self._timeout_s)
+        try:
+            return self._hls.open(self._options)
+        except NoPlaylistError:
+            self._hls = None
+            raise
+
+    def close(self) -> None:
+        if self._hls:
+            self._hls.close()
+
+    def _with_ffmpeg(self) -> InputContainer:
+        options = self._options | _RESUME | {"tls_verify": "1"}
+        if self._url.startswith("rtsp"):
+            options["rtsp_flags"] = "prefer_tcp"  # UDP does not cross NAT, a firewall or a tunnel.
+        if self._roots:
+            options["ca_file"] = self._roots
+        open_s, read_s = self._timeout_s
+        reading = _Timeout(read_s)
+        container = av.open(self._url, container_options=options, timeout=(open_s, cast(float, reading)))
+        read_so_far_s = (container.duration or 0) / av.time_base
+        if is_live_mp4(container) and read_so_far_s > LONG_FRAGMENT_S:
+            reading.seconds = open_s
+        return container

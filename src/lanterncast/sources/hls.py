@@ -1,0 +1,226 @@
+"""HLS: Python fetches the playlists and segments, and FFmpeg plays them.
+
+FFmpeg cannot be told where the roots for a segment's certificate are, and it forgets at each connection what
+it has played.
+
+Invariant: no segment of a live playlist is played twice, and one is in hand when the one before it ends.
+"""
+
+import io
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import suppress
+from functools import partial
+from urllib.error import HTTPError
+
+import av
+from av.container import InputContainer
+from cryptography.hazmat.primitives import padding
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
+
+from lanterncast.sources import playlists
+from lanterncast.sources.boxes import made_whole
+from lanterncast.sources.downloads import Downloads, PiecesReader
+from lanterncast.sources.hls_tracks import MISSING, Connection, Live, Track
+from lanterncast.sources.playlists import END, Role, edge_of, segment_s
+
+FIRST_SEGMENTS, LATER_SEGMENTS = 2, 3
+"""How many new ones a live playlist must have to be joined, and joined again. FFmpeg begins three back."""
+PATIENT_SEGMENTS = 4
+"""A live playlist that has not grown for so long has stopped."""
+KEPT_SEGMENTS = 2000
+"""Of a live playlist. Some list days of them, and going through those at each reload holds up the air."""
+POLL_S = 0.5
+OPENING_TRIES = 3
+MAX_PLAYLIST_BYTES = 32 * 2**20
+MAX_TEXT_KEY_BYTES = 66
+"""FFmpeg takes a key's first 16 bytes, so a line of hex digits serves as one."""
+
+_ANY_NAME = {"extension_picky": "0", "allowed_segment_extensions": "ALL"}
+"""FFmpeg's rules for names keep a playlist from reading local files, which none can here."""
+_ENCRYPTED = "crypto+"
+
+
+class NoPlaylistError(ValueError):
+    pass
+
+
+class Hls:
+    """One source's connections, one after another."""
+
+    def __init__(self, url: str, roots: str | None, timeout_s: tuple[float, float]) -> None:
+        """The timeouts are for opening and for reading."""
+        self._url, self._timeout_s, self._downloads = url, timeout_s, Downloads(roots, timeout_s[0])
+        self._live: dict[int, Live] = {}
+        """By place."""
+        self._now = Connection({})
+
+    def open(self, segment_options: dict[str, str]) -> InputContainer:
+        """FFmpeg gives up on all tracks if the first segments of one fail, so that one is left out."""
+        options = {"http_persistent": "0", "http_multiple": "0"} | _ANY_NAME
+        options["seg_format_options"] = ":".join(map("=".join, segment_options.items()))
+        unplayable: dict[int, bool] = {}
+        self._downloads.timeout_s = self._timeout_s[0]
+        while True:
+            now = self._now = Connection(unplayable)
+            try:
+                container = av.open(self._url, format="hls", container_options=options, io_open=self._open)
+                break
+            except (av.FFmpegError, OSError):
+                if not (blamed := now.spare(now.last_asked)):
+                    raise
+                unplayable |= {track.place: track.missed > 0 for track in blamed}
+                for track in now.tracks.values():
+                    if track.live and now.over.is_set():  # It is not to blame, and has not been played.
+                        track.live.wanted = track.live.joined_at
+        now.is_opening, self._downloads.timeout_s = False, self._timeout_s[1]
+        for track in now.tracks.values():
+            is_away = not track.text and unplayable.get(track.place, True)
+            if is_away and (now.is_heard(track) or not container.streams.video):
+                threading.Thread(target=self._await, args=(track.url, now), daemon=True).start()
+        return container
+
+    def close(self) -> None:
+        self._now.end("it is closed")
+
+    def _await(self, url: str, now: Connection) -> None:
+        """FFmpeg takes no new track into a connection, so it is ended once the playlist could be joined."""
+        edges: set[int] = set()
+        while not now.over.wait(POLL_S):
+            with suppress(OSError, ValueError, IndexError):
+                edges.add(edge_of(text := self._playlist(url)))
+                can_be_joined = not self._live if END in text else len(edges) > 1
+                if can_be_joined and any(self._downloads.pieces(playlists.segments(text)[-1])):
+                    now.end("a track that it lacked is back")
+
+    def _open(self, url: str, flags: int, options: dict[str, str]) -> io.BytesIO | PiecesReader:
+        now = self._now
+        if now.over.is_set():
+            cause, now.cause = now.cause, None
+            if cause:  # PyAV keeps one error, and prints any more.
+                raise ConnectionError(cause)
+            return io.BytesIO()
+        if track := now.tracks.get(url):
+            if track.live:
+                track.text = self._reloaded(url, track.live)
+            return io.BytesIO(track.text.encode())
+        if now.tracks and url not in now.roles:
+            now.last_asked = url.removeprefix(_ENCRYPTED)
+            pieces, owners = self._segment(url, options, now), now.owners(now.last_asked)
+            for owner in (track for track in owners if track.live):
+                owner.ask(now.last_asked, time.monotonic())
+            if any("#EXT-X-MAP" in track.text for track in owners):
+                pieces = made_whole(pieces)
+            return PiecesReader(now.counted(pieces, owners))
+        track = now.tracks[url] = Track(url, len(now.tracks), now.roles.get(url, Role()))
+        try:
+            if track.place not in now.unplayable:
+                track.text = self._join(track, self._first_playlist(url))
+        except (OSError, ValueError):
+            if url not in now.roles:  # Otherwise FFmpeg plays another.
+                raise
+        return io.BytesIO(track.text.encode())
+
+    def _join(self, track: Track, text: str) -> str:
+        if roles := playlists.roles(text):
+            self._now.roles = roles
+            return text
+        live = self._live.get(track.place)
+        if END in text and live:
+            raise ValueError("it has ended")
+        if END in text:
+            return text
+        if live is None or edge_of(text) < live.edge:  # Its encoder has begun again.
+            first = playlists.number(text, "MEDIA-SEQUENCE")
+            live = self._live[track.place] = Live(first + FIRST_SEGMENTS, -1, text, 0)
+        live.grew_s, live.is_played = time.monotonic(), False
+        live.wanted = min(live.wanted, edge_of(text) + LATER_SEGMENTS)  # An idle one's is only a guess.
+        self._note(live, text)
+        while live.edge < live.wanted:
+            time.sleep(POLL_S)
+            if edge_of(text := self._latest(track.url, live)) < live.edge or END in text:
+                return self._join(track, text)
+            self._note(live, text)
+        track.live, live.joined_at, live.wanted = live, live.edge, live.edge + LATER_SEGMENTS
+        return live.text
+
+    def _reloaded(self, url: str, live: Live) -> str:
+        """One that comes from a stale cache counts as unchanged."""
+        edge = live.edge
+        self._note(live, self._latest(url, live))
+        live.wanted, live.is_played = live.edge + LATER_SEGMENTS, True
+        joined = [track.live for track in self._now.tracks.values() if track.live]
+        if live is next(each for each in joined if each.is_played):
+            for idle in (each for each in joined if not each.is_played):
+                idle.wanted += live.edge - edge  # It has grown alike, and its new segments are stale too.
+        return live.text
+
+    def _note(self, live: Live, text: str) -> None:
+        now_s, edge = time.monotonic(), edge_of(text)
+        if edge >= live.edge:
+            live.grew_s, live.edge, live.text = now_s if edge > live.edge else live.grew_s, edge, text
+        patience_s = PATIENT_SEGMENTS * segment_s(live.text)
+        if now_s - live.grew_s > patience_s and END not in live.text:
+            raise TimeoutError("its playlist has stopped")
+
+    def _first_playlist(self, url: str) -> str:
+        """A variant is not left out for one bad answer."""
+        for _ in range((OPENING_TRIES - 1) * (url in self._now.roles)):
+            with suppress(HTTPError, ConnectionError):
+                return self._playlist(url)
+            time.sleep(POLL_S)
+        return self._playlist(url)
+
+    def _latest(self, url: str, live: Live) -> str:
+        """One that fails counts as unchanged."""
+        try:
+            return self._playlist(url)
+        except (OSError, NoPlaylistError):
+            return live.text
+
+    def _playlist(self, url: str) -> str:
+        """Its names are made absolute, since FFmpeg does not learn of redirects."""
+        place, data = self._downloads.whole(url, b"#EXTM3U", MAX_PLAYLIST_BYTES)
+        if data is None:
+            raise NoPlaylistError("it is neither a video nor an HLS playlist")
+        text = data.decode(errors="replace")
+        return playlists.made_absolute(text if END in text else playlists.newest(text, KEPT_SEGMENTS), place)
+
+    def _segment(self, url: str, options: dict[str, str], now: Connection) -> Iterator[bytes]:
+        """Or a key. The options are those that FFmpeg would give its own protocols. One that cannot be had
+        is passed over, unless the stream's own address fails too."""
+        first, end = int(options.get("offset", 0)), int(options.get("end_offset", 0)) or None
+        name = url.removeprefix(_ENCRYPTED)
+        is_key = any(name in playlists.keys(track.text) for track in now.tracks.values())
+        may_come = partial(self._may_come, name, now)
+        pieces = self._downloads.pieces(name, first, end, may_come, MAX_TEXT_KEY_BYTES * is_key)
+        if url.startswith(_ENCRYPTED):
+            pieces = _decrypted(pieces, bytes.fromhex(options["key"]), bytes.fromhex(options["iv"]))
+        try:
+            yield from pieces
+        except OSError:
+            if now.is_opening and any(not now.is_heard(track) for track in now.spare(name)):
+                now.end(MISSING)
+            else:
+                self._playlist(self._url)
+
+    def _may_come(self, missing: str, now: Connection) -> bool:
+        """A live playlist may list a segment before it is there, and is read long before it is played. A
+        film whose server lacks everything would be passed over at once, and begin again."""
+        if now.is_opening:
+            return False
+        if self._live:
+            return any(track.due_s(missing) > time.monotonic() for track in now.tracks.values())
+        with suppress(OSError, ValueError):
+            return not self._playlist(self._url)
+        return True
+
+
+def _decrypted(pieces: Iterator[bytes], key: bytes, first_block: bytes) -> Iterator[bytes]:
+    cipher = Cipher(algorithms.AES(key), modes.CBC(first_block)).decryptor()
+    unpadder = padding.PKCS7(128).unpadder()
+    for piece in pieces:
+        yield unpadder.update(cipher.update(piece))
+    with suppress(ValueError):  # It is missing, or damaged.
+        yield unpadder.update(cipher.finalize()) + unpadder.finalize()

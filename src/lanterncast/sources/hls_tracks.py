@@ -1,0 +1,132 @@
+"""The tracks of one HLS connection, and when it must be given up for another."""
+
+import math
+import threading
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
+from lanterncast.sources import playlists
+from lanterncast.sources.playlists import END, Role, segment_s
+
+MISSED_SEGMENTS = 3
+"""A live playlist that lists so many in a row that cannot be had has stopped."""
+MISSING = "its segments cannot be fetched"
+
+
+@dataclass
+class Live:
+    """What is known of a playlist that has been seen without an end."""
+
+    wanted: int
+    """Its `edge` from which it may be joined."""
+    edge: int
+    """The number that its next segment will have."""
+    text: str
+    grew_s: float
+    is_played: bool = False
+    joined_at: int = 0
+    """Its `edge` when it was last joined."""
+
+
+@dataclass
+class Track:
+    """A playlist in one connection."""
+
+    url: str
+    place: int
+    """In the order of opening. An address may be new at each connection."""
+    role: Role
+    text: str = ""
+    """As FFmpeg last had it. It is empty if the track is left out, and FFmpeg then keeps asking for it."""
+    live: Live | None = None
+    missed: int = 0
+    """Segments in a row that could not be had."""
+    unread_s: int | None = None
+    """How much of the other tracks has been read since its own last segment, if it is being played."""
+    ends_s: float = -math.inf
+    """When all that has been asked for will have been played."""
+    awaited_s: dict[str, float] = field(default_factory=dict)
+    """Until when, for the segment that was last asked for."""
+
+    def ask(self, segment: str, now_s: float) -> None:
+        """It is awaited while anything is in hand, or for as long as passing it over would cost."""
+        lengths_s = dict(zip(playlists.segments(self.text), playlists.lengths_s(self.text), strict=False))
+        length_s = lengths_s.get(segment, 0)
+        self.awaited_s = {segment: max(self.ends_s, now_s + length_s)}
+        self.ends_s = max(self.ends_s, now_s) + length_s
+
+    def due_s(self, segment: str) -> float:
+        """When a live one is given up, which is at most two segments after it is listed. A key or an initial
+        section counts as listed with the first segment that follows it."""
+        if not self.live or segment not in playlists.names(self.text):
+            return 0
+        text = self.text
+        following = len(playlists.segments(text[text.rindex(segment) :].partition("\n")[2]))
+        newer = following - (segment not in playlists.segments(text))
+        latest_s = self.live.grew_s + (2 - newer) * max(playlists.lengths_s(text), default=0)
+        return min(self.awaited_s.get(segment, math.inf), latest_s)
+
+
+@dataclass
+class Connection:
+    unplayable: dict[int, bool]
+    """The places of the tracks at which earlier tries at opening it have failed, and whether that was for
+    missing segments. Only those can be seen to come back."""
+    roles: dict[str, Role] = field(default_factory=dict)
+    tracks: dict[str, Track] = field(default_factory=dict)
+    """The first is the source's own address."""
+    is_opening: bool = True
+    has_stepped: bool = False
+    last_asked: str = ""
+    over: threading.Event = field(default_factory=threading.Event)
+    cause: str | None = None
+    """Why it is over, until FFmpeg has been told."""
+
+    def end(self, cause: str) -> None:
+        if not self.over.is_set():
+            self.cause = cause
+            self.over.set()
+
+    def owners(self, segment: str) -> list[Track]:
+        naming = (track for track in self.tracks.values() if segment in track.text)
+        return [track for track in naming if segment in playlists.segments(track.text)]
+
+    def counted(self, pieces: Iterator[bytes], owners: list[Track]) -> Iterator[bytes]:
+        """Of a segment. FFmpeg would wait for ever for a live track whose segments are missing."""
+        has_come = False
+        for piece in pieces:
+            has_come = has_come or bool(piece)
+            yield piece
+        for track in owners:
+            track.missed = 0 if has_come else track.missed + 1
+            if track.live and track.missed >= MISSED_SEGMENTS:
+                self.end(MISSING)
+        if owners and not self.is_opening:
+            self._keep_together(owners)
+
+    def _keep_together(self, read: list[Track]) -> None:
+        """FFmpeg reads whichever track has the lowest timestamp. After a step back, the track that took it
+        first would be read alone until it had caught up."""
+        self.has_stepped = self.has_stepped or "#EXT-X-DISCONTINUITY" in read[0].text.split()
+        for track in self.tracks.values():
+            if track in read:
+                track.unread_s = 0
+            elif track.live and track.unread_s is not None and END not in track.text:
+                track.unread_s += (read_s := segment_s(read[0].text))
+                if self.has_stepped and track.unread_s >= 2 * (segment_s(track.text) + read_s):
+                    self.end("its picture and its sound have parted")
+
+    def joined(self, kind: str) -> list[Track]:
+        parts = (track for track in self.tracks.values() if track.url in self.roles)
+        return [track for track in parts if track.text and track.role.kind == kind]
+
+    def spare(self, url: str) -> list[Track]:
+        """The tracks that name it, if there is a picture without them."""
+        naming = [track for track in self.tracks.values() if url in playlists.names(track.text)]
+        return naming if any(track not in naming for track in self.joined("VIDEO")) else []
+
+    def is_heard(self, track: Track) -> bool:
+        """Whether it is a sound that might be played."""
+        role = track.role
+        is_alone = all(each is track or each.role.group != role.group for each in self.joined("AUDIO"))
+        return role.kind == "AUDIO" and (role.is_default or is_alone)

@@ -1,0 +1,101 @@
+"""Which of several sources is on the air.
+
+Invariant: it is the first steady one in order of preference, or else the first that is up at all. The
+operator's choice only moves a source to the front, so no choice can leave viewers on a dead one. The encoders
+never learn of a change, so viewers' streams do not break.
+"""
+
+import logging
+from collections.abc import Container, Sequence
+
+from lanterncast.record.shows import Lineup, Shows, Standing
+from lanterncast.sources.freezing import Freezing
+from lanterncast.sources.media import Moment
+from lanterncast.sources.sources import Source
+from lanterncast.stream.picture import PICTURES_PER_S
+
+STEADY_TICKS = 5 * PICTURES_PER_S
+"""For so long a source that has failed must be up, before it displaces one that works."""
+
+log = logging.getLogger(__name__)
+
+
+class _Input:
+    def __init__(self, source: Source, has_rivals: bool) -> None:
+        self.source = source
+        self.standing: Standing = "down"
+        self.doubt_ticks = 0
+        self.freezing = Freezing() if source.is_live and has_rivals else None
+
+    def moment(self, tick: int, chosen: bool) -> Moment:
+        """The operator's choice is not taken for frozen, since a still picture may be meant."""
+        moment, was_up = self.source.moment(tick), self.standing != "down"
+        if self.freezing and moment.shows < Shows.HELD:
+            self.freezing.see(moment)
+        if not self.source.is_up:
+            self.standing = "down"
+            self.doubt_ticks = STEADY_TICKS if was_up or self.doubt_ticks else 0
+        elif self.freezing and self.freezing.frozen and not chosen:
+            self.standing, self.doubt_ticks = "frozen", STEADY_TICKS
+        else:
+            self.doubt_ticks = max(self.doubt_ticks - 1, 0)
+            self.standing = "back" if self.doubt_ticks else "up"
+        return moment
+
+    def rest(self, tick: int) -> None:
+        self.source.rest(tick)
+        if not self.source.is_up:
+            self.standing, self.doubt_ticks = "down", STEADY_TICKS
+
+
+class Switcher:
+    def __init__(self, sources: Sequence[Source], names: Sequence[str]) -> None:
+        self.has_sound = any(source.has_sound for source in sources)
+        self._inputs = [_Input(source, len(sources) > 1) for source in sources]
+        self.lineup = Lineup(tuple(names), ())
+        """It has no standings until the first moment."""
+
+    def choose(self, chosen: int | None) -> None:
+        """None, or a position that there is not, goes back to the order of preference."""
+        if chosen is None or chosen not in range(len(self._inputs)):
+            chosen = None
+        elif chosen != self.lineup.chosen:
+            self._inputs[chosen].doubt_ticks = 0
+        self.lineup = self.lineup._replace(chosen=chosen)
+
+    def suspect(self, frozen: Container[int]) -> None:
+        for at, each in enumerate(self._inputs):
+            if each.freezing and at in frozen:
+                each.freezing.suspect()
+
+    def moment(self, tick: int) -> Moment:
+        """A file that works is read only while it is on the air. A feed must be drained and judged always."""
+        inputs, (_, _, before, chosen) = self._inputs, self.lineup
+        moments = {
+            at: each.moment(tick, at == chosen)
+            for at, each in enumerate(inputs)
+            if each.source.is_live or each.standing != "up" or at == before
+        }
+        for resting in (each for at, each in enumerate(inputs) if at not in moments):
+            resting.rest(tick)
+        on_air = min(range(len(inputs)), key=lambda at: (self._rank(at), at != chosen, at))
+        if inputs[on_air].standing == "down":
+            on_air = before
+        moment = moments.get(on_air) or inputs[on_air].moment(tick, on_air == chosen)
+        self.lineup = self.lineup._replace(standings=tuple(each.standing for each in inputs), on_air=on_air)
+        if on_air != before:
+            log.info("source %d, %s, is on the air", on_air + 1, self.lineup.names[on_air])
+        if moment.shows == Shows.SLATE and moment.sound is None:  # A feed may have only sound.
+            heard = (m.sound for m in moments.values() if m.shows == Shows.SLATE and m.sound is not None)
+            return moment._replace(sound=next(heard, None))
+        return moment
+
+    def close(self) -> None:
+        for each in self._inputs:
+            each.source.close()
+
+    def _rank(self, at: int) -> int:
+        standing = self._inputs[at].standing
+        if standing == "back" and at == self.lineup.on_air:
+            return 0
+        return ("up", "back", "frozen", "down").index(standing)

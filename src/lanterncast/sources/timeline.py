@@ -1,0 +1,257 @@
+"""Picture and sound as two independent tracks on one clock, played a tick at a time.
+
+Either may begin late, pause, end early or step in time, and the other goes on: the last picture holds, and
+missing sound is silence.
+
+Invariant: a file loses nothing, since it is read until the next tick is known. A live feed waits for neither
+track, and is never more than `MAX_BEHIND_S` behind what has come.
+"""
+
+import math
+from collections import deque
+from typing import NamedTuple
+
+from lanterncast.record.shows import Shows
+from lanterncast.sources.media import SAMPLES_PER_TICK, Moment, Sound, silence
+from lanterncast.sources.pattern import Picture
+from lanterncast.stream.picture import PICTURES_PER_S
+from lanterncast.stream.slices import SAMPLES_PER_S
+
+MAX_SKEW_S = 1.5
+"""How far one track may be stored or sent behind the other."""
+MAX_STEP_BACK_S = 0.5
+"""A longer step back is a splice. A shorter one is an encoder's jitter."""
+JITTER = 0.4
+"""Stamps fall on either side of a tick's edge. One within this share of its picture may take the next."""
+SOUND_DRIFT_S = 0.05
+CUSHION_S = 0.1
+"""A live feed is played so long after both tracks have come."""
+MAX_BEHIND_S = 2 * MAX_SKEW_S
+STANDING_S, STANDING_TICKS = 1.0, 3 * PICTURES_PER_S
+"""A live feed that had so much in hand at each of so many ticks skips ahead."""
+
+
+class Manner(NamedTuple):
+    is_live: bool
+    """It comes at its own pace, and cannot be asked to wait."""
+    has_picture: bool
+    has_sound: bool
+    max_step_s: float
+    """A longer step forward, of both tracks, is a splice and not a pause."""
+    picture_lag_s: float
+    """How much of a file's sound may come before the picture that goes with it."""
+
+
+class _Track:
+    def __init__(self) -> None:
+        self.origin_s: float | None = None
+        """The stamp of time 0."""
+        self.last_s = self.end_s = -math.inf
+        """Of its newest piece."""
+
+
+class Timeline:
+    def __init__(self, manner: Manner) -> None:
+        self.ended = False
+        """Set it when no more will come."""
+        self.picture_lag_s = manner.picture_lag_s
+        """Its reader may learn better."""
+        self._manner = manner
+        self._video, self._audio = _Track(), _Track()
+        self._pictures: deque[tuple[int, Picture]] = deque()
+        self._sounds: deque[tuple[int, Sound]] = deque()
+        """Each after the number of its first sample."""
+        self._shown: Picture | None = None
+        self._first_s: dict[bool, float] = {}
+        self._tick: int | None = None
+        self._last_tick, self._wait_ticks = -math.inf, 0
+        self._in_hand_s: deque[float] = deque(maxlen=STANDING_TICKS)
+        self._sound_put_off_s = 0.0
+        """How much later than its stamps say it is played, because it came too late."""
+        self._have_parted = False
+        """One track has led by too much. To wait for the other would only bring on the next skip."""
+
+    @property
+    def is_over(self) -> bool:
+        return self.ended and not self._is_ready()
+
+    @property
+    def is_full(self) -> bool:
+        """Whether its reader should wait."""
+        return not self._manner.is_live and self._is_known(self._next_tick() + PICTURES_PER_S)
+
+    @property
+    def has_enough(self) -> bool:
+        """Whether a live feed can go on for a moment with no more, and would soon skip ahead if more came."""
+        if not self._first_s:
+            return False
+        return (
+            self._flowing_s() > STANDING_S / 2 or self._lead_s() - self._now_s() > MAX_BEHIND_S - STANDING_S
+        )
+
+    def place_picture(self, stamp_s: float | None, length_s: float) -> int | None:
+        """The tick at which to `put_picture`, unless another has it and this one is left out."""
+        time_s = self.place(False, stamp_s, length_s)
+        ticks = (_tick_of(time_s), _tick_of(time_s + JITTER * min(length_s, 1 / PICTURES_PER_S)))
+        return next((tick for tick in ticks if tick > self._last_tick), None)
+
+    def put_picture(self, tick: int, picture: Picture) -> None:
+        self._last_tick = tick
+        self._pictures.append((tick, picture))
+
+    def add_sound(self, stamp_s: float | None, sound: Sound) -> None:
+        time_s = self.place(True, stamp_s, len(sound) / SAMPLES_PER_S)
+        self._sounds.append((round(time_s * SAMPLES_PER_S), sound))
+
+    def take(self) -> Moment | Sound | None:
+        """The next tick's, unless more must come first. Until the first picture there is only sound."""
+        if self._wait_ticks and not self.ended:
+            self._wait_ticks -= 1
+            return None
+        if not self._is_ready():
+            self._in_hand_s.clear()
+            return None
+        self._tick = self._next_tick()
+        if self._manner.is_live:
+            self._catch_up()
+        tick, shows = self._tick, Shows.PACED
+        while self._pictures and self._pictures[0][0] <= tick:
+            self._shown, shows = self._pictures.popleft()[1], Shows.NEW
+        if self._shown is None and self._pictures:
+            self._shown = self._pictures[0][1]
+        sound, self._tick = self._sound_at(tick), tick + 1
+        if self._shown is None:
+            return sound
+        return Moment(self._shown, sound if self._manner.has_sound else None, shows)
+
+    def place(self, is_sound: bool, stamp_s: float | None, length_s: float) -> float:
+        """When a track's next piece is played, counted from the first piece of either."""
+        track, other = (self._audio, self._video) if is_sound else (self._video, self._audio)
+        origin_s = track.origin_s
+        time_s, before_s = self._time_of(track, other, stamp_s), track.end_s
+        if track.origin_s != origin_s:
+            self._sound_put_off_s = 0
+        follows = abs(time_s - before_s) <= (SOUND_DRIFT_S if is_sound else MAX_SKEW_S)
+        if is_sound and follows:
+            time_s = before_s
+        late_s = -math.inf if self._tick is None else self._tick / PICTURES_PER_S - time_s
+        unnoticed_s = (1 / SAMPLES_PER_S) if is_sound else (1 / PICTURES_PER_S)
+        self._have_parted = self._have_parted and abs(time_s - other.last_s) > MAX_SKEW_S
+        if late_s > (0 if self._have_parted else MAX_SKEW_S):
+            time_s += self._put_off_sound(late_s) if is_sound else 0  # Better out of step than silent.
+        elif self._manner.is_live and follows and unnoticed_s < late_s:
+            self._wait_ticks = max(self._wait_ticks, _tick_of(late_s + CUSHION_S))
+        elif self._manner.is_live and is_sound and 0 < min(self._sound_put_off_s, STANDING_S) <= -late_s:
+            self._sounds.clear()  # It is catching up.
+            time_s += self._put_off_sound(max(late_s, -self._sound_put_off_s))
+        track.last_s, track.end_s = time_s, time_s + length_s
+        self._first_s.setdefault(is_sound, time_s)
+        if self._manner.is_live and self._lead_s() - self._now_s() > MAX_BEHIND_S:
+            self._skip_to(self._lead_s() - MAX_SKEW_S)
+            self._have_parted, self._wait_ticks = True, 0
+        return time_s
+
+    def _put_off_sound(self, by_s: float) -> float:
+        """Returns by how much it has."""
+        if self._audio.origin_s is None:
+            return 0
+        self._audio.origin_s -= by_s
+        self._sound_put_off_s += by_s
+        return by_s
+
+    def _time_of(self, track: _Track, other: _Track, stamp_s: float | None) -> float:
+        """At a splice a track takes the other's new clock, if it has one, and otherwise just goes on."""
+        lead_s, now_s = (self._lead_s(), self._now_s()) if self._first_s else (0.0, 0.0)
+        next_s = track.end_s if track.end_s >= lead_s - MAX_SKEW_S or self._is_awaited(track) else lead_s
+        if stamp_s is None:
+            return next_s
+        latest_s = lead_s + self._manner.max_step_s
+        earliest_s = now_s - (self._manner.max_step_s if self._tick is None else MAX_SKEW_S)
+        own_s, shared_s = (
+            math.nan if at.origin_s is None else stamp_s - at.origin_s for at in (track, other)
+        )
+        goes_on = track.last_s - MAX_STEP_BACK_S <= own_s <= latest_s
+        if goes_on and (own_s == shared_s or own_s <= track.end_s + MAX_SKEW_S):
+            return own_s
+        if own_s != shared_s and earliest_s <= shared_s <= latest_s:
+            if track is self._audio and abs(shared_s - track.end_s) < 2 * CUSHION_S:
+                other.origin_s = stamp_s - track.end_s  # A small step would be heard, and is not seen.
+            track.origin_s = other.origin_s
+        elif not goes_on:
+            track.origin_s = stamp_s - next_s
+        return stamp_s - (track.origin_s or 0)
+
+    def _is_awaited(self, track: _Track) -> bool:
+        return not self._manner.is_live and track.end_s >= self._now_s()
+
+    def _lead_s(self) -> float:
+        return max(self._audio.end_s, self._video.last_s if self._manner.is_live else self._video.end_s)
+
+    def _now_s(self) -> float:
+        return self._next_tick() / PICTURES_PER_S
+
+    def _next_tick(self) -> int:
+        """It begins with the first picture, unless there is sound well before that."""
+        if self._tick is not None or not self._first_s:
+            return self._tick or 0
+        picture_s, sound_s = (self._first_s.get(is_sound, math.inf) for is_sound in (False, True))
+        return _tick_of(sound_s if sound_s < picture_s - MAX_STEP_BACK_S else picture_s)
+
+    def _is_ready(self) -> bool:
+        if not self._first_s:
+            return False
+        tick, manner, video_s, audio_s = self._next_tick(), self._manner, self._video.end_s, self._audio.end_s
+        if self.ended:  # An encoder pads sound to whole packets, and that is not worth a picture.
+            end_s = audio_s if audio_s > video_s + 2 * SOUND_DRIFT_S else video_s
+            return self._tick is None or tick < round(end_s * PICTURES_PER_S) or bool(self._pictures)
+        if not manner.is_live:
+            return self._is_known(tick)
+        if self._tick is None:
+            ends = [video_s] * manner.has_picture + [audio_s] * manner.has_sound
+            now_s = self._now_s()
+            return min(ends) >= now_s + CUSHION_S or max(ends) >= now_s + MAX_STEP_BACK_S
+        return tick < self._last_tick + 1 or (tick + 1) / PICTURES_PER_S <= max(video_s, audio_s)
+
+    def _is_known(self, tick: int) -> bool:
+        manner, end_s = self._manner, (tick + 1) / PICTURES_PER_S
+        picture = (
+            self._last_tick >= tick or self._audio.end_s >= end_s + self.picture_lag_s * manner.has_picture
+        )
+        sound = self._audio.end_s >= end_s or self._video.last_s >= end_s + MAX_SKEW_S or not manner.has_sound
+        return picture and sound
+
+    def _catch_up(self) -> None:
+        self._in_hand_s.append(self._flowing_s())
+        if len(self._in_hand_s) == STANDING_TICKS and min(self._in_hand_s) > STANDING_S:
+            self._skip_to(self._now_s() + min(self._in_hand_s) - 2 * CUSHION_S)
+
+    def _flowing_s(self) -> float:
+        """How much is in hand of each track that has not paused."""
+        in_hand_s = (track.last_s - self._now_s() for track in (self._video, self._audio))
+        return min((each for each in in_hand_s if each > -MAX_SKEW_S), default=0)
+
+    def _skip_to(self, time_s: float) -> None:
+        self._tick = tick = _tick_of(time_s)
+        self._in_hand_s.clear()
+        while len(self._pictures) > 1 and self._pictures[1][0] <= tick:
+            self._pictures.popleft()
+        self._drop_sounds_before(tick * SAMPLES_PER_TICK)
+
+    def _drop_sounds_before(self, sample: int) -> None:
+        while self._sounds and self._sounds[0][0] + len(self._sounds[0][1]) <= sample:
+            self._sounds.popleft()
+
+    def _sound_at(self, tick: int) -> Sound:
+        start, sound = tick * SAMPLES_PER_TICK, silence()
+        self._drop_sounds_before(start)
+        for first, samples in self._sounds:
+            if (at := first - start) >= SAMPLES_PER_TICK:
+                break
+            part = samples[max(-at, 0) : SAMPLES_PER_TICK - at]
+            sound[max(at, 0) : max(at, 0) + len(part)] = part
+        return sound
+
+
+def _tick_of(time_s: float) -> int:
+    """The boundary is off the middle, where rounded timestamps at 60 a second would flip between ticks."""
+    return math.floor(time_s * PICTURES_PER_S + 0.25)

@@ -1,0 +1,1 @@
+"""The stream that relays carry: pictures, their packets, and containers for viewers."""

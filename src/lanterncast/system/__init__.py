@@ -1,0 +1,1 @@
+"""Operating-system plumbing: caches, disks, signals and the compiler."""

@@ -1,0 +1,109 @@
+"""Numba's cache on disk, made safe to trust.
+
+Invariant: code is loaded only if it is whole, and was compiled from the present text of its module and of all
+that the module imports from its package. Anything else is compiled again.
+"""
+# mypy: allow-untyped-calls
+
+import contextlib
+import hashlib
+import inspect
+import pickle
+import re
+import secrets
+from collections.abc import Callable, Iterator
+from functools import cache
+from pathlib import Path
+from typing import Any
+
+from numba.core.caching import FunctionCache, IndexDataCacheFile, _CacheLocator
+
+from lanterncast.system.cache import writable
+from lanterncast.system.interrupts import heed
+
+_IMPORT = re.compile(rb"^ *(?:from ([\w.]+) )?import (\([^)]*\)|.*)", re.MULTILINE)
+_SUM_BYTES = hashlib.sha256().digest_size
+
+# Numba's own test writes a file, and so would hold up every import while that disk is frozen.
+_CacheLocator.ensure_cache_path = lambda self: writable(Path(self.get_cache_path()), 0o777)  # type: ignore[method-assign]
+
+
+class CheckedCache(FunctionCache):
+    def __init__(self, function: Callable[..., Any]) -> None:
+        super().__init__(function)
+        source = Path(inspect.getfile(function))
+        root = source.parents[function.__module__.count(".")]
+        self._cache_file = _Files(self._cache_path, self._impl.filename_base, _digest(source, root))
+
+    def load_overload(self, sig: Any, target_context: Any) -> Any:
+        """Numba calls this before it compiles each function and the next after, ready for any error."""
+        heed()
+        return super().load_overload(sig, target_context)
+
+    def save_overload(self, sig: Any, data: Any) -> None:
+        with contextlib.suppress(OSError):  # The disk may be full.
+            super().save_overload(sig, data)
+        heed()
+
+
+class _Files(IndexDataCacheFile):
+    """Each file ends with a checksum, since a power cut can leave any part of it blank."""
+
+    def _load_index(self) -> Any:
+        return self._read(self._index_path) or {}
+
+    def _save_index(self, overloads: Any) -> None:
+        self._write(self._index_path, overloads)
+
+    def _load_data(self, name: str) -> Any:
+        return self._read(self._data_path(name))
+
+    def _save_data(self, name: str, data: Any) -> None:
+        self._write(self._data_path(name), data)
+
+    def _data_name(self, number: int) -> Any:
+        """Numba counts from 1. Two processes that compiled a function for different types at once would
+        share a file, and one type would then load the other's code for good. So they are drawn."""
+        return super()._data_name(secrets.randbits(48))
+
+    def _read(self, path: str) -> Any:
+        with contextlib.suppress(OSError):
+            content = Path(path).read_bytes()
+            if content[-_SUM_BYTES:] == self._sum(content[:-_SUM_BYTES]):
+                return pickle.loads(content[:-_SUM_BYTES])
+        return None
+
+    def _write(self, path: str, value: Any) -> None:
+        with self._open_for_write(path) as file:
+            file.write((content := self._dump(value)) + self._sum(content))
+
+    def _sum(self, content: bytes) -> bytes:
+        """It covers the versions too, so that what another has written is never even unpickled."""
+        return hashlib.sha256(f"{self._version} {self._source_stamp}".encode() + content).digest()
+
+
+def _digest(source: Path, root: Path) -> str:
+    """`root` is the folder that holds the module's package."""
+    sums, waiting = {}, [source]
+    while waiting:
+        if (path := waiting.pop()) not in sums:
+            sums[path], imported = _read_module(path, root)
+            waiting += imported
+    return hashlib.sha256(b"".join(sorted(sums.values()))).hexdigest()
+
+
+@cache
+def _read_module(path: Path, root: Path) -> tuple[bytes, list[Path]]:
+    """Its checksum, and the modules of the same package that it imports."""
+    text = path.read_bytes()
+    stems = [root.joinpath(*name.split(".")) for name in _names_imported(text)]
+    files = (file for stem in stems for file in (stem.with_suffix(".py"), stem / "__init__.py"))
+    package = root / path.relative_to(root).parts[0]
+    return hashlib.sha256(text).digest(), [f for f in files if f.is_relative_to(package) and f.is_file()]
+
+
+def _names_imported(text: bytes) -> Iterator[str]:
+    """All that may be modules. The project has no relative imports."""
+    for origin, names in _IMPORT.findall(text):
+        for name in re.findall(r"\w[\w.]*", names.decode()):
+            yield from (origin.decode(), f"{origin.decode()}.{name}") if origin else (name,)

@@ -1,0 +1,39 @@
+"""The one way in which a measured hot loop is compiled."""
+
+import contextlib
+from collections.abc import Callable
+from typing import Any, TypeVar, cast
+
+import numba
+
+from lanterncast.model.errors import UserError
+from lanterncast.system.cache import cache_folder
+from lanterncast.system.compiled_cache import CheckedCache
+
+F = TypeVar("F", bound=Callable[..., Any])
+
+
+def native(function: F) -> F:
+    """Compiles on first use, keeps the result on disk, and runs without the interpreter lock."""
+    return _compiled(function)
+
+
+def native_borrowing(function: F) -> F:
+    """The same for a loop that allocates nothing. It skips reference counting, which would dwarf its work."""
+    return _compiled(function, _nrt=False, forceinline=True)
+
+
+def _compiled(function: F, **options: Any) -> F:
+    """Numba raises if it can write neither beside the source nor in the home folder."""
+    with contextlib.suppress(RuntimeError):
+        return _cached(function, **options)
+    with contextlib.suppress(RuntimeError, UserError):
+        numba.config.CACHE_DIR = str(cache_folder() / "numba")  # type: ignore[attr-defined]
+        return _cached(function, **options)
+    return cast(F, numba.njit(nogil=True, **options)(function))
+
+
+def _cached(function: F, **options: Any) -> F:
+    compiled: Any = numba.njit(cache=True, nogil=True, **options)(function)
+    compiled._cache = CheckedCache(function)
+    return cast(F, compiled)

@@ -1,1 +1,0 @@
-"""All that stands in for a city: the air, the launcher, faults and simulation."""

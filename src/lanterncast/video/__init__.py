@@ -1,1 +1,0 @@
-"""Layered encoding, packets, reassembly and containers."""

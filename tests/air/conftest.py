@@ -1,0 +1,1 @@
+from tests.cluster.conftest import ladder, start  # noqa: F401

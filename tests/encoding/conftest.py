@@ -1,0 +1,1 @@
+from tests.sources.conftest import patient_inlets  # noqa: F401

@@ -1,0 +1,63 @@
+"""Pictures that libvpx gets plainly wrong unless it is helped (E5), and the level that is declared (E6)."""
+
+import re
+from contextlib import closing
+from importlib.resources import files
+
+import av
+import numpy as np
+import pytest
+
+from lanterncast.encoding.encoder import Encoder
+from lanterncast.encoding.layer import Job
+from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
+from lanterncast.stream.picture import PICTURES_PER_S
+from lanterncast.stream.sizes import picture_size
+from lanterncast.stream.slices import pack_base
+from tests.encoding.clips import decode, encode
+
+LEVELS = {"31": 36_864_000, "40": 83_558_400, "41": 160_432_128}
+"""The samples a second that each of VP9's levels allows."""
+
+
+def test_e5_flat_stripes_that_change_in_every_picture_have_no_wrong_block():
+    stripes = np.random.default_rng(1).choice(np.uint8([25, 230]), (10, 1, 16)).repeat(20, 2).repeat(180, 1)
+    frames = (av.VideoFrame.from_ndarray(grey, "gray").reformat(1280, 720, "yuv420p") for grey in stripes)
+    pictures = [np.ascontiguousarray(frame.to_ndarray()) for frame in frames]
+    with closing(Encoder(Radio(), DEFAULT_LAYERS)) as encoder:
+        coded = [encode(encoder, picture, tick, DEFAULT_LAYERS) for tick, picture in enumerate(pictures)]
+    for count in (2, 5):
+        seen = decode([[pack_base(0, [], base), *upper][:count] for base, *upper in coded])
+        for frame, picture in zip(seen, pictures, strict=True):
+            assert (np.abs(frame.to_ndarray().astype(int) - picture) > 100).mean() < 0.001
+
+
+def table(pitch):
+    """A grey cutting mat with a fine grid, and pink things at its far side."""
+    rgb = np.full((720, 1280, 3), 40, np.uint8)
+    rgb[::pitch], rgb[:, ::pitch] = 200, 200
+    rgb[:250, 100:420] = rgb[:130, 700:1000] = 240, 160, 160
+    frame = av.VideoFrame.from_ndarray(rgb, "rgb24").reformat(format="yuv420p")
+    return np.ascontiguousarray(frame.to_ndarray())
+
+
+@pytest.mark.parametrize(
+    ("drafted", "pitch"),
+    [
+        *((True, 21), (True, 45), (False, 21), (False, 29), (False, 37)),
+        pytest.param(False, 45, marks=pytest.mark.xfail(raises=AssertionError, reason="bug E5 is open")),
+    ],
+)
+def test_e5_the_base_does_not_tint_a_grey_table(drafted, pitch):
+    with closing(Encoder(Radio(), DEFAULT_LAYERS)) as encoder:
+        draft = encoder.draft(table(pitch), PICTURES_PER_S) if drafted else None
+        ladder = tuple(layer.slots for layer in DEFAULT_LAYERS)
+        base = encoder.encode(Job(table(pitch), True, PICTURES_PER_S, ladder, draft=draft))[0].result()
+    tint = np.abs(base.decoded[720:].reshape(2, 360, 640)[:, 200:].astype(int) - 128).sum(0).mean()
+    assert tint < 3
+
+
+def test_e6_the_level_that_the_page_declares_allows_a_picture_of_every_layer_in_each_tick():
+    script = (files("lanterncast.web") / "static/viewer-codecs.js").read_text()
+    (level,), (width, height) = re.findall(r"vp09\.00\.(\d\d)", script), picture_size(DEFAULT_LAYERS)
+    assert len(DEFAULT_LAYERS) * width * height * PICTURES_PER_S <= LEVELS[level]

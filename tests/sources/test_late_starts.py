@@ -1,0 +1,142 @@
+import os
+from contextlib import closing
+from itertools import count
+from pathlib import Path
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import av
+import pytest
+
+from lanterncast.sources.film import FileSource
+from lanterncast.sources.ingest import rtmp
+from lanterncast.sources.ingest.chunks import Kind, Message
+from lanterncast.stream.sizes import Size
+from tests.encoding.clips import write_video
+from tests.sources.test_feeds import ffmpeg, needs_ffmpeg
+
+
+def test_a_slow_camera_without_sound_is_opened_after_a_second_of_it():
+    """E27."""
+    caller, seconds = object.__new__(rtmp._Caller), count()
+    caller._socket = Mock()
+    caller._media = lambda: Message(Kind.VIDEO, b"picture", 1000 * next(seconds))
+    assert caller._opening().count(b"picture") == 2
+
+
+def levels_at(path, ticks):
+    with closing(FileSource(path, Size(160, 90))) as source:
+        return [int(source.moment(tick).picture[80, 150]) for tick in ticks]
+
+
+def piped(path):
+    """A copy as a recorder writes it to a pipe, so that it can state no length."""
+    copy = Path(path).with_stem("copy")
+    with (
+        av.open(path) as film,
+        copy.open("wb") as file,
+        av.open(SimpleNamespace(write=file.write, name=copy.name), "w") as out,
+    ):
+        streams = [out.add_stream_from_template(stream) for stream in film.streams]
+        for packet in (packet for packet in film.demux() if packet.size):
+            packet.stream = streams[packet.stream.index]
+            out.mux(packet)
+    return str(copy)
+
+
+@pytest.mark.parametrize("sound_from_s", [None, 0])
+@pytest.mark.parametrize("kind", ["mp4", "ts", "piped.mkv", "piped.flv"])
+def test_a_film_that_is_joined_late_shows_what_it_would_have(tmp_path, kind, sound_from_s):
+    """E26. Its keyframes are at ticks 0 and 45 of each lap."""
+    groups = {"gop_size": 45, "options": {"sc_threshold": "0"}}
+    path = write_video(tmp_path / f"film.{kind}", seconds=2, sound_from_s=sound_from_s, **groups)
+    if kind.startswith("piped"):
+        path = piped(path)
+    steady = levels_at(path, range(300))
+    for tick in (2, 20, 44, 45, 55, 80, 280):
+        assert levels_at(path, [tick]) == pytest.approx([steady[tick]], abs=4), tick
+
+
+def test_a_film_without_timestamps_that_is_joined_late_shows_what_it_would_have(tmp_path):
+    """E26. Pictures are stored out of order, so it may be up to two away."""
+    path = write_video(tmp_path / "film.h264", seconds=2)
+    assert levels_at(path, [140]) == pytest.approx(levels_at(path, range(141))[-1:], abs=7)
+
+
+def assert_joins_anywhere(path, ticks):
+    steady = levels_at(path, range(max(ticks) + 1))
+    assert [levels_at(path, [tick])[0] for tick in ticks] == pytest.approx(
+        [steady[at] for at in ticks], abs=7
+    )
+
+
+@needs_ffmpeg
+def test_a_film_that_misstates_its_length_shows_what_it_would_have(tmp_path):
+    """E40."""
+    film, path = write_video(tmp_path / "film.mp4", seconds=2), str(tmp_path / "film.mkv")
+    ffmpeg("-i", film, "-c copy -output_ts_offset 500", path)
+    assert_joins_anywhere(path, [20, 100, 280])
+
+
+@needs_ffmpeg
+@pytest.mark.parametrize("sound_from_s", [None, 0])
+@pytest.mark.parametrize("offsets_s", [(0, 0, 0), (0, 4000, 9000), (900, 0, 50)], ids=str)
+def test_recordings_that_are_joined_end_to_end_show_what_they_would_have(tmp_path, offsets_s, sound_from_s):
+    """E40."""
+    with (path := tmp_path / "joined.ts").open("wb") as joined:
+        for at, (seconds, offset_s) in enumerate(zip((2, 1.5, 1), offsets_s, strict=True)):
+            film = write_video(tmp_path / f"{at}.mp4", seconds=seconds, sound_from_s=sound_from_s)
+            ffmpeg("-i", film, f"-c copy -output_ts_offset {offset_s}", part := tmp_path / f"{at}.ts")
+            joined.write(part.read_bytes())
+    assert_joins_anywhere(str(path), [20, 50, 75, 95, 120, 150, 220, 255, 430])
+
+
+@needs_ffmpeg
+@pytest.mark.parametrize("kind", ["mp4", "mkv", "flv"])
+def test_a_film_that_was_cut_short_shows_what_it_would_have(tmp_path, kind):
+    """E40."""
+    film, path = write_video(tmp_path / "whole.mp4", seconds=2), tmp_path / f"film.{kind}"
+    ffmpeg("-i", film, "-vf noise=alls=9:allf=t -c:v libx264 -bf 0 -g 10 -movflags faststart", path)
+    os.truncate(path, path.stat().st_size * 2 // 3)
+    assert_joins_anywhere(str(path), [20, 55, 100, 290])
+
+
+@needs_ffmpeg
+@pytest.mark.parametrize("kind", ["mp4", "ts"])
+@pytest.mark.parametrize("sound_s", [4, 40])
+def test_a_film_that_is_joined_after_its_last_picture_holds_it(tmp_path, kind, sound_s):
+    """E41."""
+    film, path = write_video(tmp_path / "short.mp4"), str(tmp_path / f"film.{kind}")
+    ffmpeg("-i", film, f"-f lavfi -i sine=d={sound_s} -c:v copy", path)
+    assert levels_at(path, [75]) == pytest.approx(levels_at(path, range(30))[-1:], abs=20)
+
+
+@needs_ffmpeg
+def test_a_film_that_is_joined_between_two_slides_shows_the_first(tmp_path):
+    """E41."""
+    film, path = write_video(tmp_path / "film.mp4", seconds=2), str(tmp_path / "slides.mkv")
+    ffmpeg("-i", film, "-vf select=not(between(n\\,5\\,50)) -fps_mode vfr", path)
+    assert_joins_anywhere(path, [20, 45, 55])
+
+
+@pytest.fixture
+def long_and_joined(tmp_path, monkeypatch):
+    monkeypatch.setattr("lanterncast.sources.splices.LONGEST_READ_S", 0.1, raising=False)
+    parts = [
+        Path(write_video(tmp_path / f"{seconds}.ts", seconds=seconds)).read_bytes() for seconds in (2, 1)
+    ]
+    (path := tmp_path / "joined.ts").write_bytes(b"".join(parts))
+    return str(path)
+
+
+def test_e53_long_recordings_that_are_joined_are_not_read_through_first(long_and_joined, monkeypatch):
+    monkeypatch.setattr(
+        "lanterncast.sources.seeking.on_one_clock", read_through := Mock(side_effect=ValueError)
+    )
+    levels_at(long_and_joined, [20])
+    assert not read_through.called
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="bug E40 is open for long films")
+def test_long_recordings_that_are_joined_show_what_they_would_have(long_and_joined):
+    assert_joins_anywhere(long_and_joined, [45, 75, 130])

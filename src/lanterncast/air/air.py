@@ -20,7 +20,7 @@ from lanterncast.mac import state
 from lanterncast.mac.fields import ENVELOPE_BYTES
 from lanterncast.mac.inboxes import list_wakes, new_inboxes, note_naps, start_listening, write_inboxes
 from lanterncast.mac.orders import make_batch, take_batch
-from lanterncast.model.mesh import Link, Mesh
+from lanterncast.model.mesh import Link, Mesh, Way
 
 
 class Air:
@@ -44,8 +44,8 @@ class Air:
         self._scratch: dict[np.dtype[Any], NDArray[Any]] = {}
         self._sent: NDArray[np.void] = np.empty(0, SENT)
         self._lost: NDArray[np.void] = np.empty(0, LOST)
-        for ends, rate in mesh.link_loss:
-            self.set_loss(rate, [ends])
+        for way, rate in mesh.way_loss.items():
+            self.set_loss(rate, ways=[way])
 
     def wakes(self, extra_frames: int = 0) -> Iterator[tuple[int, memoryview]]:
         """The owned relays that must think now. An inbox lasts until the next call.
@@ -135,8 +135,12 @@ class Air:
     def set_cut(self, links: Iterable[Link], cut: bool) -> None:
         self._channel.edges["cut"][0, self._edges(links)] = cut
 
-    def set_loss(self, rate: float, links: Iterable[Link] | None = None, burst_ms: float = 0) -> None:
-        edges, chosen = self._channel.edges[0], slice(None) if links is None else self._edges(links)
+    def set_loss(
+        self, rate: float, links: Iterable[Link] | None = None, burst_ms: float = 0, ways: Sequence[Way] = ()
+    ) -> None:
+        """With `ways`, only in those directions."""
+        chosen = self._edges(ways)[::2] if ways else slice(None) if links is None else self._edges(links)
+        edges = self._channel.edges[0]
         edges["loss"][chosen], edges["burst_ns"][chosen] = rate, round(burst_ms * 1e6)
 
     def snapshot(self) -> bytes:

@@ -5,7 +5,7 @@ from typing import Literal
 from msgspec import Struct
 
 from lanterncast.air.portions import Portion
-from lanterncast.model.mesh import Link
+from lanterncast.model.mesh import Link, Way
 from lanterncast.net.ticks import Pictures
 
 CONDUCTOR = "conductor"
@@ -32,6 +32,7 @@ class Loss(_Message, frozen=True):
     rate: float
     links: tuple[Link, ...] | None
     burst_ms: float = 0
+    ways: tuple[Way, ...] = ()
 
 
 Command = Switch | Cut | Loss

@@ -121,5 +121,5 @@ class Replica:
                 self.switched(command)
             case messages.Cut(links, cut):
                 self.air.set_cut(links, cut)
-            case messages.Loss(rate, links, burst_ms):
-                self.air.set_loss(rate, links, burst_ms)
+            case messages.Loss(rate, links, burst_ms, ways):
+                self.air.set_loss(rate, links, burst_ms, ways)

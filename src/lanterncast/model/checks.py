@@ -26,7 +26,7 @@ def check_mesh(mesh: Mesh) -> None:
         again = parse_mesh(mesh_json(mesh).decode(), where)
         same = list(mesh.links) == list(again.links) and list(mesh.access_points) == list(again.access_points)
         same = same and {pair: loss for pair, loss in mesh.link_loss if loss} == dict(again.link_loss)
-        hash(mesh.link_loss)
+        hash((mesh.link_loss, mesh.lesser_loss))
     except (AttributeError, IndexError, TypeError, ValueError) as error:
         raise UserError(
             f"{where} names a relay that it lacks, or has a part of the wrong type: {error}"

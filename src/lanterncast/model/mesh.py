@@ -6,8 +6,8 @@ In memory a relay is its position in the mesh file; ids appear only in files and
 import hashlib
 import math
 from collections import Counter, deque
-from collections.abc import Container, Iterable, Sequence
-from dataclasses import dataclass
+from collections.abc import Container, Iterable, Mapping, Sequence
+from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import chain
 from pathlib import Path
@@ -32,7 +32,8 @@ ROUNDING_MBPS = 0.001
 
 Link = tuple[int, int]
 """Two relays, the lower first."""
-
+Way = tuple[int, int]
+"""One direction of a link: its sender, and then its hearer."""
 
 Losses = tuple[tuple[Link, float], ...]
 """The share of packets lost on each link that loses any, sorted by link."""
@@ -107,7 +108,28 @@ class Mesh:
     access_points: tuple[AccessPoint, ...]
     origin: Origin | None = None
     link_loss: Losses = ()
-    """From launch."""
+    """From launch, in each link's worse direction."""
+    lesser_loss: tuple[tuple[Way, float], ...] = ()
+    """The other direction, of each link whose two differ."""
+    listed_backward: frozenset[Link] = frozenset()
+    """The links that the file lists with the higher relay first."""
+
+    @cached_property
+    def way_loss(self) -> dict[Way, float]:
+        """From launch, in each direction that loses anything."""
+        lesser = dict(self.lesser_loss)
+        both = ((way, loss) for ends, loss in self.link_loss for way in (ends, ends[::-1]))
+        return {way: least for way, loss in both if (least := min(loss, lesser.get(way, loss)))}
+
+    def with_way_loss(self, losses: Mapping[Way, float]) -> "Mesh":
+        """The same mesh with these losses. A direction that is not named loses nothing."""
+        worse = {link(a, b): max(loss, losses.get((b, a), 0)) for (a, b), loss in losses.items() if loss}
+        both = ((way, loss) for ends, loss in worse.items() for way in (ends, ends[::-1]))
+        lesser = ((way, own) for way, loss in both if (own := losses.get(way, 0.0)) < loss)
+        return replace(self, link_loss=tuple(sorted(worse.items())), lesser_loss=tuple(sorted(lesser)))
+
+    def as_listed(self, ends: Link) -> Way:
+        return ends[::-1] if ends in self.listed_backward else ends
 
     @cached_property
     def whole_ladder(self) -> tuple[int, ...]:
@@ -178,7 +200,7 @@ class Mesh:
     @cached_property
     def digest(self) -> str:
         """Equal for two meshes exactly when machines that hold them can run together."""
-        whole = (self.fingerprint, self.access_points, sorted(self.link_loss))
+        whole = (self.fingerprint, self.access_points, sorted(self.link_loss), *self.lesser_loss)
         return hashlib.sha256(msgspec.msgpack.encode(whole)).hexdigest()[:16]
 
     def links_at(self, relays: Iterable[int]) -> frozenset[Link]:
@@ -218,6 +240,17 @@ class _AccessPointEntry(Struct):
     asks: int
 
 
+_Share = Annotated[float, Meta(ge=0, le=1)]
+
+
+class _LossEntry(Struct, array_like=True, forbid_unknown_fields=True):
+    first: str
+    second: str
+    loss: _Share
+    back: _Share | None = None
+    """From the second relay to the first, if that differs."""
+
+
 class _MeshFile(Struct, kw_only=True, omit_defaults=True):
     name: str = ""
     origin: Origin | None = None
@@ -225,7 +258,7 @@ class _MeshFile(Struct, kw_only=True, omit_defaults=True):
     layers: Annotated[list[Layer], Meta(min_length=1, max_length=MAX_LAYERS)]
     relays: Annotated[list[Site], Meta(min_length=1, max_length=MAX_RELAYS)]
     links: list[tuple[str, str]]
-    link_loss: list[tuple[str, str, Annotated[float, Meta(ge=0, le=1)]]] = []
+    link_loss: list[_LossEntry] = []
     access_points: list[_AccessPointEntry]
 
 
@@ -239,29 +272,39 @@ def parse_mesh(text: str, where: Path | str = "mesh", *, recorded: bool = False)
     for problem in chain(_problems(file), () if recorded else _false_rates(file.radio, file.layers)):
         raise UserError(f"{where}: {problem}")
     index = {site.id: relay for relay, site in enumerate(file.relays)}
-    losses = {link(index[a], index[b]): rate for a, b, rate in file.link_loss}
+    losses: dict[Way, float] = {}
+    for entry in file.link_loss:
+        a, b = index[entry.first], index[entry.second]
+        losses[a, b], losses[b, a] = entry.loss, entry.loss if entry.back is None else entry.back
+    listed: dict[Link, Way] = {}
+    for way in ((index[a], index[b]) for a, b in file.links):
+        listed.setdefault(link(*way), way)
     return Mesh(
         name=file.name or Path(where).stem,
         radio=file.radio,
         layers=tuple(file.layers),
         relays=tuple(file.relays),
-        links=tuple(dict.fromkeys(link(index[a], index[b]) for a, b in file.links)),
+        links=tuple(listed),
         access_points=tuple(AccessPoint(p.id, index[p.relay], p.asks) for p in file.access_points),
         origin=file.origin,
-        link_loss=tuple(sorted(item for item in losses.items() if item[1])),
-    )
+        listed_backward=frozenset(ends for ends, way in listed.items() if way != ends),
+    ).with_way_loss(losses)
 
 
 def mesh_json(mesh: Mesh) -> bytes:
     ids = [site.id for site in mesh.relays]
+    losses: list[Any] = []
+    for (a, b), _ in mesh.link_loss:
+        there, back = mesh.way_loss.get((a, b), 0), mesh.way_loss.get((b, a), 0)
+        losses.append((ids[a], ids[b], there) if there == back else (ids[a], ids[b], there, back))
     file = _MeshFile(
         name=mesh.name,
         origin=mesh.origin,
         radio=mesh.radio,
         layers=list(mesh.layers),
         relays=list(mesh.relays),
-        links=[(ids[a], ids[b]) for a, b in mesh.links],
-        link_loss=[(ids[a], ids[b], rate) for (a, b), rate in mesh.link_loss],
+        links=[(ids[a], ids[b]) for a, b in map(mesh.as_listed, mesh.links)],
+        link_loss=losses,
         access_points=[_AccessPointEntry(p.id, ids[p.relay], p.asks) for p in mesh.access_points],
     )
     return msgspec.json.encode(file) + b"\n"
@@ -300,7 +343,7 @@ def _problems(file: _MeshFile) -> Iterable[str]:
             yield f"a link joins relay {a!r} to itself"
         yield from (f"link {a!r} to {b!r} names unknown relay {end!r}" for end in (a, b) if end not in ids)
     linked = set(file.links)
-    for a, b, _ in file.link_loss:
+    for a, b in ((entry.first, entry.second) for entry in file.link_loss):
         if (a, b) not in linked and (b, a) not in linked:
             yield f"link_loss names {a!r} to {b!r}, which is not in links"
     for point in file.access_points:

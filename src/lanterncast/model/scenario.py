@@ -36,7 +36,7 @@ FIELDS: dict[Verb, tuple[str, ...]] = {
     "mend": ("links", "cables"),
     "isolate": _NODES[1:],
     "rejoin": _NODES[1:],
-    "loss": ("rate", "burst_ms", "links"),
+    "loss": ("rate", "burst_ms", "links", "one_way"),
     "hand_over": (),
 }
 """What each verb takes."""
@@ -65,6 +65,8 @@ class Event(Struct, frozen=True, omit_defaults=True):
     """Which of two, if `head_end` alone does not say."""
     cables: tuple[tuple[int, int | str] | str, ...] | None = None
     """Each joins a head-end to a gateway, or to the other head-end."""
+    one_way: bool = False
+    """The loss is only from each link's first relay to its second."""
 
 
 class Scenario(Struct, frozen=True):

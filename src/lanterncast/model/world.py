@@ -10,12 +10,14 @@ from typing import NamedTuple, TypeVar
 
 from msgspec import Struct
 
-from lanterncast.model.mesh import Link, Mesh, link
+from lanterncast.model.mesh import Link, Mesh, Way, link
 from lanterncast.model.plan import Plan, relays_below
 from lanterncast.model.scenario import FIELDS, Disk, Event, Verb
 
 USABLE_LOSS = 0.2
-"""The most that a link may lose and still count toward reachability."""
+"""The most that a link may lose and still count toward reachability, in each direction."""
+WEAK_LOSS = 0.6
+"""The most that a link which is not usable may lose and still be weak, in each direction."""
 
 T = TypeVar("T")
 
@@ -71,6 +73,8 @@ class Action(Struct, frozen=True):
     burst_ms: float = 0
     misconfigured: bool = False
     cables: tuple[Cable, ...] = ()
+    ways: tuple[Way, ...] = ()
+    """For `loss` one way, the directions of `links` that it acts on."""
 
     @property
     def head_end(self) -> bool:
@@ -81,7 +85,8 @@ class Action(Struct, frozen=True):
         if self.do == "viewers":
             return Event(self.at, self.do, ap=mesh.access_points[self.access_point].id, counts=self.counts)
         takes, sites = FIELDS[self.do], mesh.relays
-        links = None if self.links is None else tuple((sites[a].id, sites[b].id) for a, b in self.links)
+        pairs = self.ways or self.links
+        links = None if pairs is None else tuple((sites[a].id, sites[b].id) for a, b in pairs)
         return Event(
             self.at,
             self.do,
@@ -95,6 +100,7 @@ class Action(Struct, frozen=True):
             misconfigured=self.misconfigured,
             head_ends=self.head_ends or None,
             cables=tuple((a, 1 if b is None else sites[b].id) for a, b in self.cables) or None,
+            one_way=bool(self.ways),
         )
 
     def in_words(self, mesh: Mesh, head_ends: int = 1) -> str:
@@ -106,7 +112,7 @@ class Action(Struct, frozen=True):
         links = (
             ["every link"]
             if self.links is None
-            else [f"{sites[a].id} to {sites[b].id}" for a, b in self.links]
+            else [f"{sites[a].id} to {sites[b].id}" for a, b in self.ways or self.links]
         )
         names = [
             *(relays if len(relays) <= 3 else [f"{len(relays)} relays"]),
@@ -119,7 +125,7 @@ class Action(Struct, frozen=True):
             ),
         ]
         verb = f"loss of {self.rate * 100:g}% on" if self.do == "loss" else self.do
-        return f"{verb} {', '.join(names) or 'nothing'}"
+        return f"{'one-way ' * bool(self.ways)}{verb} {', '.join(names) or 'nothing'}"
 
 
 def asks_of(counts: Sequence[int], default: int) -> int:
@@ -143,9 +149,12 @@ class World:
         """Relays that run with a wrong site configuration. They count as down."""
         self.cut: set[Link] = set()
         self.loss: dict[Link, float] = dict(mesh.link_loss)
-        """The rate on each link that loses anything."""
+        """The rate on each link that loses anything, in its worse direction."""
         self.bursts: dict[Link, float] = {}
-        """The `burst_ms` of each of those that loses in bursts."""
+        """The longer `burst_ms` of each of those that loses in bursts."""
+        self.way_loss: dict[Way, float] = dict(mesh.way_loss)
+        self.way_bursts: dict[Way, float] = {}
+        """Both are the same for each direction."""
         self.blocked: frozenset[Link] = frozenset()
         """Links in the middle of bursts so long that they count as cut. Only a record can tell."""
         self.viewers: dict[int, tuple[int, ...]] = {}
@@ -171,10 +180,18 @@ class World:
             return Action(event.do, event.at, point, self._fit(event.counts or ()))
         relays = self._relays(event.relays or (), plan)
         controllers = self._controllers(event.controllers or (), leader)
-        links, head_ends = self._links(event.links or (), plan), self._head_ends(event, active)
+        everywhere = ("all",) if event.one_way else ()
+        ways = self._ways(everywhere if event.links is None else event.links, plan)
+        links, head_ends = tuple(dict.fromkeys(link(*way) for way in ways)), self._head_ends(event, active)
         if event.do == "loss":
-            where = None if event.links is None else links
-            return Action(event.do, event.at, links=where, rate=event.rate or 0, burst_ms=event.burst_ms)
+            return Action(
+                event.do,
+                event.at,
+                links=None if event.links is None and not event.one_way else links,
+                rate=event.rate or 0,
+                burst_ms=event.burst_ms,
+                ways=ways if event.one_way else (),
+            )
         if event.do in ("cut", "mend"):
             changed = tuple(ends for ends in links if (ends in self.cut) == (event.do == "mend"))
             named = self._cables(event.cables or ())
@@ -210,10 +227,9 @@ class World:
                 self.cut.difference_update(links)
                 self.cut_cables.difference_update(action.cables)
             case "loss":
-                rates = self.loss | dict.fromkeys(links, action.rate)
-                self.loss = {ends: rate for ends, rate in rates.items() if rate > 0}
-                lengths = self.bursts | dict.fromkeys(links, action.burst_ms)
-                self.bursts = {ends: ms for ends, ms in lengths.items() if ms and ends in self.loss}
+                ways = action.ways or [way for ends in links for way in (ends, ends[::-1])]
+                self.loss = _set(self.way_loss, self.loss, ways, action.rate)
+                self.bursts = _set(self.way_bursts, self.bursts, ways, action.rate and action.burst_ms)
             case "isolate":
                 self.isolated.update(action.controllers)
                 self.isolated_head_ends.update(action.head_ends)
@@ -260,6 +276,15 @@ class World:
 
     def unusable_links(self) -> set[Link]:
         return self.cut | self.blocked | {ends for ends, rate in self.loss.items() if rate > self.usable_loss}
+
+    def weak_links(self) -> set[Link]:
+        weak = {ends for ends, rate in self.loss.items() if self.usable_loss < rate <= WEAK_LOSS}
+        return weak - self.cut - self.blocked
+
+    def weakly_reached(self) -> frozenset[int]:
+        """The relays that would be reachable if weak links were usable, and are not."""
+        joined = self._joined(self.unusable_links() - self.weak_links(), self.down_relays())
+        return frozenset(joined) - self.reachable()
 
     def reachable(self) -> frozenset[int]:
         """The relays whose access points are reachable."""
@@ -341,14 +366,15 @@ class World:
             return tuple(range(len(self.relays)))
         return _with_next(found, self._busiest(plan), words.count("busiest"))
 
-    def _links(self, names: Sequence[tuple[str, str] | str], plan: Plan | None) -> tuple[Link, ...]:
+    def _ways(self, names: Sequence[tuple[str, str] | str], plan: Plan | None) -> tuple[Way, ...]:
+        """Links, each in the direction in which it is named. The busiest runs from the parent."""
         if "all" in names:
-            return self.mesh.links
+            return tuple(map(self.mesh.as_listed, self.mesh.links))
         index = self.mesh.relay_index
-        found = [link(index[ends[0]], index[ends[1]]) for ends in names if not isinstance(ends, str)]
+        found = [(index[ends[0]], index[ends[1]]) for ends in names if not isinstance(ends, str)]
         parents = ((relay, plan.rows[relay].parent) for relay in self._busiest(plan) if plan)
-        uplinks = (link(relay, parent) for relay, parent in parents if parent is not None)
-        return _with_next(found, uplinks, names.count("busiest"))
+        feeds = ((parent, r) for r, parent in parents if parent is not None and (r, parent) not in found)
+        return _with_next(found, feeds, names.count("busiest"))
 
     def _controllers(self, names: Sequence[int | str], leader: int | None) -> tuple[int, ...]:
         if "all" in names:
@@ -367,6 +393,21 @@ class World:
             for relay in sorted(range(len(below)), key=lambda relay: -below[relay]):
                 if self.relays[relay] is State.LIVE and not self.mesh.relays[relay].gateway:
                     yield relay
+
+
+def _set(
+    each: dict[Way, float], worse: dict[Link, float], ways: Iterable[Way], value: float
+) -> dict[Link, float]:
+    """Changes `each` in place. Returns a new `worse`, since others keep the old one. Neither holds a 0."""
+    worse = dict(worse)
+    for a, b in ways:
+        each[a, b] = value
+        worse[link(a, b)] = max(value, each.get((b, a), 0))
+        if not value:
+            del each[a, b]
+        if not worse[link(a, b)]:
+            del worse[link(a, b)]
+    return worse
 
 
 def _with_next(found: list[T], candidates: Iterable[T], count: int) -> tuple[T, ...]:

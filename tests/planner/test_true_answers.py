@@ -127,7 +127,7 @@ def test_the_mean_rate_is_never_below_the_lowest(command):
     mesh = replace(mesh, access_points=tuple(AccessPoint(p.id, p.relay, 1) for p in mesh.access_points))
     assert "mean rate 6 Mbps" in command(mesh, *PLAN)
     lines = [" ".join(line.split()) for line in command(mesh, *EXPLAIN).splitlines()]
-    assert {"Lowest rate 6 Mbps", "Mean rate 6 Mbps"} <= set(lines)
+    assert {"Lowest rate 6 Mbps, which leaves out no access point", "Mean rate 6 Mbps"} <= set(lines)
 
 
 def test_layers_of_thousands_of_slots_are_not_tried_a_slot_at_a_time(command, monkeypatch):
@@ -147,3 +147,13 @@ def test_layers_of_thousands_of_slots_are_not_tried_a_slot_at_a_time(command, mo
     layers = tuple(Layer(0.4 + 1000 * k, 4096 if k else 1) for k in range(14))
     mesh = replace(street(4, slots=120), layers=layers)
     assert "proven best" in command(mesh, *PLAN)
+
+
+def test_every_lowest_rate_and_floor_says_in_its_own_line_how_many_it_leaves_out(command):
+    """W78."""
+    mesh = street(5, losses=[((1, 2), 0.4)])
+    said = command(mesh, *PLAN).splitlines() + command(mesh, *EXPLAIN).splitlines()
+    stated = [line for line in said if line.startswith(("6 Mbps", "floor 5", "Lowest rate", "Floor"))]
+    assert len(stated) == 4 and all("leaves out 3 of 5 access points" in line for line in stated)
+    assert any(line.startswith("r0 (gateway)") and "0 Mbps, which leaves out 5 of 5" in line for line in said)
+    assert json.loads(command(mesh, *PLAN, "--json"))["access_points_left_out"] == 3

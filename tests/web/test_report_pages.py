@@ -128,4 +128,5 @@ def test_explain_never_shows_a_mean_rate_below_the_lowest(files, capsys):
         (files / "plan.json").write_bytes(plan_json(plan, city()))
         assert main(["explain", "mesh.json", "plan.json", "--no-gateway"]) == 0
         lines = [" ".join(line.split()) for line in capsys.readouterr().out.splitlines()]
-        assert {f"Lowest rate {lowest} Mbps", f"Mean rate {mean} Mbps"} <= set(lines)
+        assert f"Mean rate {mean} Mbps" in lines
+        assert f"Lowest rate {lowest} Mbps, which leaves out no access point" in lines

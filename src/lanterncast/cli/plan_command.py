@@ -12,7 +12,7 @@ from lanterncast.controller.recovery import longest_recovery_s
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh, load_mesh
 from lanterncast.model.plan import Conditions, Plan, plan_json
-from lanterncast.model.score import Score, control_share, mean_rate_mbps, reachable
+from lanterncast.model.score import Score, control_share, left_out_words, mean_rate_mbps, reachable
 from lanterncast.model.world import USABLE_LOSS
 from lanterncast.planner.best_plan import best_plan
 from lanterncast.planner.bound.floor import Bound, floor_bound
@@ -99,14 +99,15 @@ def _as_text(mesh: Mesh, plan: Plan, result: Score, bound: Bound, out: Path) -> 
     verdict = "proven best" if bound.mbps <= result.floor_mbps else f"at most {bound.mbps:g}"
     seconds = longest_recovery_s(mesh, plan)
     recovery = f"worst recovery of the base layer: {seconds:g} s, if everything reboots"
+    left_out = left_out_words(mesh, result)
     lines = [
-        f"{result.floor_mbps:g} Mbps, {verdict}: each of {result.access_points} access points gets that, "
-        "or all that it asks for"
+        f"{result.floor_mbps:g} Mbps, {verdict}, which {left_out}: "
+        f"each of {result.access_points} access points gets that, or all that it asks for"
         if result.access_points
-        else "0 Mbps: no access point has a usable path to a gateway",
+        else f"0 Mbps: no access point has a usable path to a gateway, so that {left_out}",
         *([bound.reason] if bound.relays else []),
         f"ladder {list(result.ladder)}: {thinning(mesh, result.ladder)}",
-        f"floor {result.floor} in whole layers; short by layer {list(result.short)}; "
+        f"floor {result.floor} in whole layers, which {left_out}; short by layer {list(result.short)}; "
         f"mean rate {mean_rate_mbps(mesh, result):g} Mbps",
         f"{result.senders} of {len(mesh.relays)} relays send; tree depth {result.depth}; "
         f"base wraps {result.base_wraps}",
@@ -135,6 +136,7 @@ def _as_json(mesh: Mesh, plan: Plan, result: Score, bound: Bound) -> str:
     return json.dumps(
         {name: value for name, value in structs.asdict(result).items() if name != "rank"}
         | {
+            "access_points_left_out": len(mesh.access_points) - result.access_points,
             "cycle_frames": plan.cycle_frames,
             "control_share": control_share(mesh, plan),
             "relays_without_path": no_path[0],

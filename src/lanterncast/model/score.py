@@ -5,6 +5,7 @@ from collections.abc import Container, Iterable, Iterator
 
 from msgspec import Struct
 
+from lanterncast.model.left_out import leaves_out
 from lanterncast.model.mesh import Link, Mesh, link
 from lanterncast.model.plan import FORWARD_SLOTS, Conditions, Ladder, Plan, Row, ladder_of, whole_layers
 from lanterncast.model.world import USABLE_LOSS
@@ -124,6 +125,11 @@ def mean_rate_mbps(mesh: Mesh, scored: Score) -> float:
     top = mesh.layers[-1].mbps
     lacking = sum((top + negated) * count for negated, count in scored.rank[0])
     return round(top - lacking / scored.access_points, 3) if scored.access_points else 0.0
+
+
+def left_out_words(mesh: Mesh, scored: Score) -> str:
+    """What must be said in the same sentence as its lowest rate or its floor."""
+    return leaves_out(len(mesh.access_points) - scored.access_points, len(mesh.access_points))
 
 
 def tree_links(mesh: Mesh, plan: Plan, down_links: Container[Link] = ()) -> Iterator[tuple[int, int]]:

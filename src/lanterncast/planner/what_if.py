@@ -39,6 +39,8 @@ class Loss(Struct, frozen=True):
     """After that repair, among those that still have a path."""
     mbps_after: float
     """The lowest rate then."""
+    left_out_after: int
+    """The access points with no path then, which those two do not count."""
 
 
 class Prospect(Struct, frozen=True):
@@ -104,6 +106,7 @@ def worst_losses(mesh: Mesh, plan: Plan, count: int, *, whole_layers: bool = Fal
                 rows_changed=sum(new != old for new, old in zip(repaired.rows, plan.rows, strict=True)),
                 floor_after=after.floor,
                 mbps_after=after.floor_mbps,
+                left_out_after=len(mesh.access_points) - after.access_points,
             )
         )
     return losses

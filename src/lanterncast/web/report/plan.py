@@ -6,9 +6,10 @@ from typing import NamedTuple
 import numpy as np
 
 from lanterncast.controller.recovery import longest_recovery_s, recovery_warning
+from lanterncast.model.left_out import leaves_out
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions, Ladder, Plan
-from lanterncast.model.score import control_share, mean_rate_mbps, reachable
+from lanterncast.model.score import control_share, left_out_words, mean_rate_mbps, reachable
 from lanterncast.planner.time_reach import guard_warning
 from lanterncast.planner.what_if import Loss, Prospect, layers_under_loss, most_cut_off, score_under_loss
 from lanterncast.web.report.charts import Chart
@@ -58,11 +59,11 @@ def warnings(mesh: Mesh, plan: Plan) -> list[str]:
 def plan_figures(mesh: Mesh, plan: Plan) -> list[tuple[str, str]]:
     scored = score_under_loss(mesh, plan)
     standbys = sum(len(row.slots) == 1 for row in plan.rows)
-    no_path = len(mesh.access_points) - scored.access_points
+    no_path, left_out = len(mesh.access_points) - scored.access_points, left_out_words(mesh, scored)
     return [
-        ("Lowest rate", f"{scored.floor_mbps:g} Mbps"),
+        ("Lowest rate", f"{scored.floor_mbps:g} Mbps, which {left_out}"),
         ("Layers", thinning(mesh, scored.ladder)),
-        ("Floor", counted(scored.floor, "whole layer")),
+        ("Floor", f"{counted(scored.floor, 'whole layer')}, which {left_out}"),
         ("Short of each layer", " / ".join(map(str, scored.short))),
         ("Mean rate", f"{mean_rate_mbps(mesh, scored):g} Mbps"),
         ("Layers sent", f"{scored.mean_mbps:g} Mbps on average; none gets more than it asks for"),
@@ -79,6 +80,7 @@ def plan_figures(mesh: Mesh, plan: Plan) -> list[tuple[str, str]]:
 
 
 def answers(mesh: Mesh, plan: Plan, losses: list[Loss], prospects: list[Prospect]) -> Iterator[Answer]:
+    everyone = len(mesh.access_points)
     yield Answer(
         "The relays whose loss would hurt most",
         "Other relays' access points are cut off, with no path left, or else dark or on fewer layers until"
@@ -91,7 +93,10 @@ def answers(mesh: Mesh, plan: Plan, losses: list[Loss], prospects: list[Prospect
             (
                 loss.relay + " (gateway)" * mesh.relays[mesh.relay_index[loss.relay]].gateway,
                 *(loss.cut_off, loss.dark, loss.reduced, loss.lost_mbps),
-                *(loss.rows_changed, f"{loss.mbps_after:g} Mbps"),
+                *(
+                    loss.rows_changed,
+                    f"{loss.mbps_after:g} Mbps, which {leaves_out(loss.left_out_after, everyone)}",
+                ),
             )
             for loss in losses
         ],
@@ -107,7 +112,7 @@ def answers(mesh: Mesh, plan: Plan, losses: list[Loss], prospects: list[Prospect
             [
                 (
                     name,
-                    f"{s.floor_mbps:g} Mbps",
+                    f"{s.floor_mbps:g} Mbps, which {left_out_words(mesh, s)}",
                     f"{mean_rate_mbps(mesh, s):g} Mbps",
                     s.access_points,
                     s.depth,

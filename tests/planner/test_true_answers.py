@@ -106,19 +106,18 @@ def test_the_worst_recovery_allows_for_the_long_way_round(command):
     assert found["worst_recovery_s"] == pytest.approx(warned_s, abs=0.11)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug Q6 is open in part")
 def test_no_reserve_on_the_command_line_finds_no_higher_rate(command):
-    """Q6: it also frees relays with no access point from the base layer, and so is another search."""
+    """Q6: it was another search, since it let relays with no access point go without the base layer."""
     mesh, options = generate_city(150, 8, "grid"), [*PLAN, "--steps", "150", "--seed", "3", "--json"]
     usual, bare = (json.loads(command(mesh, *options, *more)) for more in ([], ["--no-reserve"]))
     assert usual["floor_mbps"] >= bare["floor_mbps"]
 
 
-def test_the_base_layer_for_a_relay_with_no_access_point_can_cost_a_slot(command):
-    """Q6: no plan that lights r2 can match this one. Control takes one slot of 16, and five layers 15."""
+def test_no_reserve_names_no_rate_that_a_cluster_could_not_run(command):
+    """Q6: control takes one slot of 16 and five layers 15, and a cluster must also light r2."""
     mesh, options = street(3, watched=[1], slots=16), [*PLAN, "--json"]
     usual, bare = (json.loads(command(mesh, *options, *more)) for more in ([], ["--no-reserve"]))
-    assert (usual["floor_mbps"], bare["floor_mbps"]) == (5.6, 6)
+    assert usual["floor_mbps"] == bare["floor_mbps"] == 5.6
 
 
 def test_the_mean_rate_is_never_below_the_lowest(command):

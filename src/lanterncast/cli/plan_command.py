@@ -74,7 +74,6 @@ def run(args: argparse.Namespace) -> int:
                 seed=args.seed,
                 reserve=not args.no_reserve,
                 method=args.method,
-                base_for_all=not args.no_reserve,
                 whole_layers=args.whole_layers,
                 ordered=not args.unordered,
                 progress=lambda spent, mbps: bar.update(

@@ -10,6 +10,7 @@ import socket
 import msgspec
 from msgspec import Struct
 
+from lanterncast.record.lines import LineChange
 from lanterncast.record.shows import Lineup
 from lanterncast.wire.store import Awaited
 
@@ -57,6 +58,12 @@ class Cabled(Struct, frozen=True, tag=True, array_like=True):
     """Whom the head-end or a controller is connected to now, such as "gateway 17"."""
 
     peers: frozenset[str]
+
+
+class Lined(Struct, frozen=True, tag=True, array_like=True):
+    """One of a head-end's lines has become thin or far, or is so no longer."""
+
+    change: LineChange
 
 
 class Watching(Struct, frozen=True, tag=True, array_like=True):
@@ -115,6 +122,7 @@ Note = (
     | StoreWaits
     | Seated
     | Cabled
+    | Lined
     | Watching
     | Sourced
     | Active

@@ -58,6 +58,16 @@ def test_status_says_when_the_run_is_counting(run, ask):
     assert json.loads(ask("/status").text)["ready"] is True
 
 
+def test_the_page_opens_on_a_lit_access_point():
+    """W78."""
+    hops = CITY.hops()
+    far = max(CITY.access_points, key=lambda point: hops[point.relay]).relay
+    mesh = dataclasses.replace(CITY, link_loss=tuple((pair, 0.7) for pair in sorted(CITY.links_at([far]))))
+    with serving(StagedRun(mesh, find_plan(mesh, method="greedy-backbone")), SECRET) as address:
+        opens_on = json.load(urllib.request.urlopen(f"{address}/page/mesh"))["opens_on"]
+    assert mesh.access_points[opens_on].relay not in (far, *mesh.gateways)
+
+
 def test_every_metric_of_release_0_1_is_still_given(ask):
     released = (
         "ready frames_total real_time_factor committed_epoch running_epoch leader controllers head_end_up "

@@ -328,7 +328,7 @@ class Faults:
         if action.do in ("cut", "mend"):
             return [Cut(action.links or (), action.do == "cut")]
         if action.do == "loss":
-            return [Loss(action.rate, action.links, action.burst_ms)]
+            return [Loss(action.rate, action.links, action.burst_ms, action.ways)]
         return [switch for node in nodes for switch in node.switch_radio(self.world)]
 
     def named(self, action: Action) -> list[Node]:

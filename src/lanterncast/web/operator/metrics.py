@@ -12,7 +12,7 @@ from lanterncast.model.scenario import Cause
 from lanterncast.model.world import State
 from lanterncast.web.operator.darkness import WHYS
 from lanterncast.web.operator.monitor import Monitor
-from lanterncast.web.operator.sources import backup_on_air
+from lanterncast.web.operator.sources import backup_on_air, is_lossy
 
 CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 _BYTES_PER_MEGABIT = 125_000
@@ -68,6 +68,7 @@ def _cluster(monitor: Monitor) -> Iterator[Metric]:
     yield _metric("head_end_active", "1 for the head-end that feeds the gateways.", active, "head_end")
     source = monitor.source
     yield _metric("source_up", "0 while viewers get a slate or a held picture.", source.state == "up")
+    yield _metric("source_lossy", "1 while the source on the air arrives with holes.", is_lossy(source))
     on_air = source.lineup.on_air + 1 if source.lineup else None
     yield _metric("source_on_air", "Which source viewers get, counted from 1.", on_air)
     on_backup = backup_on_air(source) is not None

@@ -19,9 +19,9 @@ from aiohttp.typedefs import Handler
 from lanterncast.maps.roles import roles
 from lanterncast.model.errors import UserError
 from lanterncast.model.files import decode_json
-from lanterncast.model.plan import Plan, relays_below
+from lanterncast.model.plan import Conditions, Plan, relays_below
 from lanterncast.model.scenario import parse_action
-from lanterncast.model.score import received_layers
+from lanterncast.model.score import reachable, received_layers
 from lanterncast.model.terms import TERMS
 from lanterncast.web.operator import metrics
 from lanterncast.web.operator.down import sentence
@@ -201,8 +201,18 @@ class _Front:
                 "terms": {word: TERMS[word] for word in _PAGE_TERMS},
                 "access_points": mesh.access_points,
                 "hops": [hops.get(relay) for relay in range(len(mesh.relays))],
+                "opens_on": self._farthest_lit(),
             }
         )
+
+    def _farthest_lit(self) -> int | None:
+        """The access point to watch first. Before any is lit, it is the farthest that is going to be."""
+        lit, hops = self._monitor.gets() > 0, reachable(self._mesh, Conditions.of(self._mesh))
+        merits = [
+            (point.relay in hops, bool(has_video), hops.get(point.relay, 0))
+            for point, has_video in zip(self._mesh.access_points, lit, strict=True)
+        ]
+        return merits.index(max(merits)) if merits else None
 
     async def plan_for_page(self, request: web.Request) -> web.Response:
         plan = self._monitor.plan

@@ -44,6 +44,11 @@ def failed(state: SourceState) -> Iterator[tuple[str, str, str]]:
                     yield kind, str(number), standing
 
 
+def is_lossy(state: SourceState) -> bool:
+    """Of the one on the air."""
+    return any(each["on_air"] and each["state"] == "lossy" for each in described(state.lineup))
+
+
 def backup_on_air(state: SourceState) -> int | None:
     """Its number, unless the operator has chosen it."""
     lineup = state.lineup

@@ -4,6 +4,7 @@ from typing import Any, Literal
 
 from msgspec import Struct
 
+from lanterncast.model.left_out import leaves_out
 from lanterncast.model.world import State
 from lanterncast.web.operator.down import (
     MISCONFIGURED,
@@ -17,7 +18,7 @@ from lanterncast.web.operator.log import Log
 from lanterncast.web.operator.monitor import RESTARTS_WINDOW_S, Monitor
 from lanterncast.web.operator.reasons import thinning
 from lanterncast.web.operator.run import RunState
-from lanterncast.web.operator.sources import backup_on_air, described
+from lanterncast.web.operator.sources import backup_on_air, described, is_lossy
 
 SLOW = 0.95
 """Of real time."""
@@ -60,6 +61,7 @@ def health(monitor: Monitor, log: Log) -> Health:
         (monitor.rescue, "A rescue is running"),
         (any(a.kind == "record" for a in monitor.ailments), "The record is not being saved"),
         (backup := backup_on_air(source), f"Backup source {backup} is on the air"),
+        (is_lossy(source), "The source is losing picture and sound on its way here"),
         (down, f"{down:,} down, nobody dark"),
         (monitor.leader is None, "No controller leads"),
         (source.repeats_per_s > MOST_REPEATS_PER_S, f"Only {source.new_per_s:.0f} new pictures a second"),
@@ -135,9 +137,11 @@ def status(monitor: Monitor, log: Log, most_named: int | None = None) -> dict[st
         "lowest_mbps": monitor.lowest_mbps,
         "lowest_access_point": named(monitor.lowest_access_point),
         "lowest_count": monitor.lowest_count,
+        "lowest_note": leaves_out(monitor.unreachable_count, len(monitor.homes)),
         "worst_served_mbps": monitor.worst_served_mbps,
         "worst_served_access_point": named(monitor.worst_access_point),
         "worst_served_leaves_out": monitor.uncounted,
+        "worst_served_note": leaves_out(monitor.uncounted, len(monitor.homes)),
         "longest_outage_s": round(monitor.longest_outage_s, 2),
         "promises": monitor.promises(),
         "failures": log.costs(),

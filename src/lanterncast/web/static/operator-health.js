@@ -53,7 +53,7 @@ function showTrouble({ state }, commands) {
 
 /** A rate is of reachable access points, so it is shown only if there are any, and says whom it leaves out. */
 function showRates({ mesh, state }, commands) {
-  const [everyone, leftOut, dark] = [state.access_points, state.unreachable_access_points, state.dark_access_points];
+  const [everyone, dark] = [state.access_points, state.dark_access_points];
   const blackout = state.ready && everyone > 0 && dark === everyone;
   const rated = state.lowest_count > 0 && !blackout;
   write("rate-now", blackout ? "No video" : rated ? `${state.lowest_mbps.toFixed(2)} Mbps` : "–");
@@ -63,12 +63,11 @@ function showRates({ mesh, state }, commands) {
   write("lowest-point", short ? `at ${state.lowest_access_point}${others}` : "");
   byId("lowest-point").onclick = () => commands.watchNamed(state.lowest_access_point);
 
-  let gap = leftOut ? `Leaves out ${counted(leftOut, "unreachable access point")}.` : "";
+  let gap = rated ? `${mbps(state.lowest_mbps)} ${state.lowest_note}.` : "";
   if (blackout) gap = `Every access point is dark: ${number(everyone)} in all.`;
-  write("left-out", state.ready ? gap : "");
+  write("left-out", gap);
   const averaged = rated && state.worst_served_mbps !== null;
-  const uncounted = state.worst_served_leaves_out ? `, not counting ${number(state.worst_served_leaves_out)}` : "";
-  const average = averaged && `${mbps(state.worst_served_mbps)} at ${state.worst_served_access_point}${uncounted}`;
+  const average = averaged && `${mbps(state.worst_served_mbps)} at ${state.worst_served_access_point}, which ${state.worst_served_note}`;
   write("worst-rate", averaged ? `Lowest average: ${average}.` : "");
   write("thinned", state.thinned && !blackout ? `${state.thinned.replace("layer", "Layer")}.` : "");
   drawTimeline(byId("timeline"), mesh, state);

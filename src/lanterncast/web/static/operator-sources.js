@@ -2,7 +2,7 @@
 
 import { byId, list, make } from "./operator-text.js";
 
-const STATES = { up: "ready", back: "back, not yet steady", frozen: "frozen", down: "down" };
+const STATES = { up: "ready", lossy: "losing data", back: "back, not yet steady", frozen: "frozen", down: "down" };
 
 export function showSources({ state: { sources }, mayAct }, commands) {
   byId("sources").hidden = sources.length < 2;
@@ -12,8 +12,8 @@ export function showSources({ state: { sources }, mayAct }, commands) {
     onclick: () => commands.act({ source: null }),
   });
   list("source-list", sources, ({ name, state, on_air, chosen }, at) => {
-    const works = ["up", "back"].includes(state);
-    const words = [on_air && "on the air", !(on_air && works) && STATES[state], chosen && "chosen by hand"];
+    const works = ["up", "lossy", "back"].includes(state);
+    const words = [on_air && "on the air", (state === "lossy" || !(on_air && works)) && STATES[state], chosen && "chosen by hand"];
     const button = make("button", { onclick: () => commands.act({ source: at + 1 }) }, on_air ? "Hold" : "Switch");
     button.ariaLabel = `${on_air ? "Hold" : "Switch to"} source ${at + 1}`;
     return make("li", { className: works ? (on_air ? "on-air" : "") : "failed" },

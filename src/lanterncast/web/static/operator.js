@@ -132,11 +132,6 @@ function addressed() {
   return point < 0 ? null : point;
 }
 
-function farthest({ access_points: points, hops }) {
-  const distance = (point) => hops[points[point].relay] ?? -1;
-  return [...points.keys()].reduce((a, b) => (distance(b) > distance(a) ? b : a), 0);
-}
-
 function showNotFound(text) {
   byId("find").ariaInvalid = Boolean(text);
   write("not-found", text && `No relay or access point has “${text}” in its name.`);
@@ -146,7 +141,7 @@ function open(mesh) {
   scene.mesh = mesh;
   mesh.pointsAt = mesh.relays.map(() => []);
   mesh.access_points.forEach(({ relay }, point) => mesh.pointsAt[relay].push(point));
-  if (mesh.access_points.length) scene.watched = addressed() ?? farthest(mesh);
+  if (mesh.access_points.length) scene.watched = addressed() ?? mesh.opens_on;
   scene.selection = { relay: mesh.access_points[scene.watched]?.relay ?? 0 };
   showMesh(mesh);
   map = new CityMap(byId("map"), mesh, {

@@ -1,9 +1,15 @@
-# J19 (open): a neighbour with brackets that no file has is taken for its namesake
+# J19: a neighbour with brackets that no file has was taken for its namesake
 
-**Found by** a developer, a model, by comparing imports before and after the fix of J16, from which it came. `Elm; Library (annex)` is linked to `Library`, where it was dropped.
+**Found by** a developer, a model, by comparing imports before and after the fix of J16, from which it came. `Elm; Library (annex)` was linked to `Library`.
 
-**Cause.** Unless some id begins with `Library (`, nothing in the file tells it from `Library (wifi)`.
+**Cause.** Any brackets were a remark, unless some id began with `Library (`.
 
-**Not fixed.** Refusing every remark would refuse the far commoner file. The import prints each remark under what it assumed.
+**Fix.** The burden is turned round, since a link that is made up is worse than one that is dropped aloud. Brackets are a remark only on evidence: they have a
+word for a link's equipment or state, or a measure; the same words follow another site too; or the other site lists the link in turn. Otherwise they are part of
+the id, and the link is dropped as one to an unknown site. Both outcomes are printed, and `--radio annex` makes a remark of the word.
 
-**Test.** An expected failure in tests/maps/test_neighbour_cells.py.
+**Weighed.** Refusing every remark would refuse the far commoner file. A list of words for buildings (annex, wing, north) fails towards a made-up link.
+
+**Cost.** A lone remark in unusual words drops its link, with a note. `Oak (annex); Elm (annex)` still reads as two remarks, and says so.
+
+**Tests.** Those that name J19 in tests/maps/test_neighbour_cells.py.

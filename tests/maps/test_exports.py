@@ -1,4 +1,3 @@
-import dataclasses
 import json
 import math
 import re
@@ -19,7 +18,10 @@ from lanterncast.model.plan import Plan, Row, plan_json
 from lanterncast.planner.search.first_plan import find_plan
 
 MESH = generate_city(40, seed=3, gateways=2)
-LOSSY = dataclasses.replace(MESH, link_loss=((MESH.links[0], 0.25), (MESH.links[5], 0.01)))
+LOSSY = MESH.with_way_loss(
+    {MESH.links[0]: 0.25, MESH.links[0][::-1]: 0.25, MESH.links[5][::-1]: 0.01}
+    | {way: 0.02 + way[0] / 1000 for ends in MESH.links[6:] for way in (ends, ends[::-1])}
+)
 
 
 @pytest.fixture(scope="module")
@@ -116,7 +118,7 @@ def test_geojson_carries_the_ladder_and_the_links_loss(plan, tmp_path):
     gateway = document["features"][MESH.gateways[0]]["properties"]
     assert document["ladder"] == [1, 1, 2, 4, 6]
     assert gateway["mbps"] == pytest.approx(MESH.layers[gateway["receives"] - 1].mbps - 0.4)
-    assert import_mesh([tmp_path / "city.geojson"])[0].link_loss == LOSSY.link_loss
+    assert import_mesh([tmp_path / "city.geojson"])[0].way_loss == pytest.approx(LOSSY.way_loss)
 
 
 def test_emane_places_every_node_and_its_curve_gives_each_link_its_loss():
@@ -127,9 +129,10 @@ def test_emane_places_every_node_and_its_curve_gives_each_link_its_loss():
         if kind == "location":
             places[node] = [float(number) for number in rest[1].split(",")[:2]]
         for other, there, back in (path.split(",") for path in rest if kind == "pathloss"):
-            sinr_db = 0 - float(there) - (-174 + 4 + 73.01)
-            assert there == back
-            losses[int(node[4:]) - 1, int(other[4:]) - 1] = 1 - np.interp(sinr_db, *np.transpose(curve)) / 100
+            way = int(node[4:]) - 1, int(other[4:]) - 1
+            for each, path_db in ((way, there), (way[::-1], back)):
+                loss = 1 - np.interp(0 - float(path_db) - (-174 + 4 + 73.01), *np.transpose(curve)) / 100
+                assert losses.setdefault(each, loss) == loss
     assert len(places) == 40 and all(place == pytest.approx([48, 11], abs=0.02) for place in places.values())
-    expected = dict.fromkeys(MESH.links, 0) | dict(LOSSY.link_loss)
-    assert losses == pytest.approx(expected | {(b, a): loss for (a, b), loss in expected.items()}, abs=0.001)
+    clear = {way: 0 for ends in MESH.links for way in (ends, ends[::-1])}
+    assert losses == pytest.approx(clear | LOSSY.way_loss, abs=0.001)

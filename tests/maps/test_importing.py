@@ -297,7 +297,7 @@ def test_in_meshviewer_the_gateways_are_the_roofs_with_a_tunnel_and_not_the_serv
         {"source": "bakery", "target": "mill", "type": "wifi", "source_tq": 0, "target_tq": 0},
     ]
     mesh, notes = imported({"nodes": nodes, "links": edges})
-    lossy = "source,target,loss\nmill,school,0.1\nschool,bakery,0.2\n"
+    lossy = "source,target,loss,loss_back\nmill,school,0.1,\nschool,bakery,0.1,0.2\n"
     assert mesh_json(mesh) == mesh_json(imported(SITES, lossy)[0])
     assert noted(notes, "Gateway servers") == ["server"]
 

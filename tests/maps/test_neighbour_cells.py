@@ -3,7 +3,7 @@
 import pytest
 
 from lanterncast.model.errors import UserError
-from tests.maps.test_importing import links
+from tests.maps.test_importing import links, noted
 
 NAMES = ("Oak", "Park", "Elm", "n1", "n3", "1", "1105", "1106")
 
@@ -28,7 +28,7 @@ def of_mill(mesh):
         *((cell, "Oak") for cell in ("Oak (wifi)", "Oak (by Elm)", "Oak; Far Field", "Oak; Mill Lane; -1")),
         ("Oak; Elm (fiber); Park (planned)", "Oak"),
         ("Oak Elm 1105", "Oak Elm 1105"),
-        ("Oak; elm (wifi)", "Oak Elm"),
+        *((cell, "Oak Elm") for cell in ("Oak; elm (wifi)", "OAK; ELM")),
         ("1,105, 1,106", "1105 1106"),
         ("1,105 (wifi); 1 106", "1105 1106"),
     ],
@@ -66,7 +66,7 @@ def test_an_id_stays_whole(imported, name):
     assert of_mill(imported(town(name, ("Oak", "Park", f'"{name}"')))[0]) == {name}
 
 
-@pytest.mark.parametrize("cell", ["n1/n3", "n1:0.8; n3:0.9", "OAK; ELM", "Town Hall (n1)"])
+@pytest.mark.parametrize("cell", ["n1/n3", "n1:0.8; n3:0.9", "Town Hall (n1)"])
 def test_no_links_are_made_by_distance_beside_neighbours_in_another_form(imported, cell):
     with pytest.raises(UserError, match="'neighbours' names other sites"):
         imported(town(cell))
@@ -94,6 +94,20 @@ def test_j18_such_an_id_may_have_a_remark_and_is_not_parted_if_the_file_lacks_it
         imported(town("(old) Oak; Elm"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug J19 is open")
-def test_a_site_with_brackets_that_the_file_lacks_is_not_taken_for_its_namesake(imported):
-    assert of_mill(imported(town("Elm; Oak (annex)"))[0]) == {"Elm"}
+@pytest.mark.parametrize("name", ["Oak (annex)", "Oak(2)", "oak (North Wing)", "Oak (old)", "n1 (Bob's)"])
+def test_j19_a_site_with_brackets_that_the_file_lacks_is_not_taken_for_its_namesake(imported, name):
+    mesh, notes = imported(town(f"Elm (wifi); {name}"))
+    assert of_mill(mesh) == {"Elm"}
+    assert len(noted(notes, "part of a neighbour's id")) == len(noted(notes, "unknown id")) == 1
+
+
+@pytest.mark.parametrize(
+    "cell", ["Oak (backup); Elm", "Oak (-71 dBm); Elm (1.2 km)", "Oak (new); Elm (New)", "Oak (90); Elm (85)"]
+)
+def test_j19_brackets_that_describe_a_link_or_follow_several_sites_hold_a_remark(imported, cell):
+    assert of_mill(imported(town(cell))[0]) == {"Oak", "Elm"}
+
+
+def test_j19_so_do_those_of_a_link_that_both_ends_list_or_that_the_user_names(imported):
+    assert noted(imported(town("Pier (annex)", other="Mill"))[1], "hold a remark") == ["Pier (annex)"]
+    assert of_mill(imported(town("Elm; Oak (annex)"), radio_types=("Annex",))[0]) == {"Elm", "Oak"}

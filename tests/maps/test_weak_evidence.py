@@ -14,7 +14,7 @@ def test_a_blank_reverse_row_keeps_the_measure(imported):
     """J7."""
     measured = "source,target,lq,nlq\noak,elm,0.5,0.6\nelm,ash,0.9,0.9\n"
     mesh, _ = imported(SITES, f"{measured}elm,oak,,\n")
-    assert ["oak", "elm", 0.5] in json.loads(mesh_json(mesh))["link_loss"]
+    assert ["oak", "elm", 0.4, 0.5] in json.loads(mesh_json(mesh))["link_loss"]
     dead = "source,target,etx\noak,ash,INFINITE\nash,oak,\noak,elm,1\nelm,ash,1\n"
     assert links(imported(SITES, dead)[0]) == CHAIN
 
@@ -137,12 +137,7 @@ def test_a_word_is_a_sites_name_only_where_the_link_names_that_site(imported, si
     assert (len(mesh.links), len(noted(notes, "part of a site's name"))) == (2 + is_radio, is_radio)
 
 
-OPEN = pytest.mark.xfail(strict=True, reason="J10: ten digits that could all be dialled are replaced")
-
-
-@pytest.mark.parametrize(
-    "form", ["SN-2024-000{}", "RT-101-200{}", "r1-10.20.30.4{}", pytest.param("456789012{}", marks=OPEN)]
-)
+@pytest.mark.parametrize("form", ["SN-2024-000{}", "RT-101-200{}", "r1-10.20.30.4{}"])
 def test_serial_numbers_and_addresses_stay(imported, form):
     """J10."""
     ids = [form.format(number) for number in range(3)]
@@ -209,9 +204,25 @@ def test_g13_nor_does_a_series_outvote_a_phone_of_its_own_form(imported, mark):
     assert ids == [*serials, "site-1"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="J10: nothing tells it from the serial numbers")
-def test_a_phone_among_serial_numbers_of_the_very_same_form_is_replaced(imported):
-    assert "2125550123" not in imported(sites("0000000001", "0000000002", "2125550123"))[0].relay_index
+@pytest.mark.parametrize("form", ["{}", "ubnt{}", "roof-{}"])
+@pytest.mark.parametrize(
+    ("others", "guess"), [(("4567890121", "4567890122"), "phone"), (("0000000001", "0000000002"), "serial")]
+)
+def test_j10_digits_that_could_be_either_are_named_as_a_guess_which_the_user_can_settle(
+    imported, form, others, guess
+):
+    """The same bytes hold a serial number in one town and a phone number in another."""
+    ids = [form.format(digits) for digits in (*others, "4567890123")]
+    mesh, notes = imported(table := sites(*ids))
+    assert (ids[2] in mesh.relay_index) == (guess == "serial")
+    assert noted(notes, f"are {guess} numbers")[-1].endswith("line 4")
+    assert list(imported(table, long_ids="serials")[0].relay_index) == ids
+    assert b"4567890123" not in mesh_json(imported(table, long_ids="phones")[0])
+
+
+def test_j10_calling_long_ids_serial_numbers_publishes_no_plain_phone_number(imported):
+    mesh, _ = imported(sites("+1 212 555 0123", "4567890123"), long_ids="serials")
+    assert list(mesh.relay_index) == ["site-1", "4567890123"]
 
 
 def test_g13_serial_numbers_after_different_names_still_vote_together(imported):

@@ -89,6 +89,16 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="SHARE",
         help="drop links that carry less than this share of packets (default: %(default)s)",
     )
+    add(
+        "--one-way",
+        choices=("drop", "keep"),
+        help="links with a reading for one direction only (default: drop them if most links have both)",
+    )
+    add(
+        "--long-ids",
+        choices=("serials", "phones"),
+        help="whether ids of many digits that could be dialled stay, or are replaced (default: as most seem)",
+    )
     add("--keep-offline", action="store_true", help="keep sites and links that are offline or planned")
     add("--units", choices=("m", "km", "ft", MERCATOR), help="of x and y, where a file does not say")
     add("--swap", action="store_true", help="exchange latitude and longitude throughout")
@@ -138,6 +148,8 @@ def run(args: argparse.Namespace) -> int:
         records=tuple(args.records),
         statuses=tuple(args.status),
         infer_gateways=not args.no_inferred_gateways,
+        one_way=args.one_way,
+        long_ids=args.long_ids,
     )
     collect_rarely()
     mesh, notes = import_mesh(files, options)
@@ -165,6 +177,8 @@ def run(args: argparse.Namespace) -> int:
     if losses := [loss for _, loss in mesh.link_loss]:
         typical = f"{statistics.median(losses):.1%} at the median, and {max(losses):.1%} at worst"
         print(f"The files give a loss for {len(losses):,} of the links: {typical}.")
+    if mesh.lesser_loss:
+        print(f"That is in the worse direction. The two differ on {len(mesh.lesser_loss):,} of them.")
     print(f"A path leads from a gateway to {len(hops):,} of the relays.", end="")
     print(f" The farthest access point is {farthest.id}, at hop {hops[farthest.relay]}." if farthest else "")
     print(f"Next: lanterncast plan {shlex.quote(str(args.out))} --out plan.json")

@@ -12,7 +12,7 @@ from xml.etree import ElementTree
 
 from lanterncast.maps.exports import places_on_earth
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import Mesh, Origin, link
+from lanterncast.model.mesh import Mesh, Origin
 from lanterncast.model.plan import Plan, ladder_of
 
 SLOT_MS = 10
@@ -71,14 +71,13 @@ def emane_schedule(
 
 def emane_events(mesh: Mesh, origin: Origin) -> bytes:
     """An emulation event log. Under the precomputed model, NEMs with no path loss do not hear each other."""
-    losses, lines = dict(mesh.link_loss), []
+    lines = []
     for relay, (lon, lat) in enumerate(places_on_earth(mesh, origin)):
         lines.append(f"0.0 nem:{relay + 1} location gps {lat:.7f},{lon:.7f},{HEIGHT_M}")
         paths = []
         for other in mesh.neighbours[relay]:
-            loss = losses.get(link(relay, other))
-            path_db = -NOISE_DBM - CURVE_DB * (1 - loss) if loss else CLEAR_PATH_DB
-            paths.append(f"nem:{other + 1},{path_db:.2f},{path_db:.2f}")
+            there_db, back_db = (_path_db(mesh.way_loss.get(way)) for way in ((relay, other), (other, relay)))
+            paths.append(f"nem:{other + 1},{there_db:.2f},{back_db:.2f}")
         for start in range(0, len(paths), NEIGHBOURS_A_LINE):
             lines.append(f"0.0 nem:{relay + 1} pathloss {' '.join(paths[start : start + NEIGHBOURS_A_LINE])}")
     return "".join(f"{line}\n" for line in lines).encode()
@@ -91,6 +90,10 @@ def emane_curve() -> bytes:
     for sinr_db, percent in ((0.0, 0.0), (float(CURVE_DB), 100.0)):
         _add(curve, "entry", {"sinr": sinr_db, "por": percent})
     return _document(root)
+
+
+def _path_db(loss: float | None) -> float:
+    return -NOISE_DBM - CURVE_DB * (1 - loss) if loss else CLEAR_PATH_DB
 
 
 def _document(root: ElementTree.Element) -> bytes:

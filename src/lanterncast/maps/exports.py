@@ -25,7 +25,7 @@ def places_on_earth(mesh: Mesh, origin: Origin) -> list[list[float]]:
 def geojson(mesh: Mesh, plan: Plan, origin: Origin) -> bytes:
     """A point for each relay and a line for each link. A link in the tree runs from parent to child."""
     places, received = places_on_earth(mesh, origin), layers_under_loss(mesh, plan)
-    ladder, losses = ladder_of(mesh, plan), dict(mesh.link_loss)
+    ladder, losses = ladder_of(mesh, plan), mesh.way_loss
     rates_mbps = mesh.rates_mbps(ladder)
     features = []
     for relay, (site, row, role) in enumerate(zip(mesh.relays, plan.rows, roles(mesh, plan), strict=True)):
@@ -50,7 +50,8 @@ def geojson(mesh: Mesh, plan: Plan, origin: Origin) -> bytes:
             "target": mesh.relays[target].id,
             "in_tree": in_tree,
             "layers": received[target] if in_tree else 0,
-            "loss": losses.get((a, b), 0),
+            "loss": losses.get((source, target), 0),
+            "loss_back": losses.get((target, source), 0),
         }
         features.append(_feature(_line(places[source], places[target]), properties))
     collection = {"type": "FeatureCollection", "name": mesh.name, "epoch": plan.epoch, "ladder": ladder}

@@ -9,10 +9,11 @@ from msgspec import Struct
 from scipy.spatial import KDTree
 
 from lanterncast.maps.generate import MAX_ACCESS_POINTS, RANGE_M
+from lanterncast.maps.importing.amid import note_links_too_long, place_among_neighbours
 from lanterncast.maps.importing.headings import plain
-from lanterncast.maps.importing.joining import settle_ids
-from lanterncast.maps.importing.linking import Links
-from lanterncast.maps.importing.placing import place, place_among_neighbours, sketch
+from lanterncast.maps.importing.joining import LongIds, settle_ids
+from lanterncast.maps.importing.linking import Links, OneWay
+from lanterncast.maps.importing.placing import place, sketch
 from lanterncast.maps.importing.reading import read_files
 from lanterncast.maps.importing.survey import MAX_LINKS, Note, Position, Roof, Survey
 from lanterncast.model.errors import UserError
@@ -45,6 +46,8 @@ class ImportOptions(Struct, frozen=True, kw_only=True):
     infer_gateways: bool = True
     records: tuple[tuple[str, str], ...] = ()
     """Whether it holds sites or links, and the path of a list in a JSON file."""
+    one_way: OneWay | None = None
+    long_ids: LongIds | None = None
 
 
 def import_mesh(paths: Sequence[Path], options: ImportOptions | None = None) -> tuple[Mesh, list[Note]]:
@@ -64,17 +67,17 @@ def import_mesh(paths: Sequence[Path], options: ImportOptions | None = None) -> 
     for holds, path in options.records:
         survey.unheeded[plain(path)] = f"--records: no file has a list at {path!r}, for {holds}"
     read_files(survey, paths)
-    names, roofs = settle_ids(survey), survey.roofs
-    found = Links(survey, names, options.min_quality)
-    losses, wired = found.losses, found.wired
-    working = _working(survey, {end for pair in (*losses, *wired) for end in pair}, options)
+    names, roofs = settle_ids(survey, options.long_ids), survey.roofs
+    found = Links(survey, names, options.min_quality, options.one_way)
+    wired = found.wired
+    working = _working(survey, {end for pair in (*found.radio, *wired) for end in pair}, options)
     if not working:
         raise UserError(f"{paths[0]}: every site is offline or planned; --keep-offline keeps them")
 
     places, origin = place(survey, working, swap=options.swap)
     _note_shared(survey, places)
     by_range = options.range_m or not survey.spans
-    radio = _within_range(survey, places, options.range_m, paths[0]) - found.weak if by_range else set(losses)
+    radio = _within_range(survey, places, options.range_m, paths[0]) - found.weak if by_range else found.radio
     found.note_dropped(radio)
     if not radio and not by_range:
         raise _no_radio_link(survey, paths[0])
@@ -82,7 +85,10 @@ def import_mesh(paths: Sequence[Path], options: ImportOptions | None = None) -> 
     parts = _parts(working, neighbours)
     interference_m = _interference_m(survey, options, has_positions=bool(places))
     if places:
-        place_among_neighbours(survey, places, neighbours)
+        among_unplaced = _neighbours(len(roofs), (pair for pair in radio if places.keys().isdisjoint(pair)))
+        groups = _parts(sorted(working.keys() - places.keys()), among_unplaced)
+        place_among_neighbours(survey, places, neighbours, groups)
+        note_links_too_long(survey, places, () if by_range else radio)
     else:
         places = sketch([_middle(part, neighbours) for part in parts], neighbours)
     for site in sorted(working.keys() - places.keys()):
@@ -97,17 +103,17 @@ def import_mesh(paths: Sequence[Path], options: ImportOptions | None = None) -> 
     if len(kept) > MAX_RELAYS:
         raise UserError(f"{paths[0]}: {len(kept):,} relays are over the limit of {MAX_RELAYS:,}")
     index = {site: relay for relay, site in enumerate(kept)}
-    links = {(index[a], index[b]): losses.get((a, b), 0) for a, b in sorted(radio) if a in index}
+    links = [(a, b) for a, b in sorted(radio) if a in index]
+    ways = (way for pair in links for way in (pair, pair[::-1]) if way in found.losses)
     mesh = Mesh(
         name=options.name or paths[0].name.lstrip(".").partition(".")[0],
         radio=Radio(interference_m=interference_m),
         layers=DEFAULT_LAYERS,
         relays=tuple(Site(roofs[site].id, *places[site], roofs[site].gateway) for site in kept),
-        links=tuple(links),
+        links=tuple((index[a], index[b]) for a, b in links),
         access_points=_access_points(survey, kept, options),
         origin=origin,
-        link_loss=tuple((pair, loss) for pair, loss in links.items() if loss),
-    )
+    ).with_way_loss({(index[a], index[b]): found.losses[a, b] for a, b in ways})
     return mesh, list(survey.notes.values())
 
 

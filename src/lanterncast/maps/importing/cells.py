@@ -6,11 +6,10 @@ never believed, since nothing tells `Elm Wifi`, a site with a remark, from `Oak 
 
 import re
 from collections.abc import Callable, Iterator
-from functools import cached_property
 from typing import NamedTuple
 
 from lanterncast.maps.importing.fields import text_of
-from lanterncast.maps.importing.joining import loosely, ungrouped
+from lanterncast.maps.importing.names import Names, loosely, ungrouped
 from lanterncast.maps.importing.survey import Roof
 
 _OUTSIDE_BRACKETS = r"(?![^()]{0,100}\))"
@@ -37,6 +36,7 @@ def has_marks(value: object) -> bool:
 class Cells:
     def __init__(self, roofs: list[Roof]) -> None:
         self.names = {name for roof in roofs for name in (roof.id, *roof.aliases)} - {""}
+        self._sites = Names(roofs)
         self._aliases = {roof.id: roof.aliases for roof in roofs}
         self._ids_have_spaces = any(" " in roof.id for roof in roofs)
         self._before_brackets = {
@@ -66,7 +66,13 @@ class Cells:
         return {site, *self._aliases.get(site, ())}
 
     def is_name(self, text: str) -> bool:
-        return text in self.names or loosely(text) in self._loose
+        return bool(text and self._sites.meant(text))
+
+    def is_other(self, text: str, owner: str) -> bool:
+        return bool(self.meant(text) - self.meant(owner))
+
+    def meant(self, text: str) -> set[int]:
+        return self._sites.meant(text) if text else set()
 
     def among_words(self, text: str) -> set[str]:
         """The names that stand in a text as words of their own."""
@@ -75,10 +81,6 @@ class Cells:
     def anywhere_in(self, text: str) -> set[str]:
         """Also those that only some sign parts from the rest, as in `n1/n3`."""
         return self._within(text, _unsigned)
-
-    @cached_property
-    def _loose(self) -> set[str]:
-        return set(map(loosely, self.names))
 
     def _within(self, text: str, words_of: Callable[[str], Words]) -> set[str]:
         if words_of not in self._by_words:

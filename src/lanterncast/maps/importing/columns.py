@@ -19,6 +19,8 @@ from lanterncast.maps.importing.headings import (
     SHARES,
     TOLD,
     Meaning,
+    is_olsr_quality,
+    is_own_address,
     is_personal,
     is_remark,
     meaning_of,
@@ -28,6 +30,7 @@ from lanterncast.maps.importing.headings import (
     vocabulary,
     words_in,
 )
+from lanterncast.maps.importing.names import is_address
 from lanterncast.maps.importing.survey import Fields, Holds, Listing, Row, Survey
 from lanterncast.maps.importing.words import (
     ABSENT,
@@ -81,6 +84,10 @@ def read_listing(
         _fields(row, own, listing.read, holds) for row, own in zip(listing.rows, steps, strict=True)
     ]
     _add_free_text(survey, listing, meanings)
+    if holds == "sites":
+        _add_addresses(listing, meanings.keys() | told(survey, listing).keys() | (of_format or {}).keys())
+    elif any(map(is_olsr_quality, meanings)) and Meaning("quality", TOLD) not in meanings.values():
+        _turn_qualities(survey, listing)
     _settle_blank_flags(survey, listing, meanings)
     if Meaning("status", TOLD) not in meanings.values():
         for heading in possible:
@@ -133,6 +140,32 @@ def _add_free_text(survey: Survey, listing: Listing, meanings: dict[str, Meaning
     for row, fields in zip(listing.rows, listing.fields, strict=True):
         if listing.holds == "sites" and "aliases" not in fields:
             fields["record"] = repr(row)
+
+
+def _add_addresses(listing: Listing, spoken_for: set[str]) -> None:
+    """A site's own, alone or in a list of its interfaces. They never reach the mesh."""
+
+    def within(value: object) -> Iterator[object]:
+        for item in value if isinstance(value, list) else [value]:
+            yield from (
+                (item[key] for key in item if is_own_address(key)) if isinstance(item, dict) else [item]
+            )
+
+    for heading in filter(is_own_address, listing.headings):
+        for number in () if heading in spoken_for else listing.headings[heading]:
+            fields = listing.fields[number]
+            texts = (text_of(item).partition("/")[0] for item in within(listing.rows[number][heading]))
+            if addresses := " ".join(filter(is_address, texts)):
+                fields["addresses"] = f"{fields.get('addresses', '')} {addresses}"
+                listing.read[heading] = "address"
+
+
+def _turn_qualities(survey: Survey, listing: Listing) -> None:
+    turned = {"quality": "quality_back", "quality_back": "quality"}
+    listing.fields = [{turned.get(name, name): text for name, text in row.items()} for row in listing.fields]
+    listing.read = {heading: turned.get(name, name) for heading, name in listing.read.items()}
+    text = "As in OLSR, LQ is what a link's source hears, and NLQ what its target does"
+    survey.note("assumed", f"{text} (--column quality=HEADING names the way out)")
 
 
 def _settle_blank_flags(survey: Survey, listing: Listing, meanings: dict[str, Meaning]) -> None:
@@ -294,7 +327,7 @@ def _reader(heading: str, name: str) -> Reader:
             return
         elif name in _NAMES:
             yield name, text[:-2] if text.endswith(".0") and text[:-2].isdecimal() else text
-        elif (word := text.lower()) in _BLANK or (name == "gateway" and _is_address(text)):
+        elif (word := text.lower()) in _BLANK or (name == "gateway" and _is_next_hop(text)):
             return
         elif name == "offline":
             yield "online", "no" if word in YES | DOWN else "yes"
@@ -345,6 +378,6 @@ def _pair(value: object) -> list[str]:
     return pair[:2] if all(pair[:2]) else []
 
 
-def _is_address(text: str) -> bool:
-    """Of the gateway that a node uses, which says nothing of its being one."""
+def _is_next_hop(text: str) -> bool:
+    """The address of the gateway that a node uses, which says nothing of its being one."""
     return text.count(".") == 3 or ":" in text

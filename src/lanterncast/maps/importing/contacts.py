@@ -7,6 +7,7 @@ import re
 import unicodedata
 from collections import Counter
 from collections.abc import Collection
+from typing import NamedTuple
 
 _EMAIL = re.compile(r"\w ?(@|[(\[{]at[)\]}]) ?[\w-]+ ?(\.|[(\[{]dot[)\]}]) ?\w|\w at [\w-]+ dot \w")
 _OCTET = r"(25[0-5]|2[0-4]\d|1\d\d|[1-9]?\d)"
@@ -39,15 +40,26 @@ _HEX = re.compile(r"(?<![^\W_])(?=\d*[a-f])[\da-f]{12}(?![^\W_])")
 """A MAC address with no colons. Now and then one has only digits."""
 
 
-def contacts_among(ids: Collection[str]) -> set[str]:
+class Contacts(NamedTuple):
+    """Ungrouped digits that could be dialled are a serial number in one file and a phone in another."""
+
+    plain: set[str]
+    likely: set[str]
+    """Such digits, where most of their kind could be dialled."""
+    unlikely: set[str]
+
+
+def contacts_among(ids: Collection[str]) -> Contacts:
     serials = _coded_serials(ids)
     texts = {name: _plain(name) for name in ids if name not in serials}
     plainly = {name for name, text in texts.items() if _is_contact(text)}
-    return plainly | _dialled(texts, _BARE) | _dialled(texts, _AFTER_A_WORD)
+    dialled = [*_dialled(texts, _BARE), *_dialled(texts, _AFTER_A_WORD)]
+    likely = {name for name, are_most in dialled if are_most} - plainly
+    return Contacts(plainly, likely, {name for name, _ in dialled} - likely - plainly)
 
 
-def _dialled(texts: dict[str, str], kind: re.Pattern[str]) -> set[str]:
-    """Ungrouped digits are serial numbers, unless most runs of that kind and length could be dialled.
+def _dialled(texts: dict[str, str], kind: re.Pattern[str]) -> list[tuple[str, bool]]:
+    """The ids with digits that could be dialled, each with whether most runs of that kind and length could.
 
     Those that follow the same text are a series, which must not outvote the rest, so each also votes apart.
     """
@@ -64,11 +76,10 @@ def _dialled(texts: dict[str, str], kind: re.Pattern[str]) -> set[str]:
         apart[series, len(digits)] += vote
         if vote > 0:
             dialled.append((name, series, len(digits)))
-    return {
-        name
+    return [
+        (name, max(together[length], apart[series, length]) > (macs if length == 12 else 0))
         for name, series, length in dialled
-        if max(together[length], apart[series, length]) > (macs if length == 12 else 0)
-    }
+    ]
 
 
 def _coded_serials(ids: Collection[str]) -> set[str]:

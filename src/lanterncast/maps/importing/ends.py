@@ -3,7 +3,7 @@
 from lanterncast.maps.importing.columns import read_listing, told
 from lanterncast.maps.importing.fields import roof_of
 from lanterncast.maps.importing.headings import POSITION, meaning_of, without_side
-from lanterncast.maps.importing.joining import loosely
+from lanterncast.maps.importing.names import loosely
 from lanterncast.maps.importing.survey import Listing, Roof, Survey
 
 

@@ -95,6 +95,7 @@ def roof_of(survey: Survey, fields: Fields, where: str, position: Position | Non
         fields = _from_remarks(survey, fields, remarks, where) | fields
     roof = Roof(fields.get("id") or fields.get("name", ""), where, position, record=fields.get("record", ""))
     roof.aliases = tuple(fields["aliases"].split("\n")) if "aliases" in fields else ()
+    roof.addresses = tuple(fields.get("addresses", "").split())
     roof.gateway = flag(fields, "gateway", where, default=False)
     roles = fields.get("role", ""), fields.get("type", "")
     if "gateway" not in fields and any(map(says_gateway, roles)):

@@ -105,6 +105,7 @@ def _one_at_each_place(
     for site, sector in sorted(zip(sites, sectors, strict=True), key=lambda pair: _precedence(pair[1])):
         if (first := roofs.setdefault(site, sector)) is not sector:
             first.aliases += sector.aliases
+            first.addresses += sector.addresses
             survey.note(
                 "changed", "Nodes that share a site are one relay, with the first one's name", sector.id
             )

@@ -43,9 +43,21 @@ def _end(sides: str) -> str:
 
 
 _SOURCE_SIDES, _TARGET_SIDES = (
-    "source from src a 1 tx start local lasthop",
-    "target to dst dest destination b z 2 rx end remote",
+    "source from src a 1 tx start local lasthop sender transmitter",
+    "target to dst dest destination b z 2 rx end remote receiver",
 )
+
+
+def _one_way(measures: str, ways: str) -> str:
+    """A measure and a direction in either order, as in `pdr_ab` or `reverse loss`."""
+    return " ".join(f"{measure}{way} {way}{measure}" for measure in measures.split() for way in ways.split())
+
+
+_QUALITIES, _LOSSES = (
+    "quality linkquality tq pdr prr deliveryratio delivery",
+    "loss packetloss linkloss lossrate",
+)
+_THERE, _BACK = "forward fwd ab atob 12 az tx", "back backward reverse rev return ba btoa 21 za rx"
 SPELLINGS = {
     "id": "id nodeid siteid relayid nodenumber nn networknumber",
     "name": "name nodename sitename label hostname node site relay title",
@@ -65,9 +77,10 @@ SPELLINGS = {
     "asks": "asks",
     "source": _end(_SOURCE_SIDES) + " a",
     "target": _end(_TARGET_SIDES) + " to toname toip b",
-    "quality": "quality linkquality lq tq sourcetq pdr deliveryratio",
-    "quality_back": "nlq neighborlinkquality neighbourlinkquality targettq",
-    "loss": "loss packetloss linkloss lossrate",
+    "quality": "quality linkquality lq tq sourcetq pdr deliveryratio prr " + _one_way(_QUALITIES, _THERE),
+    "quality_back": "nlq neighborlinkquality neighbourlinkquality targettq " + _one_way(_QUALITIES, _BACK),
+    "loss": f"{_LOSSES} {_one_way(_LOSSES, _THERE)}",
+    "loss_back": _one_way(_LOSSES, _BACK),
     "etx": "etx tcedgecost",
     "time": "time timestamp datetime date when ts measuredat sampledat",
 }
@@ -84,7 +97,7 @@ _HINTS = {
 }
 """Words that mean a field only if its values agree."""
 FIELDS = tuple(SPELLINGS | _HINTS)
-SHARES = ("quality", "quality_back", "loss")
+SHARES = ("quality", "quality_back", "loss", "loss_back")
 PLACES = ({"lat", "lon"}, {"x", "y"}, {"wkt"}, {"coordinates"})
 POSITION = frozenset().union(*PLACES)
 
@@ -106,6 +119,8 @@ _PEOPLE = vocabulary(
     "owner host contact admin administrator user member operator manager maintainer installer tenant resident"
     " customer subscriber volunteer landlord person author"
 )
+_ADDRESSES = vocabulary("ip ips ipv ipaddress ipaddr mac macs macaddress addr address addresses interfaces")
+_NETWORKS = vocabulary("main primary management mgmt wifi wlan lan rf network value v 4 6")
 _VALUE_KEYS = ("id", "value", "name", "slug", "label")
 """The keys under which an object holds the one value that it stands for."""
 METRES_IN = {
@@ -147,6 +162,8 @@ def meaning_of(heading: str) -> Meaning | None:
     words = words_in(heading)
     if is_personal(heading) and words[-1] in ("name", "id", "label", "title"):
         return None
+    if (share := _look_up(plain(heading.removesuffix("in %")), _USUAL)) and share.field in SHARES:
+        return share  # Its brackets may hold its direction.
     if usual := _look_up(plain(_without_remarks(heading)), _USUAL):
         return usual
     if guess := _guess(words, _FILLERS) or _guess_from_path(heading):
@@ -187,6 +204,20 @@ def is_remark(heading: str, *, titles: bool) -> bool:
     key = plain(heading.rpartition(".")[2])
     is_own = _BAGS.issuperset(words_in(heading.rpartition(".")[0]))
     return is_own and (key in _REMARKS or (titles and key in ("name", "title", "label", "linkname")))
+
+
+def is_own_address(heading: str) -> bool:
+    """Whether it may hold a site's IP or MAC addresses, and not those of its gateway or its neighbours."""
+    words = set(words_in(heading.lower() if heading.isalnum() and heading.startswith("IP") else heading))
+    return bool(words & _ADDRESSES) and words <= _ADDRESSES | _BAGS | _NETWORKS
+
+
+def is_olsr_quality(heading: str) -> bool:
+    """Whether it is OLSR's LQ or NLQ. LQ is what a link's first end hears, and NLQ what its second does."""
+    key = heading.rpartition(".")[2]
+    return key == "linkQuality" or bool(
+        re.fullmatch("n?lq|neighbou?rlinkquality", plain(_without_remarks(key)))
+    )
 
 
 def says_percent(heading: str) -> bool:

@@ -1,11 +1,10 @@
 """Gives every site one id that is safe to publish, and finds the two sites that each link joins."""
 
 import re
-import unicodedata
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
-from decimal import Decimal
 from itertools import count, groupby, pairwise
+from typing import Literal
 
 import numpy as np
 from msgspec.structs import replace
@@ -13,8 +12,8 @@ from scipy.spatial import KDTree
 
 from lanterncast.maps.earth import Points, in_space
 from lanterncast.maps.importing.contacts import contacts_among
+from lanterncast.maps.importing.names import Names
 from lanterncast.maps.importing.survey import Position, Roof, Span, Survey
-from lanterncast.model.errors import UserError
 
 MAX_ID_CHARACTERS = 100
 END_REACH_M = 25
@@ -24,49 +23,36 @@ BEND_REACH_M = 2
 SAME_ROOF_M = 2
 """How near each other sites stand for a drawn line to mean any of them."""
 
+LongIds = Literal["serials", "phones"]
+"""What the user says that ungrouped digits are, where they could be dialled."""
+
 _CONTROL = re.compile(r"[\x00-\x1f\x7f-\x9f]")
-_GROUPED = re.compile(r"([1-9]\d{0,2}([,. '\u2019])\d{3}(?:\2\d{3}){0,5})(?:[.,]00)?")
 
 
-class Names:
-    """The sites that a name may mean: by id, else by another name, else ignoring case and leading zeros."""
-
-    def __init__(self, roofs: list[Roof]) -> None:
-        self._roofs = roofs
-        self._tiers: list[defaultdict[str, set[int]]] = [defaultdict(set) for _ in range(3)]
-        for position, roof in enumerate(roofs):
-            self._tiers[0][roof.id].add(position)
-            for alias in roof.aliases:
-                self._tiers[1][alias].add(position)
-            self._tiers[2][loosely(roof.id)].add(position)
-
-    def find(self, survey: Survey, name: str, where: str) -> int | None:
-        found = self._tiers[0].get(name) or self._tiers[1].get(name)
-        if not found and (found := self._tiers[2].get(loosely(name))):
-            survey.note("assumed", "Names mean the site whose id differs only in how it is written", name)
-        if found and len(found) > 1:
-            found = {site for site in found if self._roofs[site].online} or {min(found)}
-        if found and len(found) > 1:
-            raise UserError(
-                f"{where}: {len(found)} different sites are called {name!r}; give each its own id"
-            )
-        return min(found) if found else None
-
-
-def settle_ids(survey: Survey) -> Names:
+def settle_ids(survey: Survey, long_ids: LongIds | None) -> Names:
     """Drops repeated sites and renames those that need it. Returns the names that the files used."""
     distinct: dict[str, Roof] = {}
     for roof in survey.roofs:
-        if distinct.setdefault(repr(replace(roof, where="")), roof) is not roof:
+        if (first := distinct.setdefault(repr(replace(roof, where="", addresses=())), roof)) is not roof:
+            first.addresses += roof.addresses
             survey.note("dropped", "Repeats of a site", roof.id or roof.where)
     survey.roofs = list(distinct.values())
     names, taken, seen = Names(survey.roofs), {roof.id for roof in survey.roofs}, set[str]()
     fresh = (name for number in count(1) if (name := f"site-{number}") not in taken)
     contacts = contacts_among([name for name in taken if len(name) <= MAX_ID_CHARACTERS])
+    phones = {None: contacts.likely, "phones": contacts.likely | contacts.unlikely, "serials": set()}[
+        long_ids
+    ]
     for roof in sorted(survey.roofs, key=lambda roof: not roof.online):
+        if not long_ids and roof.id in contacts.likely:
+            text = "Long ids are phone numbers, as most could be dialled (--long-ids serials keeps them)"
+            survey.note("assumed", text, roof.where)
+        elif not long_ids and roof.id in contacts.unlikely:
+            text = "Long ids that could be dialled are serial numbers, like the rest, and will be public"
+            survey.note("assumed", f"{text} (--long-ids phones replaces them)", roof.where)
         if not roof.id or len(roof.id) > MAX_ID_CHARACTERS or _CONTROL.search(roof.id):
             why = "Sites with no usable id, given one"
-        elif roof.id in contacts:
+        elif roof.id in contacts.plain or roof.id in phones:
             why = "Sites whose id looks like an email address or a phone number, given another"
         elif roof.id in seen:
             why = "Sites with the id of an earlier, different site, given another"
@@ -143,16 +129,3 @@ class _Drawing:
 
 def _in_space(positions: Iterable[Position]) -> Points:
     return in_space(np.array(list(positions)).reshape(-1, 2))
-
-
-def ungrouped(name: str) -> str:
-    """A number without the marks that a spreadsheet puts between its thousands."""
-    found = _GROUPED.fullmatch(name)
-    return found[1].replace(found[2], "") if found else name
-
-
-def loosely(name: str) -> str:
-    name = ungrouped(unicodedata.normalize("NFKC", name))
-    if re.fullmatch(r"'?\d{1,20}([.,]00?|([.,]\d{1,20})?E\+\d\d)?", name):  # As spreadsheets write numbers.
-        return str(Decimal(name.lstrip("'").replace(",", ".")).normalize())
-    return name.casefold().rstrip(".")

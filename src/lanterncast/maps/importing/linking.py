@@ -1,20 +1,31 @@
 """Which pairs of sites are linked by radio, and how well, from all that the files say of each pair.
 
-Of several radios between two sites the best counts, of the two directions the worse, and of readings at
-different times the mean. No link that the mesh gets is listed as dropped.
+Of several radios between two sites the best counts, and of readings at different times the mean. Each
+direction keeps its own loss. No link that the mesh gets is listed as dropped.
+
+A survey lists only who heard whom. So where most links have a reading for each direction, one that lacks its
+second was not heard that way. Where most have a single reading, that stands for both directions.
 """
 
 from collections import defaultdict
+from collections.abc import Iterable
 from statistics import fmean
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
-from lanterncast.maps.importing.joining import Names, joined_by
+from lanterncast.maps.importing.joining import joined_by
+from lanterncast.maps.importing.names import Names
 from lanterncast.maps.importing.survey import Fields, Roof, Span, Survey
 from lanterncast.maps.importing.words import cable_in, said_by, without_names
-from lanterncast.model.mesh import Link, link
+from lanterncast.model.mesh import Link, Way, link
 
 _OFFLINE = "Links that are offline or planned, or end at a site that is"
 _WIRED = "Cable, VPN and other links off the mesh's channel (--radio TYPE)"
+_UNHEARD = "Links heard in only one direction (--one-way keep)"
+_MIRRORED = "Links with a reading for only one direction are as good in reverse (--one-way drop)"
+_LISTED_ONCE = "Links with no reading that only one end lists, unlike most, work both ways"
+
+OneWay = Literal["drop", "keep"]
+"""What the user wants of a link with a reading for only one direction."""
 
 
 class _Entry(NamedTuple):
@@ -26,9 +37,10 @@ class _Entry(NamedTuple):
 class Links:
     """Sites are positions in `survey.roofs`."""
 
-    def __init__(self, survey: Survey, names: Names, min_quality: float) -> None:
-        self.losses: dict[Link, float] = {}
-        """The radio links in service."""
+    def __init__(self, survey: Survey, names: Names, min_quality: float, one_way: OneWay | None) -> None:
+        self.radio: set[Link] = set()
+        """Those in service."""
+        self.losses: dict[Way, float] = {}
         self.wired: set[Link] = set()
         self.weak: set[Link] = set()
         self._survey, self._min_quality = survey, min_quality
@@ -38,7 +50,11 @@ class Links:
             if span.title:
                 _heed_title(survey, span, survey.roofs[a], survey.roofs[b])
             by_pair[link(a, b)].append(_Entry(a, b, span))
-        for pair, entries in by_pair.items():
+        radios = {pair: found for pair, entries in by_pair.items() if (found := self._radios(pair, entries))}
+        heard = [ways for each in radios.values() if (ways := _directions_read(each))]
+        self._one_way, self._is_directed = one_way, _most_are_two(heard)
+        self._are_listed_twice = _most_are_two([len({a for a, _, _ in each}) for each in radios.values()])
+        for pair, entries in radios.items():
             self._settle(pair, entries)
 
     def note_dropped(self, written: set[Link]) -> None:
@@ -50,7 +66,7 @@ class Links:
             else:
                 self._survey.note("dropped", why, label)
 
-    def _settle(self, pair: Link, entries: list[_Entry]) -> None:
+    def _radios(self, pair: Link, entries: list[_Entry]) -> list[_Entry]:
         survey, radios = self._survey, []
         sites_work = all(survey.roofs[site].online for site in pair)
         # A bare line is one more drawing of whatever the others say that the link is.
@@ -65,39 +81,88 @@ class Links:
             elif pair not in self.wired:
                 self.wired.add(pair)
                 self._dropped.append((pair, _WIRED, self._label(entry)))
-        if not radios:
-            return
-        for entry in radios[1:]:
-            survey.note("dropped", "Repeats of a link, in either direction", self._label(entry))
-        if (quality := self._quality(radios)) < self._min_quality:
-            self.weak.add(pair)
-            why = f"Links with a quality below {self._min_quality:g} (--min-quality)"
-            self._dropped.append((pair, why, self._label(radios[0])))
-        else:
-            self.losses[pair] = round(1 - quality, 4)
+        return radios
 
-    def _quality(self, radios: list[_Entry]) -> float:
+    def _settle(self, pair: Link, radios: list[_Entry]) -> None:
+        survey, qualities, ways_read = self._survey, self._qualities(radios), _directions_read(radios)
+        label, senders = self._label(radios[0]), {radios[0].a}
+        for entry in radios[1:]:
+            if entry.a in senders or ways_read < 2:
+                survey.note("dropped", "Repeats of a link, in either direction", self._label(entry))
+            senders.add(entry.a)
+        is_one_way = len(_senders(radios)) == 1 and not all(map(_has_no_reading, radios))
+        is_unheard = self._one_way == "drop" if self._one_way else self._is_directed and ways_read == 1
+        why = ""
+        if min(qualities.values(), default=1) < self._min_quality:
+            why = f"Links with a quality below {self._min_quality:g} (--min-quality)"
+        elif is_one_way and is_unheard:
+            why = _UNHEARD
+        if why:
+            self.weak.add(pair)
+            self._dropped.append((pair, why, label))
+            return
+        if is_one_way:
+            survey.note("assumed", _MIRRORED, label)
+        elif len(senders) == 1 and self._are_listed_twice and all(map(_has_no_reading, radios)):
+            survey.note("assumed", _LISTED_ONCE, label)
+        self.radio.add(pair)
+        for way in (pair, pair[::-1]) if qualities else ():
+            self.losses[way] = round(1 - qualities.get(way[0], min(qualities.values())), 4)
+
+    def _qualities(self, radios: list[_Entry]) -> dict[int, float]:
+        """By sender. Two directions that one record measures are one radio's, and are never parted."""
         ways = defaultdict[int, dict[str, list[float]]](dict)
-        for a, b, span in radios:
-            if span.quality is not None:
-                for sender in (a, b) if span.both_ways else (a,):
-                    ways[sender].setdefault(span.time, []).append(span.quality)
+        halves = _senders(entry for entry in radios if len(_by_sender(entry)) == 1)
+        readings = [
+            (span.time, dict.fromkeys((a, b), min(shares.values())))
+            if span.both_ways and len(shares) == len(halves) == 1
+            else (span.time, shares)
+            for a, b, span in radios
+            if (shares := _by_sender(_Entry(a, b, span)))
+        ]
+        whole = (each for each in readings if len(each[1]) == 2)
+        best = dict(sorted(whole, key=lambda each: sorted(each[1].values())))
+        for time, shares in readings:
+            for sender, share in (best[time] if len(shares) == 2 else shares).items():
+                ways[sender].setdefault(time, []).append(share)
         if any(len(by_time) > 1 for by_time in ways.values()):
             text = "Readings of a link at different times are averaged (--column ignore=HEADING)"
             self._survey.note("assumed", text, self._label(radios[0]))
-        elif any(len(set(values)) > 1 for by_time in ways.values() for values in by_time.values()):
+        elif len({each for _, shares in readings for each in shares.items()}) > len(ways):
             text = (
                 "Differing readings of a link are several radios, and the best counts (--column time=HEADING)"
             )
             self._survey.note("assumed", text, self._label(radios[0]))
-        return min((fmean(map(max, by_time.values())) for by_time in ways.values()), default=1)
+        return {sender: fmean(map(max, by_time.values())) for sender, by_time in ways.items()}
 
     def _label(self, entry: _Entry) -> str:
         return f"{self._survey.roofs[entry.a].id} to {self._survey.roofs[entry.b].id}"
 
 
+def _by_sender(entry: _Entry) -> dict[int, float]:
+    shares = (entry.a, entry.span.quality), (entry.b, entry.span.quality_back)
+    return {sender: share for sender, share in shares if share is not None}
+
+
+def _senders(radios: Iterable[_Entry]) -> set[int]:
+    return {sender for entry in radios for sender in _by_sender(entry)}
+
+
+def _has_no_reading(entry: _Entry) -> bool:
+    return entry.span.is_presumed or not entry.span.is_measured
+
+
+def _directions_read(radios: list[_Entry]) -> int:
+    """Of those that are measured one at a time."""
+    return len(_senders(entry for entry in radios if not (entry.span.both_ways or _has_no_reading(entry))))
+
+
+def _most_are_two(counts: list[int]) -> bool:
+    return 2 * counts.count(2) > len(counts)
+
+
 def _is_bare(span: Span) -> bool:
-    return span.online and span.quality is None and not (span.ends or span.kind or span.status)
+    return span.online and not (span.is_measured or span.ends or span.kind or span.status)
 
 
 def _rules_out(said: Fields) -> bool:

@@ -51,16 +51,6 @@ def place(survey: Survey, roofs: dict[int, Roof], *, swap: bool) -> tuple[dict[i
     return dict(zip(sites[~unset][believed].tolist(), map(tuple, metres), strict=True)), Origin(lat, lon)
 
 
-def place_among_neighbours(survey: Survey, places: dict[int, Position], neighbours: list[list[int]]) -> None:
-    """Adds each site that radio links lead to, at the mean of its placed neighbours."""
-    newest = list(places)
-    while newest := sorted({other for site in newest for other in neighbours[site] if other not in places}):
-        means = [np.mean([places[n] for n in neighbours[site] if n in places], axis=0) for site in newest]
-        places.update(zip(newest, map(tuple, np.round(means, 1).tolist()), strict=True))
-        names = (survey.roofs[site].id for site in newest)
-        survey.note("assumed", "Sites with no usable position stand amid those that they link to", *names)
-
-
 def sketch(roots: list[int], neighbours: list[list[int]]) -> dict[int, Position]:
     """For a file with no positions: each root's part in rings around it, and the parts in rows."""
     parts = [_rings(root, neighbours) for root in roots]

@@ -21,7 +21,7 @@ TOP_RATING = 10
 
 
 def settle_qualities(survey: Survey, spans: Sequence[Span], *, etx_unit: int | None = None) -> None:
-    """Takes one file's links. A link is as good as its worse direction."""
+    """Takes one file's links."""
     every, spans = spans, [span for span in spans if span.measures and not span.wired]
     unmeasured = [span for span in every if span.ends and not span.measures] if spans else []
     # A blank row from a measured link's other end is that same radio, and no second one.
@@ -34,7 +34,7 @@ def settle_qualities(survey: Survey, spans: Sequence[Span], *, etx_unit: int | N
         return [value for text in texts if (value := _number(text)) is not None and value > 0]
 
     of_quality = _quality_scale(survey, bare("quality", "quality_back"))
-    loss_top = 100 if spans and max(bare("loss", among=every), default=0) > 1 else 1
+    loss_top = 100 if spans and max(bare("loss", "loss_back", among=every), default=0) > 1 else 1
     if loss_top > 1:
         survey.note("assumed", "Losses are percentages, as some are above 1")
     if min(costs := bare("etx"), default=0) < LEAST_SCALED_ETX:
@@ -43,24 +43,27 @@ def settle_qualities(survey: Survey, spans: Sequence[Span], *, etx_unit: int | N
         is_babel = any(cost == LEAST_SCALED_ETX or BABEL_UNIT <= cost < OLSR_UNIT for cost in costs)
         etx_unit = etx_unit or (BABEL_UNIT if is_babel else OLSR_UNIT)
         survey.note("assumed", f"A cost of {etx_unit} is an ETX of 1")
+    has_loss_back = any("loss_back" in span.measures for span in spans)
     for span in spans:
         read = span.measures.get
-        both = [_share(read(name, ""), of_quality) for name in ("quality", "quality_back")]
-        known = [share for share in both if share is not None]
-        if (loss := _share(read("loss", ""), lambda value: value / loss_top)) is not None:
-            span.quality = 1 - loss
-        elif known:
-            span.quality, span.both_ways = min(known), span.both_ways or len(known) == 2
+        qualities = [_share(read(name, ""), of_quality) for name in ("quality", "quality_back")]
+        losses = [_share(read(name, ""), lambda value: value / loss_top) for name in ("loss", "loss_back")]
+        if losses != [None, None]:
+            span.quality, span.quality_back = (None if loss is None else 1 - loss for loss in losses)
+            span.both_ways |= has_loss_back  # As in a mesh file, it is given only where it differs.
+        elif qualities != [None, None]:
+            span.quality, span.quality_back = qualities
         elif (tries := _tries(read("etx", ""))) is not None and tries >= 1:
             # An ETX counts the tries for a packet and its acknowledgement, so it holds the loss twice.
-            span.quality, span.both_ways = 1 / math.sqrt(max(1, tries / etx_unit)), True
+            span.quality = span.quality_back = 1 / math.sqrt(max(1, tries / etx_unit))
+            span.both_ways = True
         else:
             text = "Links whose quality is neither 0 to 1 nor on a known scale are good"
             survey.note("assumed", text, named(span.ends, span.where))
         span.measures = {}
-    all_both_ways = all(span.both_ways for span in spans)
-    for span in (span for span in unmeasured if span.quality is None and not span.time):
-        span.quality, span.both_ways = 1, all_both_ways
+    all_both_ways = all(span.both_ways or None not in (span.quality, span.quality_back) for span in spans)
+    for span in (span for span in unmeasured if not (span.is_measured or span.time)):
+        span.quality, span.quality_back, span.is_presumed = 1, 1 if all_both_ways else None, True
 
 
 def _way(span: Span) -> tuple[str, ...]:

@@ -7,8 +7,8 @@ from pathlib import Path
 
 from lanterncast.maps.importing.documents import read_json
 from lanterncast.maps.importing.ends import read_ends
-from lanterncast.maps.importing.joining import loosely
 from lanterncast.maps.importing.kml import read_kml
+from lanterncast.maps.importing.names import loosely
 from lanterncast.maps.importing.neighbours import check_no_links_were_missed, read_neighbours
 from lanterncast.maps.importing.quality import settle_qualities
 from lanterncast.maps.importing.status import settle_statuses, settle_types

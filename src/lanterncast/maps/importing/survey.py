@@ -42,6 +42,8 @@ class Roof(Struct):
     asks: int | None = None
     aliases: tuple[str, ...] = ()
     """Other names by which links may know it."""
+    addresses: tuple[str, ...] = ()
+    """Its own IP and MAC addresses, likewise."""
     status: str = ""
     gateway_because: str = ""
     """Why it seems to be a gateway, although its file does not mark it as one."""
@@ -58,9 +60,12 @@ class Span(Struct):
     wired: bool = False
     online: bool = True
     quality: float | None = None
-    """The share of packets that get through."""
+    """The share of packets that get from its first end to its second."""
+    quality_back: float | None = None
     both_ways: bool = False
-    """Whether the quality covers the way back too."""
+    """Whether its format lets one figure stand for both directions."""
+    is_presumed: bool = False
+    """Whether it counts as perfect only because its file measures other links and not this one."""
     measures: dict[str, str] = {}
     """What its file says of its quality, until the scale is known."""
     status: str = ""
@@ -69,6 +74,10 @@ class Span(Struct):
     """Its name and description, which may say what it is."""
     time: str = ""
     """Of the reading."""
+
+    @property
+    def is_measured(self) -> bool:
+        return self.quality is not None or self.quality_back is not None
 
 
 class Note(Struct):

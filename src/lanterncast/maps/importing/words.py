@@ -40,7 +40,7 @@ RADIO = vocabulary(
 )
 WIRED = vocabulary(
     "cable cables cabled wire wires wired ethernet eth lan fiber fibers fibre fibres vpn vpns tunnel"
-    " tunnels tun wireguard fastd l2tp gre vxlan dtd laser openvpn ipsec tinc zerotier copper dsl"
+    " tunnels tun wireguard fastd l2tp gre vxlan dtd xlink laser openvpn ipsec tinc zerotier copper dsl"
     " powerline kabel glasfaser lwl fibra câble 24ghz 60ghz 70ghz 80ghz"
 )
 GATEWAY = vocabulary("gateway gateways gw supernode supernodes uplink pop")
@@ -70,6 +70,12 @@ _AND = vocabulary("and or nor und")
 _LINKS = vocabulary("link links line lines connection connections")
 _SITES = vocabulary("node site relay roof hub") | GATEWAY - {"uplink"}
 _EQUIPMENT = (WIRED | RADIO | _LINKS | {"uplink"}) - {"mesh"}
+_OF_A_LINK = (_EQUIPMENT | ABSENT) | vocabulary(
+    "roof rooftop mast antenna dish omni sector panel yagi channel ch los nlos sight signal snr rssi"
+    " backhaul downlink backup primary secondary fallback standby direct weak strong good poor bad flaky slow"
+    " fast stable unstable intermittent lossy ok up down online active installed pending via by to from"
+)
+_MEASURE = re.compile(r"\d[.,]\d|\d ?(%|(k?m|ft|mi|dbm?|[mg]hz|[kmg]bps|[kmg]bit)\b)|[( ]-\d", re.IGNORECASE)
 _WORD = re.compile(r"[^\W_]+")
 _FED_FROM = re.compile(r"\b(gateway|gw|uplink|connected|connection) ?[:=](?! ?(yes|true|fib))")
 
@@ -234,3 +240,8 @@ def _denied(order: tuple[str, ...]) -> set[str]:
 
 def _all_known(words: frozenset[str] | set[str]) -> bool:
     return all(map(str.isdecimal, words - UP - DOWN - WIRED - RADIO - _FILLERS - YES))
+
+
+def describes_a_link(remark: str) -> bool:
+    """By its equipment, its state or a measure. `annex` or `north` could be part of a site's name."""
+    return not _OF_A_LINK.isdisjoint(words_of(remark)) or bool(_MEASURE.search(remark[:200]))

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from lanterncast.encoding.clip import Clip
 from lanterncast.head_end.launch import videos_of
+from lanterncast.head_end.line_watch import LineWatch
 from lanterncast.head_end.lines import Mail
 from lanterncast.head_end.paced_studio import PacedStudio
 from lanterncast.head_end.station import PATIENCE_S, Station, open_station
@@ -15,7 +16,7 @@ from lanterncast.head_end.witness import bear_witness, testify
 from lanterncast.model.mesh import Mesh
 from lanterncast.net.cables import Cables
 from lanterncast.net.config import Cluster
-from lanterncast.net.reporting import Active, tell_conductor
+from lanterncast.net.reporting import Active, Lined, tell_conductor
 from lanterncast.net.ticks import PictureLine, Tick, ticks
 from lanterncast.net.watermark import Watermark
 from lanterncast.wire.cable import CONTROLLER, HEAD_END, Message, Rise
@@ -38,7 +39,7 @@ class _Shell:
         self._cluster, self._mesh, self._seat, self._watermark = cluster, mesh, seat, watermark
         self._studio = PacedStudio(mesh, videos_of(cluster, seat), clip)
         self._cables = Cables(cluster, HEAD_END, seat, self._hear)
-        self._hub = PictureLine()
+        self._hub, self._lines = PictureLine(), LineWatch(mesh, seat)
         self._tasks = asyncio.TaskGroup()
         self._witnessing: asyncio.Task[None] | None = None
         self._station: Station | None = None
@@ -61,6 +62,7 @@ class _Shell:
             answer = self._seat, testify(self._watermark, message.question)
             self._cables.send(f"{CONTROLLER} {message.controller}", replace(message, answer=answer))
         elif self._station:
+            self._lines.hear(message)
             self._post(self._station.hear(message))
 
     async def _play(self, tick: Tick) -> None:
@@ -91,6 +93,8 @@ class _Shell:
         if (active := station.head_end is not None) != self._active:
             self._active = active
             tell_conductor(Active(active))
+        for change in self._lines.look(frame, active=active):
+            tell_conductor(Lined(change))
         self._ticked.set()
 
     def _post(self, mail: list[Mail]) -> None:

@@ -5,7 +5,7 @@ A keyframe takes a fixed share of the bytes until the next one, and those after 
 """
 
 from lanterncast.model.mesh import Layer, Radio
-from lanterncast.stream.packets import BUSY_SLOTS, OF_SLOTS, OFFSET_BYTES, RECORD
+from lanterncast.stream.packets import BUSY_SLOTS, OF_SLOTS, PREFIX_BYTES, RECORD
 from lanterncast.stream.picture import PICTURES_PER_S, TARGET_SHARE, budget_bytes_per_s
 
 MAX_QUEUE_S = 0.3
@@ -29,7 +29,7 @@ class Budget:
         self.slots = 0
         self._keyframe_share = KEYFRAME_SHARE if index else BASE_KEYFRAME_SHARE
         self._slot_bytes = budget_bytes_per_s(radio, Layer(1, 1)) / PICTURES_PER_S
-        self._usable_share = (1 - OFFSET_BYTES / radio.payload_bytes) * BUSY_SLOTS / OF_SLOTS
+        self._usable_share = (1 - PREFIX_BYTES / radio.payload_bytes) * BUSY_SLOTS / OF_SLOTS
         self._other_bytes = other_bytes
         self._even = self._drain = 0.0
         """Bytes a tick: those aimed for, and those that leave a queue."""

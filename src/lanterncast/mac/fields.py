@@ -8,22 +8,27 @@ from typing import Any, cast
 import numba
 import numpy as np
 from numba.core import cgutils
+from numba.cpython.unsafe.numbers import trailing_zeros
 from numba.extending import intrinsic
 from numpy.typing import NDArray
 
 from lanterncast.mac import radio
+from lanterncast.stream import packets
 
 Octets = NDArray[np.uint8]
 wide = cast(Callable[[Any], int], np.int64)
 """A narrow field as a plain number. numba would compile a function again for each width."""
+lowest_bit = cast(Callable[[int], int], trailing_zeros)
+"""In compiled code: the position of the lowest bit that is set."""
 
 
 def _record(layout: Struct, names: str) -> np.dtype[np.void]:
-    codes = re.findall(r"[A-Za-z]", layout.format)
-    return np.dtype([(name, "<" + code) for name, code in zip(names.split(), codes, strict=True)])
+    """A string of bytes is taken for 16-bit numbers."""
+    fields = zip(names.split(), re.findall(r"(\d*)([A-Za-z])", layout.format), strict=True)
+    return np.dtype([(name, f"<{int(size) // 2}u2" if size else "<" + code) for name, (size, code) in fields])
 
 
-ITEM = _record(radio.ITEM, "route kind covers target size")
+ITEM = _record(radio.ITEM, "route kind target size")
 SLOT = _record(radio.SLOT, "slot layer")
 FLOOD_HEAD = _record(radio.FLOOD_HEAD, "serial position")
 FACT_HEAD = _record(radio.FACT_HEAD, "origin frame tag")
@@ -36,13 +41,15 @@ READING = _record(
     "place boot packets bound rate rate_bound frame nominal_ns arrival_ns apart_ns spread lean",
 )
 BACKLOG = _record(radio.BACKLOG, "first second")
-HEARD = _record(radio.HEARD, "place packets missed frame promised firsts run run_frames")
-RUN = _record(radio.RUN, "route kind covers sender target size")
+FLOW = _record(radio.FLOW, "waiting waiting_age newest whole_age whole")
+PREFIX = _record(packets.PREFIX, "born offset")
+HEARD = _record(radio.HEARD, "place packets missed frame promised firsts runs run_frames")
+RUN = _record(radio.RUN, "route kind size")
 ENVELOPE = _record(radio.ENVELOPE, "relay size")
 
 ITEM_BYTES, SLOT_BYTES, ORDER_BYTES, RUN_BYTES = ITEM.itemsize, SLOT.itemsize, ORDER.itemsize, RUN.itemsize
 INBOX_BYTES, READING_BYTES, HEARD_BYTES = INBOX.itemsize, READING.itemsize, HEARD.itemsize
-FACT_HEAD_BYTES = FACT_HEAD.itemsize
+FACT_HEAD_BYTES, FLOW_BYTES, PREFIX_BYTES = FACT_HEAD.itemsize, FLOW.itemsize, PREFIX.itemsize
 BACKLOG_BYTES, ENVELOPE_BYTES, FLOOD_HEAD_BYTES = BACKLOG.itemsize, ENVELOPE.itemsize, FLOOD_HEAD.itemsize
 
 

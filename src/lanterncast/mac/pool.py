@@ -1,83 +1,172 @@
-"""Which packet a stream slot carries. A radio pools its slots, so each may carry any layer that it sends.
+"""Which video a stream slot carries. A radio pools its slots, so each may carry any layer that it sends.
 
-A packet's *lag* is how far it is behind the newest that the radio has had in its layer, in frames. It counts
-both a wait in this radio's queue and a wait for repair further up. A slot goes to the first of these:
+The oldest packet goes first, whether it is still to be passed on or is owed to a neighbour (`lacks`). Lower
+layers count as older, so when slots are too few the top layer falls behind. A repair that only a neighbour's
+own viewers wait for counts as younger, and one that nobody waits for takes only an idle slot.
 
-1. The base layer with its repeats, and then the layer whose next packet lags most. A lag counts for more in a
-   lower layer, so when slots are too few it is the top layer that falls behind.
-2. An upper layer's packet whose echo has not been heard (`repeats`).
-3. A repair that is not hurried.
-4. On a lossy link, the packet just sent that lags most, once more.
+A repair is the XOR of up to `MOST_COVERED` packets that different neighbours lack, so it serves them all.
 
-Invariant: repairs go ahead of a layer's video only while little of that is waiting, so however many there
-are, they cannot stop it.
+Invariant: those who lack the oldest packet in an XOR hold all the others, and so decode it at once.
 """
 
 import numpy as np
 
-from lanterncast.mac.fields import wide
-from lanterncast.mac.radio import SPARE_BITS, YIELD_FRAMES
-from lanterncast.mac.state import COPY_BITS, OLDEST, Radios, item_at, peek, pop, video_queue
+from lanterncast.mac.buffer import holds, mark_sent, next_unsent, place_of
+from lanterncast.mac.fields import lowest_bit, wide
+from lanterncast.mac.radio import MOST_COVERED, SPARE, WATCHED, coded_bytes
+from lanterncast.mac.state import MOST_CHILDREN, MOST_REPAIRS, WORD, Radios, slot_number
 from lanterncast.system.native import native_borrowing
 
+BASE_LEAD, LAYER_LEAD, WATCHED_LAG = 0.2, 0.04, 0.2
+"""Shares of the delay by which packets count as older or younger."""
+
 
 @native_borrowing
-def next_queue(radios: Radios, radio: np.void, relay: int) -> tuple[int, bool]:
-    """The queue whose turn it is, or -1, and whether the slot would otherwise be idle."""
-    best, idle, most = -1, -1, 0.0
+def choose(radios: Radios, packet: np.void, most_covered: int) -> int:
+    """Fills in the places that the packet covers, and returns its size. Nothing is sent until `commit`."""
+    relay, frame = wide(packet["relay"]), wide(packet["frame"])
+    radio, best, least = radios.each[relay], -1, 1 << 62
     for layer in range(1, radio["layers"] + 1):
-        queue = video_queue(layer)
-        if not (radio["layer_slots"][layer] and radio["queues"][queue, 1] + radio["queues"][queue + 1, 1]):
+        place = next_unsent(radios, relay, layer, frame)
+        if place >= 0 and _rank(radios, place, 0) < least:
+            best, least = place, _rank(radios, place, 0)
+    if radio["listed_frame"] != frame:
+        _list_repairs(radios, relay, frame)
+    repairs = radios.repairs[relay, : radio["repair_count"]]
+    while radio["next_repair"] < len(repairs) and not repairs[radio["next_repair"]]["lacked_by"]:
+        radio["next_repair"] += 1
+    packet["cover_count"], packet["repair_count"] = 0, 0
+    if radio["next_repair"] < len(repairs) and repairs[radio["next_repair"]]["rank"] < least:
+        _combine(radios, packet, repairs, wide(radio["next_repair"]), most_covered)
+    elif best >= 0:
+        packet["covers"][0], packet["cover_count"] = best, 1
+    size = 0
+    for place in packet["covers"][: packet["cover_count"]]:
+        size = max(size, radios.video[place]["size"])
+    return size + _coded_bytes(wide(packet["cover_count"]))
+
+
+@native_borrowing
+def commit(radios: Radios, packet: np.void) -> None:
+    """The packet takes the highest layer that it covers."""
+    relay = wide(packet["relay"])
+    radio = radios.each[relay]
+    last = radio["packets"] % len(radio["last_slots"])
+    radio["last_slots"][last], packet["layer"] = slot_number(radios, packet), 0
+    radio["last_places"][last].fill(-1)
+    for k in range(packet["cover_count"]):
+        place = radio["last_places"][last, k] = packet["covers"][k]
+        packet["layer"] = max(packet["layer"], radios.video[place]["layer"])
+        packet["seqs"][k] = radios.video[place]["seq"]
+        mark_sent(radios, relay, place)
+    for k in range(packet["repair_count"]):
+        repair, served = radios.repairs[relay, packet["repairs"][k]], packet["served"][k]
+        repair["lacked_by"] &= ~served
+        while served:
+            link = radio["child_links"][lowest_bit(served)]
+            radios.owed[link, repair["place"] // WORD] &= ~(1 << repair["place"] % WORD)
+            served &= served - 1
+
+
+_coded_bytes = native_borrowing(coded_bytes)
+
+
+@native_borrowing
+def _rank(radios: Radios, place: int, need: int) -> int:
+    """The least goes first."""
+    packet, delay = radios.video[place], radios.delay_frames
+    lag = 0 if packet["layer"] == 1 else radios.knobs[1] + radios.knobs[2] * (packet["layer"] - 2)
+    lag += radios.knobs[3] * (need == WATCHED) + 500 * (need == SPARE)
+    return wide(packet["born"] + lag * delay // 250)
+
+
+@native_borrowing
+def _list_repairs(radios: Radios, relay: int, frame: int) -> None:
+    """The oldest that are owed, in order of rank, each with a bit for every child that lacks it."""
+    radio, first_link = radios.each[relay], radios.first_link[relay]
+    radio["listed_frame"], radio["repair_count"], radio["next_repair"] = frame, 0, 0
+    links, children = (radios.first_link[relay + 1] - first_link) * radio["owes"], 0
+    for turn in range(links):
+        link, before = first_link + (turn + frame) % links, False
+        for layer in range(1, radio["layers"] + 1):
+            if radios.children[link, layer]["owed"] and children < MOST_CHILDREN:
+                before |= _list_owed(radios, relay, link, layer, children, frame)
+        if before:
+            radio["child_links"][children] = link
+            children += 1
+    radio["owes"] = children > 0
+
+
+@native_borrowing
+def _list_owed(radios: Radios, relay: int, link: int, layer: int, number: int, frame: int) -> bool:
+    child, owed, found = radios.children[link, layer], radios.owed[link], 0
+    seq = wide(child["first"])
+    while seq < child["end"] and found < radios.each[relay]["order"]["slot_count"]:
+        place = place_of(radios, layer, seq)
+        bits = owed[place // WORD] >> place % WORD
+        if not bits & 1:
+            seq += lowest_bit(bits) if bits else WORD - place % WORD
             continue
-        entry, waiting = _next_video(radios, radio, relay, layer), wide(radio["queues"][queue, 1])
-        repair = peek(radios.queues, radio, relay, queue + 1, radios.span[OLDEST])
-        if repair >= 0 and radio["order"]["hurried"] >> layer & 1:
-            if waiting <= YIELD_FRAMES * radio["layer_slots"][layer]:
-                entry, queue, waiting = repair, queue + 1, waiting + radio["queues"][queue + 1, 1]
-        elif repair >= 0 and idle < 0:
-            idle = queue + 1
-        if entry < 0:
+        if holds(radios, relay, layer, seq) and frame - radios.video[place]["born"] < radios.delay_frames:
+            _insert(radios, relay, place, _rank(radios, place, wide(child["need"])), 1 << number)
+            found += 1
+        else:
+            owed[place // WORD] &= ~(1 << place % WORD)
+        seq += 1
+    child["owed"] = found > 0
+    return found > 0
+
+
+@native_borrowing
+def _insert(radios: Radios, relay: int, place: int, rank: int, lacked_by: int) -> None:
+    radio, repairs, at = radios.each[relay], radios.repairs[relay], 0
+    while at < radio["repair_count"] and repairs[at]["place"] != place:
+        at += 1
+    if at < radio["repair_count"]:
+        rank, lacked_by = min(rank, repairs[at]["rank"]), lacked_by | repairs[at]["lacked_by"]
+    elif at < MOST_REPAIRS:
+        radio["repair_count"] += 1
+    elif rank < repairs[at - 1]["rank"]:
+        at -= 1
+    else:
+        return
+    while at and repairs[at - 1]["rank"] > rank:
+        repairs[at] = repairs[at - 1]
+        at -= 1
+    repairs[at]["place"], repairs[at]["rank"], repairs[at]["lacked_by"] = place, rank, lacked_by
+
+
+@native_borrowing
+def _combine(radios: Radios, packet: np.void, repairs: np.ndarray, first: int, most_covered: int) -> None:
+    """Others ride with the first repair if they are not known to lack what it already covers."""
+    links, oldest, served, count = radios.each[packet["relay"]]["child_links"], 0, 0, 0
+    for at in range(first, len(repairs)):
+        place, gained = wide(repairs[at]["place"]), repairs[at]["lacked_by"] & ~served
+        if count == most_covered:
+            break
+        if not gained or repairs[at]["lacked_by"] & served:
             continue
-        if layer == 1:
-            return queue, False
-        urgency = max(lag_frames(radios, radio, entry >> COPY_BITS), waiting / pace(radio, layer)) / layer
-        if urgency > most:
-            best, most = queue, urgency
-    return (best, False) if best >= 0 else (idle, True)
+        if _holders(radios, links, oldest, place, True) != oldest:
+            continue
+        if _holders(radios, links, served & ~oldest, place, radios.knobs[4] > 0) != served & ~oldest:
+            continue
+        for covered in packet["covers"][:count]:
+            gained = _holders(radios, links, gained, covered, radios.knobs[4] > 0)
+        if gained:
+            packet["covers"][count], packet["repairs"][count], packet["served"][count] = place, at, gained
+            oldest, served, count = oldest or gained, served | gained, count + 1
+    packet["cover_count"] = packet["repair_count"] = count
 
 
 @native_borrowing
-def waiting_frames(radio: np.void) -> float:
-    """How long the video that waits would take in all the slots."""
-    waiting = 0
-    for layer in range(1, radio["layers"] + 1):
-        waiting += radio["queues"][video_queue(layer), 1]
-    return waiting / max(1, wide(radio["order"]["slot_count"]))
-
-
-@native_borrowing
-def _next_video(radios: Radios, radio: np.void, relay: int, layer: int) -> int:
-    """Drops what is too old to send first."""
-    queues, queue = radios.queues, video_queue(layer)
-    while radio["queues"][queue, 1] > radios.longest_queue_frames * radio["order"]["slot_count"]:
-        pop(queues, radio, queue)
-    entry = peek(queues, radio, relay, queue, radios.span[OLDEST])
-    first_seq = wide(radio["order"]["base_from"]) * (layer == 1)
-    while entry >= 0 and item_at(radios.store, entry >> COPY_BITS)["target"] < first_seq:
-        pop(queues, radio, queue)
-        entry = peek(queues, radio, relay, queue, radios.span[OLDEST])
-    return entry
-
-
-@native_borrowing
-def lag_frames(radios: Radios, radio: np.void, address: int) -> float:
-    item = item_at(radios.store, address)
-    layer = wide(item["kind"])
-    return float(max(1, radio["newest"][layer] - item["target"] + 1) / pace(radio, layer))
-
-
-@native_borrowing
-def pace(radio: np.void, layer: int) -> int:
-    """The layer's slots in the ladder, which is about how many packets it has in a frame."""
-    spare = radio["order"]["spare"] >> SPARE_BITS * (layer - 1) & (1 << SPARE_BITS) - 1
-    return max(1, wide(radio["layer_slots"][layer] - spare))
+def _holders(radios: Radios, links: np.ndarray, children: int, place: int, surely: bool) -> int:
+    """Those of the children that hold a packet: `surely`, or else as far as is known."""
+    packet, holders = radios.video[place], children
+    while children:
+        number = lowest_bit(children)
+        child = radios.children[links[number], packet["layer"]]
+        lacks = packet["seq"] >= child["first"] and radios.lacked[links[number], place // WORD] >> place % WORD & 1
+        if surely if packet["seq"] >= child["end"] else lacks:
+            holders &= ~(1 << number)
+        children &= children - 1
+    return holders

@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 from lanterncast.model.mesh import Layer, Mesh, Radio
+from lanterncast.stream.picture import DELAY_S
 from lanterncast.wire.site import SiteConfig
 
 
@@ -15,6 +16,7 @@ class RelayConfig:
     asks: tuple[int, ...]
     """What each of its access points asks for while it has no viewers."""
     neighbours: tuple[int, ...]
+    delay_s: float = DELAY_S
     discipline: bool = True
     """False leaves the clock uncorrected, to show that it then collides."""
 
@@ -23,7 +25,7 @@ class RelayConfig:
         return self.site.relay
 
     @staticmethod
-    def of(mesh: Mesh, site: SiteConfig, *, discipline: bool = True) -> "RelayConfig":
+    def of(mesh: Mesh, site: SiteConfig, *, delay_s: float = DELAY_S, discipline: bool = True) -> "RelayConfig":
         asks = tuple(mesh.access_points[position].asks for position in mesh.access_points_at[site.relay])
         gateway, near = mesh.relays[site.relay].gateway, mesh.neighbours[site.relay]
-        return RelayConfig(site, mesh.radio, mesh.layers, gateway, asks, near, discipline)
+        return RelayConfig(site, mesh.radio, mesh.layers, gateway, asks, near, delay_s, discipline)

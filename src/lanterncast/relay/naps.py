@@ -10,23 +10,23 @@ from lanterncast.mac.radio import MAX_ORDER_FRAMES
 from lanterncast.model.mesh import Radio
 from lanterncast.wire.leases import SENDER_ORDER_FRAMES
 
-PICTURES_EVERY_FRAMES = 3
+SHORTEST_FRAMES = 3
 
 
 class Naps(NamedTuple):
     longest: int
     troubled: int
     """A sender's, unless all is calm."""
-    between_pictures: int
-    """The least from one look at the pictures to the next."""
+    shortest: int
+    """While a picture is at its last moment."""
 
     @property
     def prompt(self) -> int:
         """While a picture is nearly late, the relay looks at it at least this often."""
-        return self.between_pictures - 1 + self.troubled
+        return max(self.shortest, self.troubled)
 
     @staticmethod
     def of(radio: Radio) -> "Naps":
         share = min(1, Radio().frame_ms / radio.frame_ms)
-        usual = MAX_ORDER_FRAMES, SENDER_ORDER_FRAMES, PICTURES_EVERY_FRAMES
+        usual = MAX_ORDER_FRAMES, SENDER_ORDER_FRAMES, SHORTEST_FRAMES
         return Naps(*(max(1, int(frames * share)) for frames in usual))

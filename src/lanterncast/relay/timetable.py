@@ -7,7 +7,7 @@ from lanterncast.mac.radio import SLOT
 from lanterncast.model.plan import Slots
 from lanterncast.relay.config import RelayConfig
 from lanterncast.wire.cable import is_rescue
-from lanterncast.wire.tables import Table
+from lanterncast.wire.tables import Table, TableRow
 
 FEWEST_HOPS = 22
 """Any city is taken to be this deep, since a failure can lengthen its paths before a table says so."""
@@ -21,6 +21,7 @@ class Timetable:
         """The one that is running, and the newest that has been stamped."""
         self.rescuing = False
         self.slots: Slots = ()
+        self.parent: int | None = None
         self.packed_slots = b""
         self.kept = 0
         """The most layers that the relay sends now, or soon will."""
@@ -48,7 +49,8 @@ class Timetable:
 
     def use(self, epoch: int, coming: int) -> None:
         self.epoch, self.coming, self.rescuing = epoch, coming, is_rescue(epoch)
-        self.slots = self._rescue_slots if self.rescuing else self.table.own_slots(epoch)
+        row = TableRow(self._rescue_slots) if self.rescuing else self.table.own_row(epoch)
+        self.slots, self.parent = row.slots, row.parent
         self.packed_slots = b"".join(
             SLOT.pack(slot, layer) for layer, held in enumerate(self.slots, 1) for slot in held
         )

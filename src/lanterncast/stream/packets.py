@@ -1,8 +1,8 @@
 """Pictures into packets.
 
 Each layer is a stream of records, one for each picture: a `RECORD` header, then the layer's bytes. The
-stream is cut into payloads, each opening with the offset of the first record that starts in it, so that
-a receiver finds its place again after a gap. A record's header never straddles two payloads.
+stream is cut into payloads, each opening with a `PREFIX`, so that a radio knows its age and a
+receiver finds its place again after a gap. A record's header never straddles two payloads.
 
 Invariant: a layer that is left out of one picture stays out, with all above it, until a keyframe. So
 whatever is sent can be decoded by a relay that hears all of it.
@@ -23,8 +23,11 @@ from lanterncast.model.mesh import Layer, Radio
 from lanterncast.model.plan import Ladder
 from lanterncast.stream.picture import PICTURES_PER_S, EncodedPicture
 
-OFFSET_BYTES = 2
-NO_RECORD = b"\xff\xff"
+PREFIX = struct.Struct("<HH")
+"""The low bits of the frame in which its newest picture left the encoder, plus `BEGINS_KEYFRAME` if a
+keyframe's record starts in it. Then the offset of the first record that starts in it, or `NO_RECORD`."""
+PREFIX_BYTES, OFFSET_BYTES = PREFIX.size, 2
+BEGINS_KEYFRAME, NO_RECORD = 0x8000, 0xFFFF
 RECORD = struct.Struct("<IIIBH")
 """Size, picture number, frame, `KEYFRAME` plus the picture's number of layers, and this layer's slots."""
 KEYFRAME = 0x80
@@ -65,17 +68,6 @@ def _stride(slots: int) -> int:
     waits to have repaired.
     """
     return 2 * slots + 1
-
-
-def begins_keyframe(payload: bytes) -> bool:
-    """Whether one of the records that start in this payload is a keyframe's."""
-    at = OFFSET_BYTES + int.from_bytes(payload[:OFFSET_BYTES], "little")
-    while at + RECORD.size <= len(payload):
-        size, _, _, flags, _ = RECORD.unpack_from(payload, at)
-        if flags & KEYFRAME:
-            return True
-        at += RECORD.size + size
-    return False
 
 
 class Packetizer:
@@ -156,7 +148,7 @@ class _Queue:
 
     def __init__(self, radio: Radio, layer: int, slots: int, first_seq: int, stride: int) -> None:
         self._layer, self._slots, self._stride = layer, slots, stride
-        self._body_bytes = radio.payload_bytes - OFFSET_BYTES
+        self._body_bytes = radio.payload_bytes - PREFIX_BYTES
         self._running_slots = slots
         backlog_frames = radio.frames(MAX_BASE_BACKLOG_S if layer == 1 else MAX_BACKLOG_S)
         self._max_packets_a_slot = backlog_frames * BUSY_SLOTS / OF_SLOTS
@@ -167,7 +159,7 @@ class _Queue:
         self._rows: deque[PictureRow] = deque()
         self._open = bytearray()
         self._open_offset = NO_RECORD
-        self._open_frame = 0
+        self._open_frame = self._open_born = 0
 
     @property
     def waiting(self) -> int:
@@ -195,7 +187,7 @@ class _Queue:
         if len(self._open) + RECORD.size > self._body_bytes:
             self._close()
         if self._open_offset == NO_RECORD:
-            self._open_offset = len(self._open).to_bytes(OFFSET_BYTES, "little")
+            self._open_offset = len(self._open)
         first_seq = self._seq + len(self._full)
         if not self._open:
             self._open_frame = picture.frame
@@ -203,6 +195,8 @@ class _Queue:
             len(data), picture.number, picture.frame, KEYFRAME * picture.keyframe | layer_count, slots
         )
         self._open += data
+        keyframe = self._open_born & BEGINS_KEYFRAME | BEGINS_KEYFRAME * picture.keyframe
+        self._open_born = picture.frame % BEGINS_KEYFRAME | keyframe
         while len(self._open) >= self._body_bytes:
             self._close()
             self._open_frame = picture.frame
@@ -239,6 +233,7 @@ class _Queue:
             rows.append(self._rows.popleft())
 
     def _close(self) -> None:
-        self._full.append(self._open_offset + self._open[: self._body_bytes])
+        self._full.append(PREFIX.pack(self._open_born, self._open_offset) + self._open[: self._body_bytes])
+        self._open_born &= ~BEGINS_KEYFRAME
         del self._open[: self._body_bytes]
         self._open_offset = NO_RECORD

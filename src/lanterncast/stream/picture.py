@@ -7,8 +7,8 @@ from lanterncast.model.plan import Ladder
 from lanterncast.record.shows import Shows
 
 PICTURES_PER_S = 30
-LATE_S = 1.0
-"""A picture that is handed over later than this after it left the encoder is missing."""
+DELAY_S, LEAST_DELAY_S, MOST_DELAY_S = 2.5, 0.5, 10.0
+"""Unless a run says otherwise, viewers are handed a picture the first of these after it left the encoder."""
 GAP_S = 0.25
 """A longer gap between two pictures is a break, which only a keyframe ends."""
 TARGET_SHARE = 0.84

@@ -1,0 +1,108 @@
+"""The video that a radio hands its relay: each layer in order, shortly before it is played.
+
+The radio's buffer is the only one, so it waits at a hole until the order's patience is over, and then marks
+a gap. A relay that is dark cannot wait so long, and has the radio *seek* a whole keyframe beyond the hole.
+
+Invariant: between two gaps, a layer's packets are consecutive, and each is handed over once.
+"""
+
+import numpy as np
+
+from lanterncast.mac import fields
+from lanterncast.mac.buffer import born_of, first_hole, holds, next_held, next_unsent, place_of, reach
+from lanterncast.mac.fields import RUN_BYTES, Octets, copy, record_at, wide
+from lanterncast.mac.radio import AFTER_GAP, SEEK, VIDEO
+from lanterncast.mac.state import Radios
+from lanterncast.system.native import native_borrowing
+
+_OLDEST_AGE = 0x7FFF
+
+
+@native_borrowing
+def most_to_hand(radios: Radios, inbox: np.void, frame: int) -> int:
+    """A bound on the packets in the next inbox."""
+    count = 0
+    for layer in range(1, radios.layer_count + 1):
+        top = radios.tracks[inbox["relay"], layer]["top"]
+        count += min(max(0, top - inbox["next_seq"][layer]), 2 * reach(radios, layer))
+    return count
+
+
+@native_borrowing
+def describe(radios: Radios, relay: int, layer: int, frame: int, flow: np.void) -> None:
+    """Fills in a `FLOW`."""
+    track, hole = radios.tracks[relay, layer], first_hole(radios, relay, layer, frame)
+    place, whole_born = next_unsent(radios, relay, layer, frame), wide(track["top_born"])
+    if hole < track["top"]:
+        whole_born = born_of(radios, layer, hole - 1) if holds(radios, relay, layer, hole - 1) else 0
+        if layer == 1:
+            whole_born = max(whole_born, _last_decodable(radios, relay, hole))
+    flow["waiting"] = track["waiting"]
+    flow["waiting_age"] = _age(frame, radios.video[place]["born"]) if place >= 0 else 0
+    flow["newest"], flow["whole_age"] = track["top"], _age(frame, whole_born)
+    flow["whole"] = whole_born
+
+
+@native_borrowing
+def hand_over(radios: Radios, inbox: np.void, layer: int, frame: int, out: Octets, at: int) -> int:
+    """Writes `RUN`s from `at` on, and returns where they end."""
+    relay, seq = wide(inbox["relay"]), wide(inbox["next_seq"][layer])
+    track, order = radios.tracks[relay, layer], radios.each[relay]["order"]
+    broken, run_at = inbox["broken"][layer], -1
+    if order["flags"] & SEEK:
+        keyframe = _keyframe_past_hole(radios, relay, layer, max(seq, track["top"] - reach(radios, layer)))
+        if keyframe >= 0:
+            seq, broken = keyframe, True
+    while seq < track["top"]:
+        if not holds(radios, relay, layer, seq):
+            after = next_held(radios, relay, layer, max(seq, track["start"], track["top"] - reach(radios, layer)))
+            awaited = seq >= track["start"] and after < track["top"]
+            if awaited and frame - born_of(radios, layer, after) < order["patience"]:
+                break
+            seq, broken, run_at = after, True, -1
+            continue
+        place = place_of(radios, layer, seq)
+        if frame - radios.video[place]["born"] < order["ripeness"]:
+            break
+        if run_at < 0:
+            run_at, at = at, at + RUN_BYTES
+            run = record_at(out, run_at, fields.RUN)
+            run["route"], run["kind"], broken = AFTER_GAP if broken else VIDEO, layer, False
+        size = wide(radios.video[place]["size"])
+        copy(out, at, radios.payloads, place * radios.payload_bytes, size)
+        at, seq = at + size, seq + 1
+        record_at(out, run_at, fields.RUN)["size"] = at - run_at - RUN_BYTES
+        run_at = run_at if size == radios.payload_bytes else -1
+    inbox["next_seq"][layer], inbox["broken"][layer] = seq, broken
+    return at
+
+
+@native_borrowing
+def _age(frame: int, born: int) -> int:
+    return min(max(frame - born, 0), _OLDEST_AGE)
+
+
+@native_borrowing
+def _last_decodable(radios: Radios, relay: int, hole: int) -> int:
+    """When the newest base packet was born that follows a keyframe's first without a hole, past this one."""
+    born, follows = 0, False
+    for seq in range(hole, radios.tracks[relay, 1]["top"]):
+        packet = radios.video[place_of(radios, 1, seq)]
+        follows = holds(radios, relay, 1, seq) and (follows or packet["keyframe"])
+        born = packet["born"] if follows else born
+    return born
+
+
+@native_borrowing
+def _keyframe_past_hole(radios: Radios, relay: int, layer: int, first: int) -> int:
+    """The first packet of the first whole keyframe, if a hole lies before that. Otherwise -1."""
+    keyframe, holed = -1, False
+    for seq in range(first, radios.tracks[relay, layer]["top"]):
+        packet = radios.video[place_of(radios, layer, seq)]
+        if not holds(radios, relay, layer, seq):
+            keyframe, holed = -1, True
+        elif keyframe >= 0 and packet["born"] > born_of(radios, layer, keyframe) + radios.picture_frames:
+            return keyframe if holed else -1
+        elif keyframe < 0 and packet["keyframe"]:
+            keyframe = seq
+    return -1

@@ -1,0 +1,31 @@
+"""A sender whose own queue makes video old stops its top layer for a while, and its slots mend the rest.
+
+Invariant: it never stops the base layer, and never for a delay that arose further up.
+"""
+
+import os
+from collections.abc import Sequence
+
+from lanterncast.model.mesh import MAX_LAYERS, Radio
+
+OLD_SHARE, QUEUED_SHARE = float(os.environ.get("OLD", 0.52)), float(os.environ.get("QUEUED", 0.12))
+"""Of the delay: how old the video that waits must be, and how long it would take to send."""
+STOP_S, AGAIN_S = float(os.environ.get("STOP", 3.0)), 1.0
+
+
+class Shedding:
+    def __init__(self, radio: Radio, delay_s: float) -> None:
+        self.most = MAX_LAYERS
+        """The layers that may be sent."""
+        self._old_frames, self._queued_frames = (radio.frames(s * delay_s) for s in (OLD_SHARE, QUEUED_SHARE))
+        self._stop_frames, self._again_frames = radio.frames(STOP_S), radio.frames(AGAIN_S)
+        self._frame = -self._stop_frames
+
+    def bear(self, frame: int, waiting: Sequence[int], ages: Sequence[int], slots: int) -> None:
+        """Takes each layer's packets that wait to be passed on, and the age of its oldest."""
+        if frame - self._frame >= self._stop_frames:
+            self.most = MAX_LAYERS
+        late = max(ages) > self._old_frames and sum(waiting) > self._queued_frames * slots
+        if late and frame - self._frame >= self._again_frames:
+            top = max(layer for layer, count in enumerate(waiting, 1) if count)
+            self.most, self._frame = max(1, top - 1), frame

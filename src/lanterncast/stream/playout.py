@@ -1,0 +1,40 @@
+"""When pictures are due at a relay's viewers: a *lag* after they left the encoder, which is the run's delay.
+
+A relay that has been dark does not keep its viewers waiting while its buffer fills. It plays sooner, and
+eases back.
+
+Invariant: the lag is never more than the delay, and while pictures are served it never shrinks.
+"""
+
+from lanterncast.model.mesh import Radio
+
+EASING = 10
+"""The lag grows by a frame in so many."""
+LAUNCH_WAIT_S, BREAK_WAIT_S = 5.0, 1.0
+"""For so long after the launch, and after a break, viewers wait for the whole lag."""
+
+
+class Playout:
+    def __init__(self, radio: Radio, delay_s: float) -> None:
+        self.delay_frames = self.lag_frames = radio.frames(delay_s)
+        self._radio, self._since_frame, self._patient_until = radio, 0, 0
+
+    def due(self, encoded_frame: int) -> int:
+        eased = self.lag_frames + (encoded_frame - self._since_frame) // EASING
+        return encoded_frame + min(eased, self.delay_frames)
+
+    def launch(self) -> None:
+        """The relay has booted with the whole city, so nobody is waiting yet."""
+        self._patient_until = self._radio.frames(LAUNCH_WAIT_S)
+
+    def stop(self, frame: int) -> None:
+        self._patient_until, self.lag_frames = frame + self._radio.frames(BREAK_WAIT_S), self.delay_frames
+
+    def start(self, encoded_frame: int, earliest_frame: int) -> None:
+        """With a keyframe, which is due no sooner than that unless the delay is over."""
+        due = max(earliest_frame, self._patient_until)
+        self.lag_frames, self._since_frame = min(due - encoded_frame, self.delay_frames), encoded_frame
+
+    def mark(self, encoded_frame: int) -> None:
+        """Eases on from this picture, as the record's reader does from each row."""
+        self.lag_frames, self._since_frame = self.due(encoded_frame) - encoded_frame, encoded_frame

@@ -85,6 +85,7 @@ class Packet:
     seq_from: int = -1
     bytes: int = 540
     error_ns: int = 0
+    covers: tuple = (-1,) * 4
 
 
 class Stage:
@@ -95,7 +96,7 @@ class Stage:
         self.events, self.commits, self.starts = [], [(0, FIRST_PLAN)], {0: FIRST_PLAN}
         self.sent, self.lost, self.pictures, self.actions = [], [], [], []
         self.served = [(5, relay, 2) for relay in range(6)]
-        self.version = 1
+        self.delay_s, self.version = None, 1
         """Its relays forward in the very next slot, which records of version 2 may not show."""
 
     def event(self, frame, do, **fields):
@@ -156,7 +157,7 @@ class Stage:
         self.sent.append(replace(like, **changes))
 
     def write(self):
-        with RecordWriter(self.directory, self.mesh, mode="simulate") as record:
+        with RecordWriter(self.directory, self.mesh, mode="simulate", delay_s=self.delay_s) as record:
             record.info.version = self.version
             record.start_counting(FIRST_FRAME)
             record.stop_counting(LAST_FRAME)

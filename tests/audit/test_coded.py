@@ -121,6 +121,15 @@ def test_a_listener_is_credited_with_just_what_random_equations_would_give_it(se
         first = last if plain else max(0, last - draw.randrange(64))
         sent = tuple(np.array([value]) for value in (frame, 0, 0, -1 if plain else first, last, 0, 0))
         none = np.empty(0, np.int64)
-        deliver(sent, (none, none), link, tuple(holdings), np.arange(size), open_until, 120)
+        deliver(
+            sent,
+            np.empty((1, 0), np.int64),
+            (none, none),
+            link,
+            tuple(holdings),
+            np.arange(size),
+            open_until,
+            120,
+        )
         rows.append(np.array([draw.randrange(1, PRIME) * (first <= hole <= last) for hole in holes]))
         assert (holdings.heard[holes, 1] < FOREVER).tolist() == solvable(rows, len(holes))

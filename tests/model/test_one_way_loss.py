@@ -30,7 +30,7 @@ def test_a_fourth_item_is_the_way_back_and_survives_a_file():
 
 @pytest.mark.parametrize("row", [["r0", "r1"], ["r0", "r1", 0.1, 1.5], ["r0", "r1", 0.1, 0.1, 0.1]])
 def test_a_bad_row_is_refused(row):
-    with pytest.raises(UserError, match="link_loss|at most length 4"):
+    with pytest.raises(UserError, match=r"link_loss|at most length 4"):
         lossy(row)
 
 

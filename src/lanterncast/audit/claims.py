@@ -37,7 +37,8 @@ class Claims:
         for window in table.windows(0, FOREVER):
             rows = within(table.read(*window), limits, "served", findings)
             order = np.argsort(rows["frame"], kind="stable")
-            for frame, relay, layers in zip(*(rows[name][order].tolist() for name in rows), strict=True):
+            columns = (rows[name][order].tolist() for name in ("frame", "relay", "layers"))
+            for frame, relay, layers in zip(*columns, strict=True):
                 said.add(relay, [(frame, layers)])
         self.stale: list[list[Span]] = [[] for _ in mesh.relays]
         """When a relay had been resumed, but its last row was still from before the pause."""

@@ -1,7 +1,8 @@
 """What each relay could have served, given what it heard.
 
-A picture can be decoded with k layers if every packet of those layers came within a second of the encoder,
-and it is a keyframe or the picture before it could be decoded with k layers too.
+A picture can be decoded with k layers if every packet of those layers came in time, and it is a keyframe or
+the picture before it could be decoded with k layers too. `Decoding` is for records with no playout delay, in
+which a relay serves each picture as it comes.
 """
 
 from typing import NamedTuple
@@ -12,7 +13,7 @@ from numpy.typing import NDArray
 from lanterncast.audit.claims import Claims
 from lanterncast.audit.delivery import Frames
 from lanterncast.audit.hearing import Hearing
-from lanterncast.audit.pictures import Footage
+from lanterncast.audit.pictures import Footage, Pictures
 from lanterncast.audit.spans import FOREVER, Span
 from lanterncast.audit.spool import Spool
 from lanterncast.audit.tables import Ints
@@ -30,14 +31,23 @@ class Chain(NamedTuple):
     """When the last may really have come. The record shows only the soonest that a relay could decode."""
 
 
+class Support(NamedTuple):
+    """Frames in which a relay could have served some number of layers."""
+
+    start: int
+    end: int
+    end_at_latest: int
+
+
 class Chains(NamedTuple):
     """All that a `Decoding` has found."""
 
     uncut: Spool[tuple[int, int, int]]
     kills: Ints
     before_kill: Frames
+    interval_frames: int
 
-    def of(self, relay: int, layers: int) -> list[Chain]:
+    def of(self, relay: int, layers: int) -> list[Support]:
         """Oldest first. What a relay hears after a restart does not mend a break from before it."""
         chains = list(map(Chain._make, self.uncut[relay * len(self.before_kill) + layers - 1]))
         for kill in np.flatnonzero(self.kills[:, 0] == relay):
@@ -50,7 +60,8 @@ class Chains(NamedTuple):
                 else:
                     cut.append(chain)
             chains = cut
-        return chains
+        due = self.interval_frames
+        return [Support(first, last + due, at_latest + due) for first, last, at_latest in chains]
 
 
 class Decoding:
@@ -91,20 +102,12 @@ class Decoding:
     def finish(self, end_frame: int) -> Chains:
         self.advance(end_frame + self._late)
         self._end_chains(len(self._pictures.frame) - 1, self._arrived, self._latest, self._arrived < FOREVER)
-        return Chains(self._chains, self._kills, self._before_kill)
+        return Chains(self._chains, self._kills, self._before_kill, self._footage.interval_frames)
 
     def _arrivals(self, batch: slice) -> Frames:
-        pictures, keys = self._pictures, self._hearing.keys
-        first_key, last_key = pictures.first_key[batch], pictures.last_key[batch]
-        first, end = np.searchsorted(keys, first_key), np.searchsorted(keys, last_key, side="right")
-        all_sent = end - first >= last_key + 1 - first_key
-        return _decode(
-            (pictures.frame[batch], pictures.follows[batch], pictures.keyframe[batch], first_key > 0),
-            (all_sent, first, end),
-            self._hearing.holdings.heard,
-            self._hearing.gateway,
-            self._late,
-            self._arrived,
+        pictures, hearing = self._pictures.some(batch), self._hearing
+        return arrivals_of(
+            pictures, hearing.keys, hearing.holdings.heard, hearing.gateway, self._late, self._arrived
         )
 
     def _link(self, batch: slice, arrivals: Frames) -> None:
@@ -162,6 +165,22 @@ class Decoding:
             self.delay_frames = int(delays.max())
 
 
+def arrivals_of(
+    pictures: Pictures,
+    keys: Ints,
+    heard: Frames,
+    gateway: NDArray[np.bool_],
+    late_frames: int,
+    before: Frames,
+) -> Frames:
+    """By picture, layer and relay: the frame from which it could be decoded up to that layer, or FOREVER."""
+    first_key, last_key = pictures.first_key, pictures.last_key
+    first, end = np.searchsorted(keys, first_key), np.searchsorted(keys, last_key, side="right")
+    all_sent = end - first >= last_key + 1 - first_key
+    tables = (pictures.frame, pictures.follows, pictures.keyframe, first_key > 0)
+    return _decode(tables, (all_sent, first, end), heard, gateway, late_frames, before)
+
+
 @native
 def _decode(
     pictures: tuple[Ints, NDArray[np.bool_], NDArray[np.bool_], NDArray[np.bool_]],
@@ -171,7 +190,6 @@ def _decode(
     late_frames: int,
     before: Frames,
 ) -> Frames:
-    """By picture, layer and relay: the frame from which it could be decoded up to that layer, or FOREVER."""
     left, follows, keyframe, present = pictures
     all_sent, first, end = packets
     layers, relays = before.shape

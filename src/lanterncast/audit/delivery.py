@@ -1,8 +1,11 @@
 """The compiled loop that delivers each transmission, coded ones included.
 
-A coded packet is one equation in the packets of its block. A listener is credited with a packet as soon as
-the best possible code could give it: when some of the equations that it has heard involve only as many of
-its holes as there are of them. No real code does better, so an honest relay is never accused, and no
+An XOR gives a listener the one packet of it that the listener lacks, at once. It gives nothing to one that
+lacks more, then or later, since a radio does not keep it.
+
+A code over a block is one equation in the packets of that block. A listener is credited with a packet as
+soon as the best possible code could give it: when some of the equations that it has heard involve only as
+many of its holes as there are of them. No real code does better, so an honest relay is never accused, and no
 equation is counted for two holes.
 
 Each listener's equations are kept as elimination would leave them: at most one begins at each hole, and
@@ -17,6 +20,7 @@ from numpy.typing import NDArray
 from lanterncast.audit.pictures import SEQ_BITS
 from lanterncast.audit.spans import FOREVER
 from lanterncast.audit.tables import Ints
+from lanterncast.record.tables import COVER_LAYERS
 from lanterncast.system.native import native, native_borrowing
 
 MAX_BLOCK = 64
@@ -54,6 +58,7 @@ HAD, UNHEARD, TOO_SOON = range(3)
 @native
 def deliver(
     sent: tuple[Ints, Ints, Ints, Ints, Ints, Ints, Ints],
+    covers: Ints,
     lost: tuple[Ints, Ints],
     links: tuple[Ints, Ints, NDArray[np.bool_]],
     holdings: Tables,
@@ -64,6 +69,7 @@ def deliver(
     """Returns, for each transmission, whether its sender had all that it covers, and for long enough.
 
     `first` is -1 for a plain packet, and otherwise the first packet of the block that ends with `last`.
+    `covers` has the packets of an XOR, and then -1.
     `open_until` has, by layer and relay, the newest key that an equation has reached.
     """
     frame, slot, relay, first, last, sending, losses = sent
@@ -73,10 +79,12 @@ def deliver(
     verdicts = np.full(len(frame), HAD, np.int8)
     deaf_to = np.full(heard.shape[1], -1)
     for row in range(len(frame)):
-        sender, packet, now = relay[row], last[row], frame[row]
-        key, ready = keys[packet], slot[row] + FORWARD_SLOTS
-        layer = key >> SEQ_BITS
-        for held in range(packet if first[row] < 0 else first[row], packet + 1):
+        sender, packet, now, ready = relay[row], last[row], frame[row], slot[row] + FORWARD_SLOTS
+        mixed = 0
+        while mixed < covers.shape[1] and covers[row, mixed] >= 0:
+            mixed += 1
+        for at in range(mixed or (1 if first[row] < 0 else packet + 1 - first[row])):
+            held = covers[row, at] if mixed else packet - at
             if heard[held, sender] == FOREVER:
                 verdicts[row] = UNHEARD
                 break
@@ -91,6 +99,12 @@ def deliver(
             listener = receivers[entry]
             if not is_open[entry] or deaf_to[listener] == row:
                 continue
+            if mixed:
+                packet = _only_hole(heard, listener, covers, row)
+                if packet < 0:
+                    continue
+            key = keys[packet]
+            layer = key >> SEQ_BITS
             if first[row] >= 0:
                 changed = _add_equation(heard, equation, listener, first[row], packet)
                 if changed >= 0:
@@ -107,6 +121,37 @@ def deliver(
                 sooner = (now - heard[packet, listener]) * slots + ready
                 wait[packet, listener] = max(wait[packet, listener], -sooner)
     return verdicts
+
+
+@native
+def false_xors(layer: Ints, seq: Ints, seq_from: Ints, covers: Ints) -> NDArray[np.bool_]:
+    """Which rows have `covers` that no XOR could have, or that the rest of the row belies."""
+    false = np.zeros(len(layer), np.bool_)
+    for row in range(len(layer)):
+        count, highest = 0, (0, 0)
+        for at, packet in enumerate(covers[row]):
+            if packet >= 0:
+                count, own = count + 1, (packet % COVER_LAYERS, packet // COVER_LAYERS)
+                highest = own if own > highest else highest
+                for other in covers[row, :at]:
+                    false[row] |= other == packet
+                false[row] |= packet % COVER_LAYERS == 0
+        if count:
+            false[row] |= count < 2 or seq_from[row] >= 0 or highest != (layer[row], seq[row])
+    return false
+
+
+@native_borrowing
+def _only_hole(heard: Frames, relay: int, covers: Ints, row: int) -> int:
+    """-1 unless the relay lacks exactly one of the packets of this XOR."""
+    hole = -1
+    for at in range(covers.shape[1]):
+        packet = covers[row, at]
+        if packet >= 0 and heard[packet, relay] == FOREVER:
+            if hole >= 0:
+                return -1
+            hole = packet
+    return hole
 
 
 @native_borrowing

@@ -95,7 +95,9 @@ class Extent:
                 self.lost_ends = short.keys() - early - COLUMNS.keys()
                 self.finished = not early - {name for name in COLUMNS if missing[name]}
             self.doubts += (f"{name} has lost its end" for name in sorted(self.lost_ends))
-        self._slack = radio.frames(SLACK_S)
+        self.delay_frames = radio.frames(self.info.delay_s or 0)
+        """0 in a record from before there was a playout delay."""
+        self._slack = radio.frames(SLACK_S) + self.delay_frames
         self._lacks = {name: [(frame - 1, FOREVER)] for name, frame in self.cut_at.items()}
         if "lost" in self.cut_at:  # Unlike an event, a loss has no bearing on much later frames.
             last = max(end.frame for part, end in ends.items() if part.startswith("lost/"))

@@ -1,14 +1,14 @@
 """Who heard which video packet when, and that nobody sent one before hearing it.
 
 A packet reaches every live neighbour over every uncut link, unless `lost` says otherwise. Gateways have
-whatever the head-end has made. Each packet is followed until nobody has sent it for `KEEP_S`; after that a
-relay is only known to have heard nothing newer than its `_newest_forgotten`.
+whatever the head-end has made. Each packet is followed until nobody has sent it for `KEEP_S` and the delay;
+after that a relay is only known to have heard nothing newer than its `_newest_forgotten`.
 """
 
 import numpy as np
 from numpy.typing import NDArray
 
-from lanterncast.audit.delivery import HAD, MAX_BLOCK, TOO_SOON, UNHEARD, Holdings, deliver
+from lanterncast.audit.delivery import HAD, MAX_BLOCK, TOO_SOON, UNHEARD, Holdings, deliver, false_xors
 from lanterncast.audit.extent import Extent
 from lanterncast.audit.history import History, Situation
 from lanterncast.audit.pictures import SEQ_BITS, Footage, packet_keys
@@ -17,6 +17,7 @@ from lanterncast.audit.spans import FOREVER, lasting, subtract
 from lanterncast.audit.tables import Ints, Rows
 from lanterncast.audit.unrecorded import Unrecorded
 from lanterncast.audit.window import Sent, within
+from lanterncast.record.tables import COVER_LAYERS, MAX_COVERS
 
 KEEP_S = 5.0
 
@@ -33,6 +34,7 @@ class Hearing:
     ) -> None:
         self._mesh = mesh = history.mesh
         self._footage, self._unrecorded, self._findings = footage, unrecorded, findings
+        self._keep_frames = mesh.radio.frames(KEEP_S) + extent.delay_frames
         self._takes_time = extent.info.version >= 2
         """Then it is also a breach to send a packet sooner than a radio could."""
         self._without_pictures, without_events = map(extent.lacking, ("pictures", "events.jsonl"))
@@ -60,7 +62,12 @@ class Hearing:
         key, coded = packet_keys(sent.layer[rows], sent.seq[rows]), sent.seq_from[rows] >= 0
         first_key = np.where(coded, packet_keys(sent.layer[rows], sent.seq_from[rows]), key)
         covered = _between(first_key[coded], key[coded])
+        covers = sent.covers[rows]
+        seqs, layers = np.divmod(covers[mixed := covers >= 0], COVER_LAYERS)
+        mixed_keys = packet_keys(layers, seqs)
+        covered = np.union1d(covered, mixed_keys)
         self._follow(np.union1d(key, covered), sent.frame[0])
+        covers[mixed] = np.searchsorted(self.keys, mixed_keys)
         last = np.searchsorted(self.keys, key)
         self._last_sent[last] = frame
         self._last_sent[np.searchsorted(self.keys, covered)] = sent.frame[-1]
@@ -82,6 +89,7 @@ class Hearing:
                         sending[part],
                         losses[part],
                     ),
+                    covers[part],
                     (lost_sending, lost_relay),
                     (self._starts, self._receivers, self._open_links(situation)),
                     (self.holdings.heard, self.holdings.wait, self.holdings.equation),
@@ -91,11 +99,18 @@ class Hearing:
                 )
         cabled = self.gateway[relay]
         made = self._made(first_key[cabled], frame[cabled]) & self._made(key[cabled], frame[cabled])
+        own, place = np.nonzero(covers[cabled] >= 0)
+        made[own[~self._made(self.keys[covers[cabled][own, place]], frame[cabled][own])]] = False
         verdicts[cabled] = np.where(made, HAD, UNHEARD)
         self._unrecorded.note_hearers(self.keys, self.holdings.heard)
         self._report(sent, Clause.UNHEARD, rows[verdicts == UNHEARD], "it had not heard it")
         if self._takes_time:
             self._report(sent, Clause.TOO_SOON, rows[verdicts == TOO_SOON], "it had only just got it")
+
+    def forget(self, relays: Ints) -> None:
+        """They have been killed."""
+        self.holdings.heard[:, relays], self.holdings.equation[:, relays] = FOREVER, 0
+        self._newest_forgotten[:, relays] = 0
 
     def decoded_any(self, first_keys: Ints, last_keys: Ints, layers: Ints, relays: Ints) -> NDArray[np.bool_]:
         """For each relay, whether it decoded any packet of these pictures, up to its layer (from 0)."""
@@ -123,11 +138,15 @@ class Hearing:
             & ((sent.seq_from > sent.seq) | (sent.seq - sent.seq_from >= MAX_BLOCK))
         )
         self._report(sent, Clause.IMPOSSIBLE_ROW, np.flatnonzero(odd), f"a block is 1 to {MAX_BLOCK} packets")
-        return np.flatnonzero(video & ~odd)
+        false = false_xors(sent.layer, sent.seq, sent.seq_from, sent.covers)
+        why = f"an XOR covers 2 to {MAX_COVERS} packets, and is listed under the last of its highest layer"
+        self._report(sent, Clause.IMPOSSIBLE_ROW, np.flatnonzero(false), why)
+        return np.flatnonzero(video & ~odd & ~false)
 
     def _report(self, sent: Sent, clause: Clause, rows: Ints, why: str) -> None:
         def what(row: int) -> str:
             block = f"a code over seq {sent.seq_from[row]} to " if sent.seq_from[row] >= 0 else ""
+            block = "an XOR with " if (sent.covers[row] >= 0).any() else block
             cabled = clause is Clause.UNHEARD and self.gateway[sent.relay[row]]
             return (
                 f"sent {block}seq {sent.seq[row]} of layer {sent.layer[row]} in slot {sent.slot[row]},"
@@ -138,7 +157,7 @@ class Hearing:
 
     def _follow(self, keys: Ints, frame: int) -> None:
         """Makes room for these packets, and forgets those that have long been off the air."""
-        stale = self._last_sent < frame - self._mesh.radio.frames(KEEP_S)
+        stale = self._last_sent < frame - self._keep_frames
         stale &= ~np.isin(self.keys, keys)
         for layer in np.unique(self.keys[stale] >> SEQ_BITS):
             newest_first = np.flatnonzero(stale & (self.keys >> SEQ_BITS == layer))[::-1]

@@ -20,7 +20,7 @@ from lanterncast.model.world import Action, Why, World
 from lanterncast.record.blame import Amiss
 
 SHORT_BURST_MS = 100
-"""Loss in bursts up to this long is no failure."""
+"""Longer bursts can block a link, and in a record with no delay they are a failure."""
 
 Counts = tuple[int, ...]
 Line = tuple[str, dict[str, Any]]
@@ -37,8 +37,9 @@ class Situation(NamedTuple):
     """The gateways with no cable from a working head-end."""
     majority: bool
     settles: bool
-    """False while a link loses too much or in long bursts, or no majority could plan around what is amiss."""
+    """False while a link loses too much, or no majority could plan around what is amiss."""
     why_unreachable: dict[int, Why]
+    weakly_reached: frozenset[int]
     head_ends: list[int]
     """Those that are live and not isolated."""
     event: int | None = None
@@ -59,6 +60,7 @@ class History:
         _check_causes(extent.lines("events.jsonl"), findings)
         info, lines = extent.info, extent.lines("events.jsonl")
         self.mesh, self.usable_loss, self.head_ends = mesh, info.usable_loss, info.head_ends
+        self.delay_frames = extent.delay_frames
         self._scripted, self._real = (
             Spool[tuple[int, ...]](len(mesh.access_points), 1 + len(mesh.layers)) for _ in range(2)
         )
@@ -86,10 +88,21 @@ class History:
         self.faults: list[tuple[int, Action]] = []
         """Every action but `viewers`, repairs included."""
         bursts: Bursts = [(0, {})]
+        uneven: dict[Link, list[Span]] = defaultdict(list)
         for frame, event in events:
-            world.apply(action := world.resolve(event))
+            action = world.resolve(event)
+            links = () if action.do != "loss" else mesh.links if action.links is None else action.links
+            before = [_loss_of(world, ends) for ends in links]
+            world.apply(action)
+            for ends in (
+                ends for ends, was in zip(links, before, strict=True) if _loss_of(world, ends) != was
+            ):
+                since = uneven[ends].pop()[0] if uneven[ends] and uneven[ends][-1][1] == FOREVER else frame
+                uneven[ends].append((since, FOREVER if ends in world.bursts else frame + 1))
             self.faults.append((frame, action))
             bursts += [(frame, world.bursts)] if action.do == "loss" else []
+        self.uneven_loss = {ends: union(spans) for ends, spans in uneven.items()}
+        """When each link lost in bursts, or changed its loss."""
         self.blocked = blocked_links(extent, mesh, bursts)
         """When bursts blocked each link for so long that it counts as cut."""
         self.situations = list(
@@ -101,6 +114,7 @@ class History:
         self.unreachable = self._spans_by_relay([(f, everyone - s.reachable) for f, s in self.situations])
         self.down = self._spans_by_relay([(f, s.amiss.relays) for f, s in self.situations])
         """For each relay, when it was dead or paused."""
+        self.weakly_reached = self._spans_by_relay([(f, s.weakly_reached) for f, s in self.situations])
 
     def viewers_at(self, point: int) -> list[tuple[int, Counts]]:
         """An access point's viewers' counts from each frame on."""
@@ -111,7 +125,12 @@ class History:
 
     def unsettled(self) -> list[Span]:
         """Each event's frame, the launch of a lossy mesh, and while a fault keeps a mesh from settling."""
-        lasts = [(start, end) for start, end, situation in lasting(self.situations) if not situation.settles]
+        lasts = [
+            (start, end)
+            for start, end, now in lasting(self.situations)
+            if not now.settles
+            or (not self.delay_frames and max(now.amiss.bursts.values(), default=0) > SHORT_BURST_MS)
+        ]
         launch = [(0, 1)] if self.mesh.link_loss else []
         return union(launch + lasts + [(frame, frame + 1) for frame, _ in self.faults])
 
@@ -131,6 +150,10 @@ def frame_of(fields: dict[str, Any], place: str) -> int:
     if not 0 <= frame < FOREVER:
         raise UserError(f"{place}: 'frame' is missing, or not a frame number")
     return frame
+
+
+def _loss_of(world: World, ends: Link) -> list[float | None]:
+    return [each.get(way) for each in (world.way_loss, world.way_bursts) for way in (ends, ends[::-1])]
 
 
 def _check_causes(lines: Iterable[Line], findings: Findings) -> None:
@@ -200,7 +223,6 @@ def _situation(world: World, amnesiacs: set[int]) -> Situation:
     # A link that was never usable has not failed.
     never = {ends for ends, rate in world.mesh.link_loss if rate > world.usable_loss}
     heavy = amiss.links - world.cut - never
-    bursty = max(world.bursts.values(), default=0) > SHORT_BURST_MS
     return Situation(
         amiss=amiss,
         cut=frozenset(world.cut),
@@ -208,8 +230,9 @@ def _situation(world: World, amnesiacs: set[int]) -> Situation:
         reachable=world.reachable(),
         unfed=frozenset(world.unfed_gateways()),
         majority=majority,
-        settles=not (heavy or bursty) and (majority or not (amiss.relays or world.cut or world.loss)),
+        settles=not heavy and (majority or not (amiss.relays or world.cut or world.loss)),
         why_unreachable=world.why_unreachable(),
+        weakly_reached=world.weakly_reached(),
         head_ends=world.working_head_ends(),
     )
 

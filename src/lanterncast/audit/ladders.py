@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from lanterncast.audit.commits import Commits
-from lanterncast.audit.pictures import Footage
+from lanterncast.audit.pictures import LATE_S, Footage
 from lanterncast.audit.shelf import Running
 from lanterncast.audit.spans import FOREVER, lasting
 from lanterncast.model.mesh import Mesh
@@ -36,14 +36,15 @@ def worth_over_time(
 ) -> list[tuple[int, Worth]]:
     worth_of, whole = cache(partial(Worth.of, mesh)), mesh.whole_ladder
     worths, encoded = [(0, worth_of(whole))], np.zeros((1, len(whole)), np.int64)
+    second = mesh.radio.frames(LATE_S)
     for pictures in footage.parts():
         given = np.zeros_like(pictures.slots)
-        first = max(bisect_right(running, (pictures.frame[0] - footage.late_frames, FOREVER**2)) - 1, 0)
+        first = max(bisect_right(running, (pictures.frame[0] - second, FOREVER**2)) - 1, 0)
         for start, end, epoch in lasting(map(running.__getitem__, range(first, len(running)))):
             if start > pictures.frame[-1]:
                 break
             if len(ladder := commits.ladder(epoch)) == len(whole):
-                during = slice(*np.searchsorted(pictures.frame, (start, end + footage.late_frames)))
+                during = slice(*np.searchsorted(pictures.frame, (start, end + second)))
                 given[during] = np.maximum(given[during], ladder)
         limit = np.where(given > 0, np.minimum(given, whole), whole)
         # A layer that a picture lacks is still worth what relays last had of it.

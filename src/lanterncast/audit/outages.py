@@ -22,6 +22,7 @@ LAUNCH_S = 10.0
 AT_LAUNCH = f"launch is allowed {LAUNCH_S:g} s"
 HEAD_END_WAITS = "the restarted head-end had to wait for a controller majority"
 PLAN_WAITS = "it took a new plan, and there was no controller majority"
+_LACKED = {Clause.OUTAGE: "without the base layer", Clause.STARVATION: "without a second of base pictures"}
 
 
 def find_outages(history: History, service: Service, end_frame: int) -> dict[int, list[Span]]:
@@ -34,6 +35,7 @@ def find_outages(history: History, service: Service, end_frame: int) -> dict[int
 
 
 def check_outages(
+    clause: Clause,
     outages: dict[int, list[Span]],
     service: Service,
     first_frame: int,
@@ -42,8 +44,10 @@ def check_outages(
     running: Running,
     commits: Commits,
     findings: Findings,
-) -> list[Excuse]:
-    """Returns why the others that were over the limit are no breach."""
+) -> tuple[list[Excuse], int]:
+    """Checks starvations too. Returns why others over the limit are no breach, and the longest that is left
+    of any in the counted span after what is allowed for.
+    """
     mesh, frame_s = history.mesh, history.mesh.radio.frame_ms / 1000
     limit, launch = mesh.radio.frames(MAX_OUTAGE_S), mesh.radio.frames(LAUNCH_S)
 
@@ -52,13 +56,13 @@ def check_outages(
         has_served = intersect(at_least(service[relay], 1), [(0, start)])
         return start < first_frame and end <= (min(launch, first_frame) if has_served else launch)
 
-    def unexcused(relay: int, outage: Span, excuses: list[Span]) -> list[Span]:
+    def unexcused(relay: int, outage: Span, excuses: list[Span], over: int = limit) -> list[Span]:
         left = subtract([outage], union(excuses))
-        return [(a, b) for a, b in left if b - a > limit and not at_launch(relay, a, b)]
+        return [(a, b) for a, b in left if b - a > over and not at_launch(relay, a, b)]
 
     long = sorted((a, b, relay) for relay, spans in outages.items() for a, b in spans if b - a > limit)
-    if not long:
-        return []
+    if not any(outages.values()):
+        return [], 0
     for_all = _head_end_excuses(extent, history, service, limit)
     by_relay = _plan_excuses(mesh, lasting(history.situations), running, commits)
     unknown = _unknown_plans(extent, running, commits)
@@ -68,22 +72,31 @@ def check_outages(
     for start, end, relay in long:
         breaches = unexcused(relay, (start, end), for_all + by_relay[relay] + perhaps + blocked[relay])
         for a, b in breaches:
-            what = f"was reachable without the base layer for {(b - a) * frame_s:.2f} s"
-            findings.add(Clause.OUTAGE, a, relay, what)
+            what = f"was reachable {_LACKED[clause]} for {(b - a) * frame_s:.2f} s"
+            findings.add(clause, a, relay, what)
         if not breaches and unexcused(relay, (start, end), for_all + subtract(by_relay[relay], unknown)):
-            findings.doubt([4], f"the record lacks what might excuse frame {start}'s outage")
+            findings.doubt([4], f"the record lacks what might excuse frame {start}'s {clause.value[1]}")
         elif not breaches:
             waits = HEAD_END_WAITS if intersect([(start, end)], union(for_all)) else PLAN_WAITS
             longest = excused[AT_LAUNCH if at_launch(relay, start, end) else waits]
             longest[relay] = max(longest.get(relay, 0), end - start)
-    return [
+    excuses = [
         Excuse(
             why,
             access_points=sum(len(mesh.access_points_at[relay]) for relay in longest),
             longest_s=round(max(longest.values()) * frame_s, 3),
+            what=clause.value[1],
         )
         for why, longest in excused.items()
     ]
+    rest = (
+        b - a
+        for relay, spans in outages.items()
+        for span in spans
+        if span[1] > first_frame
+        for a, b in unexcused(relay, span, for_all + by_relay[relay] + perhaps + blocked[relay], 0)
+    )
+    return excuses, max(rest, default=0)
 
 
 def _unknown_plans(extent: Extent, running: Running, commits: Commits) -> list[Span]:
@@ -134,7 +147,7 @@ def _head_end_excuses(extent: Extent, history: History, service: Service, limit:
         served = union(served + at_least(steps, 1))
     served = subtract(served, extent.lacking("served"))
     changes = [frame for frame, action in history.faults if action.head_ends]
-    stale = history.mesh.radio.frames(LATE_S + GAP_S)
+    stale = history.mesh.radio.frames((extent.info.delay_s or LATE_S) + GAP_S)
     excuses: list[Span] = []
     for start, end, situation in lasting(history.situations) if waits else ():
         seats = situation.head_ends or waits

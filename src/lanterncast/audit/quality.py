@@ -8,8 +8,7 @@ import numpy as np
 
 from lanterncast.audit.history import Counts, History
 from lanterncast.audit.ladders import Worth
-from lanterncast.audit.report import Clause, Findings
-from lanterncast.audit.spans import Span, covers, touches, union
+from lanterncast.audit.spans import Span, at_least, intersect, touches, union
 from lanterncast.audit.spool import Service
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.world import asks_of
@@ -45,19 +44,14 @@ class Tally(NamedTuple):
     switches: int
     most_switches: int
     """In any minute."""
-    most_steady_switches: tuple[int, int]
-    """The same while nothing fails, and the frame of the last of them."""
     ever_unreachable: bool
     short: list[list[Span]]
     """For a floor of 0, 1, 2, ... layers: when it was reachable, and lacked one of them that it asked for.
     Only the times that touch a failure's are kept."""
 
     @staticmethod
-    def of(mesh: Mesh, stretches: list[Stretch], steady: list[Span], near_failures: list[Span]) -> "Tally":
-        lacking, switches = (
-            [s for s in stretches if s.reachable and s.receives < s.asks],
-            unasked_switches(stretches),
-        )
+    def of(mesh: Mesh, stretches: list[Stretch], switches: list[int], near_failures: list[Span]) -> "Tally":
+        lacking = [s for s in stretches if s.reachable and s.receives < s.asks]
         short = (
             union((s.start, s.end) for s in lacking if s.receives < floor)
             for floor in range(len(mesh.layers) + 1)
@@ -68,7 +62,6 @@ class Tally(NamedTuple):
             viewer_totals(stretches),
             len(switches),
             busiest_minute(mesh, switches)[0],
-            busiest_minute(mesh, [frame for frame in switches if covers(steady, frame)]),
             any(s.start < s.end and not s.reachable for s in stretches),
             [[span for span in spans if touches(near_failures, span)] for spans in short],
         )
@@ -136,6 +129,17 @@ def worst_window_mbps(mesh: Mesh, stretches: list[Stretch]) -> float | None:
     )
 
 
+def base_shares_behind_weak_links(history: History, service: Service, counted: Span) -> list[float | None]:
+    """For each access point that only weak links ever reached: for how much of that time it had the base."""
+    mesh, shares = history.mesh, []
+    for relay in (point.relay for point in mesh.access_points):
+        if weak := intersect(history.weakly_reached[relay], [counted]):
+            lit = intersect(weak, at_least(service[relay], 1))
+            frames, had = (sum(end - start for start, end in spans) for spans in (weak, lit))
+            shares.append(had / frames if frames >= mesh.radio.frames(MIN_REACHABLE_S) else None)
+    return shares
+
+
 def viewer_totals(stretches: list[Stretch]) -> tuple[float, int]:
     """The sum of each viewer's real rate in each frame, and the number of terms in it."""
     total_mbps, viewer_frames = 0.0, 0
@@ -185,13 +189,3 @@ def busiest_minute(mesh: Mesh, frames: Sequence[int]) -> tuple[int, int]:
         if newest - oldest >= most:
             most, last = newest - oldest + 1, frame
     return most, last
-
-
-def check_steadiness(mesh: Mesh, tallies: list[Tally], findings: Findings) -> None:
-    for point, tally in zip(mesh.access_points, tallies, strict=True):
-        count, last = tally.most_steady_switches
-        if count > MAX_SWITCHES_PER_MIN:
-            what = (
-                f"access point {point.id} saw {count} unasked layer changes in a minute, with nothing failing"
-            )
-            findings.add(Clause.UNSTEADY, last, point.relay, what)

@@ -48,6 +48,7 @@ class _Fall(NamedTuple):
 def near_failures(history: History) -> list[Span]:
     """The frames that what a failure cost can depend on, apart from what lasts into them."""
     lead, window = (history.mesh.radio.frames(seconds) for seconds in (LEAD_S, WINDOW_S))
+    window += history.delay_frames
     return union((frame - lead - window, frame + window) for frame, _ in history.faults)
 
 
@@ -55,6 +56,7 @@ def _asked_about(history: History, commits: Commits, running: Running, service: 
     """The frames in which it can matter to `Blame` which plan was running."""
     radio = history.mesh.radio
     lead, window, rebuild = (radio.frames(seconds) for seconds in (LEAD_S, WINDOW_S, REBUILD_S))
+    window += history.delay_frames
     soon = union((frame, frame + rebuild + 1) for frame, _ in history.faults)
     spans = near_failures(history)
     spans += [(at, at + 1) for at, epoch in running if covers(soon, at) or covers(soon, commits.frame(epoch))]
@@ -67,7 +69,7 @@ def _asked_about(history: History, commits: Commits, running: Running, service: 
 
 def blame_of(history: History, commits: Commits, running: Running, service: Service) -> Blame:
     """It is told of no plan that it will not be asked about, since a long run has too many."""
-    blame, asked = Blame(history.mesh), _asked_about(history, commits, running, service)
+    blame, asked = Blame(history.mesh, history.delay_frames), _asked_about(history, commits, running, service)
     ran = pairwise(chain(running, [(FOREVER, 0)]))
     switches = ((start, epoch) for (start, epoch), (end, _) in ran if touches(asked, (start, end + 1)))
     changes: list[tuple[int, int | Situation]] = [*switches, *history.situations]
@@ -97,7 +99,7 @@ class Repairs:
         self._history, self._commits, self._running, self._service = history, commits, running, service
         self._tallies, self._outages, self._darkness, self._blame = tallies, outages, darkness, blame
         self._counted, self._mesh, radio = counted, history.mesh, history.mesh.radio
-        self._window, self._lead = radio.frames(WINDOW_S), radio.frames(LEAD_S)
+        self._window, self._lead = radio.frames(WINDOW_S) + history.delay_frames, radio.frames(LEAD_S)
         self._spells: dict[int, list[Spell]] = defaultdict(list)
         for spell in darkness.spells:
             self._spells[spell.failure].append(spell)
@@ -201,7 +203,9 @@ class Repairs:
         found, end = [], bisect_left(faults, decided + 1, key=lambda fault: fault[0])
         for number in reversed(range(first, end)):
             frame, action = faults[number]
-            if number in self._failures and (not taken_over or decided <= frame + self._window):
+            if number in self._failures and (
+                not taken_over or decided <= frame + self._mesh.radio.frames(WINDOW_S)
+            ):
                 found.append(number)
             taken_over |= bool(action.relays or action.links != ())
         return found[::-1]

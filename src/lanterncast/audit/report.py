@@ -1,5 +1,6 @@
 """What an audit finds: breaches, and the figures of report.json."""
 
+import math
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from enum import Enum
@@ -49,6 +50,7 @@ class Clause(Enum):
     TOO_SOON = 3, "sent-too-soon"
     OVERCLAIM = 3, "served-unheard-video"
     OUTAGE = 4, "outage"
+    STARVATION = 4, "starvation"
     STALL = 4, "air-stood-still"
     UNSTEADY = 0, "unasked-switches"
     CRASH = -1, "crash"
@@ -111,15 +113,17 @@ class Findings:
 
 
 class Excuse(Struct, frozen=True):
-    """Outages over 3 s that are no breach, for one reason."""
+    """Outages or starvations over 3 s that are no breach, for one reason."""
 
     why: str
     access_points: int
     longest_s: float
+    what: str = "outage"
 
     def __str__(self) -> str:
         who = f"{self.access_points:,} access point{'s' * (self.access_points != 1)}"
-        return f"an outage of up to {self.longest_s:g} s at {who} is excused: {self.why}"
+        what = "an outage" if self.what == "outage" else f"a {self.what}"
+        return f"{what} of up to {self.longest_s:g} s at {who} is excused: {self.why}"
 
 
 class SourceOutage(Struct, frozen=True):
@@ -202,6 +206,13 @@ class Report(Struct, kw_only=True):
     worst_5s_mbps: float | None
     viewer_mean_mbps: float | None
     longest_outage_s: float
+    delay_s: float = 1.0
+    longest_starvation_s: float | None = None
+    """None in a record from before there was a playout delay."""
+    weak_aps: int = 0
+    """Those that only weak links reached, at some time."""
+    weak_base_share_min: float | None = None
+    """Of that time, if it is 10 s or more, the least share for which one of them had the base layer."""
     dark_ap_s: float
     dark_aps_max: int
     dark_ap_s_by_reason: dict[str, float]
@@ -304,10 +315,20 @@ class Report(Struct, kw_only=True):
         dark_time = f"{self.dark_ap_s:,.10g} access-point seconds"
         if self.dark_ap_s_without_failure:
             dark_time += f", {self.dark_ap_s_without_failure:,.10g} of them with no failure to blame"
+        weak = f"{self.weak_aps:,} of {self.access_points:,} access points"
+        if self.weak_base_share_min is not None:
+            percent = math.floor(self.weak_base_share_min * 1000) / 10
+            weak += f"; each had the base layer at least {percent:g}% of that time"
         span = "nothing" if self.first_frame is None else f"frames {self.first_frame} to {self.last_frame}"
         return [
             ("Worst-served rate", _amount(self.worst_served_mbps, "Mbps") + where + void),
             ("Longest outage", _amount(self.longest_outage_s, "s") + ignored),
+            *(
+                [("Longest starvation", f"{self.longest_starvation_s:g} s; the delay is {self.delay_s:g} s")]
+                if self.longest_starvation_s is not None
+                else []
+            ),
+            *([("Behind weak links", weak)] if self.weak_aps else []),
             ("Real video", video),
             ("New pictures", pictures),
             ("Dark", self.dark_words),

@@ -1,10 +1,11 @@
 """One pass over a record: every check, then every figure."""
 
 import weakref
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 from contextlib import ExitStack
 from heapq import merge
+from itertools import pairwise
 from pathlib import Path
 
 import msgspec
@@ -21,17 +22,21 @@ from lanterncast.audit.hearing import Hearing
 from lanterncast.audit.history import History
 from lanterncast.audit.ladders import worth_over_time
 from lanterncast.audit.outages import check_outages, find_outages
-from lanterncast.audit.pictures import Footage
+from lanterncast.audit.pictures import LATE_S, Footage
+from lanterncast.audit.playout import Playout
 from lanterncast.audit.repairs import Repairs, blame_of, near_failures
-from lanterncast.audit.report import PROMISES_PROPER, Clause, Findings, Repair, Report
+from lanterncast.audit.report import PROMISES_PROPER, Clause, Excuse, Findings, Repair, Report
 from lanterncast.audit.schedule import ScheduleCheck
 from lanterncast.audit.service import Leeway, verified_service
 from lanterncast.audit.shelf import Running
 from lanterncast.audit.snapshot import may_be_growing, snapshot
 from lanterncast.audit.spans import FOREVER, Span, covers, intersect, subtract, union
 from lanterncast.audit.spool import Service
+from lanterncast.audit.starvation import find_starvations
+from lanterncast.audit.steadiness import Steadiness
 from lanterncast.audit.unrecorded import Unrecorded
 from lanterncast.audit.video import Video
+from lanterncast.audit.viewing import Viewed, Viewing
 from lanterncast.audit.window import Sent
 from lanterncast.model.errors import UNJUDGEABLE, UserError
 from lanterncast.model.mesh import load_mesh
@@ -94,9 +99,11 @@ class Audit:
             findings.doubt([0, *[-1] * ("events.jsonl" in extent.lost_ends)], extent.doubts[0])
         self.history = History(extent, mesh, findings)
         self.commits = Commits(extent, mesh, findings)
-        self._footage = Footage(extent.tables["pictures"], mesh, findings)
+        self._footage = Footage(extent.tables["pictures"], mesh, findings, extent.delay_frames)
         self._unrecorded = Unrecorded(extent, self.history, self._footage, findings)
         self._claims = Claims(extent.tables["served"], extent.lacking("served"), self.history, findings)
+        served = extent.tables["served"]
+        self._playout = Playout(served, self._footage, self._claims) if extent.delay_frames else None
 
         end, self._first_frame = extent.end, extent.info.first_frame
         if self._first_frame is None:
@@ -117,29 +124,23 @@ class Audit:
         outages = find_outages(self.history, self.service, end)
         judged = [(0 if extent.info.keeps_outages else extent.start, end)]
         self._outages = {relay: intersect(spans, judged) for relay, spans in outages.items()}
-        self._excused = check_outages(
-            self._outages,
-            self.service,
-            end if self._first_frame is None else min(self._first_frame, end),
-            extent,
-            self.history,
-            self.running,
-            self.commits,
-            findings,
-        )
+        self._excused: list[Excuse] = []
+        self._check_outages(Clause.OUTAGE, self._outages)
+        self._starved_frames = self._check_starvation([c for c in chains if isinstance(c, Viewed)])
         self._blame = blame_of(self.history, self.commits, self.running, self.service)
         self.darkness = Darkness(self.history, self.service, self._blame, self.counted)
         self.worth = worth_over_time(mesh, self._footage, self.commits, self.running)
-        steady = self._clear_of(unsettled) if extent.steady_under_loss else calm
+        steady = self._clear_of(unsettled, extent.delay_frames) if extent.steady_under_loss else calm
         steady = subtract(steady, extent.lacking("served"))
         self.tallies: list[quality.Tally] = []
         self._waits: Counter[int | None] = Counter()
         """How many raises waited for each number of frames, or for ever."""
         near = near_failures(self.history)
-        for stretches in map(self.stretches_of, range(len(mesh.access_points))):
-            self.tallies.append(quality.Tally.of(mesh, stretches, steady, near))
+        steadiness = Steadiness(self.history, self.commits, self.running, steady, self.counted)
+        for point, stretches in enumerate(map(self.stretches_of, range(len(mesh.access_points)))):
+            steadiness.check(point, switches := quality.unasked_switches(stretches), findings)
+            self.tallies.append(quality.Tally.of(mesh, stretches, switches, near))
             self._waits.update(quality.raise_waits(stretches))
-        quality.check_steadiness(mesh, self.tallies, findings)
         self._pacing = timing.Pacing(extent, mesh.radio, self.counted, findings)
         seen = breach_seen_in(directory) or ""
         for word, clause in _SEEN.items():
@@ -148,7 +149,28 @@ class Audit:
         self.report = self._report()
 
     def stretches_of(self, point: int) -> list[quality.Stretch]:
-        return quality.stretches_of(point, self.history, self.service, self.worth, self.counted)
+        worth = self.worth
+        if self._playout:
+            left, relay = np.array([frame for frame, _ in worth]), self.mesh.access_points[point].relay
+            frames = self._playout.reaches_viewers(relay, left).tolist()
+            worth = [(frame, each) for frame, (_, each) in zip(frames, worth, strict=True)]
+        return quality.stretches_of(point, self.history, self.service, worth, self.counted)
+
+    def _check_outages(self, clause: Clause, spans: dict[int, list[Span]]) -> int:
+        extent, history, running, commits = self._extent, self.history, self.running, self.commits
+        first = extent.end if self._first_frame is None else min(self._first_frame, extent.end)
+        excused, longest = check_outages(
+            clause, spans, self.service, first, extent, history, running, commits, self._findings
+        )
+        self._excused += excused
+        return longest
+
+    def _check_starvation(self, viewed: list[Viewed]) -> int | None:
+        if not self._playout:
+            return None
+        found = find_starvations(self.history, self._footage, self._unrecorded, viewed, self._checkable())
+        judged = [(0, self._extent.end)]
+        return self._check_outages(Clause.STARVATION, {r: intersect(own, judged) for r, own in found.items()})
 
     def _lossy(self) -> list[Span]:
         """From one loss to the last that follows with no time to settle in between."""
@@ -158,20 +180,33 @@ class Audit:
             spans += [(int(run[0]), int(run[-1]) + 1) for run in runs]
         return spans
 
-    def _clear_of(self, troubled: list[Span]) -> list[Span]:
-        settle = self.mesh.radio.frames(SETTLE_S)
+    def _clear_of(self, troubled: list[Span], delay_frames: int = 0) -> list[Span]:
+        settle = self.mesh.radio.frames(SETTLE_S) + delay_frames
         lead = self.mesh.radio.frames(0.5)  # a break is dated from the last good picture before a fault
         return subtract([(0, FOREVER)], union((start - lead, end + settle) for start, end in troubled))
 
-    def _replay_air(self, calm: list[Span], progress: Progress) -> tuple[Running, list[Chains]]:
+    def _replay_air(self, calm: list[Span], progress: Progress) -> tuple[Running, list[Chains | Viewed]]:
         mesh, findings, extent = self.mesh, self._findings, self._extent
         schedule = ScheduleCheck(extent, self.history, self.commits, calm, findings)
         collisions, table = CollisionCheck(mesh, findings), extent.tables["sent"]
-        chains = []
+        chains: list[Chains | Viewed] = []
+        kills: dict[int, list[int]] = defaultdict(list)
+        for frame, action in self.history.faults if self._playout else ():
+            for relay in action.relays if action.do == "kill" else ():
+                kills[frame].append(relay)
         for whole in extent.air:
             hearing = Hearing(extent, self.history, self._footage, self._unrecorded, whole[0], findings)
-            decoding = Decoding(self._footage, hearing, self._claims, self.counted, whole[0])
-            for start, end in table.windows(*whole):
+            decoding = (
+                Viewing(self._footage, hearing, self._claims, self._playout, self.counted, whole[0])
+                if self._playout
+                else Decoding(self._footage, hearing, self._claims, self.counted, whole[0])
+            )
+            edges = {edge for window in table.windows(*whole) for edge in window}
+            for start, end in pairwise(
+                sorted(edges | {f for f in kills if edges and min(edges) < f < max(edges)})
+            ):
+                if start in kills and isinstance(decoding, Viewing):
+                    decoding.kill(np.array(kills[start]), start)
                 sent = Sent.of(rows := table.read(start, end), mesh, findings)
                 self._transmissions += len(rows["frame"])
                 if len(sent.frame):
@@ -190,14 +225,22 @@ class Audit:
                 running.append((frame, newest := epoch))
         return running, chains
 
-    def _verify_service(self, chains: list[Chains]) -> Service:
+    def _checkable(self) -> list[Span]:
         """Claims can be checked from the first keyframe whose packets were kept, until 1 s from the end."""
         extent, footage, checkable = self._extent, self._footage, []
         for start, end in extent.air:
             first = footage.first_keyframe(start + 1, end) + footage.late_frames if start else 0
-            checkable.append((first, end - 1 - footage.late_frames))
+            checkable.append((first, end - 1 - self.mesh.radio.frames(LATE_S)))
+        return subtract(union(checkable), extent.lacking("pictures"))
+
+    def _verify_service(self, chains: list[Chains | Viewed]) -> Service:
+        extent, footage, checkable = self._extent, self._footage, self._checkable()
         leeway = Leeway.of(self.mesh.radio, footage, min(self.commits.cycle_frames, MAX_CYCLE_FRAMES))
-        checkable = subtract(union(checkable), extent.lacking("pictures"))
+        for frame, relay, why in self._playout.false_rows if self._playout else ():
+            if covers(checkable, frame) and not self._unrecorded.may_support(
+                relay, [(frame, frame + 1)], 2, leeway.lasting_frames
+            ):
+                self._findings.add(Clause.OVERCLAIM, frame, relay, f"says that it served {why}")
         return verified_service(
             self.mesh, extent, self._claims, chains, checkable, self._unrecorded, leeway, self._findings
         )
@@ -225,6 +268,7 @@ class Audit:
         )
         dark_by_reason = darkness.seconds_by_reason(darkness.spells)
         video = Video(self._footage, self.history, self.counted)
+        weak = quality.base_shares_behind_weak_links(self.history, self.service, self.counted)
         never = "the run never began to count: some reachable access point never had the base layer"
         return Report(
             ok=not counts,
@@ -251,6 +295,12 @@ class Audit:
             worst_5s_mbps=_rounded(_lowest(tally.worst_window_mbps for tally in tallies)),
             viewer_mean_mbps=_rounded(total_mbps / viewer_frames if viewer_frames else None),
             longest_outage_s=round(max(outages, default=0) * frame_s, 3),
+            delay_s=extent.info.delay_s or LATE_S,
+            longest_starvation_s=None
+            if self._starved_frames is None
+            else round(self._starved_frames * frame_s, 3),
+            weak_aps=len(weak),
+            weak_base_share_min=_rounded(_lowest(weak)),
             dark_ap_s=round(sum(dark_by_reason.values()), 3),
             dark_aps_max=darkness.most_at_once(),
             dark_ap_s_by_reason=dark_by_reason,

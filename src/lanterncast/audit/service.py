@@ -4,16 +4,18 @@ A break is dated from when the next picture was due, whatever the relay says or 
 allowances here decide only whether it is blamed for saying otherwise, and never add to a figure.
 """
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from lanterncast.audit.claims import Claims
 from lanterncast.audit.decoding import Chains
 from lanterncast.audit.extent import Extent
-from lanterncast.audit.pictures import Footage
+from lanterncast.audit.pictures import LATE_S, Footage
 from lanterncast.audit.report import Clause, Findings
 from lanterncast.audit.spans import Span, at_least, covers, intersect, stacked, subtract, union
 from lanterncast.audit.spool import Service
 from lanterncast.audit.unrecorded import Unrecorded
+from lanterncast.audit.viewing import Viewed
 from lanterncast.model.mesh import Mesh, Radio
 
 EARLY_FRAMES = 1
@@ -22,32 +24,35 @@ DATING_SLACK_S = 0.1
 
 
 class Leeway(NamedTuple):
-    due_frames: int
-    """From the last good picture to the break."""
     slack_frames: int
-    """How much later than that a relay may date it without blame."""
+    """How much later than the next picture was due a relay may date a break without blame."""
     notice_frames: int
     """How long a relay may take to notice a break."""
+    lasting_frames: int
+    """How long after it last heard anything a relay may still say that it serves."""
 
     @staticmethod
     def of(radio: Radio, footage: Footage, cycle_frames: int) -> "Leeway":
-        due, slack = footage.interval_frames, radio.frames(DATING_SLACK_S)
-        return Leeway(due, slack, footage.late_frames + due + cycle_frames + slack)
+        slack = radio.frames(DATING_SLACK_S)
+        more = footage.interval_frames + cycle_frames + slack
+        return Leeway(slack, radio.frames(LATE_S) + more, footage.late_frames + more)
 
 
 def verified_service(
     mesh: Mesh,
     extent: Extent,
     claims: Claims,
-    chains: list[Chains],
+    chains: Sequence[Chains | Viewed],
     checkable: list[Span],
     unrecorded: Unrecorded,
     leeway: Leeway,
     findings: Findings,
 ) -> Service:
     service, overclaims = Service(len(mesh.relays), 2), []
-    due_frames, slack_frames, notice_frames = leeway
+    slack_frames, notice_frames, lasting_frames = leeway
     unsaid, without_losses = extent.lacking("served", "events.jsonl"), extent.lacking("lost")
+    if extent.delay_frames:  # Only the rows say when pictures were due. Starvation is still judged.
+        checkable = subtract(checkable, extent.lacking("served"))
     for relay, steps in enumerate(claims.steps):
         # A relay that is stopped before it could notice a break has not lied, though its claim is cut short.
         stopped = [(stop - notice_frames, stop) for stop in claims.stops[relay]]
@@ -56,16 +61,14 @@ def verified_service(
         for layers in range(1, len(mesh.layers) + 1):
             claimed = at_least(steps, layers)
             own = [chain for found in chains for chain in found.of(relay, layers)]
-            decodable = union((chain.first_arrived, chain.last_arrived + due_frames) for chain in own)
+            decodable = union((chain.start, chain.end) for chain in own)
             unsupported = subtract(intersect(claimed, checkable), decodable)
             # A loss that is not on record may have made its last picture late.
             late = [(a, a + notice_frames) for a, _ in unsupported if covers(without_losses, a)]
-            trusted = union(late + unrecorded.may_support(relay, unsupported, layers, notice_frames))
+            trusted = union(late + unrecorded.may_support(relay, unsupported, layers, lasting_frames))
             unsupported = subtract(unsupported, trusted)
             levels.append(subtract(claimed, unsupported))
-            allowed = union(
-                (c.first_arrived - EARLY_FRAMES, c.at_latest + due_frames + slack_frames) for c in own
-            )
+            allowed = union((c.start - EARLY_FRAMES, c.end_at_latest + slack_frames) for c in own)
             false = subtract(unsupported, allowed)
             overclaims += [(start, end, relay, layers) for start, end in subtract(false, excused)]
             excused = union([*excused, *false])

@@ -9,12 +9,13 @@ from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 from lanterncast.audit.spans import FOREVER, Span
 from lanterncast.model.errors import UserError
-from lanterncast.record.tables import COLUMNS, Name, Table
+from lanterncast.record.tables import COLUMNS, COVER_LAYERS, DELAY_COLUMNS, MAX_COVERS, Name, Table
 
 WINDOW_ROWS = 500_000
 WINDOW_FRAMES = 1000
@@ -25,7 +26,7 @@ OPTIONAL_COLUMNS = ("seq_from", "slots", "shows")
 
 Ints = NDArray[np.int64]
 Rows = dict[str, Ints]
-"""Columns by name. Null is -1."""
+"""Columns by name. Null is -1. `covers` is as the writer takes it, or 0 where no packet can be meant."""
 
 
 def pick(rows: Rows, which: NDArray[np.bool_] | Ints | slice) -> Rows:
@@ -62,11 +63,15 @@ class TableReader:
         self.damaged_from = FOREVER
         """In a record that was cut short, the first frame of any file that cannot be read."""
         self._names = list(COLUMNS[table])
+        self._last = DELAY_COLUMNS[table][0] if table in DELAY_COLUMNS else None
+        self._covers = 0
+        """The width of `covers`, which costs nothing in a record without it."""
         self._groups: list[_Group] = []
         self._cache: dict[_Group, Rows] = {}
         for path in files_to_read(directory / table):
             try:
                 with _opened(path) as file:
+                    self._covers = MAX_COVERS if "covers" in file.schema_arrow.names else self._covers
                     for number in range(file.num_row_groups):
                         if len(frames := _frames(file, number)):
                             self._groups.append(_Group(path, number, int(frames.min()), int(frames.max())))
@@ -107,7 +112,7 @@ class TableReader:
 
     def read(self, start: int = 0, end: int = FOREVER) -> Rows:
         """The rows of these frames, in the files' order. Fastest if successive calls move forward."""
-        parts = [dict.fromkeys(self._names, np.empty(0, np.int64))]
+        parts = [dict.fromkeys(self._names, np.empty(0, np.int64)) | self._null(0)]
         cache, self._cache, cached_rows = self._cache, {}, 0
         for group in self._groups:
             if group.first_frame < end and start <= group.last_frame:
@@ -117,11 +122,17 @@ class TableReader:
                     cached_rows += len(rows["frame"])
                 whole = start <= group.first_frame and group.last_frame < end
                 parts.append(rows if whole else pick(rows, (start <= rows["frame"]) & (rows["frame"] < end)))
-        return {name: np.concatenate([part[name] for part in parts]) for name in self._names}
+        return {name: np.concatenate([part[name] for part in parts]) for name in parts[0]}
 
     def _load(self, group: _Group) -> Rows:
         with _opened(group.path) as file:
-            return _read(file, group.number, self._names)
+            more = [name for name in file.schema_arrow.names if name == self._last]
+            rows = _read(file, group.number, self._names + more)
+        return rows if more else rows | self._null(len(rows["frame"]))
+
+    def _null(self, count: int) -> Rows:
+        shape = (count, self._covers) if self._last == "covers" else (count,)
+        return {self._last: np.full(shape, -1)} if self._last else {}
 
 
 def _frames(file: pq.ParquetFile, group: int) -> Ints:
@@ -146,7 +157,25 @@ def _read(file: pq.ParquetFile, group: int, names: Sequence[str]) -> Rows:
         if name not in present and name not in OPTIONAL_COLUMNS:
             raise ValueError(f"it has no column {name!r}")
     table = file.read_row_group(group, columns=present, use_threads=False)
-    return {name: _ints(table[name]) if name in present else np.full(len(table), -1) for name in names}
+    found = {name: (_covers if name == "covers" else _ints)(table[name]) for name in present}
+    return {name: found[name] if name in found else np.full(len(table), -1) for name in names}
+
+
+def _covers(column: pa.ChunkedArray) -> Ints:
+    covers = np.full((len(column), MAX_COVERS), -1)
+    if column.null_count == len(column):
+        return covers
+    counts, pairs = _ints(pc.list_value_length(column)).clip(0), pc.list_flatten(column)
+    numbers = _ints(pc.list_flatten(pairs))
+    if np.any(_ints(pc.list_value_length(pairs)) != 2):
+        raise ValueError("an item of 'covers' is not a layer and a seq")
+    layer, seq = numbers[::2], numbers[1::2]
+    possible = (layer > 0) & (layer < COVER_LAYERS) & (seq >= 0) & (seq < 2**63 // COVER_LAYERS)
+    row = np.repeat(np.arange(len(counts)), counts)
+    place = np.arange(len(row)) - (counts.cumsum() - counts)[row]
+    covers[row, place.clip(max=MAX_COVERS - 1)] = np.where(possible, seq * COVER_LAYERS + layer, 0)
+    covers[counts > MAX_COVERS] = 0
+    return covers
 
 
 def _ints(column: pa.ChunkedArray) -> Ints:

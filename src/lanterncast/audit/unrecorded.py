@@ -89,6 +89,10 @@ class Unrecorded:
             if -lead <= start - tail.picture_frame <= notice_frames
         )
 
+    def may_feed(self, relay: int) -> list[Span]:
+        """When a relay heard base packets of such pictures."""
+        return [(tail.picture_frame, int(tail.last_had[relay])) for tail in self._tails if len(tail.keys)]
+
     def _last_pictures(self, start: int, end: int) -> Iterator[int]:
         """The frames of those in this span that the next does not directly follow."""
         pictures = self._footage.none.then(*self._footage.parts(start, end + self._late))

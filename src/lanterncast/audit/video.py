@@ -23,6 +23,7 @@ class Video:
         gateways = frozenset(history.mesh.gateways)
         down = union((start, end) for start, end, now in lasting(history.situations) if now.unfed == gateways)
         self._live = subtract([counted], down)
+        self._delay = history.delay_frames
         self._layers = len(history.mesh.layers)
         self._shown = Counter(shows for _, shows in self._pictures())
 
@@ -31,7 +32,7 @@ class Video:
 
     def mbps_at(self, stretches: list[Stretch]) -> float | None:
         """What one access point got while it was reachable."""
-        return self._mean_mbps([(s.start, s.end, s.gets) for s in stretches if s.reachable])
+        return self._mean_mbps([(s.start, s.end, s.gets) for s in stretches if s.reachable], self._delay)
 
     def per_s(self, shows: Shows) -> float | None:
         """None if the record does not say what its pictures show."""
@@ -66,14 +67,14 @@ class Video:
         for pictures in self._footage.parts(*self._counted):
             yield from zip(pictures.frame.tolist(), pictures.shows.tolist(), strict=True)
 
-    def _mean_mbps(self, parts: list[tuple[int, int, int]]) -> float | None:
-        """From spans, each with its layers."""
+    def _mean_mbps(self, parts: list[tuple[int, int, int]], delay: int = 0) -> float | None:
+        """From spans, each with its layers, of the pictures that left the encoder `delay` frames before."""
         starts, ends, layers = np.array(parts, np.int64).reshape(-1, 3).T
         seconds, total = self._seconds(int((ends - starts).sum())), 0
-        for pictures in self._footage.parts(*self._counted):
+        for pictures in self._footage.parts(self._counted[0] - delay, self._counted[1] - delay):
             # By picture and number of layers, the total before it.
             before = np.pad(pictures.bytes.cumsum(axis=0).cumsum(axis=1), ((1, 0), (1, 0)))
-            first, end = (np.searchsorted(pictures.frame, edges) for edges in (starts, ends))
+            first, end = (np.searchsorted(pictures.frame, edges - delay) for edges in (starts, ends))
             total += int((before[end, layers] - before[first, layers]).sum())
         return round(total * 8e-6 / seconds, 4) if seconds else None
 

@@ -23,6 +23,7 @@ class Sent(NamedTuple):
     seq_from: Ints
     bytes: Ints
     error_ns: Ints
+    covers: Ints
 
     @staticmethod
     def of(rows: Rows, mesh: Mesh, findings: Findings) -> "Sent":

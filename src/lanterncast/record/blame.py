@@ -117,9 +117,11 @@ class _Moment:
 
 
 class Blame:
-    def __init__(self, mesh: Mesh) -> None:
+    def __init__(self, mesh: Mesh, delay_frames: int = 0) -> None:
+        """With a playout delay, a break can come so much later than its failure."""
         self._mesh, self._amiss = mesh, Amiss.of(World(mesh))
-        self._window, self._lead = mesh.radio.frames(WINDOW_S), mesh.radio.frames(LEAD_S)
+        self._window, self._lead = mesh.radio.frames(WINDOW_S) + delay_frames, mesh.radio.frames(LEAD_S)
+        self._under_way = self._lead + delay_frames
         links, lossy = (dict.fromkeys(some, NOBODY) for some in (self._amiss.links, self._amiss.loss))
         self._moments = [_Moment(0, _Faults(links=links, lossy=lossy), lambda: None)]
 
@@ -161,7 +163,7 @@ class Blame:
         ahead = moments[at : self._at(min(end - 1, start + self._lead)) + 1]
         behind = moments[self._at(start - self._window) : at][::-1]
         prompt = self._at(start + self._mesh.radio.frames(PROMPT_S)) + 1 - at
-        just_before = behind[: at - self._at(start - self._lead)]
+        just_before = behind[: at - self._at(start - self._under_way)]
         recent = [
             m
             for m in [ahead[0], *behind, *ahead[1:]]

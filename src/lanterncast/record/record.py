@@ -49,6 +49,8 @@ class RunInfo(Struct, omit_defaults=True):
     head_ends: Annotated[int, Meta(ge=1, le=MAX_HEAD_ENDS)] = 1
     keeps_outages: bool = False
     """Whether its size cap leaves the long outages of the frames that it forgets."""
+    delay_s: Annotated[float, Meta(ge=0.5, le=10)] | None = None
+    """None in a run from before there was a playout delay. Its `served` is dated by when pictures came."""
 
 
 def check_unused(directory: Path) -> None:
@@ -114,6 +116,7 @@ class RecordWriter:
         head_ends: int = 1,
         take_folder: Callable[[], None] | None = None,
         was_writable: bool = False,
+        delay_s: float | None = None,
     ) -> None:
         """`take_folder` raises unless the directory is this writer's to fill. By default, if it is unused.
 
@@ -123,7 +126,7 @@ class RecordWriter:
         self.info = RunInfo(
             mode, controllers, seed, usable_loss=USABLE_LOSS, version=VERSION, head_ends=head_ends
         )
-        self.info.keeps_outages = bool(cap_bytes)
+        self.info.keeps_outages, self.info.delay_s = bool(cap_bytes), delay_s
         self._texts = TextFiles(self.directory)
         self._plans: dict[int, int] = {}
         """A hash of the first plan of each epoch."""

@@ -46,7 +46,14 @@ COLUMNS: dict[Table, dict[str, str]] = {
 FOLDERS = ("epochs", *COLUMNS)
 """Those that a record begins with."""
 LOGS = ("commits.jsonl", "events.jsonl", "pacing.jsonl", "sources.jsonl", "viewers.jsonl")
-NULLABLE = ("seq", "seq_from")
+MAX_COVERS, COVER_LAYERS = 4, 16
+DELAY_COLUMNS: dict[Table, tuple[str, Any]] = {
+    "sent": ("covers", ("int64", MAX_COVERS)),
+    "served": ("picture", "int64"),
+}
+"""The last column in a run with a delay. A file has it if its rows do. In memory, each packet that a coded
+one covers is `seq * COVER_LAYERS + layer`, and the rest of the four are -1."""
+NULLABLE = ("seq", "seq_from", "picture")
 """Columns in which -1 in memory stands for null in the file."""
 
 TRIMMED = "trimmed-before-frame-"
@@ -128,7 +135,7 @@ class TableWriter:
 
     def add(self, rows: NDArray[Any] | Iterable[Sequence[int]]) -> None:
         """Takes a structured array with the table's column names, or tuples in column order."""
-        batch = rows.copy() if isinstance(rows, np.ndarray) else np.array(list(map(tuple, rows)), self._dtype)
+        batch = rows.copy() if isinstance(rows, np.ndarray) else self._array(list(map(tuple, rows)))
         if len(batch):
             file = self._filling
             file.batches.append(batch)
@@ -168,6 +175,10 @@ class TableWriter:
         with self._lock:
             self._full = []
 
+    def _array(self, rows: list[tuple[Any, ...]]) -> NDArray[Any]:
+        is_longer = rows and len(rows[0]) > len(COLUMNS[self._table])
+        return np.array(rows, [*self._dtype.descr, DELAY_COLUMNS[self._table]] if is_longer else self._dtype)
+
     def _write(self, file: _File) -> None:
         batches = file.batches[:]
         if (count := len(batches)) == file.saved_batches:
@@ -175,17 +186,16 @@ class TableWriter:
         if all(batch.dtype == batches[0].dtype for batch in batches):
             # Joined as bytes: numpy would copy a structured array one field at a time.
             batches = [np.concatenate([batch.view(np.uint8) for batch in batches]).view(batches[0].dtype)]
-        columns = {
-            name: np.concatenate([batch[name] for batch in batches], dtype=kind, casting="unsafe")
-            for name, kind in COLUMNS[self._table].items()
-        }
+        kinds = dict(COLUMNS[self._table])
+        if (last := DELAY_COLUMNS.get(self._table)) and any(
+            last[0] in (b.dtype.names or ()) for b in batches
+        ):
+            kinds.update([last])
+        columns = {name: _column(batches, name, np.dtype(kind)) for name, kind in kinds.items()}
         frames = columns["frame"]
-        first, last = (max(frames.min(), 0), max(frames.max(), 0)) if len(frames) else (0, 0)
-        path = self._directory / self._table / str(Name(self._part, file.number, last, first))
-        arrays = {
-            name: pa.array(values, mask=values < 0 if name in NULLABLE else None)
-            for name, values in columns.items()
-        }
+        oldest, newest = (max(frames.min(), 0), max(frames.max(), 0)) if len(frames) else (0, 0)
+        path = self._directory / self._table / str(Name(self._part, file.number, newest, oldest))
+        arrays = {name: _arrow(name, values) for name, values in columns.items()}
         encoded = pa.BufferOutputStream()
         pq.write_table(pa.table(arrays), encoded, compression="zstd")
         if file.path is not None:
@@ -195,6 +205,28 @@ class TableWriter:
         make_folder(path.parent)
         write_durably(path, memoryview(encoded.getvalue()))
         file.saved_batches = count
+
+
+def _column(batches: list[NDArray[Any]], name: str, kind: np.dtype[Any]) -> NDArray[Any]:
+    """Rows may leave out a column that can be null."""
+    optional = name in (*NULLABLE, "covers")
+    parts = [
+        np.full((len(batch), *kind.shape), -1)
+        if optional and name not in (batch.dtype.names or ())
+        else batch[name]
+        for batch in batches
+    ]
+    return np.asarray(np.concatenate(parts, dtype=kind.base, casting="unsafe"))
+
+
+def _arrow(name: str, values: NDArray[Any]) -> pa.Array:
+    if name != "covers":
+        return pa.array(values, mask=values < 0 if name in NULLABLE else None)
+    covered = np.flatnonzero(values.ravel() >= 0)
+    counts = np.bincount(covered // MAX_COVERS, minlength=len(values))
+    seqs, layers = np.divmod(values.ravel()[covered], COVER_LAYERS)
+    pairs = pa.ListArray.from_arrays(np.arange(len(seqs) + 1) * 2, np.stack([layers, seqs], axis=1).ravel())
+    return pa.ListArray.from_arrays(np.append(0, counts.cumsum()), pairs, mask=pa.array(counts == 0))
 
 
 def written_files(directory: Path, *tables: Table) -> dict[Path, Name]:

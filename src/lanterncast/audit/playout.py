@@ -1,0 +1,98 @@
+"""When each picture was due at each relay's viewers, by the rows of `served`.
+
+A picture is due the run's delay after it left the encoder. A row may put its first picture sooner, and the
+lag then grows by a tenth of the time that passes, until it is the delay again.
+"""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from lanterncast.audit.claims import Claims
+from lanterncast.audit.pictures import Footage
+from lanterncast.audit.spans import FOREVER
+from lanterncast.audit.tables import Ints, TableReader, pick
+from lanterncast.system.native import native_borrowing
+
+EASING = 10
+"""Frames of pictures for each frame by which the lag grows."""
+ROUNDING_FRAMES = 1
+
+START, UNTIL, LEFT, PICTURE, LAG = range(5)
+"""The columns of a *course*: frames in which one rule says when pictures are due. `LEFT` and `PICTURE` are
+of the first that it speaks for."""
+
+
+@native_borrowing
+def due_frame(course: Ints, left: int, delay_frames: int) -> int:
+    return int(left + min(delay_frames, course[LAG] + (left - course[LEFT]) // EASING))
+
+
+class Playout:
+    """Each life of a relay opens with a course at the whole delay, and a row that keeps to that adds none."""
+
+    def __init__(self, table: TableReader, footage: Footage, claims: Claims) -> None:
+        self.delay_frames = delay = footage.late_frames
+        self.false_rows: list[tuple[int, int, str]] = []
+        """The frame and relay of each that names a picture which cannot have been due then, and why."""
+        self._footage, self._lives = footage, [sorted({0, *kills}) for kills in claims.kills]
+        own = [[[0, FOREVER, -FOREVER, 0, delay]] for _ in self._lives]
+        unborn = [lives[:0:-1] for lives in self._lives]
+
+        def add(relay: int, start: int, left: int, picture: int, lag: int) -> None:
+            own[relay][-1][UNTIL] = start
+            own[relay].append([start, FOREVER, left, picture, lag])
+
+        for relay, frame, left, picture in self._rows(table):
+            while unborn[relay] and unborn[relay][-1] <= frame:
+                add(relay, unborn[relay].pop(), -FOREVER, 0, delay)
+            if min(frame - left, own[relay][-1][LAG]) < delay:
+                add(relay, frame, left, picture, frame - left)
+        for relay, starts in enumerate(unborn):
+            for start in reversed(starts):
+                add(relay, start, -FOREVER, 0, delay)
+        self.courses = np.array([course for courses in own for course in courses], np.int64)
+        self._first = np.cumsum([0, *map(len, own)])
+
+    def life(self, relay: int, frame: int) -> tuple[int, int]:
+        """The first course of the life that a relay had in this frame, and the one after its last."""
+        first, courses = int(self._first[relay]), self._courses_of(relay)
+        opens = np.append(np.flatnonzero(courses[:, LEFT] == -FOREVER), len(courses))
+        at = np.searchsorted(courses[opens[:-1], START], frame, side="right") - 1
+        return first + int(opens[at]), first + int(opens[at + 1])
+
+    def reaches_viewers(self, relay: int, left: Ints) -> Ints:
+        """For each of these rising frames, from when the relay played pictures that left no sooner."""
+        found = np.zeros(len(left), np.int64)
+        for start, until, first, _, lag in self._courses_of(relay).tolist():
+            if start < until:
+                due = left + np.minimum(self.delay_frames, lag + (left - first) // EASING)
+                found = np.where((due > start) & (left > first), np.minimum(due, until), found)
+        return found
+
+    def _courses_of(self, relay: int) -> Ints:
+        return self.courses[self._first[relay] : self._first[relay + 1]]
+
+    def _rows(self, table: TableReader) -> Iterator[tuple[int, int, int, int]]:
+        """Of each row that serves anything: its relay and frame, and when its picture left, and which."""
+        footage, delay = self._footage, self.delay_frames
+        for start, end in table.windows(0, FOREVER):
+            rows = table.read(start, end)
+            rows = pick(
+                rows, (rows["layers"] > 0) & (rows["relay"] >= 0) & (rows["relay"] < len(self._lives))
+            )
+            rows = pick(rows, np.argsort(rows["frame"], kind="stable"))
+            lefts: dict[int, list[int]] = {}
+            for first in np.unique(rows["frame"] // delay * delay).tolist():
+                for part in footage.parts(first - delay - ROUNDING_FRAMES, first + delay):
+                    for number, left in zip(part.number.tolist(), part.frame.tolist(), strict=True):
+                        lefts.setdefault(number, []).append(left)
+            for relay, frame, picture in zip(
+                *(rows[name].tolist() for name in ("relay", "frame", "picture")), strict=True
+            ):
+                left = max((left for left in lefts.get(picture, ()) if left <= frame), default=-FOREVER)
+                if frame - left > delay + ROUNDING_FRAMES:
+                    why = f"picture {picture}, which had not left the encoder within the delay"
+                    self.false_rows.append((frame, relay, why if picture >= 0 else "no picture"))
+                    left, picture = frame - delay, 0
+                yield relay, frame, left, picture

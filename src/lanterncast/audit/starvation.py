@@ -1,0 +1,38 @@
+"""When a reachable access point's relay went without new base pictures, whatever its buffer hid.
+
+A starvation begins with the last picture before a break, or before a wait of over `GAP_S`. It ends with the
+next that begins an unbroken second of them. A second that the relay had no chance to finish, because it
+became unreachable or the record ends, counts as unbroken.
+"""
+
+from collections.abc import Iterator
+
+from lanterncast.audit.history import History
+from lanterncast.audit.pictures import Footage
+from lanterncast.audit.spans import FOREVER, Span, subtract, touches, union
+from lanterncast.audit.unrecorded import Unrecorded
+from lanterncast.audit.viewing import Meal, Viewed
+
+UNBROKEN_S = 1.0
+
+
+def find_starvations(
+    history: History, footage: Footage, unrecorded: Unrecorded, viewed: list[Viewed], checkable: list[Span]
+) -> dict[int, list[Span]]:
+    """For each relay with an access point, within the frames in which the air's record can tell."""
+    second, unknown = history.mesh.radio.frames(UNBROKEN_S), subtract([(0, FOREVER)], checkable)
+
+    def fed(relay: int, no_chance: list[Span]) -> Iterator[Span]:
+        end_left = 0
+        for meal in (Meal._make(row) for part in viewed for row in reversed(part.meals[relay])):
+            end_left = end_left if meal.goes_on else meal.last_left + footage.interval_frames
+            if end_left - meal.first_left >= second or touches(
+                no_chance, (meal.first_done, meal.first_done + second)
+            ):
+                yield meal.first_done, max(meal.last_done, meal.first_done + 1)
+
+    found = {}
+    for relay in (relay for relay, points in enumerate(history.mesh.access_points_at) if points):
+        unjudged = union(history.unreachable[relay] + unknown + unrecorded.may_feed(relay))
+        found[relay] = subtract([(0, FOREVER)], union([*fed(relay, unjudged), *unjudged]))
+    return found

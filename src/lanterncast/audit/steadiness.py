@@ -1,0 +1,60 @@
+"""While nothing fails, no access point sees more than four layer changes a minute that it did not ask for.
+
+In a run with a delay, that does not bind a minute in which its path lost in bursts or changed its loss. Its
+path is the one down the tree of the running plan.
+"""
+
+from collections.abc import Iterator
+from functools import cached_property
+
+from lanterncast.audit.commits import Commits
+from lanterncast.audit.history import History
+from lanterncast.audit.quality import MAX_SWITCHES_PER_MIN, busiest_minute
+from lanterncast.audit.report import Clause, Findings
+from lanterncast.audit.shelf import Running
+from lanterncast.audit.spans import Span, covers, intersect, lasting, subtract, union
+from lanterncast.model.mesh import link
+
+
+class Steadiness:
+    def __init__(
+        self, history: History, commits: Commits, running: Running, steady: list[Span], counted: Span
+    ) -> None:
+        self._history, self._commits, self._running, self._steady = history, commits, running, steady
+        self._mesh, self._counted = history.mesh, counted
+
+    def check(self, point: int, switches: list[int], findings: Findings) -> None:
+        mesh, frames = self._mesh, [frame for frame in switches if covers(self._steady, frame)]
+        count, last = busiest_minute(mesh, frames)
+        name, relay = mesh.access_points[point].id, mesh.access_points[point].relay
+        if count > MAX_SWITCHES_PER_MIN and self._history.delay_frames:
+            within = ([frame for frame in frames if a <= frame < b] for a, b in self._binding(relay))
+            count, last = max((busiest_minute(mesh, some) for some in within), default=(0, 0))
+        if count > MAX_SWITCHES_PER_MIN:
+            what = f"access point {name} saw {count} unasked layer changes in a minute, with nothing failing"
+            findings.add(Clause.UNSTEADY, last, relay, what)
+
+    def _binding(self, relay: int) -> list[Span]:
+        """Stretches of a minute or more, or the whole of a shorter run, with even loss on a relay's path."""
+        start, end = self._counted[0] + 1, self._counted[1]
+        least = min(self._mesh.radio.frames(60), end - start)
+        return [(a, b) for a, b in subtract([(start, end)], union(self._uneven(relay))) if b - a >= least]
+
+    def _uneven(self, relay: int) -> Iterator[Span]:
+        for span, parents in self._trees:
+            child = relay
+            for _ in parents:  # An invalid plan may have a cycle.
+                if (parent := parents[child]) is None:
+                    break
+                yield from intersect(self._history.uneven_loss.get(link(child, parent), []), [span])
+                child = parent
+
+    @cached_property
+    def _trees(self) -> list[tuple[Span, list[int | None]]]:
+        """Each relay's parent, for as long as nobody's changes."""
+        trees: list[tuple[Span, list[int | None]]] = []
+        for start, end, epoch in lasting(self._running) if self._history.uneven_loss else ():
+            parents = [row.parent for row in plan.rows] if (plan := self._commits.plan(epoch)) else []
+            since = trees.pop()[0][0] if trees and trees[-1][1] == parents else start
+            trees.append(((since, end), parents))
+        return trees

@@ -7,8 +7,8 @@ SOURCE_DOWN_S = 0.5
 """A feed that comes over a network is often a few pictures late, and is not down for that."""
 MAX_SOURCES = 8
 
-Standing = Literal["up", "back", "frozen", "down"]
-"""A source is "back" while it is up after a failure, and not yet steady."""
+Standing = Literal["up", "lossy", "back", "frozen", "down"]
+"""A source is "back" while it is up after a failure, and not yet steady. A "lossy" one is up, with holes."""
 
 
 class Shows(IntEnum):

@@ -18,6 +18,8 @@ def test_a_dead_gateway_is_priced_in_darkness_and_the_headline_says_whom_it_leav
     assert "2 Mbps (at ap5); leaves out 3 of 4 access points" in summary
     assert "3 of 4 access points, for up to 10 s (gateway down)" in summary
     assert "kill r0: 3 dark for up to 10 s (gateway down); for the 1 still reachable" in summary
+    lines = [line for line in summary.splitlines() if line.startswith(("Worst", "frame 600"))]
+    assert len(lines) == 3 and all("leaves out 3 of 4 access points" in line for line in lines)
     report = json.loads((stage.directory / "report.json").read_text())
     assert (report["dark_ap_s"], report["dark_aps_max"], report["longest_outage_s"]) == (30, 3, 0)
 

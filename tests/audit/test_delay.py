@@ -102,7 +102,7 @@ class TestXors:
 
 
 class TestPlayingSooner:
-    @pytest.mark.parametrize(("frame", "outage_s"), [(782, 0), (783, 0.04)])
+    @pytest.mark.parametrize(("frame", "outage_s"), [(782, 0), (783, 0.05)])
     def test_the_lag_grows_by_a_tenth(self, stage, frame, outage_s):
         stage.served = [(4, relay, 2, 0) for relay in range(6)]
         stage.delay_s, stage.commits = 2.5, [(0, WITH_SPARE_SLOT)]

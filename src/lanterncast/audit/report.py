@@ -8,6 +8,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from lanterncast.model.left_out import leaves_out
 from lanterncast.model.mesh import Mesh
 
 EXAMPLES_PER_CLAUSE = 10
@@ -271,6 +272,11 @@ class Report(Struct, kw_only=True):
             else f"promise {last} is not shown"
         )
 
+    def floor_words(self, repair: Repair) -> str:
+        """What became of the floor after a failure, and whom that is not about."""
+        left_out = leaves_out(self.access_points - repair.reachable_aps, self.access_points)
+        return f"{repair.floor_words} ({left_out})"
+
     def caveats(self) -> Iterator[str]:
         """What must be read beside the verdict."""
         if "not shown" in self.verdicts.values():
@@ -300,10 +306,11 @@ class Report(Struct, kw_only=True):
     def figures(self) -> list[tuple[str, str]]:
         """The figures in words, the headline first."""
         where = "" if self.worst_served_ap is None else f" (at {self.worst_served_ap})"
-        if self.worst_served_mbps is not None and self.worst_served_leaves_out:
-            where += f"; leaves out {self.worst_served_leaves_out:,} of {self.access_points:,} access points"
+        if self.worst_served_mbps is not None:
+            where += f"; {leaves_out(self.worst_served_leaves_out, self.access_points)}"
         ignored = f"; not counting {self.unreachable_aps:,} while unreachable" if self.unreachable_aps else ""
         where += ignored if self.unreachable_aps > self.worst_served_leaves_out else ""
+        briefly = f"; {leaves_out(self.unreachable_aps, self.access_points)} while they were unreachable"
         void = "" if self.all_kept else f"; void, since a promise is {'not shown' if self.ok else 'broken'}"
         video = _amount(self.video_mbps, "Mbps in all layers")
         if self.worst_served_video_mbps is not None:
@@ -333,7 +340,7 @@ class Report(Struct, kw_only=True):
             ("New pictures", pictures),
             ("Dark", self.dark_words),
             ("Dark time", f"{dark_time}; at most {self.dark_aps_max:,} at once"),
-            ("Worst 5 s", _amount(self.worst_5s_mbps, "Mbps")),
+            ("Worst 5 s", _amount(self.worst_5s_mbps, "Mbps") + (briefly if self.unreachable_aps else "")),
             ("Layers sent to viewers", _amount(self.viewer_mean_mbps, "Mbps on average")),
             ("Slowest picture", _amount(self.delay_ms_max, "ms")),
             ("Raises granted", granted + waited if self.raises else "none needed"),

@@ -65,7 +65,7 @@ def _lines(report: Report) -> Iterator[str]:
     for repair in report.failures[:REPAIRS_SHOWN]:
         rest = (
             f"for the {repair.reachable_aps:,} still reachable, outage {repair.outage_s:g} s,"
-            f" floor {repair.floor_words},"
+            f" floor {report.floor_words(repair)},"
             f" rows changed {repair.relays_changed}, bystanders {repair.bystanders}"
         )
         if not repair.reachable_aps:

@@ -83,6 +83,13 @@ class History:
             if event.do in ("kill", "pause") and (event.head_end or event.head_ends)
         ]
         """When one stopped, or its machine was lost, though nobody had ordered it."""
+        self._servers_lost = {
+            frame_of(fields, place)
+            for place, fields in extent.lines("events.jsonl")
+            if fields.get("cause")
+            and not any(map(fields.get, ("relays", "controllers", "head_end", "links")))
+        }
+        """An event that nobody ordered, and that names no node, is the death of one that served viewers."""
         controllers = max(info.controllers or 0, _controllers_needed(events, info.controllers is None))
         world = World(mesh, controllers, info.usable_loss, info.head_ends)
         self.faults: list[tuple[int, Action]] = []
@@ -115,6 +122,11 @@ class History:
         self.down = self._spans_by_relay([(f, s.amiss.relays) for f, s in self.situations])
         """For each relay, when it was dead or paused."""
         self.weakly_reached = self._spans_by_relay([(f, s.weakly_reached) for f, s in self.situations])
+
+    def in_words(self, frame: int, action: Action) -> str:
+        if action == Action("kill", action.at) and frame in self._servers_lost:
+            return "a viewer server or front port died"
+        return action.in_words(self.mesh, self.head_ends)
 
     def viewers_at(self, point: int) -> list[tuple[int, Counts]]:
         """An access point's viewers' counts from each frame on."""

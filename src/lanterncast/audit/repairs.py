@@ -67,9 +67,12 @@ def _asked_about(history: History, commits: Commits, running: Running, service: 
     return union((start - window - 2, end + lead + 1) for start, end in spans)
 
 
-def blame_of(history: History, commits: Commits, running: Running, service: Service) -> Blame:
-    """It is told of no plan that it will not be asked about, since a long run has too many."""
-    blame, asked = Blame(history.mesh, history.delay_frames), _asked_about(history, commits, running, service)
+def blame_of(
+    history: History, commits: Commits, running: Running, service: Service, asked: list[Span] | None = None
+) -> Blame:
+    """It is told of no plan that it will not be `asked` about, since a long run has too many."""
+    blame = Blame(history.mesh, history.delay_frames)
+    asked = asked or _asked_about(history, commits, running, service)
     ran = pairwise(chain(running, [(FOREVER, 0)]))
     switches = ((start, epoch) for (start, epoch), (end, _) in ran if touches(asked, (start, end + 1)))
     changes: list[tuple[int, int | Situation]] = [*switches, *history.situations]
@@ -160,7 +163,7 @@ class Repairs:
             relays_changed_by_repairs=len(self._repaired[number]),
             bystanders=self._bystanders(frame, action, falls),
             floor_back_s=self._seconds(back - frame) if back < self._counted[1] else None,
-            failure=action.in_words(self._mesh, self._history.head_ends),
+            failure=self._history.in_words(frame, action),
             dark_aps=len(dark),
             dark_ap_s=round(sum(by_reason.values()), 3),
             dark_longest_s=dark[0].dark_s if dark else 0.0,

@@ -206,6 +206,9 @@ class Report(Struct, kw_only=True):
     """Those that were ever unreachable. No rate or outage counts that time."""
     worst_5s_mbps: float | None
     viewer_mean_mbps: float | None
+    began_at: str | None
+    viewers_peak: int
+    viewer_hours: float
     longest_outage_s: float
     delay_s: float = 1.0
     longest_starvation_s: float | None = None

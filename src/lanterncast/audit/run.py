@@ -12,6 +12,7 @@ import msgspec
 import numpy as np
 
 from lanterncast.audit import quality, timing
+from lanterncast.audit.audience import Crowd
 from lanterncast.audit.claims import Claims
 from lanterncast.audit.collisions import CollisionCheck
 from lanterncast.audit.commits import Commits
@@ -135,13 +136,15 @@ class Audit:
         self.tallies: list[quality.Tally] = []
         self._waits: Counter[int | None] = Counter()
         """How many raises waited for each number of frames, or for ever."""
-        near = near_failures(self.history)
+        near, self.crowd = near_failures(self.history), Crowd(self.counted)
         steadiness = Steadiness(self.history, self.commits, self.running, steady, self.counted)
         for point, stretches in enumerate(map(self.stretches_of, range(len(mesh.access_points)))):
             steadiness.check(point, switches := quality.unasked_switches(stretches), findings)
             self.tallies.append(quality.Tally.of(mesh, stretches, switches, near))
+            self.crowd.add(stretches)
             self._waits.update(quality.raise_waits(stretches))
         self._pacing = timing.Pacing(extent, mesh.radio, self.counted, findings)
+        self.clock = self._pacing.clock
         seen = breach_seen_in(directory) or ""
         for word, clause in _SEEN.items():
             if word in seen.split() and not findings.counts[clause]:
@@ -294,6 +297,9 @@ class Audit:
             unreachable_aps=sum(tally.ever_unreachable for tally in tallies),
             worst_5s_mbps=_rounded(_lowest(tally.worst_window_mbps for tally in tallies)),
             viewer_mean_mbps=_rounded(total_mbps / viewer_frames if viewer_frames else None),
+            began_at=began.isoformat(timespec="milliseconds") if (began := self.clock.began_at) else None,
+            viewers_peak=self.crowd.peak()[0],
+            viewer_hours=round(self.crowd.viewer_frames * frame_s / 3600, 6),
             longest_outage_s=round(max(outages, default=0) * frame_s, 3),
             delay_s=extent.info.delay_s or LATE_S,
             longest_starvation_s=None

@@ -16,6 +16,7 @@ from lanterncast.audit.outages import LAUNCH_S, find_outages
 from lanterncast.audit.quality import WORST_WINDOW_S
 from lanterncast.audit.report import Clause, Findings
 from lanterncast.audit.spans import Span, subtract, union
+from lanterncast.audit.wall_clock import WallClock
 from lanterncast.model.mesh import Radio
 from lanterncast.record.history_cap import MAX_OUTAGE_S
 
@@ -49,9 +50,11 @@ class Pacing:
         """Air seconds per wall second over the worst 5 s, or over the whole span if that is shorter."""
         self.longest_stall_s = 0.0 if extent.info.mode == "simulate" else extent.earlier.longest_stall_s
         self._stalls_s: list[float] = []
+        self.clock = WallClock(extent.info.wall_zero, self._frame_s, counted)
         launch = ends = recent = np.empty((0, 2))
         factors = []
         for samples in _samples(extent):
+            self.clock.hear(samples)
             frames, joined = samples[:, 1], np.concatenate([ends[-1:], samples])
             self._check_stalls(joined[joined[:, 1] >= extent.start], findings)
             launch, ends = _ends(launch, samples[frames <= counted[0]]), _ends(ends, samples)

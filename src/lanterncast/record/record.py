@@ -3,7 +3,9 @@
 import errno
 import secrets
 import threading
+import time
 from collections.abc import Callable, Sequence
+from datetime import datetime, timedelta
 from pathlib import Path
 from types import TracebackType
 from typing import Annotated, Any, Literal, Self
@@ -51,6 +53,8 @@ class RunInfo(Struct, omit_defaults=True):
     """Whether its size cap leaves the long outages of the frames that it forgets."""
     delay_s: Annotated[float, Meta(ge=0.5, le=10)] | None = None
     """None in a run from before there was a playout delay. Its `served` is dated by when pictures came."""
+    wall_zero: Annotated[datetime, Meta(tz=True)] | None = None
+    """When the `wall_s` of pacing.jsonl was 0. Only a real run has one."""
 
 
 def check_unused(directory: Path) -> None:
@@ -202,6 +206,8 @@ class RecordWriter:
 
     def start_counting(self, first_frame: int) -> None:
         self.info.first_frame = first_frame
+        if self.info.mode == "run":
+            self.info.wall_zero = datetime.now().astimezone() - timedelta(seconds=time.monotonic())
         self._save_info()
 
     def stop_counting(self, last_frame: int) -> None:

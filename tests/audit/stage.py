@@ -166,7 +166,8 @@ class Stage:
             for frame, action in self.actions:
                 record.event(frame, action)
             for start in range(0, END, 400):
-                record.sent.add(tuple(vars(p).values()) for p in self.sent if start <= p.frame < start + 400)
+                rows = (tuple(vars(p).values()) for p in self.sent if start <= p.frame < start + 400)
+                record.sent.add(rows if self.delay_s else (row[:-1] for row in rows))
                 record.sent.flush()
             record.lost.add(self.lost)
             record.pictures.add(self.pictures)

@@ -7,10 +7,10 @@ from typing import NamedTuple
 
 from lanterncast.audit.history import History
 from lanterncast.audit.report import DarkAccessPoint
-from lanterncast.audit.spans import Span, at_least, lasting, subtract
+from lanterncast.audit.spans import Span, at_least, intersect, lasting, subtract
 from lanterncast.audit.spool import Service
 from lanterncast.model.world import Why
-from lanterncast.record.blame import Blame
+from lanterncast.record.blame import NOBODY, Blame
 
 
 class Spell(NamedTuple):
@@ -25,16 +25,21 @@ class Spell(NamedTuple):
 
 
 class Darkness:
-    def __init__(self, history: History, service: Service, blame: Blame, counted: Span) -> None:
+    def __init__(
+        self, history: History, service: Service, blame: Blame, counted: Span, unserved: list[list[Span]]
+    ) -> None:
+        """What a viewer server costs a reachable relay is no doing of any failure in the mesh."""
         self._mesh = mesh = history.mesh
         self.spells: list[Spell] = []
         for relay in (relay for relay, points in enumerate(mesh.access_points_at) if points):
             dark = subtract([counted], at_least(service[relay], 1))
             whys = [(f, s.why_unreachable.get(relay, Why.OUTAGE)) for f, s in history.situations if dark]
             reasons = list(lasting([next(alike) for _, alike in groupby(whys, key=lambda entry: entry[1])]))
+            own = intersect(dark, subtract(unserved[relay], history.unreachable[relay]))
+            self.spells += [Spell(relay, start, end, Why.OUTAGE, NOBODY) for start, end in own]
             self.spells += [
                 Spell(relay, max(start, since), min(end, until), why, failure)
-                for span in dark
+                for span in subtract(dark, own)
                 for start, end, failure in blame.for_darkness(relay, *span)
                 for since, until, why in reasons
                 if since < end and start < until

@@ -10,6 +10,7 @@ from msgspec import Struct
 
 from lanterncast.model.left_out import leaves_out
 from lanterncast.model.mesh import Mesh
+from lanterncast.record.lines import LINE_WORDS, LineState
 
 EXAMPLES_PER_CLAUSE = 10
 
@@ -27,6 +28,7 @@ PROMISES = {
 
 
 PROMISES_PROPER = (1, 2, 3, 4)
+SLOW_LINE = "a head-end said that its line was slow, and only that could excuse"
 
 
 class Clause(Enum):
@@ -135,6 +137,19 @@ class SourceOutage(Struct, frozen=True):
     slate_s: float
 
 
+class SlowLine(Struct, frozen=True):
+    head_end: int
+    gateway: str
+    state: LineState
+    frame: int
+    seconds: float
+
+    def __str__(self) -> str:
+        line = f"the line from head-end {self.head_end} to gateway {self.gateway}"
+        when = f"for {self.seconds:g} s, first in frame {self.frame}"
+        return f"{line} was {self.state} {when}: {LINE_WORDS[self.state]}"
+
+
 class DarkAccessPoint(Struct, frozen=True):
     ap: str
     dark_s: float
@@ -200,6 +215,9 @@ class Report(Struct, kw_only=True):
     repeats_per_s: float | None
     source_outages: list[SourceOutage]
     backup_source_s: float
+    slow_lines: list[SlowLine] = []
+    unserved_ap_s: float = 0
+    """The part of `dark_ap_s` in which the relay had video, and its viewer server was down."""
     worst_served_leaves_out: int
     """Access points that were reachable too briefly to count."""
     unreachable_aps: int
@@ -268,7 +286,9 @@ class Report(Struct, kw_only=True):
 
     @property
     def _unshown(self) -> str:
-        *others, last = (str(k) for k in PROMISES_PROPER if self.verdicts[k] == "not shown")
+        if not (numbers := [str(k) for k in PROMISES_PROPER if self.verdicts[k] == "not shown"]):
+            return f"{PROMISES[0 if self.verdicts[0] == 'not shown' else -1].lower()} is not shown"
+        *others, last = numbers
         return (
             f"promises {', '.join(others)} and {last} are not shown"
             if others
@@ -285,6 +305,9 @@ class Report(Struct, kw_only=True):
         if "not shown" in self.verdicts.values():
             yield f"{self._unshown}: {self.not_shown}"
         yield from map(str, self.excused)
+        yield from map(str, self.slow_lines)
+        if self.unserved_ap_s:
+            yield f"viewer servers were down, which cost {self.unserved_ap_s:g} access-point seconds"
         if self.backup_source_s:
             yield f"a backup source was on the air for {_amount(self.backup_source_s, 's')}"
         if self.source_outages:

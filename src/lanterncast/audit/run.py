@@ -13,6 +13,7 @@ import numpy as np
 
 from lanterncast.audit import quality, timing
 from lanterncast.audit.audience import Crowd
+from lanterncast.audit.beyond_the_air import Lines, Servers
 from lanterncast.audit.claims import Claims
 from lanterncast.audit.collisions import CollisionCheck
 from lanterncast.audit.commits import Commits
@@ -111,8 +112,11 @@ class Audit:
             self._first_frame = timing.infer_first_frame(self.history, self._claims, end)
         start = end if self._first_frame is None else max(self._first_frame, extent.start)
         self.counted: Span = (min(start, end), end)
+        self._lines = Lines(extent, self.history)
         unsettled = self.history.unsettled() + extent.lacking("events.jsonl")
         calm = self._clear_of(unsettled + self._lossy() + extent.lacking("lost"))
+
+        self._slowed = subtract([(0, FOREVER)], self._clear_of(self._lines.unsettled, extent.delay_frames))
 
         self._transmissions = 0
         self._delays: list[int] = []
@@ -120,8 +124,10 @@ class Audit:
         """The newest epoch on the air, from each frame on."""
         if extent.trimmed_before and not self._transmissions:
             findings.doubt([1, 2, 3], "a size cap left no transmission in the frames that are judged")
-        self.service = self._verify_service(chains)
-        """For each relay, the layers that it served from each frame on."""
+        self._received, servers = self._verify_service(chains), Servers(extent, mesh)
+        self.service = servers.pass_on(self._received)
+        """For each relay, the layers that its viewers could have from each frame on."""
+        self._unserved_ap_s = servers.cost_ap_s(self._received, self.counted)
         outages = find_outages(self.history, self.service, end)
         judged = [(0 if extent.info.keeps_outages else extent.start, end)]
         self._outages = {relay: intersect(spans, judged) for relay, spans in outages.items()}
@@ -129,7 +135,7 @@ class Audit:
         self._check_outages(Clause.OUTAGE, self._outages)
         self._starved_frames = self._check_starvation([c for c in chains if isinstance(c, Viewed)])
         self._blame = blame_of(self.history, self.commits, self.running, self.service)
-        self.darkness = Darkness(self.history, self.service, self._blame, self.counted)
+        self.darkness = Darkness(self.history, self.service, self._blame, self.counted, servers.down)
         self.worth = worth_over_time(mesh, self._footage, self.commits, self.running)
         steady = self._clear_of(unsettled, extent.delay_frames) if extent.steady_under_loss else calm
         steady = subtract(steady, extent.lacking("served"))
@@ -137,7 +143,7 @@ class Audit:
         self._waits: Counter[int | None] = Counter()
         """How many raises waited for each number of frames, or for ever."""
         near, self.crowd = near_failures(self.history), Crowd(self.counted)
-        steadiness = Steadiness(self.history, self.commits, self.running, steady, self.counted)
+        steadiness = Steadiness(self.history, self.commits, self.running, steady, self._slowed, self.counted)
         for point, stretches in enumerate(map(self.stretches_of, range(len(mesh.access_points)))):
             steadiness.check(point, switches := quality.unasked_switches(stretches), findings)
             self.tallies.append(quality.Tally.of(mesh, stretches, switches, near))
@@ -163,7 +169,7 @@ class Audit:
         extent, history, running, commits = self._extent, self.history, self.running, self.commits
         first = extent.end if self._first_frame is None else min(self._first_frame, extent.end)
         excused, longest = check_outages(
-            clause, spans, self.service, first, extent, history, running, commits, self._findings
+            clause, spans, self._received, first, extent, history, running, commits, self._findings
         )
         self._excused += excused
         return longest
@@ -190,7 +196,7 @@ class Audit:
 
     def _replay_air(self, calm: list[Span], progress: Progress) -> tuple[Running, list[Chains | Viewed]]:
         mesh, findings, extent = self.mesh, self._findings, self._extent
-        schedule = ScheduleCheck(extent, self.history, self.commits, calm, findings)
+        schedule = ScheduleCheck(extent, self.history, self.commits, calm, self._slowed, findings)
         collisions, table = CollisionCheck(mesh, findings), extent.tables["sent"]
         chains: list[Chains | Viewed] = []
         kills: dict[int, list[int]] = defaultdict(list)
@@ -293,6 +299,8 @@ class Audit:
             repeats_per_s=video.per_s(Shows.REPEAT),
             source_outages=video.source_outages(),
             backup_source_s=video.backup_source_s(extent),
+            slow_lines=self._lines.slow(self.counted),
+            unserved_ap_s=self._unserved_ap_s,
             worst_served_leaves_out=rates.count(None),
             unreachable_aps=sum(tally.ever_unreachable for tally in tallies),
             worst_5s_mbps=_rounded(_lowest(tally.worst_window_mbps for tally in tallies)),

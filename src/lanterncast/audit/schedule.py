@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from lanterncast.audit.commits import Commits
 from lanterncast.audit.extent import Extent
 from lanterncast.audit.history import History
-from lanterncast.audit.report import Clause, Findings
+from lanterncast.audit.report import SLOW_LINE, Clause, Findings
 from lanterncast.audit.shelf import Running
 from lanterncast.audit.spans import FOREVER, Span, covers, lasting, subtract
 from lanterncast.audit.tables import Ints
@@ -32,10 +32,17 @@ class _Grants(NamedTuple):
 
 class ScheduleCheck:
     def __init__(
-        self, extent: Extent, history: History, commits: Commits, calm: list[Span], findings: Findings
+        self,
+        extent: Extent,
+        history: History,
+        commits: Commits,
+        calm: list[Span],
+        slowed: list[Span],
+        findings: Findings,
     ) -> None:
         self._history, mesh = history, history.mesh
         self._mesh, self._commits, self._calm, self._findings = mesh, commits, calm, findings
+        self._slowed = slowed
         self._without_events, self._without_commits = map(extent.lacking, ("events.jsonl", "commits.jsonl"))
         self._grants = lru_cache(4)(self._tabulate)
         self._last_frame = np.full(len(mesh.relays), -1)
@@ -116,6 +123,9 @@ class ScheduleCheck:
                 self._report_ragged(sent, rows[~np.isin(sent.relay[rows], unreachable)], newest[at])
 
     def _report_ragged(self, sent: Sent, rows: Ints, newest: int) -> None:
+        if (sent.epoch[rows] < newest).any() and covers(self._slowed, sent.frame[rows[0]]):
+            self._findings.doubt([1], f"{SLOW_LINE} a relay's late switch of epoch")
+            return
         sent.report(
             self._findings,
             Clause.RAGGED_SWITCH,

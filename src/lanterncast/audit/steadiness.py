@@ -10,7 +10,7 @@ from functools import cached_property
 from lanterncast.audit.commits import Commits
 from lanterncast.audit.history import History
 from lanterncast.audit.quality import MAX_SWITCHES_PER_MIN, busiest_minute
-from lanterncast.audit.report import Clause, Findings
+from lanterncast.audit.report import SLOW_LINE, Clause, Findings
 from lanterncast.audit.shelf import Running
 from lanterncast.audit.spans import Span, covers, intersect, lasting, subtract, union
 from lanterncast.model.mesh import link
@@ -18,21 +18,37 @@ from lanterncast.model.mesh import link
 
 class Steadiness:
     def __init__(
-        self, history: History, commits: Commits, running: Running, steady: list[Span], counted: Span
+        self,
+        history: History,
+        commits: Commits,
+        running: Running,
+        steady: list[Span],
+        slowed: list[Span],
+        counted: Span,
     ) -> None:
         self._history, self._commits, self._running, self._steady = history, commits, running, steady
-        self._mesh, self._counted = history.mesh, counted
+        self._mesh, self._slowed, self._counted = history.mesh, slowed, counted
 
     def check(self, point: int, switches: list[int], findings: Findings) -> None:
-        mesh, frames = self._mesh, [frame for frame in switches if covers(self._steady, frame)]
-        count, last = busiest_minute(mesh, frames)
-        name, relay = mesh.access_points[point].id, mesh.access_points[point].relay
-        if count > MAX_SWITCHES_PER_MIN and self._history.delay_frames:
-            within = ([frame for frame in frames if a <= frame < b] for a, b in self._binding(relay))
-            count, last = max((busiest_minute(mesh, some) for some in within), default=(0, 0))
+        name, relay = self._mesh.access_points[point].id, self._mesh.access_points[point].relay
+        frames = [frame for frame in switches if covers(self._steady, frame)]
+        if self._worst_minute(relay, frames)[0] <= MAX_SWITCHES_PER_MIN:
+            return
+        count, last = self._worst_minute(
+            relay, [frame for frame in frames if not covers(self._slowed, frame)]
+        )
         if count > MAX_SWITCHES_PER_MIN:
             what = f"access point {name} saw {count} unasked layer changes in a minute, with nothing failing"
             findings.add(Clause.UNSTEADY, last, relay, what)
+        else:
+            findings.doubt([0], f"{SLOW_LINE} some unasked layer changes")
+
+    def _worst_minute(self, relay: int, frames: list[int]) -> tuple[int, int]:
+        worst = busiest_minute(self._mesh, frames)
+        if worst[0] <= MAX_SWITCHES_PER_MIN or not self._history.delay_frames:
+            return worst
+        within = ([frame for frame in frames if a <= frame < b] for a, b in self._binding(relay))
+        return max((busiest_minute(self._mesh, some) for some in within), default=(0, 0))
 
     def _binding(self, relay: int) -> list[Span]:
         """Stretches of a minute or more, or the whole of a shorter run, with even loss on a relay's path."""

@@ -19,6 +19,7 @@ from numpy.typing import NDArray
 
 from lanterncast.model.world import Action, World
 from lanterncast.record.tables import (
+    FOLDED_LOGS,
     FORGOTTEN,
     LOGS,
     SPARED,
@@ -115,7 +116,7 @@ class HistoryCap:
                 return line.epoch % 4 if line.epoch < plans_from and line.epoch not in self._spared else None
             return (line.ap or "") if line.do in (None, "viewers") else None
 
-        for name in LOGS:
+        for name in FOLDED_LOGS:
             if (directory / name).exists():
                 self._texts.shorten(name, lambda lines: _folded(lines, frame, subject))
 

@@ -19,6 +19,7 @@ from lanterncast.model.plan import Plan, plan_json
 from lanterncast.model.scenario import MAX_CONTROLLERS, MAX_HEAD_ENDS, Cause
 from lanterncast.model.world import USABLE_LOSS, Action, World
 from lanterncast.record.history_cap import HistoryCap
+from lanterncast.record.lines import LineChange
 from lanterncast.record.tables import FOLDERS, TableWriter
 from lanterncast.record.text_files import TextFiles
 from lanterncast.system.durable import FOREVER, NO_ROOM, End, Part, Saver, in_time, make_folder
@@ -225,6 +226,17 @@ class RecordWriter:
         """The viewers really connected to an access point, who add to its scripted ones."""
         name = self._mesh.access_points[access_point].id
         self._append("viewers", {"frame": frame, "ap": name, "counts": list(counts)})
+
+    def unserved(self, frame: int, relays: Sequence[int], *, is_over: bool) -> None:
+        """From this frame no viewer server takes these relays' pictures, or one does again."""
+        names = [self._mesh.relays[relay].id for relay in relays]
+        self._append("unserved", {"frame": frame, "relays": names, "unserved": not is_over})
+
+    def line(self, head_end: int, change: LineChange, *, outside: bool) -> None:
+        """`outside`: it crosses a network, so the cluster cannot have slowed it by itself."""
+        gateway, lag_ms = self._mesh.relays[change.gateway].id, change.lag_frames * self._mesh.radio.frame_ms
+        fields = {"frame": change.frame, "head_end": head_end, "gateway": gateway, "state": change.state}
+        self._append("lines", fields | {"lag_ms": lag_ms, "outside": outside})
 
     def source_on_air(self, frame: int, source: int) -> None:
         """Sources are numbered from 1, in order of preference. Only a change is written."""

@@ -45,7 +45,6 @@ COLUMNS: dict[Table, dict[str, str]] = {
 }
 FOLDERS = ("epochs", *COLUMNS)
 """Those that a record begins with."""
-LOGS = ("commits.jsonl", "events.jsonl", "pacing.jsonl", "sources.jsonl", "viewers.jsonl")
 MAX_COVERS, COVER_LAYERS = 4, 16
 DELAY_COLUMNS: dict[Table, tuple[str, Any]] = {
     "sent": ("covers", ("int64", MAX_COVERS)),
@@ -55,6 +54,9 @@ DELAY_COLUMNS: dict[Table, tuple[str, Any]] = {
 one covers is `seq * COVER_LAYERS + layer`, and the rest of the four are -1."""
 NULLABLE = ("seq", "seq_from", "picture")
 """Columns in which -1 in memory stands for null in the file."""
+FOLDED_LOGS = ("commits.jsonl", "events.jsonl", "pacing.jsonl", "sources.jsonl", "viewers.jsonl")
+"""Those that a size cap shortens. The rest hold only failures."""
+LOGS = (*FOLDED_LOGS, "lines.jsonl", "unserved.jsonl")
 
 TRIMMED = "trimmed-before-frame-"
 """Begins the name of an empty file that says from which frame on `sent` and `lost` are whole."""

@@ -1,0 +1,106 @@
+"""What went wrong beyond the air: the head-ends' lines before it, and the viewer servers after it."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from typing import TypeVar
+
+import msgspec
+from msgspec import Struct
+
+from lanterncast.audit.extent import Extent
+from lanterncast.audit.history import History, frame_of
+from lanterncast.audit.report import SlowLine
+from lanterncast.audit.spans import Span, at_least, intersect, lasting, stacked, subtract, union
+from lanterncast.audit.spool import Service
+from lanterncast.model.errors import UserError
+from lanterncast.model.mesh import Mesh
+from lanterncast.record.lines import LineState
+
+T = TypeVar("T")
+
+
+class _Unserved(Struct):
+    relays: list[str]
+    unserved: bool
+
+
+class _Line(Struct):
+    head_end: int
+    gateway: str
+    state: LineState | None
+    outside: bool = False
+
+
+class Servers:
+    """When each relay's viewers had no server, so that they got nothing whatever it received."""
+
+    def __init__(self, extent: Extent, mesh: Mesh) -> None:
+        self._mesh, steps = mesh, defaultdict(list)
+        for place, frame, line in _read(extent, "unserved.jsonl", _Unserved):
+            for name in line.relays:
+                if name not in mesh.relay_index:
+                    raise UserError(f"{place}: the mesh has no relay {name!r}")
+                steps[mesh.relay_index[name]].append((frame, int(line.unserved)))
+        self.down: list[list[Span]] = [at_least(steps[relay], 1) for relay in range(len(mesh.relays))]
+
+    def pass_on(self, service: Service) -> Service:
+        """What viewers got of what the relays had."""
+        if not any(self.down):
+            return service
+        passed, layers = Service(len(self.down), 2), range(1, len(self._mesh.layers) + 1)
+        for relay, (steps, down) in enumerate(zip(service, self.down, strict=True)):
+            passed.add(
+                relay, stacked([subtract(at_least(steps, k), down) for k in layers]) if down else steps
+            )
+        return passed
+
+    def cost_ap_s(self, service: Service, counted: Span) -> float:
+        """The darkness at relays that had the base layer."""
+        frames = sum(
+            (end - start) * len(self._mesh.access_points_at[relay])
+            for relay, down in enumerate(self.down)
+            if down
+            for start, end in intersect(intersect(down, [counted]), at_least(service[relay], 1))
+        )
+        return round(frames * self._mesh.radio.frame_ms / 1000, 3)
+
+
+class Lines:
+    """A line that a network has slowed may be a failure, for the rules that hold only while nothing fails.
+
+    Only the head-end says so, and it could have slowed the line itself. So what would be a breach of those
+    rules is then not shown, and never kept. A thin line goes on failing, since layers are tried on it again
+    and again. A far one fails only as it changes. Neither bears on an outage.
+    """
+
+    def __init__(self, extent: Extent, history: History) -> None:
+        self._frame_s = history.mesh.radio.frame_ms / 1000
+        steps: dict[tuple[int, str], list[tuple[int, _Line | None]]] = defaultdict(list)
+        for _, frame, line in _read(extent, "lines.jsonl", _Line):
+            steps[line.head_end, line.gateway].append((frame, line))
+        self._spans: dict[tuple[int, str, LineState], list[Span]] = defaultdict(list)
+        unsettled: list[Span] = []
+        for (seat, gateway), own in steps.items():
+            own += [(f, None) for f, done in history.faults if done.do == "kill" and seat in done.head_ends]
+            for start, end, held in lasting(sorted(own, key=lambda step: step[0])):
+                if held and held.state:
+                    self._spans[seat, gateway, held.state].append((start, end))
+                    if held.outside:
+                        changes = [(start, start + 1), (end - 1, end)]
+                        unsettled += [(start, end)] if held.state == "thin" else changes
+        self.unsettled = union(unsettled)
+
+    def slow(self, counted: Span) -> list[SlowLine]:
+        return [
+            SlowLine(*line, spans[0][0], round(sum(end - start for start, end in spans) * self._frame_s, 3))
+            for line, all_spans in self._spans.items()
+            if (spans := intersect(union(all_spans), [counted]))
+        ]
+
+
+def _read(extent: Extent, name: str, kind: type[T]) -> Iterator[tuple[str, int, T]]:
+    for place, fields in extent.lines(name):
+        try:
+            yield place, frame_of(fields, place), msgspec.convert(fields, kind)
+        except msgspec.ValidationError as error:
+            raise UserError(f"{place}: {error}") from error

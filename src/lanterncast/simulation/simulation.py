@@ -187,7 +187,7 @@ class Simulation:
         if action.do == "viewers":
             self._tell_viewers(action.access_point)
         elif action.do == "loss":
-            self._air.set_loss(action.rate, action.links, action.burst_ms)
+            self._air.set_loss(action.rate, action.links, action.burst_ms, action.ways)
         elif action.do in ("cut", "mend"):
             self._air.set_cut(action.links or (), action.do == "cut")
         self.controllers.carry_out(action)

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from lanterncast.mac.radio import ALERT, EVERYONE, FLOOD, FLOOD_HEAD, REPAIR, item
+from lanterncast.mac.radio import ALERT, EVERYONE, FACT_HEAD, FLOOD, FLOOD_HEAD, REPAIR, item
 from tests.air.rig import FRAME_NS, line, order, play, receivers, unpack, video
 
 
@@ -114,9 +114,9 @@ def busy_orders(air, seq):
     """Video and floods go down the line, and alerts come up it."""
     flood = item(FLOOD, 0, EVERYONE, FLOOD_HEAD.pack(seq + 1, 0) + bytes(300))
     items = {0: [video(seq, bytes([seq]) * 500), flood], 2: [item(REPAIR, 1, seq, b"code", 1)]}
-    items[5] = [item(ALERT, 0, 0, bytes([seq]))]
+    items[5] = [item(ALERT, 0, 0, FACT_HEAD.pack(seq, 0, 0))]
     slots = {relay: [2 * relay + 1, 119 - relay % 3] for relay in range(6)}
-    return {r: order(air, slots[r], *items.get(r, ()), next_hop=max(0, r - 1), up_copies=2) for r in range(6)}
+    return {r: order(air, slots[r], *items.get(r, ()), next_hop=max(0, r - 1)) for r in range(6)}
 
 
 def test_shards_play_the_same_frames_as_one_air_even_one_that_joins_late():

@@ -94,6 +94,8 @@ def test_no_load_of_notes_or_repairs_stops_the_base_layer(route):
     air, sent = line(), []
     for seq in range(200):
         load = [item(route, 1, 9000 + 3 * seq + k, bytes(400)) for k in range(3)]
+        if route in (mac.ALERT, mac.FACT):
+            load = [item(route, 1, 0, mac.FACT_HEAD.pack(k, seq, 0) + bytes(6)) for k in range(100)]
         play(air, {2: order(air, [0], video(seq, bytes(500)), *load, next_hop=1, hurried=1 << 1)})
         sent += [number for number in seqs_sent(air, 2) if 0 <= number < 9000]
     assert sent == list(range(len(sent))) and len(sent) >= 200 - 17
@@ -126,32 +128,6 @@ def test_a_flood_is_repeated_once_by_each_radio_and_a_much_older_one_by_none():
         inboxes = play(air, {r: order(air, [2 * r], *items * (r == 0)) for r in range(6)})
         heard += [(frame, relay) for relay, inbox in inboxes.items() for _ in inbox.notes]
     assert heard == [(0, relay) for relay in range(1, 6)]
-
-
-def test_an_alert_follows_the_next_hops_to_a_gateway_and_arrives_once_however_many_copies_go():
-    air, heard = line(), []
-    for frame in range(12):
-        alert = [item(mac.ALERT, 0, 0, b"down")] * (frame == 0)
-        orders = {
-            r: order(air, [20 - 2 * r], *alert * (r == 5), next_hop=max(0, r - 1), up_copies=3)
-            for r in range(6)
-        }
-        heard += [(frame, relay, inbox.notes) for relay, inbox in play(air, orders).items() if inbox.notes]
-    assert heard == [(0, 0, [b"down"])]
-
-
-@pytest.mark.parametrize("route", [mac.ALERT, mac.FACT])
-def test_f31_copies_of_a_crowd_of_facts_do_not_multiply_on_their_way(route):
-    air, heard = line(21), []
-    facts = [b"fact %d" % number for number in range(64)]
-    for frame in range(80):
-        notes = [item(route, 0, 0, fact) for fact in facts] * (frame == 0)
-        orders = {
-            r: order(air, range(5 * r, 5 * r + 3), *notes * (r == 20), next_hop=max(0, r - 1), up_copies=3)
-            for r in range(21)
-        }
-        heard += play(air, orders)[0].notes
-    assert sorted(heard) == sorted(facts)
 
 
 def test_notes_go_only_to_their_addressee_or_to_everyone():

@@ -40,6 +40,7 @@ USES = [
     *((route, WANT_PACKETS) for route in (mac.REQUEST, mac.CALL, mac.FETCH)),
     *((route, kind) for route in (mac.ALERT, mac.FACT) for kind in (LINKS, ASKS)),
     (mac.CALL, WANT_ROWS),
+    (mac.ACK, 0),
     "lacks",
 ]
 LACKS = {"from": 16, "bits": mac.LACKS_BITS, "serial": 13, "position": FLOOD_POSITIONS.bit_length()}

@@ -26,6 +26,7 @@ def _record(layout: Struct, names: str) -> np.dtype[np.void]:
 ITEM = _record(radio.ITEM, "route kind covers target size")
 SLOT = _record(radio.SLOT, "slot layer")
 FLOOD_HEAD = _record(radio.FLOOD_HEAD, "serial position")
+FACT_HEAD = _record(radio.FACT_HEAD, "origin frame tag")
 ORDER = _record(radio.ORDER, " ".join(radio.Order._fields))
 INBOX = _record(
     radio.INBOX, "clock_ns heard stamp stamp_rest epoch frame lease thinking events overtaken overtaken_rest"
@@ -41,6 +42,7 @@ ENVELOPE = _record(radio.ENVELOPE, "relay size")
 
 ITEM_BYTES, SLOT_BYTES, ORDER_BYTES, RUN_BYTES = ITEM.itemsize, SLOT.itemsize, ORDER.itemsize, RUN.itemsize
 INBOX_BYTES, READING_BYTES, HEARD_BYTES = INBOX.itemsize, READING.itemsize, HEARD.itemsize
+FACT_HEAD_BYTES = FACT_HEAD.itemsize
 BACKLOG_BYTES, ENVELOPE_BYTES, FLOOD_HEAD_BYTES = BACKLOG.itemsize, ENVELOPE.itemsize, FLOOD_HEAD.itemsize
 
 

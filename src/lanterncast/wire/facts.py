@@ -5,17 +5,13 @@ A fact is state, not an event: a later one on the same subject replaces it.
 
 import math
 from collections.abc import Sequence
-from struct import Struct
 
-from lanterncast.mac.radio import nearest
+from lanterncast.mac.radio import FACT_HEAD, SUBJECT_SHIFT, nearest
 from lanterncast.wire.cable import AskFact, Fact, Light, LinksFact, LinkState
 from lanterncast.wire.notes import ASKS, LINKS
 
-HEAD = Struct("<HHH")
-"""The origin; the low bits of the frame; and the page, above the `Light` and a count of repeats.
-
-The count keeps radios from taking a repeat for a copy."""
-PAGE_SHIFT, REPEATS = 5, 8
+REPEATS = 8
+"""A fact's tag is its page, above the `Light` and a count of repeats, which radios would take for copies."""
 PAGE_LINKS = 6
 
 UNJUDGED, DOWN = 31, 30
@@ -26,7 +22,7 @@ VIEWER_STEPS_PER_DOUBLING = 8
 
 
 def head(origin: int, frame: int, page: int, light: Light, repeat: int) -> bytes:
-    return HEAD.pack(origin, frame & 0xFFFF, page << PAGE_SHIFT | light * REPEATS | repeat % REPEATS)
+    return FACT_HEAD.pack(origin, frame & 0xFFFF, page << SUBJECT_SHIFT | light * REPEATS | repeat % REPEATS)
 
 
 def link_byte(state: LinkState | None) -> int:
@@ -44,13 +40,13 @@ def ask_summary(asks: Sequence[int], viewers: int, layer_count: int) -> bytes:
 
 
 def read_fact(kind: int, body: bytes, now: int, layer_count: int) -> Fact | None:
-    if len(body) <= HEAD.size:
+    if len(body) <= FACT_HEAD.size:
         return None
-    origin, low_bits, tag = HEAD.unpack_from(body)
-    frame, rest = nearest(low_bits, now), body[HEAD.size :]
+    origin, low_bits, tag = FACT_HEAD.unpack_from(body)
+    frame, rest = nearest(low_bits, now), body[FACT_HEAD.size :]
     if kind == LINKS:
         links, light = tuple(map(_link_state, rest)), Light(tag // REPEATS % len(Light))
-        return LinksFact(origin, frame, (tag >> PAGE_SHIFT) * PAGE_LINKS, links, light)
+        return LinksFact(origin, frame, (tag >> SUBJECT_SHIFT) * PAGE_LINKS, links, light)
     if kind == ASKS:
         counts = int.from_bytes(rest[1:], "little")
         asks = tuple(counts >> 4 * layer & MAX_ASKING for layer in range(layer_count))

@@ -1,0 +1,64 @@
+"""F32: facts get through to a gateway, however many there are and whatever the links lose."""
+
+import pytest
+
+from lanterncast.mac.radio import ALERT, FACT, NOBODY, item
+from lanterncast.wire.facts import head
+from tests.air.rig import line, order, play
+
+
+def fact(origin, frame=0, says=b"news"):
+    return head(origin, frame, 0, 0, 0) + says
+
+
+def carry(air, hops, frames, said, next_hop=lambda relay, frame: max(0, relay - 1)):
+    """What the gateway is handed. `said` has the last relay's notes, by frame."""
+    heard = []
+    for frame in range(frames):
+        orders = {
+            relay: order(air, [20 - 2 * relay], *said.get(frame, ()) * (relay == hops), next_hop=hop)
+            for relay in range(hops + 1)
+            for hop in [next_hop(relay, frame)]
+        }
+        heard += play(air, orders)[0].notes
+    return heard
+
+
+@pytest.mark.parametrize("route", [ALERT, FACT])
+@pytest.mark.parametrize("burst_ms", [0, 50])
+def test_each_of_a_crowd_of_facts_crosses_lossy_links_without_multiplying(route, burst_ms):
+    air, facts = line(9), [fact(origin) for origin in range(60)]
+    air.set_loss(0.4, None, burst_ms)
+    said = {10 * k: [item(route, 0, 0, each) for each in facts[20 * k :][:20]] for k in range(3)}
+    heard = carry(air, 8, 500, said)
+    assert set(heard) == set(facts) and len(heard) < 1.25 * len(facts)
+
+
+def test_facts_wait_further_out_while_the_way_is_blocked_and_none_is_dropped():
+    air, facts = line(6), [fact(origin) for origin in range(400)]
+    said = {5 * k: [item(ALERT, 0, 0, each) for each in facts[10 * k :][:10]] for k in range(40)}
+    blocked = lambda relay, frame: NOBODY if relay == 1 and frame < 250 else max(0, relay - 1)  # noqa: E731
+    assert sorted(carry(air, 5, 400, said, blocked)) == sorted(facts)
+
+
+def test_a_fact_that_still_waits_gives_way_to_a_later_one_on_its_subject():
+    air, old, new = line(3), fact(7, 0xFFFF, b"up"), fact(7, 1, b"down")
+    said = {0: [item(ALERT, 0, 0, old)], 3: [item(FACT, 0, 0, new)], 6: [item(FACT, 0, 0, old + b"!")]}
+    blocked = lambda relay, frame: NOBODY if relay == 1 and frame < 10 else max(0, relay - 1)  # noqa: E731
+    assert carry(air, 2, 30, said, blocked) == [new]
+
+
+def test_an_alert_overtakes_the_facts_that_wait():
+    facts = [item(FACT, 0, 0, fact(origin)) for origin in range(100)]
+    heard = carry(line(2), 1, 2, {0: facts, 1: [item(ALERT, 0, 0, alert := fact(200))]})
+    assert alert in heard and len(heard) < 100
+
+
+def test_a_fact_that_was_sent_to_a_dead_neighbour_goes_to_the_next():
+    air, heard = line(3), []
+    air.silence(0)
+    for frame in range(12):
+        notes = [item(ALERT, 0, 0, fact(1))] * (frame == 0)
+        orders = {1: order(air, [3], *notes, next_hop=0 if frame < 5 else 2), 2: order(air, [9], next_hop=2)}
+        heard += play(air, orders)[2].notes
+    assert heard == [fact(1)]

@@ -1,5 +1,6 @@
 """What an audit finds: breaches, and the figures of report.json."""
 
+import math
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from enum import Enum
@@ -7,7 +8,9 @@ from typing import Literal
 
 from msgspec import Struct
 
+from lanterncast.model.left_out import leaves_out
 from lanterncast.model.mesh import Mesh
+from lanterncast.record.lines import LINE_WORDS, LineState
 
 EXAMPLES_PER_CLAUSE = 10
 
@@ -25,6 +28,7 @@ PROMISES = {
 
 
 PROMISES_PROPER = (1, 2, 3, 4)
+SLOW_LINE = "a head-end said that its line was slow, and only that could excuse"
 
 
 class Clause(Enum):
@@ -49,6 +53,7 @@ class Clause(Enum):
     TOO_SOON = 3, "sent-too-soon"
     OVERCLAIM = 3, "served-unheard-video"
     OUTAGE = 4, "outage"
+    STARVATION = 4, "starvation"
     STALL = 4, "air-stood-still"
     UNSTEADY = 0, "unasked-switches"
     CRASH = -1, "crash"
@@ -111,15 +116,17 @@ class Findings:
 
 
 class Excuse(Struct, frozen=True):
-    """Outages over 3 s that are no breach, for one reason."""
+    """Outages or starvations over 3 s that are no breach, for one reason."""
 
     why: str
     access_points: int
     longest_s: float
+    what: str = "outage"
 
     def __str__(self) -> str:
         who = f"{self.access_points:,} access point{'s' * (self.access_points != 1)}"
-        return f"an outage of up to {self.longest_s:g} s at {who} is excused: {self.why}"
+        what = "an outage" if self.what == "outage" else f"a {self.what}"
+        return f"{what} of up to {self.longest_s:g} s at {who} is excused: {self.why}"
 
 
 class SourceOutage(Struct, frozen=True):
@@ -128,6 +135,19 @@ class SourceOutage(Struct, frozen=True):
     frame: int
     held_s: float
     slate_s: float
+
+
+class SlowLine(Struct, frozen=True):
+    head_end: int
+    gateway: str
+    state: LineState
+    frame: int
+    seconds: float
+
+    def __str__(self) -> str:
+        line = f"the line from head-end {self.head_end} to gateway {self.gateway}"
+        when = f"for {self.seconds:g} s, first in frame {self.frame}"
+        return f"{line} was {self.state} {when}: {LINE_WORDS[self.state]}"
 
 
 class DarkAccessPoint(Struct, frozen=True):
@@ -195,13 +215,26 @@ class Report(Struct, kw_only=True):
     repeats_per_s: float | None
     source_outages: list[SourceOutage]
     backup_source_s: float
+    slow_lines: list[SlowLine] = []
+    unserved_ap_s: float = 0
+    """The part of `dark_ap_s` in which the relay had video, and its viewer server was down."""
     worst_served_leaves_out: int
     """Access points that were reachable too briefly to count."""
     unreachable_aps: int
     """Those that were ever unreachable. No rate or outage counts that time."""
     worst_5s_mbps: float | None
     viewer_mean_mbps: float | None
+    began_at: str | None
+    viewers_peak: int
+    viewer_hours: float
     longest_outage_s: float
+    delay_s: float = 1.0
+    longest_starvation_s: float | None = None
+    """None in a record from before there was a playout delay."""
+    weak_aps: int = 0
+    """Those that only weak links reached, at some time."""
+    weak_base_share_min: float | None = None
+    """Of that time, if it is 10 s or more, the least share for which one of them had the base layer."""
     dark_ap_s: float
     dark_aps_max: int
     dark_ap_s_by_reason: dict[str, float]
@@ -253,18 +286,28 @@ class Report(Struct, kw_only=True):
 
     @property
     def _unshown(self) -> str:
-        *others, last = (str(k) for k in PROMISES_PROPER if self.verdicts[k] == "not shown")
+        if not (numbers := [str(k) for k in PROMISES_PROPER if self.verdicts[k] == "not shown"]):
+            return f"{PROMISES[0 if self.verdicts[0] == 'not shown' else -1].lower()} is not shown"
+        *others, last = numbers
         return (
             f"promises {', '.join(others)} and {last} are not shown"
             if others
             else f"promise {last} is not shown"
         )
 
+    def floor_words(self, repair: Repair) -> str:
+        """What became of the floor after a failure, and whom that is not about."""
+        left_out = leaves_out(self.access_points - repair.reachable_aps, self.access_points)
+        return f"{repair.floor_words} ({left_out})"
+
     def caveats(self) -> Iterator[str]:
         """What must be read beside the verdict."""
         if "not shown" in self.verdicts.values():
             yield f"{self._unshown}: {self.not_shown}"
         yield from map(str, self.excused)
+        yield from map(str, self.slow_lines)
+        if self.unserved_ap_s:
+            yield f"viewer servers were down, which cost {self.unserved_ap_s:g} access-point seconds"
         if self.backup_source_s:
             yield f"a backup source was on the air for {_amount(self.backup_source_s, 's')}"
         if self.source_outages:
@@ -289,10 +332,11 @@ class Report(Struct, kw_only=True):
     def figures(self) -> list[tuple[str, str]]:
         """The figures in words, the headline first."""
         where = "" if self.worst_served_ap is None else f" (at {self.worst_served_ap})"
-        if self.worst_served_mbps is not None and self.worst_served_leaves_out:
-            where += f"; leaves out {self.worst_served_leaves_out:,} of {self.access_points:,} access points"
+        if self.worst_served_mbps is not None:
+            where += f"; {leaves_out(self.worst_served_leaves_out, self.access_points)}"
         ignored = f"; not counting {self.unreachable_aps:,} while unreachable" if self.unreachable_aps else ""
         where += ignored if self.unreachable_aps > self.worst_served_leaves_out else ""
+        briefly = f"; {leaves_out(self.unreachable_aps, self.access_points)} while they were unreachable"
         void = "" if self.all_kept else f"; void, since a promise is {'not shown' if self.ok else 'broken'}"
         video = _amount(self.video_mbps, "Mbps in all layers")
         if self.worst_served_video_mbps is not None:
@@ -304,15 +348,25 @@ class Report(Struct, kw_only=True):
         dark_time = f"{self.dark_ap_s:,.10g} access-point seconds"
         if self.dark_ap_s_without_failure:
             dark_time += f", {self.dark_ap_s_without_failure:,.10g} of them with no failure to blame"
+        weak = f"{self.weak_aps:,} of {self.access_points:,} access points"
+        if self.weak_base_share_min is not None:
+            percent = math.floor(self.weak_base_share_min * 1000) / 10
+            weak += f"; each had the base layer at least {percent:g}% of that time"
         span = "nothing" if self.first_frame is None else f"frames {self.first_frame} to {self.last_frame}"
         return [
             ("Worst-served rate", _amount(self.worst_served_mbps, "Mbps") + where + void),
             ("Longest outage", _amount(self.longest_outage_s, "s") + ignored),
+            *(
+                [("Longest starvation", f"{self.longest_starvation_s:g} s; the delay is {self.delay_s:g} s")]
+                if self.longest_starvation_s is not None
+                else []
+            ),
+            *([("Behind weak links", weak)] if self.weak_aps else []),
             ("Real video", video),
             ("New pictures", pictures),
             ("Dark", self.dark_words),
             ("Dark time", f"{dark_time}; at most {self.dark_aps_max:,} at once"),
-            ("Worst 5 s", _amount(self.worst_5s_mbps, "Mbps")),
+            ("Worst 5 s", _amount(self.worst_5s_mbps, "Mbps") + (briefly if self.unreachable_aps else "")),
             ("Layers sent to viewers", _amount(self.viewer_mean_mbps, "Mbps on average")),
             ("Slowest picture", _amount(self.delay_ms_max, "ms")),
             ("Raises granted", granted + waited if self.raises else "none needed"),

@@ -3,7 +3,9 @@
 import errno
 import secrets
 import threading
+import time
 from collections.abc import Callable, Sequence
+from datetime import datetime, timedelta
 from pathlib import Path
 from types import TracebackType
 from typing import Annotated, Any, Literal, Self
@@ -17,6 +19,7 @@ from lanterncast.model.plan import Plan, plan_json
 from lanterncast.model.scenario import MAX_CONTROLLERS, MAX_HEAD_ENDS, Cause
 from lanterncast.model.world import USABLE_LOSS, Action, World
 from lanterncast.record.history_cap import HistoryCap
+from lanterncast.record.lines import LineChange
 from lanterncast.record.tables import FOLDERS, TableWriter
 from lanterncast.record.text_files import TextFiles
 from lanterncast.system.durable import FOREVER, NO_ROOM, End, Part, Saver, in_time, make_folder
@@ -49,6 +52,10 @@ class RunInfo(Struct, omit_defaults=True):
     head_ends: Annotated[int, Meta(ge=1, le=MAX_HEAD_ENDS)] = 1
     keeps_outages: bool = False
     """Whether its size cap leaves the long outages of the frames that it forgets."""
+    delay_s: Annotated[float, Meta(ge=0.5, le=10)] | None = None
+    """None in a run from before there was a playout delay. Its `served` is dated by when pictures came."""
+    wall_zero: Annotated[datetime, Meta(tz=True)] | None = None
+    """When the `wall_s` of pacing.jsonl was 0. Only a real run has one."""
 
 
 def check_unused(directory: Path) -> None:
@@ -114,6 +121,7 @@ class RecordWriter:
         head_ends: int = 1,
         take_folder: Callable[[], None] | None = None,
         was_writable: bool = False,
+        delay_s: float | None = None,
     ) -> None:
         """`take_folder` raises unless the directory is this writer's to fill. By default, if it is unused.
 
@@ -123,7 +131,7 @@ class RecordWriter:
         self.info = RunInfo(
             mode, controllers, seed, usable_loss=USABLE_LOSS, version=VERSION, head_ends=head_ends
         )
-        self.info.keeps_outages = bool(cap_bytes)
+        self.info.keeps_outages, self.info.delay_s = bool(cap_bytes), delay_s
         self._texts = TextFiles(self.directory)
         self._plans: dict[int, int] = {}
         """A hash of the first plan of each epoch."""
@@ -199,6 +207,8 @@ class RecordWriter:
 
     def start_counting(self, first_frame: int) -> None:
         self.info.first_frame = first_frame
+        if self.info.mode == "run":
+            self.info.wall_zero = datetime.now().astimezone() - timedelta(seconds=time.monotonic())
         self._save_info()
 
     def stop_counting(self, last_frame: int) -> None:
@@ -216,6 +226,17 @@ class RecordWriter:
         """The viewers really connected to an access point, who add to its scripted ones."""
         name = self._mesh.access_points[access_point].id
         self._append("viewers", {"frame": frame, "ap": name, "counts": list(counts)})
+
+    def unserved(self, frame: int, relays: Sequence[int], *, is_over: bool) -> None:
+        """From this frame no viewer server takes these relays' pictures, or one does again."""
+        names = [self._mesh.relays[relay].id for relay in relays]
+        self._append("unserved", {"frame": frame, "relays": names, "unserved": not is_over})
+
+    def line(self, head_end: int, change: LineChange, *, outside: bool) -> None:
+        """`outside`: it crosses a network, so the cluster cannot have slowed it by itself."""
+        gateway, lag_ms = self._mesh.relays[change.gateway].id, change.lag_frames * self._mesh.radio.frame_ms
+        fields = {"frame": change.frame, "head_end": head_end, "gateway": gateway, "state": change.state}
+        self._append("lines", fields | {"lag_ms": lag_ms, "outside": outside})
 
     def source_on_air(self, frame: int, source: int) -> None:
         """Sources are numbered from 1, in order of preference. Only a change is written."""

@@ -21,11 +21,12 @@ from lanterncast.mac.fields import ENVELOPE_BYTES
 from lanterncast.mac.inboxes import list_wakes, new_inboxes, note_naps, start_listening, write_inboxes
 from lanterncast.mac.orders import make_batch, take_batch
 from lanterncast.model.mesh import Link, Mesh, Way
+from lanterncast.stream.picture import DELAY_S
 
 
 class Air:
     def __init__(
-        self, mesh: Mesh, *, seed: int, offset_ms: float, drift_ppm: float, owned: Sequence[int]
+        self, mesh: Mesh, *, seed: int, offset_ms: float, drift_ppm: float, owned: Sequence[int], delay_s: float = DELAY_S
     ) -> None:
         self.frame = 0
         """The next to be played."""
@@ -35,7 +36,7 @@ class Air:
         self._owned = np.array(owned, dtype=np.int64)
         self._clocks = Clocks(mesh, seed % (1 << 62), offset_ms, drift_ppm)
         self._channel = new_channel(mesh, seed % (1 << 62), self._clocks)
-        self._radios = state.new_radios(mesh)
+        self._radios = state.new_radios(mesh, delay_s)
         self._inboxes = new_inboxes(mesh, self._owned)
         self._addresses = np.zeros(mesh.radio.frames(state.KEPT_S), np.int64)
         """The first of each recent frame."""
@@ -57,7 +58,7 @@ class Air:
         relays, ends = relays[:count], np.empty(count, np.int64)
         clock_ns = self.frame * self._channel.frame_ns + self._clocks.offset_ns[relays].astype(np.int64)
         out = self._room(np.dtype(np.uint8), size)
-        write_inboxes(self._radios, self._inboxes, relays, clock_ns, 1 + extra_frames, out, ends)
+        write_inboxes(self._radios, self._inboxes, relays, clock_ns, self.frame, 1 + extra_frames, out, ends)
         view, cuts = out.data, [0, *ends.tolist()]
         return ((relay, view[cuts[k] : cuts[k + 1]]) for k, relay in enumerate(relays.tolist()))
 
@@ -78,7 +79,7 @@ class Air:
         span[state.OLDEST] = max(span[state.OLDEST], self._addresses[place])
         self._addresses[place] = span[state.TOP]
         channel.live[0] = radios.each["live"]
-        take_batch(radios, np.frombuffer(batch, np.uint8))
+        take_batch(radios, np.frombuffer(batch, np.uint8), frame)
         most_sends, most_losses = count_slots(channel, radios)
         keys = self._room(np.dtype(np.int64), most_sends)
         count, earliest_ns = list_slots(channel, radios, frame, keys)
@@ -111,7 +112,7 @@ class Air:
         self._clocks.skip(frames)
 
     def sent(self) -> NDArray[np.void]:
-        """The transmissions of the frame just played; a null `seq` or `seq_from` is -1."""
+        """The transmissions of the frame just played; a null `seq`, or one of `covers`, is -1."""
         return _copy(self._sent)
 
     def lost(self) -> NDArray[np.void]:

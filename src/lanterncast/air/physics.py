@@ -20,8 +20,9 @@ from lanterncast.mac.fields import Octets, wide
 from lanterncast.mac.hearing import RECEPTION, hear
 from lanterncast.mac.inboxes import Inboxes
 from lanterncast.mac.sending import fill_packet
-from lanterncast.mac.state import Radios, item_at
+from lanterncast.mac.state import Radios
 from lanterncast.model.mesh import Mesh
+from lanterncast.record.tables import COVER_LAYERS, MAX_COVERS
 from lanterncast.system.native import native_borrowing
 
 SENT = np.dtype(
@@ -32,7 +33,7 @@ SENT = np.dtype(
         ("epoch", np.int64),
         ("layer", np.int8),
         ("seq", np.int64),
-        ("seq_from", np.int64),
+        ("covers", np.int64, (MAX_COVERS,)),
         ("bytes", np.int16),
         ("error_ns", np.int32),
     ]
@@ -195,18 +196,15 @@ def play(
 @native_borrowing
 def _log(radios: Radios, packet: np.void, size: int, row: np.void) -> None:
     row["frame"], row["slot"], row["relay"] = packet["frame"], packet["slot"], packet["relay"]
-    row["epoch"], row["layer"], row["seq"], row["seq_from"] = (
-        packet["order"]["epoch"],
-        packet["layer"],
-        -1,
-        -1,
-    )
+    row["epoch"], row["layer"], row["seq"] = packet["order"]["epoch"], packet["layer"], -1
     row["bytes"], row["error_ns"] = size, packet["start_ns"] - packet["nominal_ns"]
-    if packet["payload"] >= 0:
-        item = item_at(radios.store, packet["payload"])
-        row["seq"] = item["target"]
-        if item["covers"]:
-            row["seq_from"] = item["target"] + 1 - item["covers"]
+    row["covers"].fill(-1)
+    for k in range(packet["cover_count"]):
+        layer, seq = radios.video[packet["covers"][k]]["layer"], packet["seqs"][k]
+        if layer == packet["layer"]:
+            row["seq"] = max(row["seq"], seq)
+        if packet["cover_count"] > 1:
+            row["covers"][k] = seq * COVER_LAYERS + layer
 
 
 @native_borrowing

@@ -48,7 +48,7 @@ def hand_over(radios: Radios, inbox: np.void, layer: int, frame: int, out: Octet
     """Writes `RUN`s from `at` on, and returns where they end."""
     relay, seq = wide(inbox["relay"]), wide(inbox["next_seq"][layer])
     track, order = radios.tracks[relay, layer], radios.each[relay]["order"]
-    broken, run_at = inbox["broken"][layer], -1
+    broken, run_at = inbox["broken"][layer] > 0, -1
     if order["flags"] & SEEK:
         keyframe = _keyframe_past_hole(radios, relay, layer, max(seq, track["top"] - reach(radios, layer)))
         if keyframe >= 0:

@@ -63,7 +63,7 @@ def _say(radios: Radios, packet: np.void, layer: int, most_bytes: int) -> int:
     address = new_item(radios, LACKS, 0, wide(order["feeders"][layer - 1]), size)
     body = radios.store[address % len(radios.store) + ITEM_BYTES :][:size]
     need = order["needs"] >> NEED_BITS * (layer - 1) & _NEED_MASK
-    head = first & _SEQ_MASK | -count % 8 << _PADDING_SHIFT | (first == hole) << _OPENS_SHIFT
+    head = first & _SEQ_MASK | -count % 8 << _PADDING_SHIFT | wide(first == hole) << _OPENS_SHIFT
     head |= need << _NEED_SHIFT | layer - 1 << _LAYER_SHIFT
     for at in range(size):
         body[at] = head >> 8 * at & 0xFF if at < LACKS_HEAD_BYTES else 0

@@ -29,6 +29,7 @@ from lanterncast.simulation.agenda import Agenda, Process
 from lanterncast.simulation.controllers import Controllers
 from lanterncast.simulation.head_ends import HeadEnds
 from lanterncast.simulation.store import Store
+from lanterncast.stream.picture import DELAY_S
 from lanterncast.system.garbage import collect_rarely
 from lanterncast.wire.cable import CONTROLLER, Commit, Grant, Message, Voucher, is_rescue
 
@@ -42,6 +43,7 @@ class Options(Struct, frozen=True, kw_only=True):
     planner: PlannerOptions = PlannerOptions()
     first_plan: Plan | None = None
     """Run this instead of searching for one."""
+    delay_s: float = DELAY_S
     discipline: bool = True
     """False leaves the relays' clocks uncorrected, to show the collisions that follow."""
 
@@ -65,7 +67,7 @@ class Simulation:
         self.first_plan_left_frame: int | None = None
         """When a second epoch began to run."""
         self._options = options or Options()
-        given = self._options.first_plan
+        record.info.delay_s, given = self._options.delay_s, self._options.first_plan
         self.installation = install(mesh, Turns.of(given) if given else None)
         self.rescues: list[int] = []
         """The rescue epochs that have run."""
@@ -78,6 +80,7 @@ class Simulation:
             seed=scenario.seed,
             offset_ms=scenario.offset_ms,
             drift_ppm=scenario.drift_ppm,
+            delay_s=self._options.delay_s,
             owned=range(len(mesh.relays)),
         )
         self._orders: dict[int, bytes] = {}
@@ -217,7 +220,7 @@ class Simulation:
                 self.misconfigured.add(index)
                 log.warning("%s", complaint(self.mesh, index))
             if served := relay.pictures.served:
-                self.record.served.add([(frame, index, layers) for frame, layers in served])
+                self.record.served.add([(frame, index, *change) for frame, *change in served])
                 served.clear()
             if self.mesh.relays[index].gateway and (report := relay.take_report()):
                 self.controllers.broadcast(report)
@@ -274,7 +277,7 @@ class Simulation:
         site = self.installation.site(index)
         if index in self.world.misconfigured:
             site = misconfigured(self.mesh, index, self.installation.site)
-        node.relay = Relay(RelayConfig.of(self.mesh, site, discipline=self._options.discipline))
+        node.relay = Relay(RelayConfig.of(self.mesh, site, delay_s=self._options.delay_s, discipline=self._options.discipline))
         node.gateway = Gateway(node.relay) if node.relay.config.gateway else None
         self._air.boot(index)
         self.misconfigured.discard(index)

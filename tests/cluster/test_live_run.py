@@ -9,7 +9,7 @@ import pytest
 
 from lanterncast.air.air_messages import Began, Recorded
 from lanterncast.cluster.live_run import LiveRun
-from lanterncast.machines.keeper_messages import Changed, Died, Obeyed, Roster
+from lanterncast.machines.keeper_messages import Changed, Died, Obeyed, Roster, Trouble
 from lanterncast.model.scenario import Event
 from lanterncast.model.world import State
 from lanterncast.net.reporting import Served, Watching
@@ -84,8 +84,8 @@ def test_w9_the_page_gets_each_event_once(city):  # noqa: F811
 def test_t32_the_page_hears_of_a_stopped_server(city):  # noqa: F811
     async def story():
         live, _ = await recording(city)
-        live.launchers = SimpleNamespace(ailments=lambda: [Ailment("server", "viewers:0.0")])
-        assert Ailment("server", "viewers:0.0") in live.ailments()
+        live.launchers = SimpleNamespace(troubles=[Trouble("viewers:0.0", "stopped", (1,))])
+        assert Ailment("server", "viewers:0.0", state="stopped") in live.ailments()
 
     asyncio.run(story())
 

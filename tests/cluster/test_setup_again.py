@@ -191,11 +191,21 @@ def test_e75_a_relay_that_meets_the_source_on_its_port_gives_way(
     assert not moves or "need new addresses" in caplog.text
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug W73 is open")
-def test_a_machine_that_its_relays_have_left_cannot_keep_their_role(setup, ladder, monkeypatch):
+@pytest.mark.parametrize("viewer_host", [None, "0.0.0.0"])
+def test_w73_a_machine_that_its_relays_have_left_cannot_keep_their_role(
+    setup, ladder, viewer_host, monkeypatch
+):
     monkeypatch.setattr("lanterncast.relay.erasure.warm_up", lambda *_: None)
     mesh = load_mesh(ladder)
-    old, new = (setup("abc", [host]).placed(mesh) for host in ("127.0.0.2", "127.0.0.3"))
-    keeper = _RelayKeeper(old, mesh, Role("relays", 0), {})
-    with pytest.raises(UserError):
-        keeper._join(Welcome("run", new.agreement(mesh), head_ends=new.head_ends))
+
+    def on(host):
+        cluster = setup("abc", [host]).placed(mesh)
+        return replace(cluster, groups=(replace(cluster.groups[0], viewer_host=viewer_host or host),))
+
+    def join(own, air):
+        welcome = Welcome("run", air.agreement(mesh), head_ends=air.head_ends, groups=air.groups)
+        _RelayKeeper(own, mesh, Role("relays", 0), {})._join(welcome)
+
+    join(on("localhost"), on("127.0.0.1"))
+    with pytest.raises(UserError, match=r"the air has these relays on 127\.0\.0\.3"):
+        join(on("127.0.0.2"), on("127.0.0.3"))

@@ -65,7 +65,7 @@ def test_a_real_viewer_is_counted_on_record_while_it_watches(start, ladder):
 
 
 def test_a_viewer_server_that_is_stopped_is_shown_holds_up_nothing_and_is_replaced(start, ladder):
-    """T32, W71."""
+    """T32, W71, W77."""
     run = start("run", ladder, *LEAN).until_ready()
     url = f"{run.url}/watch/at-b2"
 
@@ -85,7 +85,10 @@ def test_a_viewer_server_that_is_stopped_is_shown_holds_up_nothing_and_is_replac
     eventually(lambda: not down(), "another server")
 
     assert len(list(itertools.islice(pictures(url), 10))) == 10
-    assert run.stop()["dark_ap_s"] == 0
+    assert "no viewer server" in [why for failure in run.status()["failures"] for why in failure["why"]]
+    run.let_frames_pass(150)
+    report = run.stop()
+    assert report["dark_ap_s"] == report["unserved_ap_s"] > 0 and report["dark_aps_max"] == 6
     events = run.events()
     assert events and all((e["do"], e["cause"], e["relays"]) == ("kill", "outside", []) for e in events)
 
@@ -102,7 +105,8 @@ def test_the_crash_of_a_process_that_serves_viewers_is_healed_and_fails_the_run(
     run.let_frames_pass(150)
     assert len(list(itertools.islice(pictures(f"{run.url}/watch/at-b2"), 10))) == 10
     report = run.stop(exit_code=1)
-    assert not report["ok"] and report["dark_ap_s"] == 0
+    assert not report["ok"] and report["dark_ap_s"] == report["unserved_ap_s"]
+    assert (report["dark_ap_s"] > 0) == (victim != "lc front")
 
 
 @pytest.mark.parametrize(("turn", "exit_code"), [("await asyncio.sleep(0)", 0), ("pass", -signal.SIGPROF)])

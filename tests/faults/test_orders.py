@@ -116,6 +116,23 @@ def test_an_action_that_is_refused_is_not_carried_out(city, first, then, away):
     asyncio.run(story())
 
 
+@pytest.mark.parametrize(("first", "then"), [("kill", "restart"), ("pause", "resume")])
+@pytest.mark.parametrize(
+    "named", [{"relays": ("a1", "b0")}, {"relays": ("all",)}, {"relays": ("b0",), "controllers": (1,)}]
+)
+def test_w80_an_action_on_several_nodes_is_refused_whole_if_one_is_out_of_reach(city, first, then, named):
+    async def story():
+        live, orders = await counting(city)
+        await live.perform(Event(0, first, relays=("a1", "b0"), controllers=(1,)))
+        live.faults.lose(SHARD, "gone")
+        before = list(live.world.relays), list(live.world.controllers), len(orders)
+        with pytest.raises(UserError, match=f"cannot {then} b0 now, so none of this action was carried out"):
+            await live.perform(Event(0, then, **named))
+        assert (live.world.relays, live.world.controllers, len(orders)) == before
+
+    asyncio.run(story())
+
+
 @pytest.mark.parametrize("is_called_off", [False, True])
 def test_a_disk_that_cannot_be_emptied_is_neither_used_nor_said_to_be_empty(city, is_called_off):
     """W55."""

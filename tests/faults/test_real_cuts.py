@@ -77,7 +77,7 @@ def test_t82_a_start_goes_on_without_a_cable_that_was_cut_before_it(ladder, monk
 def test_t82_a_dark_district_does_not_end_the_show_for_the_rest(ladder, monkeypatch):
     service, trial = (Staged(ladder, monkeypatch, "studio", seconds) for seconds in (MAX_SECONDS, 60))
     for run in (service, trial):
-        run.live.served[run.mesh.access_points[0].relay] = 1
+        run.live.received[run.mesh.access_points[0].relay] = 1
     assert "no video" in asyncio.run(service.conductor._warm_up())
     with pytest.raises(UserError, match="no video"):
         asyncio.run(trial.conductor._warm_up())

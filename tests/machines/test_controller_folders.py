@@ -113,14 +113,23 @@ def test_t75_a_run_that_cannot_do_without_that_controller_says_why(start, ladder
     assert run.wait() == 2 and "controller-0: it leads to no folder" in run.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug T75 is partly open")
-def test_t75_one_command_starts_again_without_a_controller_whose_disk_is_not_mounted(start, ladder, tmp_path):
+def test_t75_one_command_waits_for_a_controller_whose_disk_is_not_mounted_says_so_and_goes_on(
+    start, ladder, tmp_path
+):
+    """Without that disk the store has no proof of its newest epoch."""
     (disk := tmp_path / "disk").mkdir(), (state := tmp_path / "state").mkdir()
     (state / "controller-2").symlink_to(disk)
     words = ("run", ladder, *QUICK, "--state", state)
-    start(*words).until_ready().stop()
+    (first := start(*words)).until_ready().stop()
+    newest = first.epochs()[-1]
     disk.rename(tmp_path / "not mounted")
 
     run = start(*words)
-    eventually(lambda: (status := run.status()).get("ready") or status.get("store_waits_for"), "a verdict")
-    assert run.status()["ready"]
+    eventually(
+        lambda: (run.status().get("store_waits_for") or {}).get("controllers") == [2], "whom it awaits"
+    )
+    assert "controller-2: it leads to no folder" in run.stderr
+    assert not run.status()["ready"]
+
+    (tmp_path / "not mounted").rename(disk)
+    assert run.until_ready().status()["epoch"] > newest

@@ -38,7 +38,7 @@ class Rooftop:
         self.brings = len(layers)
         """How many layers the mesh brings."""
         self.state = "waiting"
-        self.counts = {}
+        self.counts, self.times_full = {}, 0
         self.port, self._front = 0, front
         self._speed, self._radio, self._layers, self._shoot, self._frame = speed, radio, layers, shoot, 0
         shoot(0)
@@ -47,7 +47,7 @@ class Rooftop:
     def start(self):
         self._listener = socket.create_server(("127.0.0.1", self.port), backlog=1024)
         self.port, self._secret = self._listener.getsockname()[1], secrets.token_hex()
-        self._post = Post(Address("127.0.0.1", self.port), ACCESS_POINTS, self._front)
+        self._post = Post(Address("127.0.0.1", self.port), ACCESS_POINTS, self._front, self._note_full)
         self._loop = asyncio.new_event_loop()
         serving = serve_viewers([self._post], [self._listener], self._layers, self._secret)
         self._serving = self._loop.create_task(serving)
@@ -78,6 +78,9 @@ class Rooftop:
 
     def ask(self, access_point=0):
         return max((n for n, count in enumerate(self.counts.get(access_point, ()), 1) if count), default=0)
+
+    def _note_full(self):
+        self.times_full += 1
 
     def _serve(self):
         with asyncio.Runner(loop_factory=lambda: self._loop) as runner:

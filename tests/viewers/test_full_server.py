@@ -41,10 +41,19 @@ def test_g4_streams_that_nobody_reads_give_way_to_viewers(crowd):
     eventually(lambda: gets_in(crowd))
 
 
-@pytest.mark.xfail(strict=True, reason="G4: a client that takes every stream cannot be told from a crowd")
-def test_g4_a_client_that_keeps_up_with_every_stream_leaves_a_place(crowd, monkeypatch):
+def test_g4_a_full_server_refuses_says_where_ends_no_stream_and_admits_again_by_itself(crowd, monkeypatch):
+    """A client that takes every stream cannot be told from a crowd."""
     monkeypatch.setattr("lanterncast.relay.viewers.audience.SKIP_AFTER_S", 1000)
-    assert all(gets_in(crowd) for _ in range(PLACES + 1))
+    held = [crowd.enter_context(connect(crowd.roof)) for _ in range(PLACES)]
+    assert all(each.recv(12).endswith(b" 200") for each in held) and not crowd.roof.times_full
+
+    answer = crowd.enter_context(connect(crowd.roof)).recv(1000)
+    assert answer.startswith(b"HTTP/1.1 503") and b"Retry-After" in answer and b"is full" in answer
+    assert crowd.roof.times_full == 1
+    eventually(lambda: sum(crowd.roof.counts.get(0, ())) == PLACES)
+
+    held[0].close()
+    eventually(lambda: gets_in(crowd))
 
 
 def test_t14_those_who_gave_up_in_the_queue_take_no_turn_from_one_who_waits(monkeypatch):
@@ -58,7 +67,7 @@ def test_t14_those_who_gave_up_in_the_queue_take_no_turn_from_one_who_waits(monk
             data_received = staticmethod(heard.put_nowait)
 
         with (entrance := door.Door(1)):
-            admitting = asyncio.create_task(entrance.admit(listener, Http))
+            admitting = asyncio.create_task(entrance.admit(listener, Http, lambda: None))
             try:
                 return await asyncio.wait_for(heard.get(), 30)
             finally:

@@ -34,6 +34,7 @@ class StagedRun:
         self.watching, self.events = {}, deque()
         self.restarts, self.ailing, self.source = (), [], SourceState("up", 0, 30, 0)
         self.address, self.late_frames = None, 0
+        self.unserved, self.losses = set(), {}
         self._serve()
 
     @property
@@ -68,6 +69,10 @@ class StagedRun:
         self.commits.append(msgspec.structs.replace(plan, epoch=self.running_epoch))
         self._serve()
 
+    def unserve(self, *relays):
+        self.unserved = set(relays)
+        self._serve()
+
     def repair(self):
         conditions = msgspec.structs.replace(Conditions.of(self.world.mesh), down_links=self._down_links())
         self.commit(repair(self.world.mesh, self.commits[-1], conditions))
@@ -86,6 +91,7 @@ class StagedRun:
 
     def _serve(self):
         heard = heard_layers(self.world.mesh, self.commits[-1], self._down_links())
+        heard = [layers * (relay not in self.unserved) for relay, layers in enumerate(heard)]
         self.served = heard if self.world.head_end is State.LIVE else [0] * len(heard)
 
 

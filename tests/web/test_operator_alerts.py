@@ -159,6 +159,7 @@ def test_each_failure_fires_its_own_alerts(seen, state, alerts):
         ("relays_misconfigured", [1] * SCRAPES, {"RelaysMisconfigured"}),
         ("monitor_up", [0] * SCRAPES, {"MonitorDown"}),
         ("record_unsaved", [1] * SCRAPES, {"RecordNotSaved"}),
+        ("recordings_unsaved", [1] * SCRAPES, {"ShowNotRecorded"}),
         ("servers_stopped", [1] * SCRAPES, {"ServerStopped"}),
         ("cables_broken", [1] * SCRAPES, {"CableBroken"}),
         ("store_members_out", [1] * SCRAPES, {"StoreMemberOut"}),

@@ -4,8 +4,13 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from lanterncast.faults.ailments import Ailments
+from lanterncast.machines.roles import Role
 from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Mesh, Radio, Site
 from lanterncast.model.plan import Plan, Row
+from lanterncast.model.world import State
+from lanterncast.net.reporting import Lined
+from lanterncast.record.lines import LineChange
 from lanterncast.record.shows import Lineup, SourceState
 from lanterncast.web.operator.log import Log
 from lanterncast.web.operator.metrics import metrics_text
@@ -350,6 +355,37 @@ def test_t32_a_stopped_viewer_server_is_not_live(run, monitor, log):
     wait(monitor, 0.1, log)
     assert look(monitor, log)["health"] == {"state": "failing", "text": "A server for viewers has stopped"}
     assert told(log) == ["Server viewers:0.0 stopped"]
+
+
+def test_w77_viewers_without_a_server_are_dark_everywhere_and_no_other_failure_is_blamed(run, monitor, log):
+    run.do("kill", controllers=[2])
+    run.unserve(2)
+    wait(monitor, 3.2, log)
+    seen, points = look(monitor, log), [MESH.access_points[p].id for p in MESH.access_points_at[2]]
+    assert [(group["why"], group["access_points"]) for group in seen["dark"]] == [
+        ("no viewer server", points)
+    ]
+    assert f"lanterncast_access_points_dark {len(points)}.0" in metrics_text(monitor)
+    assert seen["health"]["state"] == "failing" and broken(monitor) == ["Base layer in 3 s"]
+    assert "No viewer server" in verdict(monitor, MESH.access_points_at[2][0]).reason
+    costs = {cost["failure"]: cost["dark_access_points"] for cost in seen["failures"]}
+    assert costs == {"Controller 2 down": 0, "A server for viewers down": len(points)}
+
+
+def test_f24_t50_a_slow_line_is_named_and_a_standby_that_is_too_far_is_no_standby(run, monitor, log):
+    run.world.head_ends.append(State.LIVE)
+    ailments = Ailments(run.world)
+    for seat, state in enumerate(("thin", "too far")):
+        ailments.hear(Role("head-end", seat), Lined(LineChange(0, 0, state)))
+    ailments.look(0, store_waits=True)
+    run.ailing = [found for found in ailments.look(200, store_waits=True) if found.kind == "line"]
+    run.served = [1] * 4
+    wait(monitor, 0.1, log)
+    seen = look(monitor, log)
+    assert (seen["health"]["text"], seen["head_ends"]) == ("A gateway's line is thin", ["active", "too far"])
+    assert seen["down"][0]["text"] == "Line head-end 0 to gateway gate thin"
+    assert "too thin" in verdict(monitor, MESH.access_points_at[2][0]).reason
+    assert "lanterncast_lines_slow 2.0" in metrics_text(monitor)
 
 
 def test_w57_nor_is_a_record_that_is_not_being_saved(run, monitor, log):

@@ -122,7 +122,7 @@ class Conductor:
             live.restarts = self._place.restarts
         sites = tuple(installation.site(relay).pack() for relay in range(len(self._mesh.relays)))
         agreement, head_ends = self._cluster.agreement(self._mesh), self._cluster.head_ends
-        live.begin(record, Welcome(self._job.run_id, agreement, sites=sites, head_ends=head_ends))
+        live.begin(record, Welcome(self._job.run_id, agreement, 0, sites, head_ends, self._cluster.groups))
         try:
             await first_of(self._read_commits(), self._watch_air(), self._play())
         except BaseException:
@@ -236,7 +236,7 @@ class Conductor:
             live.expect_event(live.frame + 1)  # The count may begin with any frame, and an event with it.
             await self._next_frame()
             reachable = live.world.reachable()
-            dark = [p.id for p in mesh.access_points if p.relay in reachable and not live.served[p.relay]]
+            dark = [p.id for p in mesh.access_points if p.relay in reachable and not live.received[p.relay]]
             if live.frame and not dark and live.world.head_end is State.LIVE:
                 break
             if self._job.open_ended and live.frame >= next_doubt:
@@ -245,7 +245,7 @@ class Conductor:
             if live.frame > mesh.radio.frames(COLD_START_S):
                 who = f"{len(dark)} access points, such as {dark[0]!r}, have" if dark else "the mesh has"
                 trouble = f"after {COLD_START_S} s of air time, {who} no video"
-                if self._job.open_ended and dark and any(live.served[p.relay] for p in mesh.access_points):
+                if self._job.open_ended and dark and any(live.received[p.relay] for p in mesh.access_points):
                     return trouble
                 raise UserError(trouble)
         return "every reachable access point has video"

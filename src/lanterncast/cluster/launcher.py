@@ -20,6 +20,7 @@ from lanterncast.machines.log_pipe import log_never_waits
 from lanterncast.machines.machine import check_memory, claim_file_descriptors
 from lanterncast.machines.posts import viewer_addresses, viewer_servers
 from lanterncast.machines.roles import Role, run_keeper, run_relays
+from lanterncast.machines.servers import Server
 from lanterncast.machines.supervisor import Main, Supervisor
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
@@ -168,9 +169,9 @@ def _mains(
         import lanterncast.relay.viewers.process  # noqa: F401
     yield from servers.items()
     for host in _side_front_hosts(cluster, roles):
-        yield SIDE_FRONT, partial(_run_front, cluster, mesh, host)
+        yield SIDE_FRONT, Server(partial(_run_front, cluster, mesh, host))
     if job:
-        yield FRONT, partial(_run_front, cluster, mesh, None)
+        yield FRONT, Server(partial(_run_front, cluster, mesh, None))
 
         from lanterncast.air.hub import run_hub
 
@@ -211,7 +212,7 @@ def _side_front_hosts(cluster: Cluster, roles: Sequence[Role]) -> set[str]:
     return {group.viewer_host for group in apart} - {cluster.front.host}
 
 
-async def _run_front(cluster: Cluster, mesh: Mesh, side_host: str | None) -> None:
+async def _run_front(cluster: Cluster, mesh: Mesh, side_host: str | None, _on_full: object) -> None:
     from lanterncast.web.front.process import run_front, run_side_front
 
     await (run_side_front(cluster, mesh, side_host) if side_host else run_front(cluster, mesh))

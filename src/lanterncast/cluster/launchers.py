@@ -4,14 +4,14 @@ A launcher does nothing but watch its roles and beat, so it is heard even from a
 That is what tells a slow machine, which the air waits for, from a paused or lost one, which it leaves behind.
 A far one must also show that it hears, since a cable can fail in one direction.
 
-The air never waits for the processes that serve viewers, so it cannot notice one that is stopped. That too is
-heard from its launcher, which is told to replace it.
+The air never waits for the processes that serve viewers, so it cannot notice one that fails. That too is
+heard from its launcher.
 """
 
 import asyncio
 import socket
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from lanterncast.machines.keeper_messages import (
     BEAT_S,
@@ -19,16 +19,14 @@ from lanterncast.machines.keeper_messages import (
     Call,
     Died,
     FromLauncher,
-    Replace,
     ToLauncher,
+    Trouble,
 )
 from lanterncast.machines.roles import Role, roles_of
 from lanterncast.model.scenario import Cause
 from lanterncast.net.braid import Braid
 from lanterncast.net.config import Cluster
-from lanterncast.net.processes import STUCK_S
 from lanterncast.system.hosts import is_loopback
-from lanterncast.web.operator.run import Ailment
 
 SILENT_BEATS_HERE = 9
 """A launcher on the conductor's own machine is more likely to be short of CPU than gone."""
@@ -44,8 +42,7 @@ class _Launcher:
     missed_beats: int = 0
     calls: int = 0
     answered: int = 0
-    stopped_beats: dict[str, int] = field(default_factory=dict)
-    """For how long each of its `SERVERS` has been stopped."""
+    troubles: tuple[Trouble, ...] = ()
 
 
 class Launchers:
@@ -64,12 +61,9 @@ class Launchers:
         for launcher in self._launchers:
             launcher.channel.send(message)
 
-    def ailments(self) -> list[Ailment]:
-        return [
-            Ailment("server", name, for_s=beats * BEAT_S)
-            for launcher in self._launchers
-            for name, beats in launcher.stopped_beats.items()
-        ]
+    @property
+    def troubles(self) -> list[Trouble]:
+        return [trouble for launcher in self._launchers for trouble in launcher.troubles]
 
     async def admit(self, connection: socket.socket) -> None:
         here = connection.family == socket.AF_UNIX or is_loopback(connection.getsockname()[0])
@@ -104,12 +98,7 @@ class Launchers:
         self._give_up(set(message.stopped), "its process has been stopped from outside")
         if not message.call or message.call > launcher.answered:
             launcher.missed_beats = 0
-        launcher.roles, launcher.answered = message.roles, message.call
-        servers = (name for name in message.stopped if name.startswith(SERVERS))
-        launcher.stopped_beats = {name: launcher.stopped_beats.get(name, 0) + 1 for name in servers}
-        for name, beats in launcher.stopped_beats.items():
-            if beats % round(STUCK_S / BEAT_S) == 0:
-                launcher.channel.send(Replace(name))
+        launcher.roles, launcher.answered, launcher.troubles = message.roles, message.call, message.troubles
 
     def _give_up(self, names: set[str], why: str) -> None:
         for name in sorted(names & self._roles.keys()) if names else ():

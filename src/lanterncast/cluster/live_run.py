@@ -34,21 +34,23 @@ from lanterncast.machines.keeper_messages import (
     Obeyed,
     Replace,
     Roster,
+    Trouble,
     Welcome,
 )
 from lanterncast.machines.roles import Role
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import Mesh
+from lanterncast.model.mesh import Link, Mesh
 from lanterncast.model.plan import Plan
 from lanterncast.model.scenario import Cause, Event
-from lanterncast.model.world import Action, State
+from lanterncast.model.world import Action, Cable, State
 from lanterncast.net.config import Cluster
 from lanterncast.net.reporting import (
     Cabled,
     Chosen,
     Failed,
+    Lined,
+    Recording,
     Seated,
-    Serving,
     Sourced,
 )
 from lanterncast.net.ticks import Pictures
@@ -92,7 +94,8 @@ class LiveRun:
         self.world = self.faults.world
         self._pace = Pace(mesh.radio)
         self._notes = notes = Notes(self.faults, lambda: self.record, lambda: self.frame)
-        self.served, self.served_since = notes.served, notes.served_since
+        self.received, self.unserved = notes.service.received, notes.service.unserved
+        self.served, self.served_since = notes.service.served, notes.service.served_since
         self.watching, self.misconfigured = notes.watching, notes.misconfigured
         self.long_dark_after = notes.long_dark_after
         self.acting = Acting(self.faults, notes, self._running_plan)
@@ -193,6 +196,10 @@ class LiveRun:
     def store_waits(self) -> Awaited | None:
         return self._notes.store_waits
 
+    @property
+    def losses(self) -> Mapping[Link, float]:
+        return self._notes.losses
+
     def ailments(self) -> list[Ailment]:
         found = self._ailments.look(self.frame, store_waits=self.store_waits is not None)
         if why := self._begun and (self.record.trouble or self._recorder.trouble):
@@ -200,7 +207,16 @@ class LiveRun:
             found.append(Ailment("record", "", why, unsaved_s))
         else:
             self._saved_frame = self.frame
-        return found + self.launchers.ailments()
+        return found + [self._ailment_of(trouble) for trouble in self.launchers.troubles]
+
+    def _ailment_of(self, trouble: Trouble) -> Ailment:
+        mesh, why = self._mesh, ""
+        if trouble.state == "full":
+            points = (
+                mesh.access_points[p].id for relay in trouble.relays for p in mesh.access_points_at[relay]
+            )
+            why = f"it has had no place for viewers at {', '.join(points)}"
+        return Ailment("server", trouble.server, why, trouble.for_s, state=trouble.state)
 
     def take_events(self) -> list[tuple[Action, Cause | None]]:
         events, self._untaken_events = self._untaken_events, []
@@ -305,6 +321,8 @@ class LiveRun:
             )
         self.faults.in_force(began.frame, began.applied)
         self._failures.begin_frame(began.frame)
+        if not self.ending:
+            self._notes.service.begin_frame(began.frame, self.launchers.troubles)
         self.record.pace(began.frame, began.wall_s)
         self._pace.hear(began.frame, began.wall_s)
         self._allow_frames()
@@ -319,6 +337,7 @@ class LiveRun:
         self._failures.hear(frame, action.do, self.faults.named(action), cause)
         if action.do == "kill":
             self._notes.forget(frame, action)
+            self._ailments.forget(action)
 
     def _hear_keeper(self, role: Role, message: FromKeeper) -> None:
         nodes = self.faults.kept[role]
@@ -326,10 +345,12 @@ class LiveRun:
             case Cabled(peers) if role.kind == "head-end" and not self.ending:
                 self._ailments.hear(role, message)
                 self.cable_watch.hear(role.number, peers)
-            case Cabled() | Seated():
+            case Cabled() | Seated() | Recording():
                 self._ailments.hear(role, message)
-            case Serving(relay) if role.kind == "relays" and relay in nodes:
+            case Lined(change) if role.kind == "head-end" and not self.ending:
                 self._ailments.hear(role, message)
+                outside = self.cable_watch.is_networked(Cable(role.number, change.gateway))
+                self.record.line(role.number, change, outside=outside)
             case Sourced(lineup, standing_by) if role.kind == "head-end":
                 if self.source.hear_lineup(self.frame, message):
                     self._tell_head_ends_of_sources()

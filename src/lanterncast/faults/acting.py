@@ -54,7 +54,7 @@ class Acting:
         return self._resolve(replace(event, do=undo, head_end=False, head_ends=named), None)
 
     async def perform(self, event: Event, record: RecordWriter) -> Action:
-        """Returns what was really done, once it is in force and on record."""
+        """Returns what was really done, once it is in force and on record. It leaves out no node."""
         faults = self._faults
         async with self._in_turn:
             while self._must_wait(event):
@@ -65,12 +65,18 @@ class Acting:
             raise UserError("a hand-over needs both head-ends, and one is down")
         held = self._keep_dead(event)
         asked = self.resolve(replace(event, at=faults.at))
-        action = faults.within_reach(asked)
-        if action != asked and not (action.relays or action.controllers or action.head_end):
+        if beyond := faults.beyond_reach(asked):
             away = ", ".join(f"{role} ({why})" for role, why in faults.out_of_reach.items())
-            raise UserError(f"cannot {faults.in_words(asked)} now; out of reach: {away or 'its process'}")
-        [action], in_force = faults.carry_out([action])
-        await self._until_done(action.controllers if action.disk != "kept" else (), in_force)
+            rest = ", so none of this action was carried out" * (faults.named(beyond) != faults.named(asked))
+            raise UserError(
+                f"cannot {faults.in_words(beyond)} now{rest}; out of reach: {away or 'its process'}"
+            )
+        [action], in_force = faults.carry_out([asked])
+        try:
+            await self._until_done(action.controllers if action.disk != "kept" else (), in_force)
+        except UserError as error:
+            rest = "; the rest of this action goes ahead" * (len(faults.named(action)) > 1)
+            raise UserError(f"{error}{rest}") from None
         await _until_written(record)
         return asked if event.do == "pause" else _joined(action, held)
 

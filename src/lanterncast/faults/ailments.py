@@ -1,4 +1,4 @@
-"""What is wrong with nodes that are live, from their own notes: broken cables, and members out of the store.
+"""What is wrong with nodes that are live, from their own notes: cables, and members out of the store.
 
 Nothing is taken to work until a node has said so. Time counts against a thing only while all that it needs
 is live, and is forgiven only once it has worked for a while, so nothing hides by restarting or flapping.
@@ -8,8 +8,9 @@ from collections.abc import Iterator
 from itertools import combinations
 
 from lanterncast.machines.roles import Role
-from lanterncast.model.world import State, World
-from lanterncast.net.reporting import Cabled, Seated, Serving
+from lanterncast.model.world import Action, State, World
+from lanterncast.net.reporting import Cabled, Lined, Recording, Seated
+from lanterncast.record.lines import LINE_WORDS, LineChange
 from lanterncast.web.operator.run import Ailment
 from lanterncast.wire.cable import is_among
 
@@ -18,7 +19,7 @@ GRACE_S = 2
 STEADY_S = 10
 
 _Thing = tuple[Role, str | None]
-"""A node with the name of a peer for a cable, or with None for its member of the store."""
+"""A node with the name of a peer for a cable, or with None for its member of the store or its recording."""
 
 
 class Ailments:
@@ -26,20 +27,24 @@ class Ailments:
         self._world = world
         self._peers: dict[Role, frozenset[str]] = {}
         self._troubles: dict[Role, str | None] = {}
-        self._serving: dict[int, bool] = {}
-        """Only of the relays whose viewer server has ever failed them."""
+        self._lines: dict[tuple[int, int], LineChange] = {}
+        """By head-end and gateway. Only those that have ever been slow."""
         self._ailing_s: dict[_Thing, float] = {}
         self._well_s: dict[_Thing, float] = {}
         self._frame = 0
 
-    def hear(self, role: Role, note: Cabled | Seated | Serving) -> None:
+    def hear(self, role: Role, note: Cabled | Lined | Recording | Seated) -> None:
         if isinstance(note, Cabled):
             self._peers[role] = note.peers
-        elif isinstance(note, Serving):
-            if not note.works or note.relay in self._serving:
-                self._serving[note.relay] = note.works
+        elif isinstance(note, Lined):
+            self._lines[role.number, note.change.gateway] = note.change
         else:
             self._troubles[role] = note.trouble
+
+    def forget(self, killed: Action) -> None:
+        self._lines = {
+            line: change for line, change in self._lines.items() if line[0] not in killed.head_ends
+        }
 
     def look(self, frame: int, *, store_waits: bool) -> list[Ailment]:
         """Call often. While the store waits for somebody, that says all there is to say of its members."""
@@ -47,7 +52,8 @@ class Ailments:
         found = []
         for thing, ailment in (
             *self._cables(),
-            *self._viewer_lines(),
+            *self._slow_lines(),
+            *self._recordings(),
             *(() if store_waits else self._members()),
         ):
             self._well_s[thing] = 0 if ailment else self._well_s.get(thing, 0) + passed_s
@@ -78,11 +84,23 @@ class Ailments:
                 far = peer if gateway is None else f"gateway {sites[gateway].id}"
                 yield (role, peer), Ailment("cable", f"{near} to {far}", unfed_gateway=unfed)
 
-    def _viewer_lines(self) -> Iterator[tuple[_Thing, Ailment | None]]:
-        for relay, works in self._serving.items():
-            if self._world.relays[relay] is State.LIVE:
-                name = f"relay {self._world.mesh.relays[relay].id} to its viewers"
-                yield (Role("relays"), name), None if works else Ailment("cable", name)
+    def _slow_lines(self) -> Iterator[tuple[_Thing, Ailment | None]]:
+        world = self._world
+        for (seat, gateway), change in self._lines.items():
+            if seat in world.working_head_ends() and world.relays[gateway] is State.LIVE:
+                near = "head-end" if len(world.head_ends) == 1 else f"head-end {seat}"
+                name, thing = f"{near} to gateway {world.mesh.relays[gateway].id}", f"line {gateway}"
+                ailment = None
+                if change.state:
+                    why = LINE_WORDS[change.state]
+                    ailment = Ailment("line", name, why, state=change.state, line=(seat, gateway))
+                yield (Role("head-end", seat), thing), ailment
+
+    def _recordings(self) -> Iterator[tuple[_Thing, Ailment | None]]:
+        for seat in self._world.working_head_ends():
+            trouble = self._troubles.get(role := Role("head-end", seat))
+            name = f"at head-end {seat}" * (len(self._world.head_ends) > 1)
+            yield (role, None), Ailment("recording", name, trouble) if trouble else None
 
     def _members(self) -> Iterator[tuple[_Thing, Ailment | None]]:
         for controller in sorted(self._world.working_controllers()):

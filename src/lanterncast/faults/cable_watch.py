@@ -48,6 +48,10 @@ class CableWatch:
                 if cable not in self._connected:
                     self._judge_later(FIRST_DIAL_S, cable, "it does not connect")
 
+    def is_networked(self, cable: Cable) -> bool:
+        hosts = {node.keeper.host(self._cluster) for node in self._ends(cable)}
+        return len(hosts) > 1 and not all(map(is_loopback, hosts))
+
     def _cables(self, seat: int) -> dict[Cable, str]:
         """Each with the name of its far end."""
         world = self._faults.world
@@ -61,10 +65,8 @@ class CableWatch:
 
     def _judge(self, cable: Cable, lives: list[int] | None, why: str) -> None:
         faults = self._faults
-        hosts = {node.keeper.host(self._cluster) for node in self._ends(cable)}
-        networked = len(hosts) > 1 and not all(map(is_loopback, hosts))
         news = cable not in self._connected and cable not in faults.severed
-        if news and networked and lives and lives == self._lives(cable):
+        if news and self.is_networked(cable) and lives and lives == self._lives(cable):
             faults.severed[cable] = cable not in faults.world.cut_cables
             if faults.severed[cable]:
                 faults.record_from_outside(Action("cut", cables=(cable,)), why)

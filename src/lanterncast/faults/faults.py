@@ -123,12 +123,12 @@ class Faults:
             done.append(action)
         return done, self._apply(commands, _Pending([(action, None) for action in done], orders=orders))
 
-    def within_reach(self, action: Action) -> Action:
-        """The same, less the nodes that could not follow it now."""
-        if action.do not in ("resume", "restart"):
-            return action
-        nodes = [n for n in self.named(action) if not (n.stalled or n.is_away(self.out_of_reach))]
-        return action_on(nodes, action.do, action.at, action.disk, action.misconfigured)
+    def beyond_reach(self, action: Action) -> Action | None:
+        """The part of it whose nodes could not follow now, if any."""
+        nodes = [node for node in self.named(action) if node.stalled or node.is_away(self.out_of_reach)]
+        return (
+            action_on(nodes, action.do, action.at) if nodes and action.do in ("resume", "restart") else None
+        )
 
     def record_from_outside(self, action: Action, why: str) -> None:
         self.world.apply(action := replace(action, at=self.at))

@@ -1,15 +1,25 @@
 """What the nodes last said of themselves: what each relay serves and to whom, and who leads or is active."""
 
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
-from lanterncast.audit.outages import MAX_OUTAGE_S
 from lanterncast.faults.faults import Faults
+from lanterncast.faults.service import Service
 from lanterncast.machines.keeper_messages import FromKeeper
 from lanterncast.machines.misconfiguring import complaint
 from lanterncast.machines.roles import Role
+from lanterncast.model.mesh import Link
 from lanterncast.model.world import Action, State
-from lanterncast.net.reporting import Active, Leading, Misconfigured, Served, StoreWaits, Watching
+from lanterncast.net.reporting import (
+    Active,
+    Believed,
+    Leading,
+    Misconfigured,
+    Served,
+    Serving,
+    StoreWaits,
+    Watching,
+)
 from lanterncast.record.record import RecordWriter
 from lanterncast.wire.store import NO_MAJORITY, Awaited
 
@@ -20,9 +30,7 @@ class Notes:
     def __init__(self, faults: Faults, record: Callable[[], RecordWriter], frame: Callable[[], int]) -> None:
         self._faults, self._world, self._mesh = faults, faults.world, faults.world.mesh
         self._record, self._frame = record, frame
-        self.served = [0] * len(self._mesh.relays)
-        self.served_since = [0] * len(self._mesh.relays)
-        self._long_dark_until = 0
+        self.service = Service(faults, record)
         self.watching: dict[int, tuple[int, ...]] = {}
         """By access point. Those of a keeper that is away are left out until it is back."""
         self._said_watching: dict[int, tuple[int, ...]] = {}
@@ -32,6 +40,7 @@ class Notes:
         self.last_active, self._is_active = 0, False
         """The head-end that last said that it is active, and whether it may still be."""
         self._terms: dict[int, int] = {}
+        self._losses = dict(self._mesh.link_loss)
         self._awaited: dict[int, Awaited | None] = {}
 
     @property
@@ -57,29 +66,25 @@ class Notes:
     def _is_present(self, controller: int) -> bool:
         return self._world.controllers[controller] is State.LIVE and controller not in self._world.isolated
 
-    def long_dark_after(self, frame: int) -> bool:
-        """Whether a reachable relay may have been dark for longer than is promised, at some later frame."""
-        now = self._frame()
-        return self._long_dark_until > frame or any(
-            self._is_long_dark(r, now) for r in self._world.reachable()
-        )
+    @property
+    def losses(self) -> Mapping[Link, float]:
+        """What the last leader believed each link to lose. Each change makes a new one."""
+        return self._losses
 
-    def _is_long_dark(self, relay: int, frame: int) -> bool:
-        """One that has never had video has been dark since the count began."""
-        since = self.served_since[relay]
-        dark_s = (frame - since) * self._mesh.radio.frame_ms / 1000 if since else self._faults.at
-        return not self.served[relay] and dark_s >= MAX_OUTAGE_S
+    def long_dark_after(self, frame: int) -> bool:
+        return self.service.long_dark_after(frame, self._frame())
 
     def hear(self, role: Role, message: FromKeeper, *, ending: bool) -> None:
         """Any other kind of message is passed over."""
         nodes = self._faults.kept[role]
         match message:
             case Served(relay, changes) if changes and role.kind == "relays" and relay in nodes:
-                self._record().served.add([(frame, relay, layers) for frame, layers in changes])
-                for frame, layers in changes:
-                    if self._is_long_dark(relay, frame):
-                        self._long_dark_until = max(self._long_dark_until, frame)
-                    self.served_since[relay], self.served[relay] = frame, layers
+                self.service.hear_layers(relay, changes)
+            case Serving(relay) if role.kind == "relays" and relay in nodes:
+                self.service.hear_line(message)
+            case Believed(changes, afresh) if role.kind == "controller" and role.number == self.last_leader:
+                merged = dict(changes) if afresh else self._losses | dict(changes)
+                self._losses = {ends: loss for ends, loss in merged.items() if loss}
             case Watching(relay, position, counts) if role.kind == "relays" and relay in nodes:
                 for point in self._mesh.access_points_at[relay][position : position + 1]:
                     self._said_watching[point] = counts
@@ -107,8 +112,7 @@ class Notes:
             self._awaited.pop(controller, None)
         self.misconfigured.difference_update(killed.relays)
         for relay in killed.relays:
-            if self.served[relay]:
-                self.served_since[relay], self.served[relay] = frame, 0
+            self.service.forget(frame, relay)
             for point in self._mesh.access_points_at[relay]:
                 self._said_watching.pop(point, None)
             self._count_watchers(relay)

@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from lanterncast.model.scenario import Cause, Disk
 from lanterncast.model.world import State
-from lanterncast.net.config import Address
+from lanterncast.net.config import Address, GroupPlace
 from lanterncast.net.reporting import Chosen, Note, Scripted
 
 LAUNCHER = "launcher"
@@ -34,6 +34,8 @@ class Welcome(_Message, frozen=True):
     """Each relay's site configuration, which its keeper installs."""
     head_ends: tuple[Address, ...] = ()
     """Where the others dial them."""
+    groups: tuple[GroupPlace, ...] = ()
+    """Where viewers are sent."""
 
 
 class Taken(_Message, frozen=True):
@@ -80,6 +82,16 @@ class Changed(_Message, frozen=True):
     cause: Cause = "outside"
 
 
+class Trouble(Struct, frozen=True, array_like=True):
+    """Of a viewer server or a front port."""
+
+    server: str
+    state: Literal["stopped", "full"]
+    relays: tuple[int, ...]
+    """Whose viewers it fails."""
+    for_s: float = 0
+
+
 class Beat(_Message, frozen=True):
     """Launcher to conductor, every `BEAT_S`: this machine runs."""
 
@@ -87,6 +99,7 @@ class Beat(_Message, frozen=True):
     stopped: tuple[str, ...] = ()
     call: int = 0
     """The last that it has heard on this line, if any."""
+    troubles: tuple[Trouble, ...] = ()
 
 
 class Call(_Message, frozen=True):

@@ -1,11 +1,11 @@
 """Sharing a group's relays among the processes that serve their viewers."""
 
 import math
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack
 from functools import partial
 
-from lanterncast.machines.supervisor import Main
+from lanterncast.machines.servers import Server
 from lanterncast.model.mesh import Mesh
 from lanterncast.net.config import Address, Cluster
 from lanterncast.net.connections import bind
@@ -24,16 +24,21 @@ def viewer_addresses(cluster: Cluster, mesh: Mesh, group: int, held: ExitStack) 
     return addresses
 
 
-def viewer_servers(cluster: Cluster, mesh: Mesh, addresses: Mapping[int, Address]) -> Iterator[Main]:
-    posts = [
-        (address, [mesh.access_points[point].id for point in mesh.access_points_at[relay]])
-        for relay, address in addresses.items()
-    ]
-
-    async def serve(share: Sequence[tuple[Address, list[str]]]) -> None:
+def viewer_servers(cluster: Cluster, mesh: Mesh, addresses: Mapping[int, Address]) -> Iterator[Server]:
+    async def serve(relays: Sequence[int], on_full: Callable[[int], None]) -> None:
         from lanterncast.relay.viewers.process import Post, run_viewers
 
-        await run_viewers([Post(*post, cluster.front) for post in share], mesh.layers, cluster.secret)
+        posts = [
+            Post(
+                addresses[relay],
+                [mesh.access_points[point].id for point in mesh.access_points_at[relay]],
+                cluster.front,
+                partial(on_full, position),
+            )
+            for position, relay in enumerate(relays)
+        ]
+        await run_viewers(posts, mesh.layers, cluster.secret)
 
-    servers = math.ceil(len(posts) / RELAYS_PER_SERVER)
-    return (partial(serve, posts[first::servers]) for first in range(servers))
+    servers = math.ceil(len(addresses) / RELAYS_PER_SERVER)
+    shares = (list(addresses)[first::servers] for first in range(servers))
+    return (Server(partial(serve, share), share) for share in shares)

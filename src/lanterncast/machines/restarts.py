@@ -17,16 +17,16 @@ def cause_of_end(wait_status: int) -> Cause:
 
 
 class BackOff:
-    """No wait after a first failure, and then one that doubles until a process has lasted the longest."""
+    """No wait after a first failure, and then one that doubles until a process has lasted for a while."""
 
-    def __init__(self) -> None:
-        self._wait_s = 0.0
+    def __init__(self, longest_wait_s: float = LONGEST_WAIT_S) -> None:
+        self._wait_s, self._longest_wait_s = 0.0, longest_wait_s
         self._started_s = -math.inf
 
     def next_wait_s(self) -> float:
         now_s = time.monotonic()
         lasted = now_s - self._started_s > LONGEST_WAIT_S
-        self._wait_s = 0 if lasted else min(max(2 * self._wait_s, FIRST_WAIT_S), LONGEST_WAIT_S)
+        self._wait_s = 0 if lasted else min(max(2 * self._wait_s, FIRST_WAIT_S), self._longest_wait_s)
         self._started_s = now_s + self._wait_s
         return self._wait_s
 

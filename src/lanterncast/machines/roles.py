@@ -26,6 +26,7 @@ from lanterncast.net.connections import claim, listens_at
 from lanterncast.net.processes import first_of, run_loop
 from lanterncast.net.watermark import Watermark, handed_on
 from lanterncast.relay.config import RelayConfig
+from lanterncast.system.hosts import EVERY_HOST
 from lanterncast.wire.site import SiteConfig
 
 LIVE_ENCODING_CORES = 4
@@ -85,13 +86,25 @@ class _RelayKeeper(Keeper):
         relays = role.nodes(cluster, mesh)
         super().__init__(cluster, mesh, str(role), relays)
         self._run_relay = run_relay
-        self._place = cluster.groups[role.number]
+        self._group, self._place = role.number, cluster.groups[role.number]
         self._hops = mesh.hops()
         self._viewers_at = viewers_at
         self.viewer_ports = {relay: address.port for relay, address in viewers_at.items()}
 
     def title(self, node: int) -> str:
         return f"relay {self.mesh.relays[node].id}"
+
+    def check(self, welcome: Welcome) -> None:
+        """A machine that serves on all its addresses can tell only by its name whether it is meant."""
+        for told in welcome.groups[self._group : self._group + 1]:
+            own, meant = self._place.viewer_host, told.viewer_host
+            if own in EVERY_HOST or meant in EVERY_HOST:
+                own, meant = self._place.host, told.host
+            if not listens_at(Address(own, 0), Address(meant, 0)):
+                raise UserError(
+                    f"it would serve viewers on {own}, but the air has these relays on {meant}; "
+                    "if they have moved, stop this command, or else copy the cluster's folder here again"
+                )
 
     def in_starting_order(self, nodes: Iterable[int]) -> Iterable[int]:
         """Forks come one by one. No controller leads without a gateway, and the mesh lights up from there."""

@@ -21,7 +21,7 @@ async def watch_main_threads(pids: Callable[[], Collection[int]], notice: Callab
         for pid in list(pids()):
             if pid in dying and pid in was_dying:
                 notice(pid, dying[pid])
-            elif _is_stopped(pid):
+            elif _has_status(pid, psutil.STATUS_STOPPED):
                 notice(pid, _STOPPED)
 
 
@@ -33,7 +33,11 @@ def is_busy(pid: int) -> bool:
     return False
 
 
-def _is_stopped(pid: int) -> bool:
+def is_asleep(pid: int) -> bool:
+    return _has_status(pid, psutil.STATUS_SLEEPING)
+
+
+def _has_status(pid: int, status: str) -> bool:
     with suppress(psutil.Error):
-        return bool(psutil.Process(pid).status() == psutil.STATUS_STOPPED)
+        return bool(psutil.Process(pid).status() == status)
     return False

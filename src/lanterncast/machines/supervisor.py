@@ -15,8 +15,9 @@ import msgspec
 import psutil
 
 from lanterncast.machines import keeper_messages as messages
+from lanterncast.machines import servers
 from lanterncast.machines.restarts import LONGEST_WAIT_S, BackOff, cause_of_end, when
-from lanterncast.machines.stuck import is_busy, watch_main_threads
+from lanterncast.machines.stuck import is_asleep, is_busy, watch_main_threads
 from lanterncast.net.braid import Braid
 from lanterncast.net.config import Cluster
 from lanterncast.net.connections import dial
@@ -46,10 +47,12 @@ class _Part:
     """The hub is not, and the run cannot go on without it."""
     may_pause: bool
     """If not, it is continued whenever it is stopped."""
+    back_off: BackOff
     first_started_s: float = field(default_factory=time.monotonic)
     starts: int = 0
     stopped: bool = False
-    back_off: BackOff = field(default_factory=BackOff)
+    has_stalled: bool = False
+    """It has been killed for a hang that no signal or debugger had caused."""
 
     def could_not_start(self, failure: Failed | None) -> bool:
         young = time.monotonic() - self.first_started_s < LONGEST_WAIT_S
@@ -64,10 +67,12 @@ class Supervisor:
         self._strangers = {child.pid for child in psutil.Process().children()}
         self._conductor = Braid[messages.ToLauncher](messages.ToLauncher, self._obey)
         self._over, self._call = False, 0
+        self._troubles: tuple[messages.Trouble, ...] = ()
         self._on_failure: Callable[[str], bool] = lambda reason: False
 
     def start(self, name: str, main: Main, *, is_role: bool, may_pause: bool = True) -> None:
-        self._parts.append(_Part(name, main, is_role, may_pause))
+        back_off = BackOff(servers.LONGEST_WAIT_S if isinstance(main, servers.Server) else LONGEST_WAIT_S)
+        self._parts.append(_Part(name, main, is_role, may_pause, back_off))
         self._fork(self._parts[-1])
 
     async def run(self, cluster: Cluster, on_failure: Callable[[str], bool], *, near: bool) -> None:
@@ -81,13 +86,7 @@ class Supervisor:
         self._notice_changes()
         adopt_orphans(True)
         try:
-            while not self._over:
-                connection = await dial(cluster.conductor, cluster.secret, messages.LAUNCHER, near=near)
-                self._conductor = Braid[messages.ToLauncher](messages.ToLauncher, self._obey)
-                self._call = 0
-                await self._conductor.open(connection)
-                stuck = watch_main_threads(self._unnoticed, self._notice)
-                await first_of(self._conductor.until_closed(), self._beat(), stuck)
+            await first_of(self._stay_in_touch(cluster, near=near), self._watch_servers())
         finally:
             self._over = True
             adopt_orphans(False)
@@ -107,12 +106,33 @@ class Supervisor:
             self._running.pop(pid)[1].close()
         end_groups(doomed, GRACE_S)
 
+    async def _stay_in_touch(self, cluster: Cluster, *, near: bool) -> None:
+        while not self._over:
+            connection = await dial(cluster.conductor, cluster.secret, messages.LAUNCHER, near=near)
+            self._conductor = Braid[messages.ToLauncher](messages.ToLauncher, self._obey)
+            self._call = 0
+            await self._conductor.open(connection)
+            stuck = watch_main_threads(self._unnoticed, self._notice)
+            await first_of(self._conductor.until_closed(), self._beat(), stuck)
+
     async def _beat(self) -> None:
         roles = tuple(part.name for part in self._parts if part.is_role)
         while not self._over or self._role_pids():
             stopped = tuple(part.name for part in self._parts if part.stopped)
-            self._conductor.send(messages.Beat(roles, stopped, self._call))
+            self._conductor.send(messages.Beat(roles, stopped, self._call, self._troubles))
             await asyncio.sleep(messages.BEAT_S)
+
+    async def _watch_servers(self) -> None:
+        watched = [(part, part.main) for part in self._parts if isinstance(part.main, servers.Server)]
+        while True:
+            await asyncio.sleep(messages.BEAT_S)
+            looks = (server.look(part.name, is_stopped=part.stopped) for part, server in watched)
+            self._troubles = tuple(filter(None, looks))
+            for pid, (part, _) in self._running.items() if self._troubles and not self._over else ():
+                if isinstance(part.main, servers.Server) and part.main.hangs(pid):
+                    part.has_stalled = is_asleep(pid)
+                    _kill_as_hung(pid, part.name)
+                    part.main.has_ended()
 
     def _obey(self, message: messages.ToLauncher) -> None:
         if isinstance(message, messages.Call):
@@ -124,8 +144,7 @@ class Supervisor:
             return
         for pid in self._role_pids():
             if self._running[pid][0].name == message.role and not (message.unless_busy and is_busy(pid)):
-                log.warning("%s hangs, so it is killed", message.role)
-                signal_group(pid, signal.SIGKILL)
+                _kill_as_hung(pid, message.role)
 
     def _role_pids(self) -> list[int]:
         return [pid for pid, (part, _) in self._running.items() if part.is_role]
@@ -134,7 +153,7 @@ class Supervisor:
         ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with theirs:
             self._running[fork(f"lc {part.name}", lambda: run_loop(part.main()), theirs)] = part, ours
-        part.starts += 1
+        part.starts, part.has_stalled = part.starts + 1, False
 
     def _restart_later(self, part: _Part, why: str) -> None:
         def restart() -> None:
@@ -169,6 +188,8 @@ class Supervisor:
 
     def _notice_end(self, pid: int, status: int) -> None:
         part, line = self._running.pop(pid)
+        if isinstance(part.main, servers.Server):
+            part.main.has_ended()
         with line:
             notes, _ = read_notes(line)
         failure = msgspec.msgpack.decode(notes[0], type=Failed) if notes else None
@@ -177,12 +198,18 @@ class Supervisor:
             self._on_failure(failure.reason if failure else f"the process of {part.name} has ended")
         elif not (part.could_not_start(failure) and self._on_failure(why)) and not self._over:
             # Some end in good order on SIGTERM.
-            self._conductor.send(messages.Died(part.name, cause_of_end(status) if status else "outside"))
+            cause = cause_of_end(status) if status else "outside"
+            self._conductor.send(messages.Died(part.name, "stall" if part.has_stalled else cause))
             self._restart_later(part, why)
             # Its nodes have been sent SIGKILL, but hold their ports and disks until they are gone.
             with one_signal_for_all_children(), suppress(OSError):
                 children = {child.pid for child in psutil.Process().children()}
                 end_groups({pid, *children - self._strangers - self._running.keys()})
+
+
+def _kill_as_hung(pid: int, name: str) -> None:
+    log.warning("%s hangs, so it is killed", name)
+    signal_group(pid, signal.SIGKILL)
 
 
 def _ask_to_end(pids: Collection[int]) -> None:

@@ -19,7 +19,8 @@ import psutil
 from lanterncast.model.errors import Unavailable, UserError
 from lanterncast.net.reporting import Failed, report_through, tell_conductor
 
-STUCK_S = 6
+STUCK_S = 2
+"""Viewers get nothing meanwhile, and promise 4 needs a second more for a new server."""
 DISK_S = 0.25
 """For which a signal's sender waits for a process that is inside a disk, where no signal reaches it."""
 

@@ -10,6 +10,7 @@ import socket
 import msgspec
 from msgspec import Struct
 
+from lanterncast.model.mesh import Losses
 from lanterncast.record.lines import LineChange
 from lanterncast.record.shows import Lineup
 from lanterncast.wire.store import Awaited
@@ -33,6 +34,14 @@ class Leading(Struct, frozen=True, tag=True, array_like=True):
     controller: int
     term: int
     """0 once it has stopped leading."""
+
+
+class Believed(Struct, frozen=True, tag=True, array_like=True):
+    """The links whose loss the leader now believes to be another."""
+
+    changes: Losses
+    afresh: bool
+    """Every other link loses nothing."""
 
 
 class Active(Struct, frozen=True, tag=True, array_like=True):
@@ -75,7 +84,7 @@ class Watching(Struct, frozen=True, tag=True, array_like=True):
 
 
 class Serving(Struct, frozen=True, tag=True, array_like=True):
-    """Whether a relay's viewer server takes its pictures."""
+    """Whether a relay has a line to its viewer server."""
 
     relay: int
     works: bool
@@ -86,6 +95,13 @@ class Sourced(Struct, frozen=True, tag=True, array_like=True):
 
     lineup: Lineup
     standing_by: bool
+
+
+class Recording(Struct, frozen=True, tag=True, array_like=True):
+    """How a head-end's recording of the show stands."""
+
+    trouble: str | None
+    """Why it is not being saved, or None while it is."""
 
 
 class Chosen(Struct, frozen=True, tag=True, array_like=True):
@@ -119,8 +135,10 @@ Note = (
     | Misconfigured
     | Serving
     | Leading
+    | Believed
     | StoreWaits
     | Seated
+    | Recording
     | Cabled
     | Lined
     | Watching

@@ -55,10 +55,15 @@ class Room:
         self.idle: OrderedDict[Connection, None] = OrderedDict()
         """Those that take no video."""
 
+    @property
+    def is_full(self) -> bool:
+        """Of those who take video."""
+        return self.taken >= self._places and not self.idle
+
     def make_place(self, address: str) -> bool:
         if self.taken >= self._places and self.idle:
             next(iter(self.idle)).cut()
-        elif self.taken >= self._places:
+        elif self.is_full:
             most = max(self._held.values(), key=len, default={})
             if len(most) <= len(self._held.get(address, ())) + 1:
                 return False
@@ -193,7 +198,9 @@ class Door:
     def connections(self) -> int:
         return self._room.taken
 
-    async def admit(self, listener: socket.socket, http: Callable[[], asyncio.Protocol]) -> None:
+    async def admit(
+        self, listener: socket.socket, http: Callable[[], asyncio.Protocol], on_full: Callable[[], None]
+    ) -> None:
         """Until cancelled."""
         loop, paced_s = self._loop, 0.0
         listener.setblocking(False)
@@ -207,6 +214,8 @@ class Door:
                     await asyncio.sleep(ACCEPT_RETRY_S)
                     continue
                 paced_s = max(paced_s, loop.time() - ACCEPT_BURST / ACCEPTS_PER_S)
+                if self._room.is_full:
+                    on_full()
                 if paced_s > loop.time() - QUEUEING_S and _has_given_up(peer):
                     peer.close()  # If it took a turn, all behind it might give up too, for ever.
                 elif self._room.make_place(address):

@@ -93,7 +93,8 @@ class ViewerLine:
 
     @property
     def works(self) -> bool:
-        return self._connection is not None and len(self._waiting) < MAX_WAITING_PICTURES
+        """Whether a server has taken the line. Its launcher sees whether it keeps up."""
+        return self._connection is not None
 
     def tend(self) -> None:
         """Call each time the radio has had its answer."""

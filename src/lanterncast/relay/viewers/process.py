@@ -8,7 +8,7 @@ import asyncio
 import errno
 import logging
 import socket
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from lanterncast.model.errors import Unavailable
@@ -33,6 +33,8 @@ class Post(NamedTuple):
     access_points: Sequence[str]
     front: Address | None = None
     """Where a viewer who asks for another access point is sent."""
+    on_full: Callable[[], None] = lambda: None
+    """Called when there is no place for a newcomer, but that of another viewer."""
 
 
 async def run_viewers(posts: Sequence[Post], layers: Sequence[Layer], secret: str) -> None:
@@ -65,7 +67,7 @@ async def serve_viewers(
             listener = _listen_unless_taken(post.address)
         server = ViewerServer(post.access_points, layers, muxer, door.connections, post.front)
         relay = serve_near(post.address, secret, server.follow)
-        await first_of(door.admit(listener, server.http), relay, server.keep_telling())
+        await first_of(door.admit(listener, server.http, post.on_full), relay, server.keep_telling())
 
     with door:
         async with asyncio.TaskGroup() as tasks:

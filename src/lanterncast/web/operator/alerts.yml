@@ -121,12 +121,30 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The record is not being saved, so the audit cannot show these promises kept. /status says why.
+      - alert: LanterncastShowNotRecorded
+        expr: lanterncast_recordings_unsaved > 0
+        for: 15s
+        labels: {severity: warning}
+        annotations:
+          summary: The show is on the air, but is not being recorded. /status says why.
       - alert: LanterncastServerStopped
         expr: lanterncast_servers_stopped > 0
         for: 15s
         labels: {severity: critical}
         annotations:
           summary: "Viewer servers or front ports that are stopped: {{ $value }}. /status names them."
+      - alert: LanterncastServerFull
+        expr: lanterncast_servers_full > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "Viewer servers that turn viewers away: {{ $value }}. /status says where."
+      - alert: LanterncastLineSlow
+        expr: lanterncast_lines_slow > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Lines to gateways that are thin or far: {{ $value }}. /status names them."
       - alert: LanterncastControllerDown
         expr: lanterncast_controllers_down > 0 and lanterncast_ready == 1
         for: 1m

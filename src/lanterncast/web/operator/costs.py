@@ -5,22 +5,27 @@ line of its own, so the lines add up to the darkness of the run.
 """
 
 from collections import defaultdict
+from collections.abc import Iterable
 
 import numpy as np
 from msgspec import Struct
 
 from lanterncast.model.plan import Plan
 from lanterncast.model.world import Action, World
-from lanterncast.record.blame import LEAD_S, NOBODY, Amiss, Blame
+from lanterncast.record.blame import LEAD_S, NOBODY, Amiss, Blame, Piece
 from lanterncast.record.blame import WINDOW_S as WINDOW_S
-from lanterncast.web.operator.darkness import WHYS
+from lanterncast.web.operator.darkness import NO_SERVER, WHYS
 from lanterncast.web.operator.monitor import Monitor
 
 LATEST_NEWS_S = 2 * LEAD_S
 """How long after a break a relay may report it."""
-NO_PATH = NOBODY - 1
+NO_PATH, SERVERS = NOBODY - 1, NOBODY - 2
 NO_KNOWN_CAUSE = "Video lost with no new failure"
-WITHOUT_FAILURE = {NOBODY: NO_KNOWN_CAUSE, NO_PATH: "No usable path since launch"}
+WITHOUT_FAILURE = {
+    NOBODY: NO_KNOWN_CAUSE,
+    NO_PATH: "No usable path since launch",
+    SERVERS: "A server for viewers down",
+}
 MOST_NAMED = 3
 
 
@@ -72,7 +77,7 @@ class Failure:
             dark_longest_s=round(max(dark.values(), default=0), 2),
             dark_ap_s=round(sum(dark.values()), 2),
             still_dark=sum(len(points_at[relay]) for relay in self.holds),
-            why=[WHYS[why].value for why in sorted(self.whys)],
+            why=[WHYS[why] for why in sorted(self.whys)],
             worst_hit=[self._mesh.access_points[point].id for point in worst],
             lost_layers=len(self.lost_layer - dark.keys()),
         )
@@ -109,6 +114,10 @@ class Ledger:
             self._note(len(self._texts), stops_video=stops_video)
         self._texts.append(text)
         return failure
+
+    def of_servers(self) -> Failure:
+        """Viewer servers that fail at about the same time share a line."""
+        return self._line(SERVERS, 0)
 
     def sample(self) -> list[Failure]:
         """Charges the time since the last sample. Returns the failures that have had their last charge."""
@@ -157,9 +166,10 @@ class Ledger:
             spent_s[relay] = max(0, round(spent_s[relay] + late_s, 6))
         for relay, point in dark.items():
             if frames := monitor.mesh.radio.frames(darkness.added_s[point]):
-                pieces = self._blame.for_darkness(
-                    relay, monitor.frame - frames, monitor.frame, before.get(relay)
-                )
+                span, so_far = (monitor.frame - frames, monitor.frame), before.get(relay)
+                pieces: Iterable[Piece] = [(*span, SERVERS)]
+                if WHYS[darkness.why[point]] != NO_SERVER:
+                    pieces = self._blame.for_darkness(relay, *span, so_far)
                 for start, end, failure in pieces:
                     line, self._holders[relay] = self._line(failure, relay), failure
                     line.dark_s[relay] += monitor.seconds(end - start)

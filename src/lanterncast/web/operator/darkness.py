@@ -1,12 +1,16 @@
 """Who is without the base layer, for how long and why, whether reachable or not."""
 
+from collections.abc import Set
+
 import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
 from lanterncast.model.world import Why, World
 
-WHYS = tuple(Why)
+NO_SERVER = "no viewer server"
+"""An outage that is known to lie past the relay."""
+WHYS = (*(why.value for why in Why), NO_SERVER)
 AIR_STOPPED = "air stopped"
 """One more reason, which takes no air time and so adds to no total."""
 
@@ -40,14 +44,16 @@ class Darkness:
         """The part of `spell_s` that has had the present reason."""
         self._lit_s = np.full(len(homes), np.inf)
         """The time since each was last counted as dark, before which no new spell can begin."""
-        self._world, self._homes = world, homes
+        self._world, self._homes, self._mesh_why = world, homes, self.why
         self._explained: frozenset[int] | None = None
 
     @property
     def count(self) -> int:
         return int(self.now.sum())
 
-    def sample(self, layers: NDArray[np.intp], counted_s: float, since_s: NDArray[np.float64]) -> None:
+    def sample(
+        self, layers: NDArray[np.intp], counted_s: float, since_s: NDArray[np.float64], unserved: Set[int]
+    ) -> None:
         """`since_s` is how long ago each began to get its `layers`, or 0 if that is unknown.
 
         News comes late, so that is where a spell starts or ends. If unknown, it is at the sample before.
@@ -55,8 +61,10 @@ class Darkness:
         world, why_before = self._world, self.why
         if world.reachable() is not self._explained:  # Every event makes a new one.
             self._explained, reasons = world.reachable(), world.why_unreachable()
-            whys = [WHYS.index(reasons.get(relay, Why.OUTAGE)) for relay in range(len(world.relays))]
-            self.why = np.array(whys, dtype=np.intp)[self._homes]
+            whys = [WHYS.index(reasons.get(relay, Why.OUTAGE).value) for relay in range(len(world.relays))]
+            self._mesh_why = np.array(whys, dtype=np.intp)[self._homes]
+        past_the_relay = np.isin(self._homes, list(unserved & world.reachable()))
+        self.why = np.where(past_the_relay, WHYS.index(NO_SERVER), self._mesh_why)
         was_dark, self.now = self.now, layers == 0
         began, ended = self.now & ~was_dark, was_dark & ~self.now
         since_s = np.where(since_s > 0, since_s, counted_s)
@@ -85,5 +93,5 @@ class Darkness:
             if len(dark):
                 dark = dark[np.argsort(-self.spell_s[dark], kind="stable")]
                 names = [points[point].id for point in dark[:most_named].tolist()]
-                groups.append(DarkGroup(why.value, len(dark), round(float(self.spell_s[dark[0]]), 1), names))
+                groups.append(DarkGroup(why, len(dark), round(float(self.spell_s[dark[0]]), 1), names))
         return groups

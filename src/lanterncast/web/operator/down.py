@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from lanterncast.model.mesh import Site
 from lanterncast.model.world import Action, State
+from lanterncast.record.lines import LINE_WORDS
 from lanterncast.web.operator.monitor import Monitor
 from lanterncast.web.operator.sources import failed
 
@@ -13,9 +14,11 @@ MOST_NAMED = 3
 _WORDS = {State.DEAD: "down", State.PAUSED: "paused"}
 _DONE = {"kill": "down", "pause": "paused", "isolate": "isolated", "cut": "cut"}
 _REMEDIES = {"cut": "mended", "isolated": "rejoined", "too lossy": "usable", "broken": "mended"}
-_REMEDIES["not being saved"] = "being saved again"
+_REMEDIES |= {"not being saved": "being saved again", "full": "no longer full"}
+_REMEDIES |= dict.fromkeys(LINE_WORDS, "well again")
 MISCONFIGURED = "silent, because the site configuration was made for another mesh"
 _AILMENTS = {"cable": "broken", "store member": "out", "server": "stopped", "record": "not being saved"}
+_AILMENTS["recording"] = _AILMENTS["record"]
 SOURCE_WORDS = {
     "held": "viewers see its last picture",
     "slate": "viewers see a slate",
@@ -25,7 +28,7 @@ SOURCE_WORDS = {
 
 class Fault(NamedTuple):
     kind: str
-    """source, head-end, cable, gateway, relay, link, controller, store member, server, record or role."""
+    """source, head-end, gateway, relay, link, controller or role, or that of an `Ailment`."""
     name: str
     state: str
 
@@ -92,7 +95,9 @@ def ailments_of(monitor: Monitor) -> dict[Fault, tuple[float, str]]:
         is_listed = source.lineup and len(source.lineup.names) > 1 and source.state != "none"
         if source.state != "up" and not is_listed and not any(fault.kind == "source" for fault in found):
             found[Fault("source", "", "down")] = source.for_s, SOURCE_WORDS[source.state]
-    return found | {Fault(a.kind, a.name, _AILMENTS[a.kind]): (a.for_s, a.why) for a in monitor.ailments}
+    return found | {
+        Fault(a.kind, a.name, a.state or _AILMENTS[a.kind]): (a.for_s, a.why) for a in monitor.ailments
+    }
 
 
 def grouped(faults: Iterable[Fault]) -> dict[tuple[str, str], list[Fault]]:

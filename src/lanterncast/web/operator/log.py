@@ -146,7 +146,7 @@ class Log:
                     self._ledger.add(sentence(in_words(missed)), stops_video=stops_video, undone=action)
                 )
             elif cause and action.do == "kill" and not faults:
-                lines.add(self._ledger.add("A server for viewers down", stops_video=False))
+                lines.add(self._ledger.of_servers())
             for line in lines:
                 if cause in _CAUSES and (words := f" ({_CAUSES[cause]})") not in line.text:
                     line.text += words

@@ -58,8 +58,14 @@ def _cluster(monitor: Monitor) -> Iterator[Metric]:
         "store_members_out", "Live controllers that take no part in the store.", ailing["store member"]
     )
     yield _metric("cables_broken", "Cables that carry nothing.", ailing["cable"] + len(world.cut_cables))
-    yield _metric("servers_stopped", "Viewer servers and front ports that are stopped.", ailing["server"])
+    yield _metric("lines_slow", "Lines from a head-end to a gateway that are thin or far.", ailing["line"])
+    full = sum(ailment.state == "full" for ailment in monitor.ailments)
+    yield _metric(
+        "servers_stopped", "Viewer servers and front ports that do not run.", ailing["server"] - full
+    )
+    yield _metric("servers_full", "Viewer servers that have lately had no place for a viewer.", full)
     yield _metric("record_unsaved", "1 while the record cannot be written to its disk.", ailing["record"])
+    yield _metric("recordings_unsaved", "Head-ends that cannot write their --record.", ailing["recording"])
     yield _metric("store_waiting", "1 while the store waits for somebody.", run.store_waits is not None)
     yield _metric("head_end_up", "1 while a head-end is live.", bool(world.working_head_ends()))
     out = len(world.head_ends) - len(world.working_head_ends())
@@ -98,10 +104,10 @@ def _cluster(monitor: Monitor) -> Iterator[Metric]:
 
 
 def _audience(monitor: Monitor) -> Iterator[Metric]:
-    darkness, points, whys = monitor.darkness, len(monitor.homes), [why.value for why in WHYS]
+    darkness, points = monitor.darkness, len(monitor.homes)
     yield _metric("access_points", "Access points in the mesh.", points)
     yield _metric("access_points_reachable", "Access points with a path.", points - monitor.unreachable_count)
-    counts, totals = monitor.dark_now(), dict(zip(whys, darkness.peak_total_s, strict=True))
+    counts, totals = monitor.dark_now(), dict(zip(WHYS, darkness.peak_total_s, strict=True))
     yield _metric(
         "access_points_dark", "Access points without video, reachable or not.", sum(counts.values())
     )

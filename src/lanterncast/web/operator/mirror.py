@@ -25,7 +25,7 @@ class _Look:
         self.misconfigured, self.out_of_reach = set(run.misconfigured), dict(run.out_of_reach)
         self.unasked, self.collisions, self.restarts = dict(run.unasked), run.collisions, list(run.restarts)
         self.served, self.served_since = list(run.served), list(run.served_since)
-        self.watching = dict(run.watching)
+        self.watching, self.unserved, self.losses = dict(run.watching), set(run.unserved), run.losses
         self._ailments, self._source = list(run.ailments()), run.source_state()
         self.world = run.world.copy()
         self._events = list(run.take_events())

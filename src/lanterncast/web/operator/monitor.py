@@ -130,7 +130,7 @@ class Monitor:
 
     def dark_now(self) -> dict[str, int]:
         """How many access points are dark for each reason."""
-        counts = {why.value: int(count) for why, count in zip(WHYS, self.darkness.counts(), strict=True)}
+        counts = {why: int(count) for why, count in zip(WHYS, self.darkness.counts(), strict=True)}
         return counts | {AIR_STOPPED: (len(self.homes) - self.darkness.count) * self.air_has_stopped}
 
     def dark_groups(self, most_named: int | None) -> list[DarkGroup]:
@@ -231,7 +231,7 @@ class Monitor:
         since = np.maximum(run.served_since, self.frame if run.first_frame is None else run.first_frame)
         since = np.maximum(since, np.where(self.served, self._paused_at, 0))
         since_s = self.seconds(1) * (self.frame - since) * (self.served == run.served)
-        self.darkness.sample(self.served[self.homes], self.counted_s, since_s[self.homes])
+        self.darkness.sample(self.served[self.homes], self.counted_s, since_s[self.homes], run.unserved)
         self._time_outages(passed_s, launching=launching)
         if run.first_frame is not None:
             if self.seconds(self.frame - run.first_frame) > WORST_WINDOW_S:
@@ -255,7 +255,7 @@ class Monitor:
             "Base layer in 3 s",
             late or stood * (still_s > MAX_OUTAGE_S),
             outage + excused if ready else "starting",
-            "What relays say they serve, sampled ten times a second. The audit times it to the frame.",
+            "What relays and viewer servers say, ten times a second. The audit times it to the frame.",
             ready,
         )
         if base.state == "holding" and self._slowest < MIN_REAL_TIME:

@@ -8,7 +8,7 @@ from lanterncast.model.mesh import Mesh, link
 from lanterncast.model.plan import Ladder, Plan, ladder_of
 from lanterncast.model.score import heard_layers
 from lanterncast.model.world import State, Why
-from lanterncast.web.operator.darkness import WHYS
+from lanterncast.web.operator.darkness import NO_SERVER, WHYS
 from lanterncast.web.operator.down import SOURCE_WORDS
 from lanterncast.web.operator.monitor import Monitor
 
@@ -60,14 +60,16 @@ def verdict(monitor: Monitor, access_point: int) -> Verdict:
     return Verdict(asks, gets, dark_s, int(monitor.viewers[access_point]), reason, culprit)
 
 
-def _reason(monitor: Monitor, relay: int, asks: int, gets: int, why: Why) -> tuple[str, int | None]:
+def _reason(monitor: Monitor, relay: int, asks: int, gets: int, dark_for: str) -> tuple[str, int | None]:
     mesh, plan, world = monitor.mesh, monitor.plan, monitor.run.world
     name = mesh.relays[relay].id
     if monitor.air_has_stopped:
         return "The air has stopped, so nobody has video.", None
     if relay in monitor.down_relays:
         return f"Its relay, {name}, is {monitor.life(relay)}.", relay
-    if why is Why.HEAD_END_DOWN:
+    if dark_for == NO_SERVER:
+        return f"No viewer server takes pictures from {name}: it has failed, or cannot have its port.", relay
+    if (why := Why(dark_for)) is Why.HEAD_END_DOWN:
         state = "isolated" if world.head_end is State.LIVE else world.head_end.value
         who = f"The head-end is {state}" if len(world.head_ends) == 1 else "Both head-ends are out"
         return f"{who}, so there is no video to carry.", None
@@ -95,6 +97,10 @@ def _reason(monitor: Monitor, relay: int, asks: int, gets: int, why: Why) -> tup
         path.append(parent)
     if not gets and any(ailment.unfed_gateway == path[-1] for ailment in monitor.ailments):
         return f"The head-end cannot reach its gateway, {mesh.relays[path[-1]].id}.", path[-1]
+    if any(a.state == "thin" and a.line and a.line[1] == path[-1] for a in monitor.ailments) and (
+        monitor.run.served[path[-1]] <= gets
+    ):
+        return f"The line to its gateway, {mesh.relays[path[-1]].id}, is too thin to carry more.", path[-1]
     down_relays, unusable = monitor.down_relays, world.unusable_links()
     down_links = unusable | mesh.links_at(down_relays)
     if (heard := heard_layers(mesh, plan, down_links)[relay]) > gets:

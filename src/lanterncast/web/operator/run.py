@@ -3,6 +3,7 @@
 from collections.abc import Mapping, Sequence, Set
 from typing import Literal, NamedTuple, Protocol
 
+from lanterncast.model.mesh import Link
 from lanterncast.model.plan import Plan
 from lanterncast.model.scenario import Cause, Event
 from lanterncast.model.world import Action, World
@@ -13,12 +14,16 @@ from lanterncast.wire.store import Awaited
 class Ailment(NamedTuple):
     """Something that does not work, although every node that it needs is live."""
 
-    kind: Literal["cable", "store member", "server", "record"]
+    kind: Literal["cable", "line", "store member", "server", "record", "recording"]
     name: str
     why: str = ""
     for_s: float = 0
     unfed_gateway: int | None = None
     """The gateway that gets no video for it."""
+    state: str = ""
+    """If its kind has more than one."""
+    line: tuple[int, int] | None = None
+    """A slow line's head-end and gateway."""
 
 
 class RunState(Protocol):
@@ -85,7 +90,15 @@ class RunState(Protocol):
 
     @property
     def served(self) -> Sequence[int]:
-        """For each relay, the layers that it last said it hands its viewers."""
+        """For each relay, the layers that its viewers get: what it last said, unless it is `unserved`."""
+
+    @property
+    def unserved(self) -> Set[int]:
+        """The relays whose viewers have no server."""
+
+    @property
+    def losses(self) -> Mapping[Link, float]:
+        """What the controllers believe each link to lose. Each change makes a new one."""
 
     @property
     def served_since(self) -> Sequence[int]:

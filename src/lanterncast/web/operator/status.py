@@ -17,7 +17,6 @@ from lanterncast.web.operator.down import (
 from lanterncast.web.operator.log import Log
 from lanterncast.web.operator.monitor import RESTARTS_WINDOW_S, Monitor
 from lanterncast.web.operator.reasons import thinning
-from lanterncast.web.operator.run import RunState
 from lanterncast.web.operator.sources import backup_on_air, described, is_lossy
 
 SLOW = 0.95
@@ -50,6 +49,7 @@ def health(monitor: Monitor, log: Log) -> Health:
         (not world.reachable(), "No gateway is live"),
         (dark and any(a.unfed_gateway is not None for a in monitor.ailments), "A gateway gets no video"),
         (dark, f"{dark:,} of {len(monitor.homes):,} dark"),
+        (any(a.state == "full" for a in monitor.ailments), "A server for viewers is full"),
         (any(a.kind == "server" for a in monitor.ailments), "A server for viewers has stopped"),
         (source.state != "up", f"No source: {SOURCE_WORDS.get(source.state)}"),
         (not monitor.majority, "No controller majority"),
@@ -60,8 +60,10 @@ def health(monitor: Monitor, log: Log) -> Health:
         ((run.real_time_factor or 1) < SLOW, f"{run.real_time_factor or 1:.2f} of real time"),
         (monitor.rescue, "A rescue is running"),
         (any(a.kind == "record" for a in monitor.ailments), "The record is not being saved"),
+        (any(a.kind == "recording" for a in monitor.ailments), "The show is not being recorded"),
         (backup := backup_on_air(source), f"Backup source {backup} is on the air"),
         (is_lossy(source), "The source is losing picture and sound on its way here"),
+        (slow := next((a.state for a in monitor.ailments if a.line), ""), f"A gateway's line is {slow}"),
         (down, f"{down:,} down, nobody dark"),
         (monitor.leader is None, "No controller leads"),
         (source.repeats_per_s > MOST_REPEATS_PER_S, f"Only {source.new_per_s:.0f} new pictures a second"),
@@ -72,12 +74,17 @@ def health(monitor: Monitor, log: Log) -> Health:
     return found[0] if found else Health("live", "Live")
 
 
-def _head_end(run: RunState, seat: int) -> str:
+def _head_end(monitor: Monitor, seat: int) -> str:
+    run = monitor.run
     if (state := run.world.head_ends[seat]) is not State.LIVE:
         return str(state.value)
     if seat in run.world.isolated_head_ends:
         return "isolated"
-    return "active" if seat == run.active_head_end else "standby"
+    if seat == run.active_head_end:
+        return "active"
+    too_far = {ailment.line for ailment in monitor.ailments if ailment.state == "too far"}
+    gateways = {(seat, gateway) for gateway in set(monitor.mesh.gateways) - monitor.down_relays}
+    return "too far" if gateways and gateways <= too_far else "standby"
 
 
 def status(monitor: Monitor, log: Log, most_named: int | None = None) -> dict[str, Any]:
@@ -111,7 +118,7 @@ def status(monitor: Monitor, log: Log, most_named: int | None = None) -> dict[st
         "epoch": run.commits[-1].epoch if run.commits else 0,
         "running_epoch": run.running_epoch,
         "leader": monitor.leader,
-        "head_ends": [_head_end(run, seat) for seat in range(len(run.world.head_ends))],
+        "head_ends": [_head_end(monitor, seat) for seat in range(len(run.world.head_ends))],
         "active_head_end": run.active_head_end,
         "majority": monitor.majority,
         "source": monitor.source.state,

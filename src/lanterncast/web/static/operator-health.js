@@ -11,6 +11,7 @@ const REASONS = {
   "cut off": "cut off from every gateway",
   lossy: "every path is too lossy",
   outage: "reachable, but no video",
+  "no viewer server": "their relay has no viewer server",
   "air stopped": "the air has stopped",
 };
 
@@ -43,8 +44,8 @@ function showTrouble({ state }, commands) {
   list("trouble-list", lines.map(({ seconds, ...rest }) => rest), ({ text, kind, names, count }) => {
     const choose = { dark: commands.watchNamed, relay: commands.inspectNamed, gateway: commands.inspectNamed }[kind];
     const chips = choose ? names.map((name) => make("button", { onclick: () => choose(name) }, name)) : [];
-    if (kind === "cable" && count > 3) chips.push(make("span", { className: "quiet" }, names.join(", ")));
-    if (choose && count > names.length) chips.push(make("span", { className: "quiet" }, `and ${number(count - names.length)} more`));
+    if (!choose && count > 3) chips.push(make("span", { className: "quiet" }, names.join(", ")));
+    if (chips.length && count > names.length) chips.push(make("span", { className: "quiet" }, `and ${number(count - names.length)} more`));
     return make("li", { className: kind }, make("p", {}, text), make("time"), make("div", { className: "chips" }, ...chips));
   });
   lines.forEach(({ seconds }, at) =>

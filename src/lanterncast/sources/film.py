@@ -37,7 +37,7 @@ _Read = Moment | Sound | None
 
 
 class FileSource:
-    has_sound, is_live = True, False
+    has_sound, is_live, is_lossy = True, False, False
 
     def __init__(
         self, path: str, size: Size, *, is_backup: bool = False, patience_s: float | None = None

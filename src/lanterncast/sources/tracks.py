@@ -83,6 +83,8 @@ class Tracks:
         )
         self.timeline = Timeline(self.manner)
         self.has_had_picture = False
+        self.damaged = 0
+        """How many packets and frames have come with holes in them."""
         self._by_arrival = self._is_live and container.format.flags & Flags.no_timestamps.value
         self._arrival_s, self._start_s = 0.0, start_s
         self._early = start_s > -math.inf
@@ -123,11 +125,14 @@ class Tracks:
             decoder.thread_type, decoder.thread_count = "AUTO", DECODER_THREADS
         for packet in read:
             self._allow_for_lag(packet)
+            self.damaged += packet.is_corrupt
             try:
                 frames = packet.decode()
             except av.FFmpegError:  # Damaged packets are passed over.
+                self.damaged += 1
                 continue
             for frame in frames:
+                self.damaged += frame.is_corrupt
                 if isinstance(frame, av.AudioFrame):
                     self._add_sound(frame, lock)
                 elif isinstance(frame, av.VideoFrame) and isinstance(video := packet.stream, VideoStream):

@@ -12,7 +12,7 @@ from lanterncast.model.mesh import Site
 from lanterncast.model.plan import Conditions
 from lanterncast.model.score import received_layers, score
 from lanterncast.planner.local.draft import Draft
-from lanterncast.planner.local.losses import slots_needed
+from lanterncast.planner.price import slots_needed
 from lanterncast.planner.search.first_plan import find_plan
 from tests.planner.test_improve import settled
 from tests.planner.test_repair import SQUARE, planned, repaired, square

@@ -9,7 +9,7 @@ from msgspec import UNSET, Meta, Struct, UnsetType
 
 from lanterncast.model.errors import UserError
 from lanterncast.model.files import decode_json, read_text
-from lanterncast.model.mesh import Link, Losses, Mesh
+from lanterncast.model.mesh import Link, Losses, Mesh, Way
 
 MAX_CYCLE_FRAMES = 32
 LOST_EPOCHS = 1000
@@ -53,12 +53,14 @@ class Conditions(Struct, frozen=True):
     losses: Losses = ()
     dead_relays: frozenset[int] = frozenset()
     """Their links are in `down_links` too. This tells a dead gateway from one that still serves its own."""
+    lesser_losses: tuple[tuple[Way, float], ...] = ()
+    """`losses` has each link's worse direction. This has the other, where that is known to lose less."""
 
     @staticmethod
     def of(mesh: Mesh) -> "Conditions":
         """Nothing has failed, and asks and losses are as the mesh file says."""
         asks = tuple(point.asks for point in mesh.access_points)
-        return Conditions(asks, (1,) * len(asks), losses=mesh.link_loss)
+        return Conditions(asks, (1,) * len(asks), losses=mesh.link_loss, lesser_losses=mesh.lesser_loss)
 
 
 def ladder_of(mesh: Mesh, plan: Plan) -> Ladder:

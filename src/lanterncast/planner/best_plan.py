@@ -73,9 +73,9 @@ def _after(
     whole_layers: bool,
     reserve: bool,
 ) -> Plan:
-    """Takes one of `improve`'s local steps until it gains nothing, over a first plan's links."""
+    """Takes one of `improve`'s local steps until it gains nothing."""
     for _ in mesh.relays:
-        draft = Draft(mesh, plan, conditions, whole_layers=whole_layers, shun="idle dear")
+        draft = Draft(mesh, plan, conditions, whole_layers=whole_layers)
         if not step(Judge(draft, reserve)):
             break
         plan = draft.finish()

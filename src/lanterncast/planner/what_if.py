@@ -59,7 +59,7 @@ def as_carried(mesh: Mesh, plan: Plan) -> Plan:
     every layer at one that the time does not reach.
     """
     calm, rows = Conditions.of(mesh), []
-    needs = Draft(mesh, plan, calm, doubt=1).air.need[:, 1:]
+    needs = Draft(mesh, plan, calm).air.need[:, 1:]
     for row, need, share in zip(plan.rows, needs, guard_shares(mesh, plan, calm), strict=True):
         lacking = (layer for layer in range(1, len(row.slots)) if len(row.slots[layer]) < need[layer])
         rows.append(structs.replace(row, slots=row.slots[: 0 if share > MISFIT else next(lacking, None)]))

@@ -126,6 +126,16 @@ def fill(air: Airtime, relay: int, layers: int, chains: int, dice: Ints) -> bool
 
 
 @native
+def top_up(air: Airtime, relays: Ints, level: Ints, target: Ints) -> None:
+    """Gives the relays free slots for their highest layer, one each in turn, up to their `target`."""
+    while len(relays):
+        for relay in relays:
+            if air.free[relay] and air.held[relay] < target[relay]:
+                put(air, relay, _tightest_free_slot(air, relay), int(level[relay]))
+        relays = relays[(air.free[relays] > 0) & (air.held[relays] < target[relays])]
+
+
+@native
 def _displace(air: Airtime, relay: int, layer: int, moves: int, dice: Ints) -> bool:
     """Takes a slot, then finds others for those who held it, and so on. Undoes it all unless all fit."""
     homeless = [(relay, layer)]

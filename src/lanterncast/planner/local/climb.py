@@ -10,10 +10,9 @@ from typing import NamedTuple
 import numpy as np
 
 from lanterncast.model.plan import Ladder, rungs
-from lanterncast.planner.graphs import Dice, Ints, new_dice
+from lanterncast.planner.graphs import Dice, Floats, Ints, new_dice
 from lanterncast.planner.local.airtime import give_back, write
 from lanterncast.planner.local.draft import Draft
-from lanterncast.planner.local.network import CHEAP_LOSS, POOR_LOSS
 from lanterncast.planner.search.budget import Budget
 from lanterncast.planner.search.cover import Cover, connected
 from lanterncast.planner.search.problem import Problem
@@ -34,7 +33,7 @@ class Style(NamedTuple):
     steps: int
     """Passes over the mesh, to anneal it or to lay paths."""
     anchored: bool = False
-    """It follows no lead, and keeps the lossy links that a repair would. Relays also keep the popular layers
+    """It follows no lead. Relays also keep the popular layers
     that they do not ask for. In other styles they may lose the highest of those, unless it is the rung's top:
     a plan that fits only those asks is undone by raises within a second."""
     afresh: bool = False
@@ -42,33 +41,41 @@ class Style(NamedTuple):
 
 
 STYLES = (Style(12, anchored=True), Style(15), Style(20, afresh=True), Style(20), Style(20), Style(20))
-Levels = tuple[int, ...]
+Lead = tuple[int, ...]
+"""Each relay's level, and then each one's limit in thousandths."""
 
 
 class Climb:
     """Each relay is to hear the layers that it is `owed`, as far as the rung has them."""
 
-    def __init__(self, draft: Draft, style: Style, owed: Ints, lead: Levels, *, reserve: bool) -> None:
+    def __init__(self, draft: Draft, style: Style, owed: Ints, lead: Lead, *, reserve: bool) -> None:
         self.lead = () if style.anchored else lead
         self.budget = Budget(len(owed), None, style.steps, lambda _: None, patient=False)
         self._draft, self._style, self._reserve, self._dice = draft, style, reserve, new_dice(draft.seed)
-        problem = Problem.of(draft.mesh, draft.conditions, Turns.of(draft.plan))
-        self._problem = problem.over(problem.routes.avoiding(POOR_LOSS if style.anchored else CHEAP_LOSS))
+        self._problem = problem = Problem.of(draft.mesh, draft.conditions, Turns.of(draft.plan))
         self._asked = np.maximum(problem.needs(problem.asking), owed * problem.joined)
 
     def lift(self, above_mbps: float, enough_mbps: float) -> bool:
         """Lifts the draft's lowest rate, and says if it could. The draft is yet to be fitted."""
         draft, mesh, best = self._draft, self._draft.mesh, None
-        level = np.array(self.lead or draft.level) * self._problem.joined
+        routes, size = self._problem.routes, len(draft.level)
+        level = np.array(self.lead[:size] or draft.level) * self._problem.joined
+        limit = (
+            np.array(self.lead[size:]) / 1000
+            if self.lead
+            else routes.worst(routes.usable.in_tree(draft.parent))
+        )
         for ladder, layers in rungs(mesh, 0, thin=not draft.whole_layers):
             if (mbps := mesh.rates_mbps(ladder)[layers]) <= above_mbps:
                 continue
-            if (found := self._try(ladder, layers, np.minimum(level, layers))) is None:
+            if (found := self._try(ladder, layers, np.minimum(level, layers), limit)) is None:
                 break
             best, level = found, np.where(found.level == layers, np.maximum(level, layers), found.level)
+            limit = found.problem.limits(found.level)
             if mbps >= enough_mbps:
                 break
         if best:
+            _route_as(draft, best)
             if not _near_running(draft, best):
                 self._guard_trunks(best)
                 _take_on(draft, best)
@@ -82,19 +89,24 @@ class Climb:
             squeezes = SQUEEZES * (1 + (layer == 1))
             add_standbys(found, layer, self._dice, tolerated=tolerated, squeezes=squeezes)
 
-    def _try(self, ladder: Ladder, layers: int, level: Ints) -> Schedule | None:
+    def _try(self, ladder: Ladder, layers: int, level: Ints, limit: Floats) -> Schedule | None:
         draft, style, dice, rung = self._draft, self._style, self._dice, self._problem.at(ladder)
         popular = int(draft.popular.sum()) - 1
         common = max(1, min(layers, popular - (not style.anchored and popular < layers)))
         unasked = np.minimum(common, draft.heard()) * draft.has_access_point * rung.joined
         needs = np.minimum(np.maximum(self._asked, unasked), layers)
-        start = Schedule(rung, connected(rung, level, needs, np.ones(len(level))), draft.air.layer > 0)
+        level, limit = connected(rung, level, needs, np.ones(len(level))), limit * (level > 0)
+        start = Schedule(rung.affording(level, needs, limit), level, draft.air.layer > 0)
         if style.afresh and not start.refit(start.level, rung.barred, dice, SQUEEZE_EVICTIONS):
             start = _laid_afresh(start, common, needs, dice, self.budget)
         cover = Cover(start, needs, rung.barred, dice, running=True)
         share = 1 if style.anchored else 1 / len(STYLES)  # Of the time that this lead will be given.
         found = cover.search(into * share for into in self.budget.until(1))
-        self.lead = () if found else tuple(cover.closest.tolist())
+        self.lead = (
+            ()
+            if found
+            else tuple(np.append(cover.closest[0], np.ceil(1000 * cover.closest[1])).astype(int).tolist())
+        )
         return found
 
 
@@ -104,17 +116,24 @@ def _laid_afresh(start: Schedule, common: int, needs: Ints, dice: Dice, budget: 
     best, fewest, toll = start, np.inf, np.ones(len(needs))
     for _ in zip(range(LAYINGS), budget.until(1), strict=False):
         level = connected(problem, kept, needs, toll * (1 + NOISE * chance.random(len(needs))))
-        held = start.held.copy()
-        lacking = fill_slots(
-            problem.clash, problem.barred, problem.load(level), held, dice, SQUEEZE_EVICTIONS // 2
-        )
+        held, laid = start.held.copy(), problem.affording(level, needs, problem.limits(kept))
+        lacking = fill_slots(laid.clash, laid.barred, laid.load(level), held, dice, SQUEEZE_EVICTIONS // 2)
         if lacking.sum() < fewest:
-            best, fewest = Schedule(problem, level, held), lacking.sum()
+            best, fewest = Schedule(laid, level, held), lacking.sum()
         if not fewest:
             break
         near = problem.mesh.interference @ (lacking > 0).astype(np.int64) + (lacking > 0)
         toll += TOLL * (near / near.max()) ** 2
     return best
+
+
+def _route_as(draft: Draft, found: Schedule) -> None:
+    """Keeps the draft to the links that the search has paid for."""
+    if draft.is_lossy:
+        network, faint = draft.network, draft.faint
+        beyond = faint[network.near] | faint[network.links.to]
+        draft.route_over(network.within(found.problem.limits(found.level)) | beyond)
+        draft.weigh_losses(found.problem.burden)
 
 
 def _near_running(draft: Draft, found: Schedule) -> bool:

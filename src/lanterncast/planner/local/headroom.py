@@ -1,41 +1,33 @@
-"""Gives every sender the slots that its listeners' losses need (`losses`), and pays by thinning."""
+"""Gives every sender the slots that its children's losses need, and pays by thinning."""
+
+import numpy as np
 
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions, Plan
-from lanterncast.model.score import score
 from lanterncast.planner.local.draft import Draft
-from lanterncast.planner.local.network import DOUBT
-from lanterncast.planner.local.room import NO_LAYER, Effort, make_room
+from lanterncast.planner.local.grant import grant
+from lanterncast.planner.local.room import Effort, make_room
 
-FIRMLY = Effort(0, 4, take_idle=True, take_rings=True, thin_from=2, take_standbys=True, take_above=1)
-UNTHINNED = FIRMLY._replace(thin_from=NO_LAYER, take_above=NO_LAYER)
+FIRMLY = Effort(6, 4, take_idle=True, take_rings=True, thin_from=2, take_standbys=True, take_above=1)
 MOST_ROUNDS = 4
 """A sender that gives way leaves its listeners to others, whose needs then rise."""
 
 
-def with_headroom(
-    mesh: Mesh, plan: Plan, conditions: Conditions, *, whole_layers: bool = False, exact: bool = False
-) -> Plan:
-    """Completes a first plan. It is `plan` itself if no sender lacks a slot that can be found.
-
-    Standbys are kept only if they cost no rate, and so is the room for `DOUBT` if the losses are `exact`.
-    """
+def with_headroom(mesh: Mesh, plan: Plan, conditions: Conditions, *, whole_layers: bool = False) -> Plan:
+    """Completes a first plan: serves the relays beyond weak links, and hands out the idle slots."""
     if not conditions.losses:
         return plan
+    draft = Draft(mesh, plan, conditions, whole_layers=whole_layers)
+    light_faint(draft)
+    fit(draft)
+    return draft.finish(afresh=True)
 
-    def fitted(effort: Effort, doubt: float) -> Plan:
-        draft = Draft(mesh, plan, conditions, whole_layers=whole_layers, shun="idle dear", doubt=doubt)
-        fit(draft, effort)
-        fit(draft)
-        return draft.finish()
 
-    best, hoped_mbps = fitted(FIRMLY, DOUBT), score(mesh, plan, conditions).floor_mbps
-    for effort, doubt in [(UNTHINNED, DOUBT), *[(FIRMLY, 1), (UNTHINNED, 1)] * exact]:
-        if (mbps := score(mesh, best, conditions).floor_mbps) >= hoped_mbps:
-            break
-        if score(mesh, other := fitted(effort, doubt), conditions).floor_mbps > mbps:
-            best = other
-    return best
+def light_faint(draft: Draft) -> None:
+    """Access points beyond weak links get the base before anybody gets more. Others get free slots."""
+    if draft.faint.any():
+        grant(draft, 1, ((draft.asks > 0) & draft.faint & ~draft.network.hopeless).astype(np.int64), FIRMLY)
+        grant(draft, 1, draft.faint.astype(np.int64), Effort(FIRMLY.failures, FIRMLY.chains))
 
 
 def fit(draft: Draft, effort: Effort = FIRMLY, shortcuts: int = 0) -> None:

@@ -2,8 +2,7 @@
 
 Invariant: each one lowers the plan's `Standing`, so improving ends. `Score.rank` never worsens, except to buy
 standbys for the base layer, and then the lowest rate stays. Standbys in turn give way only to that rate, and
-to a floor that will soon be asked for. A short cut looks needless, so only a higher lowest rate is worth a
-step that makes the plan late.
+to a floor that will soon be asked for.
 """
 
 from collections.abc import Callable
@@ -15,14 +14,11 @@ from lanterncast.model.score import Shortfall
 from lanterncast.planner.graphs import Ints
 from lanterncast.planner.local.draft import Draft
 from lanterncast.planner.local.headroom import FIRMLY, fit
-from lanterncast.planner.local.lag import Lag
 from lanterncast.planner.local.reach import shortfall
 from lanterncast.planner.local.standbys import Standbys
 
 SHORTCUTS = 2
 """Parents that may change with each step, to make the tree shallower."""
-LATE = 1.25
-"""A plan is late if it lags so many times what a search may lead to."""
 
 
 class Standing(NamedTuple):
@@ -45,15 +41,8 @@ class Judge:
         self.standing, self._lacking = self._standing(had), len(draft.lacking())
         self.owed = draft.heard() * draft.live if lossless else np.minimum(had, 1)
         """The layers that each relay must go on hearing."""
-        self._in_use = np.minimum(had, (draft.asking[1:] > 0).sum(axis=0))
+        self._in_use = np.minimum(had, draft.asks * draft.counted)
         self.owed[relays] = np.maximum(self.owed, self._in_use)[relays]
-        self._lag = Lag(draft.links, draft.loss, draft.counted, switching=True)
-        self._asked = np.minimum((draft.asking[1:] > 0).sum(axis=0), draft.usual_floor(had))
-        self._lateness = self.lateness(draft)
-
-    def lateness(self, other: Draft) -> float:
-        """0 unless those who ask for the floor's layers get them too late."""
-        return max(0, float(self._lag.shares(other.level, self._asked).max()) - LATE)
 
     def spares(self, other: Draft) -> bool:
         return bool((other.heard() >= self.owed).all())
@@ -81,10 +70,8 @@ class Judge:
             fit(draft, FIRMLY._replace(thin_from=layer + 1, take_above=max(1, layer - 1)), SHORTCUTS)
             standing = self._standing(draft.heard())
             if self.accepts(draft) and standing <= self.standing and worth(standing):
-                lateness = self.lateness(draft)
-                if lateness <= self._lateness or standing[:2] < self.standing[:2]:
-                    self.standing, self._lateness = standing, lateness
-                    return True
+                self.standing = standing
+                return True
         draft.restore(saved)
         return False
 

@@ -17,26 +17,24 @@ from lanterncast.planner.search.reserve import ring_tolerance
 
 
 class Standbys:
-    """The base layer is guarded over the draft's links, and then also over the usable ones that it shuns."""
+    """The base layer is guarded over every usable link, and the others over those that are paid for."""
 
     def __init__(self, draft: Draft) -> None:
-        self._own = _Guarded(draft, draft.links)
-        every = draft.network.links
-        self._for_base = [self._own, *[_Guarded(draft, every)] * (len(every.to) > len(draft.links.to))]
+        self._base, self._upper = _Guarded(draft, draft.network.links), _Guarded(draft, draft.links)
 
     def gaps(self, layer: int = 1) -> int:
         """Summed over all single failures: the relays that would lose the layer but still have a path."""
-        return sum(each.gaps(layer) for each in self._over(layer))
+        return self._over(layer).gaps(layer)
 
     def failures(self, layer: int) -> Iterator[tuple[Links, frozenset[Link]]]:
         """Each single failure that is not guarded against, worst first: the links, and those that fail."""
-        return ((each.links, down) for each in self._over(layer) for down in each.failures(layer))
+        return ((self._over(layer).links, down) for down in self._over(layer).failures(layer))
 
     def tolerated(self, layer: int) -> int:
-        return self._own.tolerated(layer)
+        return self._upper.tolerated(layer)
 
-    def _over(self, layer: int) -> list["_Guarded"]:
-        return self._for_base if layer == 1 else [self._own]
+    def _over(self, layer: int) -> "_Guarded":
+        return self._base if layer == 1 else self._upper
 
 
 class _Guarded:

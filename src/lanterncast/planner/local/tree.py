@@ -1,4 +1,7 @@
-"""Parents for a set of senders, changing as few as possible."""
+"""Parents for a set of senders, changing as few as possible.
+
+`loss` is by entry of `links.to`, on the way *from* that neighbour.
+"""
 
 import heapq
 
@@ -11,8 +14,15 @@ from lanterncast.system.native import native
 LEAST_SHORTCUT = 4
 """Hops that a new parent must save to be worth a changed row."""
 
-LEAST_LOSS_SAVED = 0.02
-"""A better link is worth a changed row if it halves the loss and saves this much more."""
+
+def levels_for(parent: Ints, needs: Ints) -> Ints:
+    """What each relay must send for everyone below it to get what they need."""
+    above, needed = parent.tolist(), [0] * len(needs)
+    for relay in np.argsort(-needs, kind="stable").tolist():
+        sender, need = above[relay], int(needs[relay])
+        while sender >= 0 and needed[sender] < need:
+            needed[sender], sender = need, above[sender]
+    return np.array(needed, np.int64)
 
 
 @native
@@ -70,17 +80,16 @@ def attach(
 
 
 @native
-def straighten(links: Links, loss: Floats, parent: Ints, level: Ints, top: int, moves: int) -> None:
+def straighten(links: Links, parent: Ints, level: Ints, top: int, moves: int) -> None:
     """Moves up to `moves` senders to a parent much nearer a gateway, undoing the detours of past repairs."""
     for _ in range(moves):
         gets, depth = walk_down(links, parent, level, top)
         mover, to, most = -1, -1, LEAST_SHORTCUT - 1
         for relay in np.flatnonzero(level * depth):
-            bearable = loss_above(links, loss, parent, int(relay)) + LEAST_LOSS_SAVED
             for edge in range(links.start[relay], links.start[relay + 1]):
                 other = links.to[edge]
                 saved = depth[relay] - depth[other] - 1
-                if saved > most and min(gets[other], level[other]) >= gets[relay] and loss[edge] <= bearable:
+                if saved > most and min(gets[other], level[other]) >= gets[relay]:
                     mover, to, most = int(relay), other, saved
         if mover < 0:
             return
@@ -88,19 +97,25 @@ def straighten(links: Links, loss: Floats, parent: Ints, level: Ints, top: int, 
 
 
 @native
-def prefer_good_links(links: Links, loss: Floats, parent: Ints, level: Ints, top: int) -> None:
-    """Moves each relay that can have as many layers over a much better link."""
+def relieve(links: Links, loss: Floats, unpaid: Ints, parent: Ints, level: Ints, top: int) -> None:
+    """Moves each child whose link costs `unpaid` slots to a sender of as many layers that lacks fewer."""
     gets, depth = walk_down(links, parent, level, top)
-    moved = True
-    while moved:
-        moved = False
-        for relay in np.flatnonzero(depth):
-            best = (loss_above(links, loss, parent, int(relay)) - LEAST_LOSS_SAVED) / 2
-            for edge in range(links.start[relay], links.start[relay + 1]):
-                other = links.to[edge]
-                offers = loss[edge] < best and min(gets[other], level[other]) >= gets[relay]
-                if offers and not is_below(parent, other, int(relay)):
-                    parent[relay], best, moved = other, loss[edge], True
+    for relay in np.flatnonzero(depth):
+        first, last = links.start[relay], links.start[relay + 1]
+        best = first + (links.to[first:last] == parent[relay]).argmax()
+        for edge in range(first, last if unpaid[best] else first):
+            other = links.to[edge]
+            cheaper = (unpaid[edge], loss[edge]) < (
+                unpaid[best],
+                loss[best] * (links.to[best] != parent[relay]),
+            )
+            if (
+                cheaper
+                and min(gets[other], level[other]) >= gets[relay]
+                and not is_below(parent, other, int(relay))
+            ):
+                best = edge
+        parent[relay] = links.to[best]
 
 
 @native
@@ -109,11 +124,3 @@ def is_below(parent: Ints, relay: int, above: int) -> bool:
     while relay >= 0 and relay != above:
         relay = parent[relay]
     return relay >= 0
-
-
-@native
-def loss_above(links: Links, loss: Floats, parent: Ints, relay: int) -> float:
-    for edge in range(links.start[relay], links.start[relay + 1]):
-        if links.to[edge] == parent[relay]:
-            return float(loss[edge])
-    return 1.0

@@ -12,6 +12,7 @@ import numpy as np
 from lanterncast.planner.crowds import CrowdPool
 from lanterncast.planner.graphs import Dice, Flags, Ints
 from lanterncast.planner.search.backbone import HEAT, Costs, sweep
+from lanterncast.planner.search.limits import Limits, fixed
 from lanterncast.planner.search.schedule import Schedule
 from lanterncast.planner.slots import fill_slots
 
@@ -37,11 +38,21 @@ USUAL_PACE = Pace()
 
 
 class Annealer:
+    """It keeps to the start's open links, unless it is given `limits` to change."""
+
     def __init__(
-        self, start: Schedule, barred: Flags, dice: Dice, pace: Pace = USUAL_PACE, toll: int = 0
+        self,
+        start: Schedule,
+        barred: Flags,
+        dice: Dice,
+        pace: Pace = USUAL_PACE,
+        toll: int = 0,
+        limits: Limits | None = None,
     ) -> None:
         self.problem, self.barred, self.dice, self.pace = start.problem, barred, dice, pace
         self.level, self.held = start.level.copy(), start.held.copy()
+        self.links = start.problem.routes.every.links if limits else start.problem.links
+        self.limits = limits or fixed(self.links, start.problem.loads)
         self.room = np.count_nonzero(~barred, axis=1)
         self.margin = self.room * pace.first_margin_percent // 100
         self.pool = CrowdPool(self.problem.clash, toll)
@@ -52,7 +63,7 @@ class Annealer:
 
     def twin(self, dice: Dice) -> "Annealer":
         """A copy that goes its own way from here."""
-        shared = (self.problem, self.problem.clash, self.barred)
+        shared = (self.problem, self.problem.clash, self.barred, self.links)
         twin = copy.deepcopy(self, {id(part): part for part in shared})
         twin.dice = dice
         return twin
@@ -62,27 +73,42 @@ class Annealer:
         self.steps += 1
         if self.steps % MARGIN_MEMORY_STEPS == 0:
             self.margin -= self.margin > 0
-        links, clash, gateway = self.problem.links, self.problem.clash, self.problem.gateway
+        links, clash, gateway = self.links, self.problem.clash, self.problem.gateway
         moves = self.pace.moves_per_relay * int(np.count_nonzero(free))
         for phase in self.pace.phases:
-            load = self.problem.load(self.level)
+            load = self.load(self.level)
             crowds = self.pool.refresh(load, self.room - self.margin, free, FIRST_PRICE * rise, self.dice)
-            sweep(links, clash, gateway, costs, crowds, self.level, free, self.dice, phase, moves, rise)
+            sweep(
+                links,
+                self.limits,
+                clash,
+                gateway,
+                costs,
+                crowds,
+                self.level,
+                free,
+                self.dice,
+                phase,
+                moves,
+                rise,
+            )
         self.overfilled = crowds.excess > 0
         self.stuck = self.overfilled & (crowds.price >= self.pace.stuck_price * rise)
         crowds.price[:] -= crowds.price // PRICE_MEMORY_STEPS + FIRST_PRICE * rise * self.stuck
 
-    def restart(self, level: Ints, rise: int) -> None:
-        """Goes on from these levels, with every crowd at its first price."""
-        self.level, self.pool.price[:] = level.copy(), FIRST_PRICE * rise
+    def forget_prices(self, rise: int) -> None:
+        self.pool.price[:] = FIRST_PRICE * rise
+
+    def load(self, level: Ints) -> Ints:
+        return self.limits.loads[np.arange(len(level)), level]
 
     def excess(self) -> Ints:
         """For each crowd, the slots that it is too full by, margins aside."""
-        return self.pool.excess(self.problem.load(self.level), self.room)
+        return self.pool.excess(self.load(self.level), self.room)
 
     def colour(self, level: Ints, held: Flags) -> Flags:
         """Moves `held` toward slots for `level`. Returns the senders that are left lacking."""
-        return fill_slots(self.problem.clash, self.barred, self.problem.load(level), held, self.dice) > 0
+        return fill_slots(self.problem.clash, self.barred, self.load(level), held, self.dice) > 0
 
     def try_slots(self) -> Flags:
         """Colours its own levels, and widens the margin wherever the crowds gave no warning of failure."""

@@ -1,7 +1,7 @@
-"""Anneals who sends how many layers, against the prices of overfilled crowds.
+"""Anneals who sends how many layers, and within which `limits`, against the prices of overfilled crowds.
 
-Invariant: every sender is joined to a gateway through senders of at least its own level. So a relay
-receives as much as its highest neighbour sends, and a move is judged from the neighbourhood alone.
+Invariant: every sender is joined to a gateway by open links, through senders of at least its own level. So a
+relay receives as much as its highest open neighbour sends, and a move is judged from the neighbourhood alone.
 """
 
 from typing import NamedTuple
@@ -10,6 +10,7 @@ import numpy as np
 
 from lanterncast.planner.crowds import Crowds
 from lanterncast.planner.graphs import Dice, Flags, Graph, Ints, roll
+from lanterncast.planner.search.limits import NO_LIMIT, Limits, dearest, pay_for, set_limit, within
 from lanterncast.system.native import native, native_borrowing
 
 HEAT = 1000
@@ -21,6 +22,8 @@ SEARCH_LIMIT = 256
 """A relay keeps its level if this many senders show no way round it."""
 HANDOVER_LIMIT = 12
 """The same when it hands its level on: then the way round is close by, or almost surely missing."""
+LIMIT_MOVES = 4
+"""On a lossy mesh, so many moves change a limit for each eight that change levels."""
 LUCK = np.round(-np.log((np.arange(1024) + 0.5) / 1024) * 256).astype(np.int64)
 """Quantiles of the exponential distribution, in 256ths: how far uphill a move may go."""
 
@@ -30,8 +33,6 @@ class Costs(NamedTuple):
     """Relay by level: the cost of its receiving that many layers."""
     sending: Ints
     """Relay by level: the cost of its sending that many."""
-    loads: Ints
-    """Relay by level: its slots."""
     choices: Ints
     """The levels that a move may propose."""
     repulsion: float = 0.0
@@ -48,6 +49,7 @@ def sender_costs(loads: Ints, usual: int) -> Ints:
 @native
 def sweep(
     links: Graph,
+    limits: Limits,
     clash: Graph,
     gateway: Flags,
     costs: Costs,
@@ -62,7 +64,7 @@ def sweep(
     """Anneals at the phase's heat for so many sweeps. After each, whatever is still wrong grows dearer."""
     heat, sweeps = phase
     for _ in range(sweeps):
-        heard = anneal(links, clash, gateway, costs, crowds, level, free, dice, heat, moves)
+        heard = anneal(links, limits, clash, gateway, costs, crowds, level, free, dice, heat, moves)
         crowds.price[:] += rise * (crowds.excess > 0)
         for relay in range(len(level)):
             if costs.hearing[relay, heard[relay]]:
@@ -73,6 +75,7 @@ def sweep(
 @native
 def anneal(
     links: Graph,
+    limits: Limits,
     clash: Graph,
     gateway: Flags,
     costs: Costs,
@@ -85,20 +88,28 @@ def anneal(
 ) -> Ints:
     """Tries `moves` moves among the `free` relays, and returns what each relay then hears.
 
-    In a move one changes its level, or two close by swap theirs.
+    In a move one changes its level or its limit, or two close by swap their levels.
     """
-    size, top = len(level), costs.loads.shape[1] - 1
+    size, loads, is_lossy = len(level), limits.loads, len(limits.price) > 0
+    top = loads.shape[1] - 1
     best, second = np.zeros(size, np.int64), np.zeros(size, np.int64)
     near = np.zeros(size, np.int64)  # The load of each relay's interferers.
     for relay in range(size):
-        _listen(links, gateway, level, top, relay, best, second)
-        _add_near(clash, near, relay, costs.loads[relay, level[relay]])
+        _listen(links, limits, gateway, level, top, relay, best, second)
+        _add_near(clash, near, relay, loads[relay, level[relay]])
     focus = np.flatnonzero(free)
     near_riser = np.full(size, -1)
     scratch = np.zeros((4, size + 2), np.int64)
     for move in range(moves):
         faller = riser = focus[roll(dice, len(focus))]
-        kind = roll(dice, 8)
+        kind, rises_to, falls_to = (
+            roll(dice, 8 + LIMIT_MOVES * is_lossy),
+            -1,
+            -1,
+        )  # The links that set new limits.
+        for _ in range(4 * (kind >= 3)):
+            if level[faller] == 0:
+                faller = riser = focus[roll(dice, len(focus))]
         if kind < 3:
             low = high = costs.choices[roll(dice, len(costs.choices))]
             if high == level[riser]:
@@ -107,11 +118,7 @@ def anneal(
                 faller = -1
             else:
                 riser = -1
-        else:
-            for _ in range(4):
-                if level[faller] == 0:
-                    faller = focus[roll(dice, len(focus))]
-            riser = faller
+        elif kind < 8:
             for _ in range(1 + (kind == 7)):
                 degree = links.start[riser + 1] - links.start[riser]
                 if degree:
@@ -119,54 +126,100 @@ def anneal(
             low, high = level[riser], level[faller]
             if low >= high or not free[riser]:
                 continue
+        else:
+            low = high = level[riser]
+            edge = _draw_limit(links, limits, riser, high, dice) if high else -1
+            if edge < 0 or limits.price[edge, high] == loads[riser, high]:
+                continue
+            if limits.price[edge, high] > loads[riser, high]:
+                faller, rises_to = -1, edge
+            else:
+                riser, falls_to = -1, edge
         if riser >= 0 and best[riser] < high:
             continue
+        if is_lossy and riser >= 0 and level[riser] == 0:
+            rises_to = _draw_limit(links, limits, riser, high, dice)
 
         change = -(heat * LUCK[roll(dice, len(LUCK))] >> 8)
         rise = fall = 0
         if riser >= 0:
-            rise = costs.loads[riser, high] - costs.loads[riser, level[riser]]
+            limit, fed = limits.loss[rises_to] if rises_to >= 0 else limits.of[riser], top * gateway[riser]
+            rise = (limits.price[rises_to, high] if rises_to >= 0 else loads[riser, high]) - loads[
+                riser, level[riser]
+            ]
             change += costs.sending[riser, high] - costs.sending[riser, level[riser]]
             for edge in range(links.start[riser], links.start[riser + 1]):
                 other = links.to[edge]
-                near_riser[other] = move
-                if best[other] < high:
-                    change += costs.hearing[other, high] - costs.hearing[other, best[other]]
+                if not is_lossy or within(limits, edge, limit, other):
+                    near_riser[other], fed = move, max(fed, level[other])
+                    if best[other] < high:
+                        change += costs.hearing[other, high] - costs.hearing[other, best[other]]
+            if fed < high:
+                continue
+            change += costs.hearing[riser, fed] - costs.hearing[riser, best[riser]]
         if faller >= 0:
-            fall = costs.loads[faller, level[faller]] - costs.loads[faller, low]
+            limit, fed = limits.loss[falls_to] if falls_to >= 0 else NO_LIMIT, top * gateway[faller]
+            fall = loads[faller, level[faller]] - (
+                limits.price[falls_to, low] if falls_to >= 0 else loads[faller, low]
+            )
             change += costs.sending[faller, low] - costs.sending[faller, level[faller]]
             for edge in range(links.start[faller], links.start[faller + 1]):
-                other = links.to[edge]
+                if not limits.is_open[edge]:
+                    continue
+                other, stays = links.to[edge], limits.loss[edge] <= limit
+                fed = max(fed, level[other] * stays)
                 if second[other] < best[other] == level[faller] and near_riser[other] != move:
-                    left = max(second[other], low)
+                    left = max(second[other], low * stays)
                     change += costs.hearing[other, left] - costs.hearing[other, best[other]]
                     if level[other] > left:
                         change = FORBIDDEN
+            change += costs.hearing[faller, fed] - costs.hearing[faller, best[faller]]
         if change > FORBIDDEN // 2:
             continue
 
         change += int((rise * (near[riser] - fall) - fall * near[faller]) * costs.repulsion)
         change += _load(crowds, faller, -fall) + _load(crowds, riser, rise)
         if change <= 0:
-            was = level[faller]
+            was, had = level[faller], limits.of[faller]
             if riser >= 0:
                 level[riser] = high
             if faller >= 0:
                 level[faller] = low
-            limit = SEARCH_LIMIT if riser < 0 else HANDOVER_LIMIT
-            if faller < 0 or _still_joined(links, gateway, level, faller, was, scratch, limit):
+            if rises_to >= 0:
+                pay_for(links, limits, riser, rises_to)
+            if falls_to >= 0:
+                set_limit(links, limits, faller, limits.loss[falls_to])
+            most = SEARCH_LIMIT if riser < 0 else HANDOVER_LIMIT
+            if faller < 0 or _still_joined(links, limits, gateway, level, faller, was, had, scratch, most):
+                if falls_to >= 0:
+                    pay_for(links, limits, faller, falls_to)
+                elif is_lossy and faller >= 0 and low == 0:
+                    set_limit(links, limits, faller, NO_LIMIT)
                 _add_near(clash, near, faller, -fall)
                 _add_near(clash, near, riser, rise)
                 for moved in (faller, riser):
                     if moved >= 0:
-                        _announce(links, gateway, level, top, moved, best, second)
+                        _announce(links, limits, gateway, level, top, moved, best, second)
                 continue
             level[faller] = was
             if riser >= 0:
                 level[riser] = low
+            if rises_to >= 0:
+                set_limit(links, limits, riser, NO_LIMIT)
+            if falls_to >= 0:
+                set_limit(links, limits, faller, had)
         _load(crowds, faller, fall)
         _load(crowds, riser, -rise)
     return best
+
+
+@native_borrowing
+def _draw_limit(links: Graph, limits: Limits, relay: int, level: int, dice: Dice) -> int:
+    """Of the relay's links at the price of one drawn at random, the lossiest; or -1."""
+    degree = links.start[relay + 1] - links.start[relay]
+    if not degree:
+        return -1
+    return dearest(links, limits, relay, level, limits.price[links.start[relay] + roll(dice, degree), level])
 
 
 @native_borrowing
@@ -178,20 +231,21 @@ def _add_near(clash: Graph, near: Ints, relay: int, slots: int) -> None:
 
 @native_borrowing
 def _announce(
-    links: Graph, gateway: Flags, level: Ints, top: int, moved: int, best: Ints, second: Ints
+    links: Graph, limits: Limits, gateway: Flags, level: Ints, top: int, moved: int, best: Ints, second: Ints
 ) -> None:
     for edge in range(links.start[moved], links.start[moved + 1]):
-        _listen(links, gateway, level, top, links.to[edge], best, second)
+        _listen(links, limits, gateway, level, top, links.to[edge], best, second)
+    _listen(links, limits, gateway, level, top, moved, best, second)
 
 
 @native_borrowing
 def _listen(
-    links: Graph, gateway: Flags, level: Ints, top: int, relay: int, best: Ints, second: Ints
+    links: Graph, limits: Limits, gateway: Flags, level: Ints, top: int, relay: int, best: Ints, second: Ints
 ) -> None:
-    """Notes the two highest levels among a relay's neighbours."""
+    """Notes the two highest levels among a relay's open neighbours."""
     high = next_high = top if gateway[relay] else 0
     for edge in range(links.start[relay], links.start[relay + 1]):
-        heard = level[links.to[edge]]
+        heard = level[links.to[edge]] * limits.is_open[edge]
         next_high = max(next_high, min(high, heard))
         high = max(high, heard)
     best[relay], second[relay] = high, next_high
@@ -213,12 +267,20 @@ def _load(crowds: Crowds, relay: int, slots: int) -> int:
 
 @native_borrowing
 def _still_joined(
-    links: Graph, gateway: Flags, level: Ints, faller: int, was: int, scratch: Ints, limit: int
+    links: Graph,
+    limits: Limits,
+    gateway: Flags,
+    level: Ints,
+    faller: int,
+    was: int,
+    had: float,
+    scratch: Ints,
+    most: int,
 ) -> bool:
-    """Whether the invariant holds now that `faller` has come down from level `was`."""
+    """Whether the invariant holds now that `faller` is below the level `was`, or the limit it `had`."""
     layer = was
-    while layer > level[faller]:
-        if not _meet(links, gateway, level, faller, layer, scratch, limit):
+    while layer > level[faller] * (level[faller] < was):
+        if not _meet(links, limits, gateway, level, faller, layer, had, scratch, most):
             return False
         below = 0
         for edge in range(links.start[faller], links.start[faller + 1]):
@@ -230,7 +292,15 @@ def _still_joined(
 
 @native_borrowing
 def _meet(
-    links: Graph, gateway: Flags, level: Ints, faller: int, layer: int, scratch: Ints, limit: int
+    links: Graph,
+    limits: Limits,
+    gateway: Flags,
+    level: Ints,
+    faller: int,
+    layer: int,
+    had: float,
+    scratch: Ints,
+    most: int,
 ) -> bool:
     """Whether the senders of `layer` beside `faller` still meet each other, all gateways counting as one.
 
@@ -240,15 +310,16 @@ def _meet(
     cable = 1  # The search that all gateways belong to. It is under way once it has a frontier.
     merged_into[cable], frontier[cable] = cable, gateway[faller]
     apart, tail = np.int64(gateway[faller]), 0
-    for edge in range(links.start[faller], links.start[faller + 1]):
-        relay = links.to[edge]
-        if level[relay] >= layer:
+    first = np.int64(links.start[faller])
+    for edge in range(first - 1, links.start[faller + 1]):  # From one before, which stands for itself.
+        relay: int = faller if edge < first else np.int64(links.to[edge])  # type: ignore[assignment]
+        if level[relay] >= layer and (edge < first or within(limits, edge, had, relay)):
             queue[tail], search_of[relay] = relay, tail + 2
             merged_into[tail + 2], frontier[tail + 2] = tail + 2, 1
             tail += 1
             apart += 1
     head, sources = 0, tail
-    while apart > 1 and head < min(tail, limit + sources):
+    while apart > 1 and head < min(tail, most + sources):
         relay = queue[head]
         head += 1
         search = search_of[relay]
@@ -260,7 +331,7 @@ def _meet(
             merged_into[search], search = cable, cable
         for edge in range(links.start[relay], links.start[relay + 1]):
             other = links.to[edge]
-            if level[other] < layer:
+            if level[other] < layer or not limits.is_open[edge]:
                 continue
             met = search_of[other]
             if met == 0:

@@ -8,6 +8,8 @@ import heapq
 import numpy as np
 
 from lanterncast.planner.graphs import Dice, Ints
+from lanterncast.planner.local.tree import levels_for
+from lanterncast.planner.search.limits import NO_LIMIT
 from lanterncast.planner.search.problem import Problem
 from lanterncast.planner.search.schedule import SQUEEZES, Schedule
 
@@ -44,19 +46,11 @@ def greedy_backbone(problem: Problem) -> Ints:
     return parent
 
 
-def levels_for(parent: Ints, needs: Ints) -> Ints:
-    """What each relay must send for everyone below it to get what they need."""
-    above, needed = parent.tolist(), [0] * len(needs)
-    for relay in np.argsort(-needs, kind="stable").tolist():
-        sender, need = above[relay], int(needs[relay])
-        while sender >= 0 and needed[sender] < need:
-            needed[sender], sender = need, above[sender]
-    return np.array(needed, np.int64)
-
-
 def schedule_floor(problem: Problem, parent: Ints, dice: Dice) -> tuple[Schedule, int]:
     """The tree with the highest floor that fits, and that floor. At floor 0 its senders have no slots."""
     wanted = levels_for(parent, problem.needs(problem.asking))
+    in_tree = problem.routes.worst(problem.routes.network.in_tree(parent))
+    problem = problem.within(np.where(wanted > 0, in_tree, NO_LIMIT))
     schedule = Schedule(problem, np.minimum(wanted, 1), np.zeros_like(problem.barred))
     for floor in range(problem.top):
         if not schedule.refit(np.minimum(wanted, floor + 1), problem.barred, dice):

@@ -39,7 +39,7 @@ def to_plan(schedule: Schedule, *, ordered: bool = True) -> Plan:
     listeners = np.repeat(np.arange(len(level)), np.diff(problem.links.start))
     feeds = (level[problem.links.to] == received[listeners]) & (received * ~problem.gateway > 0)[listeners]
     for edge in np.flatnonzero(feeds).tolist():
-        feeders[listeners[edge]][int(problem.links.to[edge])] = float(problem.routes.loss[edge])
+        feeders[listeners[edge]][int(problem.links.to[edge])] = float(problem.routes.network.back[edge])
     held = {sender: np.flatnonzero(schedule.held[sender]) for sender in np.flatnonzero(level).tolist()}
     numbering = even_numbering(schedule) if ordered else np.arange(schedule.held.shape[1])
     tree = _earliest_tree(schedule, feeders, held, numbering)

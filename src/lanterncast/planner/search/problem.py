@@ -16,9 +16,8 @@ from lanterncast.model.plan import Conditions, Ladder
 from lanterncast.model.score import Shortfall, rate_table, shortfall
 from lanterncast.planner import demand
 from lanterncast.planner.graphs import NO_FAILURE, Flags, Floats, Graph, Ints, count_hops
-from lanterncast.planner.local.losses import slots_needed
-from lanterncast.planner.local.network import DOUBT
-from lanterncast.planner.local.reach import Links
+from lanterncast.planner.price import slots_needed
+from lanterncast.planner.search.limits import NO_LIMIT, Limits, afford
 from lanterncast.planner.search.routes import Routes
 from lanterncast.planner.turns import Turns
 
@@ -41,8 +40,8 @@ class Problem:
     """Relay by layer, from 1: its reachable access points that ask for the layer."""
     viewers: Ints
     """The same, counting their viewers."""
-    burden: tuple[Floats, Floats]
-    """The loss that each relay must allow for if it sends, and for how many listeners."""
+    burden: Floats
+    """The loss that each relay pays for if it sends."""
 
     @staticmethod
     def of(
@@ -77,14 +76,31 @@ class Problem:
             ladder=ladder or mesh.whole_ladder,
             asking=asking,
             viewers=viewers,
-            burden=routes.burden(),
+            burden=routes.worst(),
         )
 
     def at(self, ladder: Ladder) -> "Problem":
         return self if ladder == self.ladder else replace(self, ladder=ladder)
 
-    def over(self, routes: Routes) -> "Problem":
-        return replace(self, routes=routes, burden=routes.burden())
+    def within(self, limit: Floats) -> "Problem":
+        """With the links that are open under these limits."""
+        routes = self.routes.within(limit)
+        return self if routes is self.routes else replace(self, routes=routes, burden=routes.worst())
+
+    def limits(self, level: Ints) -> Floats:
+        return np.where(level > 0, self.burden, NO_LIMIT)
+
+    def changeable(self, limit: Floats) -> Limits:
+        """These limits, over every usable link, for a search to change."""
+        every, loss = self.routes.every, self.routes.usable.loss
+        price = slots_needed(np.array([0, *self.ladder]), loss[: len(loss) * bool(loss.any()), None])
+        return Limits(limit.copy(), self.loads.copy(), np.ones(len(loss), bool), loss, every.twin, price)
+
+    def affording(self, level: Ints, needs: Ints, limit: Floats) -> "Problem":
+        """Within these limits, raised as far as these senders need."""
+        if len((limits := self.changeable(limit)).price):
+            afford(self.routes.every.links, self.gateway, limits, level, needs)
+        return self.within(limits.of)
 
     @property
     def links(self) -> Graph:
@@ -102,17 +118,10 @@ class Problem:
     @cached_property
     def loads(self) -> Ints:
         """Relay by level: the slots that it needs, with those for making good its links' losses."""
-        loss, listeners = (part[:, None] for part in self.burden)
-        return np.cumsum(slots_needed(np.array([0, *self.ladder]), loss * DOUBT, listeners), axis=1)
+        return slots_needed(np.array([0, *self.ladder]), self.burden[:, None])
 
     def load(self, level: Ints) -> Ints:
         return self.loads[np.arange(len(level)), level]
-
-    @cached_property
-    def reach(self) -> Links:
-        """`links` and the gateways, as `local` takes them."""
-        start, to = self.links
-        return Links(start.astype(np.int64), to.astype(np.int64), np.flatnonzero(self.gateway))
 
     @property
     def top(self) -> int:

@@ -46,8 +46,8 @@ def add_standbys(
 def add_base_standbys(schedule: Schedule, dice: Dice) -> None:
     """Over the search's links, and then over the usable ones that it goes round: those beat darkness."""
     add_standbys(schedule, 1, dice)
-    problem, every = schedule.problem, schedule.problem.routes.with_every_usable()
-    if (every.used != problem.routes.used).any():
+    problem, every = schedule.problem, schedule.problem.routes.every
+    if every is not problem.routes:
         wide = Schedule(replace(problem, routes=every), schedule.level, schedule.held)
         add_standbys(wide, 1, dice)
         schedule.level = np.minimum(wide.level, problem.received(wide.level))

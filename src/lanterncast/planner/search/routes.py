@@ -1,10 +1,6 @@
-"""The links that a search may route over, and what their losses ask of the senders.
+"""The links that a search may route over: the usable ones that are within the senders' `limits`."""
 
-The search treats all its links alike. So it goes round lossy links by not being given them: a relay keeps one
-only if no better way leads to it.
-"""
-
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import cached_property
 
 import numpy as np
@@ -12,61 +8,51 @@ from scipy import sparse
 
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions
-from lanterncast.planner.graphs import Flags, Floats, Graph
+from lanterncast.planner.graphs import Flags, Floats, Graph, Ints
 from lanterncast.planner.local.network import Network, network_of
-
-DEPENDENT_SHARE = 1 / 3
-"""Of a sender's neighbours, about so many hear no other sender."""
 
 
 @dataclass(frozen=True)
 class Routes:
-    network: Network
-    used: Flags
-    """For each entry of `network.links.to`."""
+    usable: Network
+    is_open: Flags
+    """For each entry of `usable.links.to`."""
 
     @staticmethod
     def of(mesh: Mesh, conditions: Conditions) -> "Routes":
-        """Every usable link."""
         network = network_of(mesh, conditions, np.full(len(mesh.relays), -1))
-        return Routes(network, ~_touching(network, network.faint))
+        usable = network.over(~network.faint[network.near] & ~network.faint[network.links.to])
+        return Routes(usable, np.ones(len(usable.loss), bool))
 
-    def avoiding(self, loss: float, *, one_way_in: bool = False) -> "Routes":
-        """Without the links that are `Network.dear`."""
-        dear = self.network.dear(loss, one_way_in=one_way_in)
-        return replace(self, used=self.used & ~dear) if dear.any() else self
+    def within(self, limit: Floats) -> "Routes":
+        return Routes(self.usable, self.usable.within(limit)) if self.usable.loss.any() else self
 
-    def with_every_usable(self) -> "Routes":
-        return replace(self, used=~_touching(self.network, self.network.faint))
+    @cached_property
+    def every(self) -> "Routes":
+        return self if self.is_open.all() else Routes(self.usable, np.ones_like(self.is_open))
 
-    def with_last_resorts(self) -> "Routes":
-        """With the ways to the relays that no usable link reaches."""
-        network = self.network
-        ways = _touching(network, network.faint) & ~network.poor()
-        return replace(self, used=self.used | ways)
+    @cached_property
+    def network(self) -> Network:
+        """With only the open links."""
+        return self.usable.over(self.is_open)
 
     @cached_property
     def links(self) -> Graph:
-        start = np.concatenate([[0], np.cumsum(self.used)])[self.network.links.start]
-        return Graph(start.astype(np.uint32), self.network.links.to[self.used].astype(np.uint32))
-
-    @cached_property
-    def loss(self) -> Floats:
-        """For each entry of `links.to`."""
-        return self.network.loss[self.used]
+        start, to, _ = self.network.links
+        return Graph(start.astype(np.uint32), to.astype(np.uint32))
 
     @cached_property
     def adjacency(self) -> sparse.csr_array:
-        start, to = (part.astype(np.int64) for part in self.links)
+        start, to, _ = self.network.links
         return sparse.csr_array((np.ones(len(to), bool), to, start), shape=(len(start) - 1,) * 2)
 
-    def burden(self) -> tuple[Floats, Floats]:
-        """For each relay, the loss of its worst link, and for how many such listeners it must allow."""
-        near, size = self.network.near[self.used], len(self.network.live)
-        worst = np.zeros(size)
-        np.maximum.at(worst, near, self.loss)
-        return worst, np.bincount(near, self.loss, size) * DEPENDENT_SHARE / np.maximum(worst, 1e-9)
+    @cached_property
+    def twin(self) -> Ints:
+        """For each entry of `links.to`, the one for the way back."""
+        return np.argsort(self.links.to, kind="stable")
 
-
-def _touching(network: Network, relays: Flags) -> Flags:
-    return np.asarray(relays[network.near] | relays[network.links.to])
+    def worst(self, chosen: Flags | None = None) -> Floats:
+        """For each relay, the worst loss among its open links, or the `chosen` ones."""
+        network, worst = self.network, np.zeros(len(self.network.live))
+        np.maximum.at(worst, network.near, network.loss if chosen is None else network.loss * chosen)
+        return worst

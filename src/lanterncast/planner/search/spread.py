@@ -57,7 +57,7 @@ class Spread:
             value = FIRST_VALUE + (LAST_VALUE - FIRST_VALUE) * into
             missing = np.outer(self.gain * value, levels < layer).astype(np.int64)
             hearing = np.where(levels < self.needs[:, None], FORBIDDEN, missing)
-            annealer.step(Costs(hearing, sending, problem.loads, choices), 1 + int(value / (7 * added)), free)
+            annealer.step(Costs(hearing, sending, choices), 1 + int(value / (7 * added)), free)
             if annealer.stuck.any():
                 self._unstick()
             self._harvest()

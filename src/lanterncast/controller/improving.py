@@ -27,18 +27,6 @@ each time that every style has been tried in vain."""
 STEADY_S = 60.0
 """The span in which unasked changes of layer are counted."""
 PLANS_REMEMBERED = 8
-BUSY_LOSS = 0.02
-LARGE_ROWS, DRAIN_S = 60, 2.0
-"""A sender with one slot floods every table too. Under such loss it takes so long to catch up."""
-
-
-def is_crowding(mesh: Mesh, job: PlanJob) -> bool:
-    """Whether it is an improvement, while most links lose so much that their repairs fill the idle slots.
-
-    Whatever else it sends then makes pictures late. So its layers wait for the regular keyframe.
-    """
-    lossy = sum(loss >= BUSY_LOSS for _, loss in job.conditions.losses)
-    return job.kind in IMPROVEMENTS and 2 * lossy > len(mesh.links)
 
 
 class _Failure:
@@ -82,7 +70,7 @@ class Improving:
         self._lowest_mbps = self._highest_mbps = 0.0
         """Now, and the highest so far. A search that gets back there stops."""
         self._searched_at = self._misses = 0
-        self._improved_at = self._idle_frames = self._drained_at = 0
+        self._improved_at = self._idle_frames = 0
         self._renew_at = self._frames(STEADY_S)
         self._spared_until: dict[int, int] = {}
 
@@ -123,8 +111,6 @@ class Improving:
         self._notice_rate(done.floor_mbps)
         if done.job.kind in IMPROVEMENTS:
             self._spared_until |= dict.fromkeys(done.losers, frame + self._frames(STEADY_S))
-        if done.rows > LARGE_ROWS and is_crowding(self._mesh, done.job):
-            self._drained_at = frame + self._frames(DRAIN_S)
         if done.job.kind == "renew":  # It may have stopped at a small step.
             self._renew_at = frame
         if self._found and self._found.floor_mbps <= done.floor_mbps:
@@ -193,7 +179,7 @@ class Improving:
             if lost and self._failure.is_single(frame):  # Its search is to stay near the running plan.
                 self._found = None
             self._returned |= not conditions.down_links >= self._down_links
-            self._down_links, self._misses, self._drained_at = conditions.down_links, 0, 0
+            self._down_links, self._misses = conditions.down_links, 0
             broken = self._down_links - {pair for pair, loss in conditions.losses if loss > USABLE_LOSS}
             if broken != self._broken:  # Links that are near the usable loss come and go with no failure.
                 self._broken, self._spared_until = broken, {}
@@ -211,7 +197,7 @@ class Improving:
 
     def _due(self, frame: int, busy: Set[JobKind], mending: bool) -> JobKind | None:
         """Searches and improvements take turns, since the epoch of one would overtake the other."""
-        if not busy.isdisjoint(("search", "improve")) or frame < self._drained_at:
+        if not busy.isdisjoint(("search", "improve")):
             return None
         wanted = self._lowest_mbps < self._mesh.layers[-1].mbps
         wait_s = min(SHORTEST_WAIT_S * (self._misses // len(STYLES)), LONGEST_WAIT_S)

@@ -10,4 +10,4 @@ def patient_inlets(monkeypatch):
     """A test's own server or sender must not be taken for gone because the machine is busy (Z12)."""
     monkeypatch.setattr(inlets, "READ_TIMEOUT_S", PATIENT_S)
     monkeypatch.setattr(inlets, "_TIMEOUTS_S", (PATIENT_S, PATIENT_S))
-    monkeypatch.setattr(inlets, "_TIMEOUT_US", str(PATIENT_S * 1_000_000))
+    monkeypatch.setattr(inlets, "UDP_SILENCE_S", PATIENT_S)

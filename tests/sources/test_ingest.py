@@ -1,6 +1,7 @@
 """Real ffmpeg senders, with the key and without it, at doors on loopback."""
 
 import io
+import re
 import shutil
 import signal
 import socket
@@ -15,8 +16,9 @@ from hypothesis import strategies as st
 
 from lanterncast.model.errors import UserError
 from lanterncast.record.shows import Shows
-from lanterncast.sources.ingest import chunks, door, rtmp, srt
-from lanterncast.sources.inlets import check_form, for_second_head_end, name_of, public_name
+from lanterncast.sources import damage, inlets
+from lanterncast.sources.ingest import amf, chunks, door, rtmp, srt
+from lanterncast.sources.inlets import check_form, endpoint, for_second_head_end, name_of, public_name
 from lanterncast.sources.sources import check_source, open_source
 from tests.cluster.rig import PATIENCE_S, eventually
 from tests.encoding.clips import free_port
@@ -87,6 +89,7 @@ def test_only_the_key_gets_in_and_only_a_hung_sender_is_displaced(form, send, ca
         send(url, "white")
         shows(source, WHITE)
     assert "another sender is live" in caplog.text and "sesame" not in caplog.text
+    assert re.search(r"sender at 127.0.0.1: the (stream key|passphrase) is wrong", caplog.text)  # E91
 
 
 @needs_ffmpeg
@@ -128,6 +131,9 @@ def test_srt_is_fetched_from_a_sender_that_listens(send):
         (f"listen:tcp://0.0.0.0:9000/live/{KEY}", "anyone could send"),
         ("listen:srt://127.0.0.1:9000?passphrase=sesame", "10 to 79"),
         (f"srt://127.0.0.1:9000?passphrase={KEY}&mode=listener", "listen: in place of mode"),
+        (f"listen:srt://127.0.0.1:9000?passphrase={KEY}&latency=2000", "in microseconds"),
+        (f"listen:srt://127.0.0.1:9000?passphrase={KEY}&latency=2s", "in microseconds"),
+        ("listen:srt://127.0.0.1:9000?sesame=1", "takes passphrase, streamid and latency"),
         (f"listen:rtmp://127.0.0.1/live/{KEY}", "expected listen:SCHEME"),
     ],
 )
@@ -173,10 +179,13 @@ def test_chunks_of_two_messages_interleave_and_headers_repeat_the_last_step():
         chunks.Unchunker(reader(data), 199).message()
 
 
-@given(st.lists(st.sampled_from([0, 1, 2, 3, 8, 10, 20, 0x43, 0x83, 0xC3, 255]), max_size=300).map(bytes))
+@given(
+    st.lists(
+        st.sampled_from([0, 1, 2, 3, 6, 8, 10, 11, 16, 17, 20, 22, 0x43, 0x83, 0xC3, 255]), max_size=300
+    ).map(bytes)
+)
 def test_garbage_is_only_ever_called_not_rtmp(data):
-    with suppress(chunks.NotRtmp):
-        chunks.decode_values(data)
+    assert len(amf.command(chunks.Message(chunks.Kind.COMMAND, data))) <= len(data)
     unchunker = chunks.Unchunker(reader(data), rtmp.STRANGER_BYTES)
     with pytest.raises(chunks.NotRtmp):
         while True:
@@ -187,3 +196,61 @@ def test_garbage_is_only_ever_called_not_rtmp(data):
 def test_e19_a_lone_srt_source_that_cannot_be_fetched_is_refused():
     with pytest.raises(UserError, match=r"^srt://127.0.0.1:\d+: cannot be read as video"):
         check_source(f"srt://127.0.0.1:{free_port()}")
+
+
+@needs_srt
+@pytest.mark.parametrize(
+    ("options", "latency_s"),
+    [("", 1), ("&latency=300000&pkt_size=1316&transtype=live&pbkeylen=32", 0.3), ("&rcvlatency=2000000", 2)],
+)
+def test_e91_srt_waits_for_lost_packets_as_long_as_its_address_says(options, latency_s, send):
+    url = f"srt://127.0.0.1:{free_port()}?passphrase={KEY}"
+    place = endpoint(f"listen:{url}{options}")
+    with closing(srt.SrtDoor(place.host, place.port, place.srt)) as inlet:
+        send(url, "white")
+        with inlet.next_sender() as sender:
+            assert sender.lag_s == latency_s
+
+
+@needs_srt
+@pytest.mark.parametrize(
+    ("ours", "theirs", "cause"),
+    [(KEY, "", "it has no passphrase"), ("", KEY, "this source has none"), (KEY, WRONG, "is wrong")],
+)
+def test_e91_a_sender_that_does_not_mind_the_passphrase_is_refused_and_logged(
+    ours, theirs, cause, send, caplog
+):
+    url = f"srt://127.0.0.1:{free_port()}?passphrase="
+    with listening(url + ours) as source:
+        assert send(f"{url}{theirs}&enforced_encryption=0", "white").wait(PATIENCE_S) != 0
+        eventually(lambda: cause in caplog.text, "the refusal")
+        assert source._inlet._door._sender is None
+
+
+def test_damage_recurs_only_when_it_is_more_than_one_break_and_recent():
+    line = damage.Damage()
+    for now_s in (100, 100.4, 100.9):
+        line.note(now_s)
+    assert not line.is_recurring(101)
+    line.note(104)
+    assert line.is_recurring(113.9) and not line.is_recurring(114.1)
+    line.note(200)
+    assert not line.is_recurring(200)
+
+
+@needs_ffmpeg
+@pytest.mark.parametrize("lost_every", [None, 20])
+def test_e91_a_feed_is_lossy_only_if_its_line_loses_packets(lost_every, monkeypatch, caplog):
+    monkeypatch.setattr(damage, "ONE_BREAK_S", 0)
+    command = "ffmpeg -v error -f lavfi -i testsrc2=160x90:30 -f lavfi -i sine -t 3 -b:v 400k -f mpegts -"
+    monkeypatch.setattr(inlets, "UDP_SILENCE_S", 1)
+    clip, port, datagram_bytes = subprocess.check_output(command.split()), free_port(), 7 * 188
+    with listening(f"udp://127.0.0.1:{port}") as source, socket.socket(type=socket.SOCK_DGRAM) as line:
+        monkeypatch.setattr(damage, "WINDOW_S", PATIENCE_S)
+        for number, at in enumerate(range(0, len(clip), datagram_bytes), start=1):
+            if not lost_every or number % lost_every:
+                line.sendto(clip[at : at + datagram_bytes], ("127.0.0.1", port))
+                time.sleep(0.001)
+        until(source, lambda *_: source.is_lossy or "it ended" in caplog.text)
+        source.moment(source.ticks + 1)
+        assert source.is_lossy == bool(lost_every) == ("is losing picture and sound" in caplog.text)

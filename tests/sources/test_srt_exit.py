@@ -6,6 +6,7 @@ from tests.sources.test_ingest import needs_srt
 SCRIPT = """
 import atexit, time, psutil
 from lanterncast.sources.ingest.srt import SrtDoor
+from lanterncast.sources.ingest.srt_settings import Settings
 
 def wait_for_its_threads():
     # A thread that has been joined is listed for a moment more.
@@ -15,7 +16,7 @@ def wait_for_its_threads():
 
 before = psutil.Process().num_threads()
 atexit.register(wait_for_its_threads)
-SrtDoor("127.0.0.1", 0, "").close()
+SrtDoor("127.0.0.1", 0, Settings()).close()
 assert psutil.Process().num_threads() > before
 """
 

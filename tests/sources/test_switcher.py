@@ -26,7 +26,7 @@ PATTERN = Pattern(SIZE)
 
 class Feed:
     has_sound = is_live = is_up = moves = True
-    sound = None
+    sound, is_lossy = None, False
 
     def __init__(self):
         self._tick = 0
@@ -62,6 +62,12 @@ def test_each_source_stands_in_for_those_before_it_until_they_are_steady(feeds, 
     assert play(switcher, 3) == [2] * 3
     feeds[0].is_up = True
     assert play(switcher, STEADY_TICKS + 1) == [2] * (STEADY_TICKS - 1) + [0, 0]
+
+
+def test_e91_a_lossy_source_is_called_so_and_keeps_the_air(feeds, switcher):
+    feeds[0].is_lossy = True
+    assert play(switcher, 3) == [0] * 3
+    assert switcher.lineup.standings == ("lossy", "up", "up") and switcher.lineup.rank == 0
 
 
 def test_a_source_that_keeps_dropping_stays_off_the_air_unless_nothing_else_works(feeds, switcher):

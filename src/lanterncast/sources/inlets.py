@@ -9,7 +9,7 @@ import warnings
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
-from urllib.parse import parse_qs, urlsplit
+from urllib.parse import urlsplit
 
 import av
 from av.container import InputContainer
@@ -20,6 +20,8 @@ from lanterncast.sources.fetching import Fetcher
 from lanterncast.sources.ingest import srt
 from lanterncast.sources.ingest.door import Door, Sender
 from lanterncast.sources.ingest.rtmp import RtmpDoor
+from lanterncast.sources.ingest.srt_settings import Settings, read_settings
+from lanterncast.sources.ingest.tcp import BareDoor
 from lanterncast.sources.ingest.udp import UdpDoor
 
 LISTEN = "listen:"
@@ -27,6 +29,8 @@ LISTEN_SCHEMES = ("rtmp", "srt", "tcp", "udp")
 MIN_KEY_CHARACTERS = 10
 OPEN_TIMEOUT_S = 10
 READ_TIMEOUT_S = 3
+UDP_SILENCE_S = 12
+"""After so long a sender of datagrams has gone. ffmpeg sends nothing between two slides, for up to 10 s."""
 SECOND_HEAD_END_PORTS = 100
 """A second head-end on the first one's machine listens so many ports higher."""
 
@@ -36,7 +40,6 @@ _FOLLOW_TRACKS = {"merge_pmt_versions": "1"}
 """For MPEG-TS whose tracks move to other ids."""
 _QUICK_START = _FOLLOW_TRACKS | {"analyzeduration": "1000000", "fpsprobesize": "0"}
 _TIMEOUTS_S = OPEN_TIMEOUT_S, READ_TIMEOUT_S
-_TIMEOUT_US = str(READ_TIMEOUT_S * 1_000_000)
 _NON_BLOCKING = {"fflags": "+4"}
 """AVFMT_FLAG_NONBLOCK, which has no name there. No timeout can end a blocking read of a camera."""
 
@@ -51,7 +54,7 @@ class Endpoint(NamedTuple):
     port: int
     key: str
     """RTMP's stream key, or SRT's passphrase."""
-    stream_id: str
+    srt: Settings = Settings()
 
     @property
     def kind(self) -> socket.SocketKind:
@@ -70,14 +73,15 @@ class Inlet:
     @contextlib.contextmanager
     def connection(self) -> Iterator[InputContainer]:
         with contextlib.ExitStack() as stack:
-            if self._video.startswith((f"{LISTEN}rtmp:", f"{LISTEN}srt:", f"{LISTEN}udp:")):
+            if self._video.startswith(LISTEN):
                 self._door = self._door or _door(endpoint(self._video))
                 container = _read(stack.enter_context(self._door.next_sender()))
             elif self._video.startswith("srt:"):
-                self._called = srt.call(*endpoint(self._video)[1:])
+                place = endpoint(self._video)
+                self._called = srt.call(place.host, place.port, place.srt)
                 stack.callback(self._called.hang_up)
                 container = _read(self._called)
-            elif "://" in self._video and not self._video.startswith(LISTEN):
+            elif "://" in self._video:
                 stack.callback(self._fetcher.close)
                 container = self._fetcher.open()
             else:
@@ -151,19 +155,12 @@ def endpoint(video: str) -> Endpoint:
         )
     if url.scheme != "srt":
         key = "/".join(video.split("/")[4:]) if url.scheme == "rtmp" else ""
-        return Endpoint(url.scheme, host, port, key, "")
-    query = {name: values[0] for name, values in parse_qs(url.query).items()}
-    passphrase, stream_id = query.pop("passphrase", ""), query.pop("streamid", "")
-    if query.get("mode") == ("listener" if video.startswith(LISTEN) else "caller"):
-        del query["mode"]
-    least, most = srt.PASSPHRASE_BYTES
-    if query:
-        raise UserError(
-            f"{name_of(video)}: takes only passphrase and streamid, and {LISTEN} in place of mode"
-        )
-    if passphrase and not least <= len(passphrase.encode()) <= most:
-        raise UserError(f"{name_of(video)}: an SRT passphrase has {least} to {most} characters")
-    return Endpoint("srt", host, port, passphrase, stream_id)
+        return Endpoint(url.scheme, host, port, key)
+    try:
+        settings = read_settings(url.query, listens=video.startswith(LISTEN))
+    except ValueError as error:
+        raise UserError(f"{name_of(video)}: {error}") from None
+    return Endpoint("srt", host, port, settings.passphrase, settings)
 
 
 def check_form(video: str) -> None:
@@ -217,9 +214,11 @@ def _bound(place: Endpoint) -> socket.socket:
 
 def _door(place: Endpoint) -> Door:
     if place.scheme == "srt":
-        return srt.SrtDoor(place.host, place.port, place.key)
+        return srt.SrtDoor(place.host, place.port, place.srt)
     if place.scheme == "udp":
-        return UdpDoor(_bound(place), READ_TIMEOUT_S)
+        return UdpDoor(_bound(place), UDP_SILENCE_S)
+    if place.scheme == "tcp":
+        return BareDoor(_bound(place))
     return RtmpDoor(_bound(place), place.key or None)
 
 
@@ -228,9 +227,6 @@ def _read(sender: Sender) -> InputContainer:
 
 
 def _open_with_ffmpeg(video: str) -> InputContainer:
-    if video.startswith(LISTEN):
-        options = _QUICK_START | {"rw_timeout": _TIMEOUT_US, "listen": "1"}
-        return av.open(video.removeprefix(LISTEN), container_options=options, timeout=(None, READ_TIMEOUT_S))
     if _is_camera(video):
         return av.open(video, format="v4l2", container_options=_NON_BLOCKING, timeout=_TIMEOUTS_S)
     if Path(video).exists() and not Path(video).is_file():

@@ -16,6 +16,7 @@ from av.stream import Disposition
 from lanterncast.model.errors import UserError
 from lanterncast.record.shows import MAX_SOURCES, SOURCE_DOWN_S, Shows
 from lanterncast.sources import inlets
+from lanterncast.sources.damage import Damage
 from lanterncast.sources.film import FileSource
 from lanterncast.sources.inlets import LISTEN, Inlet, cause_of, is_live, name_of
 from lanterncast.sources.media import Moment
@@ -41,6 +42,8 @@ class Source(Protocol):
     """It goes on whether or not it is read."""
     is_up: bool
     """As of its last moment."""
+    is_lossy: bool = False
+    """It keeps arriving with holes."""
 
     def moment(self, tick: int) -> Moment: ...
 
@@ -143,7 +146,7 @@ class _LiveSource(Source):
         self._closed = False
         self._last: Moment | None = None
         self._last_tick = 0
-        self._reported = ""
+        self._reported, self._damage = "", Damage()
         threading.Thread(target=self._keep_reading, name="source", daemon=True).start()
 
     def moment(self, tick: int) -> Moment:
@@ -153,7 +156,11 @@ class _LiveSource(Source):
             came = self._timelines[0].take() if self._timelines else None
             self._silent_ticks += 1
             self.is_up = isinstance(came, Moment) or (self.is_up and self._silent_ticks <= DOWN_AFTER_TICKS)
+            was_lossy, self.is_lossy = self.is_lossy, self._damage.is_recurring(time.monotonic())
             self._changed.notify()
+        if self.is_lossy and not was_lossy:
+            advice = "; raise its latency, or lower the sender's rate" * ("srt:" in name_of(self._video))
+            log.warning("%s is losing picture and sound on its way here%s", name_of(self._video), advice)
         if isinstance(came, Moment):
             self._last, self._last_tick = came, tick
             return came
@@ -187,6 +194,7 @@ class _LiveSource(Source):
         steps = tracks.read(self._changed)
         try:
             for _ in steps:
+                was_damaged, tracks.damaged = started and tracks.damaged, 0
                 if tracks.has_had_picture and not started:
                     log.info("video from %s has started", name_of(self._video))
                     self._reported, started = "", True
@@ -194,6 +202,8 @@ class _LiveSource(Source):
                     self._report("it sends only sound")
                 with self._changed:
                     self._silent_ticks *= not started
+                    if was_damaged and manner.is_live:  # HLS marks the seams between its segments so.
+                        self._damage.note(time.monotonic())
                     self._changed.wait_for(lambda: self._closed or not tracks.is_full)
                     if self._closed:
                         return

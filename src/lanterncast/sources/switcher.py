@@ -39,7 +39,7 @@ class _Input:
             self.standing, self.doubt_ticks = "frozen", STEADY_TICKS
         else:
             self.doubt_ticks = max(self.doubt_ticks - 1, 0)
-            self.standing = "back" if self.doubt_ticks else "up"
+            self.standing = "back" if self.doubt_ticks else "lossy" if self.source.is_lossy else "up"
         return moment
 
     def rest(self, tick: int) -> None:
@@ -96,6 +96,6 @@ class Switcher:
 
     def _rank(self, at: int) -> int:
         standing = self._inputs[at].standing
-        if standing == "back" and at == self.lineup.on_air:
+        if standing == "lossy" or (standing == "back" and at == self.lineup.on_air):
             return 0
         return ("up", "back", "frozen", "down").index(standing)

@@ -1,18 +1,17 @@
-"""RTMP's messages, cut into chunks, and the AMF0 values in its commands. There is no socket here."""
+"""RTMP's messages, cut into chunks or gathered into aggregates. There is no socket here."""
 
-import io
 import struct
-from collections.abc import Callable
+from collections import deque
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from enum import IntEnum
 from typing import NamedTuple
 
 FIRST_CHUNK_BYTES = 128
 MAX_CHUNK_STREAMS = 64
-MAX_DEPTH = 8
 
 _EXTENDED = 0xFFFFFF
-_NUMBER, _BOOLEAN, _STRING, _OBJECT, _NULL, _UNDEFINED, _MAP, _END, _LIST = 0, 1, 2, 3, 5, 6, 8, 9, 10
+_TAG_HEAD, _TAG_TAIL_BYTES = struct.Struct(">II3x"), 4
 
 Read = Callable[[int], bytes]
 """Gives exactly so many bytes, or raises."""
@@ -26,11 +25,14 @@ class Kind(IntEnum):
     CHUNK_SIZE = 1
     ABORT = 2
     ACKNOWLEDGEMENT = 3
+    CONTROL = 4
     WINDOW = 5
     BANDWIDTH = 6
     SOUND = 8
     VIDEO = 9
+    AMF3_COMMAND = 17
     COMMAND = 20
+    AGGREGATE = 22
 
 
 class Message(NamedTuple):
@@ -57,11 +59,13 @@ class Unchunker:
     def __init__(self, read: Read, max_bytes: int) -> None:
         self.max_bytes = max_bytes
         """Of all unfinished messages together."""
-        self._read, self._chunk_bytes = read, FIRST_CHUNK_BYTES
+        self._source, self._chunk_bytes = read, FIRST_CHUNK_BYTES
         self._streams: dict[int, _ChunkStream] = {}
+        self._ahead = b""
+        self._whole: deque[Message] = deque()
 
     def message(self) -> Message:
-        while True:
+        while not self._whole:
             state = self._header()
             state.body += self._read(min(self._chunk_bytes, state.length - len(state.body)))
             if len(state.body) < state.length:
@@ -72,31 +76,63 @@ class Unchunker:
                 self._chunk_bytes = max(1, int.from_bytes(message.body[:4]))
             elif message.kind == Kind.ABORT:
                 self._streams.get(int.from_bytes(message.body[:4]), _ChunkStream()).body.clear()
+            elif message.kind == Kind.AGGREGATE:
+                self._whole.extend(_parts(message))
             else:
                 return message
+        return self._whole.popleft()
+
+    def _read(self, count: int) -> bytes:
+        data, self._ahead = self._ahead[:count], self._ahead[count:]
+        return data + self._source(count - len(data))
 
     def _header(self) -> _ChunkStream:
         left_out, number = divmod(self._read(1)[0], 64)
         if number < 2:
             number = 64 + int.from_bytes(self._read(number + 1), "little")
         state = self._streams.setdefault(number, _ChunkStream())
-        if len(self._streams) > MAX_CHUNK_STREAMS or (state.body and left_out < 3):
-            raise NotRtmp("its chunks are out of order")
+        if len(self._streams) > MAX_CHUNK_STREAMS:
+            raise NotRtmp("it has too many chunk streams")
         if left_out < 3:
             state.step_ms = int.from_bytes(self._read(3))
             state.extended = state.step_ms == _EXTENDED
         if left_out < 2:
-            state.length, state.kind = divmod(int.from_bytes(self._read(4)), 256)
+            shape = divmod(int.from_bytes(self._read(4)), 256)
+            if state.body and shape != (state.length, state.kind):
+                raise NotRtmp("its chunks are out of order")
+            state.length, state.kind = shape
         if left_out < 1:
-            state.time_ms, state.stream = 0, int.from_bytes(self._read(4), "little")
-        if state.extended:
-            step_ms = int.from_bytes(self._read(4))
-            state.step_ms = step_ms if left_out < 3 else state.step_ms
+            state.stream = int.from_bytes(self._read(4), "little")
+            state.time_ms *= bool(state.body)
+        if state.extended and left_out < 3:
+            state.step_ms = int.from_bytes(self._read(4))
+        elif state.extended:
+            self._pass_repeated_stamp(state)
         if not state.body:
             state.time_ms = (state.time_ms + state.step_ms) % (1 << 32)
             if state.length + sum(s.length for s in self._streams.values() if s.body) > self.max_bytes:
                 raise NotRtmp("a message is too long")
         return state
+
+    def _pass_repeated_stamp(self, state: _ChunkStream) -> None:
+        """Past 4 h 39 min a timestamp is long. Some senders repeat it in each chunk, and some do not."""
+        stamp = self._read(4)
+        if int.from_bytes(stamp) not in (state.step_ms, state.time_ms, state.time_ms + state.step_ms):
+            self._ahead = stamp + self._ahead
+
+
+def _parts(aggregate: Message) -> Iterator[Message]:
+    """They are FLV tags. The first has the aggregate's time, whatever its own stamp says."""
+    body, at, shift_ms = aggregate.body, 0, None
+    while at + _TAG_HEAD.size <= len(body):
+        shape, stamp = _TAG_HEAD.unpack_from(body, at)
+        (kind, length), (low, high) = divmod(shape, 1 << 24), divmod(stamp, 256)
+        start, time_ms = at + _TAG_HEAD.size, high << 24 | low
+        if start + length > len(body):
+            raise NotRtmp("an aggregate message is cut short")
+        shift_ms = aggregate.time_ms - time_ms if shift_ms is None else shift_ms
+        yield Message(kind, body[start : start + length], (time_ms + shift_ms) % (1 << 32), aggregate.stream)
+        at = start + length + _TAG_TAIL_BYTES
 
 
 def one_chunk(kind: Kind, body: bytes, stream: int = 0) -> bytes:
@@ -107,58 +143,5 @@ def one_chunk(kind: Kind, body: bytes, stream: int = 0) -> bytes:
 
 def flv_tag(message: Message) -> bytes:
     high, low = divmod(message.time_ms, 1 << 24)
-    head = struct.pack(">II3x", message.kind << 24 | len(message.body), low << 8 | high)
+    head = _TAG_HEAD.pack(message.kind << 24 | len(message.body), low << 8 | high)
     return head + message.body + (len(head) + len(message.body)).to_bytes(4)
-
-
-def encode_values(*values: float | str | dict[str, str] | None) -> bytes:
-    return b"".join(map(_encoded, values))
-
-
-def decode_values(body: bytes) -> list[object]:
-    file = io.BytesIO(body)
-
-    def read(count: int) -> bytes:
-        if len(data := file.read(count)) < count:
-            raise NotRtmp("a command is cut short")
-        return data
-
-    values = []
-    while file.tell() < len(body):
-        values.append(_decoded(read, MAX_DEPTH))
-    return values
-
-
-def _encoded(value: float | str | dict[str, str] | None) -> bytes:
-    if value is None:
-        return bytes([_NULL])
-    if isinstance(value, str):
-        return struct.pack(">BH", _STRING, len(value.encode())) + value.encode()
-    if isinstance(value, dict):
-        fields = (_encoded(name)[1:] + _encoded(item) for name, item in value.items())
-        return bytes([_OBJECT]) + b"".join(fields) + bytes([0, 0, _END])
-    return struct.pack(">Bd", _NUMBER, value)
-
-
-def _decoded(read: Read, depth: int) -> object:
-    kind = read(1)[0]
-    if kind == _NUMBER:
-        return struct.unpack(">d", read(8))[0]
-    if kind == _BOOLEAN:
-        return bool(read(1)[0])
-    if kind == _STRING:
-        return _text(read)
-    if kind in (_NULL, _UNDEFINED):
-        return None
-    if kind == _LIST and depth:
-        return [_decoded(read, depth - 1) for _ in range(int.from_bytes(read(4)))]
-    if kind in (_OBJECT, _MAP) and depth:
-        read(4 * (kind == _MAP))
-        fields = {name: _decoded(read, depth - 1) for name in iter(lambda: _text(read), "")}
-        read(1)
-        return fields
-    raise NotRtmp("a command cannot be read")
-
-
-def _text(read: Read) -> str:
-    return read(int.from_bytes(read(2))).decode(errors="replace")

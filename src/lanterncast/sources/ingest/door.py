@@ -5,18 +5,25 @@ so a second encoder cannot cut into a show, and a hung one cannot keep its succe
 """
 
 import contextlib
+import logging
 import threading
 import time
 from abc import ABC, abstractmethod
 from collections.abc import Iterator
 
 SILENT_S = 1.0
+WARN_EVERY_S = 5
+
+log = logging.getLogger(__name__)
 
 
 class Sender(ABC):
     """A container's bytes, as a file for FFmpeg to read."""
 
-    format: str
+    format: str | None
+    """None if FFmpeg is to find out."""
+    lag_s = 0.0
+    """How long its first bytes are held before they can be read."""
 
     def __init__(self) -> None:
         self.heard_s = time.monotonic()
@@ -44,6 +51,13 @@ class Door:
         self._changed = threading.Condition()
         self._sender: Sender | None = None
         self._is_new = self._closed = False
+        self._warned_s: dict[str, float] = {}
+
+    def warn(self, what: str, why: str) -> None:
+        """Each cause is logged once in a while, since a sender that is refused calls again at once."""
+        if (now_s := time.monotonic()) >= self._warned_s.get(why, -WARN_EVERY_S) + WARN_EVERY_S:
+            self._warned_s[why] = now_s
+            log.warning("%s: %s", what, why)
 
     def admit(self, sender: Sender) -> bool:
         """For a sender that has shown the key. It may wait `SILENT_S`, to see if the present one lives."""
@@ -61,7 +75,7 @@ class Door:
         with self._changed:
             if self._sender:
                 self._sender.hang_up()
-            sender.heard_s = time.monotonic()
+            sender.heard_s = time.monotonic() + sender.lag_s
             self._sender, self._is_new = sender, True
             self._changed.notify_all()
 

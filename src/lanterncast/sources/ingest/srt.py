@@ -1,11 +1,11 @@
 """SRT through the system's libsrt, since the FFmpeg in PyAV's wheel is built without it.
 
-libsrt checks the passphrase in its handshake, and encrypts the stream with it.
+Invariant: nothing is read from a sender unless libsrt has unlocked its stream's key with the passphrase.
 """
 
 import atexit
 import ctypes
-import logging
+import ipaddress
 import socket
 import struct
 import sys
@@ -14,18 +14,19 @@ import time
 from functools import cache
 
 from lanterncast.sources.ingest.door import Door, Sender
+from lanterncast.sources.ingest.srt_settings import Settings
 
 LIBRARIES = [
     f"libsrt{kind}.so.{version}" for version in ("1.5", "1.4") for kind in ("", "-gnutls", "-openssl")
 ]
-PASSPHRASE_BYTES = (10, 79)
-"""The least and the most."""
 MAX_PACKET_BYTES = 1500
+BACKLOG = 16
 
-_PASSPHRASE, _STREAM_ID, _IPV6_ONLY = 26, 46, 54  # SRT_SOCKOPT in srt.h
+_PASSPHRASE, _RECEIVE_KEY_STATE, _RECEIVE_LATENCY, _STREAM_ID = 26, 41, 43, 46  # SRT_SOCKOPT in srt.h
+_ENFORCED_ENCRYPTION, _IPV6_ONLY = 53, 54
+_UNSECURED, _SECURED, _BAD_SECRET = 0, 2, 4  # SRT_KM_STATE
+_ADDRESS_BYTES = 128
 _LOG_CRITICAL = 2
-
-log = logging.getLogger(__name__)
 
 
 @cache
@@ -35,7 +36,7 @@ def library() -> ctypes.CDLL:
             srt = ctypes.CDLL(name)
         except OSError:
             continue
-        srt.srt_getlasterror_str.restype = ctypes.c_char_p
+        srt.srt_getlasterror_str.restype = srt.srt_rejectreason_str.restype = ctypes.c_char_p
         srt.srt_setloglevel(_LOG_CRITICAL)
         return srt
     raise OSError(0, "SRT needs the system's libsrt (on Debian, the package libsrt1.5-gnutls)")
@@ -47,6 +48,7 @@ class SrtSender(Sender):
     def __init__(self, handle: int) -> None:
         super().__init__()
         self._handle, self._packet = handle, ctypes.create_string_buffer(MAX_PACKET_BYTES)
+        self.lag_s = _get(handle, _RECEIVE_LATENCY) / 1000
 
     def hang_up(self) -> None:
         library().srt_close(self._handle)
@@ -57,14 +59,18 @@ class SrtSender(Sender):
 
 
 class SrtDoor(Door):
-    def __init__(self, host: str, port: int, passphrase: str) -> None:
+    """libsrt would refuse a wrong passphrase without a word. So it lets all in, and they are judged here."""
+
+    def __init__(self, host: str, port: int, settings: Settings) -> None:
         super().__init__()
         address = _address(host, port)
-        self._handle = _socket(passphrase)
+        self._handle = _socket(settings)
+        self._right_state = _SECURED if settings.passphrase else _UNSECURED
         try:
             library().srt_setsockflag(self._handle, _IPV6_ONLY, ctypes.byref(ctypes.c_int(0)), 4)
+            _set(self._handle, _ENFORCED_ENCRYPTION, 0)
             _checked(library().srt_bind(self._handle, address, len(address)))
-            _checked(library().srt_listen(self._handle, 4))
+            _checked(library().srt_listen(self._handle, BACKLOG))
         except OSError:
             self.close()
             raise
@@ -75,20 +81,31 @@ class SrtDoor(Door):
         library().srt_close(self._handle)
 
     def _accept(self) -> None:
+        peer = ctypes.create_string_buffer(_ADDRESS_BYTES)
         while not self._closed:
-            if (handle := library().srt_accept(self._handle, None, None)) < 0:
+            handle = library().srt_accept(self._handle, peer, ctypes.byref(ctypes.c_int(len(peer))))
+            if handle < 0:
                 time.sleep(0.05)
-            elif not self.admit(sender := SrtSender(handle)):
-                sender.hang_up()
-                log.warning("refused an SRT sender: another sender is live")
+            elif why := self._refusal(handle):
+                library().srt_close(handle)
+                self.warn(f"refused an SRT sender at {_host(peer.raw)}", why)
+
+    def _refusal(self, handle: int) -> str | None:
+        if (state := _get(handle, _RECEIVE_KEY_STATE)) == self._right_state:
+            return None if self.admit(SrtSender(handle)) else "another sender is live"
+        if self._right_state == _UNSECURED:
+            return "it has a passphrase, and this source has none"
+        return "the passphrase is wrong" if state == _BAD_SECRET else "it has no passphrase"
 
 
-def call(host: str, port: int, passphrase: str, stream_id: str) -> SrtSender:
+def call(host: str, port: int, settings: Settings) -> SrtSender:
     """Fetches from a sender that listens."""
-    address, handle = _address(host, port), _socket(passphrase)
+    address, handle = _address(host, port), _socket(settings)
     try:
-        _set(handle, _STREAM_ID, stream_id)
-        _checked(library().srt_connect(handle, address, len(address)))
+        _set(handle, _STREAM_ID, settings.stream_id)
+        if library().srt_connect(handle, address, len(address)) < 0:
+            why = library().srt_rejectreason_str(library().srt_getrejectreason(handle))
+            raise OSError(0, why.decode(errors="replace"))
     except OSError:
         library().srt_close(handle)
         raise
@@ -105,16 +122,29 @@ def _start_up() -> None:
     atexit.register(library().srt_cleanup)
 
 
-def _socket(passphrase: str) -> int:
+def _socket(settings: Settings) -> int:
     _start_up()
     handle = _checked(library().srt_create_socket())
-    _set(handle, _PASSPHRASE, passphrase)
+    _set(handle, _PASSPHRASE, settings.passphrase)
+    _set(handle, _RECEIVE_LATENCY, settings.latency_us // 1000)
     return handle
 
 
-def _set(handle: int, option: int, text: str) -> None:
-    if text:
-        _checked(library().srt_setsockflag(handle, option, text.encode(), len(text.encode())))
+def _set(handle: int, option: int, value: str | int) -> None:
+    if data := value.encode() if isinstance(value, str) else struct.pack("i", value):
+        _checked(library().srt_setsockflag(handle, option, data, len(data)))
+
+
+def _get(handle: int, option: int) -> int:
+    """-1 for a socket that has gone."""
+    value = ctypes.c_int(-1)
+    library().srt_getsockflag(handle, option, ctypes.byref(value), ctypes.byref(ctypes.c_int(4)))
+    return value.value
+
+
+def _host(address: bytes) -> str:
+    is_short = int.from_bytes(address[:2], sys.byteorder) == socket.AF_INET
+    return str(ipaddress.ip_address(address[4:8] if is_short else address[8:24]))
 
 
 def _address(host: str, port: int) -> bytes:

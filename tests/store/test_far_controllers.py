@@ -38,7 +38,7 @@ async def dial_far(*arguments):
     return theirs
 
 
-@pytest.mark.xfail(strict=False, reason="T58: a founding takes over twenty round trips")
+@pytest.mark.xfail(raises=pytest.fail.Exception, reason="T58: a founding takes over twenty round trips")
 def test_far_controllers_that_all_restart_leave_a_restarted_head_end_time_to_keep_the_3_s(
     tmp_path, monkeypatch
 ):
@@ -52,4 +52,5 @@ def test_far_controllers_that_all_restart_leave_a_restarted_head_end_time_to_kee
         await rig.commit(0)
         return time.monotonic() - began
 
-    assert run_of(3, tmp_path, story) < 3 - REST_OF_OUTAGE_S
+    if (took_s := run_of(3, tmp_path, story)) >= 3 - REST_OF_OUTAGE_S:
+        pytest.fail(f"the store took {took_s:.1f} s")

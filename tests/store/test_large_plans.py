@@ -8,7 +8,7 @@ import pytest
 from msgspec import structs
 
 from benchmarks.store_rig import PATIENCE_S, commit_of
-from lanterncast.controller.effects import StoreRead, StoreSwapped
+from lanterncast.controller.effects import StoreFailed, StoreRead, StoreSwapped
 from tests.store.stories import commit_on_each, run_of
 
 pytestmark = pytest.mark.real_time
@@ -44,7 +44,7 @@ def test_plans_of_over_4_mib_reach_a_member_that_rejoins_and_outlast_a_founding(
     run_of(3, tmp_path, story)
 
 
-@pytest.mark.xfail(strict=False, reason="T60: it takes longer than the second in which a swap is answered")
+@pytest.mark.xfail(raises=pytest.fail.Exception, reason="T60: it takes longer than a swap's deadline of 1 s")
 def test_a_plan_of_nearly_8_mib_is_committed(tmp_path):
     async def story(rig):
         last = await commit_on_each(rig)
@@ -53,4 +53,6 @@ def test_a_plan_of_nearly_8_mib_is_committed(tmp_path):
         large = padded(last.plan.epoch + 1, 7_500_000)
         return await rig.swap(0, seen, large)
 
-    assert isinstance(run_of(3, tmp_path, story), StoreSwapped)
+    if (answer := run_of(3, tmp_path, story)) == StoreFailed(refused=False):
+        pytest.fail("the swap was not answered in time")
+    assert isinstance(answer, StoreSwapped)

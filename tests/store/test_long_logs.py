@@ -16,7 +16,7 @@ def early_snapshots(monkeypatch):
     monkeypatch.setattr(etcd, "_FLAGS", (*etcd._FLAGS, "--snapshot-count=20"))
 
 
-@pytest.mark.xfail(reason="bug T76 is open")
+@pytest.mark.xfail(raises=pytest.fail.Exception, reason="bug T76 is open")
 @with_controllers(3)
 async def test_a_member_that_is_sent_a_snapshot_starts_at_its_first_try(rig):
     for _ in range(30):
@@ -25,5 +25,6 @@ async def test_a_member_that_is_sent_a_snapshot_starts_at_its_first_try(rig):
         rig.kill(seat)
         await rig.start(seat)
         while not await rig.try_commit(seat):
-            assert "slow to start" not in rig.log(seat).read_text()
+            if "slow to start" in rig.log(seat).read_text():
+                pytest.fail(f"controller {seat} had to start its member again")
             await asyncio.sleep(0.01)

@@ -3,19 +3,27 @@
 The first test is the reason for the rest: journal/bugs/bug-T1-first-start.md and bug-T18-necessary-waits.md.
 """
 
+import asyncio
+
 import pytest
 
-from tests.store.stories import assert_holds, cut_power, nobody_commits, run_of, with_controllers
+from tests.store.stories import assert_holds, cut_power, nobody_commits, run_of, until_logged, with_controllers
 
 pytestmark = pytest.mark.real_time
 
 
-def waits(bug):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"{bug}: no safe way to go on exists")
+async def waits_and_says(rig, words):
+    """Controllers 0 and 1 are up."""
+    for seat in (0, 1):
+        await until_logged(rig, seat, f"the store waits for {words}")
+    await nobody_commits(rig, 0, 1)
 
 
-async def commits_soon(rig, seat):
-    return any([await rig.try_commit(seat) for _ in range(2)])
+async def goes_on(rig, after_epoch):
+    assert (await rig.commit(0)).plan.epoch > after_epoch
+    for seat in (0, 1):
+        while not rig.log(seat).read_text().rpartition("the store waits for ")[2].startswith("nobody"):
+            await asyncio.sleep(0.05)
 
 
 @with_controllers(3)
@@ -33,24 +41,42 @@ async def test_two_empty_disks_and_a_new_head_end_do_not_make_a_new_store(rig):
     await assert_holds(rig, commit, 0)
 
 
-@waits("T1")
-def test_a_new_cluster_starts_with_two_of_three_controllers(tmp_path):
-    assert run_of(3, tmp_path, lambda rig: commits_soon(rig, 0), absent=[2])
+def test_a_new_cluster_waits_for_its_third_controller(tmp_path):
+    """T1."""
+
+    async def story(rig):
+        await waits_and_says(rig, "controller 2: nothing proves")
+        await rig.start(2)
+        await goes_on(rig, 0)
+
+    run_of(3, tmp_path, story, absent=[2])
 
 
-@waits("T18")
 @with_controllers(3)
-async def test_two_of_three_go_on_after_they_and_the_head_end_have_lost_power(rig):
+async def test_two_of_three_wait_for_the_third_after_they_and_the_head_end_have_lost_power(rig):
+    """T18."""
+    last = await rig.commit(0)
     cut_power(rig, *rig.all)
     rig.kill_head_end(reboot=True)
     rig.start_head_end()
     await rig.start(0, 1)
-    assert await commits_soon(rig, 0)
+    await waits_and_says(rig, "controller 2: nothing proves")
+    await rig.start(2)
+    await goes_on(rig, last.plan.epoch)
 
 
-@waits("T18")
 @with_controllers(3)
-async def test_two_of_three_commit_while_the_head_end_is_down(rig):
-    rig.kill(2)
-    rig.kill_head_end()
-    assert await commits_soon(rig, 0)
+async def test_two_of_three_wait_for_the_third_or_the_head_end(rig):
+    """T18. Either will do."""
+    for comes_back in ("head-end", "controller"):
+        last = await rig.commit(0)
+        rig.kill(*rig.seats.keys() & {2})
+        rig.kill_head_end()
+        for seat in (0, 1):
+            rig.log(seat).write_text("")
+        await waits_and_says(rig, "controller 2 or the head-end: a commit needs")
+        if comes_back == "head-end":
+            rig.start_head_end()
+        else:
+            await rig.start(2)
+        await goes_on(rig, last.plan.epoch)

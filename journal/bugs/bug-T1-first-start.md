@@ -1,4 +1,4 @@
-# T1: a new cluster does not start with two of three controllers (open; the wait is necessary)
+# T1: a new cluster does not start with two of three controllers (a limit: the wait is necessary)
 
 **Found by** two independent testers, both models. The documents promised a start with a majority.
 
@@ -15,4 +15,4 @@ in the second history as well. An option to force a start would be the operator'
 
 **What changed.** The run goes on waiting and does not exit, the log and the page name C, and the documents say that a first start needs every controller.
 
-**Tests.** In `tests/store/test_necessary_waits.py`, one plays the second history and sees the commit survive, and an expected failure plays the first.
+**Tests.** In `tests/store/test_necessary_waits.py`, one plays the second history and sees the commit survive, and another plays the first: the store waits, names C, and starts when C comes.

@@ -1,4 +1,4 @@
-# T18: two waits for an absent controller (open; both are necessary)
+# T18: two waits for an absent controller (a limit: both are necessary)
 
 **Found in** the project's own documents.
 
@@ -18,4 +18,4 @@ either that wait or this one must exist. It costs viewers nothing while the head
 
 In both, the log and the page say for whom the store waits.
 
-**Tests.** Two expected failures in `tests/store/test_necessary_waits.py`. `test_a_head_end_that_lost_power_too_proves_nothing` plays the second history above.
+**Tests.** Two in `tests/store/test_necessary_waits.py` see the store wait, say for whom, and go on. `test_a_head_end_that_lost_power_too_proves_nothing` plays the second history above.

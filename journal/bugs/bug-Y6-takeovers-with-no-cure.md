@@ -1,4 +1,4 @@
-# Y6: two patterns of failure still break the 3 s (open)
+# Y6: two patterns of failure still break the 3 s (a limit)
 
 **Found by** the simulator's swarm, in the first build of 0.3.0.
 
@@ -6,7 +6,9 @@
 
 **Fix.** None. [Surviving takeovers](../surviving-takeovers.md) shows two histories that the survivor cannot tell apart, in one of which going on breaks promise 2. The argument was read again, and holds.
 
-**Test.** The two expected failures with this id in tests/simulation/test_known_breaches.py.
+**What it says.** The survivor names whom it does not hear (`head_end/wait_watch.py`). In the second pattern nobody waits: the page lists each loss.
+
+**Test.** Those with this id in tests/head_end/test_necessary_waits.py.
 
 **Tried or weighed.** A gateway's keeper could remember the epoch across a restart of the process. That does nothing for a machine that reboots or stays dead, which are the cases that matter, so it was not built.
 

@@ -1,6 +1,5 @@
 """What a successor needs of the head-end before it, and of the controllers."""
 
-import pytest
 from msgspec.structs import replace
 
 from lanterncast.head_end.head_end import HeadEnd
@@ -9,7 +8,7 @@ from lanterncast.maps.generate import generate_city
 from lanterncast.model.plan import Plan, Row
 from lanterncast.wire.cable import Commit, Committed, Detour, Grant, Word
 from lanterncast.wire.tables import Table
-from tests.simulation.stories import running, sketch, unaudited
+from tests.simulation.stories import running, sketch
 
 CITY = generate_city(200, seed=1)
 
@@ -69,13 +68,3 @@ def test_t33_head_ends_that_cannot_reach_each_other_find_a_controller_that_reach
     word = Word(103, False, False, frozenset(), (), 0, False, None, None)
     station.hear(Detour(0, replace(word, controllers=frozenset({"controller 1", "controller 2"}))))
     assert go_betweens(104) == {"controller 1"}
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug F19 is open")
-def test_f19_the_site_with_the_standby_and_no_controller_has_video_after_a_split(tmp_path, monkeypatch):
-    """It cannot, while the other site's head-end is active."""
-    with unaudited(sketch("g", "h", gateways="gh"), tmp_path, head_ends=2) as city:
-        beyond = [{"head-end", "gateway 1"}, {"head-end", "gateway 0", "controller"}]
-        monkeypatch.setattr(city.world, "cut_off_from", lambda seat: frozenset(beyond[seat]))
-        city.wait(3.5)
-        assert not city.dark()

@@ -5,7 +5,7 @@ import pytest
 from benchmarks.disasters import play
 from lanterncast.controller.links import Links
 from lanterncast.controller.recovery import recovery_warning
-from tests.simulation.stories import flap, layers_at, running, sketch
+from tests.simulation.stories import layers_at, running, sketch
 from tests.simulation.test_recovery import chain, reboot
 
 
@@ -65,25 +65,6 @@ def test_f8_a_disaster_in_a_crowded_frame(kind, seed):
     run = play((kind, seed, True))
     assert run["warned"]
     assert run["breaches"] == []
-
-
-@open_bug("Y6", strict=True)
-def test_a_gateway_reboots_while_the_other_head_end_and_the_controllers_are_lost(tmp_path):
-    """The survivor cannot tell whether it was only cut off, while the others went on to a newer epoch."""
-    with running(sketch("ga"), tmp_path, head_ends=2, clean=False) as city:
-        city.do("kill", head_ends=["standby"], controllers=["all"], relays=["g"])
-        city.wait(0.5)
-        city.do("restart", relays=["g"])
-        city.wait(4)
-    raise_if_late([str(breach) for breach in city.report.breaches])
-
-
-@open_bug("Y6")
-def test_each_head_end_is_lost_before_it_has_made_a_picture(tmp_path):
-    """A fault that follows the active one about leaves no video, however quick a takeover is."""
-    with running(sketch("ga"), tmp_path, head_ends=2, clean=False) as city:
-        flap(city, "isolate", lost_s=0.35, back_s=0.05, times=10)
-    raise_if_late([str(breach) for breach in city.report.breaches])
 
 
 @open_bug("F11", strict=True)

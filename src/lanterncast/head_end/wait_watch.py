@@ -1,0 +1,44 @@
+"""For whom one of two head-ends waits, when it may not safely feed the gateways.
+
+It only listens, and bears on nothing but what the operator is told.
+"""
+
+from collections.abc import Set
+
+from lanterncast.head_end.head_end import HeadEnd
+from lanterncast.head_end.peer import Peer
+from lanterncast.model.mesh import Mesh
+from lanterncast.wire.cable import GATEWAY, HEAD_END, Detour, Grant, Message, Word
+from lanterncast.wire.tenure import Arbiters
+
+
+class WaitWatch:
+    def __init__(self, mesh: Mesh, seat: int, controllers: int) -> None:
+        self._arbiters, self._seat = Arbiters.of(mesh, controllers), seat
+        self._peer, self._frame = Peer(self._arbiters), 0
+        self._gateway_ids = {f"{GATEWAY} {relay}": mesh.relays[relay].id for relay in mesh.gateways}
+
+    def hear(self, message: Message) -> None:
+        match message:
+            case Detour(self._seat, inner):
+                self.hear(inner)
+            case Grant() if message.seat == self._seat:
+                self._peer.hear_grant(message, self._frame)
+            case Word():
+                self._peer.hear_word(message, self._frame, direct=True)
+
+    def look(self, frame: int, head_end: HeadEnd | None) -> str | None:
+        """Call in every frame. `head_end` is None while it stands by."""
+        self._frame, arbiters, peer = frame, self._arbiters, self._peer
+        answering = {f"{HEAD_END} {self._seat}", *peer.gateways(frame), *peer.controllers(frame)}
+        if head_end and not (head_end.legacy or arbiters.has_majority(answering)):
+            silent = self._named(arbiters.controllers - answering)
+            return f"only most controllers can tell it the newest epoch, and it does not hear {silent}"
+        if not (head_end or peer.word(frame) or arbiters.is_quorum(answering, self._seat)):
+            silent = self._named((arbiters.gateways | arbiters.controllers) - answering)
+            return f"it has no quorum, as it does not hear {HEAD_END} {1 - self._seat}, {silent}"
+        return None
+
+    def _named(self, arbiters: Set[str]) -> str:
+        ids = self._gateway_ids
+        return ", ".join(f"{GATEWAY} {ids[name]}" if name in ids else name for name in sorted(arbiters))

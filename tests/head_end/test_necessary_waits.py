@@ -1,0 +1,82 @@
+"""Where two head-ends leave viewers dark, since going on could put two epochs in one frame.
+
+Each waits, says for whom, and goes on by itself. journal/bugs/ has the reasons, under Y6 and F19.
+"""
+
+from lanterncast.head_end.wait_watch import WaitWatch
+from tests.simulation.stories import flap, running, sketch
+
+
+def listen_to(city, seat, monkeypatch):
+    """Feeds a watch as the head-end's process does. The last of the list is what it says now."""
+    station, watch, said = city.head_ends[seat], WaitWatch(city.mesh, seat, controllers=3), []
+    hear, tick = station.hear, station.tick
+
+    def hearing(message, **how):
+        watch.hear(message)
+        return hear(message, **how)
+
+    def ticking(frame, pictures):
+        mail = tick(frame, pictures)
+        said.append(watch.look(frame, station.head_end))
+        return mail
+
+    monkeypatch.setattr(station, "hear", hearing)
+    monkeypatch.setattr(station, "tick", ticking)
+    return said
+
+
+def assert_only_late(report):
+    assert {breach.promise for breach in report.breaches} <= {4}
+
+
+def test_y6_the_survivor_waits_for_a_lost_gateway_and_then_for_the_controllers(tmp_path, monkeypatch):
+    """It cannot tell whether it was only cut off, while the others went on to a newer epoch."""
+    controllers = "controller 0, controller 1, controller 2"
+    with running(sketch("ga"), tmp_path, head_ends=2, clean=False) as city:
+        said = listen_to(city, 0, monkeypatch)
+        city.do("kill", head_ends=["standby"], controllers=["all"], relays=["g"])
+        city.wait(0.5)
+        assert said[-1] == f"it has no quorum, as it does not hear head-end 1, {controllers}, gateway g"
+        city.do("restart", relays=["g"])
+        city.wait(4)
+        assert len(city.dark()) == 2
+        assert said[-1].endswith(f"the newest epoch, and it does not hear {controllers}")
+        city.do("restart", controllers=["all"])
+        city.wait(3)
+        assert (city.dark(), said[-1]) == ([], None)
+    assert_only_late(city.report)
+
+
+def test_y6_video_returns_once_a_head_end_lasts_long_enough_to_make_a_picture(tmp_path):
+    """A fault that follows the active one about leaves no video, however quick a takeover is."""
+    with running(sketch("ga"), tmp_path, head_ends=2, clean=False) as city:
+        flap(city, "isolate", lost_s=0.35, back_s=0.05, times=10)
+        assert city.dark() == []
+    assert_only_late(city.report)
+    assert city.report.longest_outage_s < 10 * 0.4 + 2
+
+
+def test_f19_after_a_split_the_site_with_no_quorum_waits_for_the_other(tmp_path, monkeypatch):
+    with running(sketch("g", "h", gateways="gh"), tmp_path, head_ends=2, clean=False) as city:
+        active, standby = (listen_to(city, seat, monkeypatch) for seat in (0, 1))
+        beyond = [{"head-end", "gateway 1"}, {"head-end", "gateway 0", "controller"}]
+        with monkeypatch.context() as split:
+            split.setattr(city.world, "cut_off_from", lambda seat: frozenset(beyond[seat]))
+            city.wait(3.5)
+            assert city.layers(0) and not (city.layers(1) or city.head_ends[1].head_end)
+            silent = "head-end 0, controller 0, controller 1, controller 2, gateway g"
+            assert (active[-1], standby[-1]) == (None, f"it has no quorum, as it does not hear {silent}")
+        city.wait(3)
+        assert (city.dark(), standby[-1]) == ([], None)
+    assert_only_late(city.report)
+
+
+def test_a_survivor_that_can_go_on_waits_for_nobody(tmp_path, monkeypatch):
+    with running(sketch("ga"), tmp_path, head_ends=2) as city:
+        said = listen_to(city, 1, monkeypatch)
+        city.wait(0.5)
+        said.clear()
+        city.do("kill", head_end=True, controllers=["all"])
+        city.wait(2)
+        assert (city.dark(), set(said)) == ([], {None})

@@ -7,7 +7,14 @@ import asyncio
 
 import pytest
 
-from tests.store.stories import assert_holds, cut_power, nobody_commits, run_of, until_logged, with_controllers
+from tests.store.stories import (
+    assert_holds,
+    cut_power,
+    nobody_commits,
+    run_of,
+    until_logged,
+    with_controllers,
+)
 
 pytestmark = pytest.mark.real_time
 

@@ -61,7 +61,7 @@ class _RecordPage:
         self._top = len(self._mesh.layers)
         self._first_plan = audit.commits.plan(value_at(audit.running, self._start))
         self._events = [
-            (self._seconds(frame), str(number), action.in_words(audit.mesh, audit.history.head_ends))
+            (self._seconds(frame), str(number), audit.history.in_words(frame, action))
             for number, (frame, action) in enumerate(audit.history.faults, start=1)
         ]
 

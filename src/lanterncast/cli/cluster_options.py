@@ -35,6 +35,12 @@ def add_settings(parser: argparse.ArgumentParser, plan_seconds: float | None = N
         default="auto",
         help="replay encodes a clip once and loops it (default: live on 4 cores or more)",
     )
+    parser.add_argument(
+        "--record",
+        type=_recording_name,
+        metavar="FILE",
+        help="keep the show in this .webm file, on the head-end's machine; an earlier one is never replaced",
+    )
     parser.add_argument("--method", choices=METHODS, default="search", help="the planner, or a baseline")
     parser.add_argument("--no-reserve", action="store_true", help="hold back no standbys or spare slots")
     parser.add_argument("--whole-layers", action="store_true", help="thin no layer")
@@ -61,7 +67,14 @@ def settings_from(args: argparse.Namespace, mesh: Mesh) -> Settings:
         whole_layers=args.whole_layers,
         first_plan_seconds=args.plan_seconds or min(max(len(mesh.relays) / 100, 2), 10),
         discipline=not args.no_clock_discipline,
+        record=args.record,
     )
+
+
+def _recording_name(given: str) -> str:
+    if (path := Path(given)).suffix.lower() not in (".webm", ".mkv"):
+        raise argparse.ArgumentTypeError("the recording is WebM, so its name must end in .webm or .mkv")
+    return str(path.absolute())
 
 
 def _sources(given: list[str]) -> str | tuple[str, ...] | None:

@@ -6,6 +6,7 @@ import sys
 import tempfile
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
+from functools import partial
 from pathlib import Path
 
 from lanterncast.cli import cluster_options as options
@@ -13,10 +14,13 @@ from lanterncast.cli.arguments import between
 from lanterncast.cluster.job import Job
 from lanterncast.cluster.launcher import conduct
 from lanterncast.cluster.layout import on_this_machine
+from lanterncast.cluster.record_place import PATIENCE_S
 from lanterncast.machines.roles import roles_of
+from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh, load_mesh
 from lanterncast.model.scenario import MAX_CONTROLLERS, MAX_HEAD_ENDS
 from lanterncast.net.config import MAX_GROUPS
+from lanterncast.system.durable import in_time
 
 _MEMORY = Path("/dev/shm")
 
@@ -55,6 +59,8 @@ def run(args: argparse.Namespace) -> int:
 def run_here(args: argparse.Namespace, mesh: Mesh, job: Job, state: Path | None, shards: int | None) -> int:
     """The audit comes when the ports and the store are free for the next run."""
     settings = options.settings_from(args, mesh)
+    if settings.record:
+        in_time(partial(_check_folder_of, Path(settings.record)), PATIENCE_S)
     with ExitStack() as record:
         with (
             on_this_machine(
@@ -71,6 +77,13 @@ def run_here(args: argparse.Namespace, mesh: Mesh, job: Job, state: Path | None,
         ):
             finish = record.enter_context(conduct(cluster, mesh, roles_of(cluster), state_dir, job))
         return options.audit_and_report(finish(), job, as_json=args.json)
+
+
+def _check_folder_of(recording: Path) -> None:
+    if not recording.parent.is_dir():
+        raise UserError(f"--record: {recording.parent} is not a folder")
+    if not os.access(recording.parent, os.W_OK | os.X_OK):
+        raise UserError(f"--record: no file can be made in {recording.parent}")
 
 
 @contextmanager

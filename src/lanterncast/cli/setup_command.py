@@ -58,6 +58,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         f"(default: as the folder has it, or {DEFAULT_PORT})",
     )
     options.add_settings(parser)
+    parser.add_argument("--no-record", action="store_true", help="undo the folder's earlier --record")
 
 
 def run(args: argparse.Namespace) -> int:
@@ -73,6 +74,8 @@ def run(args: argparse.Namespace) -> int:
     settings = options.settings_from(args, mesh)
     if earlier and not args.video:
         settings = replace(settings, video=earlier.settings.video)
+    if earlier and not (args.record or args.no_record):
+        settings = replace(settings, record=earlier.settings.record)
     cluster = on_machines(
         mesh,
         settings,

@@ -3,6 +3,7 @@
 import asyncio
 import secrets
 import signal
+from pathlib import Path
 
 from msgspec.structs import replace
 
@@ -11,6 +12,7 @@ from lanterncast.head_end.launch import videos_of
 from lanterncast.head_end.line_watch import LineWatch
 from lanterncast.head_end.lines import Mail
 from lanterncast.head_end.paced_studio import PacedStudio
+from lanterncast.head_end.recording import Recording
 from lanterncast.head_end.station import PATIENCE_S, Station, open_station
 from lanterncast.head_end.witness import bear_witness, testify
 from lanterncast.model.mesh import Mesh
@@ -19,6 +21,7 @@ from lanterncast.net.config import Cluster
 from lanterncast.net.reporting import Active, Lined, tell_conductor
 from lanterncast.net.ticks import PictureLine, Tick, ticks
 from lanterncast.net.watermark import Watermark
+from lanterncast.stream.sizes import picture_size
 from lanterncast.wire.cable import CONTROLLER, HEAD_END, Message, Rise
 
 RETIRING_S = 3 * PATIENCE_S
@@ -37,6 +40,8 @@ class _Shell:
         self, cluster: Cluster, mesh: Mesh, seat: int, watermark: Watermark, clip: Clip | None
     ) -> None:
         self._cluster, self._mesh, self._seat, self._watermark = cluster, mesh, seat, watermark
+        file = cluster.settings.record  # It forks, so it comes before the studio's threads.
+        self._recording = Recording(Path(file), picture_size(mesh.layers)) if file else None
         self._studio = PacedStudio(mesh, videos_of(cluster, seat), clip)
         self._cables = Cables(cluster, HEAD_END, seat, self._hear)
         self._hub, self._lines = PictureLine(), LineWatch(mesh, seat)
@@ -53,6 +58,8 @@ class _Shell:
                 signal.SIGTERM, lambda: tasks.create_task(self._retire())
             )
             tasks.create_task(self._cables.run())
+            if self._recording:
+                tasks.create_task(self._recording.run())
             self._cut(frozenset())
             async for tick in ticks(self._cluster, f"{HEAD_END} {self._seat}", self._hub.use):
                 await self._play(tick)
@@ -88,6 +95,8 @@ class _Shell:
             if rows := station.take_rows():
                 self._hub.send(rows)
             self._post(mail)
+        if self._recording:
+            self._recording.add(pictures if ladder else None)
         for request in station.take_keyframe_requests():
             studio.request_keyframe(request)
         if (active := station.head_end is not None) != self._active:

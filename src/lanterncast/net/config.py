@@ -84,6 +84,8 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True):
     first_plan_seconds: Annotated[float, Meta(gt=0, le=3600)] = 10
     discipline: bool = True
     """Off only to show that undisciplined clocks collide."""
+    record: str | None = None
+    """The file in which each head-end keeps what it airs, on its own machine."""
 
     @property
     def planned_with(self) -> str:

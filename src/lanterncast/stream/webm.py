@@ -10,76 +10,97 @@ from lanterncast.stream.picture import PICTURES_PER_S
 from lanterncast.stream.sizes import Size
 from lanterncast.stream.slices import SAMPLES_PER_S, SOUND_PACKET_MS, Playable
 
-_IDS = {
+IDS = {
     "EBML": 0x1A45DFA3, "DocType": 0x4282, "DocTypeVersion": 0x4287, "DocTypeReadVersion": 0x4285,
     "Segment": 0x18538067, "Info": 0x1549A966, "TimestampScale": 0x2AD7B1, "MuxingApp": 0x4D80,
     "WritingApp": 0x5741, "Tracks": 0x1654AE6B, "TrackEntry": 0xAE, "TrackNumber": 0xD7, "TrackUID": 0x73C5,
     "TrackType": 0x83, "CodecID": 0x86, "CodecPrivate": 0x63A2, "DefaultDuration": 0x23E383, "Video": 0xE0,
     "PixelWidth": 0xB0, "PixelHeight": 0xBA, "Audio": 0xE1, "SamplingFrequency": 0xB5, "Channels": 0x9F,
-    "Cluster": 0x1F43B675, "Timestamp": 0xE7, "SimpleBlock": 0xA3, "Void": 0xEC,
+    "Cluster": 0x1F43B675, "Timestamp": 0xE7, "SimpleBlock": 0xA3, "Void": 0xEC, "SeekHead": 0x114D9B74,
+    "Seek": 0x4DBB, "SeekID": 0x53AB, "SeekPosition": 0x53AC, "Duration": 0x4489, "DateUTC": 0x4461,
+    "Cues": 0x1C53BB6B, "CuePoint": 0xBB, "CueTime": 0xB3, "CueTrackPositions": 0xB7, "CueTrack": 0xF7,
+    "CueClusterPosition": 0xF1,
 }  # fmt: skip
 _SIZE = 1 << 28
-"""Marks a size that is written in four bytes, as all are here."""
+"""Marks a size that is written in four bytes, as are all but those of open elements."""
 _BLOCK = struct.Struct(">BIBhB")
-_UNKNOWN_SIZE = b"\x01" + b"\xff" * 7
-_VIDEO, _SOUND = 1, 2
+_LONG_SIZE, _UNKNOWN = 1 << 56, (1 << 56) - 1
+VIDEO, _SOUND = 1, 2
 """Both the tracks' numbers and Matroska's codes for their types."""
 _KEYFRAME = 0x80
 _OPUS_HEAD = b"OpusHead" + struct.pack("<BBHIhB", 1, 2, 0, SAMPLES_PER_S, 0, 0)
 
 
 def header(size: Size, has_sound: bool) -> bytes:
-    video = _elements(Video=_elements(PixelWidth=size.width, PixelHeight=size.height))
-    tracks = _track(_VIDEO, b"V_VP9", 1_000_000_000 // PICTURES_PER_S, video)
+    return opening() + info() + tracks(size, has_sound)
+
+
+def opening(segment_bytes: int | None = None) -> bytes:
+    """All that follows is its segment."""
+    ebml = elements(EBML=elements(DocType=b"webm", DocTypeVersion=4, DocTypeReadVersion=2))
+    return ebml + open_element("Segment", segment_bytes)
+
+
+def info(**more: bytes) -> bytes:
+    made_by = elements(MuxingApp=b"lanterncast", WritingApp=b"lanterncast")
+    return elements(Info=elements(TimestampScale=1_000_000) + made_by + elements(**more))
+
+
+def tracks(size: Size, has_sound: bool) -> bytes:
+    video = elements(Video=elements(PixelWidth=size.width, PixelHeight=size.height))
+    entries = _track(VIDEO, b"V_VP9", 1_000_000_000 // PICTURES_PER_S, video)
     if has_sound:
-        audio = _elements(SamplingFrequency=struct.pack(">d", SAMPLES_PER_S), Channels=2)
-        details = _elements(CodecPrivate=_OPUS_HEAD, Audio=audio)
-        tracks += _track(_SOUND, b"A_OPUS", SOUND_PACKET_MS * 1_000_000, details)
-    info = _elements(TimestampScale=1_000_000, MuxingApp=b"lanterncast", WritingApp=b"lanterncast")
-    ebml = _elements(EBML=_elements(DocType=b"webm", DocTypeVersion=4, DocTypeReadVersion=2))
-    return ebml + _id("Segment") + _UNKNOWN_SIZE + _elements(Info=info, Tracks=tracks)
+        audio = elements(SamplingFrequency=struct.pack(">d", SAMPLES_PER_S), Channels=2)
+        details = elements(CodecPrivate=_OPUS_HEAD, Audio=audio)
+        entries += _track(_SOUND, b"A_OPUS", SOUND_PACKET_MS * 1_000_000, details)
+    return elements(Tracks=entries)
 
 
 def cluster(start_ms: int) -> bytes:
     """Opens a cluster, which lasts until the next."""
-    return _id("Cluster") + _UNKNOWN_SIZE + _elements(Timestamp=start_ms)
+    return open_element("Cluster") + elements(Timestamp=start_ms)
 
 
 def blocks(picture: Playable, keyframe: bool, cluster_ms: int) -> bytes:
     """Raises ValueError for a picture that is too far from its cluster's start."""
     start_ms, parts = picture.sound_time_ms, []
     timed = [(_SOUND, start_ms + at * SOUND_PACKET_MS, True, data) for at, data in enumerate(picture.sound)]
-    timed.insert(1, (_VIDEO, picture.time_ms, keyframe, picture.video))  # in order of time
+    timed.insert(1, (VIDEO, picture.time_ms, keyframe, picture.video))  # in order of time
     for track, time_ms, key, data in timed:
         if not 0 <= (offset_ms := time_ms - cluster_ms) < 1 << 15:
             raise ValueError("the picture is outside its cluster")
         size = _SIZE | 4 + len(data)
-        parts += [_BLOCK.pack(_IDS["SimpleBlock"], size, 0x80 | track, offset_ms, _KEYFRAME * key), data]
+        parts += [_BLOCK.pack(IDS["SimpleBlock"], size, 0x80 | track, offset_ms, _KEYFRAME * key), data]
     return b"".join(parts)
 
 
 def note(number: int) -> bytes:
     """An element that players pass over."""
-    return _elements(Void=number)
+    return elements(Void=number)
 
 
 def _track(number: int, codec: bytes, duration_ns: int, details: bytes) -> bytes:
-    entry = _elements(
+    entry = elements(
         TrackNumber=number, TrackUID=number, TrackType=number, CodecID=codec, DefaultDuration=duration_ns
     )
-    return _elements(TrackEntry=entry + details)
+    return elements(TrackEntry=entry + details)
 
 
-def _elements(**values: bytes | int) -> bytes:
+def elements(**values: bytes | int) -> bytes:
     parts = []
     for name, value in values.items():
         body = _integer(value) if isinstance(value, int) else value
-        parts += [_id(name), (_SIZE | len(body)).to_bytes(4, "big"), body]
+        parts += [id_of(name), (_SIZE | len(body)).to_bytes(4, "big"), body]
     return b"".join(parts)
 
 
-def _id(name: str) -> bytes:
-    return _integer(_IDS[name])
+def open_element(name: str, size: int | None = None) -> bytes:
+    """Begins an element whose size may not be known yet. It is as long either way."""
+    return id_of(name) + (_LONG_SIZE | (_UNKNOWN if size is None else size)).to_bytes(8, "big")
+
+
+def id_of(name: str) -> bytes:
+    return _integer(IDS[name])
 
 
 def _integer(value: int) -> bytes:

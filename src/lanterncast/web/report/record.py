@@ -12,6 +12,7 @@ from lanterncast.audit import Audit
 from lanterncast.audit.quality import rate_mbps
 from lanterncast.audit.report import PROMISES, as_sentence
 from lanterncast.audit.spans import Span, intersect, lasting, subtract, value_at
+from lanterncast.model.left_out import leaves_out
 from lanterncast.model.terms import TERMS
 from lanterncast.model.world import Why
 from lanterncast.web.report.charts import Chart
@@ -166,7 +167,9 @@ class _RecordPage:
         )
         chart.curve(np.where(counted, rates.min(axis=0, initial=np.inf), np.nan), WORST)
         yield self._finish(chart, "Rate in Mbps; all that is asked counts as the top layer")
-        yield legend([(WORST, "the worst reachable access point at each moment"), (MEAN, "their mean")])
+        left_out = leaves_out(self._report.unreachable_aps, len(rates))
+        left_out += " while they were unreachable" * bool(self._report.unreachable_aps)
+        yield legend([(WORST, f"the lowest rate at each moment, which {left_out}"), (MEAN, "the mean")])
 
     def _darkness(self) -> Iterator[Html]:
         reasons = list(Why)
@@ -225,7 +228,7 @@ class _RecordPage:
                 cost = (
                     repair.dark_words,
                     f"{repair.outage_s:g} s" if repair.reachable_aps or repair.outage_s else "",
-                    repair.floor_words,
+                    self._report.floor_words(repair),
                     repair.relays_changed,
                     repair.bystanders,
                 )

@@ -1,4 +1,4 @@
-# W67: the simulator charged less than was measured (partly open)
+# W67: the simulator charged less than was measured
 
 **Found by** the reading of the promises against the documents. docs/simulation.md admitted a search of 401 ms that was charged 152, and a rejoin of 5.6 s that was charged 1.
 
@@ -17,9 +17,11 @@ The planner had a core to itself. With six simulations sharing its core, a searc
 
 **What the higher charges broke.** One test, by another course of events: [F39](bug-F39-a-lost-word-of-return.md).
 
-**Still open.** Two more runs of the same 1,443 jobs, at a load of 30 to 65, had two and three over the new charges: repairs of 80, 66, 55 and 121 ms for 51, 48, 47 and 84, and a search of 199 for 110.
-They were other jobs each time, which points to the shared machine. The median repair took 5 to 8 ms and is charged 43. Raising the charges changes the course of every simulated test, and there was no time to check a second rise.
+**The second rise.** Two more runs of the same 1,443 jobs, at a load of 30 to 65, had two and three over the new charges: repairs of 80, 66, 55 and 121 ms for 51, 48, 47 and 84, and a search of 199 for 110.
+They were other jobs each time, which points to the shared machine. The median repair took 5 to 8 ms and is charged 43.
+Since the excess did not grow with the job, the fixed part was raised to cover the worst of them: a repair from 40 to 80 ms, and a search from 90 to 180.
+A machine can always be busier still, so no charge is a bound. docs/simulation.md says what is assumed, which is a core for each planner.
 
 **Not measured again.** Large cities, renewals, and the store's writes and elections. Their charges did not fall.
 
-**Tests.** Those named W67 in tests/store/test_simulated_store.py and tests/simulation/test_costs.py, of which two are expected failures.
+**Tests.** Those named W67 in tests/store/test_simulated_store.py and tests/simulation/test_costs.py.

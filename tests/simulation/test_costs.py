@@ -4,8 +4,6 @@ import pytest
 
 from lanterncast.simulation.costs import JOB_S
 
-STILL_TOO_KIND = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug W67 is open")
-
 
 @pytest.mark.parametrize(
     ("kind", "took_ms", "for_its_size_ms"),
@@ -13,8 +11,9 @@ STILL_TOO_KIND = pytest.mark.xfail(strict=True, raises=AssertionError, reason="b
         ("repair", 49, 13),
         ("search", 178, 91),
         ("improve", 235, 12),
-        pytest.param("repair", 80, 11, marks=STILL_TOO_KIND),
-        pytest.param("search", 199, 20, marks=STILL_TOO_KIND),
+        ("repair", 80, 11),
+        ("repair", 121, 44),
+        ("search", 199, 20),
     ],
 )
 def test_w67_a_job_is_charged_no_less_than_it_took(kind, took_ms, for_its_size_ms):

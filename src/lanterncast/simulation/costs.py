@@ -1,6 +1,6 @@
 """What the simulator charges for things that take wall time in a real cluster.
 
-Each figure covers what was measured on a loaded machine, but for the outliers in docs/simulation.md.
+Each figure covers what was measured on a loaded machine, where each planner had a core to itself.
 benchmarks/planning_costs.py checks those for planning, and benchmarks/store_speed.py shows the store's.
 """
 
@@ -30,9 +30,9 @@ ENCODER_WAKE_S = 0.1
 """From when a standby is wanted until its first picture."""
 
 JOB_S = {
-    "repair": (0.04, 0.06, 0.007, 0.5),
+    "repair": (0.08, 0.06, 0.007, 0.5),
     "improve": (0.23, 0.21, 0.01, 0.3),
-    "search": (0.09, 0.1, 0.025, 0.3),
+    "search": (0.18, 0.1, 0.025, 0.3),
     "renew": (1.0, 2.0, 0.8, 0.3),
 }
 """Once, and for each thousand relays, links, and rows that it changes."""

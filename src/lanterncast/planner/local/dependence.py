@@ -22,14 +22,6 @@ def dependants(links: Links, sends: Flags, live: Flags, worth: Ints) -> Ints:
 
 
 @native
-def exposure(links: Links, sends: Flags, tolerated: int) -> int:
-    """Summed over single failures of senders: the relays that lose the layer, beyond those tolerated."""
-    cut_off = dependants(links, sends, np.zeros_like(sends), np.ones(len(sends), np.int64))
-    cut_off[links.gateways] = 0
-    return int(np.maximum(cut_off - tolerated, 0).sum())
-
-
-@native
 def sole_senders(links: Links, sends: Flags, live: Flags) -> Ints:
     """For each relay that would lose the flood if one of its links failed, the neighbour there; else -1."""
     order, above = _dominators(links, sends, live)

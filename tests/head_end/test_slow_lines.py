@@ -64,16 +64,16 @@ def test_f24_a_thin_line_carries_the_layers_that_fit(mbps, layers, head_ends, tm
         city.wait(12)
         assert layers_at(city, "c") == layers
     assert city.report.longest_outage_s < 3
-    # These hold only while nothing fails, and the record does not show the line.
-    assert city.report.breach_counts.keys() <= {"unasked-switches", "ragged-switch", "running-rows-rise"}
+    assert not city.report.breach_counts
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug F24 is open: the record shows no line")
 def test_f24_the_audit_does_not_blame_the_system_for_a_thin_line(tmp_path, monkeypatch):
     with running(MESH, tmp_path, clean=False) as city:
         throttle(city, monkeypatch, 1)
         city.wait(12)
     assert not city.report.breach_counts
+    [thin] = [line for line in city.report.slow_lines if line.state == "thin"]
+    assert (thin.head_end, thin.gateway) == (0, "g") and thin.seconds > 10
 
 
 @pytest.mark.parametrize("head_ends", [1, 2])
@@ -184,7 +184,8 @@ def test_t50_leases_grow_for_a_lone_head_end_that_is_far_from_its_gateway(tmp_pa
         assert not city.dark()
         city.wait(15)  # At first the delay looks like a queue.
         assert layers_at(city, "c") >= 3
-    assert city.report.breach_counts.keys() <= {"ragged-switch"}
+    assert not city.report.breach_counts
+    assert "far" in [line.state for line in city.report.slow_lines]
 
 
 def move_the_standby(city, monkeypatch, one_way_s):
@@ -195,12 +196,25 @@ def move_the_standby(city, monkeypatch, one_way_s):
         monkeypatch.setattr(city.head_ends, way, far(getattr(city.head_ends, way)))
 
 
-@TOO_FAR
-def test_t50_the_record_shows_a_standby_that_is_too_far_to_take_over(tmp_path, monkeypatch):
+@pytest.mark.parametrize(("one_way_s", "shown"), [(0.11, []), (0.15, [(1, "g", "too far")])])
+def test_t50_the_record_shows_a_standby_that_is_too_far_to_take_over(one_way_s, shown, tmp_path, monkeypatch):
     with running(MESH, tmp_path, head_ends=2, clean=False) as city:
-        move_the_standby(city, monkeypatch, 0.15)
+        move_the_standby(city, monkeypatch, one_way_s)
         city.wait(5)
-    assert (tmp_path / "events.jsonl").read_text()
+    assert [(line.head_end, line.gateway, line.state) for line in city.report.slow_lines] == shown
+
+
+@pytest.mark.parametrize("head_ends", [1, 2])
+def test_f24_no_other_failure_is_taken_for_a_slow_line(head_ends, tmp_path):
+    with running(MESH, tmp_path, head_ends=head_ends, clean=False) as city:
+        for who in ({"head_end": True}, {"relays": ["g"]}):
+            for fault, remedy in (("kill", "restart"), ("pause", "resume")):
+                city.do(fault, **who)
+                city.wait(1)
+                city.do(remedy, **who)
+                city.wait(3)
+        city.wait(8)
+    assert not (tmp_path / "lines.jsonl").exists()
 
 
 @pytest.mark.parametrize("one_way_s", [0.08, 0.11, pytest.param(0.15, marks=TOO_FAR)])

@@ -14,6 +14,7 @@ from lanterncast.controller.store.store import Store
 from lanterncast.model.mesh import Mesh
 from lanterncast.net.cables import Cables
 from lanterncast.net.config import Cluster
+from lanterncast.net.loss_news import LossNews
 from lanterncast.net.reporting import Leading, Seated, StoreWaits, tell_conductor
 from lanterncast.net.ticks import ticks
 from lanterncast.net.watermark import Watermark
@@ -74,7 +75,7 @@ class _Shell:
         self._workers = {kind: PlannerWorker(plan, self._step, nice) for kind, nice in NICENESS.items()}
         self._tasks = asyncio.TaskGroup()
         self._frame: int | None = None
-        self._announced_term = 0
+        self._announced_term, self._loss_news = 0, LossNews(mesh.radio)
 
     async def run(self) -> None:
         async with self._tasks as tasks:
@@ -116,6 +117,8 @@ class _Shell:
                 self._cables.send(CONTROLLER, effect)
                 self._cables.send(HEAD_END, effect)
                 self._announce(effect.term)
+                losses = self._controller.beliefs.links.losses.rates
+                self._loss_news.tell(self._frame or 0, effect.term, losses)
             case Committed() | Alarm():
                 self._cables.send("head-end", effect)
             case PlanJob():

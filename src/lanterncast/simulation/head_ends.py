@@ -5,9 +5,11 @@ from collections.abc import Callable, Iterable
 from functools import partial
 
 from lanterncast.encoding.synthetic import SyntheticSource
+from lanterncast.head_end.line_watch import LineWatch
 from lanterncast.head_end.lines import Mail
 from lanterncast.head_end.station import Station, open_station
 from lanterncast.model.world import Action, World
+from lanterncast.record.lines import LineChange
 from lanterncast.simulation import costs
 from lanterncast.simulation.agenda import Agenda, Process
 from lanterncast.stream.packets import PictureRow
@@ -19,6 +21,10 @@ class _Node(Process):
     """None while the process starts."""
     awake_frame = 0
 
+    def __init__(self, lines: LineWatch) -> None:
+        super().__init__()
+        self.lines = lines
+
 
 class HeadEnds:
     def __init__(
@@ -29,14 +35,15 @@ class HeadEnds:
         *,
         to_controllers: Callable[[str, Message], None],
         to_gateway: Callable[[int, Message], None],
+        on_line: Callable[[int, LineChange], None],
     ) -> None:
         self.frame = 0
         self.active = 0
         """The last to have been so, even if it has since died."""
         self.running_epoch = 0
         self._world, self._mesh, self._agenda, self._chance = world, world.mesh, agenda, chance
-        self._to_controllers, self._to_gateway = to_controllers, to_gateway
-        self._nodes = [_Node() for _ in world.head_ends]
+        self._to_controllers, self._to_gateway, self._on_line = to_controllers, to_gateway, on_line
+        self._nodes = [_Node(LineWatch(self._mesh, seat)) for seat in range(len(world.head_ends))]
         for seat, node in enumerate(self._nodes):
             self._boot(seat, node)
 
@@ -64,6 +71,8 @@ class HeadEnds:
                 )
                 self._post(seat, station.tick(self.frame, pictures))
                 rows += station.take_rows()
+                for change in node.lines.look(self.frame, active=station.head_end is not None):
+                    self._on_line(seat, change)
                 if station.head_end:
                     self.active = seat
                     self.running_epoch = station.head_end.running_epoch or self.running_epoch
@@ -84,7 +93,7 @@ class HeadEnds:
         for seat in action.head_ends:
             node = self._nodes[seat]
             if action.do == "restart":
-                node = self._nodes[seat] = _Node()
+                node = self._nodes[seat] = _Node(LineWatch(self._mesh, seat))
                 self._agenda.after(costs.HEAD_END_START_S, partial(node.run, partial(self._boot, seat, node)))
             elif action.do in ("kill", "pause", "resume"):
                 {"kill": node.kill, "pause": node.pause, "resume": node.resume}[action.do]()
@@ -105,6 +114,7 @@ class HeadEnds:
         )
 
     def _hear(self, seat: int, station: Station, message: Message) -> None:
+        self._nodes[seat].lines.hear(message)
         self._post(seat, station.hear(message))
 
     def _post(self, seat: int, mail: Iterable[Mail]) -> None:

@@ -90,6 +90,7 @@ class Simulation:
             self._chance,
             to_controllers=lambda to, message: self.controllers.hear(message, to=to),
             to_gateway=self._to_gateway,
+            on_line=partial(record.line, outside=True),
         )
         self._store = Store(
             scenario.controllers, self._agenda, self._chance, self._committed, witnesses=scenario.head_ends

@@ -302,3 +302,49 @@ def test_the_choice_of_quality_holds_at_the_next_relay(roof, page):
             expect(page.locator("#choice")).to_have_value("2")
     finally:
         other.stop()
+
+
+def test_w83_a_frozen_picture_has_no_rate_though_nothing_more_is_heard(roof, page):
+    """The page's own reconnection, which also clears the rate, is held off."""
+    page.add_init_script(
+        """const Real = WebSocket;
+        window.WebSocket = function (address) {
+            const real = new Real(address), padding = {data: Uint8Array.of(255).buffer};
+            const seen = {send: (text) => real.send(text), close: () => real.close()};
+            real.binaryType = "arraybuffer";
+            real.onopen = () => seen.onopen();
+            real.onmessage = (message) => seen.onmessage(window.stalls ? padding : message);
+            return seen;
+        };"""
+    )
+    visit(page, roof)
+    see_it_move(page, "#video", 3)
+    page.evaluate("window.stalls = true")
+    expect(page.locator("#quality")).to_have_text("No picture")
+    expect(page.locator("#notice")).to_have_text("Waiting for a picture…")
+
+
+def test_w83_only_an_address_that_asks_for_an_embed_gets_one(roof, page):
+    for query, embeds in {
+        "": 0,
+        "embed=0": 0,
+        "embed=False": 0,
+        "embed=no": 0,
+        "embed": 1,
+        "embed=1": 1,
+    }.items():
+        visit(page, roof, path=f"/view/ap0?{query}")
+        expect(page.locator("#access-point")).to_contain_text("ap0")
+        assert page.locator("footer").is_hidden() == embeds, query
+
+
+def test_the_whole_screen_has_buttons_for_sound_and_to_leave(roof, page):
+    visit(page, roof)
+    see_it_move(page, "#video", 3)
+    page.locator("#full").click()
+    page.wait_for_function("() => document.fullscreenElement")
+    page.locator("#stage-sound").click()
+    expect(page.locator("#video")).to_have_js_property("muted", False)
+    page.get_by_role("button", name="Leave full screen").click()
+    page.wait_for_function("() => !document.fullscreenElement")
+    expect(page.locator("#leave")).to_be_hidden()

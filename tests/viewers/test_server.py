@@ -461,3 +461,18 @@ def test_a_websocket_changes_its_layers_and_may_say_nothing_else(roof):
 
     asyncio.run(asyncio.wait_for(visit(), 60))
     eventually(lambda: roof.ask() == 0)
+
+
+@pytest.mark.parametrize(
+    ("query", "status"),
+    [
+        ("codec=h264", 400),
+        ("Format=MP4", 400),
+        ("codecs=vp9,aac", 400),
+        ("codec=VP9", 200),
+        ("fbclid=x", 200),
+    ],
+)
+def test_w83_a_format_that_is_not_served_is_refused(roof, query, status):
+    with connect(roof, f"GET /watch/ap0?{query} HTTP/1.1\r\nHost: roof\r\n\r\n".encode()) as viewer:
+        assert viewer.recv(12).endswith(b" %d" % status)

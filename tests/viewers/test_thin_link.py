@@ -35,6 +35,12 @@ def test_it_falls_only_as_far_as_it_must_and_climbs_back():
     assert set(layers[170:]) == {5}
 
 
+@pytest.mark.parametrize("recovers_at", range(140, 152, 4))
+def test_w83_a_link_that_was_slow_for_long_is_soon_found_to_have_recovered(recovers_at):
+    layers, _ = watch({0: 1.6, recovers_at: 20}, seconds=recovers_at + 20)
+    assert layers[recovers_at - 1] == 2 and set(layers[recovers_at + 15 :]) == {5}
+
+
 def test_a_hiccup_costs_no_layer():
     layers, _ = watch({0: 8, 30: 0, 31.5: 8}, seconds=60)
     assert set(layers[5:]) == {5}

@@ -45,6 +45,8 @@ DISMISSALS_PER_S, LONGEST_DISMISSAL_S = 500, 3
 """Players come back through the front port, so a process lets its crowd go a few at a time."""
 MAX_MESSAGE_BYTES = 64
 MAX_PADDING_KB = 64
+FORMAT_KEYS = ("codec", "codecs", "vcodec", "acodec", "format", "container")
+"""Any other unknown key is passed over, since links pick some up as they are shared."""
 
 _WEBM_RESPONSE = (
     b"HTTP/1.1 200 OK\r\nContent-Type: video/webm\r\nCache-Control: no-store\r\nConnection: close\r\n\r\n"
@@ -187,6 +189,10 @@ class ViewerServer:
         wants = self._parse_layers(request.query.get("layers", str(len(self._layers))).rstrip(TRAILING))
         if not wants:
             return pages.plain(400, "layers must be a whole number from 1 up")
+        if any(
+            key.lower() in FORMAT_KEYS and not _is_our_format(value) for key, value in request.query.items()
+        ):
+            return pages.plain(400, "this stream is WebM with VP9 and Opus, and no other can be chosen")
         if request.method == hdrs.METH_HEAD:
             return pages.response(200, b"", "video/webm")
         return await (self._stream if door == "watch" else self._socket)(
@@ -276,6 +282,10 @@ def first_place(user_agent: str) -> Place:
 def _reply(viewer: Viewer, data: bytes) -> None:
     if len(viewer.outlet.backlog) < MAX_WAITING_PICTURES:  # or asking could grow it without end
         viewer.outlet.write(data)
+
+
+def _is_our_format(asked: str) -> bool:
+    return set(asked.lower().rstrip(TRAILING).split(",")) <= {"", "webm", "vp9", "opus"}
 
 
 def _number(text: str) -> int:

@@ -3,7 +3,7 @@
 const REMEMBER_S = 365 * 24 * 3600;
 
 export const element = (id) => document.getElementById(id);
-export const embedded = new URLSearchParams(location.search).has("embed");
+export const embedded = !/^(null|0+|false|no|off)$/i.test(new URLSearchParams(location.search).get("embed"));
 
 export function write(id, text) {
   if (element(id).textContent !== text) element(id).textContent = text;
@@ -67,7 +67,14 @@ export function offerFullScreen() {
   const stage = element("stage");
   const video = element("video");
   const fillWindow = (on) => document.body.classList.toggle("filled", on);
-  element("leave").onclick = () => fillWindow(false);
+  const hasScreen = () => Boolean(document.fullscreenElement || document.webkitFullscreenElement);
+  for (const change of ["fullscreenchange", "webkitfullscreenchange"]) {
+    document.addEventListener(change, () => stage.classList.toggle("whole-screen", hasScreen()));
+  }
+  element("leave").onclick = () => {
+    if (hasScreen()) (document.exitFullscreen || document.webkitExitFullscreen).call(document);
+    fillWindow(false);
+  };
   element("full").onclick = async () => {
     try {
       const request = stage.requestFullscreen || stage.webkitRequestFullscreen;

@@ -13,7 +13,8 @@ const GROWTH = 1.25; // of the padding, in a round trip
 const PIECES = 4;
 const MOST_PADDING_KB = 64;
 const FIRST_WAIT_MS = 4000;
-const LONGEST_WAIT_MS = 64000;
+const LONGEST_WAIT_MS = 8000; // for so long the page may say that a link is slow after it has recovered
+const FELL_LATELY_MS = 128000;
 const CLEAR_MS = 20;
 const LATE_MS = 150;
 const LATER_MS = 100;
@@ -38,6 +39,7 @@ export class Link {
 
   connect() {
     this.test = this.late = this.least = null;
+    this.roundTripMs = Infinity; // the least of all tests, since one test's padding may all have met a queue
   }
 
   // `sendingMbps` is the rate of the layers in this picture, and `wantedMbps` the most that is of use.
@@ -46,7 +48,7 @@ export class Link {
     const clear = this.followDelay(nowMs, nowMs - sentMs, sendingMbps) < CLEAR_MS;
     if (!this.test && clear && this.mbps < wantedMbps && nowMs >= this.testAtMs) {
       const marks = [{ atMs: nowMs, bytes: this.bytes, padding: this.padding }];
-      this.test = { wantedMbps, marks, owed: 0, askedAtMs: 0, roundTripMs: Infinity };
+      this.test = { wantedMbps, marks, owed: 0, askedAtMs: 0 };
     }
     if (this.test) this.measure(nowMs);
   }
@@ -56,7 +58,7 @@ export class Link {
     this.padding += bytes;
     if (!this.test) return;
     this.test.owed = Math.max(0, this.test.owed - bytes);
-    this.test.roundTripMs = Math.min(this.test.roundTripMs, nowMs - this.test.askedAtMs);
+    this.roundTripMs = Math.min(this.roundTripMs, nowMs - this.test.askedAtMs);
     this.measure(nowMs);
   }
 
@@ -81,7 +83,7 @@ export class Link {
   }
 
   fellLately(nowMs) {
-    return nowMs - this.fellAtMs < 2 * LONGEST_WAIT_MS;
+    return nowMs - this.fellAtMs < FELL_LATELY_MS;
   }
 
   settle(nowMs, mbps) {
@@ -109,7 +111,7 @@ export class Link {
 
   // Some links let a burst through faster than they can keep up, so a test ends early only on one that has not been slow.
   measure(nowMs) {
-    const { marks, wantedMbps, roundTripMs } = this.test;
+    const { roundTripMs, test: { marks, wantedMbps } } = this;
     const spentMs = nowMs - marks[0].atMs;
     const recentMbps = this.rateOver(nowMs, RECENT_MS);
     marks.push({ atMs: nowMs, bytes: this.bytes, padding: this.padding });

@@ -142,7 +142,8 @@ export class MediaPlayer {
   watch() {
     const video = this.video;
     if (video.readyState < video.HAVE_CURRENT_DATA || video.paused || !video.videoWidth) return;
-    this.events.shown();
+    if (video.currentTime !== this.shownS) this.events.shown();
+    this.shownS = video.currentTime;
     if (!video.getVideoPlaybackQuality) return;
     const { totalVideoFrames: all, droppedVideoFrames: dropped } = video.getVideoPlaybackQuality();
     if (all - this.counted.all < SAMPLE_PICTURES) return;

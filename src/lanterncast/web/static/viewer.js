@@ -9,7 +9,7 @@ import { describe, mbpsAt, notice, reason, usefulLayers, wantedLayers } from "./
 
 const SILENCE_MS = 3000; // the relay sends its status twice a second
 const RETRY_MS = [250, 500, 1000, 2000];
-const FROZEN_MS = 1500;
+const FROZEN_MS = 750; // a <video> tells of its progress four times a second
 const HEADER = 0;
 const PADDING = 255;
 
@@ -117,12 +117,13 @@ function reconnect() {
 
 function render() {
   const playing = Boolean(view.status && view.layers) && performance.now() - state.shownAt < FROZEN_MS;
-  const layers = playing ? view.layers : 0;
-  const quality = playing ? `${describe(view, layers)} · ${layers} of ${view.ladder.length} layers` : "No picture";
+  const lags = link.full && view.layers > view.limits.link; // what still comes is more than the link carries
+  const layers = playing && !lags ? view.layers : 0;
+  const rate = layers ? describe(view, layers) : playing ? "Catching up" : "No picture";
   view.blocked = playback.blocked;
   write("notice", playing ? "" : notice(view));
-  write("quality", quality);
-  write("badge", playing ? describe(view, layers) : "");
+  write("quality", layers ? `${rate} · ${layers} of ${view.ladder.length} layers` : rate);
+  write("badge", playing ? rate : "");
   write("reason", playing ? reason(view) : "");
   element("notice").hidden = playing;
   element("badge").hidden = !(embedded && playing);
@@ -166,6 +167,7 @@ async function main() {
   element("choice").onchange = choose;
   document.addEventListener("visibilitychange", update);
   setInterval(() => performance.now() - state.heardAt > SILENCE_MS && reconnect(), 500);
+  setInterval(render, FROZEN_MS / 3); // a freeze brings no event
   connect();
 }
 

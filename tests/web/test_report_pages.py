@@ -112,12 +112,13 @@ def test_explain_refuses_a_plan_that_breaks_a_rule(files, capsys):
     assert "interfere and share a slot" in capsys.readouterr().err
 
 
-def test_explain_weighs_its_own_guess_at_a_gateway_and_says_what_its_words_mean(files, capsys):
-    assert main(["explain", "mesh.json", "plan.json"]) == 0
+def test_explain_weighs_only_a_gateway_that_is_named_and_says_what_its_words_mean(files, capsys):
+    assert main(["explain", "mesh.json", "plan.json", "--gateway", "r2"]) == 0
     said, page = capsys.readouterr().out, " ".join(Page(files / "plan.html").texts)
     for words in ("gateway at r2", "ask for a layer and do not get it whole", "no layer thinned"):
         assert words in said and words in page
     assert main(["explain", "mesh.json", "plan.json", "--no-gateway"]) == 0
+    assert main(["explain", "mesh.json", "plan.json"]) == 0
     assert "gateway at" not in capsys.readouterr().out
 
 

@@ -14,7 +14,7 @@ from lanterncast.model.mesh import Mesh, load_mesh
 from lanterncast.model.plan import Plan, load_plan
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.terms import TERMS
-from lanterncast.planner.what_if import Loss, Prospect, likely_roof, prospect, score_under_loss, worst_losses
+from lanterncast.planner.what_if import Loss, Prospect, prospect, score_under_loss, worst_losses
 from lanterncast.web.report.page import check_replaceable
 from lanterncast.web.report.plan import WORDS, answers, plan_figures, plan_page, warnings
 
@@ -37,9 +37,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         action="append",
         default=[],
         metavar="RELAY",
-        help="weigh this relay as a gateway; repeat it to compare roofs (default: a best guess)",
+        help="weigh this relay as a gateway; repeat it to compare roofs (`advise` finds the best ones)",
     )
-    parser.add_argument("--no-gateway", action="store_true", help="weigh no new gateway, which is quicker")
+    parser.add_argument("--no-gateway", action="store_true", help="weigh no new gateway, as by default")
     parser.add_argument("--seconds", type=float, metavar="S", help="how long each of those searches may take")
     parser.add_argument(
         "--no-reserve", action="store_true", help="in them, hold back no airtime for failures"
@@ -65,8 +65,6 @@ def run(args: argparse.Namespace) -> int:
             print(msgspec.json.encode({"broken": broken[:RULES_SHOWN]}).decode())
         return 1
 
-    if not roofs and not args.no_gateway and (guess := likely_roof(mesh)) is not None:
-        roofs = [guess]
     losses = worst_losses(mesh, plan, args.top, whole_layers=args.whole_layers)
     with progress_bar() as bar:
         prospects = [

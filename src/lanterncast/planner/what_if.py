@@ -4,8 +4,6 @@ from dataclasses import replace
 
 import numpy as np
 from msgspec import Struct, structs
-from scipy import sparse
-from scipy.sparse.csgraph import connected_components, shortest_path
 
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions, Plan, ladder_of
@@ -14,11 +12,10 @@ from lanterncast.planner.best_plan import best_plan
 from lanterncast.planner.graphs import Flags, Ints
 from lanterncast.planner.local.dependence import dependants
 from lanterncast.planner.local.draft import Draft
+from lanterncast.planner.local.reach import Links
 from lanterncast.planner.local.repair import repair
 from lanterncast.planner.local.table import links_of, without
 from lanterncast.planner.time_reach import MISFIT, guard_shares
-
-ROOFS_WEIGHED = 300
 
 
 class Loss(Struct, frozen=True):
@@ -27,16 +24,14 @@ class Loss(Struct, frozen=True):
     relay: str
     cut_off: int
     """Access points left with no path to a gateway, which no plan can help."""
-    dark: int
-    """Those that still have a path, but no base layer until a repair."""
+    unfed: int
+    """Those that still have a path, but hear no base layer until a repair. They play on through the delay."""
     reduced: int
     """Those that keep the base layer, but lose another until a repair."""
     lost_mbps: float
     """Summed over all of them."""
-    rows_changed: int
-    """By the first local repair."""
     floor_after: int
-    """After that repair, among those that still have a path."""
+    """After the first local repair, among those that still have a path."""
     mbps_after: float
     """The lowest rate then."""
     left_out_after: int
@@ -100,10 +95,9 @@ def worst_losses(mesh: Mesh, plan: Plan, count: int, *, whole_layers: bool = Fal
             Loss(
                 relay=mesh.relays[relay].id,
                 cut_off=int(no_path[relay]),
-                dark=int(no_base[relay] - no_path[relay]),
+                unfed=int(no_base[relay] - no_path[relay]),
                 reduced=int(hurt[relay] - no_base[relay]),
                 lost_mbps=round(float(lost_mbps[relay]), 1),
-                rows_changed=sum(new != old for new, old in zip(repaired.rows, plan.rows, strict=True)),
                 floor_after=after.floor,
                 mbps_after=after.floor_mbps,
                 left_out_after=len(mesh.access_points) - after.access_points,
@@ -132,31 +126,19 @@ def prospect(
     )
 
 
-def likely_roof(mesh: Mesh) -> int | None:
-    """The relay that, as a gateway, brings in the most access points, and then shortens their ways the most.
-
-    A large mesh has only a sample of its relays weighed.
-    """
-    size, unusable = len(mesh.relays), unusable_links(Conditions.of(mesh))
-    start, to, _ = without(links_of(mesh), unusable)
-    graph = sparse.csr_array((np.ones(len(to)), to, start), shape=(size, size))
-    points = np.array([len(points) for points in mesh.access_points_at])
-    hops, (_, part) = np.full(size, float(size)), connected_components(graph)
-    for relay, count in mesh.hops(unusable).items():
-        hops[relay] = count
-    stranded = np.bincount(part, points * (hops == size))[part]
-    roofs = np.flatnonzero((stranded == stranded.max()) & (hops > 0))
-    if not len(roofs):
-        return None
-    roofs = roofs[np.argsort(-np.diff(start)[roofs], kind="stable")][:: -(-len(roofs) // ROOFS_WEIGHED)]
-    ways = np.minimum(shortest_path(graph, unweighted=True, indices=roofs), hops)
-    return int(roofs[(ways**2 @ points).argmin()])
-
-
 def most_cut_off(mesh: Mesh) -> int:
     """Gateways count too: the loss of the only one cuts off everybody else."""
     points = np.array([len(points) for points in mesh.access_points_at], np.int64)
     return int(_depending(mesh, np.ones(len(points), np.bool_), points).max())
+
+
+def cut_off_by_each(start: Ints, to: Ints, source: int, worth: Ints) -> Ints:
+    """For each node of any graph, the worth of the others whose every path to `source` crosses it.
+
+    Node v's neighbours are `to[start[v] : start[v + 1]]`.
+    """
+    everyone = np.ones(len(worth), np.bool_)
+    return dependants(Links(start, to, np.array([source], np.int64)), everyone, ~everyone, worth)
 
 
 def _depending(mesh: Mesh, sends: Flags, worth: Ints) -> Ints:

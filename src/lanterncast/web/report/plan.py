@@ -32,7 +32,7 @@ from lanterncast.web.report.page import (
 MAX_GRID_HEIGHT = 720
 NAMED_ROW_HEIGHT = 12
 CONTROL = -1
-WORDS = ("rate", "thinned", "floor", "short", "dark", "rows changed")
+WORDS = ("rate", "thinned", "floor", "short", "dark")
 
 
 class Answer(NamedTuple):
@@ -83,20 +83,18 @@ def answers(mesh: Mesh, plan: Plan, losses: list[Loss], prospects: list[Prospect
     everyone = len(mesh.access_points)
     yield Answer(
         "The relays whose loss would hurt most",
-        "Other relays' access points are cut off, with no path left, or else dark or on fewer layers until"
-        " the plan is repaired."
-        " Those that take the base layer from the most come first, then those that take the most video."
+        "Of other relays' access points, those cut off have no path left, and go dark. The unfed hear"
+        " nothing until the plan is repaired, but their viewers play on if that comes within the delay."
+        " A run then searches on, and often soon has a higher rate than that first repair gives."
+        " A run makes and changes its own plans, so to learn about one, explain an epoch of its record."
         if losses
         else "No single loss takes a layer from an access point at another relay.",
-        ("Relay", "Cut off", "Dark", "Fewer layers", "Mbps lost", "Rows changed", "Lowest rate after"),
+        ("Relay", "Cut off", "Unfed", "Fewer layers", "Mbps lost", "Lowest rate once repaired"),
         [
             (
                 loss.relay + " (gateway)" * mesh.relays[mesh.relay_index[loss.relay]].gateway,
-                *(loss.cut_off, loss.dark, loss.reduced, loss.lost_mbps),
-                *(
-                    loss.rows_changed,
-                    f"{loss.mbps_after:g} Mbps, which {leaves_out(loss.left_out_after, everyone)}",
-                ),
+                *(loss.cut_off, loss.unfed, loss.reduced, loss.lost_mbps),
+                f"{loss.mbps_after:g} Mbps, which {leaves_out(loss.left_out_after, everyone)}",
             )
             for loss in losses
         ],

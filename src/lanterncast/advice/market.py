@@ -1,0 +1,81 @@
+"""The changes that can be bought, and which of them could give somebody a first path or a second."""
+
+import math
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
+
+import numpy as np
+from scipy.spatial import KDTree
+
+from lanterncast.advice.changes import Change, Kind, length_m
+from lanterncast.advice.paths import Paths
+from lanterncast.model.mesh import Link, Mesh, link
+from lanterncast.model.plan import Conditions
+from lanterncast.model.score import unusable_links
+from lanterncast.planner.graphs import Flags
+
+NEAREST = 4
+"""The partners that are weighed for each relay's new link or roof."""
+RANGE_PERCENTILE = 90
+
+
+@dataclass(frozen=True)
+class Market:
+    mesh: Mesh
+    prices: Mapping[Kind, float]
+    """A kind with no price is not for sale."""
+    range_m: float
+    """The longest new link."""
+    budget: float = math.inf
+    barred: frozenset[int] = frozenset()
+    """The relays at which no work can be done."""
+
+    def price(self, *changes: Change) -> float:
+        return round(sum(self.prices[change.kind] for change in changes), 6)
+
+    def sells(self, change: Change) -> bool:
+        return (
+            change.kind in self.prices
+            and self.price(change) <= self.budget
+            and self.barred.isdisjoint(change.relays)
+        )
+
+    def gateways(self) -> list[Change]:
+        roofs = (Change("gateway", (r,)) for r, site in enumerate(self.mesh.relays) if not site.gateway)
+        return list(filter(self.sells, roofs))
+
+    def offers(self, paths: Paths) -> list[Change]:
+        """Those that join two parts that are apart, or would be once the weakest relay had died."""
+        part, side = paths.parts(), paths.parts(without=paths.reach.weakest)
+        mends = (Change("mend", pair) for pair in sorted(unusable_links(Conditions.of(self.mesh))))
+
+        def joins(change: Change) -> bool:
+            a, b = paths.ends(change)
+            return bool(part[a] != part[b] or (side[a] == 0) != (side[b] == 0))
+
+        adrift, safe = part[:-1] != 0, side[:-1] == 0
+        pairs = {*self._nearest(~safe, safe), *self._nearest(adrift, ~adrift)}
+        for bit in range(int(part.max()).bit_length()):  # Any two islands differ in some bit of their labels.
+            odd = part[:-1] >> bit & 1 == 1
+            pairs.update(self._nearest(adrift & odd, adrift & ~odd))
+        new = (
+            Change("link" if length_m(self.mesh, pair) <= self.range_m else "roof", pair)
+            for pair in sorted(pairs.difference(self.mesh.links))
+        )
+        return [each for each in (*mends, *new, *self.gateways()) if self.sells(each) and joins(each)]
+
+    def _nearest(self, these: Flags, those: Flags) -> Iterator[Link]:
+        """Each of these with the nearest of those that a link or a roof could join it to."""
+        places = np.array([(site.x, site.y) for site in self.mesh.relays])
+        allowed = ~np.isin(np.arange(len(places)), list(self.barred))
+        starts, targets = np.flatnonzero(these & allowed), np.flatnonzero(those & allowed)
+        metres, found = KDTree(places[targets]).query(places[starts], NEAREST)
+        for row, column in np.argwhere(metres <= 2 * self.range_m).tolist():
+            yield link(int(starts[row]), int(targets[found[row, column]]))
+
+
+def usual_range_m(mesh: Mesh) -> float:
+    """What nine in ten of the usable links stay within."""
+    unusable = unusable_links(Conditions.of(mesh))
+    lengths = [length_m(mesh, pair) for pair in mesh.links if pair not in unusable]
+    return float(math.ceil(np.percentile(lengths, RANGE_PERCENTILE))) if lengths else 0.0

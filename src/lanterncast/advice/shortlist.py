@@ -1,0 +1,89 @@
+"""Which single changes are worth a plan each."""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Sequence
+from itertools import chain, islice, zip_longest
+from typing import TypeVar
+
+from lanterncast.advice.changes import KINDS, Change, Kind, effort
+from lanterncast.advice.market import Market
+from lanterncast.advice.paths import Paths
+from lanterncast.model.mesh import link
+from lanterncast.model.plan import Plan, relays_below
+from lanterncast.model.score import tree_links
+
+T = TypeVar("T")
+
+ROOFS_WEIGHED = 300
+
+
+def best_and_varied(
+    ranked: Sequence[T], count: int, kind: Callable[[T], Kind], figures: Iterable[Callable[[T], float]]
+) -> list[T]:
+    """The first `count`, but with room made for the best by each figure and the best of each kind."""
+    places = range(len(ranked))
+    by_figure = [max(places, key=lambda at: figure(ranked[at])) for figure in figures if ranked]
+    by_kind = sorted({kind(ranked[at]): at for at in reversed(places)}.values())
+    kept = islice(dict.fromkeys(chain(places[:1], by_figure, by_kind, places)), count)
+    return [ranked[at] for at in sorted(kept)]
+
+
+def for_paths(market: Market, paths: Paths, count: int) -> list[Change]:
+    """Those that gain most for their price in paths. Of several that do the same job, one is taken."""
+    part = paths.parts()
+    gains = {offer: paths.after([offer]).reach for offer in market.offers(paths)}
+    alike = defaultdict(list)
+    for offer, reach in gains.items():
+        if reach.worth > paths.reach.worth:
+            island = max(part[end] for end in paths.ends(offer))
+            alike[offer.kind, island, 0 if island else reach.weakest].append(offer)
+
+    def best_of(offers: list[Change]) -> list[Change]:
+        most = max(gains[offer].worth for offer in offers)
+        return [offer for offer in offers if gains[offer].worth == most]
+
+    def easiest(offers: list[Change]) -> Change:
+        if offers[0].kind == "gateway":
+            return _by_shorter_ways(paths, offers)[0]
+        return min(offers, key=lambda offer: effort(market.mesh, offer))
+
+    def place(offers: list[Change]) -> tuple[float, int]:
+        return (paths.reach.worth - gains[offers[0]].worth) / market.price(offers[0]), KINDS.index(
+            offers[0].kind
+        )
+
+    jobs = best_and_varied(
+        sorted(map(best_of, alike.values()), key=place),
+        count,
+        lambda offers: offers[0].kind,
+        (lambda offers: gains[offers[0]].reachable, lambda offers: -gains[offers[0]].cut_off),
+    )
+    return list(map(easiest, jobs))
+
+
+def for_rate(market: Market, paths: Paths, plan: Plan, count: int) -> list[Change]:
+    """Those that may leave more airtime, which only a plan can tell.
+
+    They are, in turn, gateways that shorten the ways most, and lossy links that the tree leans on most.
+    """
+    mesh, part, below = market.mesh, paths.parts(), relays_below(plan)
+    gateways, covered = [], set[int]()
+    for offer in _by_shorter_ways(paths, [each for each in market.gateways() if not part[each.relays[0]]]):
+        if (relay := offer.relays[0]) not in covered:
+            gateways.append(offer)
+            covered.update(mesh.neighbours[relay])
+    losses = dict(mesh.link_loss)
+    burdens = {
+        Change("mend", link(parent, child)): loss * (1 + below[child]) ** 0.5
+        for parent, child in tree_links(mesh, plan)
+        if (loss := losses.get(link(parent, child))) and not part[child]
+    }
+    mends = sorted(filter(market.sells, burdens), key=lambda mend: -burdens[mend])
+    return list(islice(filter(None, chain.from_iterable(zip_longest(gateways, mends))), count))
+
+
+def _by_shorter_ways(paths: Paths, gateways: list[Change]) -> list[Change]:
+    """Of very many, only a sample."""
+    sample = gateways[:: 1 + len(gateways) // ROOFS_WEIGHED]
+    ways = paths.ways_with_gateway([each.relays[0] for each in sample])
+    return [sample[at] for at in ways.argsort(kind="stable")]

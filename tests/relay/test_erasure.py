@@ -2,7 +2,6 @@ import random
 from itertools import combinations
 
 import pytest
-
 from lanterncast.relay.erasure import MAX_SPAN, Decoder, encode
 
 SIZE = 500

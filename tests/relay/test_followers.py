@@ -1,7 +1,8 @@
 """Whose echoes a relay tells its radio to await."""
 
-from lanterncast.mac.radio import FOLLOWER_BITS, MOST_FOLLOWERS
 from lanterncast.relay.followers import MEMORY_FRAMES, Followers
+
+from lanterncast.mac.radio import FOLLOWER_BITS, MOST_FOLLOWERS
 
 
 def places(followers):

@@ -1,9 +1,9 @@
 """How many layers a sender carries when its listeners' loss outgrows its slots."""
 
 import pytest
+from lanterncast.relay.slot_pool import SlotPool
 
 from lanterncast.model.mesh import Radio
-from lanterncast.relay.slot_pool import SlotPool
 
 HELD = [1, 2, 2, 4, 5]
 

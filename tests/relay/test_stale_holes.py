@@ -1,9 +1,10 @@
 """An old hole in the base layer is mended without waiting for newer ones."""
 
-from lanterncast.relay import asking
 from lanterncast.relay.history import History
 from lanterncast.relay.repairs import CROWD, Repairs
 from lanterncast.wire.requests import SOON, Request
+
+from lanterncast.relay import asking
 
 
 def test_the_oldest_holes_are_asked_for_though_unsolved_codes_cover_them(monkeypatch):

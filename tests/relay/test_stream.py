@@ -1,16 +1,16 @@
 import random
 
 import pytest
+from lanterncast.relay.asking import Asking
+from lanterncast.relay.stream import LayerStream
+from lanterncast.wire.requests import AT_ONCE, SOON, Request
 
 from lanterncast.mac.radio import ITEM, REPAIR, VIDEO
 from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
-from lanterncast.relay.asking import Asking
-from lanterncast.relay.stream import LayerStream
 from lanterncast.relay.streams import Streams
 from lanterncast.stream.packets import OFFSET_BYTES, RECORD, Packetizer
 from lanterncast.stream.picture import EncodedPicture
 from lanterncast.stream.reassembly import Reassembler
-from lanterncast.wire.requests import AT_ONCE, SOON, Request
 
 PARENT = 5
 

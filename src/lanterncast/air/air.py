@@ -26,7 +26,14 @@ from lanterncast.stream.picture import DELAY_S
 
 class Air:
     def __init__(
-        self, mesh: Mesh, *, seed: int, offset_ms: float, drift_ppm: float, owned: Sequence[int], delay_s: float = DELAY_S
+        self,
+        mesh: Mesh,
+        *,
+        seed: int,
+        offset_ms: float,
+        drift_ppm: float,
+        owned: Sequence[int],
+        delay_s: float = DELAY_S,
     ) -> None:
         self.frame = 0
         """The next to be played."""

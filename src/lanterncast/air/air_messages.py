@@ -4,9 +4,9 @@ from typing import Literal
 
 from msgspec import Struct
 
-from lanterncast.air.portions import Portion
 from lanterncast.model.mesh import Link, Way
 from lanterncast.net.ticks import Pictures
+from lanterncast.stream.picture import DELAY_S
 
 CONDUCTOR = "conductor"
 RECORDER = "recorder"
@@ -46,6 +46,7 @@ class Physics(_Message, frozen=True):
     seed: int
     offset_ms: float
     drift_ppm: float
+    delay_s: float = DELAY_S
 
 
 class AskSnapshot(_Message, frozen=True):
@@ -64,8 +65,10 @@ class Advance(_Message, frozen=True):
     """Hub to replica: play the frame before `frame` with `batch`, apply `commands`, then wake the relays."""
 
     frame: int
-    batch: bytes | Portion
+    batch: bytes
     commands: list[Command]
+    deflated: bool = False
+    """The batch is, for a shard on another machine."""
 
 
 class Lead(_Message, frozen=True):

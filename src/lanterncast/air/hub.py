@@ -14,6 +14,7 @@ import logging
 import math
 import socket
 import time
+import zlib
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
@@ -23,8 +24,6 @@ from msgspec.structs import replace
 from lanterncast.air import air_messages as air
 from lanterncast.air.feeds import Feed
 from lanterncast.air.followers import STALL_S, Followers
-from lanterncast.air.portions import Divider
-from lanterncast.mac.state import KEPT_S
 from lanterncast.machines.tether import Tether
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
@@ -85,9 +84,7 @@ class Hub:
         self._waited_s: dict[str, float] = defaultdict(float)
 
         self._shards: dict[int, _Shard] = {}
-        self._divider = Divider([set(map(cluster.group_of, near)) for near in mesh.neighbours])
         self._recorder = Feed(Braid[air.FromRecorder](air.FromRecorder, self._hear_recorder))
-        self._kept_frames, self._recorder_whole_from = mesh.radio.frames(KEPT_S) + 1, 0
         """One that began from a far shard's snapshot lacks some packets, until they are too old to send."""
         self._recorded, self._recorder_from = air.Recorded(0, 0, 0), 0
         """A new recorder is not behind by the frames that it was never sent."""
@@ -153,19 +150,15 @@ class Hub:
         applies, self._begun = self._take_applies(), True
         commands = [command for apply in applies for command in apply.commands]
         whole = packed(air.Advance(self._frame, batch, commands))
-        portion_of = self._divider.divide(batch) if any(s.far for s in self._shards.values()) else None
-
-        def advance(shard: _Shard) -> bytes:
-            if portion_of and shard.far:
-                return packed(air.Advance(self._frame, portion_of(shard.number), commands))
-            return whole
-
+        deflated = whole
+        if any(shard.far for shard in self._shards.values()):
+            deflated = packed(air.Advance(self._frame, zlib.compress(batch, 1), commands, deflated=True))
         if applies and not self._applies:
             # Not before: the conductor wakes a paused head-end only once this frame has begun.
             self.followers.rest(applies[-1].resting, and_no_others=True)
         for shard in sorted(self._shards.values(), key=lambda shard: -shard.needed_lead):  # slowest first
             if shard.feed.takes_frames:
-                shard.feed.send_frame(advance(shard))
+                shard.feed.send_frame(deflated if shard.far else whole)
         self.followers.tick(self._frame)
         self._recorder.send_frame(whole)
         self._conductor.send(air.Began(self._frame, wall_s, len(applies), self._recorded))
@@ -279,11 +272,9 @@ class Hub:
             if donor := min(donors, key=lambda shard: shard.far, default=None):
                 self._recorder.take_from(donor.feed)
                 self._recorder_from = self._frame
-                self._recorder_whole_from = self._frame + self._kept_frames * donor.far
-        elif self._recorder.can_give and self._frame >= self._recorder_whole_from:
+        elif self._recorder.can_give:
             for feed in self._feeds():
                 if feed.needs_donor:
-                    self._divider.start_afresh()
                     feed.take_from(self._recorder)
 
     def _leave(self, number: int, *, stalled: bool = False) -> None:

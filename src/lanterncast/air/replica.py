@@ -7,7 +7,6 @@ from collections.abc import Sequence
 from lanterncast.air import air_messages as messages
 from lanterncast.air.air import Air
 from lanterncast.air.feeds import PIECE_BYTES, until_drained
-from lanterncast.air.portions import Rebuilder
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.net.braid import Braid
@@ -33,7 +32,7 @@ class Replica:
         self._mesh, self._owned = mesh, owned
         self.hub = Braid[messages.ToReplica](messages.ToReplica, self._hear)
         self.lead_frames = 0
-        self._mismatched, self._rebuilder = False, Rebuilder()
+        self._mismatched = False
         self._pieces: list[bytes] = []
         self._snapshots = asyncio.Queue[bytes]()
 
@@ -88,8 +87,7 @@ class Replica:
         match message:
             case messages.Advance():
                 if message.frame:
-                    batch = message.batch
-                    self.air.step(batch if isinstance(batch, bytes) else self._rebuilder.rebuild(batch))
+                    self.air.step(zlib.decompress(message.batch) if message.deflated else message.batch)
                     self.played()
                 for command in message.commands:
                     self._apply(command)
@@ -104,13 +102,18 @@ class Replica:
                 self._snapshots.put_nowait(self.air.snapshot())
             case messages.Snapshot():
                 self._take_piece(message)
-            case messages.Physics(run_id, fingerprint, seed, offset_ms, drift_ppm):
+            case messages.Physics(run_id, fingerprint, seed, offset_ms, drift_ppm, delay_s):
                 self._mismatched = fingerprint != self._mesh.digest
                 if self._mismatched:
                     self.hub.close()
                     return
                 self.air = Air(
-                    self._mesh, seed=seed, offset_ms=offset_ms, drift_ppm=drift_ppm, owned=self._owned
+                    self._mesh,
+                    seed=seed,
+                    offset_ms=offset_ms,
+                    drift_ppm=drift_ppm,
+                    owned=self._owned,
+                    delay_s=delay_s,
                 )
                 self.made(run_id)
 

@@ -4,6 +4,8 @@ import argparse
 from collections.abc import Callable
 from typing import TypeVar
 
+from lanterncast.stream.picture import DELAY_S, LEAST_DELAY_S, MOST_DELAY_S
+
 N = TypeVar("N", int, float)
 
 
@@ -14,3 +16,13 @@ def between(kind: type[N], low: N, high: N) -> Callable[[str], N]:
         return value
 
     return number
+
+
+def add_delay(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--delay",
+        type=between(float, LEAST_DELAY_S, MOST_DELAY_S),
+        default=DELAY_S,
+        metavar="S",
+        help=f"from the encoder to the viewers, which is the time to mend losses in (default: {DELAY_S})",
+    )

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from lanterncast.cli.arguments import between
+from lanterncast.cli.arguments import add_delay, between
 from lanterncast.cluster.job import Job
 from lanterncast.cluster.launcher import Ending
 from lanterncast.model.errors import UserError
@@ -41,6 +41,7 @@ def add_settings(parser: argparse.ArgumentParser, plan_seconds: float | None = N
         metavar="FILE",
         help="keep the show in this .webm file, on the head-end's machine; an earlier one is never replaced",
     )
+    add_delay(parser)
     parser.add_argument("--method", choices=METHODS, default="search", help="the planner, or a baseline")
     parser.add_argument("--no-reserve", action="store_true", help="hold back no standbys or spare slots")
     parser.add_argument("--whole-layers", action="store_true", help="thin no layer")
@@ -66,6 +67,7 @@ def settings_from(args: argparse.Namespace, mesh: Mesh) -> Settings:
         reserve=not args.no_reserve,
         whole_layers=args.whole_layers,
         first_plan_seconds=args.plan_seconds or min(max(len(mesh.relays) / 100, 2), 10),
+        delay_s=args.delay,
         discipline=not args.no_clock_discipline,
         record=args.record,
     )

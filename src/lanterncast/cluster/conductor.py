@@ -111,6 +111,7 @@ class Conductor:
                 seed=scenario.seed,
                 head_ends=len(self._cluster.head_ends),
                 cap_bytes=self._job.cap_bytes,
+                delay_s=self._cluster.settings.delay_s,
                 take_folder=self._place.claim,
                 was_writable=is_inside_another(self._place.out),
             )

@@ -176,7 +176,8 @@ def _mains(
         from lanterncast.air.hub import run_hub
 
         scenario = job.scenario
-        physics = Physics(job.run_id, mesh.digest, scenario.seed, scenario.offset_ms, scenario.drift_ppm)
+        clocks = scenario.offset_ms, scenario.drift_ppm
+        physics = Physics(job.run_id, mesh.digest, scenario.seed, *clocks, cluster.settings.delay_s)
         yield HUB, partial(run_hub, replace(cluster, run_id=job.run_id), mesh, physics)
     place = find_place()  # It loads pyarrow, and may refuse, which should not wait for the compiler.
     if controllers:

@@ -26,9 +26,9 @@ class Service:
         """When each last joined or left `unserved`."""
         self._long_dark_until = 0
 
-    def hear_layers(self, relay: int, changes: Sequence[tuple[int, int]]) -> None:
-        self._record().served.add([(frame, relay, layers) for frame, layers in changes])
-        for frame, layers in changes:
+    def hear_layers(self, relay: int, changes: Sequence[tuple[int, int, int]]) -> None:
+        self._record().served.add([(frame, relay, *change) for frame, *change in changes])
+        for frame, layers, _ in changes:
             self.received[relay] = layers
             if relay not in self.unserved:
                 self._serve(relay, max(frame, self._changed_at[relay]), layers)

@@ -1,7 +1,8 @@
 """The video that radios hold, for as long as it can still be played.
 
 A packet's *place* follows from its layer and seq, and each radio has a bit for each place. Its *age* is the
-time since its picture left the encoder. A *hole* is a packet that a radio lacks, below the newest that it has.
+time since its picture left the encoder. A *hole* is a packet that a radio lacks, below the newest that it
+has.
 
 Invariant: a radio's bit is set only for the very packet that the place now stands for, and only once the
 radio has heard or decoded that packet, or been handed it by a gateway's cable.
@@ -83,7 +84,11 @@ def take(radios: Radios, relay: int, place: int) -> None:
     track = radios.tracks[relay, layer]
     if seq >= track["top"]:
         broken_off = packet["born"] - track["top_born"] > BRIDGED_SHARE * radios.delay_frames
-        if not track["top"] or seq - track["top"] >= reach(radios, layer) or (broken_off and seq > track["top"]):
+        if (
+            not track["top"]
+            or seq - track["top"] >= reach(radios, layer)
+            or (broken_off and seq > track["top"])
+        ):
             drop_unsent(radios, relay, layer)
             track["start"] = track["wanted"] = seq
         track["top"], track["top_born"] = seq + 1, packet["born"]
@@ -113,7 +118,7 @@ def first_hole(radios: Radios, relay: int, layer: int, frame: int) -> int:
 
 @native_borrowing
 def next_unsent(radios: Radios, relay: int, layer: int, frame: int) -> int:
-    """The place of the oldest packet that waits to be passed on, or -1. Those that are too old are dropped."""
+    """The place of the oldest packet that waits to be passed on, or -1. It drops those that are late."""
     track = radios.tracks[relay, layer]
     while track["waiting"]:
         place = place_of(radios, layer, track["next"])

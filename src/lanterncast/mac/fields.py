@@ -44,7 +44,7 @@ BACKLOG = _record(radio.BACKLOG, "first second")
 FLOW = _record(radio.FLOW, "waiting waiting_age newest whole_age whole")
 PREFIX = _record(packets.PREFIX, "born offset")
 HEARD = _record(radio.HEARD, "place packets missed frame promised firsts runs run_frames")
-RUN = _record(radio.RUN, "route kind size")
+RUN = _record(radio.RUN, "route kind target size")
 ENVELOPE = _record(radio.ENVELOPE, "relay size")
 
 ITEM_BYTES, SLOT_BYTES, ORDER_BYTES, RUN_BYTES = ITEM.itemsize, SLOT.itemsize, ORDER.itemsize, RUN.itemsize

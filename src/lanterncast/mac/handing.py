@@ -1,9 +1,10 @@
 """The video that a radio hands its relay: each layer in order, shortly before it is played.
 
-The radio's buffer is the only one, so it waits at a hole until the order's patience is over, and then marks
-a gap. A relay that is dark cannot wait so long, and has the radio *seek* a whole keyframe beyond the hole.
+The radio's buffer is the only one, so it waits at a hole until the order's patience is over, and then goes
+on after it. A relay that is dark cannot wait so long, and has the radio *seek* a whole keyframe beyond the
+hole.
 
-Invariant: between two gaps, a layer's packets are consecutive, and each is handed over once.
+Invariant: a layer's packets are handed over in order, and each once.
 """
 
 import numpy as np
@@ -11,7 +12,7 @@ import numpy as np
 from lanterncast.mac import fields
 from lanterncast.mac.buffer import born_of, first_hole, holds, next_held, next_unsent, place_of, reach
 from lanterncast.mac.fields import RUN_BYTES, Octets, copy, record_at, wide
-from lanterncast.mac.radio import AFTER_GAP, SEEK, VIDEO
+from lanterncast.mac.radio import SEEK, VIDEO
 from lanterncast.mac.state import Radios
 from lanterncast.system.native import native_borrowing
 
@@ -48,18 +49,19 @@ def hand_over(radios: Radios, inbox: np.void, layer: int, frame: int, out: Octet
     """Writes `RUN`s from `at` on, and returns where they end."""
     relay, seq = wide(inbox["relay"]), wide(inbox["next_seq"][layer])
     track, order = radios.tracks[relay, layer], radios.each[relay]["order"]
-    broken, run_at = inbox["broken"][layer] > 0, -1
+    run_at = -1
     if order["flags"] & SEEK:
         keyframe = _keyframe_past_hole(radios, relay, layer, max(seq, track["top"] - reach(radios, layer)))
-        if keyframe >= 0:
-            seq, broken = keyframe, True
+        seq = max(seq, keyframe)
     while seq < track["top"]:
         if not holds(radios, relay, layer, seq):
-            after = next_held(radios, relay, layer, max(seq, track["start"], track["top"] - reach(radios, layer)))
+            after = next_held(
+                radios, relay, layer, max(seq, track["start"], track["top"] - reach(radios, layer))
+            )
             awaited = seq >= track["start"] and after < track["top"]
             if awaited and frame - born_of(radios, layer, after) < order["patience"]:
                 break
-            seq, broken, run_at = after, True, -1
+            seq, run_at = after, -1
             continue
         place = place_of(radios, layer, seq)
         if frame - radios.video[place]["born"] < order["ripeness"]:
@@ -67,13 +69,13 @@ def hand_over(radios: Radios, inbox: np.void, layer: int, frame: int, out: Octet
         if run_at < 0:
             run_at, at = at, at + RUN_BYTES
             run = record_at(out, run_at, fields.RUN)
-            run["route"], run["kind"], broken = AFTER_GAP if broken else VIDEO, layer, False
+            run["route"], run["kind"], run["target"] = VIDEO, layer, seq
         size = wide(radios.video[place]["size"])
         copy(out, at, radios.payloads, place * radios.payload_bytes, size)
         at, seq = at + size, seq + 1
         record_at(out, run_at, fields.RUN)["size"] = at - run_at - RUN_BYTES
         run_at = run_at if size == radios.payload_bytes else -1
-    inbox["next_seq"][layer], inbox["broken"][layer] = seq, broken
+    inbox["next_seq"][layer] = seq
     return at
 
 

@@ -80,7 +80,7 @@ def _say(radios: Radios, packet: np.void, layer: int, most_bytes: int) -> int:
 
 @native_borrowing
 def hear_lacks(radios: Radios, relay: int, link: int, packet: np.void, body: Octets) -> None:
-    """A feeder that lacks the same packets wants them too, so a branch that is new fetches what came before."""
+    """A feeder that lacks the same packets wants them too, so a new branch fetches what came before."""
     head = wide(body[0]) | wide(body[1]) << 8 | wide(body[2]) << 16 | wide(body[3]) << 24
     layer, radio = (head >> _LAYER_SHIFT) + 1, radios.each[relay]
     if layer > radio["layers"] or not radios.tracks[relay, layer]["top"]:

@@ -13,7 +13,7 @@ import numpy as np
 
 from lanterncast.mac.buffer import holds, mark_sent, next_unsent, place_of
 from lanterncast.mac.fields import lowest_bit, wide
-from lanterncast.mac.radio import MOST_COVERED, SPARE, WATCHED, coded_bytes
+from lanterncast.mac.radio import SPARE, WATCHED, coded_bytes
 from lanterncast.mac.state import MOST_CHILDREN, MOST_REPAIRS, WORD, Radios, slot_number
 from lanterncast.system.native import native_borrowing
 
@@ -165,7 +165,10 @@ def _holders(radios: Radios, links: np.ndarray, children: int, place: int, surel
     while children:
         number = lowest_bit(children)
         child = radios.children[links[number], packet["layer"]]
-        lacks = packet["seq"] >= child["first"] and radios.lacked[links[number], place // WORD] >> place % WORD & 1
+        lacks = (
+            packet["seq"] >= child["first"]
+            and radios.lacked[links[number], place // WORD] >> place % WORD & 1
+        )
         if surely if packet["seq"] >= child["end"] else lacks:
             holders &= ~(1 << number)
         children &= children - 1

@@ -16,6 +16,7 @@ from lanterncast.model.files import decode_json, read_text
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.scenario import MAX_CONTROLLERS
 from lanterncast.planner.methods import Method
+from lanterncast.stream.picture import DELAY_S, LEAST_DELAY_S, MOST_DELAY_S
 
 LOOPBACK = "127.0.0.1"
 CLUSTER_FILE = "cluster.json"
@@ -82,6 +83,7 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True):
     darken somebody by dying. Turn it off only where nothing fails. See journal/reserve.md."""
     whole_layers: bool = False
     first_plan_seconds: Annotated[float, Meta(gt=0, le=3600)] = 10
+    delay_s: Annotated[float, Meta(ge=LEAST_DELAY_S, le=MOST_DELAY_S)] = DELAY_S
     discipline: bool = True
     """Off only to show that undisciplined clocks collide."""
     record: str | None = None

@@ -20,8 +20,8 @@ MAX_NOTE_BYTES = 64 << 10
 
 class Served(Struct, frozen=True, tag=True, array_like=True):
     relay: int
-    changes: list[tuple[int, int]]
-    """Frame, and layers."""
+    changes: list[tuple[int, int, int]]
+    """As in the record: the frame, the layers, and the first picture or -1."""
 
 
 class Misconfigured(Struct, frozen=True, tag=True, array_like=True):

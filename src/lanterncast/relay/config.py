@@ -25,7 +25,9 @@ class RelayConfig:
         return self.site.relay
 
     @staticmethod
-    def of(mesh: Mesh, site: SiteConfig, *, delay_s: float = DELAY_S, discipline: bool = True) -> "RelayConfig":
+    def of(
+        mesh: Mesh, site: SiteConfig, *, delay_s: float = DELAY_S, discipline: bool = True
+    ) -> "RelayConfig":
         asks = tuple(mesh.access_points[position].asks for position in mesh.access_points_at[site.relay])
         gateway, near = mesh.relays[site.relay].gateway, mesh.neighbours[site.relay]
         return RelayConfig(site, mesh.radio, mesh.layers, gateway, asks, near, delay_s, discipline)

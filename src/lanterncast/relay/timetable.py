@@ -3,7 +3,7 @@
 Invariant: `slots` are the relay's own in `epoch`, or none at all.
 """
 
-from lanterncast.mac.radio import SLOT
+from lanterncast.mac.radio import NOBODY, SLOT
 from lanterncast.model.plan import Slots
 from lanterncast.relay.config import RelayConfig
 from lanterncast.wire.cable import is_rescue
@@ -21,7 +21,7 @@ class Timetable:
         """The one that is running, and the newest that has been stamped."""
         self.rescuing = False
         self.slots: Slots = ()
-        self.parent: int | None = None
+        self.parent = NOBODY
         self.packed_slots = b""
         self.kept = 0
         """The most layers that the relay sends now, or soon will."""
@@ -50,7 +50,7 @@ class Timetable:
     def use(self, epoch: int, coming: int) -> None:
         self.epoch, self.coming, self.rescuing = epoch, coming, is_rescue(epoch)
         row = TableRow(self._rescue_slots) if self.rescuing else self.table.own_row(epoch)
-        self.slots, self.parent = row.slots, row.parent
+        self.slots, self.parent = row.slots, NOBODY if row.parent is None else row.parent
         self.packed_slots = b"".join(
             SLOT.pack(slot, layer) for layer, held in enumerate(self.slots, 1) for slot in held
         )

@@ -278,7 +278,11 @@ class Simulation:
         site = self.installation.site(index)
         if index in self.world.misconfigured:
             site = misconfigured(self.mesh, index, self.installation.site)
-        node.relay = Relay(RelayConfig.of(self.mesh, site, delay_s=self._options.delay_s, discipline=self._options.discipline))
+        node.relay = Relay(
+            RelayConfig.of(
+                self.mesh, site, delay_s=self._options.delay_s, discipline=self._options.discipline
+            )
+        )
         node.gateway = Gateway(node.relay) if node.relay.config.gateway else None
         self._air.boot(index)
         self.misconfigured.discard(index)

@@ -56,12 +56,12 @@ class WholePicture(NamedTuple):
 class _Stream:
     """One layer: its whole records, and the one still arriving."""
 
-    __slots__ = ("missing_bytes", "open", "whole")
+    __slots__ = ("missing_bytes", "next_seq", "open", "whole")
 
     def __init__(self, most_records: int) -> None:
         self.whole: deque[_Record] = deque(maxlen=most_records)
         self.open: _Record = (-1, 0, 0, [], 0, 0, 0)
-        self.missing_bytes = 0
+        self.missing_bytes = self.next_seq = 0
 
 
 class Reassembler:
@@ -113,11 +113,12 @@ class Reassembler:
         playout = self.playout
         return playout.due(self._encoded_frame) - self._encoded_frame if self.layers else playout.lag_frames
 
-    def push(self, layer: int, run: bytes, *, after_gap: bool = False) -> None:
-        """The next packets of a layer, end to end. Only the last may be short."""
+    def push(self, layer: int, seq: int, run: bytes) -> None:
+        """Consecutive packets from `seq` on, end to end. Only the last may be short."""
         stream, stride = self._streams[layer - 1], self._stride
-        missing, record = 0 if after_gap else stream.missing_bytes, stream.open
+        missing, record = stream.missing_bytes * (seq == stream.next_seq), stream.open
         end, run_end = 0, len(run)
+        stream.next_seq = seq - (-run_end // stride)
         if missing:
             record[3].append(run)
         while end < run_end:
@@ -158,6 +159,9 @@ class Reassembler:
         base, playout = self._base, self.playout
         while base:
             number, encoded_frame, flags = base[0][:3]
+            if number <= self._number and encoded_frame <= self._encoded_frame:
+                base.popleft()  # A radio that has been replaced hands over again what it holds.
+                continue
             if self.is_seeking:
                 in_time = frame <= encoded_frame + playout.delay_frames > self._changed_frame
                 if not (flags & KEYFRAME and in_time and encoded_frame <= frame):
@@ -166,10 +170,14 @@ class Reassembler:
                 self.is_seeking = False
                 playout.start(encoded_frame, frame + self._margins[self.expected > 1])
             due = playout.due(encoded_frame)
-            follows = number == self._number + 1 and 0 <= encoded_frame - self._encoded_frame <= self._gap_frames
+            follows = (
+                number == self._number + 1 and 0 <= encoded_frame - self._encoded_frame <= self._gap_frames
+            )
             if due < frame or (self.layers and not follows):
                 self._break(due - (not follows))
-            elif due > frame + self._lead_frames or not self._hand_over(due, due > frame + self._prompt_frames):
+            elif due > frame + self._lead_frames or not self._hand_over(
+                due, due > frame + self._prompt_frames
+            ):
                 return
         if self.layers and frame > playout.due(self._encoded_frame + self._gap_frames):
             self._break(frame)

@@ -105,7 +105,7 @@ class Audience:
         self._fresh, self._welcome = [], None
 
     def show(self, pictures: Sequence[Picture], now_s: float) -> None:
-        for picture in (picture for picture in pictures if not picture.early):
+        for picture in pictures:
             if picture.keyframe or len(self._fresh) == MAX_WAITING_PICTURES:
                 self._fresh = []
             self._fresh.append(picture)

@@ -30,7 +30,6 @@ class Picture(Struct, array_like=True, gc=False):
 
     number: int
     keyframe: bool
-    early: bool
     ladder: Ladder
     layers: list[bytes]
 
@@ -163,4 +162,4 @@ class ViewerLine:
 
 
 def _unpacked(pictures: Sequence[WholePicture]) -> list[Picture]:
-    return [Picture(p.number, p.keyframe, p.early, p.ladder, p.layers()) for p in pictures]
+    return [Picture(p.number, p.keyframe, p.ladder, p.layers()) for p in pictures]

@@ -136,14 +136,13 @@ class ViewerServer:
             self._keep_writing()
 
     def _keep_writing(self) -> None:
-        """After a write that only some viewers could use, the next picture goes out as soon as it comes."""
+        """After a write that found nothing, the next picture goes out as soon as it comes."""
         now_s = self._loop.time()
-        if pictures := self._pacer.take(now_s):
+        pictures = self._pacer.take(now_s)
+        self._writing = bool(pictures)
+        if pictures:
             self._audience.show(pictures, now_s)
-        whole = [picture for picture in pictures if not picture.early]
-        self._writing = bool(whole)
-        if whole:
-            self._ladder = whole[-1].ladder
+            self._ladder = pictures[-1].ladder
             every_s = next(s for least, s in WRITE_EVERY_S.items() if self._crowd() >= least)
             self._loop.call_at(now_s + every_s, self._keep_writing)
 

@@ -90,14 +90,12 @@ class Showing:
         return known
 
     def _advance(self, place: Place, most: int) -> tuple[Place, bytes]:
-        """Each picture goes once, and early only if it is the next and no layer to come would be of use."""
+        """Each picture goes once."""
         (websocket, layers, number, cluster_ms, has_sound, skipped_ms, end_ms), parts = place, list[bytes]()
         for picture in self._pictures:
             keyframe, follows = picture.keyframe, picture.number == number + 1
             useful = most if keyframe else min(most, layers * follows)
             if picture.number <= number:
-                continue
-            if picture.early and not ((follows if layers else keyframe) and useful <= len(picture.layers)):
                 continue
             shown = tuple(picture.layers[:useful])
             layers, number = len(shown), picture.number

@@ -79,10 +79,8 @@ async def run_relays(cluster: Cluster, mesh: Mesh, role: Role, viewers_at: Mappi
 
 class _RelayKeeper(Keeper):
     def __init__(self, cluster: Cluster, mesh: Mesh, role: Role, viewers_at: Mapping[int, Address]) -> None:
-        from lanterncast.relay import erasure
         from lanterncast.relay.process import run_relay
 
-        erasure.warm_up(mesh.radio.payload_bytes)
         relays = role.nodes(cluster, mesh)
         super().__init__(cluster, mesh, str(role), relays)
         self._run_relay = run_relay

@@ -83,6 +83,8 @@ class Simulation:
             delay_s=self._options.delay_s,
             owned=range(len(mesh.relays)),
         )
+        self._due_frame = 0
+        """Relays say what they serve a little before it is due at their viewers."""
         self._orders: dict[int, bytes] = {}
         self._relays = [_RelayNode() for _ in mesh.relays]
         for index, node in enumerate(self._relays):
@@ -157,7 +159,8 @@ class Simulation:
         """Plays until every reachable access point has the base layer, and starts counting there."""
         while not self.commits:
             self._tick_cables()
-        while self.dark() and self.frame < self.mesh.radio.frames(WARM_UP_LIMIT_S):
+        limit = self.mesh.radio.frames(WARM_UP_LIMIT_S)
+        while (self.dark() or self.frame < self._due_frame) and self.frame < limit:
             self.step()
         self.first_frame = self.frame
         self._store.save_disks()
@@ -222,6 +225,7 @@ class Simulation:
                 log.warning("%s", complaint(self.mesh, index))
             if served := relay.pictures.served:
                 self.record.served.add([(frame, index, *change) for frame, *change in served])
+                self._due_frame = max(self._due_frame, served[-1][0])
                 served.clear()
             if self.mesh.relays[index].gateway and (report := relay.take_report()):
                 self.controllers.broadcast(report)

@@ -1,8 +1,10 @@
 """How many watched: scripted and real viewers together, over the counted span."""
 
+from collections.abc import Iterator
 from itertools import pairwise
 
 import numpy as np
+from numpy.typing import NDArray
 
 from lanterncast.audit.quality import Stretch
 from lanterncast.audit.spans import Span
@@ -33,14 +35,28 @@ class Crowd:
 
     def peak(self) -> tuple[int, int]:
         """The most at once, and the first frame that had so many."""
-        most, when, level = 0, self._start, 0
+        most, when = 0, self._start
+        for frames, levels in self._levels():
+            if levels.max() > most:
+                most, when = int(levels.max()), int(frames[levels.argmax()])
+        return most, when
+
+    def peaks(self, edges: NDArray[np.int64]) -> NDArray[np.int64]:
+        """The most at once from each of these frames to the next."""
+        most, opening = np.zeros(len(edges), np.int64), np.zeros(len(edges), np.int64)
+        for frames, levels in self._levels():
+            np.maximum.at(most, np.searchsorted(edges, frames, "right") - 1, levels)
+            newest = np.searchsorted(frames, edges, "right") - 1
+            opening = np.where(newest < 0, opening, levels[newest])
+        return np.maximum(most, opening)[:-1] * (np.diff(edges) > 0)
+
+    def _levels(self) -> Iterator[tuple[NDArray[np.int64], NDArray[np.int64]]]:
+        """Block by block, the frames in which the number changed, and what it became."""
+        level = 0
         for block, rows in enumerate(self._changes):
             if rows:
                 changes = np.array(rows, np.int64)
                 offsets, places = np.unique(changes[:, 0], return_inverse=True)
                 levels = level + np.bincount(places, changes[:, 1]).astype(np.int64).cumsum()
-                if levels.max() > most:
-                    most = int(levels.max())
-                    when = self._start + block * _BLOCK_FRAMES + int(offsets[levels.argmax()])
+                yield self._start + block * _BLOCK_FRAMES + offsets, levels
                 level = int(levels[-1])
-        return most, when

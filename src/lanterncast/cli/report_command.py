@@ -1,30 +1,109 @@
-"""`lanterncast report DIR`."""
+"""`lanterncast report DIR...`."""
 
 import argparse
+import hashlib
 import json
+from collections.abc import Hashable, Iterator
+from contextlib import suppress
 from pathlib import Path
 
 from lanterncast.audit.report import as_sentence
 from lanterncast.cli.audit_command import examine_with_progress
+from lanterncast.model.errors import UNJUDGEABLE, UserError
+from lanterncast.record.record import RUN_MARK
+from lanterncast.web.report import audience, sheets
+from lanterncast.web.report.night import Night
+from lanterncast.web.report.night_page import Chapter, gravest, night_page
 from lanterncast.web.report.page import check_replaceable
-from lanterncast.web.report.record import record_page
+
+_TELLING = ("run.json", "mesh.json", "commits.jsonl", "events.jsonl", "pacing.jsonl")
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("record", metavar="DIR", type=Path, help="what `run` or `simulate` left in its --out")
     parser.add_argument(
-        "--out", type=Path, metavar="FILE", help="the page to write (default: DIR/report.html)"
+        "records",
+        metavar="DIR",
+        type=Path,
+        nargs="+",
+        help="what `run` or `simulate` left in its --out; several are taken as one night",
     )
+    parser.add_argument(
+        "--out",
+        type=Path,
+        metavar="FILE",
+        help="the page to write (default: DIR/report.html, or night.html for several)",
+    )
+    parser.add_argument("--csv", type=Path, metavar="FOLDER", help="also write the audience there, as CSV")
 
 
 def run(args: argparse.Namespace) -> int:
-    out = args.out or args.record / "report.html"
+    out = args.out or (Path("night.html") if args.records[1:] else args.records[0] / "report.html")
+    _check_records(args.records)
     check_replaceable(out)
-    audit = examine_with_progress(args.record)
-    out.write_text(record_page(audit), "utf-8")
-    report = audit.report
+    if args.csv:
+        sheets.check_folder(args.csv)
+    chapters, left_out = [], []
+    for record in args.records:
+        try:
+            chapters.append(Chapter(str(record), examine_with_progress(record)))
+        except UserError as error:  # A night of restarts leaves records of runs that never began.
+            left_out.append(str(error))
+            if UNJUDGEABLE not in str(error) or len(left_out) == len(args.records):
+                raise
+    night = Night(chapters)
+    out.write_text(night_page(night, left_out), "utf-8", "backslashreplace")
+    written = sheets.write_sheets(night, args.csv) if args.csv else []
+    reports = [chapter.report for chapter in night.runs]
+    found = {
+        "page": str(out),
+        "ok": all(report.ok for report in reports),
+        "verdicts": {
+            promise: min((r.verdicts[promise] for r in reports), key=["broken", "not shown", "kept"].index)
+            for promise in reports[0].verdicts
+        },
+        "began_at": next(filter(None, (report.began_at for report in reports)), None),
+        "viewers_peak": night.busiest.peak,
+        "viewer_hours": round(night.hours.sum(), 6),
+        "csv": list(map(str, written)),
+        "left_out": left_out,
+    }
+    print(json.dumps(found) if args.json else "\n".join(_lines(night, out, written, left_out)))
+    return 0 if found["ok"] else 1
+
+
+def _check_records(records: list[Path]) -> None:
+    """Before any is audited, which takes time."""
+    seen: dict[Hashable, Path] = {}
+    for record in records:
+        if not (record / "mesh.json").is_file():
+            raise UserError(f"{record} is not a record: it has no mesh.json")
+        if (run := _identity(record)) in seen:
+            raise UserError(f"{seen[run]} and {record} are the same run, whose viewers would count twice")
+        seen[run] = record
+
+
+def _identity(record: Path) -> Hashable:
+    """A simulation has no mark, and nor has a run of an early release. Two that never aired can be alike."""
+    if marks := frozenset(mark.name for mark in record.glob(f"{RUN_MARK}*")):
+        return marks
+    digests = []
+    for name in _TELLING:
+        with suppress(OSError), (record / name).open("rb") as file:
+            digests.append(hashlib.file_digest(file, "sha256").digest())
+    return tuple(digests) if any(record.glob("sent/*.parquet")) else record.resolve()
+
+
+def _lines(night: Night[Chapter], out: Path, written: list[Path], left_out: list[str]) -> Iterator[str]:
+    report, several = gravest(night).report, len(night.runs) > 1
     verdict = report.verdict.lower() if report.all_kept else report.verdict.upper()
-    lines = [f"Wrote {out}: {verdict}. Dark: {report.dark_words}.", *map(as_sentence, report.caveats())]
-    found = {"page": str(out), "ok": report.ok, "verdicts": report.verdicts}
-    print(json.dumps(found) if args.json else "\n".join(lines))
-    return 0 if report.ok else 1
+    yield f"Wrote {out}: {verdict}." + f" Dark: {report.dark_words}." * (not several)
+    for run in night.runs:
+        if several:
+            yield f"{run.name}: {run.report.verdict.lower()}. Dark: {run.report.dark_words}."
+        yield from ("  " * several + as_sentence(caveat) for caveat in run.report.caveats())
+    yield from (f"Left out: {why}." for why in left_out)
+    yield from (
+        f"{name:<28}{value}" for name, value in [("When", audience.when(night)), *audience.figures(night)]
+    )
+    if written:
+        yield f"Wrote {', '.join(map(str, written))}."

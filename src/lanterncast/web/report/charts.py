@@ -38,12 +38,21 @@ class Chart:
         for value in np.arange(0, self._y_end * 1.0001, step).tolist():
             y = self.y(value)
             self._parts.append(tag("line", x1=LEFT, x2=WIDTH - RIGHT, y1=y, y2=y, class_="grid"))
-            self._parts.append(tag("text", f"{value:g}{unit}", x=LEFT - 6, y=y + 4, text_anchor="end"))
+            self._parts.append(tag("text", f"{_short(value)}{unit}", x=LEFT - 6, y=y + 4, text_anchor="end"))
 
     def x_axis(self, unit: str = "", whole: bool = False) -> None:
         for value in np.arange(0, self._x_end * 1.0001, max(round_step(self._x_end, 14), whole)).tolist():
             place = {"x": self.x(value), "y": self.y(0) + 15, "text_anchor": "middle"}
             self._parts.append(tag("text", f"{value:g}{unit}", **place))
+
+    def x_labels(self, labels: Iterable[tuple[float, str]]) -> None:
+        """One that would touch the one before, or the right edge, is left out."""
+        free_from = 0.0
+        for value, label in labels:
+            if free_from <= (x := self.x(value)) <= WIDTH - 3 * len(label):
+                self._parts.append(tag("line", x1=x, x2=x, y1=self.y(0), y2=self.y(0) + 4, class_="grid"))
+                self._parts.append(tag("text", label, x=x, y=self.y(0) + 15, text_anchor="middle"))
+                free_from = x + 7 * len(label) + 12
 
     def curve(self, values: NDArray[Any], colour: str) -> None:
         """One value for each equal part of x. NaN leaves a gap."""
@@ -111,6 +120,11 @@ class Chart:
     def svg(self, name: str) -> Html:
         box = f"0 0 {WIDTH} {self._height + ABOVE + BELOW}"
         return Html(tag("h3", name) + tag("svg", *self._parts, viewBox=box, role="img", aria_label=name))
+
+
+def _short(value: float) -> str:
+    """An axis has room for five digits."""
+    return f"{value / 1e6:g}M" if value >= 1e6 else f"{value / 1e3:g}k" if value >= 1e5 else f"{value:g}"
 
 
 def _runs(values: NDArray[Any]) -> Iterable[tuple[int, int, Any]]:

@@ -41,6 +41,13 @@ def counted(count: int, thing: str) -> str:
     return f"{count:,} {thing}{'s' * (count != 1)}"
 
 
+def duration(seconds: float) -> str:
+    if seconds < 120:
+        return f"{round(seconds, 2):g} s"
+    hours, minutes = divmod(round(seconds / 60), 60)
+    return " ".join([f"{hours:,} h"] * bool(hours) + [f"{minutes} min"] * bool(minutes))
+
+
 def layer_colour(layers: int, top: int) -> str:
     if layers < 1:
         return BAD if layers == 0 else UNREACHABLE
@@ -68,9 +75,10 @@ def table(headings: Sequence[str], rows: Iterable[Sequence[object]]) -> Html:
     return tag("div", tag("table", head, tag("tbody", *body)), class_="scrolls")
 
 
-def glossary(*terms: str) -> Html:
-    """Says what these of `TERMS` mean."""
-    entries = (tag("div", tag("dt", term.capitalize()), tag("dd", TERMS[term])) for term in terms)
+def glossary(*terms: str, **own: str) -> Html:
+    """Says what these of `TERMS` mean, and a page's own."""
+    meanings = {term: TERMS[term] for term in terms} | {k.replace("_", " "): text for k, text in own.items()}
+    entries = (tag("div", tag("dt", term.capitalize()), tag("dd", text)) for term, text in meanings.items())
     return tag("dl", *entries, class_="terms")
 
 

@@ -1,4 +1,4 @@
-"""The page about a record: its verdicts, its figures and how the run went."""
+"""The sections about one record: its verdicts, its figures and how the run went."""
 
 from collections import defaultdict
 from collections.abc import Iterator
@@ -8,23 +8,24 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from lanterncast.audit import Audit
+from lanterncast.audit import Audit, Report
 from lanterncast.audit.quality import rate_mbps
 from lanterncast.audit.report import PROMISES, as_sentence
 from lanterncast.audit.spans import Span, intersect, lasting, subtract, value_at
 from lanterncast.model.left_out import leaves_out
-from lanterncast.model.terms import TERMS
 from lanterncast.model.world import Why
+from lanterncast.record.blame import NOBODY
 from lanterncast.web.report.charts import Chart
+from lanterncast.web.report.losses import LossyLink, Lost, lossy_links, lost_layers
 from lanterncast.web.report.map import draw_map, tree_order
 from lanterncast.web.report.page import (
     BAD,
     Html,
-    glossary,
+    counted,
+    duration,
     layer_colour,
     layers_legend,
     legend,
-    page,
     section,
     table,
     tag,
@@ -47,11 +48,29 @@ WHY_COLOURS = {
 }
 
 
-def record_page(audit: Audit) -> str:
+def subtitle_of(audit: Audit) -> str:
     start, end = audit.counted
     seconds = (end - start) * audit.mesh.radio.frame_ms / 1000
     size = f"{len(audit.mesh.relays):,} relays and {len(audit.mesh.access_points):,} access points"
-    return page(audit.mesh.name, f"{seconds:g} s of a run with {size}", _RecordPage(audit).sections())
+    return f"{duration(seconds)} of a run with {size}"
+
+
+def verdict_section(report: Report) -> Html:
+    badges = ((BADGES[report.verdicts[k]], words) for k, words in PROMISES.items())
+    verdicts = (tag("span", text.format(words), class_=style) for (text, style), words in badges)
+    dark = tag("span", f"{len(report.dark):,} of {report.access_points:,} went dark", class_="warned")
+    return section(
+        report.verdict,
+        " ".join(map(as_sentence, report.notes)),
+        tag("p", *verdicts, *[dark] * bool(report.dark), class_="verdicts"),
+        *(tag("p", as_sentence(caveat), class_="caveat") for caveat in report.caveats()),
+        tiles(report.figures()),
+    )
+
+
+def record_page(audit: Audit) -> Html:
+    """All that follows the verdict."""
+    return Html("".join(_RecordPage(audit).sections()))
 
 
 class _RecordPage:
@@ -68,16 +87,6 @@ class _RecordPage:
 
     def sections(self) -> Iterator[Html]:
         report = self._report
-        badges = ((BADGES[report.verdicts[k]], words) for k, words in PROMISES.items())
-        verdicts = (tag("span", text.format(words), class_=style) for (text, style), words in badges)
-        dark = tag("span", f"{len(report.dark):,} of {report.access_points:,} went dark", class_="warned")
-        yield section(
-            report.verdict,
-            " ".join(map(as_sentence, report.notes)),
-            tag("p", *verdicts, *[dark] * bool(report.dark), class_="verdicts"),
-            *(tag("p", as_sentence(caveat), class_="caveat") for caveat in report.caveats()),
-            tiles(report.figures()),
-        )
         if report.dark:
             yield self._dark_section()
         if report.breaches:
@@ -93,10 +102,12 @@ class _RecordPage:
             served = self._served_grid()
             note = "Each column shows the worst of its frames, so no outage is averaged away."
             yield section("Timelines", note, tag("div", *self._timelines(served), class_="scrolls"))
-            if self._events:
-                yield self._events_section()
+            lost = lost_layers(self._audit)
+            if self._events or lost:
+                yield self._events_section(lost)
+            if links := lossy_links(self._audit):
+                yield self._links_section(links)
             yield self._places()
-        yield section("What the words mean", "", glossary(*(term for term in TERMS if term != "short")))
 
     def _dark_section(self) -> Html:
         report = self._report
@@ -159,13 +170,13 @@ class _RecordPage:
             for stretch in self._audit.stretches_of(point):
                 if stretch.reachable:
                     self._lower(row, (stretch.start, stretch.end), rate_mbps(self._mesh, stretch))
-        counted = np.isfinite(rates).sum(axis=0)
+        known = np.isfinite(rates).sum(axis=0)
         chart = self._chart(150, self._mesh.layers[-1].mbps)
         chart.y_axis()
         chart.curve(
-            np.where(counted, rates.sum(axis=0, where=np.isfinite(rates)) / counted.clip(1), np.nan), MEAN
+            np.where(known, rates.sum(axis=0, where=np.isfinite(rates)) / known.clip(1), np.nan), MEAN
         )
-        chart.curve(np.where(counted, rates.min(axis=0, initial=np.inf), np.nan), WORST)
+        chart.curve(np.where(known, rates.min(axis=0, initial=np.inf), np.nan), WORST)
         yield self._finish(chart, "Rate in Mbps; all that is asked counts as the top layer")
         left_out = leaves_out(self._report.unreachable_aps, len(rates))
         left_out += " while they were unreachable" * bool(self._report.unreachable_aps)
@@ -217,29 +228,77 @@ class _RecordPage:
         for start, end, layers in lasting([(0, 0), *self._audit.service[relay]]):
             yield from ((span, layers) for span in intersect([(start, end)], reachable))
 
-    def _events_section(self) -> Html:
-        repairs, rows = defaultdict(list), []
+    def _events_section(self, lost: dict[int, Lost]) -> Html:
+        repairs, rows, faults = defaultdict(list), [], self._audit.history.faults
         for failure in reversed(self._report.failures):  # two events of one frame can read the same
             repairs[failure.frame, failure.failure].append(failure)
-        for (frame, _), (at, number, what) in zip(self._audit.history.faults, self._events, strict=True):
-            cost: tuple[object, ...] = ("",) * 5
+        for number, ((frame, action), (at, mark, what)) in enumerate(zip(faults, self._events, strict=True)):
+            is_failure = bool(action.rate or repairs[frame, what])
+            dark, layers = "", lost[number].in_words() if number in lost else "none" * is_failure
+            cost: tuple[object, ...] = ("",) * 4
             if repairs[frame, what]:
                 repair = repairs[frame, what].pop()
+                dark = repair.dark_words
                 cost = (
-                    repair.dark_words,
                     f"{repair.outage_s:g} s" if repair.reachable_aps or repair.outage_s else "",
                     self._report.floor_words(repair),
                     repair.relays_changed,
                     repair.bystanders,
                 )
-            rows.append((number, f"{at:g} s", what, *cost))
-        headings = ("Mark", "At", "Event", "Dark", "Outage", "Floor", "Rows changed", "Bystanders")
-        note = "Each second of darkness is charged to one failure, or to none."
+            rows.append((mark, f"{at:g} s", what, dark, layers, *cost))
+        note = "Each second of darkness is charged to one failure, or to none, and so is each lost layer."
         note += " The outage, the floor and the bystanders are about those that were still reachable."
         note += (
             f" These are the first {MAX_TABLE_ROWS} of {len(rows):,}." if len(rows) > MAX_TABLE_ROWS else ""
         )
-        return section("Failures and repairs", note, table(headings, rows[:MAX_TABLE_ROWS]))
+        rows = rows[:MAX_TABLE_ROWS]
+        if NOBODY in lost or self._report.dark_ap_s_without_failure:
+            dark_s = self._report.dark_ap_s_without_failure
+            dark = f"{dark_s:,.10g} access-point seconds" if dark_s else ""
+            layers = lost[NOBODY].in_words() if NOBODY in lost else ""
+            what = "no event" + ", such as the mesh's own lossy links" * bool(self._mesh.link_loss)
+            rows.append(("", "", what, dark, layers, *[""] * 4))
+        headings = (
+            "Mark",
+            "At",
+            "Event",
+            "Dark",
+            "Lost layers",
+            "Outage",
+            "Floor",
+            "Rows changed",
+            "Bystanders",
+        )
+        return section("Failures and repairs", note, table(headings, rows))
+
+    def _links_section(self, links: list[LossyLink]) -> Html:
+        sites = self._mesh.relays
+        rows = (
+            (
+                f"{sites[link.sender].id} to {sites[link.hearer].id}",
+                f"{link.loss * 100:.3g}%",
+                duration(link.seconds),
+                f"{link.access_points:,.0f}",
+                f"{link.mbps:.2f} Mbps",
+                "" if link.others_mbps is None else f"{link.others_mbps:.2f} Mbps",
+                f"{link.repair_slots:.1f}",
+            )
+            for link in links[:WORST_SHOWN]
+        )
+        headings = (
+            "Link",
+            "Loss",
+            "In use for",
+            "Access points behind it",
+            "Their mean rate",
+            "That of the others",
+            "Sender's slots for repair",
+        )
+        note = (
+            f"The tree used {counted(len(links), 'lossy link')}. Those that lost the most video for the most"
+        )
+        note += " access points come first. The figures are means over its time in use."
+        return section("Lossy links", note, table(headings, rows))
 
     def _places(self) -> Html:
         mesh, tallies = self._mesh, self._audit.tallies

@@ -8,6 +8,7 @@ True
 """
 
 import math
+import re
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Any
@@ -18,24 +19,53 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Link, Mesh, link
 from lanterncast.model.mesh import load_mesh as load
 from lanterncast.model.plan import Conditions, Plan, Row, load_plan, plan_json
-from lanterncast.model.score import Score
+from lanterncast.model.score import Score, reachable, unusable_links
 from lanterncast.planner.best_plan import best_plan
 from lanterncast.planner.bound import floor as bounding
 from lanterncast.planner.bound.floor import Bound
 from lanterncast.planner.local import improve as improving
 from lanterncast.planner.local import repair as repairing
+from lanterncast.planner.methods import OWN_METHOD
+from lanterncast.planner.own_scheduler import BrokenRule, Scheduler, own_plan
+from lanterncast.planner.utility import Utility, plan_for_utility
 
 __all__ = [
-    "Bound", "Conditions", "Mesh", "Plan", "Row", "Score", "UserError",
-    "broken_rules", "conditions", "floor_bound", "improve", "load", "load_plan", "plan", "repair",
-    "save_plan", "score",
+    "Bound", "BrokenRule", "Conditions", "Mesh", "Plan", "Row", "Score", "UserError",
+    "broken_rules", "conditions", "floor_bound", "improve", "interferers", "load", "load_plan", "plan",
+    "reachable", "repair", "save_plan", "score", "unusable_links",
 ]  # fmt: skip
 
 
-def plan(mesh: Mesh, conditions: Conditions | None = None, **options: Any) -> Plan:
-    """The fairest plan found. `options` are `find_plan`'s, such as `seconds`, `steps` and `seed`."""
+def plan(
+    mesh: Mesh,
+    conditions: Conditions | None = None,
+    *,
+    method: str | Scheduler = "search",
+    utility: Utility | None = None,
+    **options: Any,
+) -> Plan:
+    """The fairest plan found. `options` are `find_plan`'s, such as `seconds`, `steps` and `seed`.
+
+    `method` may be a scheduler of your own. With a `utility` of Mbps, the aim is its sum over the viewers.
+    """
     _check(mesh, conditions, options)
-    return best_plan(mesh, conditions, **options)
+    now = conditions or Conditions.of(mesh)
+    if isinstance(method, str) and not re.fullmatch(OWN_METHOD, method):
+        if utility is None:
+            return best_plan(mesh, now, method=method, **options)
+        if not callable(utility) or options.get("reserve"):
+            raise UserError("a utility is a function of Mbps, and its plan holds no airtime in reserve")
+        return plan_for_utility(mesh, now, utility, method=method, **options)
+    if utility is not None or options.keys() - {"whole_layers"}:
+        raise UserError("a scheduler of your own takes no utility, and no option but whole_layers")
+    return own_plan(method, mesh, now, **options)
+
+
+def interferers(mesh: Mesh, relay: int) -> list[int]:
+    """The relays that may not send in a slot that this one sends in. All are positions in `mesh.relays`."""
+    checks.check_relays(mesh, [relay], "the relay")
+    start, end = mesh.interference.indptr[relay : relay + 2]
+    return list(mesh.interference.indices[start:end].tolist())
 
 
 def repair(mesh: Mesh, plan: Plan, conditions: Conditions, *, whole_layers: bool = False) -> Plan:

@@ -1,8 +1,12 @@
-"""Types for `argparse`."""
+"""Types and options for `argparse` that several commands share."""
 
 import argparse
+import re
 from collections.abc import Callable
+from pathlib import Path
 from typing import TypeVar
+
+from lanterncast.planner.methods import METHODS, OWN_METHOD
 
 N = TypeVar("N", int, float)
 
@@ -14,3 +18,23 @@ def between(kind: type[N], low: N, high: N) -> Callable[[str], N]:
         return value
 
     return number
+
+
+def add_method(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--method",
+        type=_method,
+        default="search",
+        help=f"how to plan: {', '.join(METHODS)}, or your own MODULE:FUNCTION (default: search)",
+    )
+
+
+def _method(text: str) -> str:
+    """A module that is a file here is named by its path, so that any process of a run can find it."""
+    if text in METHODS:
+        return text
+    if not re.fullmatch(OWN_METHOD, text):
+        raise argparse.ArgumentTypeError(f"{text!r} is none of {', '.join(METHODS)}, nor MODULE:FUNCTION")
+    source, _, function = text.rpartition(":")
+    file = Path(source if source.endswith(".py") else f"{source.replace('.', '/')}.py")
+    return f"{file.absolute()}:{function}" if file.is_file() else text

@@ -47,6 +47,7 @@ def main(argv: list[str] | None = None) -> int:
     """Only a command's own verdict exits 1. Left alone, Python would give that code to every fault."""
     outlive_readers()
     argv = sys.argv[1:] if argv is None else argv
+    code = 2
     try:
         heeds_ctrl_c = signal.getsignal(signal.SIGINT) is signal.default_int_handler
         with interrupted_by([signal.SIGINT] * heeds_ctrl_c):
@@ -58,6 +59,7 @@ def main(argv: list[str] | None = None) -> int:
         cause = f"out of memory{_memory_limit()}"
     except (UserError, OSError) as error:
         cause = str(error) + _memory_limit() * isinstance(error, OSError)
+        code = getattr(error, "exit_code", code)
     except Exception as error:
         traceback.print_exc()
         cause = f"could not go on{_memory_limit()}: {error!r}"
@@ -65,7 +67,7 @@ def main(argv: list[str] | None = None) -> int:
     if "--json" in argv:
         with suppress(OSError):
             print(json.dumps({"error": cause}), flush=True)
-    return 2
+    return code
 
 
 def _run(argv: list[str]) -> int:

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from msgspec import structs
 
+from lanterncast.cli.arguments import add_method
 from lanterncast.cli.progress import progress_bar
 from lanterncast.controller.recovery import longest_recovery_s
 from lanterncast.model.errors import UserError
@@ -17,6 +18,7 @@ from lanterncast.model.world import USABLE_LOSS
 from lanterncast.planner.best_plan import best_plan
 from lanterncast.planner.bound.floor import Bound, floor_bound
 from lanterncast.planner.methods import METHODS
+from lanterncast.planner.own_scheduler import own_plan
 from lanterncast.planner.search.first_plan import PlannerBug, warm_up
 from lanterncast.planner.what_if import score_under_loss
 from lanterncast.web.report.plan import thinning, warnings
@@ -37,7 +39,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--seed", type=int, default=0, help="for the search's random choices (default: 0)")
     parser.add_argument("--no-reserve", action="store_true", help="hold back no airtime for failures")
     parser.add_argument("--whole-layers", action="store_true", help="thin no layer")
-    parser.add_argument("--method", choices=METHODS, default="search", help="how to plan (default: search)")
+    add_method(parser)
     parser.add_argument("--unordered", action="store_true", help="do not order slots, to see the delay")
     parser.add_argument(
         "--bound-seconds",
@@ -67,19 +69,22 @@ def run(args: argparse.Namespace) -> int:
         task = bar.add_task("loading the search (the first time, compiling it)", total=None)
         warm_up()
         try:
-            plan = best_plan(
-                mesh,
-                seconds=seconds,
-                steps=args.steps,
-                seed=args.seed,
-                reserve=not args.no_reserve,
-                method=args.method,
-                whole_layers=args.whole_layers,
-                ordered=not args.unordered,
-                progress=lambda spent, mbps: bar.update(
-                    task, description=f"searching: {mbps:g} Mbps", completed=spent, total=1
-                ),
-            )
+            if args.method not in METHODS:
+                plan = own_plan(args.method, mesh, Conditions.of(mesh), whole_layers=args.whole_layers)
+            else:
+                plan = best_plan(
+                    mesh,
+                    seconds=seconds,
+                    steps=args.steps,
+                    seed=args.seed,
+                    reserve=not args.no_reserve,
+                    method=args.method,
+                    whole_layers=args.whole_layers,
+                    ordered=not args.unordered,
+                    progress=lambda spent, mbps: bar.update(
+                        task, description=f"searching: {mbps:g} Mbps", completed=spent, total=1
+                    ),
+                )
         except PlannerBug as fault:
             bar.console.print(f"lanterncast: no plan written, because of a bug: {fault}", markup=False)
             return 1

@@ -47,18 +47,23 @@ class Prospect(Struct, frozen=True):
     """The access points that the worst single death would leave with no path."""
 
 
-def as_carried(mesh: Mesh, plan: Plan) -> Plan:
+def as_carried(mesh: Mesh, plan: Plan, conditions: Conditions | None = None) -> Plan:
     """The plan without what cannot really be sent.
 
     A layer above the base stops at a sender that lacks the slots to make good its listeners' losses, and
     every layer at one that the time does not reach.
     """
-    calm, rows = Conditions.of(mesh), []
-    needs = Draft(mesh, plan, calm, doubt=1).air.need[:, 1:]
-    for row, need, share in zip(plan.rows, needs, guard_shares(mesh, plan, calm), strict=True):
+    now, rows = conditions or Conditions.of(mesh), []
+    needs = slots_needed(mesh, plan, now)
+    for row, need, share in zip(plan.rows, needs, guard_shares(mesh, plan, now), strict=True):
         lacking = (layer for layer in range(1, len(row.slots)) if len(row.slots[layer]) < need[layer])
         rows.append(structs.replace(row, slots=row.slots[: 0 if share > MISFIT else next(lacking, None)]))
     return structs.replace(plan, rows=tuple(rows))
+
+
+def slots_needed(mesh: Mesh, plan: Plan, conditions: Conditions) -> Ints:
+    """By relay and layer: the ladder's slots, and those that make good the listeners' losses."""
+    return Draft(mesh, plan, conditions, doubt=1).air.need[:, 1:]
 
 
 def score_under_loss(mesh: Mesh, plan: Plan) -> Score:

@@ -43,4 +43,11 @@ On such a line a lost claim now costs a round trip. Sending the base layer in ev
 
 **What is left.** Each of these is an expected failure. With two head-ends a line of 0.62 Mbps was dark for 8.2 s of 18.
 What a router has taken must still pass: with 1 MB of buffer, a fall to 0.8 Mbps was dark for 3.25 s. A bound on what is in flight would cure that, but would touch every healthy line, and was not built.
-Only the head-end's log names the line, and not the page or the record, so the audit takes what it does to a switch for the system's fault.
+
+## Showing the line
+
+Only the head-end's log named the line, so the audit took what it does to a switch for the system's fault. `LineWatch` now reads the gateways' reports and grants, and the page and `lines.jsonl` name each line that is thin, far or too far.
+
+It does not look inside the logic that thins a line, since a restarted head-end also begins with the base layer. A cut-down feed is a thin line only if it was late, or has stayed cut down for longer than a climb takes.
+A `cut` in `events.jsonl` was rejected: it would make the gateway unreachable, and so excuse outages on the head-end's own word. A slow line excuses none. It bears only on the rules that hold while nothing fails,
+only if it crosses a network, and what it alone would excuse is *not shown*.

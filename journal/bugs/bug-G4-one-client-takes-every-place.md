@@ -1,4 +1,4 @@
-# G4: one client behind the crowd's address could take every place (partly open)
+# G4: one client behind the crowd's address could take every place (now a limit)
 
 **Found by** the project's own journal (viewer-server.md).
 
@@ -11,6 +11,6 @@ Watching needs no credential, and a hog can send whatever a player sends, cookie
 If it admits by displacing someone, then in the first case it has ended an honest stream, which is promised not to happen, and a hog that keeps connecting could end them all. A larger limit only moves the number.
 Only an identity that costs something could tell the two apart, such as a ticket, or the address behind the NAT. The access point has that address, so a limit for each device belongs there.
 
-**Tests.** `tests/viewers/test_full_server.py`, with an expected failure for what is open.
+**Tests.** `tests/viewers/test_full_server.py`, which also checks that a full server refuses, ends no stream, and admits again by itself. The page names the server and its access points.
 
 **Cost.** At a full server, a real viewer who is 2 s behind may be dropped before its 10 s.

@@ -10,3 +10,5 @@ a stopped process gets no signal until it runs again, and it would then kill eve
 **Tests.** `tests/testbed/test_stopped_servers.py`, and those that name T32 in `test_watching.py`, `test_live_run.py` and `tests/web/test_operator_monitor.py`.
 
 **Cost.** A server cannot be held stopped for over 6 s. One that sleeps for ever in a system call is still seen only by a watched relay; it makes no call that is known to block.
+
+[W77](bug-W77-frozen-viewers-read-as-kept.md) replaced this fix: the launcher watches each server's pulse, and replaces a silent one after 1 s.

@@ -12,6 +12,6 @@ A slower one must not count: a head-end that stood on grants which it cannot use
 **The same mistake elsewhere.** Leases allowed a fixed 5 frames for the cable, so a lone head-end 0.22 s from its gateway kept the city dark. Gateways now say how late their feeds are ([F24](bug-F24-thin-line.md)),
 and past 10 frames the leader commits a lease that is so much longer. Its test is beside the others.
 
-**Cost.** With such a line, every switch takes that much longer. The one that brings the longer lease is heard late, so relays lag at it. They do not collide, but the record does not show the line, and the audit calls that switch ragged.
+**Cost.** With such a line, every switch takes that much longer. The one that brings the longer lease is heard late, so relays lag at it. They do not collide, and [the record shows the line](bug-F24-thin-line.md#showing-the-line).
 
-**What is left.** Past a round trip of 0.26 s no grant can be used, and the page does not say so. A longer term would slow every takeover.
+**What is left.** Past a round trip of 0.26 s no grant can be used, and the page and the record call that standby `too far`. A longer term would slow every takeover.

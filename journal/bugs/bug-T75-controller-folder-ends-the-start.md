@@ -1,4 +1,4 @@
-# T75 (partly open): a controller that could not use its folder ended every start, if it shared its machine
+# T75: a controller that could not use its folder ended every start, if it shared its machine
 
 **Found by** an independent tester, a model, who tried T66's fix with `store/controller-2` a link to a disk that was not mounted. There was no video in 70 s.
 
@@ -11,5 +11,5 @@ A folder that another run holds is still refused at once.
 
 **Cost.** The record has a `restart` and a `kill` from `outside` for each try.
 
-**Still open,** as a second tester's script shows. Where one command has the head-end and every controller, as `run --state` does, no watermark is handed on, so the store waits for that controller (T18). Such a command used to exit 2, and now waits and says why.
-Handing one on under the name of the state's folder was considered and not built: it would not outlast the reboot that loses a mount, and it changes the store's proof. The last test in that file is the expected failure.
+**A limit remains,** as a second tester's script shows. Where one command has the head-end and every controller, as `run --state` does, no watermark is handed on, so the store waits for that controller (T18). Such a command used to exit 2, and now waits and says why.
+Handing one on under the name of the state's folder was considered and not built: it would not outlast the reboot that loses a mount, and it changes the store's proof. The last test in that file checks that it waits, says for whom, and goes on once the disk is back.

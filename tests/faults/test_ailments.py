@@ -16,7 +16,7 @@ from lanterncast.machines.roles import Role
 from lanterncast.model.mesh import load_mesh
 from lanterncast.model.scenario import Event
 from lanterncast.model.world import World
-from lanterncast.net.reporting import Cabled, Seated
+from lanterncast.net.reporting import Cabled, HeadEndWaits, Seated
 from tests.cluster.rig import LEAN, QUICK, Command, eventually
 from tests.cluster.test_machines import MACHINES, folder, start_air  # noqa: F401
 
@@ -39,6 +39,16 @@ def ailments(world):
 
 def names(ailments, *frames):
     return [[ailment.name for ailment in ailments.look(frame, store_waits=False)] for frame in frames]
+
+
+def test_a_head_end_that_waits_is_listed_with_whom_it_needs(ailments):
+    """Y6, F19."""
+    ailments.hear(HEAD_END, HeadEndWaits("it does not hear gateway g"))
+    assert names(ailments, 0) == [[]]
+    (found,) = ailments.look(200, store_waits=True)
+    assert (found.kind, found.name, found.why) == ("head-end", "0", "it does not hear gateway g")
+    ailments.hear(HEAD_END, HeadEndWaits(None))
+    assert names(ailments, 210) == [[]]
 
 
 def test_a_cable_is_broken_only_once_it_has_had_time_to_be_dialled_and_both_ends_are_live(world, ailments):
@@ -71,6 +81,25 @@ def test_a_member_that_fails_again_soon_after_each_return_is_not_forgiven(ailmen
     ]:
         ailments.hear(CONTROLLER, Seated(trouble))
         assert names(ailments, frame) == [["0"] * shown]
+
+
+@pytest.mark.parametrize(("verb", "undo"), [("kill", "restart"), ("pause", "resume"), ("isolate", "rejoin")])
+def test_w82_a_member_is_not_blamed_for_the_loss_of_the_others_unless_it_stays_out(ladder, verb, undo):
+    world = World(load_mesh(ladder), controllers=3)
+    ailments = Ailments(world)
+
+    def out(*frames):
+        looks = (ailments.look(frame, store_waits=False) for frame in frames)
+        return [found.name for look in looks for found in look if found.kind == "store member"]
+
+    for number in range(3):
+        ailments.hear(Role("controller", number), Seated(None))
+    world.apply(world.resolve(Event(0, verb, controllers=[0, 1])))
+    ailments.hear(Role("controller", 2), Seated("most members are gone"))
+    assert out(0, 150) == []
+    world.apply(world.resolve(Event(0, undo, controllers=[0, 1])))
+    assert out(*range(160, 1100, 10)) == []
+    assert out(1150, 1400) == ["2"]
 
 
 def down(run, kind):

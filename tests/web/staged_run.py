@@ -34,7 +34,7 @@ class StagedRun:
         self.watching, self.events = {}, deque()
         self.restarts, self.ailing, self.source = (), [], SourceState("up", 0, 30, 0)
         self.address, self.late_frames = None, 0
-        self.unserved, self.losses = set(), {}
+        self.unserved, self.losses, self.beyond_reach = set(), {}, None
         self._serve()
 
     @property

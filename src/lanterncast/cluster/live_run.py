@@ -48,6 +48,7 @@ from lanterncast.net.reporting import (
     Cabled,
     Chosen,
     Failed,
+    HeadEndWaits,
     Lined,
     Recording,
     Seated,
@@ -158,6 +159,11 @@ class LiveRun:
     def out_of_reach(self) -> Mapping[str, str]:
         """Each keeper or shard that is away, such as "shard:3", and why."""
         return {str(role): why for role, why in self.faults.out_of_reach.items()}
+
+    @property
+    def beyond_reach(self) -> Action | None:
+        nodes = (node for kept in self.faults.kept.values() for node in kept.values())
+        return self.faults.beyond_reach(action_on(nodes, "resume", 0)) if self.faults.out_of_reach else None
 
     async def admit(self, name: str, connection: socket.socket) -> None:
         await (self.launchers.admit(connection) if name == LAUNCHER else self.keepers.admit(name, connection))
@@ -345,7 +351,7 @@ class LiveRun:
             case Cabled(peers) if role.kind == "head-end" and not self.ending:
                 self._ailments.hear(role, message)
                 self.cable_watch.hear(role.number, peers)
-            case Cabled() | Seated() | Recording():
+            case Cabled() | Seated() | Recording() | HeadEndWaits():
                 self._ailments.hear(role, message)
             case Lined(change) if role.kind == "head-end" and not self.ending:
                 self._ailments.hear(role, message)

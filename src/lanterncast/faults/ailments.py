@@ -9,7 +9,7 @@ from itertools import combinations
 
 from lanterncast.machines.roles import Role
 from lanterncast.model.world import Action, State, World
-from lanterncast.net.reporting import Cabled, Lined, Recording, Seated
+from lanterncast.net.reporting import Cabled, HeadEndWaits, Lined, Recording, Seated
 from lanterncast.record.lines import LINE_WORDS, LineChange
 from lanterncast.web.operator.run import Ailment
 from lanterncast.wire.cable import is_among
@@ -27,15 +27,19 @@ class Ailments:
         self._world = world
         self._peers: dict[Role, frozenset[str]] = {}
         self._troubles: dict[Role, str | None] = {}
+        self._waits: dict[Role, str | None] = {}
         self._lines: dict[tuple[int, int], LineChange] = {}
         """By head-end and gateway. Only those that have ever been slow."""
         self._ailing_s: dict[_Thing, float] = {}
         self._well_s: dict[_Thing, float] = {}
+        self._alone_until: dict[Role, int] = {}
         self._frame = 0
 
-    def hear(self, role: Role, note: Cabled | Lined | Recording | Seated) -> None:
+    def hear(self, role: Role, note: Cabled | HeadEndWaits | Lined | Recording | Seated) -> None:
         if isinstance(note, Cabled):
             self._peers[role] = note.peers
+        elif isinstance(note, HeadEndWaits):
+            self._waits[role] = note.why
         elif isinstance(note, Lined):
             self._lines[role.number, note.change.gateway] = note.change
         else:
@@ -54,7 +58,8 @@ class Ailments:
             *self._cables(),
             *self._slow_lines(),
             *self._recordings(),
-            *(() if store_waits else self._members()),
+            *self._waiting_head_ends(),
+            *(member for member in self._members() if not store_waits),
         ):
             self._well_s[thing] = 0 if ailment else self._well_s.get(thing, 0) + passed_s
             if ailment is None:
@@ -102,8 +107,19 @@ class Ailments:
             name = f"at head-end {seat}" * (len(self._world.head_ends) > 1)
             yield (role, None), Ailment("recording", name, trouble) if trouble else None
 
+    def _waiting_head_ends(self) -> Iterator[tuple[_Thing, Ailment | None]]:
+        for seat in self._world.working_head_ends():
+            why = self._waits.get(role := Role("head-end", seat))
+            yield (role, "quorum"), Ailment("head-end", str(seat), why) if why else None
+
     def _members(self) -> Iterator[tuple[_Thing, Ailment | None]]:
+        """One that the loss of the others has left alone is not at fault until the store can be back."""
+        has_majority = self._world.has_majority()
         for controller in sorted(self._world.working_controllers()):
             role = Role("controller", controller)
             trouble = self._troubles.get(role, "it has not started")
+            if not has_majority and self._ailing_s.get((role, None), 0) < GRACE_S:
+                self._alone_until[role] = self._frame + self._world.mesh.radio.frames(STEADY_S)
+            if trouble and self._frame < self._alone_until.get(role, 0):
+                continue
             yield (role, None), None if trouble is None else Ailment("store member", str(controller), trouble)

@@ -50,6 +50,11 @@ class Active(Struct, frozen=True, tag=True, array_like=True):
     active: bool
 
 
+class HeadEndWaits(Struct, frozen=True, tag=True, array_like=True):
+    why: str | None
+    """Whom one of two head-ends needs before it may feed the gateways. None once the wait is over."""
+
+
 class StoreWaits(Struct, frozen=True, tag=True, array_like=True):
     controller: int
     awaited: Awaited | None
@@ -136,6 +141,7 @@ Note = (
     | Serving
     | Leading
     | Believed
+    | HeadEndWaits
     | StoreWaits
     | Seated
     | Recording

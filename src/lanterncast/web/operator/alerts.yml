@@ -139,6 +139,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Viewer servers that turn viewers away: {{ $value }}. /status says where."
+      - alert: LanterncastLinksLossy
+        expr: lanterncast_links_worsened > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Links that lose far more than the mesh file says: {{ $value }}. /status names them."
       - alert: LanterncastLineSlow
         expr: lanterncast_lines_slow > 0
         for: 1m

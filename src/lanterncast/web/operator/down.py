@@ -14,11 +14,15 @@ MOST_NAMED = 3
 _WORDS = {State.DEAD: "down", State.PAUSED: "paused"}
 _DONE = {"kill": "down", "pause": "paused", "isolate": "isolated", "cut": "cut"}
 _REMEDIES = {"cut": "mended", "isolated": "rejoined", "too lossy": "usable", "broken": "mended"}
-_REMEDIES |= {"not being saved": "being saved again", "full": "no longer full"}
+_REMEDIES |= {
+    "not being saved": "being saved again",
+    "full": "no longer full",
+    "waiting": "no longer waiting",
+}
 _REMEDIES |= dict.fromkeys(LINE_WORDS, "well again")
 MISCONFIGURED = "silent, because the site configuration was made for another mesh"
 _AILMENTS = {"cable": "broken", "store member": "out", "server": "stopped", "record": "not being saved"}
-_AILMENTS["recording"] = _AILMENTS["record"]
+_AILMENTS |= {"recording": _AILMENTS["record"], "head-end": "waiting"}
 SOURCE_WORDS = {
     "held": "viewers see its last picture",
     "slate": "viewers see a slate",

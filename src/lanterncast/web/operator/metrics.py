@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
+from heapq import nlargest
 from typing import Any, get_args
 
 from prometheus_client import generate_latest
@@ -10,11 +11,13 @@ from prometheus_client.registry import Collector, CollectorRegistry
 
 from lanterncast.model.scenario import Cause
 from lanterncast.model.world import State
+from lanterncast.web.operator import lossy_links
 from lanterncast.web.operator.darkness import WHYS
 from lanterncast.web.operator.monitor import Monitor
 from lanterncast.web.operator.sources import backup_on_air, is_lossy
 
 CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
+MOST_LINKS = 50
 _BYTES_PER_MEGABIT = 125_000
 _ROLES = ("shard", "relays", "head-end", "controller")
 
@@ -98,6 +101,13 @@ def _cluster(monitor: Monitor) -> Iterator[Metric]:
     unasked = {cause: run.unasked.get(cause, 0) for cause in get_args(Cause)}
     yield _metric("node_failures_total", "Nodes and servers that died or hung unasked.", unasked, "cause")
     yield _metric("links_cut", "Links that are cut.", len(world.cut))
+    lossy = lossy_links.lossy(monitor)
+    yield _metric("links_lossy", "Links that the controllers believe to lose 5% or more.", len(lossy))
+    meaning = "Lossy links that lose at least twice what the mesh file says."
+    yield _metric("links_worsened", meaning, len(lossy_links.worsened(monitor)))
+    worst = {f"{a}-{b}": lossy[a, b] for a, b in nlargest(MOST_LINKS, lossy, key=lossy.__getitem__)}
+    meaning = "The loss of the lossiest links, each named by its relays' positions in the mesh file."
+    yield _metric("link_loss_ratio", meaning, worst, "link")
     yield _metric("collisions_total", "Collisions that the air has counted.", run.collisions)
     broken = _numbered(promise.state == "broken" for promise in monitor.promises())
     yield _metric("promise_broken", "1 once the live checks have seen a promise broken.", broken, "promise")

@@ -5,7 +5,8 @@ Samples see less than the record does, so each promise says what was checked. `a
 
 import time
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from statistics import median_high
 from typing import Literal
 
 import numpy as np
@@ -15,6 +16,7 @@ from numpy.typing import NDArray
 from lanterncast.audit.outages import LAUNCH_S, MAX_OUTAGE_S
 from lanterncast.audit.quality import WORST_WINDOW_S
 from lanterncast.audit.timing import MIN_REAL_TIME
+from lanterncast.model.mesh import Link
 from lanterncast.model.plan import Ladder, Plan, ladder_of, whole_layers
 from lanterncast.model.score import rate_table
 from lanterncast.model.world import State, asks_of
@@ -29,6 +31,9 @@ HISTORY_POINTS = 240
 MIN_COUNTED_S = 10
 RESTARTS_WINDOW_S = 600
 RESUMING_S = 0.5
+LOSSY = 0.05
+BEFORE_LOSS = slice(-14, -4)
+"""Of the chart's points when a loss is learnt, those that it had not yet touched."""
 STILL_S = 2
 """An air that has played no frame for so long has stopped, and leaves everyone dark."""
 
@@ -80,6 +85,9 @@ class Monitor:
         """Of the reachable access points now, or 0 if there is none."""
         self.lowest_access_point: int | None = None
         self.lowest_count = 0
+        self.lowest_before_loss: dict[Link, float | None] = {}
+        """For each lossy link, the usual `lowest_mbps` before it was."""
+        self._losses: Mapping[Link, float] | None = None
         self.uncounted = len(self.homes)
         """The access points that have been reachable too briefly to count in the worst-served rate."""
         self.worst_served_mbps: float | None = None
@@ -226,6 +234,7 @@ class Monitor:
         self.served[[state is not State.LIVE for state in world.relays]] = 0
         self._doubt_the_resumed()
         self._follow_asks()
+        self._follow_losses()
         self._check_commits(run.commits)
         # A paused relay is dark from now on, whatever it last said and whenever it said it.
         since = np.maximum(run.served_since, self.frame if run.first_frame is None else run.first_frame)
@@ -293,6 +302,15 @@ class Monitor:
         self._paused_at[[state is State.PAUSED for state in self.run.world.relays]] = self.frame
         lately = self._paused_at >= self.frame - self.mesh.radio.frames(RESUMING_S)
         self.served[lately & (self._paused_at >= self.run.served_since)] = 0
+
+    def _follow_losses(self) -> None:
+        if (losses := self.run.losses) is not self._losses:
+            rates = [point.lowest_mbps for point in list(self.history)[BEFORE_LOSS]]
+            usual, known = median_high(rates) if rates else None, self.lowest_before_loss
+            self.lowest_before_loss = {
+                ends: known.get(ends, usual) for ends in losses if losses[ends] >= LOSSY
+            }
+            self._losses = losses
 
     def _follow_asks(self) -> None:
         scripted, watching = self.run.world.viewers, self.run.watching

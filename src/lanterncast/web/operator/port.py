@@ -23,7 +23,7 @@ from lanterncast.model.plan import Conditions, Plan, relays_below
 from lanterncast.model.scenario import parse_action
 from lanterncast.model.score import reachable, received_layers
 from lanterncast.model.terms import TERMS
-from lanterncast.web.operator import metrics
+from lanterncast.web.operator import lossy_links, metrics
 from lanterncast.web.operator.down import sentence
 from lanterncast.web.operator.log import Log
 from lanterncast.web.operator.mirror import Mirror
@@ -198,6 +198,7 @@ class _Front:
                 "relays": mesh.relays,
                 "links": mesh.links,
                 "link_loss": mesh.link_loss,
+                "lesser_loss": mesh.lesser_loss,
                 "terms": {word: TERMS[word] for word in _PAGE_TERMS},
                 "access_points": mesh.access_points,
                 "hops": [hops.get(relay) for relay in range(len(mesh.relays))],
@@ -232,7 +233,7 @@ class _Front:
         return web.Response(body=self._encoded_plan[1], content_type="application/json")
 
     async def state_for_page(self, request: web.Request) -> web.Response:
-        """All that changes, with the detail of the `relay` and `access_point` that the query names."""
+        """All that changes, with the detail of each `relay`, `link` or `access_point` in the query."""
         if request.query.get("run", self._name) != self._name:
             return _json({"another_run": True})
         monitor, world, plan = self._monitor, self._run.world, self._monitor.plan
@@ -247,7 +248,9 @@ class _Front:
             "cut_cables": len(world.cut_cables),
             "lives": {relay: monitor.life(relay) for relay in monitor.down_relays},
             "cut": world.cut,
-            "lossy": world.loss != dict(self._mesh.link_loss),
+            "lossy": world.way_loss != self._mesh.way_loss,
+            "losses": [(*ends, round(loss, 2)) for ends, loss in lossy_links.lossy(monitor).items()],
+            "beyond_reach": self._run.beyond_reach,
             "served": monitor.served.tolist(),
             "unreachable": (~monitor.reachable).nonzero()[0].tolist(),
             "history": list(monitor.history),
@@ -258,6 +261,14 @@ class _Front:
                 "position": relay,
                 "interferers": interferers(self._mesh, relay),
                 "free_slots": plan and free_slots(self._mesh, plan, relay),
+            }
+        if (position := _position(request, "link", len(self._mesh.links))) is not None:
+            ends = self._mesh.links[position]
+            state["link"] = {
+                "position": position,
+                "loss": self._run.losses.get(ends, 0),
+                "true_loss": world.loss.get(ends, 0),
+                "cost": lossy_links.costed(monitor).get(ends),
             }
         if (point := _position(request, "access_point", len(self._mesh.access_points))) is not None:
             state["access_point"] = {"position": point} | msgspec.structs.asdict(verdict(monitor, point))

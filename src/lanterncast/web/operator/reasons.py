@@ -1,13 +1,14 @@
 """Why an access point gets what it gets, in a sentence or two."""
 
-from itertools import pairwise
+from itertools import pairwise, starmap
 
 from msgspec import Struct
 
-from lanterncast.model.mesh import Mesh, link
+from lanterncast.model.mesh import Link, Mesh, link
 from lanterncast.model.plan import Ladder, Plan, ladder_of
 from lanterncast.model.score import heard_layers
 from lanterncast.model.world import State, Why
+from lanterncast.web.operator import lossy_links
 from lanterncast.web.operator.darkness import NO_SERVER, WHYS
 from lanterncast.web.operator.down import SOURCE_WORDS
 from lanterncast.web.operator.monitor import Monitor
@@ -21,6 +22,8 @@ class Verdict(Struct, frozen=True):
     reason: str
     culprit: int | None
     """The relay to look at, if the reason names one."""
+    link: Link | None = None
+    """The lossy link that it names, if any."""
 
 
 def interferers(mesh: Mesh, relay: int) -> list[int]:
@@ -54,10 +57,33 @@ def verdict(monitor: Monitor, access_point: int) -> Verdict:
     reason, culprit = _reason(monitor, relay, asks, gets, WHYS[darkness.why[access_point]])
     if thinned := thinning(monitor.mesh, monitor.ladder, gets):
         reason += f" Of what it gets, {thinned}."
+    is_short = (thinned or gets < asks) and monitor.reachable[relay] and relay not in monitor.run.unserved
+    losses = _lossy_on_path(monitor, relay) if is_short else {}
+    if losses:
+        reason += f" On its path, {lossy_links.in_words(monitor.mesh, losses)}."
+    elif is_short and gets and (losses := _costing_slots(monitor)):
+        reason += f" Repairs take slots elsewhere, where {lossy_links.in_words(monitor.mesh, losses)}."
     if gets and monitor.source.state != "up":
         reason += f" The source is down: {SOURCE_WORDS[monitor.source.state]}."
     dark_s = round(float(darkness.spell_s[access_point]), 1)
-    return Verdict(asks, gets, dark_s, int(monitor.viewers[access_point]), reason, culprit)
+    worst = max(losses, key=losses.__getitem__, default=None)
+    return Verdict(asks, gets, dark_s, int(monitor.viewers[access_point]), reason, culprit, worst)
+
+
+def _path_up(plan: Plan, relay: int) -> list[int]:
+    path = [relay]
+    while (parent := plan.rows[path[-1]].parent) is not None and parent not in path:
+        path.append(parent)
+    return path
+
+
+def _lossy_on_path(monitor: Monitor, relay: int) -> dict[Link, float]:
+    lossy, path = lossy_links.lossy(monitor), _path_up(monitor.plan, relay) if monitor.plan else []
+    return {ends: lossy[ends] for ends in starmap(link, pairwise(path)) if ends in lossy}
+
+
+def _costing_slots(monitor: Monitor) -> dict[Link, float]:
+    return {ends: cost.loss for ends, cost in lossy_links.costed(monitor).items() if cost.slots}
 
 
 def _reason(monitor: Monitor, relay: int, asks: int, gets: int, dark_for: str) -> tuple[str, int | None]:
@@ -92,9 +118,7 @@ def _reason(monitor: Monitor, relay: int, asks: int, gets: int, dark_for: str) -
         return f"It gets {what} that it asks for.", None
     if plan is None:
         return "The controllers have not committed a plan yet.", None
-    path = [relay]
-    while (parent := plan.rows[path[-1]].parent) is not None and parent not in path:
-        path.append(parent)
+    path = _path_up(plan, relay)
     if not gets and any(ailment.unfed_gateway == path[-1] for ailment in monitor.ailments):
         return f"The head-end cannot reach its gateway, {mesh.relays[path[-1]].id}.", path[-1]
     if any(a.state == "thin" and a.line and a.line[1] == path[-1] for a in monitor.ailments) and (
@@ -104,6 +128,8 @@ def _reason(monitor: Monitor, relay: int, asks: int, gets: int, dark_for: str) -
     down_relays, unusable = monitor.down_relays, world.unusable_links()
     down_links = unusable | mesh.links_at(down_relays)
     if (heard := heard_layers(mesh, plan, down_links)[relay]) > gets:
+        if _lossy_on_path(monitor, relay):
+            return f"The plan brings it {_layers(heard)}, but loss has broken layer {gets + 1} of late.", None
         return f"The plan brings it {_layers(heard)}. It is waiting for the stream, or for a keyframe.", None
     if heard and monitor.rescue:
         return "The whole city has only the base layer until the rescue is over.", None
@@ -119,14 +145,22 @@ def _reason(monitor: Monitor, relay: int, asks: int, gets: int, dark_for: str) -
             return f"The link from {ends}, on its path, has failed. {needs}", below
     if not mesh.relays[path[-1]].gateway:
         return f"The running plan has no path to {name}. {needs}", None
-    return _airtime_reason(mesh, plan, path[1:], layer=gets + 1)
+    return _airtime_reason(monitor, plan, path[1:], layer=gets + 1)
 
 
-def _airtime_reason(mesh: Mesh, plan: Plan, senders: list[int], layer: int) -> tuple[str, int | None]:
+def _airtime_reason(monitor: Monitor, plan: Plan, senders: list[int], layer: int) -> tuple[str, int | None]:
+    mesh = monitor.mesh
     lacking = [sender for sender in senders if len(plan.rows[sender].slots) < layer]
     free, tightest = min((free_slots(mesh, plan, sender), sender) for sender in lacking)
     needed, name = ladder_of(mesh, plan)[layer - 1], mesh.relays[tightest].id
     reason = f"Layer {layer} is missing on {len(lacking)} of its path's {len(senders)} hops. "
+    if _costing_slots(monitor):
+        ladder, around = ladder_of(mesh, plan), (tightest, *interferers(mesh, tightest))
+        if repairs := sum(lossy_links.spare_slots(plan.rows[other], ladder) for other in around):
+            cause = (
+                f"Loss has taken its room: relay {name} and its interferers hold {repairs} slots for repairs."
+            )
+            return reason + cause, tightest
     if free < needed:
         return reason + f"It takes {needed} of a frame's slots, and relay {name} has {free} free.", tightest
     room = f"Each sender has at least {free} free slots for the {needed} that it takes"

@@ -14,7 +14,7 @@ from lanterncast.wire.store import Awaited
 class Ailment(NamedTuple):
     """Something that does not work, although every node that it needs is live."""
 
-    kind: Literal["cable", "line", "store member", "server", "record", "recording"]
+    kind: Literal["cable", "line", "head-end", "store member", "server", "record", "recording"]
     name: str
     why: str = ""
     for_s: float = 0
@@ -66,6 +66,10 @@ class RunState(Protocol):
     @property
     def out_of_reach(self) -> Mapping[str, str]:
         """Each keeper or shard that is away, such as "shard:3", and why."""
+
+    @property
+    def beyond_reach(self) -> Action | None:
+        """Its nodes cannot be resumed or restarted now."""
 
     @property
     def unasked(self) -> Mapping[Cause, int]:

@@ -6,6 +6,7 @@ from msgspec import Struct
 
 from lanterncast.model.left_out import leaves_out
 from lanterncast.model.world import State
+from lanterncast.web.operator import lossy_links
 from lanterncast.web.operator.down import (
     MISCONFIGURED,
     SOURCE_WORDS,
@@ -66,6 +67,7 @@ def health(monitor: Monitor, log: Log) -> Health:
         (slow := next((a.state for a in monitor.ailments if a.line), ""), f"A gateway's line is {slow}"),
         (down, f"{down:,} down, nobody dark"),
         (monitor.leader is None, "No controller leads"),
+        (worse := lossy_links.worsened(monitor), sentence([lossy_links.in_words(monitor.mesh, worse)])),
         (source.repeats_per_s > MOST_REPEATS_PER_S, f"Only {source.new_per_s:.0f} new pictures a second"),
         (restarts > MOST_RESTARTS, f"Restarted {restarts} times in {RESTARTS_WINDOW_S // 60} min"),
     )
@@ -135,6 +137,7 @@ def status(monitor: Monitor, log: Log, most_named: int | None = None) -> dict[st
         "dark_ap_s": round(float(darkness.total_s.sum()), 1),
         "dark": monitor.dark_groups(most_named),
         "down": down,
+        "lossy_links": list(lossy_links.costed(monitor).values())[:most_named],
         "short": monitor.short(),
         "viewers": int(monitor.viewers.sum()),
         "layers": [{"mbps": mbps, "slots": slots, "whole_slots": whole} for mbps, slots, whole in layers],

@@ -29,7 +29,9 @@ export function showHealth(scene, commands) {
       make("p", {}, make("span", { className: tone }, text), cost && `: ${cost}`)));
 }
 
-function showTrouble({ state }, commands) {
+function showTrouble({ mesh, state }, commands) {
+  const inspectLink = (name) =>
+    commands.inspect({ link: mesh.links.find((link) => link.map((relay) => mesh.relays[relay].id).join(" to ") === name) });
   const line = (text, seconds, kind = "", names = [], count = 0) => ({ text, seconds, kind, names, count });
   const lines = [
     ...(state.ready ? state.dark : []).map(({ why, count, longest_s, access_points }) =>
@@ -42,7 +44,7 @@ function showTrouble({ state }, commands) {
   ].filter(Boolean);
   byId("trouble").hidden = !lines.length;
   list("trouble-list", lines.map(({ seconds, ...rest }) => rest), ({ text, kind, names, count }) => {
-    const choose = { dark: commands.watchNamed, relay: commands.inspectNamed, gateway: commands.inspectNamed }[kind];
+    const choose = { dark: commands.watchNamed, relay: commands.inspectNamed, gateway: commands.inspectNamed, link: inspectLink }[kind];
     const chips = choose ? names.map((name) => make("button", { onclick: () => choose(name) }, name)) : [];
     if (!choose && count > 3) chips.push(make("span", { className: "quiet" }, names.join(", ")));
     if (chips.length && count > names.length) chips.push(make("span", { className: "quiet" }, `and ${number(count - names.length)} more`));
@@ -67,6 +69,7 @@ function showRates({ mesh, state }, commands) {
   let gap = rated ? `${mbps(state.lowest_mbps)} ${state.lowest_note}.` : "";
   if (blackout) gap = `Every access point is dark: ${number(everyone)} in all.`;
   write("left-out", gap);
+  byId("left-out").className = blackout || state.unreachable_access_points ? "bad" : "";
   const averaged = rated && state.worst_served_mbps !== null;
   const average = averaged && `${mbps(state.worst_served_mbps)} at ${state.worst_served_access_point}, which ${state.worst_served_note}`;
   write("worst-rate", averaged ? `Lowest average: ${average}.` : "");

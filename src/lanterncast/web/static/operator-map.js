@@ -2,6 +2,7 @@
 // drawing is slid and scaled instead, which costs the same for any number of relays.
 
 import { Camera } from "./operator-camera.js";
+import { LOSS_BANDS, lossBand } from "./operator-loss.js";
 import { BAD, INK, NIGHT, QUIET, UNREACHABLE, freshPen, layerColour } from "./operator-paint.js";
 
 const MOST_LABELS = 70;
@@ -31,7 +32,7 @@ export class CityMap {
   show(scene) {
     const { plan, state, selection, watched } = (this.#scene = scene);
     const key = JSON.stringify(
-      [plan?.epoch, state.served, state.lives, state.cut, state.unreachable, state.relay, selection, watched]);
+      [plan?.epoch, state.served, state.lives, state.cut, state.losses, state.unreachable, state.relay, selection, watched]);
     if (key !== this.#key) this.#redraw();
     this.#key = key;
   }
@@ -90,6 +91,7 @@ export class CityMap {
     this.#drawInterferers(brush, size);
     if (this.#scene.plan) this.#drawTree(brush, size);
     this.#drawPath(brush, size);
+    this.#drawLosses(brush, size);
     this.#drawRelays(brush, size);
     this.#drawFailures(brush, size);
     this.#drawLabels(brush, size);
@@ -134,6 +136,18 @@ export class CityMap {
     }
     brush.lines(path, "#fff", size * 3.6, 0.2);
     if (selection.link) brush.lines([selection.link], "#fff", size + 1, 1);
+  }
+
+  /** Those of the tree stand out, since the rest carry little. */
+  #drawLosses(brush, size) {
+    const { plan, state } = this.#scene;
+    const inTree = ([a, b]) => plan?.rows[a].parent === b || plan?.rows[b].parent === a;
+    LOSS_BANDS.forEach((band, at) => {
+      const links = state.losses.filter(([, , loss]) => lossBand(loss) === band);
+      const alpha = Math.max(0.2, 1 - state.losses.length / 200);
+      brush.lines(links.filter((link) => !inTree(link)), band.colour, size * (0.5 + 0.2 * at), alpha);
+      brush.lines(links.filter(inTree), band.colour, size * (0.8 + 0.3 * at), 1);
+    });
   }
 
   #drawRelays(brush, size) {

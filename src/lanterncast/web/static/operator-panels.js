@@ -1,6 +1,7 @@
 // The header, the access point being watched, and the relay or link that is selected.
 
 import { drawSlots } from "./operator-charts.js";
+import { lossBand, percent, showLoss } from "./operator-loss.js";
 import { clock, counted, layerColour } from "./operator-paint.js";
 import { byId, duration, list, make, mbps, write } from "./operator-text.js";
 
@@ -15,20 +16,35 @@ export function showMesh(mesh) {
 }
 
 /** The events that would leave each link with the loss that the mesh file gives it. */
-function usualLosses({ link_loss: losses, relays }) {
+function usualLosses({ link_loss: both, lesser_loss: lesser, relays }) {
   const events = [{ do: "loss", rate: 0 }];
-  for (const [ends, rate] of [...losses].sort((a, b) => a[1] - b[1])) {
-    const last = events.at(-1);
-    if (last.rate !== rate || !(last.links?.length < LINKS_AN_ACTION)) events.push({ do: "loss", rate, links: [] });
-    events.at(-1).links.push(ends.map((relay) => relays[relay].id));
+  for (const [losses, one_way] of [[both, false], [lesser, true]]) {
+    for (const [ends, rate] of [...losses].sort((a, b) => a[1] - b[1])) {
+      const last = events.at(-1);
+      const fits = last.rate === rate && last.one_way === one_way && last.links.length < LINKS_AN_ACTION;
+      if (!fits) events.push({ do: "loss", rate, one_way, links: [] });
+      events.at(-1).links.push(ends.map((relay) => relays[relay].id));
+    }
   }
   return events;
+}
+
+/** An action is refused whole if it names a node whose machine is away. */
+function nodesInReach(mesh, { beyond_reach: away, lives, controllers, head_ends }) {
+  if (!away) return { relays: ["all"], controllers: ["all"], head_end: true };
+  const near = (kind, numbers) => numbers.filter((number) => !away[kind].includes(number));
+  const nodes = {
+    relays: near("relays", Object.keys(lives).map(Number)).map((relay) => mesh.relays[relay].id),
+    controllers: near("controllers", [...controllers.keys()]),
+    head_ends: near("head_ends", [...head_ends.keys()]),
+  };
+  return Object.fromEntries(Object.entries(nodes).filter(([, named]) => named.length));
 }
 
 /** The events that would undo every fault. */
 function remedies(mesh, state) {
   const lives = [...Object.values(state.lives), ...state.controllers, ...state.head_ends];
-  const everyNode = { relays: ["all"], controllers: ["all"], head_end: true };
+  const everyNode = nodesInReach(mesh, state);
   const silent = Object.keys(state.lives).filter((relay) => state.lives[relay] === "misconfigured");
   return [
     silent.length && { do: "kill", relays: silent.map((relay) => mesh.relays[relay].id) },
@@ -60,7 +76,7 @@ export function showVitals({ mesh, state, mayAct }, commands) {
   byId("hand-over").disabled = !mayAct || !["active", "standby"].every((each) => state.head_ends.includes(each));
   byId("hand-over").onclick = () => commands.act({ do: "hand_over" });
   byId("kill-leader").disabled = !mayAct || !conditions.includes("leads");
-  byId("kill-busiest").disabled = byId("selected-action").disabled = !mayAct;
+  byId("kill-busiest").disabled = byId("selected-action").disabled = byId("set-loss").disabled = !mayAct;
   byId("restore").disabled = !mayAct || !remedies(mesh, state).length;
   byId("restore").onclick = () => commands.act(...remedies(mesh, state));
 }
@@ -84,7 +100,7 @@ export function showWatched({ mesh, state, watched }, commands) {
   byId("watching").hidden = !point;
   if (!point || state.access_point?.position !== watched) return;
 
-  const { asks, gets, dark_s, viewers, reason, culprit } = state.access_point;
+  const { asks, gets, dark_s, viewers, reason, culprit, link } = state.access_point;
   write("point-name", point.id);
   byId("open-viewer").href = address;
   const rungs = state.layers.map(({ slots, whole_slots }, layer) =>
@@ -98,14 +114,15 @@ export function showWatched({ mesh, state, watched }, commands) {
   const rate = gets ? mbps(state.layers[gets - 1].mbps) : state.ready ? `Dark for ${duration(dark_s)}` : "No video yet";
   write("gets", `${rate} · ${gets} of ${counted(asks, "layer")} asked for · ${counted(viewers, "viewer")}`);
   write("reason", reason);
-  byId("culprit").hidden = culprit === null;
-  write("culprit", culprit === null ? "" : "Show it");
-  byId("culprit").onclick = () => commands.inspect({ relay: culprit });
+  byId("culprit").hidden = culprit === null && !link;
+  write("culprit", link ? "Show the link" : culprit === null ? "" : "Show it");
+  byId("culprit").onclick = () => commands.inspect(link ? { link } : { relay: culprit });
 }
 
 export function showSelection(scene, commands) {
   byId("relay-detail").hidden = Boolean(scene.selection.link);
-  (scene.selection.link ? showLink : showRelay)(scene, commands);
+  byId("link-detail").hidden = !scene.selection.link;
+  for (const show of scene.selection.link ? [showLink, showLoss] : [showRelay]) show(scene, commands);
 }
 
 function offer(label, event, commands) {
@@ -121,6 +138,11 @@ function serving(state, relay) {
 
 function isCut(state, [a, b]) {
   return state.cut.some(([low, high]) => low === a && high === b);
+}
+
+/** Only of a link that counts as lossy. */
+function lossOf(state, [a, b]) {
+  return state.losses.find(([low, high]) => low === a && high === b)?.[2];
 }
 
 function showLink({ mesh, plan, state, selection: { link } }, commands) {
@@ -151,10 +173,12 @@ function showRelay({ mesh, plan, state, selection: { relay }, watched }, command
   const points = mesh.pointsAt[relay].map((point) => [point, point === watched]);
   list("points", points, ([point, chosen]) =>
     make("button", { ariaPressed: chosen, onclick: () => commands.watch(point) }, `Watch ${mesh.access_points[point].id}`));
-  const links = mesh.links.filter((link) => link.includes(relay)).map((link) => [link, relay, isCut(state, link)]);
-  list("links", links, ([link, , cut]) => {
+  const links = mesh.links.filter((link) => link.includes(relay)).map((link) => [link, relay, isCut(state, link), lossOf(state, link)]);
+  list("links", links, ([link, , cut, loss]) => {
     const other = mesh.relays[link[0] + link[1] - relay];
-    return make("button", { className: cut ? "cut" : "", onclick: () => commands.inspect({ link }) }, other.id);
+    const chip = make("button", { className: cut ? "cut" : "", onclick: () => commands.inspect({ link }) }, other.id);
+    if (loss && !cut) chip.append(make("b", { style: `color: ${lossBand(loss).colour}` }, ` ${percent(loss)}`));
+    return chip;
   });
   if (state.relay?.position !== relay) return;
   write("free-slots", state.relay.free_slots === null ? "" : `${state.relay.free_slots} of ${mesh.radio.slots} free`);
@@ -167,7 +191,8 @@ export function showHint({ mesh, state }, target, place) {
   byId("map").classList.toggle("pointing", !hint.hidden);
   if (hint.hidden) return;
   const { relay, link } = target;
-  hint.textContent = link ? link.map((end) => mesh.relays[end].id).join(" – ") : [
+  const loss = link && lossOf(state, link);
+  hint.textContent = link ? link.map((end) => mesh.relays[end].id).join(" – ") + (loss ? ` · loses ${percent(loss)}` : "") : [
     mesh.relays[relay].id,
     state.lives[relay] ?? serving(state, relay),
     counted(mesh.pointsAt[relay].length, "access point"),

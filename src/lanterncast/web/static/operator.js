@@ -2,6 +2,7 @@
 
 import { CityMap } from "./operator-map.js";
 import { showHealth, showPulse } from "./operator-health.js";
+import { showLossyLinks } from "./operator-loss.js";
 import { showHint, showMesh, showSelection, showVitals, showWatched } from "./operator-panels.js";
 import { showSources } from "./operator-sources.js";
 import { byId, write } from "./operator-text.js";
@@ -10,6 +11,7 @@ const POLL_MS = 250;
 const TIMEOUT_MS = 8000;
 const TOAST_MS = 5000;
 const DOUBLE_CLICK_MS = 700;
+const ONE_COLUMN = "(max-width: 1050px)";
 const ENDED = { state: "ended", text: "The run has ended" };
 const LOST = { state: "failing", text: "Not connected" };
 
@@ -74,21 +76,23 @@ const commands = {
   },
 
   /** Leaves the video where it is, so that one can watch below a relay while killing it. */
-  inspect(selection) {
+  inspect(selection, panel = "inspect") {
     scene.selection = selection;
-    if (selection.relay !== undefined) map.camera.reveal(scene.mesh.relays[selection.relay]);
+    map.camera.reveal(scene.mesh.relays[selection.relay ?? selection.link[0]]);
     render();
+    if (selection.link || matchMedia(ONE_COLUMN).matches) byId(panel).scrollIntoView({ block: "nearest" });
     wake();
   },
 
   watch(point) {
     scene.watched = point;
     history.replaceState(null, "", `#${encodeURIComponent(scene.mesh.access_points[point].id)}`);
-    commands.inspect({ relay: scene.mesh.access_points[point].relay });
+    commands.inspect({ relay: scene.mesh.access_points[point].relay }, "watch");
   },
 
   watchNamed: (name) => commands.watch(positionOf(scene.mesh.access_points, name)),
   inspectNamed: (name) => commands.inspect({ relay: positionOf(scene.mesh.relays, name) }),
+  inspectLink: (names) => commands.inspect({ link: names.map((name) => positionOf(scene.mesh.relays, name)) }),
 };
 
 function render() {
@@ -105,6 +109,7 @@ function render() {
   showWatched(scene, commands);
   showSources(scene, commands);
   showSelection(scene, commands);
+  showLossyLinks(scene, commands);
   map.show(scene);
 }
 
@@ -171,6 +176,7 @@ async function refresh() {
   if (!scene.mesh) open(await get("/page/mesh"));
   const query = new URLSearchParams({ run: scene.mesh.run });
   if (scene.selection.relay !== undefined) query.set("relay", scene.selection.relay);
+  else query.set("link", scene.mesh.links.findIndex(([a, b]) => a === scene.selection.link[0] && b === scene.selection.link[1]));
   if (scene.watched !== null) query.set("access_point", scene.watched);
   const state = await get(`/page/state?${query}`);
   if (state.another_run) return location.reload();

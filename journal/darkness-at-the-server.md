@@ -1,0 +1,35 @@
+# Judging darkness where viewers are served
+
+**The problem.** The page, the metrics and the audit all took a relay's word for what its viewers got, and a viewer is one process further on (W77, W73).
+These are the ways in which the two can differ, and what sees each now.
+
+| The relay has video, but | Seen by | Then |
+|---|---|---|
+| Its server is dead or stopped | The launcher, at once | Dark. A dead one is restarted within 0.5 s, and a stopped one after 1 s. |
+| Its server is asleep, frozen or held by a debugger | The pulse, after 1 s | Dark from the missed pulse, and replaced |
+| Its server spins | The same | Dark, and it kills itself after 2 s of CPU, which was 6 s |
+| Its server is starved of CPU | The same | Dark, but spared, since a successor would have the same crowd |
+| Another program has its port | The relay, which finds no server | Dark until the port is free |
+| Viewers are sent to a machine that the relay is not on | The keeper, from its welcome | That machine is refused |
+| Its server is full | The server | Named on the page. It is not dark, since 16,000 have the picture. |
+| The front port is down | The launcher | Replaced alike. It is not dark, since those who watch go on. |
+
+What lies past the server is not seen: the access point's own radio, a firewall, or one viewer's link. Nor is a silence of under 1 s from a server that is neither stopped nor dead.
+
+## Who is the witness
+
+- **Each relay, by an acknowledgement from its server.** That is end to end, but four a second would wake 900 relays 3,600 times a second, beside the 5,600 that the air needs. It was not built.
+- **A note from the server on its launcher's line.** That line is read only at a death, and a full one would block the server. It was not built.
+- **A counter in shared memory**, which the server's event loop raises four times a second and its launcher reads with each beat. It was chosen. The launcher counts its own looks, so a paused machine counts against no server.
+
+The launcher decides on a replacement by itself. The conductor used to, but its order can arrive just after an overloaded server has caught up and gone to sleep, and would then kill a healthy one.
+
+A stopped server could be continued at once, as a keeper is, which would spare its crowd a reconnection. That would be a second mechanism for one of five ways to fall silent, and was not built.
+
+## Where it is written
+
+Writing zeros into `served` would have needed no change to the audit. But both witnesses date their news back, so rows that are already written would have to be overridden, and the cause would be lost.
+So `unserved.jsonl` has the spans, and the audit subtracts them from what it has verified.
+
+A new server counts as down until its first pulse, 0.25 s after its start, which is how often a relay looks for one. That stands for the viewers' reconnection, which the server cannot see.
+With one real viewer and a stopped server, the viewer had no bytes for 1.04 s and the record gave 1.16 s.

@@ -1,0 +1,73 @@
+"""Finding the bad link: from the leader's beliefs to `/status`, `/metrics` and an access point's reason."""
+
+from unittest.mock import Mock
+
+import msgspec
+
+from lanterncast.faults.notes import Notes
+from lanterncast.machines.roles import Role
+from lanterncast.model.mesh import Radio
+from lanterncast.model.plan import Row
+from lanterncast.net import loss_news
+from lanterncast.net.reporting import MAX_NOTE_BYTES, Leading
+from lanterncast.web.operator.metrics import metrics_text
+from lanterncast.web.operator.reasons import verdict
+from tests.web.test_operator_monitor import log, look, monitor, plan, run, wait  # noqa: F401
+
+REPAIRING = plan(Row(None, ((0,), (1, 2), (3, 4, 8))), Row(0, ((5,), (6, 7, 9))), Row(1), Row(0))
+"""The gateway and hill each hold one slot for repairs."""
+
+
+def test_a_lossy_link_is_named_and_costed_everywhere(run, monitor, log):  # noqa: F811
+    assert look(monitor, log)["lossy_links"] == []
+    run.losses = {(0, 1): 0.2, (2, 3): 0.3, (0, 3): 0.04}
+    run.commit(REPAIRING)
+    wait(monitor, 0.1, log)
+    seen = look(monitor, log)
+    costs = [
+        [cost[key] for key in ("link", "loss", "slots", "access_points", "mbps")]
+        for cost in seen["lossy_links"]
+    ]
+    assert costs == [[("gate", "hill"), 0.2, 2, 2, 1.6], [("far", "lane"), 0.3, 0, 0, None]]
+    assert seen["health"] == {"state": "degraded", "text": "2 links lose up to 30%, as far to lane does"}
+    figures = {"links_lossy 2.0", "links_worsened 2.0", 'link_loss_ratio{link="0-1"} 0.2'}
+    assert {f"lanterncast_{figure}" for figure in figures} <= set(metrics_text(monitor).splitlines())
+
+
+def test_w82_a_layer_that_loss_has_taken_is_not_blamed_on_slots_or_a_keyframe(run, monitor, log):  # noqa: F811
+    run.losses = {(0, 1): 0.15}
+    run.commit(REPAIRING)
+    for served, cause in ((run.served, "Loss has taken its room"), ([3, 1, 1, 3], "loss has broken layer 2")):
+        run.served = served
+        wait(monitor, 0.1, log)
+        found = verdict(monitor, 1)
+        assert cause in found.reason and found.reason.endswith("On its path, link gate to hill loses 15%.")
+        assert found.link == (0, 1)
+
+
+def test_a_link_that_the_plan_goes_round_still_has_the_rate_from_before(run, monitor, log):  # noqa: F811
+    wait(monitor, 8, log)
+    run.served = [3, 1, 1, 3]
+    wait(monitor, 1, log)
+    run.losses = {(2, 3): 0.2}
+    wait(monitor, 20, log)
+    seen = look(monitor, log)
+    assert (seen["lossy_links"][0]["lowest_mbps_before"], seen["lowest_mbps"]) == (1.2, 0.4)
+
+
+def test_the_conductor_follows_the_leaders_beliefs_however_many_and_whoever_leads(run, monkeypatch):  # noqa: F811
+    notes, leader = (
+        Notes(Mock(world=run.world, kept={Role("controller"): {0: None}}), None, lambda: 0),
+        Role("controller", 0),
+    )
+
+    def carry(note):
+        assert len(msgspec.msgpack.encode(note)) <= MAX_NOTE_BYTES
+        notes.hear(leader, note, ending=False)
+
+    monkeypatch.setattr(loss_news, "tell_conductor", carry)
+    carry(Leading(0, 1))
+    news, many = loss_news.LossNews(Radio()), {(70_000, b): 0.1 for b in range(70_001, 79_000)}
+    for step, (term, losses) in enumerate([(1, many), (1, {(0, 1): 0.2}), (1, {(0, 1): 0.3}), (2, {})]):
+        news.tell(100 * step, term, tuple(losses.items()))
+        assert notes.losses == losses

@@ -115,6 +115,9 @@ class Audience:
             viewer.send(showing, viewer.most_layers(now_s))
 
     def _count(self, viewer: Viewer, change: int) -> None:
-        counts = self._counts.setdefault(viewer.access_point, [0] * self._layer_count)
-        counts[viewer.wants - 1] += change
-        self._on_viewers(viewer.access_point, tuple(counts))
+        self.count(viewer.access_point, viewer.wants, change)
+
+    def count(self, access_point: int, wants: int, change: int) -> None:
+        counts = self._counts.setdefault(access_point, [0] * self._layer_count)
+        counts[wants - 1] += change
+        self._on_viewers(access_point, tuple(counts))

@@ -10,7 +10,9 @@ STATIC = {"viewer.html": "text/html", "viewer.css": "text/css", "viewer.js": "te
 _HEADERS = {
     "Cache-Control": "no-store",
     "X-Content-Type-Options": "nosniff",
-    "Content-Security-Policy": "default-src 'self'; connect-src ws: wss:; media-src blob:; img-src data:",
+    "Content-Security-Policy": (
+        "default-src 'self'; connect-src 'self' ws: wss:; media-src 'self' blob:; img-src data:"
+    ),
 }
 
 

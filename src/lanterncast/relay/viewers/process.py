@@ -67,7 +67,8 @@ async def serve_viewers(
             listener = _listen_unless_taken(post.address)
         server = ViewerServer(post.access_points, layers, muxer, door.connections, post.front)
         relay = serve_near(post.address, secret, server.follow)
-        await first_of(door.admit(listener, server.http, post.on_full), relay, server.keep_telling())
+        chores = server.keep_telling(), server.hls.keep_tending()
+        await first_of(door.admit(listener, server.http, post.on_full), relay, *chores)
 
     with door:
         async with asyncio.TaskGroup() as tasks:

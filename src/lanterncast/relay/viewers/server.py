@@ -19,6 +19,8 @@ from aiohttp import WSMsgType, hdrs, web
 from lanterncast.model.mesh import Layer, Mesh, Radio
 from lanterncast.net.config import Address
 from lanterncast.net.transport import Channel
+from lanterncast.relay.hls.channel import HlsChannel
+from lanterncast.relay.hls.playlists import split_file
 from lanterncast.relay.viewers import pages
 from lanterncast.relay.viewers.audience import Audience, Viewer
 from lanterncast.relay.viewers.door import Connection
@@ -72,6 +74,7 @@ class ViewerServer:
         self._names, self._front = Names(access_points), front
         self._connections: dict[Viewer, Connection] = {}
         self._muxer, self._audience = muxer, Audience(muxer, self._count)
+        self.hls = HlsChannel(self._audience, muxer, front)
         self._ladder: Sequence[int] = ()
         """The slots of each layer in the latest picture."""
         self._line = Channel[News](News, self._hear)
@@ -123,6 +126,7 @@ class ViewerServer:
         if news.run_id != self._news.run_id:  # Its pictures' times begin again, which no player expects.
             self._pacer = Pacer()
             self._audience.forget_pictures()
+            self.hls.begin_again()
             for viewer, connection in self._connections.items():
                 if viewer.place.number >= 0:
                     connection.dismiss(self._parting_s(viewer))
@@ -166,19 +170,22 @@ class ViewerServer:
 
     async def _answer(self, request: web.BaseRequest) -> web.StreamResponse:
         door, _, typed = request.rel_url.raw_path.removeprefix("/").partition("/")
+        typed, file = split_file(door, typed)
         door, typed = door.lower(), unquote(typed)
         if request.method not in (hdrs.METH_GET, hdrs.METH_HEAD):
             return pages.plain(405, "viewers can only watch")
         if door == "static" and typed in pages.STATIC:
             return pages.static(typed)
         name = self._names.find(typed)
-        if door not in ("view", "watch", "socket") or name is None:
-            onward = self._front if door in ("view", "watch") else None
+        if door not in ("view", "watch", "socket", "hls") or name is None:
+            onward = self._front if door in ("view", "watch", "hls") else None
             response = elsewhere(onward, host_name(asked_host(request.headers)), request.rel_url.raw_path_qs)
             if response is None:
                 response = wrong_link("", self._names.nearest(typed) or self._positions)
             response.force_close()
             return response
+        if door == "hls":
+            return await self.hls.answer(request, _connection(request), self._positions[name], file)
         if self._is_abandoned():
             try:
                 await asyncio.wait_for(self._relay_is_here.wait(), STARTING_S)

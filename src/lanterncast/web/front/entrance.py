@@ -15,6 +15,7 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.world import State
 from lanterncast.net.config import Address, Cluster
+from lanterncast.relay.hls.playlists import split_file
 from lanterncast.relay.viewers.links import Names, path_to, relay_down, wrong_link
 from lanterncast.system.hosts import EVERY_HOST, host_name, is_loopback
 from lanterncast.system.proxies import asked_place, asked_scheme
@@ -28,10 +29,10 @@ GUESS_EVERY_S = 0.02
 MAX_SHEETS = 4
 """That are being drawn or wait to be."""
 
-_PATH = re.compile(r"/(watch|view)(?:/|$)(.*)", re.IGNORECASE | re.DOTALL)
+_PATH = re.compile(r"/(watch|view|hls)(?:/|$)(.*)", re.IGNORECASE | re.DOTALL)
 _REDIRECT = (
     b"HTTP/1.1 307 Temporary Redirect\r\nLocation: %b\r\nCache-Control: no-store\r\n"
-    b"Content-Length: 0\r\nConnection: close\r\n\r\n"
+    b"Access-Control-Allow-Origin: *\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"
 )
 _RELAY_DOWN = as_bytes(relay_down())
 
@@ -75,15 +76,18 @@ class Entrance:
 
     def routes(self) -> list[web.RouteDef]:
         return [
-            web.get(r"/{door:(?i:watch|view)}{slash:/|$}{id:[\s\S]*}", self._to_relay),
+            web.get(r"/{door:(?i:watch|view|hls)}{slash:/|$}{id:[\s\S]*}", self._to_relay),
             web.get("/links", self._sheet),
         ]
 
     def quick_answer(self, path: str, query: str, host: str) -> bytes | None:
         """For a link to an access point, what the routes would answer."""
-        if not (link := _PATH.match(path)) or (name := self._names.find(unquote(link[2]))) is None:
+        if not (link := _PATH.match(path)):
             return None
-        location = self._location(link[1], name, query, host)
+        typed, file = split_file(link[1], link[2])
+        if (name := self._names.find(unquote(typed))) is None:
+            return None
+        location = self._location(link[1], name, file, query, host)
         return _REDIRECT % location.encode() if location else _RELAY_DOWN
 
     async def lost(self, request: web.Request) -> web.Response:
@@ -91,14 +95,16 @@ class Entrance:
         return wrong_link("", self._guess(request.path.rstrip("/").rpartition("/")[2]))
 
     async def _to_relay(self, request: web.Request) -> web.Response:
-        door, typed = request.match_info["door"], request.match_info["id"]
-        if (name := self._names.find(typed)) is None:
+        door = request.match_info["door"]
+        typed, file = split_file(door, request.rel_url.raw_path[1:].partition("/")[2])
+        if (name := self._names.find(typed := unquote(typed))) is None:
             return wrong_link(typed, self._guess(typed))
         host = host_name(_reached_as(request))
-        location = self._location(door, name, request.rel_url.raw_query_string, host)
-        return web.Response(status=307, headers={"Location": location}) if location else relay_down()
+        location = self._location(door, name, file, request.rel_url.raw_query_string, host)
+        headers = {"Location": location or "", "Access-Control-Allow-Origin": "*"}
+        return web.Response(status=307, headers=headers) if location else relay_down()
 
-    def _location(self, door: str, name: str, query: str, asked: str) -> str | None:
+    def _location(self, door: str, name: str, file: str, query: str, asked: str) -> str | None:
         relay = self._mesh.access_points[self._mesh.access_point_index[name]].relay
         door, ways = door.lower(), self._ways()
         if relay not in ways.addresses or (door == "view" and relay in ways.down):
@@ -107,7 +113,7 @@ class Entrance:
             return None
         host, port = ways.addresses[relay]
         address = Address(asked if host in EVERY_HOST else host, port)
-        return f"http://{address}{path_to(door, name)}{query and '?'}{query}"
+        return f"http://{address}{path_to(door, name)}{file}{query and '?'}{query}"
 
     def _guess(self, typed: str) -> list[str]:
         if time.monotonic() < self._guess_at_s:

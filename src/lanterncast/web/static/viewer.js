@@ -2,6 +2,7 @@
 // and says what is being shown and why.
 
 import { element, embedded, fill, keepInAddress, offerFullScreen, offerSound, remembered, write } from "./viewer-controls.js";
+import { playHls } from "./viewer-hls.js";
 import { Link } from "./viewer-link.js";
 import { Playback } from "./viewer-playback.js";
 import { readPicture } from "./viewer-webm.js";
@@ -161,7 +162,7 @@ async function main() {
   document.body.classList.toggle("embedded", embedded);
   const events = { shown, paused, restart: reconnect, silenced: () => silenced() };
   playback = await Playback.open(element("video"), element("canvas"), events);
-  if (!playback) return write("notice", "This browser cannot play VP9 video. Try a newer one.");
+  if (!playback) return playHls();
   silenced = offerSound(playback);
   offerFullScreen();
   element("choice").onchange = choose;

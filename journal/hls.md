@@ -1,0 +1,31 @@
+# HLS for televisions and iPhones
+
+## The problem
+
+Viewers got only VP9 in WebM. Many televisions and older iPhones play only HLS in H.264 and AAC. The air has no room for a second stream, so it must be made at each relay, from what that relay received.
+
+## The options
+
+| Question | Chosen | Not built, and why |
+|---|---|---|
+| What packages it | PyAV, in a process for each watched relay | MediaMTX, which lost as the ingest server (ingest.md), and does not transcode. The ffmpeg program, which the product does not otherwise need, and whose playlist would stand in an outage |
+| How it is fed | As one more viewer, over a socket pair, so that a slow one loses layers by the rules for any viewer | An HTTP client of `/watch`, which would count as a viewer at one access point |
+| Where segments are kept | The last 24, in the viewer server's memory | A folder, whose disk could freeze the server |
+| How players are counted | A token in the address that the index gives out | By address, which a crowd shares |
+| What survives a restart | Nothing: segments are numbered and stamped by the wall clock | Saved numbers |
+
+## Players, under faults
+
+On three roofs in a row, with a 1280x720 film, each player ran for 75 s. Meanwhile the middle relay was dead for 5 s, and the players' own relay for 14 s. Then the transcoder was killed, and then the viewer server.
+
+| Player | Both relays' deaths | Transcoder killed | Viewer server killed |
+|---|---|---|---|
+| ffmpeg 5.1 | Goes on | Goes on | Skips three numbers, and goes on |
+| GStreamer 1.22 | No stall | Stalls for about 1 s | Stalls for about 4 s |
+| hls.js 1.7 in Chromium 156 | No stall | Stalls for 0.2 s | Stalls for about 4 s |
+| The page, with Chromium's own HLS | No stall | Stalls for about 1 s | Stalls for about 4 s |
+
+## What went wrong
+
+ffmpeg, GStreamer and Chromium all played the first version, and hls.js did not. AAC's first packet is stamped before the first picture, so it became a segment by itself. hls.js took that for
+a stream without a picture. The packet is now left out, and the test checks the tracks and stamps of every segment, the first included.

@@ -1,0 +1,164 @@
+"""One relay's HLS: its players, and the last segments, which one transcoder makes for them all.
+
+Invariant: the transcoder runs only while somebody asks, and each player counts as a viewer of every layer at
+its access point until it has stopped asking. The server keeps nothing that a player needs to go on.
+"""
+
+import asyncio
+import logging
+import os
+import secrets
+import socket
+import time
+from collections import OrderedDict
+from contextlib import suppress
+
+from aiohttp import hdrs, web
+
+from lanterncast.net.config import Address
+from lanterncast.relay.hls import playlists
+from lanterncast.relay.hls.transcoder import Transcoder, most_transcoders, take_seat
+from lanterncast.relay.viewers import pages
+from lanterncast.relay.viewers.audience import Audience
+from lanterncast.relay.viewers.door import MAX_CONNECTIONS, REQUEST_S, Connection
+from lanterncast.relay.viewers.showing import Muxer
+
+FIRST_SEGMENTS, LISTED_SEGMENTS = 3, 12
+"""Players begin three from the end. Each is kept for as long again after it has left the list."""
+GONE_S = 10
+"""A player that has not asked for its playlist for so long has left."""
+STARTING_S = REQUEST_S - 1
+TEND_EVERY_S = 0.5
+TOKEN_BYTES = 8
+
+_SEGMENT_HEAD = (
+    b"HTTP/1.1 200 OK\r\nContent-Type: video/mp2t\r\nContent-Length: %d\r\nCache-Control: no-store\r\n"
+    b"Access-Control-Allow-Origin: *\r\nConnection: close\r\n\r\n"
+)
+
+log = logging.getLogger(__name__)
+
+
+class HlsChannel:
+    def __init__(self, audience: Audience, muxer: Muxer, front: Address | None) -> None:
+        """Those with the same `front` share the limit on a machine's transcoders."""
+        self._loop, self._cluster = asyncio.get_running_loop(), str(front or os.getpid())
+        self._audience, self._muxer = audience, muxer
+        self._players: OrderedDict[tuple[int, str], float] = OrderedDict()
+        """When each last asked, by its access point and token, the longest ago first."""
+        self._segments: dict[int, bytes] = {}
+        """Whole answers, with their heads."""
+        self._next_number, self._asked_s = 0, 0.0
+        self._has_enough = asyncio.Event()
+        self._seat: socket.socket | None = None
+        self._transcoder: Transcoder | None = None
+
+    async def keep_tending(self) -> None:
+        try:
+            while True:
+                await asyncio.sleep(TEND_EVERY_S)
+                self._tend()
+        finally:
+            self._stop()
+
+    def begin_again(self) -> None:
+        """For a new run, whose pictures are numbered afresh."""
+        if self._transcoder:
+            self._transcoder.close()
+
+    async def answer(
+        self, request: web.BaseRequest, connection: Connection, access_point: int, file: str
+    ) -> web.Response:
+        response = await self._answer(request, connection, access_point, file.removeprefix("/").lower())
+        response.headers[hdrs.ACCESS_CONTROL_ALLOW_ORIGIN] = "*"
+        if response.content_type == playlists.PLAYLIST_TYPE:
+            response.charset = None
+        if response.status == 503:
+            response.headers[hdrs.RETRY_AFTER] = "5"
+        return response
+
+    async def _answer(
+        self, request: web.BaseRequest, connection: Connection, access_point: int, file: str
+    ) -> web.Response:
+        if not request.rel_url.raw_path.lower().endswith(
+            file
+        ):  # The addresses in a playlist are relative to its own.
+            whole = f"{request.rel_url.raw_path.rstrip('/')}/{playlists.INDEX}"
+            return web.Response(status=307, headers={hdrs.LOCATION: whole})
+        if file not in (playlists.INDEX, playlists.LIVE):
+            return await self._segment(request, connection, file)
+        if request.method == hdrs.METH_HEAD:
+            return pages.response(200, b"", playlists.PLAYLIST_TYPE)
+        if not self._start():
+            full = f"This machine already makes HLS for as many relays as it can ({most_transcoders()})."
+            return pages.plain(503, f"{full} Try again later, or watch in a browser that plays VP9.")
+        if file == playlists.INDEX:
+            text = playlists.index(self._muxer.size, secrets.token_hex(TOKEN_BYTES))
+            return pages.response(200, text.encode(), playlists.PLAYLIST_TYPE)
+        self._see(access_point, request.query.get("viewer", "")[: 2 * TOKEN_BYTES])
+        with suppress(TimeoutError):
+            await asyncio.wait_for(self._has_enough.wait(), STARTING_S)
+        if not self._segments:
+            return pages.plain(503, "This machine is too busy to make HLS. Try again.")
+        text = playlists.live(list(self._segments)[-LISTED_SEGMENTS:])
+        return pages.response(200, text.encode(), playlists.PLAYLIST_TYPE)
+
+    async def _segment(self, request: web.BaseRequest, connection: Connection, file: str) -> web.Response:
+        """It goes through the outlet, so that a slow player costs no copy of it."""
+        names = {f"{number}{playlists.SEGMENT_SUFFIX}": answer for number, answer in self._segments.items()}
+        if file not in names:
+            return pages.plain(404, f"No such file. The stream is {playlists.INDEX}.")
+        if request.method == hdrs.METH_HEAD:
+            return pages.response(200, b"", "video/mp2t")
+        outlet, until_s = connection.become_stream(), self._loop.time() + REQUEST_S
+        outlet.write(names[file])
+        while outlet.backlog and self._loop.time() < until_s:
+            await asyncio.wait([connection.lost], timeout=TEND_EVERY_S)
+        connection.cut()
+        return web.Response()  # to nobody
+
+    def _start(self) -> bool:
+        if not self._seat and (seat := take_seat(self._cluster)):
+            self._seat, self._next_number = seat, max(self._next_number, int(time.time()))
+            self._replace_transcoder()
+        self._asked_s = self._loop.time()
+        return self._seat is not None
+
+    def _stop(self) -> None:
+        if self._seat:
+            self._seat.close()
+        self.begin_again()
+        self._seat = self._transcoder = None
+        self._segments.clear()
+        self._has_enough.clear()
+
+    def _replace_transcoder(self) -> None:
+        self.begin_again()
+        try:
+            self._transcoder = Transcoder(self._audience, self._muxer, self._next_number, self._keep)
+        except OSError as error:
+            log.warning("cannot start a transcoder for HLS: %s", error.strerror)
+
+    def _keep(self, segment: bytes) -> None:
+        self._segments[self._next_number] = _SEGMENT_HEAD % len(segment) + segment
+        self._segments.pop(self._next_number - 2 * LISTED_SEGMENTS, None)
+        self._next_number += 1
+        if len(self._segments) >= FIRST_SEGMENTS:
+            self._has_enough.set()
+
+    def _see(self, access_point: int, token: str) -> None:
+        if self._players.pop((access_point, token), None) is None:
+            if len(self._players) >= MAX_CONNECTIONS:
+                return
+            self._audience.count(access_point, self._muxer.layer_count, 1)
+        self._players[access_point, token] = self._loop.time()
+
+    def _tend(self) -> None:
+        gone_s = self._loop.time() - GONE_S
+        while self._players and next(iter(self._players.values())) < gone_s:
+            (access_point, _), _ = self._players.popitem(last=False)
+            self._audience.count(access_point, self._muxer.layer_count, -1)
+        if self._asked_s < gone_s:
+            self._stop()
+        elif self._seat and not (self._transcoder and self._transcoder.works):
+            self._replace_transcoder()

@@ -1,0 +1,41 @@
+"""What an HLS player asks for, and the two playlists that it is given.
+
+Invariant: segment N begins N seconds into the stream, and a relay's first segment is numbered by the wall
+clock. So numbers and timestamps only rise, even when the transcoder or the viewer server starts again.
+"""
+
+from collections.abc import Sequence
+
+from lanterncast.stream.sizes import Size
+
+INDEX, LIVE, SEGMENT_SUFFIX = "index.m3u8", "live.m3u8", ".ts"
+PLAYLIST_TYPE = "application/vnd.apple.mpegurl"
+SOUND_BITS_PER_S = 96_000
+
+
+def split_file(door: str, rest: str) -> tuple[str, str]:
+    """What follows a door in a raw path, as the access point and the file. Only `hls` has files."""
+    if door.lower() != "hls":
+        return rest, ""
+    name, _, file = rest.partition("/")
+    return name, f"/{file or INDEX}"
+
+
+def most_bits_per_s(size: Size) -> int:
+    """Of the picture: 4 Mbps at 1280x720."""
+    return max(4_000_000 * size.width * size.height // (1280 * 720), 200_000)
+
+
+def index(size: Size, viewer: str) -> str:
+    """Each player gets an address of its own, by which it is counted."""
+    peak = 2 * most_bits_per_s(size) + 2 * SOUND_BITS_PER_S  # One segment may empty the encoder's buffer.
+    return (
+        "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-INDEPENDENT-SEGMENTS\n"
+        f"#EXT-X-STREAM-INF:BANDWIDTH={peak},RESOLUTION={size.width}x{size.height},"
+        f'CODECS="avc1.4d401f,mp4a.40.2"\n{LIVE}?viewer={viewer}\n'
+    )
+
+
+def live(numbers: Sequence[int]) -> str:
+    head = f"#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:1\n#EXT-X-MEDIA-SEQUENCE:{numbers[0]}\n"
+    return head + "".join(f"#EXTINF:1.000,\n{number}{SEGMENT_SUFFIX}\n" for number in numbers)

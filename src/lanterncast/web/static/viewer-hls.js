@@ -1,0 +1,59 @@
+// For a browser that does not play VP9: the access point's HLS, in the browser's own player.
+
+import { element, offerFullScreen, offerSound, write } from "./viewer-controls.js";
+
+const HLS_RETRY_MS = 2000;
+const HLS_STUCK_MS = 15000; // longer than the relay takes to make its first segments
+
+export function playHls() {
+  const video = element("video");
+  if (!video.canPlayType("application/vnd.apple.mpegurl")) {
+    return write("notice", "This browser plays neither VP9 nor HLS. Try a newer one.");
+  }
+  const address = `/hls/${location.pathname.slice("/view/".length).replace(/\/+$/, "")}/index.m3u8`;
+  let retry = 0;
+  let silenced = null;
+  const tell = (notice) => {
+    write("notice", notice);
+    element("notice").hidden = !notice;
+    write("quality", notice ? "No picture" : "H.264, some seconds behind");
+  };
+  const retryIn = (ms) => {
+    clearTimeout(retry);
+    retry = setTimeout(start, ms);
+  };
+  const wake = () => video.play().catch(({ name }) => {
+    if (name !== "NotAllowedError") return;
+    if (video.muted) tell("Tap to play.");
+    else silenced();
+  });
+  async function start() {
+    retryIn(HLS_STUCK_MS);
+    const answer = await fetch(address).catch(() => null); // a <video> would not say why it was refused
+    if (answer && answer.ok) {
+      video.src = address;
+      return wake();
+    }
+    const isPlain = answer && (answer.headers.get("Content-Type") || "").startsWith("text/plain");
+    tell(isPlain ? await answer.text() : "Reconnecting…");
+    retryIn(HLS_RETRY_MS);
+  }
+  Object.assign(video, {
+    hidden: false,
+    ontimeupdate: () => !video.paused && video.currentTime > 0 && (tell(""), retryIn(HLS_STUCK_MS)),
+    onwaiting: () => tell("Waiting for the picture…"),
+    onerror: () => (tell("Reconnecting…"), retryIn(HLS_RETRY_MS)),
+  });
+  element("choice").hidden = true;
+  document.body.classList.remove("silent");
+  const player = {
+    get sound() {
+      return !video.muted;
+    },
+    setSound: (on) => ((video.muted = !on), video.currentSrc && wake()),
+    wake,
+  };
+  silenced = offerSound(player);
+  offerFullScreen();
+  start();
+}

@@ -147,6 +147,10 @@ def test_a_film_backs_up_a_feed_and_the_operators_picture_is_the_last_slate(tmp_
         assert play(switcher, 90)[-1] == 2
         moment = switcher.moment(96)
         assert moment.shows == Shows.SLATE and moment.picture[:90].min() > 230
+        switcher.choose(2)  # W81: a still that the operator has chosen is the show, and no slate.
+        assert switcher.moment(97).shows == Shows.PACED
+        switcher.choose(0)
+        assert switcher.moment(98).shows == Shows.SLATE
 
 
 def test_a_feed_with_a_backup_may_be_away_at_launch_but_a_file_may_not(tmp_path):

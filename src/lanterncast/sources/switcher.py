@@ -86,6 +86,9 @@ class Switcher:
         if on_air != before:
             log.info("source %d, %s, is on the air", on_air + 1, self.lineup.names[on_air])
         if moment.shows == Shows.SLATE and moment.sound is None:  # A feed may have only sound.
+            source = inputs[on_air].source
+            if on_air == chosen and source.is_up and not source.is_live:  # A chosen still is the show.
+                moment = moment._replace(shows=Shows.PACED)
             heard = (m.sound for m in moments.values() if m.shows == Shows.SLATE and m.sound is not None)
             return moment._replace(sound=next(heard, None))
         return moment

@@ -25,6 +25,9 @@ On three roofs in a row, with a 1280x720 film, each player ran for 75 s. Meanwhi
 | hls.js 1.7 in Chromium 156 | No stall | Stalls for 0.2 s | Stalls for about 4 s |
 | The page, with Chromium's own HLS | No stall | Stalls for about 1 s | Stalls for about 4 s |
 
+In the last 12 s of the run with GStreamer and the page, the air fell to 0.76 of real time. Both players were decoding on the cluster's three cores, on a machine that other work
+kept busy, and I did not find which was the cause. It stayed at 1.00 in the runs with ffmpeg and hls.js, and with 200 players that only fetch (../docs/hls.md).
+
 ## What went wrong
 
 ffmpeg, GStreamer and Chromium all played the first version, and hls.js did not. AAC's first packet is stamped before the first picture, so it became a segment by itself. hls.js took that for

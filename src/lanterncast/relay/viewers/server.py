@@ -199,7 +199,7 @@ class ViewerServer:
         if any(
             key.lower() in FORMAT_KEYS and not _is_our_format(value) for key, value in request.query.items()
         ):
-            return pages.plain(400, "this stream is WebM with VP9 and Opus, and no other can be chosen")
+            return pages.plain(400, "this stream is WebM with VP9 and Opus; /hls/AP_ID/index.m3u8 has H.264")
         if request.method == hdrs.METH_HEAD:
             return pages.response(200, b"", "video/webm")
         return await (self._stream if door == "watch" else self._socket)(

@@ -6,6 +6,7 @@ from lanterncast.maps.generate import generate_city
 from lanterncast.model.plan import Conditions
 from lanterncast.planner.crowds import CrowdPool
 from lanterncast.planner.graphs import Graph, new_dice
+from lanterncast.planner.local.tree import levels_for
 from lanterncast.planner.search import baselines
 from lanterncast.planner.search.backbone import HEAT, Costs, anneal
 from lanterncast.planner.search.problem import Problem
@@ -17,20 +18,25 @@ def problem_of(mesh):
     return Problem.of(mesh, Conditions.of(mesh), assign_turns(mesh))
 
 
+@pytest.mark.parametrize("lossy_share", [0, 1])
 @pytest.mark.parametrize(("shape", "gateways"), [("town", 1), ("town", 4), ("ring", 2), ("hub-and-spoke", 3)])
-def test_however_hot_no_sender_is_cut_off_and_crowd_loads_stay_true(shape, gateways):
-    problem, dice = problem_of(generate_city(80, 1, shape, gateways)), new_dice(1)
-    level = baselines.levels_for(baselines.greedy_backbone(problem), problem.needs(problem.asking))
-    pool, room = CrowdPool(problem.clash), np.full(80, 30)
+def test_however_hot_no_sender_is_cut_off_and_crowd_loads_stay_true(shape, gateways, lossy_share):
+    problem, dice = problem_of(generate_city(80, 1, shape, gateways, lossy_share=lossy_share)), new_dice(1)
+    level = levels_for(baselines.greedy_backbone(problem), problem.needs(problem.asking))
+    pool, room, limits = CrowdPool(problem.clash), np.full(80, 30), problem.changeable(problem.limits(level))
     indifferent = np.zeros((80, problem.top + 1), np.int64)
-    costs = Costs(indifferent, indifferent + 50 * problem.weight, problem.loads, np.arange(problem.top + 1))
-    links, clash, seen = problem.links, problem.clash, set()
+    costs = Costs(indifferent, indifferent + 50 * problem.weight, np.arange(problem.top + 1))
+    links, clash, seen, closed = problem.links, problem.clash, set(), 0
     for _ in range(150):
-        crowds = pool.refresh(problem.weight[level], room, problem.joined, 1, dice)
-        anneal(links, clash, problem.gateway, costs, crowds, level, problem.joined, dice, HEAT, 500)
-        assert (level <= problem.received(level)).all()
-        assert (crowds.excess == pool.excess(problem.weight[level], room)).all()
+        crowds = pool.refresh(limits.loads[np.arange(80), level], room, problem.joined, 1, dice)
+        anneal(links, limits, clash, problem.gateway, costs, crowds, level, problem.joined, dice, HEAT, 500)
+        now, load = problem.within(limits.of), limits.loads[np.arange(80), level]
+        assert (level <= now.received(level)).all()
+        assert (now.routes.is_open == limits.is_open).all() and (now.load(level) <= load).all()
+        assert (crowds.excess == pool.excess(load, room)).all()
         seen.add(level.tobytes())
+        closed += not limits.is_open.all()
+    assert (closed > 0) == bool(lossy_share)
     assert len(seen) > 140
 
 

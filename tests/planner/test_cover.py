@@ -29,10 +29,9 @@ def depth_found_on_a_ring(relays, loss):
     return score(mesh, to_plan(found)).depth
 
 
-@pytest.mark.parametrize(
-    ("relays", "loss", "is_cut_short"), [(30, 0, False), (30, 0.06, True), (90, 0, True)]
-)
-def test_a_way_that_is_too_long_or_too_lossy_is_cut_short(relays, loss, is_cut_short):
+@pytest.mark.parametrize("loss", [0, 0.15])
+@pytest.mark.parametrize(("relays", "is_cut_short"), [(30, False), (90, True)])
+def test_a_way_that_is_too_long_is_cut_short(relays, loss, is_cut_short):
     assert (depth_found_on_a_ring(relays, loss) <= 0.75 * relays) == is_cut_short
 
 

@@ -17,13 +17,10 @@ from lanterncast.model.mesh import Radio
 from lanterncast.model.plan import Conditions
 from lanterncast.model.score import heard_layers, received_layers, score
 from lanterncast.planner.local.draft import Draft
-from lanterncast.planner.local.grant import grant
-from lanterncast.planner.local.headroom import fit
 from lanterncast.planner.local.improve import improve
 from lanterncast.planner.local.judge import Judge
-from lanterncast.planner.local.repair import GENTLY, repair
+from lanterncast.planner.local.repair import repair
 from lanterncast.planner.local.standbys import Standbys
-from lanterncast.planner.local.table import without
 from lanterncast.planner.search.first_plan import find_plan
 from lanterncast.planner.turns import Turns
 from tests.planner.test_repair import (
@@ -314,41 +311,3 @@ with numba.core.event.install_recorder("numba:compiler_lock") as loads:
 assert not loads.buffer, loads.buffer[0][1].data
 """
     subprocess.run([sys.executable, "-c", story], check=True, cwd=Path(__file__).parents[2])
-
-
-def lossy_ring(relays, loss):
-    """The plan's senders go all the way round in one direction, and everybody has the first of two layers."""
-    links = [(relay, relay + 1) for relay in range(relays - 1)] + [(0, relays - 1)]
-    mesh = drawn(links, dict.fromkeys(range(relays), 2), slots=40, layers=(1, 40), interference_m=0.5)
-    one_way = down(mesh, links=[(0, relays - 1)])
-    plan = find_plan(mesh, one_way, steps=10, reserve=False, whole_layers=True)
-    return mesh, plan, replace(Conditions.of(mesh), losses=tuple((pair, loss) for pair in sorted(mesh.links)))
-
-
-@pytest.mark.parametrize(("loss", "is_replaced"), [(0.01, False), (0.03, True)])
-def test_a_plan_that_loss_has_made_late_is_replaced_once_by_a_quicker_one_with_the_same_rate(
-    loss, is_replaced
-):
-    mesh, plan, now = lossy_ring(40, loss)
-    quick = settled(mesh, plan, now, reserve=False, renew=False, whole_layers=True)
-    assert score(mesh, quick, now).floor_mbps == score(mesh, plan, now).floor_mbps
-    assert (hops_of(mesh, quick) < 0.75 * hops_of(mesh, plan)) == is_replaced
-
-
-@pytest.mark.parametrize(("loss", "is_kept"), [(0.01, True), (0.03, False)])
-def test_no_step_takes_a_needless_sender_whose_short_cut_keeps_the_plan_in_time(loss, is_kept):
-    mesh, plan, now = lossy_ring(40, loss)
-    draft = Draft(mesh, plan, now)
-    assert grant(draft, 1, draft.worth[1], GENTLY, links=without(draft.links, {(0, 1)}))
-    fit(draft)
-    judge = Judge(draft, reserve=False)
-
-    def open_the_ring():
-        draft.cut(np.array([39]), 0)
-        return True
-
-    assert judge.keeps(open_the_ring, 1, worth=judge.is_as_fair) == is_kept
-
-
-def hops_of(mesh, plan):
-    return max(mesh.hops(down_relays={r for r, row in enumerate(plan.rows) if not row.slots}).values())

@@ -11,8 +11,8 @@ from msgspec.structs import replace
 from lanterncast import api
 from lanterncast.maps.generate import SHAPES, generate_city
 from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Mesh, Radio, Site, link
-from lanterncast.model.plan import Conditions, Row
-from lanterncast.model.score import received_layers, score, tree_links, unusable_links
+from lanterncast.model.plan import Conditions, Row, ladder_of
+from lanterncast.model.score import reachable, received_layers, score, tree_links, unusable_links
 from lanterncast.planner.local.draft import Draft
 from lanterncast.planner.local.improve import improve
 from lanterncast.planner.local.repair import repair
@@ -20,6 +20,7 @@ from lanterncast.planner.methods import METHODS
 from lanterncast.planner.search import first_plan
 from lanterncast.planner.search.first_plan import find_plan
 from lanterncast.planner.what_if import score_under_loss
+from tests.planner.test_headroom import held, price
 from tests.planner.test_improve import settled, unguarded
 from tests.planner.test_lossy_search import lossy
 from tests.planner.test_repair import down, planned, repaired
@@ -30,12 +31,12 @@ STREET = [(0, 1), (1, 2), (1, 3), (3, 4), (2, 4), (2, 5), (5, 6)]
 
 @pytest.mark.parametrize("reserve", [True, False])
 @pytest.mark.parametrize("method", METHODS)
-def test_a_district_behind_a_weak_link_is_served_round_its_own_weak_link(method, reserve):
+def test_a_district_behind_a_lossy_link_is_served_over_its_own_lossy_links(method, reserve):
     """Q1."""
     mesh = lossy(drawn(STREET, dict.fromkeys(range(7), 2), slots=40), {(0, 1): 0.18, (1, 2): 0.15})
     plan = find_plan(mesh, steps=10, method=method, reserve=reserve)
     assert received_layers(mesh, plan) == [2] * 7
-    assert plan.rows[2].parent == 4
+    assert score_under_loss(mesh, plan).floor == 2
 
 
 def test_a_poor_link_carries_the_base_where_the_way_round_has_no_room_and_goes_on_doing_so():
@@ -104,10 +105,6 @@ def tangle(seed):
     return Mesh("tangle", radio, DEFAULT_LAYERS, sites, tuple(sorted(links)), points, None, lost)
 
 
-def has_cleaner_way(mesh, relay, loss):
-    return relay in mesh.hops({pair for pair, lost in mesh.link_loss if lost >= loss})
-
-
 @pytest.mark.parametrize("loss", [0.08, 0.15, 0.2])
 @pytest.mark.parametrize("method", METHODS)
 def test_standbys_use_any_usable_link_and_improving_keeps_them(method, loss):
@@ -121,20 +118,15 @@ def test_standbys_use_any_usable_link_and_improving_keeps_them(method, loss):
     assert not unguarded(mesh, settled(mesh, bare, Conditions.of(mesh)))
 
 
-def test_two_equal_lossy_links_make_no_short_cut():
-    """Q5."""
-    links = [(0, 1), (1, 2), (0, 3), (3, 4), (2, 4), (2, 5)]
-    mesh = lossy(drawn(links, dict.fromkeys(range(6), 2), slots=40), {(0, 1): 0.11, (1, 2): 0.11})
-    assert [find_plan(mesh, steps=10, method=method).rows[2].parent for method in METHODS] == [4] * 3
-
-
 @pytest.mark.parametrize("mesh", [*map(tangle, (19, 22, 49, 58, 69)), generate_city(60, 56, lossy_share=1)])
-def test_nobody_with_a_cleaner_way_is_fed_over_a_dear_link(mesh):
+def test_no_sender_has_a_child_that_it_lacks_the_slots_for(mesh):
     """Q5."""
-    losses = dict(mesh.link_loss)
-    for parent, child in tree_links(mesh, api.plan(mesh, steps=20, seed=1)):
-        loss = losses.get(link(parent, child), 0)
-        assert loss <= 0.07 or loss > 0.2 or not has_cleaner_way(mesh, child, loss)
+    losses, plan = dict(mesh.link_loss), api.plan(mesh, steps=20, seed=1)
+    ladder, counted = ladder_of(mesh, plan), reachable(mesh, Conditions.of(mesh))
+    for parent, child in tree_links(mesh, plan):
+        if mesh.access_points_at[child] and child in counted:
+            sent = sum(ladder[: len(plan.rows[parent].slots)])
+            assert held(plan, parent) >= price(sent, losses.get(link(parent, child), 0))
 
 
 @pytest.mark.parametrize("seed", [22, 70, 97, 106, 118, 169, 177, 275, 318, 641, 715])
@@ -164,14 +156,6 @@ def test_a_cut_off_district_keeps_its_slots_while_others_are_free():
     after = repaired(mesh, plan, down(mesh, [1, 5]))
     assert after.rows[:6] == plan.rows[:6]
     assert after.rows[7].slots in (((10,), (11,)), ((11,), (10,)))
-
-
-def test_the_margin_for_noisy_estimates_costs_no_rate_where_the_losses_are_given():
-    """Q1: these senders need 114 of the 119 slots, and 121 with the margin."""
-    street = drawn(STREET, dict.fromkeys(range(7), 5), slots=120, layers=(1, 2, 2, 4, 6))
-    mesh = lossy(street, {(0, 1): 0.18, (1, 2): 0.15})
-    assert score_under_loss(mesh, find_plan(mesh, steps=10)).floor == 5
-    assert score_under_loss(mesh, find_plan(mesh, steps=10, exact_losses=False)).floor == 4
 
 
 @pytest.mark.parametrize(

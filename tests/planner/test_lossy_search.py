@@ -12,6 +12,7 @@ from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import received_layers, score
 from lanterncast.planner.search.first_plan import find_plan
 from lanterncast.planner.what_if import score_under_loss
+from tests.planner.test_headroom import price
 from tests.planner.test_search import drawn
 
 WEAK = [
@@ -31,10 +32,19 @@ def test_an_imported_weak_link_is_not_the_way_to_the_barn(tmp_path, monkeypatch)
     assert json.loads(Path("plan.json").read_text())["relays"]["barn"]["parent"] == "mill"
 
 
-def test_a_usable_but_dear_link_is_gone_round_and_a_cheap_one_is_not():
-    mesh = drawn(TRIANGLE, {2: 2}, slots=40)
-    parents = [find_plan(lossy(mesh, {(0, 2): loss}), reserve=False).rows[2].parent for loss in (0.02, 0.15)]
-    assert parents == [0, 1]
+def test_a_lossy_link_is_taken_where_it_is_cheaper_than_another_sender():
+    mesh = lossy(drawn(TRIANGLE, {2: 2}, slots=1 + price(10, 0.2), layers=(1, 9)), {(0, 2): 0.2})
+    plan = find_plan(mesh, reserve=False)
+    assert (plan.rows[2].parent, score_under_loss(mesh, plan).floor) == (0, 2)
+
+
+def test_the_search_gives_each_listener_to_the_sender_that_reaches_it_cheaply():
+    """Relays 1 and 2 must both send, and each has a lossy link to the other's listener."""
+    links = [(0, 1), (0, 2), (1, 3), (2, 4), (1, 5), (1, 6), (2, 5), (2, 6)]
+    mesh = drawn(links, dict.fromkeys(range(3, 7), 2), slots=31, layers=(1, 9))
+    plan = find_plan(mesh := lossy(mesh, {(1, 6): 0.2, (2, 5): 0.2}), steps=20)
+    assert [row.parent for row in plan.rows[5:]] == [1, 2]
+    assert score_under_loss(mesh, plan).floor == 2
 
 
 def test_a_listener_takes_the_better_of_two_senders():
@@ -49,14 +59,14 @@ def test_a_sender_has_slots_for_its_losses_and_the_ladder_pays():
     plan = find_plan(wet)
     assert broken_rules(wet, plan) == []
     assert sum(map(len, plan.rows[0].slots)) > sum(plan.ladder)
-    assert plan.ladder == (1, 4)  # With 6 of its 10 slots in the ladder, pictures are late at this loss.
+    assert price(sum(plan.ladder), 0.2) <= 10 < price(sum(plan.ladder) + 1, 0.2)
     assert 1.4 < score_under_loss(wet, plan).floor_mbps == score(wet, plan).floor_mbps < 2
     assert (score(dry, find_plan(dry)).floor_mbps, score_under_loss(wet, find_plan(dry)).floor_mbps) == (2, 1)
 
 
-def test_a_link_that_is_not_usable_gets_the_base_only_from_slots_left_over():
+def test_a_hopeless_link_gets_the_base_only_from_slots_left_over():
     for slots, beyond in ((5, 0), (6, 1)):
-        mesh = lossy(drawn([(0, 1), (1, 2), (2, 3)], {2: 2, 3: 2}, slots=slots), {(2, 3): 0.5})
+        mesh = lossy(drawn([(0, 1), (1, 2), (2, 3)], {2: 2, 3: 2}, slots=slots), {(2, 3): 0.7})
         plan = find_plan(mesh)
         assert received_layers(mesh, plan)[2:] == [2, beyond]
         assert (score(mesh, plan).access_points, score(mesh, plan).floor_mbps) == (1, 2)

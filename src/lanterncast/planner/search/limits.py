@@ -85,7 +85,7 @@ def afford(links: Graph, gateway: Flags, limits: Limits, level: Ints, needs: Int
         pay_for(links, limits, relay, dearest(links, limits, relay, level[relay], slots))
     lit, waiting = gateway.copy(), [(0.0, 0)][:0]
     for layer in range(level.max(), 0, -1):
-        fresh: list[int] = list(np.flatnonzero(lit & (level >= layer)))  # type: ignore[arg-type]
+        fresh: list[int] = list(np.flatnonzero(lit & (level >= layer)))
         while fresh or waiting:
             if fresh:
                 sender = fresh.pop()

@@ -90,6 +90,7 @@ class Simulation:
             self._chance,
             to_controllers=lambda to, message: self.controllers.hear(message, to=to),
             to_gateway=self._to_gateway,
+            on_line=partial(record.line, outside=True),
         )
         self._store = Store(
             scenario.controllers, self._agenda, self._chance, self._committed, witnesses=scenario.head_ends
@@ -187,7 +188,7 @@ class Simulation:
         if action.do == "viewers":
             self._tell_viewers(action.access_point)
         elif action.do == "loss":
-            self._air.set_loss(action.rate, action.links, action.burst_ms)
+            self._air.set_loss(action.rate, action.links, action.burst_ms, action.ways)
         elif action.do in ("cut", "mend"):
             self._air.set_cut(action.links or (), action.do == "cut")
         self.controllers.carry_out(action)

@@ -10,6 +10,7 @@ from lanterncast.model.mesh import MAX_LAYERS, Radio
 
 OLD_SHARE, QUEUED_SHARE = float(os.environ.get("OLD", 0.52)), float(os.environ.get("QUEUED", 0.12))
 """Of the delay: how old the video that waits must be, and how long it would take to send."""
+GROW, MOST, RECURS = int(os.environ.get("GROW", 2)), 8, 3
 STOP_S, AGAIN_S = float(os.environ.get("STOP", 3.0)), 1.0
 
 
@@ -19,13 +20,18 @@ class Shedding:
         """The layers that may be sent."""
         self._old_frames, self._queued_frames = (radio.frames(s * delay_s) for s in (OLD_SHARE, QUEUED_SHARE))
         self._stop_frames, self._again_frames = radio.frames(STOP_S), radio.frames(AGAIN_S)
-        self._frame = -self._stop_frames
+        self._frame, self._age = -self._stop_frames, 0
+        self._hold_frames = self._stop_frames
 
     def bear(self, frame: int, waiting: Sequence[int], ages: Sequence[int], slots: int) -> None:
         """Takes each layer's packets that wait to be passed on, and the age of its oldest."""
-        if frame - self._frame >= self._stop_frames:
-            self.most = MAX_LAYERS
-        late = max(ages) > self._old_frames and sum(waiting) > self._queued_frames * slots
-        if late and frame - self._frame >= self._again_frames:
+        since, age = frame - self._frame, max(ages)
+        if since >= self._hold_frames:
+            self.most, self._age = MAX_LAYERS, 0
+        late = age > max(self._old_frames, self._age) and sum(waiting) > self._queued_frames * slots
+        if late and since >= self._again_frames:
+            if since >= self._hold_frames:
+                recurs = since < self._hold_frames + RECURS * self._stop_frames
+                self._hold_frames = min(GROW * self._hold_frames, MOST * self._stop_frames) if recurs else self._stop_frames
             top = max(layer for layer, count in enumerate(waiting, 1) if count)
-            self.most, self._frame = max(1, top - 1), frame
+            self.most, self._frame, self._age = max(1, top - 1), frame, max(ages[: max(1, top - 1)])

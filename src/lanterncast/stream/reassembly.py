@@ -72,6 +72,8 @@ class Reassembler:
         self.layers = 0
         self.expected = layer_count
         """A keyframe waits until the last moment for so many layers."""
+        self.timely = layer_count
+        """No layer above these rises, since it would soon fall again."""
         self.is_seeking = True
         """It has no picture to play, now or soon."""
         self.served: list[tuple[int, int, int]] = []
@@ -185,7 +187,8 @@ class Reassembler:
     def _hand_over(self, due: int, may_wait: bool) -> bool:
         """Hands over the oldest picture, unless it is worth waiting for more of its layers."""
         number, encoded_frame, flags = self._base[0][:3]
-        streams, count = self._streams[: flags & ~KEYFRAME if flags & KEYFRAME else self.layers], 0
+        most = min(flags & ~KEYFRAME, max(self.layers, self.timely)) if flags & KEYFRAME else self.layers
+        streams, count = self._streams[:most], 0
         for stream in streams:
             whole = stream.whole
             while whole and whole[0][0] < number:

@@ -29,7 +29,6 @@ from lanterncast.model.score import heard_layers, received_layers, score
 from lanterncast.planner.local.draft import Draft
 from lanterncast.planner.local.improve import improve
 from lanterncast.planner.local.repair import repair, warm_up
-from lanterncast.planner.local.standbys import Standbys
 from lanterncast.planner.search.first_plan import find_plan
 from lanterncast.system.garbage import collect_rarely
 
@@ -98,7 +97,7 @@ class Figures(defaultdict):
         self["epochs"].append(len(plans) - 1)
         self["rows, settled"].append(changed(mesh, *plans))
         self["Mbps, settled"].append(score(mesh, plans[-1], conditions).floor_mbps)
-        self["gaps in the standbys"].append(Standbys(Draft(mesh, plans[-1], conditions)).gaps())
+        self["gaps in the standbys"].append(Draft(mesh, plans[-1], conditions).gaps())
         return plans[-1]
 
     def fail(self, mesh: Mesh, plan: Plan, conditions: Conditions, earlier: Plan | None = None) -> Plan:

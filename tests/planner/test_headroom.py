@@ -11,7 +11,7 @@ from lanterncast.maps.generate import generate_city
 from lanterncast.model.plan import Conditions
 from lanterncast.model.score import received_layers, score
 from lanterncast.planner.local.draft import Draft
-from lanterncast.planner.price import LOSS_POWER, VIDEO_SHARE, slots_needed
+from lanterncast.planner.price import LOSS_POWER, VIDEO_SHARE, price_by_layer
 from lanterncast.planner.search.first_plan import find_plan
 from lanterncast.planner.turns import assign_turns
 from tests.planner.test_improve import settled
@@ -48,7 +48,7 @@ def held(plan, relay):
 
 @pytest.mark.parametrize("loss", [0, 0.01, 0.1, 0.2, 0.6])
 def test_a_sender_pools_its_layers_and_rounds_up_once(loss):
-    needed = slots_needed(np.array([1, 2, 2, 4, 4]), np.full(5, loss))
+    [needed] = price_by_layer(np.array([1, 2, 2, 4, 4]), np.full((1, 5), loss))
     assert needed.tolist() == [price(slots, loss) for slots in (1, 3, 5, 9, 13)]
 
 

@@ -20,7 +20,6 @@ from lanterncast.planner.local.draft import Draft
 from lanterncast.planner.local.improve import improve
 from lanterncast.planner.local.judge import Judge
 from lanterncast.planner.local.repair import repair
-from lanterncast.planner.local.standbys import Standbys
 from lanterncast.planner.search.first_plan import find_plan
 from lanterncast.planner.turns import Turns
 from tests.planner.test_repair import (
@@ -54,7 +53,7 @@ def settled(mesh, plan, conditions, *, steps=50, **options):
 
 
 def gaps(mesh, plan, conditions):
-    return Standbys(Draft(mesh, plan, conditions)).gaps()
+    return Draft(mesh, plan, conditions).gaps()
 
 
 def with_raises(mesh, seed):
@@ -278,7 +277,7 @@ def test_on_any_mesh_improving_ends_and_knows_its_own_cover(mesh, dice):
         plan = find_plan(mesh, steps=0, reserve=False)
     except UserError:
         return
-    assert (Standbys(Draft(mesh, plan, Conditions.of(mesh))).gaps() == 0) == (not unguarded(mesh, plan))
+    assert (Draft(mesh, plan, Conditions.of(mesh)).gaps() == 0) == (not unguarded(mesh, plan))
     for _ in range(3):
         asks = tuple(dice.randint(1, len(mesh.layers)) for _ in mesh.access_points)
         now = replace(down(mesh, links=[pair for pair in mesh.links if dice.random() < 0.2]), asks=asks)

@@ -13,7 +13,21 @@ VIDEO_SHARE, LOSS_POWER = 0.87, 1.6
 Both are fitted to the transport: journal/planning-for-loss.md says how."""
 
 
-def slots_needed(ladder: Ints, loss: Floats) -> Ints:
-    """The slots for so many layers. The last axis is the layer, and no layer lowers the extra slots."""
-    extra = np.cumsum(ladder * (VIDEO_SHARE / (1 - loss) ** LOSS_POWER - 1), axis=-1)
-    return np.cumsum(ladder) + np.maximum.accumulate(np.ceil(extra - 1e-9).clip(0), axis=-1).astype(np.int64)
+def price(slots: Ints, loss: Floats) -> Ints:
+    """What a sender of so many ladder slots holds."""
+    return _rounded(slots, slots * _stretch(loss))
+
+
+def price_by_layer(ladder: Ints, loss: Floats) -> Ints:
+    """By sender and layer, the same for so many layers, if each has a worst child of its own."""
+    slots = np.cumsum(ladder)
+    extra = _rounded(slots, np.cumsum(ladder * _stretch(loss), axis=1)) - slots
+    return np.asarray(slots + np.maximum.accumulate(extra, axis=1))
+
+
+def _stretch(loss: Floats) -> Floats:
+    return VIDEO_SHARE / (1 - loss) ** LOSS_POWER
+
+
+def _rounded(slots: Ints, load: Floats) -> Ints:
+    return np.maximum(slots, np.ceil(load - 1e-9).astype(np.int64))

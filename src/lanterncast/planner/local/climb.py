@@ -16,7 +16,6 @@ from lanterncast.planner.local.draft import Draft
 from lanterncast.planner.search.budget import Budget
 from lanterncast.planner.search.cover import Cover, connected
 from lanterncast.planner.search.problem import Problem
-from lanterncast.planner.search.reserve import add_standbys, ring_tolerance
 from lanterncast.planner.search.schedule import SQUEEZE_EVICTIONS, Schedule
 from lanterncast.planner.slots import fill_slots
 from lanterncast.planner.turns import Turns
@@ -84,10 +83,8 @@ class Climb:
 
     def _guard_trunks(self, found: Schedule) -> None:
         """Most rows change anyway, so the large branches' standbys and rings may move any slot."""
-        tolerated = ring_tolerance(int(found.problem.joined.sum()))
         for layer in (1, *range(int(found.level.max()), 1, -1)) * self._reserve:
-            squeezes = SQUEEZES * (1 + (layer == 1))
-            add_standbys(found, layer, self._dice, tolerated=tolerated, squeezes=squeezes)
+            found.add_standbys(layer, self._dice, trunks_only=True, squeezes=SQUEEZES * (1 + (layer == 1)))
 
     def _try(self, ladder: Ladder, layers: int, level: Ints, limit: Floats) -> Schedule | None:
         draft, style, dice, rung = self._draft, self._style, self._dice, self._problem.at(ladder)

@@ -3,6 +3,8 @@
 Each path is all or nothing, and is kept only if it serves more and costs no layer that was out of bounds.
 """
 
+from collections.abc import Callable
+
 import numpy as np
 
 from lanterncast.planner.graphs import Flags, Floats, Ints
@@ -27,27 +29,23 @@ def grant(
     `extra` is added to each relay's cost as a sender. With `links`, only those count as up.
     """
     crowding = np.zeros(len(worth)) if extra is None else extra.copy()
-    failures, protected = 0, max(layer, effort.take_above)
+    failures = 0
 
     def lit() -> Flags:
         return np.asarray((flood(links, draft.level, layer) if links else draft.heard()) >= layer)
 
     reached = lit()
-    while (missing := worth @ ~reached) > effort.tolerated:
+    while missing := worth @ ~reached:
         if failures >= effort.failures or draft.is_full():
             return False
         costs = _costs(draft, layer) + crowding
         path = best_path(links or draft.links, reached, draft.level >= layer, costs, worth, draft.depth)
         if not len(path):
             return False
-        checkpoint, before = draft.checkpoint(), draft.shortfall()
-        stuck = _open(draft, path, layer, effort)
+        stuck = open_path(draft, path, layer, effort, lambda: worth @ ~lit() < missing)
         if stuck is None:
-            if worth @ ~(further := lit()) < missing and (draft.shortfall() <= before)[:protected].all():
-                reached = further
-                continue
-            stuck = int(path[-1])
-        draft.restore(checkpoint)
+            reached = lit()
+            continue
         failures += 1
         crowding[draft.interferers(stuck)] += CROWDING_COST
         crowding[stuck] = np.inf
@@ -78,10 +76,14 @@ def _costs(draft: Draft, layer: int) -> Floats:
     return np.asarray(1 - 0.5 * draft.air.touched + airtime / whole)
 
 
-def _open(draft: Draft, path: Ints, layer: int, effort: Effort) -> int | None:
-    """Makes every relay of the path send `layer`, or names the one that could not."""
+def open_path(
+    draft: Draft, path: Ints, layer: int, effort: Effort, gains: Callable[[], bool] = lambda: True
+) -> int | None:
+    """Makes every relay of the path send `layer`. Or it changes nothing, and names one that could not."""
+    checkpoint, before = draft.checkpoint(), draft.shortfall()
     draft.level[path], draft.air.touched[path] = layer, True
-    for relay in path.tolist():
-        if not make_room(draft, relay, layer, effort, path):
-            return int(relay)
-    return None
+    stuck = next((relay for relay in path.tolist() if not make_room(draft, relay, layer, effort, path)), None)
+    if stuck is None and gains() and (draft.shortfall() <= before)[: max(layer, effort.take_above)].all():
+        return None
+    draft.restore(checkpoint)
+    return int(path[-1] if stuck is None else stuck)

@@ -15,7 +15,6 @@ from lanterncast.planner.graphs import Ints
 from lanterncast.planner.local.draft import Draft
 from lanterncast.planner.local.headroom import FIRMLY, fit
 from lanterncast.planner.local.reach import shortfall
-from lanterncast.planner.local.standbys import Standbys
 
 SHORTCUTS = 2
 """Parents that may change with each step, to make the tree shallower."""
@@ -36,7 +35,7 @@ class Judge:
     def __init__(
         self, draft: Draft, reserve: bool, spared: frozenset[int] = frozenset(), lossless: bool = False
     ) -> None:
-        self.draft, self.standbys = draft, Standbys(draft) if reserve else None
+        self.draft, self.reserve = draft, reserve
         had, relays = draft.in_tree(), list(spared)
         self.standing, self._lacking = self._standing(had), len(draft.lacking())
         self.owed = draft.heard() * draft.live if lossless else np.minimum(had, 1)
@@ -86,7 +85,7 @@ class Judge:
 
     def _standing(self, received: Ints) -> Standing:
         draft = self.draft
-        rank, gaps = draft.rank(received), self.standbys.gaps() if self.standbys else 0
+        rank, gaps = draft.rank(received), draft.gaps() if self.reserve else 0
         lowest = rank[0][0][0] if rank[0] else -draft.mesh.layers[-1].mbps
         most = min(draft.asked_floor(received), int(draft.popular.sum()) - 1)
         common = int(received[draft.has_access_point].min(initial=most))

@@ -17,7 +17,7 @@ from lanterncast.model.world import USABLE_LOSS, WEAK_LOSS
 from lanterncast.planner.graphs import Flags, Floats, Ints
 from lanterncast.planner.local.reach import Links, flood
 from lanterncast.planner.local.table import links_of
-from lanterncast.planner.price import slots_needed
+from lanterncast.planner.price import price
 
 
 class Network(NamedTuple):
@@ -56,9 +56,10 @@ class Network(NamedTuple):
     def paid_for(self, parent: Ints, level: Ints, held: Ints, ladder: Ints) -> Flags:
         """The entries of `links.to` that would cost no sender a slot more, and those that mend the tree."""
         near, to, size = self.near, self.links.to, len(level)
-        prices = slots_needed(ladder, np.minimum([self.loss, self.back], WEAK_LOSS)[..., None])
+        sent = np.cumsum(ladder)[level]
         there, back = (
-            price[np.arange(len(to)), level[end]] for price, end in zip(prices, (near, to), strict=True)
+            price(sent[near], self.loss.clip(0, WEAK_LOSS)),
+            price(sent[to], self.back.clip(0, WEAK_LOSS)),
         )
         down, due = (parent[to] == near) & (level[near] > 0), held.copy()
         np.maximum.at(due, near[down], (there * ~self.faint[to])[down])
@@ -79,7 +80,7 @@ def network_of(mesh: Mesh, conditions: Conditions, parent: Ints) -> Network:
     links = only(every, used)
     joined = clear = _joined(links)
     if ((worse < 1) & clear[near] & ~clear[every.to]).any():
-        slots = slots_needed(np.ones(1, np.int64), np.minimum(worse, WEAK_LOSS)[:, None])[:, 0]
+        slots = price(np.ones_like(near), worse.clip(0, WEAK_LOSS))
         weight = 1 + ~used * (slots + (worse > WEAK_LOSS) + worse * ~_in_tree(every, parent))
         on_the_way = (worse < 1) & _joined(only(every, worse < 1))[near]
         used |= _spanning(every, near, np.where(on_the_way, weight, 0))

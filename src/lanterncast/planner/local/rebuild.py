@@ -8,14 +8,10 @@ from functools import partial
 
 import numpy as np
 
-from lanterncast.model.mesh import Link
 from lanterncast.planner.local.draft import Draft
-from lanterncast.planner.local.grant import grant
+from lanterncast.planner.local.grant import grant, open_path
 from lanterncast.planner.local.judge import Judge
-from lanterncast.planner.local.reach import flood
 from lanterncast.planner.local.room import Effort
-from lanterncast.planner.local.standbys import Standbys
-from lanterncast.planner.local.table import without
 
 STEP_ROWS = 60
 """No new path of senders is begun once about this many rows have changed."""
@@ -26,21 +22,21 @@ STANDBY_MISSES, RING_MISSES = 8, 2
 
 def rebuild_reserve(judge: Judge, like: Draft | None) -> bool:
     """If the reserve need only be `like` that of another plan, a failure changes no rows far from itself."""
-    draft, standbys, floor = judge.draft, judge.standbys, judge.draft.floor
-    if not standbys:
+    draft, floor = judge.draft, judge.draft.floor
+    if not judge.reserve:
         return False
     unasked = draft.has_access_point * (np.arange(draft.top + 1) <= floor)[:, None].astype(np.int64)
     draft.keep, draft.most_rows, draft.seed = draft.keep_asked(draft.top) + unasked, STEP_ROWS, 0
     protected = draft.usual_floor(draft.heard())
     buying = GENTLY._replace(take_idle=True, take_rings=True, take_above=protected)
-    gaps, enough = judge.standing.gaps, Standbys(like).gaps() if like else 0
+    gaps, enough = judge.standing.gaps, like.gaps() if like else 0
     guard = partial(_guard, draft, 1, buying, STANDBY_MISSES, enough)
     bought = gaps > enough and judge.keeps(guard, draft.top, worth=lambda now: now.gaps < gaps)
 
     ringed = range(floor, 1, -1)  # Where the whole floor has no room for a ring, its lower layers may.
 
     def lacks() -> tuple[int, ...]:
-        rings = (standbys.gaps(layer) for layer in ringed)
+        rings = (draft.gaps(layer) for layer in ringed)
         return int(draft.unlit().sum()), int(unasked[floor] @ (draft.heard() < floor)), *rings
 
     def spread() -> bool:
@@ -48,7 +44,7 @@ def rebuild_reserve(judge: Judge, like: Draft | None) -> bool:
         grant(draft, 1, draft.unlit(), GENTLY._replace(failures=STANDBY_MISSES), links=draft.all_links)
         grant(draft, floor, unasked[floor], GENTLY)
         for layer in ringed:
-            _guard(draft, layer, QUICKLY, RING_MISSES, Standbys(like).gaps(layer) if like else 0)
+            _guard(draft, layer, QUICKLY, RING_MISSES, like.gaps(layer) if like else 0)
         return True
 
     before = lacks()
@@ -59,18 +55,18 @@ def rebuild_reserve(judge: Judge, like: Draft | None) -> bool:
 
 def _guard(draft: Draft, layer: int, effort: Effort, misses: int, enough: int) -> bool:
     """Adds senders, for the worst failures first, until `misses` of them have found no room."""
-    standbys, everyone = Standbys(draft), draft.counted.astype(np.int64)
-    effort, tried = effort._replace(tolerated=standbys.tolerated(layer)), set[tuple[int, frozenset[Link]]]()
-    while misses and not draft.is_full() and standbys.gaps(layer) > enough:
-        untried = (each for each in standbys.failures(layer) if (len(each[0].to), each[1]) not in tried)
-        if (found := next(untried, None)) is None:
+
+    def lacks_room(bridge: list[int]) -> bool:
+        air = draft.air
+        return bool((air.need[bridge, : layer + 1].sum(axis=1) > air.held[bridge] + air.free[bridge]).any())
+
+    def build(bridges: list[list[int]]) -> bool:
+        tried = sorted(bridges, key=lacks_room)[: effort.failures * (not draft.is_full())]
+        return any(open_path(draft, np.array(bridge), layer, effort) is None for bridge in tried)
+
+    guarded = draft.standbys(layer).guard(draft, layer, build)
+    while misses and not draft.is_full() and draft.gaps(layer) > enough:
+        if (mended := next(guarded, None)) is None:
             break
-        links, failure = found
-        tried.add((len(links.to), failure))
-        left, checkpoint = without(links, failure), draft.checkpoint()
-        at_risk = flood(left, everyone, 1) * everyone * (draft.heard() >= layer)
-        if not grant(draft, layer, at_risk, effort, links=left):
-            misses -= 1
-            if layer > 1:  # Half a ring guards nobody.
-                draft.restore(checkpoint)
+        misses -= not mended
     return True

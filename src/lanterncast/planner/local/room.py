@@ -28,8 +28,6 @@ class Effort(NamedTuple):
     take_standbys: bool = False
     take_above: int = NO_LAYER
     """Layers above this may be taken from relays that use them."""
-    tolerated: int = 0
-    """Worth that may be left unserved."""
 
 
 def make_room(draft: Draft, relay: int, layer: int, effort: Effort, path: Ints | None = None) -> bool:

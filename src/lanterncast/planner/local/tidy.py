@@ -2,24 +2,20 @@
 
 import numpy as np
 
-from lanterncast.planner.graphs import NO_FAILURE, Graph, count_hops
 from lanterncast.planner.local.draft import Draft
-from lanterncast.planner.local.standbys import Standbys
 
 MISSES = 25
 
 
-def tidy(draft: Draft, standbys: Standbys | None) -> int:
+def tidy(draft: Draft, reserve: bool) -> int:
     """Retires base senders that serve nobody, guard against no failure, and do not shorten the longest path.
 
     Draws idle senders at random until `MISSES` of them have proved useful. Returns how many it retired.
     """
-    graph = Graph(draft.links.start.astype(np.uint32), draft.links.to.astype(np.uint32))
-    gateway = np.isin(np.arange(len(draft.level)), draft.links.gateways)
 
     def burden() -> tuple[int, ...]:
-        hops = count_hops(graph, gateway, draft.level, 1, NO_FAILURE)
-        return standbys.gaps() if standbys else 0, int(hops.max()), int(draft.unlit().sum())
+        hops = draft.standbys(1).hops(draft.level, 1)
+        return draft.gaps() if reserve else 0, int(hops.max()), int(draft.unlit().sum())
 
     idle = draft.live & (draft.level == 1) & (draft.dependants(1) == 0)
     before, retired, misses = burden(), 0, MISSES

@@ -16,7 +16,7 @@ from lanterncast.model.plan import Conditions, Ladder
 from lanterncast.model.score import Shortfall, rate_table, shortfall
 from lanterncast.planner import demand
 from lanterncast.planner.graphs import NO_FAILURE, Flags, Floats, Graph, Ints, count_hops
-from lanterncast.planner.price import slots_needed
+from lanterncast.planner.price import price
 from lanterncast.planner.search.limits import NO_LIMIT, Limits, afford
 from lanterncast.planner.search.routes import Routes
 from lanterncast.planner.turns import Turns
@@ -93,8 +93,8 @@ class Problem:
     def changeable(self, limit: Floats) -> Limits:
         """These limits, over every usable link, for a search to change."""
         every, loss = self.routes.every, self.routes.usable.loss
-        price = slots_needed(np.array([0, *self.ladder]), loss[: len(loss) * bool(loss.any()), None])
-        return Limits(limit.copy(), self.loads.copy(), np.ones(len(loss), bool), loss, every.twin, price)
+        prices = price(self.weight, loss[: len(loss) * bool(loss.any()), None])
+        return Limits(limit.copy(), self.loads.copy(), np.ones(len(loss), bool), loss, every.twin, prices)
 
     def affording(self, level: Ints, needs: Ints, limit: Floats) -> "Problem":
         """Within these limits, raised as far as these senders need."""
@@ -118,7 +118,7 @@ class Problem:
     @cached_property
     def loads(self) -> Ints:
         """Relay by level: the slots that it needs, with those for making good its links' losses."""
-        return slots_needed(np.array([0, *self.ladder]), self.burden[:, None])
+        return price(self.weight, self.burden[:, None])
 
     def load(self, level: Ints) -> Ints:
         return self.loads[np.arange(len(level)), level]

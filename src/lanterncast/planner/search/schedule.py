@@ -8,6 +8,7 @@ from lanterncast.model.plan import Ladder
 from lanterncast.planner.graphs import Dice, Flags, Ints
 from lanterncast.planner.search.problem import Problem
 from lanterncast.planner.slots import fill_slots
+from lanterncast.planner.standbys import Standbys
 
 SQUEEZE_EVICTIONS = 4000
 SQUEEZES = 150
@@ -55,6 +56,26 @@ class Schedule:
         raised = self.level.copy()
         raised[relays] = level
         return self.grant(relays, level, barred) or self.refit(raised, barred, dice, SQUEEZE_EVICTIONS)
+
+    def add_standbys(
+        self, layer: int, dice: Dice, *, trunks_only: bool = False, squeezes: int = SQUEEZES
+    ) -> None:
+        """As far as they fit. Those of the base layer may take any usable link, which beats darkness."""
+        problem, left = self.problem, iter(range(squeezes))
+
+        def build(bridges: list[list[int]]) -> bool:
+            return any(self.grant(bridge, layer, problem.barred) for bridge in bridges) or any(
+                self.squeeze_in(bridge, layer, problem.barred, dice)
+                for bridge, _ in zip(bridges[:3], left, strict=False)
+            )
+
+        links = (problem.routes.every if layer == 1 else problem.routes).network.links
+        list(
+            Standbys(links, problem.joined, problem.joined).guard(self, layer, build, trunks_only=trunks_only)
+        )
+        if layer == 1 and not problem.routes.is_open.all():
+            self.level = np.minimum(self.level, problem.received(self.level))
+            self.held &= (self.level > 0)[:, None]
 
     def refit(self, level: Ints, barred: Flags, dice: Dice, evictions: int | None = None) -> bool:
         """Takes on new levels, if slots can be found for them."""

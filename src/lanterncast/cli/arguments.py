@@ -1,8 +1,13 @@
-"""Types for `argparse`."""
+"""Types and options for `argparse` that several commands share."""
 
 import argparse
+import re
 from collections.abc import Callable
+from pathlib import Path
 from typing import TypeVar
+
+from lanterncast.planner.methods import METHODS, OWN_METHOD
+from lanterncast.stream.picture import DELAY_S, LEAST_DELAY_S, MOST_DELAY_S
 
 N = TypeVar("N", int, float)
 
@@ -14,3 +19,33 @@ def between(kind: type[N], low: N, high: N) -> Callable[[str], N]:
         return value
 
     return number
+
+
+def add_delay(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--delay",
+        type=between(float, LEAST_DELAY_S, MOST_DELAY_S),
+        default=DELAY_S,
+        metavar="S",
+        help=f"from the encoder to the viewers, which is the time to mend losses in (default: {DELAY_S})",
+    )
+
+
+def add_method(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--method",
+        type=_method,
+        default="search",
+        help=f"how to plan: {', '.join(METHODS)}, or your own MODULE:FUNCTION (default: search)",
+    )
+
+
+def _method(text: str) -> str:
+    """A module that is a file here is named by its path, so that any process of a run can find it."""
+    if text in METHODS:
+        return text
+    if not re.fullmatch(OWN_METHOD, text):
+        raise argparse.ArgumentTypeError(f"{text!r} is none of {', '.join(METHODS)}, nor MODULE:FUNCTION")
+    source, _, function = text.rpartition(":")
+    file = Path(source if source.endswith(".py") else f"{source.replace('.', '/')}.py")
+    return f"{file.absolute()}:{function}" if file.is_file() else text

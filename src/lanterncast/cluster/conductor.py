@@ -111,6 +111,7 @@ class Conductor:
                 seed=scenario.seed,
                 head_ends=len(self._cluster.head_ends),
                 cap_bytes=self._job.cap_bytes,
+                delay_s=self._cluster.settings.delay_s,
                 take_folder=self._place.claim,
                 was_writable=is_inside_another(self._place.out),
             )
@@ -237,7 +238,8 @@ class Conductor:
             await self._next_frame()
             reachable = live.world.reachable()
             dark = [p.id for p in mesh.access_points if p.relay in reachable and not live.received[p.relay]]
-            if live.frame and not dark and live.world.head_end is State.LIVE:
+            is_due = live.frame > max(live.served_since)  # Relays say what they serve a little before.
+            if is_due and not dark and live.world.head_end is State.LIVE:
                 break
             if self._job.open_ended and live.frame >= next_doubt:
                 next_doubt = live.frame + mesh.radio.frames(FIRST_DIAL_S)

@@ -20,8 +20,8 @@ MAX_NOTE_BYTES = 64 << 10
 
 class Served(Struct, frozen=True, tag=True, array_like=True):
     relay: int
-    changes: list[tuple[int, int]]
-    """Frame, and layers."""
+    changes: list[tuple[int, int, int]]
+    """As in the record: the frame, the layers, and the first picture or -1."""
 
 
 class Misconfigured(Struct, frozen=True, tag=True, array_like=True):
@@ -48,6 +48,11 @@ class Active(Struct, frozen=True, tag=True, array_like=True):
     """Whether a head-end is the one that feeds the gateways."""
 
     active: bool
+
+
+class HeadEndWaits(Struct, frozen=True, tag=True, array_like=True):
+    why: str | None
+    """Whom one of two head-ends needs before it may feed the gateways. None once the wait is over."""
 
 
 class StoreWaits(Struct, frozen=True, tag=True, array_like=True):
@@ -136,6 +141,7 @@ Note = (
     | Serving
     | Leading
     | Believed
+    | HeadEndWaits
     | StoreWaits
     | Seated
     | Recording

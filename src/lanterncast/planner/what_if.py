@@ -54,7 +54,7 @@ def as_carried(mesh: Mesh, plan: Plan, conditions: Conditions | None = None) -> 
     every layer at one that the time does not reach.
     """
     now, rows = conditions or Conditions.of(mesh), []
-    needs = Draft(mesh, plan, now).air.need[:, 1:]
+    needs = slots_needed(mesh, plan, now)
     for row, need, share in zip(plan.rows, needs, guard_shares(mesh, plan, now), strict=True):
         lacking = (layer for layer in range(1, len(row.slots)) if len(row.slots[layer]) < need[layer])
         rows.append(structs.replace(row, slots=row.slots[: 0 if share > MISFIT else next(lacking, None)]))
@@ -63,7 +63,7 @@ def as_carried(mesh: Mesh, plan: Plan, conditions: Conditions | None = None) -> 
 
 def slots_needed(mesh: Mesh, plan: Plan, conditions: Conditions) -> Ints:
     """By relay and layer: the ladder's slots, and those that make good the listeners' losses."""
-    return Draft(mesh, plan, conditions, doubt=1).air.need[:, 1:]
+    return Draft(mesh, plan, conditions).air.need[:, 1:]
 
 
 def score_under_loss(mesh: Mesh, plan: Plan) -> Score:

@@ -42,7 +42,7 @@ def grant(
         path = best_path(links or draft.links, reached, draft.level >= layer, costs, worth, draft.depth)
         if not len(path):
             return False
-        stuck = open_path(draft, path, layer, effort, lambda: worth @ ~lit() < missing)
+        stuck = open_path(draft, path, layer, effort, lambda: int(worth @ ~lit()) < int(missing))
         if stuck is None:
             reached = lit()
             continue

@@ -34,7 +34,7 @@ def played(path, seconds):
         return [source.moment(tick) for tick in range(round(30 * seconds))]
 
 
-def fed(path, monkeypatch):
+def fed(path, monkeypatch, comes_s=lambda time_s: time_s):
     """What each tick gets while the file's packets arrive on time, by a clock of the test's own."""
     came = []
 
@@ -45,7 +45,7 @@ def fed(path, monkeypatch):
                 stamp_s = float(packet.dts * packet.time_base)
                 last_s = stamp_s if last_s is None or abs(stamp_s - last_s) > 2 else last_s
                 now_s, last_s = now_s + max(stamp_s - last_s, 0), max(stamp_s, last_s)
-            while len(came) < now_s * 30:
+            while len(came) < comes_s(now_s) * 30:
                 came.append(feed.timeline.take())
             yield packet
 

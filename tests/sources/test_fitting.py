@@ -110,6 +110,67 @@ def test_e85_a_rare_or_reserved_tag_that_is_not_needed_does_no_harm(tag, value):
     assert np.array_equal(fitted(**{tag: value}), fitted(**{tag: 1}))
 
 
-@pytest.mark.xfail(strict=True, raises=av.FFmpegError, reason="bug E85 is open for matrices")
-def test_ycgco_is_converted():
-    assert not np.array_equal(fitted(colorspace=8), fitted(colorspace=1))
+@pytest.mark.parametrize("reserved", [3, 18])
+def test_e85_a_reserved_matrix_counts_as_unstated(reserved):
+    assert np.array_equal(fitted(colorspace=reserved), fitted(colorspace=2))
+
+
+def coded(matrix, transfer, light):
+    """BT.2020 light as H.273 codes it, with its colour planes from -0.5 to 0.5."""
+
+    def curve(each):
+        sdr = np.where(each < 0.018, 4.5 * each, 1.099 * each**0.45 - 0.099)
+        return sdr if transfer == 1 else signal(100 * each, transfer)
+
+    (red, green, blue), shares = curve(light.T), np.array([0.2627, 0.6780, 0.0593])
+    if matrix == 8:
+        return green / 2 + (red + blue) / 4, green / 2 - (red + blue) / 4, (red - blue) / 2
+    if matrix == 14:
+        cones = curve(np.array([(1688, 2146, 262), (683, 2951, 462), (99, 309, 3688)]) @ light.T / 4096)
+        pq, hlg = [(6610, -13613, 7003), (17933, -17390, -543)], [(3625, -7465, 3840), (9500, -9212, -288)]
+        return np.array([(2048, 2048, 0), *(pq if transfer == PQ else hlg)]) @ cones / 4096
+    if matrix in (9, 12):
+        return (luma := shares @ (red, green, blue)), (blue - luma) / 1.8814, (red - luma) / 1.4746
+    luma = curve(light @ shares)
+    to_blue, to_red = np.where(blue < luma, 1.9404, 1.5816), np.where(red < luma, 1.7184, 0.9936)
+    return luma, (blue - luma) / to_blue, (red - luma) / to_red
+
+
+@pytest.mark.parametrize("is_full", [False, True])
+@pytest.mark.parametrize(
+    ("matrix", "transfer"), [(8, 1), (8, PQ), (10, 1), (12, 1), (13, 1), (14, PQ), (14, HLG)]
+)
+def test_e85_bars_in_a_rare_matrix_come_out_as_in_a_usual_one(matrix, transfer, is_full):
+    def bars(matrix):
+        planes = np.array(coded(matrix, transfer, (0.03 + 0.9 * BARS**2.4) @ TO_BT_2020.T)).T
+        codes = planes * 1023 + (0, 512, 512) if is_full else planes * (876, 896, 896) + (64, 512, 512)
+        frame = av.VideoFrame(320, 180, "yuv444p10le")
+        for plane, row in zip(frame.planes, codes.round().T.repeat(40, 1), strict=True):
+            np.frombuffer(plane, np.uint16).reshape(-1, plane.line_size // 2)[:, :320] = row
+        frame.colorspace, frame.color_trc, frame.color_primaries = matrix, transfer, 9
+        frame.color_range = 1 + is_full
+        picture = av.VideoFrame.from_ndarray(Fitter(SIZE).fit(frame, 1), "yuv420p")
+        return picture.to_ndarray(format="rgb24", src_colorspace="itu709")[90, 20::40].astype(int)
+
+    assert np.abs(bars(matrix) - bars(9)).max() <= (
+        4 if transfer == 1 else 10
+    )  # HDR's curves magnify rounding.
+
+
+@pytest.mark.parametrize(("matrix", "spare_bits"), [(16, 2), (17, 1)])
+def test_e85_reversible_ycgco_is_undone(matrix, spare_bits):
+    red, green, blue = (level << (2 - spare_bits) for level in (200, 60, 120))
+    mean = blue + ((red - blue) >> 1)
+    frame = av.VideoFrame(320, 180, "yuv444p10le")
+    codes = mean + ((green - mean) >> 1), green - mean + 512, red - blue + 512
+    for plane, code in zip(frame.planes, codes, strict=True):
+        np.frombuffer(plane, np.uint16)[:] = code
+    frame.colorspace, frame.color_range = matrix, 2
+    picture = av.VideoFrame.from_ndarray(Fitter(SIZE).fit(frame, 1), "yuv420p")
+    colour = picture.to_ndarray(format="rgb24", src_colorspace="itu709")[90, 160]
+    assert colour.tolist() == pytest.approx([200, 60, 120], abs=3)
+
+
+def test_e85_a_matrix_that_is_not_read_is_refused_by_name():
+    with pytest.raises(ValueError, match="coded as Dolby Vision's IPT"):
+        fitted(colorspace=15)

@@ -7,8 +7,8 @@ from contextlib import closing
 import pytest
 
 from lanterncast.sources import interleaving
-from lanterncast.sources.boxes import made_whole
 from lanterncast.sources.inlets import Inlet
+from lanterncast.sources.segments import made_whole
 from lanterncast.sources.tracks import Tracks
 from tests.sources.test_feeds import ffmpeg, is_loud, needs_ffmpeg
 from tests.sources.test_hls import site

@@ -1,5 +1,6 @@
 """An HLS server that fails for a while, or for one of its files."""
 
+import gzip
 import re
 import threading
 from collections import Counter
@@ -7,12 +8,14 @@ from contextlib import closing
 from itertools import count
 from types import SimpleNamespace
 
+import av
 import pytest
 
 from lanterncast.model.errors import UserError
 from lanterncast.sources import downloads, hls, hls_tracks, playlists
 from lanterncast.sources.downloads import Downloads
 from lanterncast.sources.inlets import Inlet
+from lanterncast.sources.segments import is_media
 from lanterncast.sources.sources import check_source
 from lanterncast.sources.tracks import Tracks, moments
 from tests.encoding.clips import write_video
@@ -232,20 +235,31 @@ def test_e59_a_master_may_announce_its_key(tmp_path):
         assert pictures(f"{cdn}/cdn/all.m3u8") == 45
 
 
+PICTURES = {"png": "rgb24", "mjpeg": "yuvj420p", "gif": "rgb8", "bmp": "bgr24"}
+
+
+def picture_of(codec):
+    coder = av.CodecContext.create(codec, "w")
+    coder.width, coder.height, coder.pix_fmt, coder.time_base = 320, 180, PICTURES[codec], 1
+    return bytes([*coder.encode(av.VideoFrame(320, 180, coder.pix_fmt)), *coder.encode()][0])
+
+
 @pytest.mark.parametrize(
     "fault",
     [
         (404, {}, ""),
         *((200, {}, f"{start}<html>Back soon") for start in ("", "\xef\xbb\xbf", "<?xml?>", "<!-- -->")),
         *((200, {}, page) for page in ('{"error": "busy"}', "Gateway timeout", "", "Busy. " * 30_000)),
-        pytest.param(
-            (200, {}, "Busy".encode("utf-16").decode("latin-1")),
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug E78 is open for these"),
+        *(
+            (200, {}, page.decode("latin-1"))
+            for page in ("Busy".encode("utf-16"), *map(picture_of, PICTURES))
         ),
+        (200, {}, gzip.compress(b"<html>Back soon").decode("latin-1")),
     ],
     ids=[
         *("404", "E71", "E71 with a mark", "E71 as XML", "E78 with a comment"),
         *("E78 as JSON", "E78 as text", "E78 empty", "E78 long", "E78 as UTF-16"),
+        *(f"E78 as {name}" for name in (*PICTURES, "gzip")),
     ],
 )
 def test_e64_a_film_goes_on_after_its_server_has_lacked_everything_for_a_moment(tmp_path, fault):
@@ -258,6 +272,28 @@ def test_e64_a_film_goes_on_after_its_server_has_lacked_everything_for_a_moment(
         faults += [fault] * 20
         assert sum(len(packet.decode()) for packet in container.demux()) == 600
     assert not faults
+
+
+@pytest.mark.parametrize("options", ["-hls_key_info_file {}/key.txt", "-hls_segment_type fmp4"])
+def test_e78_so_does_one_that_is_encrypted_or_in_mp4(tmp_path, options):
+    (tmp_path / "key").write_bytes(bytes(range(16)))
+    (tmp_path / "key.txt").write_text(f"key\n{tmp_path}/key\n")
+    film = "-f lavfi -i testsrc=s=160x90:r=30:d=20 -c:v mpeg2video -hls_list_size 0"
+    ffmpeg(film, options.format(tmp_path), tmp_path / "v.m3u8")
+    faults = []
+    with (
+        site(tmp_path, lambda _: faults and faults.pop()) as cdn,
+        Inlet(f"{cdn}/v.m3u8").connection() as container,
+    ):
+        faults += [(200, {}, picture_of("png").decode("latin-1"))] * 20
+        assert sum(len(packet.decode()) for packet in container.demux()) == 600
+    assert not faults
+
+
+@pytest.mark.parametrize("kind", ["ts", "aac", "ac3", "mp3", "flv", "mkv"])
+def test_e78_a_segment_may_be_unusual(tmp_path, kind):
+    ffmpeg("-f lavfi -i sine=d=3", path := tmp_path / f"part.{kind}")
+    assert is_media(path.read_bytes()[100 * (kind == "ts") :], True)
 
 
 def test_e66_a_live_segment_that_comes_after_its_playlist_is_waited_for(tmp_path, monkeypatch):
@@ -347,10 +383,10 @@ def test_e77_a_live_segment_is_awaited_for_what_is_in_hand_or_for_its_own_length
     monkeypatch.setattr(hls, "time", clock)
     stream._downloads.pieces, stream._now.is_opening = pieces, False
     for name in ("v", "s1", "s2", "s3"):
-        stream._open(name, 0, {}).read(1)
+        stream(name, 0, {}).read(1)
     clock.now_s = asked_s
     for name in ("v", "s4"):
-        stream._open(name, 0, {}).read(1)
+        stream(name, 0, {}).read(1)
     assert clock.now_s == given_up_s
 
 
@@ -370,7 +406,7 @@ def test_e78_media_may_begin_and_go_on_as_text(monkeypatch):
             raise OSError("its server's answer broke off")
 
     monkeypatch.setattr(web := Downloads(None, 1), "_pieces", answer)
-    assert b"".join(web.pieces("v")) == b"ID3\4\0TAGG"
+    assert b"".join(web.pieces("v", is_it=is_media)) == b"ID3\4\0TAGG"
 
 
 @pytest.mark.parametrize(

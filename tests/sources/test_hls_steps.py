@@ -1,14 +1,16 @@
-"""E60: HLS whose sound has a playlist of its own, and whose timestamps begin again after 30 s."""
+"""E60: HLS whose sound has a playlist of its own, and whose timestamps begin again."""
 
-from contextlib import suppress
 from itertools import count
 
 import pytest
 
+from lanterncast.record.shows import Shows
 from lanterncast.sources import hls
 from lanterncast.sources.inlets import Inlet
-from tests.sources.test_feeds import ffmpeg, needs_ffmpeg
+from lanterncast.sources.tracks import Tracks, moments
+from tests.sources.test_feeds import ffmpeg, is_loud, needs_ffmpeg
 from tests.sources.test_hls import END, site
+from tests.sources.test_sources import SIZE
 
 pytestmark = needs_ffmpeg
 FILM = "-f lavfi -i testsrc=s=160x90:r=30:d=30 -f lavfi -i sine=d=30 -c:v mpeg2video -g 30"
@@ -19,8 +21,8 @@ v.m3u8
 """
 
 
-def longest_alone_s(folder, *, is_live):
-    """The most that one connection gives of one track alone, and all that it gives of the picture."""
+def played(folder, step_at, *, is_live):
+    """Each moment of one connection."""
     for kind, leave_out in (("v", "-an"), ("a", "-vn")):
         ffmpeg(FILM, leave_out, "-hls_time 1 -hls_list_size 0", folder / f"{kind}.m3u8")
     (folder / "all.m3u8").write_text(MASTER)
@@ -29,24 +31,14 @@ def longest_alone_s(folder, *, is_live):
     def answer(asked):
         if asked.path in edges:
             edge, text = next(edges[asked.path]), "#EXTM3U\n#EXT-X-TARGETDURATION:0\n"
-            for at in range(min(edge, 60)):
-                step = "#EXT-X-DISCONTINUITY\n" * (at == 30)
-                text += f"{step}#EXTINF:0.01,\n{asked.path[1]}{at % 30}.ts?{at}\n"
-            return 200, {}, text + END * (edge >= 60)
+            for at in range(min(edge, step_at + 30)):
+                step = "#EXT-X-DISCONTINUITY\n" * (at == step_at)
+                text += f"{step}#EXTINF:0.01,\n{asked.path[1]}{at - step_at * (at >= step_at)}.ts?{at}\n"
+            return 200, {}, text + END * (edge >= step_at + 30)
 
-    runs = {"video": [0], "audio": [0]}
-    with (
-        site(folder, answer) as cdn,
-        suppress(ConnectionError),
-        Inlet(f"{cdn}/all.m3u8").connection() as container,
-    ):
-        for packet in container.demux():
-            for kind, lengths in runs.items():
-                if kind == packet.stream.type:
-                    lengths[-1] += float((packet.duration or 0) * packet.time_base)
-                else:
-                    lengths.append(0)
-    return max(map(max, runs.values())), sum(runs["video"])
+    with site(folder, answer) as cdn, Inlet(f"{cdn}/all.m3u8").connection() as container:
+        tracks = Tracks(container, SIZE, is_feed=True)
+        return [moment for _ in tracks.read() for moment in iter(tracks.timeline.take, None)]
 
 
 @pytest.fixture(autouse=True)
@@ -54,12 +46,22 @@ def patience(monkeypatch):
     monkeypatch.setattr(hls, "PATIENT_SEGMENTS", 600)
 
 
-def test_e60_a_live_connection_ends_soon_after_its_tracks_have_parted(tmp_path):
-    alone_s, played_s = longest_alone_s(tmp_path, is_live=True)
-    assert alone_s < 6 and played_s > 29
+def assert_together(came, seconds):
+    assert len(came) == pytest.approx(30 * seconds, abs=4)
+    assert sum(moment.shows != Shows.NEW for moment in came) <= 4
+    assert sum(not is_loud(moment) for moment in came) <= 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug E60 is open for films")
-def test_the_tracks_of_a_film_stay_together(tmp_path):
-    alone_s, played_s = longest_alone_s(tmp_path, is_live=False)
-    assert alone_s < 6 and played_s > 59
+@pytest.mark.parametrize("step_at", [2, 30])
+@pytest.mark.parametrize("is_live", [False, True])
+def test_e60_the_tracks_stay_together(tmp_path, is_live, step_at):
+    assert_together(played(tmp_path, step_at, is_live=is_live), step_at + 30)
+
+
+def test_e60_so_do_those_of_a_playlist_on_the_disk(tmp_path):
+    played(tmp_path, 30, is_live=False)
+    for path in (tmp_path / "v.m3u8", tmp_path / "a.m3u8"):
+        head, tag, rest = path.read_text().partition("#EXTINF")
+        path.write_text(f"{head}{tag}{rest.replace(END, '')}#EXT-X-DISCONTINUITY\n{tag}{rest}")
+    with Inlet(str(tmp_path / "all.m3u8")).connection() as container:
+        assert_together(list(moments(container, SIZE)), 60)

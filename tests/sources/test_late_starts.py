@@ -8,6 +8,7 @@ from unittest.mock import Mock
 import av
 import pytest
 
+from lanterncast.sources import inlets, seeking, splices, tracks
 from lanterncast.sources.film import FileSource
 from lanterncast.sources.ingest import rtmp
 from lanterncast.sources.ingest.chunks import Kind, Message
@@ -18,10 +19,9 @@ from tests.sources.test_feeds import ffmpeg, needs_ffmpeg
 
 def test_a_slow_camera_without_sound_is_opened_after_a_second_of_it():
     """E27."""
-    caller, seconds = object.__new__(rtmp._Caller), count()
-    caller._socket = Mock()
-    caller._media = lambda: Message(Kind.VIDEO, b"picture", 1000 * next(seconds))
-    assert caller._opening().count(b"picture") == 2
+    seconds = count()
+    caller = Mock(media=lambda: Message(Kind.VIDEO, b"picture", 1000 * next(seconds)))
+    assert rtmp._Stream(caller)._opening().count(b"picture") == 2
 
 
 def levels_at(path, ticks):
@@ -119,24 +119,37 @@ def test_a_film_that_is_joined_between_two_slides_shows_the_first(tmp_path):
     assert_joins_anywhere(path, [20, 45, 55])
 
 
-@pytest.fixture
-def long_and_joined(tmp_path, monkeypatch):
-    monkeypatch.setattr("lanterncast.sources.splices.LONGEST_READ_S", 0.1, raising=False)
-    parts = [
-        Path(write_video(tmp_path / f"{seconds}.ts", seconds=seconds)).read_bytes() for seconds in (2, 1)
-    ]
-    (path := tmp_path / "joined.ts").write_bytes(b"".join(parts))
+@pytest.fixture(scope="module")
+def long_and_joined(tmp_path_factory):
+    """Twelve minutes. The level rises by 2 a second in each part, and begins anew every 100 s."""
+    folder = tmp_path_factory.mktemp("joined")
+    ramp = "color=s=32x18:r=10:d=300,geq=lum=20+mod(2*T\\,200):cb=128:cr=128"
+    ffmpeg("-f lavfi -i", ramp, "-f lavfi -i sine=r=16000:d=300 -g 20 -b:a 16k", whole := folder / "whole.ts")
+    with (path := folder / "joined.ts").open("wb") as joined:
+        for seconds, offset_s in ((290, 0), (7, 0), (33, 5000), (300, 20), (90, 0)):
+            ffmpeg("-y -i", whole, f"-t {seconds} -c copy -output_ts_offset {offset_s}", folder / "part.ts")
+            joined.write((folder / "part.ts").read_bytes())
     return str(path)
 
 
+@needs_ffmpeg
 def test_e53_long_recordings_that_are_joined_are_not_read_through_first(long_and_joined, monkeypatch):
-    monkeypatch.setattr(
-        "lanterncast.sources.seeking.on_one_clock", read_through := Mock(side_effect=ValueError)
-    )
-    levels_at(long_and_joined, [20])
-    assert not read_through.called
+    read = []
+
+    def counted(container, streams):
+        for packet in inlets.packets(container, streams):
+            read.append(packet.size)
+            yield packet
+
+    for module in (seeking, splices, tracks):
+        monkeypatch.setattr(module, "packets", counted)
+    levels_at(long_and_joined, [30 * 700])
+    with av.open(long_and_joined) as film:
+        assert 0 < len(read) < sum(1 for _ in film.demux()) / 3
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="bug E40 is open for long films")
-def test_long_recordings_that_are_joined_show_what_they_would_have(long_and_joined):
-    assert_joins_anywhere(long_and_joined, [45, 75, 130])
+@needs_ffmpeg
+def test_e40_long_recordings_that_are_joined_show_what_they_would_have(long_and_joined):
+    into_its_part_s = {150: 150, 293: 3, 310: 13, 329: 32, 331: 1, 555: 225, 700: 70, 720 + 640: 10}
+    levels = [levels_at(long_and_joined, [30 * at])[0] for at in into_its_part_s]
+    assert levels == pytest.approx([20 + 2 * each % 200 for each in into_its_part_s.values()], abs=2)

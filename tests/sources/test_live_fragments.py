@@ -9,8 +9,9 @@ import pytest
 
 from lanterncast.record.shows import Shows
 from lanterncast.sources import inlets
+from lanterncast.sources.decoding import DECODER_THREADS
 from lanterncast.sources.timeline import MAX_BEHIND_S
-from lanterncast.sources.tracks import DECODER_THREADS, Tracks
+from lanterncast.sources.tracks import Tracks
 from tests.sources.test_feeds import ffmpeg, is_loud, needs_ffmpeg
 from tests.sources.test_hls import site
 from tests.sources.test_sources import SIZE

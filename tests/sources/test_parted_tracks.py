@@ -1,14 +1,17 @@
 """E84: a live feed whose picture and sound come seconds apart. Each piece bears its own stamp."""
 
 import math
+from itertools import groupby
 
+import av
 import numpy as np
 import pytest
 
 from lanterncast.record.shows import Shows
+from lanterncast.sources.decoding import PictureDecoder
 from lanterncast.sources.media import Moment
 from lanterncast.sources.timeline import MAX_SKEW_S, Manner, Timeline
-from tests.sources.test_feeds import fed, ffmpeg, needs_ffmpeg
+from tests.sources.test_feeds import fed, ffmpeg, is_loud, needs_ffmpeg
 
 SECONDS, PIECE_S = 30, 0.02
 
@@ -62,10 +65,47 @@ def test_e84_both_go_on_however_far_one_has_come_to_lead(is_sound, lead_s):
 
 
 @needs_ffmpeg
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug E87 is open")
-def test_a_live_slide_is_shown_with_its_narration(tmp_path, monkeypatch):
+def test_e87_a_live_slide_is_shown_with_its_narration(tmp_path, monkeypatch):
     """The one slide that is white comes at 4 s, and the next at 8 s."""
     screen = "color=black:160x90:30:20,negate=enable=eq(n\\,120),select=lt(t\\,2)+not(mod(n\\,120))"
     coding = "-fps_mode vfr -c:v libx264 -tune zerolatency -c:a aac"
     ffmpeg("-f lavfi -i", screen, "-f lavfi -i sine=d=20", coding, path := tmp_path / "screen.flv")
     assert fed(path, monkeypatch)[6 * 30].picture[45, 80] > 220
+
+
+@needs_ffmpeg
+@pytest.mark.parametrize("slide_s", [2, 4, 9])
+@pytest.mark.parametrize("kind", ["flv", "ts"])
+def test_e87_sound_that_is_held_for_each_slide_is_unbroken_and_in_step(tmp_path, monkeypatch, kind, slide_s):
+    """Slide n has the level 20 n + 20, and its tone is n + 1 times as loud as the first."""
+    slides = f"color=s=160x90:r=10:d={10 * slide_s},select=lt(t\\,1)+not(mod(n\\,{10 * slide_s}))"
+    slides += f",geq=lum=20*floor(T/{slide_s})+20:cb=128:cr=128"
+    tone = f"aevalsrc=sin(3000*t)*floor(t/{slide_s}+1)/16:s=16000:d={10 * slide_s}"
+    coding = "-fps_mode vfr -c:v libx264 -tune zerolatency -c:a aac"
+    ffmpeg("-f lavfi -i", slides, "-f lavfi -i", tone, coding, path := tmp_path / f"talk.{kind}")
+
+    def comes_s(time_s):
+        return time_s if time_s < 1 else slide_s * math.ceil(time_s / slide_s - 0.05)
+
+    came = fed(path, monkeypatch, comes_s)[5 * 30 * slide_s :]
+    assert len(came) > 4 * 30 * slide_s and sum(not is_loud(moment) for moment in came) <= 3
+    numbers = [(round(m.picture[45, 80] / 20), round(m.sound.std() / 1024)) for m in came if is_loud(m)]
+    runs = [len(list(run)) for is_out, run in groupby(shown != heard for shown, heard in numbers) if is_out]
+    assert max(runs, default=0) < 6 and len(set(numbers)) > 3
+
+
+@needs_ffmpeg
+@pytest.mark.parametrize(
+    "coding", ["libx264", "libx264 -bf 0", "libx265 -x265-params log-level=0:open-gop=0", "libvpx-vp9"]
+)
+def test_e87_no_picture_is_lost_or_changed_as_the_decoder_changes_its_threads(tmp_path, coding):
+    ffmpeg("-f lavfi -i testsrc2=s=160x90:r=30:d=3 -g 15 -c:v", coding, path := tmp_path / "film.mkv")
+    with av.open(path) as container:
+        wanted = [frame.to_ndarray() for frame in container.decode()]
+    with av.open(path) as container:
+        decoder, given, threads = PictureDecoder(container.streams.video[0], is_live=True), [], []
+        for at, packet in enumerate(container.demux()):
+            given += [*decoder.decode(packet), *decoder.after_sound(2 if at == 22 else 0.03)]
+            threads.append(decoder._context.thread_count)
+    assert [count for count, _ in groupby(threads)] == [3, 1, 3]
+    assert np.array_equal([picture.frame.to_ndarray() for picture in given], wanted)

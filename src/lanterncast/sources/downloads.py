@@ -2,7 +2,6 @@
 
 import gzip
 import io
-import re
 import ssl
 import string
 import time
@@ -19,11 +18,13 @@ RETRY_S, RETRIES = 0.25, 40
 PIECE_BYTES = 2**16
 _GONE = (HTTPStatus.NOT_FOUND, HTTPStatus.GONE, HTTPStatus.FORBIDDEN)
 """Object stores give the last for what they lack."""
-_NO_TEXT = re.compile(rb"[\x00-\x08\x0e-\x1f]")
+
+Judge = Callable[[bytes, bool], bool]
+"""Whether an answer is what was asked for, by its first bytes and by whether it will be shown no more."""
 
 
-class _TextError(OSError):
-    """Some proxies give text, with status 200, for what they cannot reach."""
+class _WrongAnswerError(OSError):
+    """Some proxies give a page of their own, with status 200, for what they cannot reach."""
 
 
 class Downloads:
@@ -55,20 +56,20 @@ class Downloads:
         first: int = 0,
         end: int | None = None,
         may_come: Callable[[], bool] = lambda: False,
-        most_text_bytes: int = 0,
+        is_it: Judge = lambda head, is_all: True,
     ) -> Iterator[bytes]:
         """As they come. After an error it goes on from the same byte. What the server lacks is empty, but
-        is waited for while it `may_come`. It lacks what it answers with nothing, or with longer text."""
+        is waited for while it `may_come`. It also lacks what it answers with something else."""
         has_begun = False
         for tries_left in reversed(range(RETRIES)):
             try:
                 pieces = self._pieces(url, first, end)
-                for piece in pieces if has_begun else _unless_text(pieces, most_text_bytes):
+                for piece in pieces if has_begun else _judged(pieces, is_it):
                     first, has_begun = first + len(piece), True
                     yield piece
             except (OSError, HTTPException) as error:
                 is_gone = isinstance(error, HTTPError) and error.code in _GONE
-                if (is_gone or isinstance(error, _TextError)) and not (tries_left and may_come()):
+                if (is_gone or isinstance(error, _WrongAnswerError)) and not (tries_left and may_come()):
                     return
                 if not tries_left:
                     raise OSError(f"a part of it cannot be fetched: {error}") from error
@@ -110,19 +111,15 @@ class Downloads:
         return answer
 
 
-def _unless_text(pieces: Iterator[bytes], most_bytes: int) -> Iterator[bytes]:
-    """Media of any format, even encrypted, have a byte that is no text among their first few."""
-    held = b""
-    for piece in pieces:
-        held += piece
-        if _NO_TEXT.search(piece):
+def _judged(pieces: Iterator[bytes], is_it: Judge) -> Iterator[bytes]:
+    head = b""
+    while not (head and is_it(head, False)):
+        head += (piece := next(filter(None, pieces), b""))
+        if not piece or len(head) > PIECE_BYTES:
+            if not (head and is_it(head, True)):
+                raise _WrongAnswerError
             break
-        if len(held) > PIECE_BYTES:
-            raise _TextError
-    else:
-        if not 0 < len(held) <= most_bytes:
-            raise _TextError
-    yield held
+    yield head
     yield from pieces
 
 

@@ -9,7 +9,7 @@ import contextlib
 import math
 import os
 from collections import deque
-from collections.abc import Generator, Iterator
+from collections.abc import Generator
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from itertools import chain, islice, repeat
 
@@ -17,11 +17,13 @@ import av
 from av.container import InputContainer
 
 from lanterncast.record.shows import Shows
+from lanterncast.sources.choosing import Notes, choose
 from lanterncast.sources.inlets import Inlet, packets
 from lanterncast.sources.media import Moment, Sound
 from lanterncast.sources.pattern import slate
-from lanterncast.sources.seeking import length_s
-from lanterncast.sources.tracks import Tracks, moments
+from lanterncast.sources.seeking import Start, length_s
+from lanterncast.sources.splices import Mark, marks_of
+from lanterncast.sources.tracks import moments
 from lanterncast.stream.picture import PICTURES_PER_S
 from lanterncast.stream.sizes import Size
 
@@ -48,13 +50,14 @@ class FileSource:
         """The second is known from the first moment on."""
         self._measured: tuple[object, float] = (None, 0.0)
         """The file's size and stated length, and its true length."""
+        self._marks: list[Mark] = []
         self._is_still = False
         """It is a backup of one picture, however long that lasts, and no sound."""
         self._inlet, self._size, self._is_backup, self._patience_s = Inlet(path), size, is_backup, patience_s
         self._reader = ThreadPoolExecutor(1, "source")
         self._ahead: deque[Future[_Read]] = deque()
         self._laps: Generator[_Read, None, None] | None = None
-        self._path = path
+        self._path, self._notes = path, Notes(path)
         self._looked: Future[bool] | None = None
         self._opened: tuple[int, ...] = ()
         """What the file was when a look last opened it."""
@@ -143,23 +146,25 @@ class FileSource:
         if self._measured[0] != (stated := (container.size, container.duration)):
             self._is_still = self._is_backup and self._has_one_packet()
             with self._inlet.connection() as again:
-                self._measured = (stated, length_s(again, Tracks(again, self._size, is_feed=False).streams))
+                self._marks = marks_of(again, streams := choose(again).streams)
+                self._measured = (stated, length_s(again, streams, self._marks))
         return self._measured[1]
 
     def _has_one_packet(self) -> bool:
         with self._inlet.connection() as again:
-            read = packets(again, Tracks(again, self._size, is_feed=False).streams)
+            read = packets(again, choose(again).streams)
             return len(list(islice((packet for packet in read if packet.size), 2))) == 1
 
-    def _lap(self, container: InputContainer, first_tick: int) -> Iterator[Moment | Sound]:
+    def _lap(self, container: InputContainer, first_tick: int) -> Generator[Moment | Sound, None, None]:
         start_s = (container.start_time or 0) / av.time_base + first_tick / PICTURES_PER_S
-        read = moments(container, self._size, start_s if first_tick else -math.inf)
-        left, moment = self.lap_ticks - first_tick, None
-        for moment in islice(read, left):
-            left -= 1
-            yield moment
-        beyond = list(islice(read, LAP_SLACK_TICKS + 1))
-        if len(beyond) > LAP_SLACK_TICKS or self.lap_ticks < SHORT_LAP_MOMENTS:
-            yield from chain(beyond, read)
-        elif left <= LAP_SLACK_TICKS and isinstance(moment, Moment):
-            yield from [Moment(moment.picture, None, Shows.PACED)] * left
+        start = Start(start_s, self._marks) if first_tick else Start()
+        with contextlib.closing(moments(container, self._size, start, self._notes)) as read:
+            left, moment = self.lap_ticks - first_tick, None
+            for moment in islice(read, left):
+                left -= 1
+                yield moment
+            beyond = list(islice(read, LAP_SLACK_TICKS + 1))
+            if len(beyond) > LAP_SLACK_TICKS or self.lap_ticks < SHORT_LAP_MOMENTS:
+                yield from chain(beyond, read)
+            elif left <= LAP_SLACK_TICKS and isinstance(moment, Moment):
+                yield from [Moment(moment.picture, None, Shows.PACED)] * left

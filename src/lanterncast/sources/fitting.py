@@ -1,21 +1,28 @@
 """A decoded picture of any kind, into progressive, upright BT.709 of the stream's size."""
 
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import nullcontext, suppress
+from tempfile import NamedTemporaryFile
 
 import av
 import av.filter
 import numpy as np
 from av.sidedata.sidedata import Type as SideDataType
+from numpy.typing import NDArray
 
-from lanterncast.sources import hdr
+from lanterncast.sources import hdr, matrices
 from lanterncast.sources.pattern import Picture
 from lanterncast.stream.sizes import Size
 
 _TRANSPOSE = ("transpose", "cclock_flip")
-_ON_BLACK = [("format", "gbrap"), ("premultiply", "inplace=1"), ("setparams", "alpha_mode=straight")]
+_ON_BLACK = [("premultiply", "inplace=1"), ("setparams", "alpha_mode=straight")]
 """The last keeps the scaler from undoing it."""
-_BT_709, _UNSTATED = 1, 2
+_PLANES_AS_RGB = [
+    ("format", "yuv444p16le"),
+    ("mergeplanes", "map0p=1:map1p=2:map2p=0:format=gbrp16le"),
+    ("setparams", "colorspace=gbr:range=pc"),
+]
+_BT_709, _UNSTATED, _LIMITED = 1, 2, 1
 """Their numbers in `colorspace`, and in the other tags."""
 
 
@@ -43,39 +50,54 @@ class Deinterlacer:
 class Fitter:
     """Turns a picture upright and scales it into the frame, with black bars if its shape differs."""
 
-    def __init__(self, size: Size) -> None:
+    def __init__(self, size: Size, *, means_alpha: bool = False) -> None:
+        """Some screen recorders leave the alpha channel at zero. So it is taken to mean nothing until a
+        picture has shown otherwise, unless the caller knows better."""
         self._size = size
         self._kind: tuple[object, ...] = ()
         self._graph = av.filter.Graph()
         self._peak_nits = 0
+        self._means_alpha, self._is_on_black = means_alpha, False
 
     def fit(self, frame: av.VideoFrame, pixel_shape: float) -> Picture:
-        is_hd = frame.width >= 1280 or frame.height > 576
-        if frame.colorspace == _UNSTATED and is_hd and not frame.format.is_rgb:
-            frame.colorspace = _BT_709  # As players take it. FFmpeg's scaler would take it for BT.601.
+        if coding := matrices.rare_coding(frame):
+            frame.colorspace = _BT_709
+        elif frame.colorspace not in matrices.SCALERS_OWN:
+            is_hd = (frame.width >= 1280 or frame.height > 576) and not frame.format.is_rgb
+            frame.colorspace = _BT_709 if is_hd else _UNSTATED  # As players take it. The other is BT.601.
         peak_nits = hdr.peak_nits(frame)
+        if coding:  # The scaler then leaves its codes alone.
+            frame.color_range = _LIMITED
         if not (peak_nits or frame.format.name.startswith("xyz")):
             # Neither is converted, yet the scaler refuses those that it does not know.
             frame.color_trc = frame.color_primaries = _UNSTATED
         self._peak_nits = peak_nits and max(peak_nits, self._peak_nits)
-        if (
-            kind := (*_kind(frame), frame.rotation, frame.color_trc, self._peak_nits, pixel_shape)
-        ) != self._kind:
-            self._kind, self._graph = kind, self._build(frame, pixel_shape)
+        if not self._is_on_black and (alpha := alpha_of(frame)) is not None:
+            self._means_alpha = self._means_alpha or bool(alpha.any())
+            self._is_on_black = self._means_alpha and alpha.min() < 0xFF
+        treatment = (coding, self._peak_nits, self._is_on_black, pixel_shape)
+        if (kind := (*_kind(frame), frame.rotation, frame.color_trc, *treatment)) != self._kind:
+            with NamedTemporaryFile("w", suffix=".cube") if coding else nullcontext() as table:
+                if coding and table:
+                    print(matrices.cube(coding), file=table, flush=True)
+                self._kind, self._graph = kind, self._build(frame, pixel_shape, table.name if table else None)
         self._graph.vpush(frame)
         return np.ascontiguousarray(self._graph.vpull().to_ndarray(), np.uint8)
 
-    def _build(self, frame: av.VideoFrame, pixel_shape: float) -> av.filter.Graph:
+    def _build(self, frame: av.VideoFrame, pixel_shape: float, table: str | None) -> av.filter.Graph:
         width, height = self._size
         shape = frame.width * pixel_shape / frame.height
         if _TRANSPOSE in (turns := _turns(frame)):
             shape = 1 / shape
         sides = (min(width, height * shape), min(height, width / shape))
         inner = ":".join(str(max(2, 2 * round(side / 2))) for side in sides)
+        depth = "16le" if self._peak_nits else ""
         steps = [
-            *(_ON_BLACK if not self._peak_nits and _is_partly_transparent(frame) else []),
+            *([("format", f"gbrap{depth}"), *_ON_BLACK] if self._is_on_black else []),
             *turns,
-            *([("scale", inner), *hdr.tone_mapping(frame, self._peak_nits)] if self._peak_nits else []),
+            *([("scale", inner)] if table or self._peak_nits else []),
+            *([*_PLANES_AS_RGB, ("lut3d", f"file='{table}'")] if table else []),
+            *(hdr.tone_mapping(frame, self._peak_nits) if self._peak_nits else []),
             ("scale", f"{inner}:out_color_matrix=bt709:out_range=tv"),
             ("format", "yuv420p"),
             ("pad", f"{width}:{height}:-1:-1"),
@@ -83,12 +105,14 @@ class Fitter:
         return _graph(frame, steps)
 
 
-def _is_partly_transparent(frame: av.VideoFrame) -> bool:
-    """Some screen recorders leave the channel at zero, and mean nothing by it."""
-    if not (frame.format.has_palette or any(each.is_alpha for each in frame.format.components)):
-        return False
-    alpha = frame.to_ndarray(format="rgba")[..., 3]
-    return bool(alpha.any() and alpha.min() < 0xFF)
+def alpha_of(frame: av.VideoFrame) -> NDArray[np.uint8] | None:
+    if not has_alpha(frame.format):
+        return None
+    return np.asarray(frame.to_ndarray(format="rgba")[..., 3], np.uint8)
+
+
+def has_alpha(pixels: av.VideoFormat) -> bool:
+    return pixels.has_palette or any(each.is_alpha for each in pixels.components)
 
 
 def _turns(frame: av.VideoFrame) -> list[tuple[str, str]]:

@@ -7,23 +7,26 @@ Invariant: no segment of a live playlist is played twice, and one is in hand whe
 """
 
 import io
+import math
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import partial
 from urllib.error import HTTPError
 
 import av
 from av.container import InputContainer
+from av.stream import Stream
 from cryptography.hazmat.primitives import padding
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
 from lanterncast.sources import playlists
-from lanterncast.sources.boxes import made_whole
 from lanterncast.sources.downloads import Downloads, PiecesReader
 from lanterncast.sources.hls_tracks import MISSING, Connection, Live, Track
 from lanterncast.sources.playlists import END, Role, edge_of, segment_s
+from lanterncast.sources.reopening import Opener
+from lanterncast.sources.segments import is_media, made_whole
 
 FIRST_SEGMENTS, LATER_SEGMENTS = 2, 3
 """How many new ones a live playlist must have to be joined, and joined again. FFmpeg begins three back."""
@@ -34,7 +37,7 @@ KEPT_SEGMENTS = 2000
 POLL_S = 0.5
 OPENING_TRIES = 3
 MAX_PLAYLIST_BYTES = 32 * 2**20
-MAX_TEXT_KEY_BYTES = 66
+KEY_BYTES, MAX_TEXT_KEY_BYTES = 16, 66
 """FFmpeg takes a key's first 16 bytes, so a line of hex digits serves as one."""
 
 _ANY_NAME = {"extension_picky": "0", "allowed_segment_extensions": "ALL"}
@@ -46,7 +49,7 @@ class NoPlaylistError(ValueError):
     pass
 
 
-class Hls:
+class Hls(Opener):
     """One source's connections, one after another."""
 
     def __init__(self, url: str, roots: str | None, timeout_s: tuple[float, float]) -> None:
@@ -55,17 +58,21 @@ class Hls:
         self._live: dict[int, Live] = {}
         """By place."""
         self._now = Connection({})
+        self._options: dict[str, str] = {}
+        self._first_texts: dict[str, str] = {}
+        """What a second container is given for its playlist at first."""
 
     def open(self, segment_options: dict[str, str]) -> InputContainer:
         """FFmpeg gives up on all tracks if the first segments of one fail, so that one is left out."""
         options = {"http_persistent": "0", "http_multiple": "0"} | _ANY_NAME
         options["seg_format_options"] = ":".join(map("=".join, segment_options.items()))
+        self._options = options
         unplayable: dict[int, bool] = {}
         self._downloads.timeout_s = self._timeout_s[0]
         while True:
             now = self._now = Connection(unplayable)
             try:
-                container = av.open(self._url, format="hls", container_options=options, io_open=self._open)
+                container = av.open(self._url, format="hls", container_options=options, io_open=self)
                 break
             except (av.FFmpegError, OSError):
                 if not (blamed := now.spare(now.last_asked)):
@@ -84,6 +91,25 @@ class Hls:
     def close(self) -> None:
         self._now.end("it is closed")
 
+    def alone(self, stream: Stream) -> InputContainer:
+        track = self._track_of(stream)
+        track.ends_s = -math.inf
+        return self._from_segment(track, track.first, 1)
+
+    def onward(self, stream: Stream) -> InputContainer:
+        track = self._track_of(stream)
+        return self._from_segment(track, track.first + track.asked - 1, segment_s(track.text) * av.time_base)
+
+    def _track_of(self, stream: Stream) -> Track:
+        now = self._now
+        return now.tracks[now.opened[stream.id + 1 if now.roles else 0]]
+
+    def _from_segment(self, track: Track, number: int, studied_us: int) -> InputContainer:
+        track.first, track.asked = number, 0
+        self._first_texts[track.url] = playlists.newest(track.text, max(edge_of(track.text) - number, 1))
+        options = self._options | {"live_start_index": "0", "analyzeduration": str(studied_us)}
+        return av.open(track.url, format="hls", container_options=options, io_open=self)
+
     def _await(self, url: str, now: Connection) -> None:
         """FFmpeg takes no new track into a connection, so it is ended once the playlist could be joined."""
         edges: set[int] = set()
@@ -94,22 +120,29 @@ class Hls:
                 if can_be_joined and any(self._downloads.pieces(playlists.segments(text)[-1])):
                     now.end("a track that it lacked is back")
 
-    def _open(self, url: str, flags: int, options: dict[str, str]) -> io.BytesIO | PiecesReader:
+    def __call__(self, url: str, flags: int, options: dict[str, str]) -> io.BytesIO | PiecesReader:
+        """FFmpeg asks for a playlist, a segment or a key."""
         now = self._now
         if now.over.is_set():
             cause, now.cause = now.cause, None
             if cause:  # PyAV keeps one error, and prints any more.
                 raise ConnectionError(cause)
             return io.BytesIO()
+        if now.is_opening and not now.last_asked and (url in now.roles or not now.tracks):
+            now.opened.append(url)
+        if text := self._first_texts.pop(url, ""):
+            return io.BytesIO(text.encode())
         if track := now.tracks.get(url):
             if track.live:
                 track.text = self._reloaded(url, track.live)
             return io.BytesIO(track.text.encode())
         if now.tracks and url not in now.roles:
-            now.last_asked = url.removeprefix(_ENCRYPTED)
-            pieces, owners = self._segment(url, options, now), now.owners(now.last_asked)
-            for owner in (track for track in owners if track.live):
-                owner.ask(now.last_asked, time.monotonic())
+            name = now.last_asked = url.removeprefix(_ENCRYPTED)
+            pieces, owners = self._segment(url, options, now), now.owners(name)
+            for owner in owners:
+                owner.asked += 1
+                if owner.live:
+                    owner.ask(name, time.monotonic())
             if any("#EXT-X-MAP" in track.text for track in owners):
                 pieces = made_whole(pieces)
             return PiecesReader(now.counted(pieces, owners))
@@ -117,6 +150,8 @@ class Hls:
         try:
             if track.place not in now.unplayable:
                 track.text = self._join(track, self._first_playlist(url))
+                listed_from = playlists.number(track.text, "MEDIA-SEQUENCE")
+                track.first = max(listed_from, edge_of(track.text) - LATER_SEGMENTS if track.live else 0)
         except (OSError, ValueError):
             if url not in now.roles:  # Otherwise FFmpeg plays another.
                 raise
@@ -193,10 +228,22 @@ class Hls:
         first, end = int(options.get("offset", 0)), int(options.get("end_offset", 0)) or None
         name = url.removeprefix(_ENCRYPTED)
         is_key = any(name in playlists.keys(track.text) for track in now.tracks.values())
-        may_come = partial(self._may_come, name, now)
-        pieces = self._downloads.pieces(name, first, end, may_come, MAX_TEXT_KEY_BYTES * is_key)
+        decrypted: Callable[[Iterator[bytes]], Iterator[bytes]] = iter
         if url.startswith(_ENCRYPTED):
-            pieces = _decrypted(pieces, bytes.fromhex(options["key"]), bytes.fromhex(options["iv"]))
+            decrypted = partial(
+                _decrypted, key=bytes.fromhex(options["key"]), first_block=bytes.fromhex(options["iv"])
+            )
+
+        def is_it(head: bytes, is_all: bool) -> bool:
+            if is_key:
+                return is_all and (
+                    len(head) == KEY_BYTES or (len(head) <= MAX_TEXT_KEY_BYTES and self._is_up())
+                )
+            return is_media(b"".join(decrypted(iter([head]))), is_all)
+
+        pieces = decrypted(
+            self._downloads.pieces(name, first, end, partial(self._may_come, name, now), is_it)
+        )
         try:
             yield from pieces
         except OSError:
@@ -212,9 +259,12 @@ class Hls:
             return False
         if self._live:
             return any(track.due_s(missing) > time.monotonic() for track in now.tracks.values())
+        return not self._is_up()
+
+    def _is_up(self) -> bool:
         with suppress(OSError, ValueError):
-            return not self._playlist(self._url)
-        return True
+            return bool(self._playlist(self._url))
+        return False
 
 
 def _decrypted(pieces: Iterator[bytes], key: bytes, first_block: bytes) -> Iterator[bytes]:

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from lanterncast.sources import playlists
-from lanterncast.sources.playlists import END, Role, segment_s
+from lanterncast.sources.playlists import Role
 
 MISSED_SEGMENTS = 3
 """A live playlist that lists so many in a row that cannot be had has stopped."""
@@ -41,8 +41,10 @@ class Track:
     live: Live | None = None
     missed: int = 0
     """Segments in a row that could not be had."""
-    unread_s: int | None = None
-    """How much of the other tracks has been read since its own last segment, if it is being played."""
+    first: int = 0
+    """The number of the segment at which FFmpeg begins."""
+    asked: int = 0
+    """How many it has asked for."""
     ends_s: float = -math.inf
     """When all that has been asked for will have been played."""
     awaited_s: dict[str, float] = field(default_factory=dict)
@@ -50,8 +52,7 @@ class Track:
 
     def ask(self, segment: str, now_s: float) -> None:
         """It is awaited while anything is in hand, or for as long as passing it over would cost."""
-        lengths_s = dict(zip(playlists.segments(self.text), playlists.lengths_s(self.text), strict=False))
-        length_s = lengths_s.get(segment, 0)
+        length_s = playlists.lengths_s(self.text).get(segment, 0)
         self.awaited_s = {segment: max(self.ends_s, now_s + length_s)}
         self.ends_s = max(self.ends_s, now_s) + length_s
 
@@ -63,7 +64,7 @@ class Track:
         text = self.text
         following = len(playlists.segments(text[text.rindex(segment) :].partition("\n")[2]))
         newer = following - (segment not in playlists.segments(text))
-        latest_s = self.live.grew_s + (2 - newer) * max(playlists.lengths_s(text), default=0)
+        latest_s = self.live.grew_s + (2 - newer) * max(playlists.lengths_s(text).values(), default=0)
         return min(self.awaited_s.get(segment, math.inf), latest_s)
 
 
@@ -76,7 +77,8 @@ class Connection:
     tracks: dict[str, Track] = field(default_factory=dict)
     """The first is the source's own address."""
     is_opening: bool = True
-    has_stepped: bool = False
+    opened: list[str] = field(default_factory=list)
+    """The playlists in the order in which FFmpeg first asked for them, by which it numbers its streams."""
     last_asked: str = ""
     over: threading.Event = field(default_factory=threading.Event)
     cause: str | None = None
@@ -101,20 +103,6 @@ class Connection:
             track.missed = 0 if has_come else track.missed + 1
             if track.live and track.missed >= MISSED_SEGMENTS:
                 self.end(MISSING)
-        if owners and not self.is_opening:
-            self._keep_together(owners)
-
-    def _keep_together(self, read: list[Track]) -> None:
-        """FFmpeg reads whichever track has the lowest timestamp. After a step back, the track that took it
-        first would be read alone until it had caught up."""
-        self.has_stepped = self.has_stepped or "#EXT-X-DISCONTINUITY" in read[0].text.split()
-        for track in self.tracks.values():
-            if track in read:
-                track.unread_s = 0
-            elif track.live and track.unread_s is not None and END not in track.text:
-                track.unread_s += (read_s := segment_s(read[0].text))
-                if self.has_stepped and track.unread_s >= 2 * (segment_s(track.text) + read_s):
-                    self.end("its picture and its sound have parted")
 
     def joined(self, kind: str) -> list[Track]:
         parts = (track for track in self.tracks.values() if track.url in self.roles)

@@ -23,6 +23,7 @@ from lanterncast.sources.ingest.rtmp import RtmpDoor
 from lanterncast.sources.ingest.srt_settings import Settings, read_settings
 from lanterncast.sources.ingest.tcp import BareDoor
 from lanterncast.sources.ingest.udp import UdpDoor
+from lanterncast.sources.reopening import Tape
 
 LISTEN = "listen:"
 LISTEN_SCHEMES = ("rtmp", "srt", "tcp", "udp")
@@ -223,7 +224,7 @@ def _door(place: Endpoint) -> Door:
 
 
 def _read(sender: Sender) -> InputContainer:
-    return av.open(sender, "r", sender.format, container_options=_QUICK_START)
+    return av.open(Tape(sender.read), "r", sender.format, container_options=_QUICK_START)
 
 
 def _open_with_ffmpeg(video: str) -> InputContainer:

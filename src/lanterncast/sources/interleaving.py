@@ -13,8 +13,8 @@ from contextlib import suppress
 from typing import Any
 
 import av
-from av.audio.stream import AudioStream
 
+from lanterncast.sources.choosing import is_sound
 from lanterncast.sources.inlets import Packets, seconds
 
 IN_STEP_S = 1.0
@@ -60,7 +60,7 @@ def sound_first(read: Packets, fragment_s: Callable[[], float] = lambda: LONGEST
     waiting: deque[av.Packet[Any]] = deque()
     sound_s, is_awaited, was_sound = math.inf, True, False
     for packet in read:
-        if isinstance(packet.stream, AudioStream) and packet.dts is not None:
+        if is_sound(packet) and packet.dts is not None:
             yield packet
             sound_s, is_awaited, was_sound = _stamp_s(packet), True, True
             while waiting and _stamp_s(waiting[0]) <= sound_s:

@@ -102,5 +102,8 @@ def segment_s(text: str) -> int:
     return max(number(text, "TARGETDURATION"), 1)
 
 
-def lengths_s(text: str) -> list[float]:
-    return [float(each) for each in re.findall(r"#EXTINF:\s*(\d+(?:\.\d*)?)", text)]
+def lengths_s(text: str) -> dict[str, float]:
+    """Of each segment."""
+    return dict(
+        zip(segments(text), map(float, re.findall(r"#EXTINF:\s*(\d+(?:\.\d*)?)", text)), strict=False)
+    )

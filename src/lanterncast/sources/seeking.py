@@ -2,8 +2,8 @@
 
 import contextlib
 import math
-from collections.abc import Sequence
-from typing import Any
+from collections.abc import Callable, Sequence
+from typing import Any, NamedTuple
 
 import av
 from av.container import InputContainer
@@ -11,24 +11,40 @@ from av.format import Flags
 from av.stream import Stream
 from av.video.stream import VideoStream
 
+from lanterncast.sources.choosing import is_sound
 from lanterncast.sources.inlets import Packets, packets, seconds
-from lanterncast.sources.splices import is_short_and_spliced, may_be_spliced, on_one_clock
+from lanterncast.sources.splices import Mark, may_be_spliced, on_one_clock, seeks_by_byte
+from lanterncast.sources.timeline import MAX_SKEW_S
 
-STEPS_BACK_S = (0, 1, 2, 4, 8, 16, 32)
+MOST_PICTURES_BACK = 960
 """How far before a place its keyframe is looked for. Decoding more would keep viewers waiting."""
 MISSTATED_S = 0.25
 """A stated length that is nearer to the true one stands."""
+SOUND_SEARCH_BYTES = 2**30
+"""Matroska has no index of its sound, so finding that takes a read of the file up to there."""
+
+Reader = Callable[[Sequence[Stream]], Packets]
 
 
-def length_s(container: InputContainer, streams: Sequence[Stream]) -> float:
+class Start(NamedTuple):
+    stamp_s: float = -math.inf
+    marks: Sequence[Mark] = ()
+    """If the file is spliced. The stamp is then the one at which it is played."""
+
+
+def length_s(container: InputContainer, streams: Sequence[Stream], marks: Sequence[Mark]) -> float:
     """Of those streams. It decodes nothing, and reads only the file's end if it can find that."""
     start_s, stated_s = ((each or 0) / av.time_base for each in (container.start_time, container.duration))
-    if (read := _restamped(container, streams)) is None and stated_s:
-        if may_be_spliced(container):  # FFmpeg has measured it by its end.
-            return stated_s
-        end_s = _last_end_s(container, streams, start_s + stated_s)
+    if marks:
+        end_s: float | None = marks[-1].played_s
+    elif _has_no_stamps(container):
+        end_s = _end_s(_counted(packets(container, streams)))
+    elif not stated_s:
+        end_s = _end_s(packets(container, streams))
+    elif may_be_spliced(container):  # FFmpeg has measured it by its end.
+        return stated_s
     else:
-        end_s = _end_s(read or packets(container, streams))
+        end_s = _last_end_s(container, streams, start_s + stated_s)
     true_s = stated_s if end_s is None else end_s - start_s
     return stated_s if stated_s and abs(true_s - stated_s) < MISSTATED_S else true_s
 
@@ -55,32 +71,79 @@ def _end_s(read: Packets) -> float | None:
     return end_s if end_s > -math.inf else None
 
 
-def packets_from(container: InputContainer, streams: Sequence[Stream], start_s: float) -> Packets:
-    """From a keyframe that is no later than that timestamp. The pictures' streams come first."""
-    if (read := _restamped(container, streams)) is not None:
-        return _from_last_keyframe(read, start_s)
+def packets_from(
+    container: InputContainer, streams: Sequence[Stream], start: Start, reader: Reader
+) -> Packets:
+    """From a keyframe that is no later than the start, with the sound from there. If that sound is stored
+    before the keyframe, only the sound is given. The pictures' streams come first."""
+    start_s, sounds = start.stamp_s, [each for each in streams[1:] if each.type == "audio"]
+    if start_s == -math.inf:
+        return reader(streams)
+    if _has_no_stamps(container):
+        return _from_last_keyframe(_counted(reader(streams)), start_s)
+
+    def from_before(back_s: float, read: Packets) -> Packets:
+        if not start.marks:
+            _seek(container, start_s - back_s)
+            return read
+        mark = next((m for m in reversed(start.marks) if m.played_s <= start_s - back_s), start.marks[0])
+        container.seek(mark.byte, unsupported_byte_offset=True)
+        return _from_last_keyframe(on_one_clock(read, mark.shift_s), start_s)
+
     # A seek in a file with no index lands on any packet, and pictures begin only at the next keyframe.
-    for back_s in STEPS_BACK_S:
-        _seek(container, start_s - back_s)
-        if _has_keyframe_by(packets(container, streams[:1]), start_s):
+    back_s, first_s = 0.0, (container.start_time or 0) / av.time_base
+    while _needs_more(from_before(back_s, packets(container, streams)), streams[0], start_s):
+        if start_s - back_s < first_s:
             break
-    _seek(container, start_s - back_s)
-    return packets(container, streams)
+        back_s = 2 * back_s or 1
+    if sounds and not start.marks and _lacks_sound(from_before(back_s, packets(container, streams)), start_s):
+        with contextlib.suppress(av.FFmpegError):
+            before = round((start_s - MAX_SKEW_S) / (sounds[0].time_base or 1))
+            container.seek(before, stream=sounds[0])
+            if _has_sound_at(packets(container, sounds), start_s):
+                container.seek(before, stream=sounds[0])
+                return reader(sounds)
+    return from_before(back_s, reader(streams))
+
+
+def _lacks_sound(read: Packets, start_s: float) -> bool:
+    """Whether the sound of that time may be stored before these packets."""
+    for packet in read:
+        if (packet.pos or 0) > SOUND_SEARCH_BYTES:
+            return False
+        stamp_s = -math.inf if packet.pts is None else seconds(packet, packet.pts)
+        if is_sound(packet) and packet.size:
+            return stamp_s > start_s
+        if stamp_s > start_s + MAX_SKEW_S:
+            break
+    return True
+
+
+def _has_sound_at(read: Packets, start_s: float) -> bool:
+    stamps_s = (seconds(packet, packet.pts) for packet in read if packet.pts is not None)
+    return next((each for each in stamps_s if each >= start_s), math.inf) < start_s + MAX_SKEW_S
 
 
 def _seek(container: InputContainer, stamp_s: float) -> None:
-    """MPEG-TS finds its first keyframe only from before its start, where FLV refuses to go."""
+    """MPEG-TS goes by the times of decoding, which begin before its start, where FLV refuses to go."""
     try:
+        if seeks_by_byte(container) and stamp_s * av.time_base < (container.start_time or 0):
+            container.seek(0, unsupported_byte_offset=True)
+            return
         container.seek(round(stamp_s * av.time_base))
     except av.FFmpegError:
         container.seek(container.start_time or 0)
 
 
-def _has_keyframe_by(read: Packets, start_s: float) -> bool:
-    for packet in read:
-        if packet.pts is not None and (packet.is_keyframe or seconds(packet, packet.pts) > start_s):
-            return seconds(packet, packet.pts) <= start_s
-    return False
+def _needs_more(read: Packets, pictures: Stream, start_s: float) -> bool:
+    """Whether these packets reach the start with no keyframe, and soon."""
+    stamped = ((each, each.pts) for each in read if each.stream is pictures and each.pts is not None)
+    for passed, (packet, stamp) in enumerate(stamped):
+        if seconds(packet, stamp) > start_s:
+            break
+        if packet.is_keyframe or passed > MOST_PICTURES_BACK:
+            return False
+    return True
 
 
 def _from_last_keyframe(read: Packets, start_s: float) -> Packets:
@@ -97,11 +160,8 @@ def _from_last_keyframe(read: Packets, start_s: float) -> Packets:
     yield from read
 
 
-def _restamped(container: InputContainer, streams: Sequence[Stream]) -> Packets | None:
-    """All of a file whose own timestamps do not tell the place."""
-    if container.format.flags & Flags.no_timestamps.value:
-        return _counted(packets(container, streams))
-    return on_one_clock(packets(container, streams)) if is_short_and_spliced(container, streams) else None
+def _has_no_stamps(container: InputContainer) -> bool:
+    return bool(container.format.flags & Flags.no_timestamps.value)
 
 
 def _counted(read: Packets) -> Packets:

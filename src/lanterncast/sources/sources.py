@@ -16,6 +16,7 @@ from av.stream import Disposition
 from lanterncast.model.errors import UserError
 from lanterncast.record.shows import MAX_SOURCES, SOURCE_DOWN_S, Shows
 from lanterncast.sources import inlets
+from lanterncast.sources.choosing import Notes
 from lanterncast.sources.damage import Damage
 from lanterncast.sources.film import FileSource
 from lanterncast.sources.inlets import LISTEN, Inlet, cause_of, is_live, name_of
@@ -175,10 +176,11 @@ class _LiveSource(Source):
         self._inlet.close()
 
     def _keep_reading(self) -> None:
+        notes = Notes(name_of(self._video))
         while not self._closed:
             try:
                 with self._inlet.connection() as container:
-                    self._read(Tracks(container, self._size, is_feed=True))
+                    self._read(Tracks(container, self._size, is_feed=True, note=notes))
             except Exception as error:  # whatever a sender does, the next one must find us listening
                 self._report(cause_of(error))
             with self._changed:

@@ -4,7 +4,8 @@ Either may begin late, pause, end early or step in time, and the other goes on: 
 missing sound is silence.
 
 Invariant: a file loses nothing, since it is read until the next tick is known. A live feed waits for neither
-track, and is never more than `MAX_BEHIND_S` behind what has come.
+track, and is never more than `MAX_BEHIND_S` behind what has come, besides what its sender holds back for
+the next picture.
 """
 
 import math
@@ -29,6 +30,9 @@ CUSHION_S = 0.1
 MAX_BEHIND_S = 2 * MAX_SKEW_S
 STANDING_S, STANDING_TICKS = 1.0, 3 * PICTURES_PER_S
 """A live feed that had so much in hand at each of so many ticks skips ahead."""
+HELD_S, HELD_MEMORY_S = 10.0, 60.0
+"""ffmpeg sends no sound until it has the next picture, or has waited so long. Such a pause is allowed for
+during the second time."""
 
 
 class Manner(NamedTuple):
@@ -70,6 +74,9 @@ class Timeline:
         """How much later than its stamps say it is played, because it came too late."""
         self._have_parted = False
         """One track has led by too much. To wait for the other would only bring on the next skip."""
+        self._has_run_dry = False
+        self._pause_s = self._paused_at_s = 0.0
+        """The longest time of late between two pictures, and when that ended."""
 
     @property
     def is_over(self) -> bool:
@@ -89,9 +96,16 @@ class Timeline:
             self._flowing_s() > STANDING_S / 2 or self._lead_s() - self._now_s() > MAX_BEHIND_S - STANDING_S
         )
 
-    def place_picture(self, stamp_s: float | None, length_s: float) -> int | None:
-        """The tick at which to `put_picture`, unless another has it and this one is left out."""
-        time_s = self.place(False, stamp_s, length_s)
+    @property
+    def sound_lead_s(self) -> float:
+        """How far the sound has come without a picture."""
+        return self._audio.end_s - max(self._video.last_s, self._first_s.get(True, 0))
+
+    def place_picture(self, stamp_s: float | None, length_s: float, is_overdue: bool = False) -> int | None:
+        """The tick at which to `put_picture`, unless another has it and this one is left out. One that
+        was kept from the timeline says nothing of how late the next will come."""
+        wait_ticks, time_s = self._wait_ticks, self.place(False, stamp_s, length_s)
+        self._wait_ticks = wait_ticks if is_overdue else self._wait_ticks
         ticks = (_tick_of(time_s), _tick_of(time_s + JITTER * min(length_s, 1 / PICTURES_PER_S)))
         return next((tick for tick in ticks if tick > self._last_tick), None)
 
@@ -110,6 +124,11 @@ class Timeline:
             return None
         if not self._is_ready():
             self._in_hand_s.clear()
+            self._has_run_dry = self._manner.is_live and self._tick is not None
+            return None
+        was_dry, self._has_run_dry = self._has_run_dry, False
+        if was_dry and self._held_s() and not self.ended:  # The next slide may take a little longer.
+            self._wait_ticks = _tick_of(MAX_STEP_BACK_S)
             return None
         self._tick = self._next_tick()
         if self._manner.is_live:
@@ -137,19 +156,44 @@ class Timeline:
         late_s = -math.inf if self._tick is None else self._tick / PICTURES_PER_S - time_s
         unnoticed_s = (1 / SAMPLES_PER_S) if is_sound else (1 / PICTURES_PER_S)
         self._have_parted = self._have_parted and abs(time_s - other.last_s) > MAX_SKEW_S
-        if late_s > (0 if self._have_parted else MAX_SKEW_S):
+        if self._manner.is_live and not is_sound and self._is_held_slide(time_s, late_s):
+            self._wait_ticks = max(self._wait_ticks, _tick_of(late_s + CUSHION_S))
+        elif late_s > (0 if self._have_parted else MAX_SKEW_S):
             time_s += self._put_off_sound(late_s) if is_sound else 0  # Better out of step than silent.
         elif self._manner.is_live and follows and unnoticed_s < late_s:
             self._wait_ticks = max(self._wait_ticks, _tick_of(late_s + CUSHION_S))
         elif self._manner.is_live and is_sound and 0 < min(self._sound_put_off_s, STANDING_S) <= -late_s:
             self._sounds.clear()  # It is catching up.
             time_s += self._put_off_sound(max(late_s, -self._sound_put_off_s))
+        if not is_sound and False in self._first_s:
+            pause_s = min(time_s - track.last_s, HELD_S)
+            if pause_s >= self._pause_s - MAX_STEP_BACK_S or time_s > self._paused_at_s + HELD_MEMORY_S:
+                self._pause_s, self._paused_at_s = pause_s, time_s
         track.last_s, track.end_s = time_s, time_s + length_s
-        self._first_s.setdefault(is_sound, time_s)
-        if self._manner.is_live and self._lead_s() - self._now_s() > MAX_BEHIND_S:
-            self._skip_to(self._lead_s() - MAX_SKEW_S)
+        if is_sound not in self._first_s:  # It may not have been announced.
+            self._first_s[is_sound] = time_s
+            self._manner = self._manner._replace(**{"has_sound" if is_sound else "has_picture": True})
+        if self._manner.is_live and self._unheld_s() - self._now_s() > MAX_BEHIND_S:
+            self._skip_to(self._unheld_s() - MAX_SKEW_S)
             self._have_parted, self._wait_ticks = True, 0
         return time_s
+
+    def _is_held_slide(self, time_s: float, late_s: float) -> bool:
+        """Whether it is late although its sender holds the sound back for it. Then the next will be too."""
+        is_slide = MAX_STEP_BACK_S < time_s - self._video.last_s <= HELD_S + MAX_SKEW_S
+        in_hand_s = self._audio.end_s - self._now_s()
+        return is_slide and late_s > CUSHION_S and in_hand_s > max(late_s - MAX_SKEW_S, MAX_SKEW_S)
+
+    def _held_s(self) -> float:
+        """For how long the sender may keep its sound back."""
+        pause_s = max(self._pause_s, min(self._audio.end_s - self._video.last_s, HELD_S))
+        return pause_s if len(self._first_s) == 2 and pause_s > MAX_STEP_BACK_S else 0
+
+    def _unheld_s(self) -> float:
+        """How far it has come, but for what was kept back. MPEG-TS gives a picture one more pause late."""
+        if not (held_s := self._held_s()):
+            return self._lead_s()
+        return max(self._video.last_s - held_s, self._audio.end_s - 2 * held_s)
 
     def _put_off_sound(self, by_s: float) -> float:
         """Returns by how much it has."""
@@ -221,7 +265,7 @@ class Timeline:
         return picture and sound
 
     def _catch_up(self) -> None:
-        self._in_hand_s.append(self._flowing_s())
+        self._in_hand_s.append(min(self._flowing_s(), self._unheld_s() - self._now_s()))
         if len(self._in_hand_s) == STANDING_TICKS and min(self._in_hand_s) > STANDING_S:
             self._skip_to(self._now_s() + min(self._in_hand_s) - 2 * CUSHION_S)
 

@@ -1,72 +1,90 @@
-"""Whatever FFmpeg can read: which of its tracks are played, and their way onto a `Timeline`."""
+"""Whatever FFmpeg can read, on its way onto a `Timeline`."""
 
 import math
 import time
-from collections.abc import Generator, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from contextlib import AbstractContextManager, ExitStack, closing, nullcontext
+from functools import partial
 from itertools import islice
-from typing import Any, TypeVar
+from typing import Any
 
 import av
-import numpy as np
-from av.audio.stream import AudioStream
 from av.container import InputContainer
 from av.format import Flags
-from av.stream import Discard, Disposition
+from av.stream import Stream
 from av.video.stream import VideoStream
 
+from lanterncast.sources import reopening
+from lanterncast.sources.choosing import choose, left_out, read_only
+from lanterncast.sources.decoding import Decoded, PictureDecoder, Resampler
 from lanterncast.sources.fetching import is_live_mp4
-from lanterncast.sources.fitting import Deinterlacer, Fitter
+from lanterncast.sources.fitting import Deinterlacer, Fitter, alpha_of
 from lanterncast.sources.inlets import Packets, packets, seconds
 from lanterncast.sources.interleaving import Backlog, read_ahead, sound_first
+from lanterncast.sources.late_tracks import with_late_track
 from lanterncast.sources.media import Moment, Sound
-from lanterncast.sources.seeking import packets_from
-from lanterncast.sources.splices import SPLICE_S, may_be_spliced
+from lanterncast.sources.scouting import Scout, uses_alpha
+from lanterncast.sources.seeking import Start, packets_from
+from lanterncast.sources.splices import SPLICE_S, in_step, may_be_spliced
 from lanterncast.sources.timeline import CUSHION_S, MAX_SKEW_S, Manner, Timeline
 from lanterncast.stream.picture import PICTURES_PER_S
 from lanterncast.stream.sizes import Size
-from lanterncast.stream.slices import SAMPLES_PER_S
 
-DECODER_THREADS = 3
-LAG_PICTURES = 64
-"""An encoder that looks ahead stores a picture long after its sound, and the decoder holds back more."""
-PICTURE_LAG_S = (30, 600)
-"""The least and the most of a file's sound that is read in search of the next picture."""
+SCOUTED_LAG_S = 4.0
+"""So much of a file's sound is read ahead of its pictures. At half of it, they are looked for elsewhere."""
+LAG_PICTURES, PICTURE_LAG_S = 64, (30, 600)
+"""A film on the web is not fetched twice for so little. Its sound is read ahead by as many pictures as an
+encoder and a decoder may hold back, within these bounds."""
 LONGEST_PAUSE_S = 3600.0
 """A longer step in any file's timestamps is a splice."""
 MP4_TAGS = ("avc1", "avc3", "hvc1", "hev1", "vp09", "av01", "mp4v")
 """HLS does not say what its segments are."""
 
-Track = TypeVar("Track", VideoStream, AudioStream)
+_FROM_ITS_START = Start()
 
 
-def moments(container: InputContainer, size: Size, start_s: float = -math.inf) -> Iterator[Moment | Sound]:
-    """Of a file, from that timestamp on. Pictures are repeated or left out to make 30 a second."""
-    tracks = Tracks(container, size, is_feed=False, start_s=start_s)
-    for _ in tracks.read():
-        while (moment := tracks.timeline.take()) is not None:
-            yield moment
+def _unsaid(note: str) -> None:
+    pass
+
+
+def moments(
+    container: InputContainer,
+    size: Size,
+    start: Start = _FROM_ITS_START,
+    note: Callable[[str], None] = _unsaid,
+) -> Generator[Moment | Sound, None, None]:
+    """Of a file. Pictures are repeated or left out to make 30 a second."""
+    tracks = Tracks(container, size, is_feed=False, start=start, note=note)
+    with closing(tracks.read()) as steps:
+        for _ in steps:
+            while (moment := tracks.timeline.take()) is not None:
+                yield moment
 
 
 class Tracks:
     def __init__(
-        self, container: InputContainer, size: Size, *, is_feed: bool, start_s: float = -math.inf
+        self,
+        container: InputContainer,
+        size: Size,
+        *,
+        is_feed: bool,
+        start: Start = _FROM_ITS_START,
+        note: Callable[[str], None] = _unsaid,
     ) -> None:
-        """A feed that has a known length, or comes in segments, is read at its own speed, like a file."""
-        self._container, self._fitter = container, Fitter(size)
-        playable = [
-            stream for stream in container.streams.video if not stream.disposition & Disposition.attached_pic
-        ]
-        self._videos = self._chosen(playable)
-        self._audios = self._chosen(_sounds_beside(self._videos, container))
-        self.streams = [*self._videos, *self._audios]
-        for stream in container.streams:
-            if stream not in self.streams:
-                stream.discard = Discard.all
-        self._stated_shapes = {video.index: _stated_shape(video) for video in self._videos}
-        self._is_hls = is_feed and container.format.name == "hls"
+        """A feed that has a known length, or comes in segments, is read at its own speed, like a file. What
+        is left out or assumed is told to `note`."""
+        self._container, self._size, self._start, self._note = container, size, start, note
+        self._videos, self._audios = choice = choose(container)
+        self.streams = choice.streams
+        for each in left_out(container, choice):
+            note(each)
+        is_hls = container.format.name == "hls"
+        self._is_feed, self._is_hls = is_feed, is_feed and is_hls
         waits = self._is_hls or (container.size or 0) > 0
         self._is_live = is_feed and not waits
+        self._is_film = not (self._is_live or is_hls or container.file)
+        """It can be opened again, and read at another place."""
+        self._is_apart = is_hls and len({stream.id for stream in self.streams}) > 1
         is_mp4 = any(video.codec_context.codec_tag in MP4_TAGS for video in self._videos)
         self._in_fragments = is_feed and waits and is_mp4 and bool(self._audios)
         self._backlog = Backlog() if is_feed and is_live_mp4(container) else None
@@ -86,12 +104,20 @@ class Tracks:
         self.damaged = 0
         """How many packets and frames have come with holes in them."""
         self._by_arrival = self._is_live and container.format.flags & Flags.no_timestamps.value
-        self._arrival_s, self._start_s = 0.0, start_s
-        self._early = start_s > -math.inf
+        self._arrival_s, self._start_s = 0.0, start.stamp_s
+        self._early = start.stamp_s > -math.inf
         """The sound has yet to reach the start."""
-        self._passed: tuple[av.VideoFrame, float] | None = None
-        """The last picture before the start, with its shape. It holds until the next one."""
-        self._stamps, self._resampler = _Stamps(), _Resampler()
+        self._passed: Decoded | None = None
+        """The last picture before the start. It holds until the next one."""
+        self._decoders = {
+            video.codec_context.name: PictureDecoder(video, is_live=self._is_live) for video in self._videos
+        }
+        self._scout = None
+        if self._is_film and self._audios and len(self._videos) == 1 and not start.marks:
+            self._scout = Scout(container, start, *self._decoders.values())
+        self._deinterlacer, self._shape, self._resampler = Deinterlacer(), 1.0, Resampler()
+        self._fitter: Fitter | None = None
+        self._lock: AbstractContextManager[object] = nullcontext()
 
     @property
     def is_full(self) -> bool:
@@ -102,50 +128,72 @@ class Tracks:
 
     def gives_a_picture(self, most_packets: int) -> bool:
         """In place of `read`, which can take until the next segment to close."""
-        steps = self._decode(self._packets(), nullcontext())
-        return any(self.has_had_picture for _ in islice(steps, most_packets))
+        with ExitStack() as stack:
+            steps = self._decode(packets(self._container, self._videos), stack)
+            return any(self.has_had_picture for _ in islice(steps, most_packets))
 
     def read(self, lock: AbstractContextManager[object] = nullcontext()) -> Generator[None, None, None]:  # noqa: B008
-        """Yields after each packet, and at the end. It changes the timeline only under the lock. A feed's
-        must be closed before its container."""
+        """Yields after each packet, and at the end. It changes the timeline only under the lock. It must be
+        closed before its container."""
+        self._lock = lock
         with ExitStack() as stack:
-            read = self._packets()
-            if backlog := self._backlog:
-                read = stack.enter_context(closing(read_ahead(backlog.coming(read))))
-                read = backlog.played(sound_first(read, lambda: backlog.fragment_s) if self._audios else read)
-            elif self._in_fragments:
-                read = sound_first(stack.enter_context(closing(read_ahead(read))))
-            elif self._is_hls:  # Between its segments, requests wait for each other's answers.
-                read = stack.enter_context(closing(read_ahead(read)))
-            yield from self._decode(read, lock)
 
-    def _decode(self, read: Packets, lock: AbstractContextManager[object]) -> Iterator[None]:
-        deinterlacer, shape = Deinterlacer(), 1.0
-        for decoder in (video.codec_context for video in self._videos):
-            decoder.thread_type, decoder.thread_count = "AUTO", DECODER_THREADS
+            def fetched(read: Packets) -> Packets:
+                return stack.enter_context(closing(read_ahead(read))) if self._is_feed else read
+
+            if self._is_apart:
+                read = in_step(*map(fetched, self._apart(stack)))
+            else:
+                read = self._packets()
+                if len({stream.type for stream in self.streams}) == 1:
+                    read = with_late_track(
+                        read, self._container, stack.enter_context(ExitStack()), self._note
+                    )
+                if backlog := self._backlog:
+                    read = fetched(backlog.coming(read))
+                    read = backlog.played(
+                        sound_first(read, lambda: backlog.fragment_s) if self._audios else read
+                    )
+                elif self._in_fragments:
+                    read = sound_first(fetched(read))
+                elif self._is_hls:  # Between its segments, requests wait for each other's answers.
+                    read = fetched(read)
+            yield from self._decode(read, stack)
+
+    def _packets(self) -> Packets:
+        return packets_from(self._container, self.streams, self._start, partial(packets, self._container))
+
+    def _apart(self, stack: ExitStack) -> Iterator[Packets]:
+        """The pictures and the sound of HLS that has a playlist for each, from a container for each."""
+        second = stack.enter_context(reopening.alone(self._container, self._audios[0]))
+        parts: dict[InputContainer, Sequence[Stream]] = {
+            self._container: self._videos,
+            second: choose(second).audios,
+        }
+        for container, streams in parts.items():
+            read_only(container, streams)
+            yield packets_from(container, streams, self._start, partial(packets, container))
+
+    def _decode(self, read: Packets, stack: ExitStack) -> Iterator[None]:
+        scout = self._scout and stack.enter_context(closing(self._scout))
         for packet in read:
             self._allow_for_lag(packet)
             self.damaged += packet.is_corrupt
-            try:
-                frames = packet.decode()
-            except av.FFmpegError:  # Damaged packets are passed over.
-                self.damaged += 1
-                continue
-            for frame in frames:
-                self.damaged += frame.is_corrupt
-                if isinstance(frame, av.AudioFrame):
-                    self._add_sound(frame, lock)
-                elif isinstance(frame, av.VideoFrame) and isinstance(video := packet.stream, VideoStream):
-                    shape = float(
-                        self._stated_shapes[video.index] or video.codec_context.sample_aspect_ratio or 1
-                    )
-                    frame.pts = self._stamps.best(frame)
-                    for picture in deinterlacer.push(frame):
-                        self._add_picture(picture, shape, lock)
+            if isinstance(video := packet.stream, VideoStream):
+                if (name := video.codec_context.name) not in self._decoders:
+                    self._decoders[name] = PictureDecoder(video, is_live=self._is_live)
+                self._add_pictures((scout or self._decoders[name]).decode(packet))
+                self.damaged += self._decoders[name].take_damaged()
+            else:
+                for frame in self._sound_of(packet):
+                    self._add_sound(frame)
             yield
-        for picture in deinterlacer.flush():
-            self._add_picture(picture, shape, lock)
-        self._hold_passed(math.inf, lock)
+        for picture in scout.rest() if scout else ():
+            self._add_pictures([picture])
+            yield
+        for field in self._deinterlacer.flush():
+            self._add_picture(Decoded(field, self._shape))
+        self._hold_passed(math.inf)
         self.timeline.ended = True
         yield
 
@@ -156,26 +204,17 @@ class Tracks:
             self._gap_s, self._fed_s = max(self._gap_s, stamp_s - self._fed_s), stamp_s
         is_first_owed = not (self.has_had_picture or self._passed or self._is_hls)
         lag_s = math.inf if is_first_owed else LAG_PICTURES * self._gap_s
-        self.timeline.picture_lag_s = min(max(lag_s, PICTURE_LAG_S[0]), PICTURE_LAG_S[1])
+        lag_s = min(max(lag_s, PICTURE_LAG_S[0]), PICTURE_LAG_S[1])
+        self.timeline.picture_lag_s = SCOUTED_LAG_S if self._scout and not self._is_feed else lag_s
 
-    def _packets(self) -> Packets:
-        if self._start_s == -math.inf:
-            return packets(self._container, self.streams)
-        return packets_from(self._container, self.streams, self._start_s)
+    def _add_pictures(self, pictures: Iterable[Decoded]) -> None:
+        for picture in pictures:
+            self._shape = picture.pixel_shape
+            for field in self._deinterlacer.push(picture.frame):
+                self._add_picture(picture._replace(frame=field))
 
-    def _chosen(self, streams: Sequence[Track]) -> list[Track]:
-        """As ffmpeg chooses. FLV has one stream for each codec of a track, of which one sends at a time."""
-        known = [stream for stream in streams if stream.codec_context is not None]
-        if not known:
-            return []
-        best = max(known, key=_merit)
-        return (
-            [stream for stream in known if stream.id == best.id]
-            if "flv" in self._container.format.name
-            else [best]
-        )
-
-    def _add_picture(self, frame: av.VideoFrame, shape: float, lock: AbstractContextManager[object]) -> None:
+    def _add_picture(self, picture: Decoded) -> None:
+        frame = picture.frame
         stamp_s, length_s = frame.time, float((frame.duration or 0) * (frame.time_base or 0))
         if self._by_arrival:  # FFmpeg makes up 25 a second. A burst is spread out a little.
             now_s, length_s = time.monotonic(), 0
@@ -187,89 +226,56 @@ class Tracks:
         if stamp_s is not None and stamp_s < self._start_s and not self.has_had_picture:
             stamp_s, length_s = self._start_s, stamp_s + length_s - self._start_s
             if length_s < 0.5 / PICTURES_PER_S:  # A seek lands on a keyframe, which may be seconds early.
-                self._passed = frame, shape
+                self._passed = picture
                 return
-        self._hold_passed(stamp_s or 0, lock)
-        self._put_picture(frame, shape, stamp_s, length_s, lock)
+        self._hold_passed(stamp_s or 0)
+        self._put_picture(picture, stamp_s, length_s)
 
-    def _hold_passed(self, until_s: float, lock: AbstractContextManager[object]) -> None:
+    def _hold_passed(self, until_s: float) -> None:
         passed, self._passed = self._passed, None
         if passed and until_s > self._start_s + 1 / PICTURES_PER_S:
-            self._put_picture(*passed, self._start_s, 1 / PICTURES_PER_S, lock)
+            self._put_picture(passed, self._start_s, 1 / PICTURES_PER_S)
 
-    def _put_picture(
-        self,
-        frame: av.VideoFrame,
-        shape: float,
-        stamp_s: float | None,
-        length_s: float,
-        lock: AbstractContextManager[object],
-    ) -> None:
-        with lock:
-            tick = self.timeline.place_picture(stamp_s, length_s)
+    def _put_picture(self, picture: Decoded, stamp_s: float | None, length_s: float) -> None:
+        with self._lock:
+            tick = self.timeline.place_picture(stamp_s, length_s, picture.is_overdue)
         if tick is not None:
-            picture = self._fitter.fit(frame, shape)
-            with lock:
-                self.timeline.put_picture(tick, picture)
+            self._fitter = self._fitter or Fitter(self._size, means_alpha=self._means_alpha(picture.frame))
+            fitted = self._fitter.fit(picture.frame, picture.pixel_shape)
+            with self._lock:
+                self.timeline.put_picture(tick, fitted)
             self.has_had_picture = True
 
-    def _add_sound(self, frame: av.AudioFrame, lock: AbstractContextManager[object]) -> None:
-        self._early = self._early and (frame.time is None or frame.time < self._start_s)
-        if (frame.time or 0) > self._start_s + self.timeline.picture_lag_s / 2:
-            self._hold_passed(math.inf, lock)
-        for stamp_s, samples in () if self._early else self._resampler.parts(frame):
-            with lock:
-                self.timeline.add_sound(stamp_s, samples)
+    def _means_alpha(self, first: av.VideoFrame) -> bool:
+        """A picture that is wholly transparent begins a title that fades in, or a screen's recording."""
+        if (alpha := alpha_of(first)) is None or alpha.any():
+            return False
+        if self._is_film and uses_alpha(self._container):
+            return True
+        self._note("its pictures are wholly transparent, so its alpha channel is taken to be unused")
+        return False
 
+    def _add_sound(self, frame: av.AudioFrame) -> None:
+        stamp_s = frame.time
+        self._early = self._early and (stamp_s is None or stamp_s < self._start_s)
+        for part_s, samples in () if self._early else self._resampler.parts(frame):
+            with self._lock:
+                self.timeline.add_sound(part_s, samples)
+        for decoder in self._decoders.values():
+            self._add_pictures(decoder.after_sound(frame.samples / (frame.sample_rate or math.inf)))
+        lag_s = self.timeline.picture_lag_s
+        is_missed = self.timeline.sound_lead_s > lag_s / 2
+        if self._scout and stamp_s is not None and not self._early:
+            may_look = not self._is_feed or lag_s == PICTURE_LAG_S[1]
+            self._add_pictures(self._scout.due(stamp_s, is_missed and may_look))
+        if is_missed:
+            self._hold_passed(math.inf)
 
-def _sounds_beside(videos: Sequence[VideoStream], container: InputContainer) -> Sequence[AudioStream]:
-    """In a multiplex, those of the picture's own programme."""
-    own = [each.streams for each in container.programs if any(video in each.streams for video in videos)]
-    sounds = container.streams.audio
-    return [sound for sound in sounds if any(sound in streams for streams in own)] if own else sounds
-
-
-def _merit(stream: VideoStream | AudioStream) -> tuple[bool, int, int]:
-    if isinstance(stream, VideoStream):
-        size = stream.codec_context.width * stream.codec_context.height
-    else:
-        size = stream.codec_context.layout.nb_channels
-    rate = stream.metadata.get("variant_bitrate", "")
-    return bool(stream.disposition & Disposition.default), size, int(rate) if rate.isdecimal() else 0
-
-
-def _stated_shape(video: VideoStream) -> float | None:
-    """Of a pixel, if the container overrules the pictures. Theirs may change at any of them."""
-    stated = video.sample_aspect_ratio
-    return float(stated) if stated and stated != video.codec_context.sample_aspect_ratio else None
-
-
-class _Stamps:
-    """AVI keeps no times of showing, and FFmpeg makes them up out of order. Those of decoding then serve."""
-
-    def __init__(self) -> None:
-        self._last: list[int | None] = [None, None]
-        self._faults = [0, 0]
-
-    def best(self, frame: av.VideoFrame) -> int | None:
-        stamps = [frame.pts, frame.dts]
-        for at, (stamp, last) in enumerate(zip(stamps, self._last, strict=True)):
-            self._faults[at] += stamp is not None and last is not None and stamp <= last
-        self._last = stamps
-        return frame.dts if frame.pts is None or self._faults[0] > self._faults[1] else frame.pts
-
-
-class _Resampler:
-    def __init__(self) -> None:
-        self._kind: tuple[object, ...] = ()
-        self._resampler = av.AudioResampler()
-
-    def parts(self, frame: av.AudioFrame) -> Iterator[tuple[float | None, Sound]]:
-        """Each after its timestamp. The resampler is shown none, since it would smooth over a step."""
-        kind = (frame.format.name, frame.layout.name, frame.sample_rate)
-        if kind != self._kind:
-            self._kind, self._resampler = kind, av.AudioResampler("s16", "stereo", SAMPLES_PER_S)
-        stamp_s, frame.pts = frame.time, None
-        for part in self._resampler.resample(frame):
-            yield stamp_s, part.to_ndarray().reshape(-1, 2).astype(np.int16, copy=False)
-            stamp_s = None
+    def _sound_of(self, packet: "av.Packet[Any]") -> list[av.AudioFrame]:
+        try:
+            frames = [frame for frame in packet.decode() if isinstance(frame, av.AudioFrame)]
+        except av.FFmpegError:  # Damaged packets are passed over.
+            self.damaged += 1
+            return []
+        self.damaged += sum(frame.is_corrupt for frame in frames)
+        return frames

@@ -1,7 +1,11 @@
-"""The boxes of an MP4 segment, made whole. FFmpeg reads all segments as one file, so a box that was cut short
-would swallow the beginning of the next."""
+"""The bytes of an HLS segment: whether they are one, and an MP4's boxes made whole."""
 
+import io
+import re
 from collections.abc import Iterator
+from contextlib import suppress
+
+import av
 
 from lanterncast.sources.downloads import PIECE_BYTES, PiecesReader
 
@@ -9,11 +13,34 @@ MAX_BOX_BYTES = 2**30
 _HEAD_BYTES = 8
 _MPEG_TS = b"G"
 """Its segments may have an initial section too."""
+_USUAL = re.compile(
+    rb"G[\0-\x1f\x40-\x5f].{186}G.{187}G|....(?:styp|moof|moov|sidx|emsg|prft|ftyp(?!avi|hei|mif))|ID3[\2-\4]"
+    rb"|(?:\xef\xbb\xbf)?WEBVTT",
+    re.DOTALL,
+)
+"""How the formats of RFC 8216 begin."""
+_STILLS = ("image2", "gif", "apng", "ico", "tty", "_pipe", "_anim", "mjpeg", "mj2")
+"""How the names of FFmpeg's formats for pictures end."""
+_SURE = 50
+"""FFmpeg's score for a format that is more than a guess."""
+
+
+def is_media(head: bytes, is_all: bool) -> bool:
+    """By its first bytes. One that is unusual is put to FFmpeg, when no more will be shown."""
+    if _USUAL.match(head):
+        return True
+    with suppress(av.FFmpegError):
+        if is_all:
+            with av.open(
+                io.BytesIO(head), "r", container_options={"protocol_whitelist": "none"}
+            ) as container:
+                return container.probe_score >= _SURE and not container.format.name.endswith(_STILLS)
+    return False
 
 
 def made_whole(pieces: Iterator[bytes]) -> Iterator[bytes]:
-    """Missing media become zeros, which decoders pass over, and boxes that no media follow are dropped.
-    So is whatever is no box, such as a proxy's error page."""
+    """FFmpeg reads all segments as one file, so a box that was cut short would swallow the beginning of the
+    next. Missing media become zeros, which decoders pass over, and boxes that no media follow are dropped."""
     reader = PiecesReader(pieces)
     head, held = _take(reader, _HEAD_BYTES), b""
     if head.startswith(_MPEG_TS):

@@ -1,0 +1,104 @@
+"""Which of a container's tracks are played, and what the operator is told of the others."""
+
+import logging
+from collections.abc import Iterator, Sequence
+from typing import Any, NamedTuple, TypeVar
+
+import av
+from av.audio.stream import AudioStream
+from av.container import InputContainer
+from av.stream import Discard, Disposition, Stream
+from av.video.stream import VideoStream
+
+Track = TypeVar("Track", VideoStream, AudioStream)
+
+log = logging.getLogger(__name__)
+
+
+class Notes:
+    """Logs what is left out of a source or assumed about it, each thing once."""
+
+    def __init__(self, name: str) -> None:
+        self._name = name
+        self._said: set[str] = set()
+
+    def __call__(self, note: str) -> None:
+        if note not in self._said:
+            self._said.add(note)
+            log.warning("%s: %s", self._name, note)
+
+
+class Choice(NamedTuple):
+    """Each is one track or none. FLV has a stream for each of a track's codecs, which send in turn."""
+
+    videos: list[VideoStream]
+    audios: list[AudioStream]
+
+    @property
+    def streams(self) -> list[Stream]:
+        return [*self.videos, *self.audios]
+
+
+def choose(container: InputContainer) -> Choice:
+    """As ffmpeg chooses. The container reads no others from then on."""
+    videos = [each for each in container.streams.video if not each.disposition & Disposition.attached_pic]
+    videos = _best(videos, container)
+    choice = Choice(videos, _best(_sounds_beside(videos, container), container))
+    read_only(container, choice.streams)
+    return choice
+
+
+def is_sound(packet: "av.Packet[Any]") -> bool:
+    return isinstance(packet.stream, AudioStream)
+
+
+def read_only(container: InputContainer, streams: Sequence[Stream]) -> None:
+    for stream in container.streams:
+        stream.discard = Discard.default if stream in streams else Discard.all
+
+
+def left_out(container: InputContainer, choice: Choice) -> Iterator[str]:
+    """Of an HLS master, the other variants are the same programme, and so are not named."""
+    sounds, pictures = container.streams.audio, container.streams.video
+    if container.format.name == "hls":
+        sounds, pictures = tuple(_sounds_beside(choice.videos, container)), ()
+    pictures = tuple(each for each in pictures if not each.disposition & Disposition.attached_pic)
+    for kind, streams, played in (("picture", pictures, choice.videos), ("sound", sounds, choice.audios)):
+        if others := [each for each in streams if each not in played]:
+            instead = f"only {_named(played[:1])} is played" if played else "none can be played"
+            yield f"of its {kind} tracks {instead}; left out: {_named(others)}"
+    if container.streams.subtitles:
+        yield f"subtitles are not sent; left out: {_named(container.streams.subtitles)}"
+
+
+def _named(streams: Sequence[Stream]) -> str:
+    def name(stream: Stream) -> str:
+        codec = stream.codec_context.name if stream.codec_context else "unknown codec"
+        language = stream.language if (stream.language or "").isalpha() and stream.language != "und" else None
+        return f"track {stream.index} ({', '.join(filter(None, (language, codec)))})"
+
+    return ", ".join(map(name, streams))
+
+
+def _best(streams: Sequence[Track], container: InputContainer) -> list[Track]:
+    known = [stream for stream in streams if stream.codec_context is not None]
+    if not known:
+        return []
+    best = max(known, key=_merit)
+    return [stream for stream in known if stream.id == best.id] if "flv" in container.format.name else [best]
+
+
+def _sounds_beside(videos: Sequence[VideoStream], container: InputContainer) -> Sequence[AudioStream]:
+    """In a multiplex, those of the picture's own programme."""
+    own = [each.streams for each in container.programs if any(video in each.streams for video in videos)]
+    sounds = container.streams.audio
+    return [sound for sound in sounds if any(sound in streams for streams in own)] if own else sounds
+
+
+def _merit(stream: VideoStream | AudioStream) -> tuple[bool, int, int]:
+    if isinstance(stream, VideoStream):
+        size = stream.codec_context.width * stream.codec_context.height
+    else:
+        size = stream.codec_context.layout.nb_channels
+    rate = stream.metadata.get("variant_bitrate", "")
+    return bool(stream.disposition & Disposition.default), size, int(rate) if rate.isdecimal() else 0

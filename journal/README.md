@@ -17,6 +17,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Time: copy the best neighbour, and keep an honest bound](clock.md)
 - [Lighting up where the frame is crowded](crowded-frames.md)
 - [Keeping a crowd away from the air](crowds.md)
+- [Judging darkness where viewers are served](darkness-at-the-server.md)
 - [A record that survives its run](durable-record.md)
 - [Repeating what the next sender does not echo](echoes.md)
 - [An encoder with little slack](encoder-speed.md)
@@ -29,6 +30,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Control that radios forward](forwarding-radios.md)
 - [Going on without a machine, and taking it back](healing.md)
 - [Heavy bursts, and changes that were freed by mistake](heavy-bursts.md)
+- [HLS for televisions and iPhones](hls.md)
 - [Holding back a layer that keeps breaking](holding-back-a-layer.md)
 - [Importing: decide, and say so](importing.md)
 - [Ingest from another machine](ingest.md)
@@ -42,6 +44,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Local repair against a full replan](local-repair.md)
 - [Running 900 relay processes in lock-step](lock-step-air.md)
 - [Long pauses and cuts, in the swarm and in a model](long-absences.md)
+- [Finding the bad link](lossy-links-on-the-page.md)
 - [Moving the ladder in repairs](moving-ladder.md)
 - [The operator's page: what it may claim, and how it stays smooth](operator-page.md)
 - [The page's credential](page-credential.md)
@@ -50,6 +53,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Holding each layer to its slots](rate-control.md)
 - [When a relay hands a picture over, and what it then claims](reassembly.md)
 - [The record's size](record.md)
+- [Recording the show](recording.md)
 - [What a relay costs, and how to wake it less](relay-cpu.md)
 - [What 0.2.0 gained, and what it cost](release-0.2.0.md)
 - [What 0.3.0 gained, and what it cost](release-0.3.0.md)

@@ -20,4 +20,6 @@ on A's line, as its source shows. Two directions in one record stay together, or
 
 **Wrong guess.** A meshviewer radio that one end had reported was at first mixed with another radio's way back, which cost Freifunk Cologne-Bonn a good link.
 
+**Cost.** In a survey, a direction whose cell is blank or unreadable counts as unheard too, since `timeout` there must not make a good link.
+
 **Tests.** tests/maps/test_directions.py, and the two on loss in tests/maps/test_exports.py.

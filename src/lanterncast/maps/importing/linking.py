@@ -20,7 +20,7 @@ from lanterncast.model.mesh import Link, Way, link
 
 _OFFLINE = "Links that are offline or planned, or end at a site that is"
 _WIRED = "Cable, VPN and other links off the mesh's channel (--radio TYPE)"
-_UNHEARD = "Links heard in only one direction (--one-way keep)"
+_UNHEARD = "Links heard in only one direction, or with no reading for the other (--one-way keep)"
 _MIRRORED = "Links with a reading for only one direction are as good in reverse (--one-way drop)"
 _LISTED_ONCE = "Links with no reading that only one end lists, unlike most, work both ways"
 
@@ -54,6 +54,7 @@ class Links:
         heard = [ways for each in radios.values() if (ways := _directions_read(each))]
         self._one_way, self._is_directed = one_way, _most_are_two(heard)
         self._are_listed_twice = _most_are_two([len({a for a, _, _ in each}) for each in radios.values()])
+        self._some_have_both = any(len(_senders(each)) == 2 for each in radios.values())
         for pair, entries in radios.items():
             self._settle(pair, entries)
 
@@ -102,7 +103,7 @@ class Links:
             self._dropped.append((pair, why, label))
             return
         if is_one_way:
-            survey.note("assumed", _MIRRORED, label)
+            survey.note("assumed", _MIRRORED, *[label] * self._some_have_both)
         elif len(senders) == 1 and self._are_listed_twice and all(map(_has_no_reading, radios)):
             survey.note("assumed", _LISTED_ONCE, label)
         self.radio.add(pair)
@@ -111,6 +112,8 @@ class Links:
 
     def _qualities(self, radios: list[_Entry]) -> dict[int, float]:
         """By sender. Two directions that one record measures are one radio's, and are never parted."""
+        if not radios[1:]:
+            return _by_sender(radios[0])
         ways = defaultdict[int, dict[str, list[float]]](dict)
         halves = _senders(entry for entry in radios if len(_by_sender(entry)) == 1)
         readings = [
@@ -140,8 +143,9 @@ class Links:
 
 
 def _by_sender(entry: _Entry) -> dict[int, float]:
-    shares = (entry.a, entry.span.quality), (entry.b, entry.span.quality_back)
-    return {sender: share for sender, share in shares if share is not None}
+    a, b, span = entry
+    there = {} if span.quality is None else {a: span.quality}
+    return there if span.quality_back is None else there | {b: span.quality_back}
 
 
 def _senders(radios: Iterable[_Entry]) -> set[int]:

@@ -106,6 +106,7 @@ def in_service(status: str) -> bool | None:
     return True if status.lower() in YES or (words & (UP | WIRED | RADIO) and _all_known(words)) else None
 
 
+@lru_cache(maxsize=4096)
 def is_absent(text: str) -> bool:
     """Whether free text, such as a title or a type, says not in service. "Active and planned" does not."""
     order = _in_order(text)
@@ -114,6 +115,7 @@ def is_absent(text: str) -> bool:
     return bool(is_down) and not (said & UP and not {"be", "future", "suspended"} & said)
 
 
+@lru_cache(maxsize=4096)
 def cable_in(text: str) -> str:
     """The word by which it says that a link is off the mesh's channel, if any."""
     order = _in_order(text)

@@ -131,3 +131,6 @@ Not tried: a dark relay's report could name the neighbour that carries it, which
 
 0.2.0 tested rule G. Where every relay has a rescue slot, the rescue has replaced it: a relay that tables keep overtaking calls one after a second, and nothing is committed while that runs. In crowded frames it gained nothing, as above.
 What still applies is that no improvement overtakes a relighting relay's table. That had no test, and now has one in tests/controller/test_controller.py, which fails if the rule is taken out.
+
+**Longer than was thought.** The test's run of `loss` 8200452 ends 4.5 s after its cut, which hid the outage's length. With 14 s more of the same scenario,
+the longest outage is 14.4 s in 0.3.0, and 16.9 s with facts acknowledged hop by hop (one run of each). The other known breaches end within their runs, and their tests have ceilings.

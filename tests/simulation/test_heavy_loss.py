@@ -25,7 +25,8 @@ from tests.simulation.test_known_breaches import KnownBreachError, open_bug, rai
 def test_a_run_of_the_swarm(seed, relays, lossy):
     mesh, _, _ = draw_run(seed, relays, lossy=lossy)
     assert recovery_warning(mesh, find_plan(mesh, steps=5))
-    raise_if_late(run_seed(seed, relays, lossy=lossy).problems)
+    run = run_seed(seed, relays, lossy=lossy)
+    raise_if_late(run.problems, run.longest_outage_s, at_most_s=7.3)
 
 
 def under_bursts(line, directory, rate, seconds, seed=1):

@@ -1,5 +1,7 @@
 """What still fails the audit. Where `plan` warns of a disaster that breaks promise 4, that must hold."""
 
+import math
+
 import pytest
 
 from benchmarks.disasters import play
@@ -18,8 +20,10 @@ def open_bug(bug, *, strict=False):
     return pytest.mark.xfail(strict=strict, raises=KnownBreachError, reason=f"bug {bug} is open")
 
 
-def raise_if_late(breaches):
+def raise_if_late(breaches, outage_s, *, at_most_s):
+    """A longer outage is a new bug. The ceiling must be less than the run has left after its faults."""
     assert all(breach.startswith("promise 4") for breach in breaches)
+    assert outage_s <= at_most_s
     if breaches:
         raise KnownBreachError(breaches[0])
 
@@ -32,31 +36,37 @@ TOO_CROWDED = open_bug("F8 (and so F2 and F16)")
 def test_a_reboot_with_30_hops_and_frames_of_20_ms(tmp_path):
     city = reboot(mesh := chain(30, 20), tmp_path, clean=False)
     assert city.report.ok or recovery_warning(mesh, city.commits[1].plan)
-    raise_if_late([*map(str, city.report.breaches)])
+    raise_if_late([*map(str, city.report.breaches)], city.report.longest_outage_s, at_most_s=3.5)
 
 
+@TOO_DEEP
 @pytest.mark.parametrize(
     "disaster",
     [
-        pytest.param(("reboot", 1000, False), id="a reboot with a path of 81 hops", marks=TOO_DEEP),
-        pytest.param(("reboot", 20074, True), id="a reboot with 40 hops and frames of 20 ms", marks=TOO_DEEP),
-        pytest.param(("loss", 8200452, True), id="a cut after loss in a crowded frame", marks=TOO_CROWDED),
+        pytest.param(("reboot", 1000, False), id="a reboot with a path of 81 hops"),
+        pytest.param(("reboot", 20074, True), id="a reboot with 40 hops and frames of 20 ms"),
     ],
 )
 @pytest.mark.long
 def test_a_disaster(disaster):
     run = play(disaster)
     assert run["warned"]
-    raise_if_late(run["breaches"])
+    raise_if_late(run["breaches"], run["outage_s"], at_most_s=4.3)
 
 
-@open_bug("F32")
+@TOO_CROWDED
+@pytest.mark.long
+def test_a_cut_after_loss_in_a_crowded_frame():
+    """The outage outlasts the run, so no ceiling could bind."""
+    run = play(("loss", 8200452, True))
+    assert run["warned"]
+    raise_if_late(run["breaches"], run["outage_s"], at_most_s=math.inf)
+
+
 @pytest.mark.long
 def test_relays_switch_together_once_a_crowded_city_has_settled():
-    breaches = play(("loss", 8101009, True))["breaches"]
-    assert all(breach.startswith("promise 1 (ragged-switch)") for breach in breaches)
-    if breaches:
-        raise KnownBreachError(breaches[0])
+    """Bug F32."""
+    assert play(("loss", 8101009, True))["breaches"] == []
 
 
 @pytest.mark.parametrize(("kind", "seed"), [("reboot", 850010), ("mass", 850017), ("mass", 4200268)])

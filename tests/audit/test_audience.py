@@ -7,6 +7,7 @@ import pytest
 
 from lanterncast.audit import audience, examine
 from lanterncast.record.record import RecordWriter
+from lanterncast.record.tables import FORGOTTEN, TRIMMED
 from tests.audit.stage import END, Stage, city
 
 
@@ -43,6 +44,14 @@ def test_the_count_began_when_the_wall_clock_says_however_slow_the_launch(tmp_pa
     record = Stage(tmp_path / "record").play().write()
     date(record, "2027-03-01T23:59:50+01:00", lambda frame: 7 + min(frame, 100) * 0.04 + frame / 100)
     assert examine(record).report.began_at == "2027-03-02T00:00:02.000+01:00"
+
+
+def test_a_size_cap_moves_the_start_with_the_first_frame(tmp_path):
+    record = date(Stage(tmp_path / "record").play().write(), "2027-03-01T20:00:00Z", lambda frame: frame / 50)
+    for mark in (f"{TRIMMED}800", f"{FORGOTTEN}500"):
+        (record / mark).touch()
+    report = examine(record).report
+    assert (report.first_frame, report.began_at) == (500, "2027-03-01T20:00:10.000+00:00")
 
 
 @pytest.mark.parametrize("mode", ["run", "simulate"])

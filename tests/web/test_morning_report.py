@@ -12,8 +12,10 @@ from lanterncast.cli.main import main
 from lanterncast.record.blame import NOBODY
 from lanterncast.web.report import night
 from lanterncast.web.report.losses import lossy_links, lost_layers
+from tests.audit.conftest import ring  # noqa: F401
 from tests.audit.stage import Stage
 from tests.audit.test_audience import append, date
+from tests.audit.test_ladders import THIN, thin_from, wide  # noqa: F401
 from tests.web.test_report_pages import MARKUP, Page, rename
 
 RELEASED = Path(__file__).parents[1] / "released"
@@ -175,3 +177,13 @@ def test_a_lossy_link_is_named_and_charged_with_the_layers_that_it_cost():
     assert {"r1 to r2", "4 Mbit: 2 access points lacked 0.8 Mbps for up to 4 s"} <= set(
         Page(record / "report.html").texts
     )
+
+
+@pytest.mark.parametrize(("rate_after", "charged"), [(0.1, 0), (0, NOBODY)])
+def test_a_thinner_ladder_is_charged_to_a_loss_only_while_that_stands(wide, rate_after, charged):  # noqa: F811
+    wide.event(100, "loss", rate=0.1, links=[["r4", "r5"]])
+    wide.event(150, "loss", rate=rate_after, links=[["r0", "r1"] if rate_after else ["r4", "r5"]])
+    wide.event(160, "loss", rate=0, links=[["r0", "r1"]])
+    wide.commit(1290, THIN)
+    lost = lost_layers(examine(thin_from(wide.play(), 1300).write()))
+    assert {failure: cost.mbit for failure, cost in lost.items()} == {charged: pytest.approx(4 * 3 * 0.4)}

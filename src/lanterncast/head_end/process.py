@@ -14,11 +14,12 @@ from lanterncast.head_end.lines import Mail
 from lanterncast.head_end.paced_studio import PacedStudio
 from lanterncast.head_end.recording import Recording
 from lanterncast.head_end.station import PATIENCE_S, Station, open_station
+from lanterncast.head_end.wait_watch import WaitWatch
 from lanterncast.head_end.witness import bear_witness, testify
 from lanterncast.model.mesh import Mesh
 from lanterncast.net.cables import Cables
 from lanterncast.net.config import Cluster
-from lanterncast.net.reporting import Active, Lined, tell_conductor
+from lanterncast.net.reporting import Active, HeadEndWaits, Lined, tell_conductor
 from lanterncast.net.ticks import PictureLine, Tick, ticks
 from lanterncast.net.watermark import Watermark
 from lanterncast.stream.sizes import picture_size
@@ -51,6 +52,8 @@ class _Shell:
         self._tick: Tick | None = None
         self._ticked = asyncio.Event()
         self._active: bool | None = None
+        self._waits = WaitWatch(mesh, seat, len(cluster.controllers))
+        self._told_wait: HeadEndWaits | None = None
 
     async def run(self) -> None:
         async with self._tasks as tasks:
@@ -70,6 +73,7 @@ class _Shell:
             self._cables.send(f"{CONTROLLER} {message.controller}", replace(message, answer=answer))
         elif self._station:
             self._lines.hear(message)
+            self._waits.hear(message)
             self._post(self._station.hear(message))
 
     async def _play(self, tick: Tick) -> None:
@@ -102,6 +106,10 @@ class _Shell:
         if (active := station.head_end is not None) != self._active:
             self._active = active
             tell_conductor(Active(active))
+        wait = HeadEndWaits(self._waits.look(frame, station.head_end)) if cluster.standby else None
+        if wait and wait != self._told_wait:
+            self._told_wait = wait
+            tell_conductor(wait)
         for change in self._lines.look(frame, active=active):
             tell_conductor(Lined(change))
         self._ticked.set()

@@ -34,4 +34,6 @@ A cluster made by `setup`, of three relays on two cores, recorded to a 60 MB ext
 | Filled by `dd`, then freed | Reported within a second, and a new file began 1.5 s after there was room. |
 | SIGKILL to the whole command | The file ended within 0.1 s of the kill. |
 
+With three relays on two cores, a restarted head-end's outage was 1.56, 1.37 and 1.33 s without a recording, and 1.29, 1.61 and 1.36 s with one.
+
 A recording that ran until `ENOSPC` would stop a controller on the same disk, so it leaves some room.

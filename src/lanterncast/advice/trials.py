@@ -15,6 +15,7 @@ from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions, Plan, Row
 from lanterncast.model.rules import broken_rules, left_dark
 from lanterncast.model.score import Score
+from lanterncast.net.processes import die_with_parent
 from lanterncast.planner.best_plan import best_plan
 from lanterncast.planner.what_if import score_under_loss
 
@@ -65,10 +66,16 @@ def planners(mesh: Mesh) -> Iterator[Executor]:
             min(MOST_WORKERS, len(os.sched_getaffinity(0))),
             multiprocessing.get_context("spawn"),
         )
-        pool = ProcessPoolExecutor(workers, context, signal.signal, (signal.SIGINT, signal.SIG_IGN))
+        pool = ProcessPoolExecutor(workers, context, _start_worker)
     try:
         yield pool
     finally:
         for worker in set(multiprocessing.active_children()) - others:
             worker.kill()
         pool.shutdown(cancel_futures=True)
+
+
+def _start_worker() -> None:
+    """Ctrl-C is for the command, which ends its workers. If it is killed, they must not wait for ever."""
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    die_with_parent()

@@ -27,7 +27,7 @@ COMMANDS = {
     "simulate": "play a scenario in one process on a virtual clock",
     "swarm": "simulate and audit random cities under random faults",
     "audit": "check a record against the four promises",
-    "report": "turn a record into a self-contained HTML report",
+    "report": "turn the records of a night into a page: the audience, and how each run went",
     "explain": "draw a plan, and find its weakest relays",
     "advise": "rank the links, roofs and gateways to buy or mend, by what each gains",
     "import": "turn a map (CSV, GeoJSON, KML, NetJSON, meshviewer) into a mesh",

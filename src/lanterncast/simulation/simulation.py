@@ -6,6 +6,7 @@ Nothing here reads the wall clock or an unseeded source of chance, so a seed fix
 import logging
 import random
 from collections.abc import Callable, Iterable
+from dataclasses import replace
 from functools import partial
 
 from msgspec import Struct
@@ -42,6 +43,8 @@ class Options(Struct, frozen=True, kw_only=True):
     planner: PlannerOptions = PlannerOptions()
     first_plan: Plan | None = None
     """Run this instead of searching for one."""
+    keep_plan: bool = False
+    """Never replace the first plan, even to repair it or by the rescue."""
     discipline: bool = True
     """False leaves the relays' clocks uncorrected, to show the collisions that follow."""
 
@@ -67,6 +70,8 @@ class Simulation:
         self._options = options or Options()
         given = self._options.first_plan
         self.installation = install(mesh, Turns.of(given) if given else None)
+        if self._options.keep_plan:
+            self.installation = replace(self.installation, rescue=None, rescue_lease_frames=0)
         self.rescues: list[int] = []
         """The rescue epochs that have run."""
         self.misconfigured: set[int] = set()
@@ -251,6 +256,8 @@ class Simulation:
     def _plan(self, job: PlanJob) -> PlanDone:
         if job.plan is None and self._options.first_plan:
             return vet(self.mesh, job, self._options.first_plan)
+        if job.plan and self._options.keep_plan:
+            return vet(self.mesh, job, job.plan)
         return run_job(self.mesh, job, self._options.planner)
 
     def _committed(self, commit: Commit) -> None:

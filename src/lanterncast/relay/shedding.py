@@ -32,6 +32,8 @@ class Shedding:
         if late and since >= self._again_frames:
             if since >= self._hold_frames:
                 recurs = since < self._hold_frames + RECURS * self._stop_frames
-                self._hold_frames = min(GROW * self._hold_frames, MOST * self._stop_frames) if recurs else self._stop_frames
+                self._hold_frames = (
+                    min(GROW * self._hold_frames, MOST * self._stop_frames) if recurs else self._stop_frames
+                )
             top = max(layer for layer, count in enumerate(waiting, 1) if count)
             self.most, self._frame, self._age = max(1, top - 1), frame, max(ages[: max(1, top - 1)])

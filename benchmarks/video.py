@@ -14,7 +14,7 @@ import numpy as np
 from lanterncast.encoding.studio import open_studio
 from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
 from lanterncast.stream.packets import Packetizer
-from lanterncast.stream.picture import PICTURES_PER_S, EncodedPicture, budget_bytes_per_s, tick_at
+from lanterncast.stream.picture import DELAY_S, PICTURES_PER_S, EncodedPicture, budget_bytes_per_s, tick_at
 from lanterncast.stream.reassembly import Reassembler
 
 RADIO, LAYERS = Radio(), DEFAULT_LAYERS
@@ -34,30 +34,35 @@ def packetize(shots):
     return frames, list(waits.values())
 
 
+def runs_of(frames):
+    """As a radio hands packets over: end to end, up to each that is not full."""
+    runs, goes_on = [], None
+    for layer, seq, payload in sorted(packet for frame in frames for packet in frame):
+        if layer == goes_on:
+            runs[-1][2] += payload
+        else:
+            runs.append([layer, seq, payload])
+        goes_on = layer if len(payload) == RADIO.payload_bytes else None
+    return runs
+
+
 def reassemble(frames, batch_frames):
     """Microseconds a packet, and the pictures handed over with all their layers."""
-    batches = [
-        (
-            at,
-            [
-                [p for frame in frames[at - batch_frames : at] for of, _, p in frame if of == n]
-                for n in NUMBERS
-            ],
-        )
-        for at in range(batch_frames, len(frames), batch_frames)
-    ]
+    ends = range(batch_frames, len(frames) + RADIO.frames(DELAY_S), batch_frames)
+    batches = [(end, runs_of(frames[end - batch_frames : end])) for end in ends]
 
     def run(on_picture):
-        relay, started_s = Reassembler(RADIO, len(LAYERS)), time.process_time()
+        relay, started_s = Reassembler(RADIO, len(LAYERS), DELAY_S, batch_frames, batch_frames), time.process_time()
         relay.on_picture = on_picture
+        relay.playout.launch()
         for frame, batch in batches:
-            for layer, payloads in enumerate(batch, 1):
-                relay.push(layer, payloads, frame)
+            for layer, seq, payloads in batch:
+                relay.push(layer, seq, payloads)
             relay.poll(frame)
         return time.process_time() - started_s
 
     pictures = []
-    run(lambda picture: picture.early or pictures.append(picture))
+    run(pictures.append)
     return np.median([run(None) for _ in range(21)]) * 1e6 / sum(map(len, frames)), pictures
 
 

@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from lanterncast.mac.radio import ALERT, EVERYONE, FACT_HEAD, FLOOD, FLOOD_HEAD, REPAIR, item
-from tests.air.rig import FRAME_NS, line, order, play, receivers, unpack, video
+from lanterncast.mac.radio import ALERT, EVERYONE, FACT_HEAD, FLOOD, FLOOD_HEAD, NOBODY, item
+from tests.air.rig import FRAME_NS, FULL, line, order, play, receivers, unpack, video
 
 
 def test_a_packet_reaches_live_neighbours_over_uncut_links_and_nobody_else():
@@ -111,12 +111,15 @@ def test_bursts_lose_the_same_share_in_stretches():
 
 
 def busy_orders(air, seq):
-    """Video and floods go down the line, and alerts come up it."""
+    """Video, repairs and floods go down the line, and alerts come up it."""
     flood = item(FLOOD, 0, EVERYONE, FLOOD_HEAD.pack(seq + 1, 0) + bytes(300))
-    items = {0: [video(seq, bytes([seq]) * 500), flood], 2: [item(REPAIR, 1, seq, b"code", 1)]}
+    items = {0: [video(seq, bytes([seq]) * FULL, born=seq), flood]}
     items[5] = [item(ALERT, 0, 0, FACT_HEAD.pack(seq, 0, 0))]
     slots = {relay: [2 * relay + 1, 119 - relay % 3] for relay in range(6)}
-    return {r: order(air, slots[r], *items.get(r, ()), next_hop=max(0, r - 1)) for r in range(6)}
+    return {
+        r: order(air, slots[r], *items.get(r, ()), next_hop=max(0, r - 1), feeder=r - 1 if r else NOBODY)
+        for r in range(6)
+    }
 
 
 def test_shards_play_the_same_frames_as_one_air_even_one_that_joins_late():
@@ -139,4 +142,4 @@ def test_shards_play_the_same_frames_as_one_air_even_one_that_joins_late():
             r: (i.payloads, i.notes) for r, i in expected.items()
         }
         assert left.lost().tolist() == right.lost().tolist() == whole.lost().tolist()
-        assert left.sent().tolist() == right.sent().tolist() == whole.sent().tolist()
+        assert left.sent().tobytes() == right.sent().tobytes() == whole.sent().tobytes()

@@ -29,9 +29,13 @@ def own_cache(tmp_path, monkeypatch):
 
 
 def broadcast(running, frames, replay):
-    """What a relay hands over, while the slots follow `running` and the encoder has some notice."""
-    packetizer, relay, pictures = Packetizer(SLOW_RADIO, SMALL_LAYERS, 0), Reassembler(SLOW_RADIO, 3), []
-    relay.on_picture = lambda picture: picture.early or pictures.append(picture)
+    """What a relay hands over, while the slots follow `running` and the encoder has some notice.
+
+    The delay is short, so that a picture which waits long in a queue is missed.
+    """
+    packetizer, relay, pictures = Packetizer(SLOW_RADIO, SMALL_LAYERS, 0), Reassembler(SLOW_RADIO, 3, 1.0), []
+    relay.on_picture = pictures.append
+    relay.playout.launch()
     with closing(open_studio(SLOW_RADIO, SMALL_LAYERS, None, replay)) as studio:
         for frame in range(frames + 100):
             tick = tick_at(SLOW_RADIO, frame)
@@ -40,8 +44,8 @@ def broadcast(running, frames, replay):
                 shot = studio.shoot(tick, ladder)
                 assert tuple(map(min, shot.ladder, ladder)) == shot.ladder
                 packetizer.add(EncodedPicture(tick, frame, *shot))
-            for layer, _, payload in packetizer.take(frame, running(frame)):
-                relay.push(layer, [payload], frame)
+            for packet in packetizer.take(frame, running(frame)):
+                relay.push(*packet)
             relay.poll(frame)
     return pictures
 

@@ -8,7 +8,7 @@ from lanterncast.mac import radio as mac
 from lanterncast.mac.radio import EVERYONE, FLOOD_HEAD, item
 from lanterncast.wire.cable import Stamp
 from lanterncast.wire.stamps import pack_horizon, pack_stamp
-from tests.air.rig import line, order, play, receivers, seqs_sent, video
+from tests.air.rig import FULL, line, order, play, receivers, seqs_sent, video
 
 
 def test_a_payload_is_forwarded_a_whole_slot_after_it_was_heard_and_no_sooner():
@@ -75,39 +75,16 @@ def test_a_stop_ends_a_standing_order():
     assert air.sent()["relay"].tolist() == [5]
 
 
-def test_only_full_payloads_are_joined_into_a_run():
-    air, sizes = line(), [500, 500, 7, 7, 500]
-    packets = [video(seq, bytes([seq]) * size) for seq, size in enumerate(sizes)]
-    assert list(map(len, play(air, {2: order(air, range(5), *packets)})[3].payloads)) == [1007, 7, 500]
-
-
-def test_video_goes_in_order_and_once_and_a_repair_only_if_it_is_not_still_waiting():
-    air, again = line(), [item(mac.REPAIR, 1, seq, b"a") for seq in (4, 5)]
-    play(air, {2: order(air, [0], video(6, b"a"), video(4, b"a"), video(5, b"a"), video(4, b"a"))})
-    assert seqs_sent(air, 2) == [4]
-    play(air, {2: order(air, range(6), *again)})
-    assert seqs_sent(air, 2) == [5, 6, 4]
-
-
-@pytest.mark.parametrize("route", [mac.REPAIR, mac.ALERT, mac.CALL, mac.TABLE, mac.FACT, mac.OFFER])
-def test_no_load_of_notes_or_repairs_stops_the_base_layer(route):
+@pytest.mark.parametrize("route", [mac.ALERT, mac.CALL, mac.TABLE, mac.FACT, mac.OFFER])
+def test_no_load_of_notes_stops_the_base_layer(route):
     air, sent = line(), []
     for seq in range(200):
-        load = [item(route, 1, 9000 + 3 * seq + k, bytes(400)) for k in range(3)]
+        load = [item(route, 1, 1, bytes(400)) for _ in range(3)]
         if route in (mac.ALERT, mac.FACT):
             load = [item(route, 1, 0, mac.FACT_HEAD.pack(k, seq, 0) + bytes(6)) for k in range(100)]
-        play(air, {2: order(air, [0], video(seq, bytes(500)), *load, next_hop=1, hurried=1 << 1)})
-        sent += [number for number in seqs_sent(air, 2) if 0 <= number < 9000]
+        play(air, {2: order(air, [0], video(seq, bytes(FULL), born=seq), *load, next_hop=1)})
+        sent += [number for number in seqs_sent(air, 2) if number >= 0]
     assert sent == list(range(len(sent))) and len(sent) >= 200 - 17
-
-
-def test_a_coded_packet_is_on_record_with_its_span_and_is_kept_only_where_something_is_missing():
-    air = line()
-    air.set_cut([(2, 3)], True)
-    play(air, {2: order(air, [0, 1], video(7, b"a"), video(8, b"b"))})
-    air.set_cut([(2, 3)], False)
-    assert receivers(play(air, {2: order(air, [0], item(mac.REPAIR, 1, 8, b"code", covers=2))})) == [3]
-    assert air.sent()[["seq_from", "seq"]].tolist() == [(7, 8)]
 
 
 def test_a_stamp_crosses_ordered_slots_in_one_frame_and_only_the_greatest_is_passed_on():
@@ -133,7 +110,7 @@ def test_a_flood_is_repeated_once_by_each_radio_and_a_much_older_one_by_none():
 def test_notes_go_only_to_their_addressee_or_to_everyone():
     air = line()
     inboxes = play(
-        air, {2: order(air, [3], item(mac.CALL, 0, 3, b"you"), item(mac.REQUEST, 0, EVERYONE, b"all"))}
+        air, {2: order(air, [3], item(mac.CALL, 0, 3, b"you"), item(mac.CALL, 0, EVERYONE, b"all"))}
     )
     assert (inboxes[1].notes, inboxes[3].notes) == ([b"all"], [b"you", b"all"])
 
@@ -142,10 +119,10 @@ def test_notes_go_only_to_their_addressee_or_to_everyone():
     ("wake_on", "route", "woken"),
     [
         (mac.ON_CALL, mac.CALL, True),
-        (mac.ON_CALL, mac.REQUEST, False),
+        (mac.ON_CALL, mac.OFFER, False),
         (mac.ON_CALL, mac.TABLE, False),
         (mac.ON_TABLE, mac.OFFER, True),
-        (mac.ON_PACKET, mac.REQUEST, True),
+        (mac.ON_PACKET, mac.TABLE, True),
         (0, mac.CALL, False),
     ],
 )
@@ -165,10 +142,12 @@ def test_a_relay_that_sleeps_through_news_is_woken_with_it_when_more_overtakes_i
 
 @pytest.mark.parametrize("trouble", [None, "gap", "note", "silence", "no stamps"])
 def test_trouble_cuts_a_long_order_short_but_never_to_less_than_a_short_one(trouble):
+    """A gap in the video is none, since the radio mends it."""
     air, woken = line(), []
     for frame in range(12):
         seq = frame + (trouble == "gap" and frame > 0)
-        items = [video(seq, b"picture"), *[item(mac.REQUEST, 0, 3, b"note")] * (trouble == "note")]
+        note = item(mac.FLOOD, 0, EVERYONE, FLOOD_HEAD.pack(1, frame))
+        items = [video(seq, b"picture"), *[note] * (trouble == "note")]
         orders = {2: order(air, [3], *items, stamp=1 + frame * (trouble != "no stamps"))}
         if not (frame and trouble == "silence"):
             orders[4] = order(air, [9], lease=20, flags=mac.PROMISE)
@@ -176,28 +155,28 @@ def test_trouble_cuts_a_long_order_short_but_never_to_less_than_a_short_one(trou
             orders[3] = order(air, [], frames=16, wake_on=mac.ON_TROUBLE, next_hop=2)
         if 3 in play(air, orders):
             woken.append(air.frame + 1)
-    assert woken[:1] == {None: [], "gap": [4], "note": [4], "silence": [6], "no stamps": [6]}[trouble]
+    assert woken[:1] == {None: [], "gap": [], "note": [4], "silence": [6], "no stamps": [6]}[trouble]
 
 
 @settings(max_examples=400, deadline=None)
 @given(
-    st.lists(st.tuples(st.integers(0, 620), st.integers(0, 255)), max_size=4),
-    st.integers(0, 700),
+    st.lists(st.tuples(st.integers(0, 680), st.integers(0, 255)), max_size=4),
+    st.integers(0, 760),
     st.booleans(),
 )
 def test_a_damaged_order_never_puts_an_impossible_packet_on_the_air(damage, length, in_the_head):
     air = line()
-    data = bytearray(order(air, [3, 9], item(mac.CALL, 0, 3, bytes(40)), video(1, bytes(500)), frames=3))
+    data = bytearray(order(air, [3, 9], item(mac.CALL, 0, 3, bytes(40)), video(1, bytes(FULL)), frames=3))
     for at, value in damage:
-        data[at % (140 if in_the_head else len(data))] = value
+        data[at % (200 if in_the_head else len(data))] = value
     for orders in ({2: bytes(data[: length if length % 2 else None])}, {}, {}):
         play(air, orders)
         sent = air.sent()
         assert ((sent["slot"] < 120) & (sent["layer"] <= 5) & (sent["bytes"] <= 540)).all()
 
 
-def test_a_listeners_request_does_not_wait_for_the_turns_that_a_flood_takes():
+def test_a_listeners_call_does_not_wait_for_the_turns_that_a_flood_takes():
     chunks = [item(mac.FLOOD, 0, EVERYONE, FLOOD_HEAD.pack(8, place) + bytes(480)) for place in range(3)]
     air = line(2)
-    turn = order(air, [], *chunks, item(mac.REQUEST, 0, 1, b"?" * 60), turn_wait=0, cycle=16)
+    turn = order(air, [], *chunks, item(mac.CALL, 0, 1, b"?" * 60), turn_wait=0, cycle=16)
     assert play(air, {0: turn})[1].notes == [b"?" * 60]

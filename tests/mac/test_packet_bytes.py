@@ -5,6 +5,8 @@ file need, and unpacked again by their bytes alone.
 """
 
 from dataclasses import replace
+from functools import reduce
+from operator import xor
 
 import pytest
 
@@ -12,7 +14,7 @@ from lanterncast.mac import radio as mac
 from lanterncast.mac.fields import ITEM_BYTES
 from lanterncast.mac.state import FLOOD_POSITIONS
 from lanterncast.model.mesh import MAX_LAYERS, MAX_RELAYS, Layer, Radio
-from lanterncast.wire.notes import ASKS, CHUNK, LINKS, WANT_PACKETS, WANT_ROWS
+from lanterncast.wire.notes import ASKS, CHUNK, LINKS, WANT_ROWS
 from tests.simulation.stories import running, sketch
 
 HEADER = {
@@ -21,6 +23,7 @@ HEADER = {
     "frame": 16,
     "slot": 12,
     "layer": MAX_LAYERS.bit_length(),
+    "coded": 1,
     "seq": 32,
     "count": 8,
     "lease": 7,
@@ -37,13 +40,15 @@ STAMP = {"first": 64, "rest": 64}
 NOTE = {"addressee": 16, "use": 5, "size": mac.MAX_NOTE_BYTES.bit_length(), "more": 1}
 USES = [
     *((route, CHUNK) for route in (mac.FLOOD, mac.TABLE, mac.OFFER, mac.CALL)),
-    *((route, WANT_PACKETS) for route in (mac.REQUEST, mac.CALL, mac.FETCH)),
     *((route, kind) for route in (mac.ALERT, mac.FACT) for kind in (LINKS, ASKS)),
     (mac.CALL, WANT_ROWS),
     (mac.ACK, 0),
-    "lacks",
+    (mac.LACKS, 0),
+    "next piece",
 ]
-LACKS = {"from": 16, "bits": mac.LACKS_BITS, "serial": 13, "position": FLOOD_POSITIONS.bit_length()}
+NEXT_PIECE = {"serial": 13, "position": FLOOD_POSITIONS.bit_length()}
+XOR = {"further": (mac.MOST_COVERED - 1).bit_length(), "lengths": (9000).bit_length()}
+COVER = {"layer": HEADER["layer"], "seq": 20}
 
 
 def pack_bits(widths, values):
@@ -68,26 +73,47 @@ def take(data, count):
     return taken
 
 
-def pack(header, stamp, notes, covers, payload):
+def pack(header, stamp, notes, code, payload):
     data = pack_bits(HEADER, header) + (pack_bits(STAMP, stamp) if stamp else b"")
     for note, body in notes:
         data += pack_bits(NOTE, note) + body
-    return data + bytes([covers] if covers else []) + payload
+    for place, fields in enumerate(code):
+        data += pack_bits(COVER if place else XOR, fields)
+    return data + payload
 
 
-def unpack(data, payload_bytes):
-    """The payload is what remains, and only a coded one is longer than a full one."""
-    data, notes = bytearray(data), []
+def unpack(data):
+    """The payload is what remains."""
+    data, notes, code = bytearray(data), [], []
     header = take_bits(HEADER, data)
     stamp = take_bits(STAMP, data) if header["has_stamp"] else None
     while notes[-1][0]["more"] if notes else header["has_notes"]:
         notes.append((note := take_bits(NOTE, data), take(data, note["size"])))
-    covers = data.pop(0) if len(data) > payload_bytes else 0
-    return header, stamp, notes, covers, bytes(data)
+    if header["coded"]:
+        code = [head := take_bits(XOR, data), *(take_bits(COVER, data) for _ in range(head["further"]))]
+    return header, stamp, notes, code, bytes(data)
 
 
-def told(packet, store):
+def video_of(packet, radios):
+    """The seq for the header, the fields that name an XOR's other packets, and the payload."""
+    places = packet["covers"][: packet["cover_count"]].tolist()
+    covered = sorted(
+        (int(each["layer"]), int(each["seq"]), radios.payloads[at : at + each["size"]].tobytes())
+        for each, at in ((radios.video[place], place * radios.payload_bytes) for place in places)
+    )
+    if len(covered) < 2:
+        return (covered[0][1], [], covered[0][2]) if covered else (0, [], b"")
+    assert covered[-1][0] == packet["layer"]
+    sizes = [len(payload) for *_, payload in covered]
+    code = [{"further": len(covered) - 1, "lengths": reduce(xor, sizes)}]
+    code += [{"layer": layer, "seq": seq % (1 << COVER["seq"])} for layer, seq, _ in covered[:-1]]
+    mixed = reduce(xor, (int.from_bytes(payload, "little") for *_, payload in covered))
+    return covered[-1][1], code, mixed.to_bytes(max(sizes), "little")
+
+
+def told(packet, radios):
     """What `mac.hearing` and `mac.inboxes` read of it."""
+    store = radios.store
 
     def stored(address):
         at = address % len(store)
@@ -95,29 +121,24 @@ def told(packet, store):
         return *head, store[at + ITEM_BYTES : at + ITEM_BYTES + size].tobytes()
 
     order, notes = packet["order"], []
-    hops = {mac.ALERT: order["next_hop"], mac.FACT: order["next_hop"], mac.FETCH: order["fetch_hop"]}
-    for number, address in enumerate(packet["notes"][: packet["note_count"]].tolist(), 1):
-        route, kind, _, target, body = stored(address)
-        note = {"addressee": int(hops.get(route, target)), "use": USES.index((route, kind))}
-        notes.append(
-            (
-                note | {"size": len(body), "more": int(number < packet["note_count"] or packet["lacks"] > 0)},
-                body,
-            )
-        )
-    if packet["lacks"]:
-        lacks = {"from": packet["lacks_from"] % (1 << 16), "serial": packet["lacks_serial"] % (1 << 13)}
-        lacks |= {"bits": packet["lacks"], "position": packet["lacks_position"]}
-        body = pack_bits(LACKS, {name: int(value) for name, value in lacks.items()})
-        notes.append(
-            ({"addressee": mac.EVERYONE, "use": USES.index("lacks"), "size": len(body), "more": 0}, body)
-        )
-    *_, covers, seq, payload = stored(int(packet["payload"])) if packet["payload"] >= 0 else (0, 0, b"")
+    for address in packet["notes"][: packet["note_count"]].tolist():
+        route, kind, target, body = stored(address)
+        addressee = int(order["next_hop"]) if route in (mac.ALERT, mac.FACT) else target
+        notes.append((addressee, USES.index((route, kind)), body))
+    if packet["next_serial"] >= 0:
+        piece = {"serial": int(packet["next_serial"]) % (1 << 13), "position": int(packet["next_position"])}
+        notes.append((mac.EVERYONE, USES.index("next piece"), pack_bits(NEXT_PIECE, piece)))
+    notes = [
+        ({"addressee": addressee, "use": use, "size": len(body), "more": int(number < len(notes))}, body)
+        for number, (addressee, use, body) in enumerate(notes, 1)
+    ]
+    seq, code, payload = video_of(packet, radios)
     header = {name: packet[name] for name in ("slot", "layer", "count", "boot")}
     header |= {name: order[name] for name in ("epoch", "lease", "bound", "rate_bound")}
     header |= {
         "sender": packet["relay"],
         "frame": packet["frame"] % (1 << 16),
+        "coded": bool(code),
         "seq": seq % (1 << 32),
         "promise": order["flags"] & mac.PROMISE > 0,
         "oscillator": packet["clock_ns"] % (1 << 24),
@@ -126,12 +147,12 @@ def told(packet, store):
         "has_notes": bool(notes),
     }
     stamp = {"first": int(packet["stamp"]), "rest": int(packet["stamp_rest"])} if packet["stamp"] else None
-    return {name: int(value) for name, value in header.items()}, stamp, notes, covers, payload
+    return {name: int(value) for name, value in header.items()}, stamp, notes, code, payload
 
 
 @pytest.mark.parametrize("slot_bytes", [128, 540])
 def test_each_packet_fits_the_bytes_on_record_and_can_be_read_back_from_them(slot_bytes, tmp_path):
-    radio, seen = Radio(slot_bytes=slot_bytes), set()
+    radio, seen, uses = Radio(slot_bytes=slot_bytes), set(), set()
     layers = tuple(Layer(layer * radio.payload_bytes * 16e-4, 2) for layer in (1, 2))
     mesh = replace(sketch("gabc", "gxb", "ad", "ae", "af", asks=2, radio=radio), layers=layers)
     with running(mesh, tmp_path) as city:
@@ -144,9 +165,11 @@ def test_each_packet_fits_the_bytes_on_record_and_can_be_read_back_from_them(slo
                 charged = {(row["relay"], row["slot"]): row["bytes"] for row in air.sent()}
                 for packet in air._packets[: len(charged)]:
                     if packet["frame"] == air.frame - 1:
-                        parts = _, stamp, notes, covers, payload = told(packet, air._radios.store)
+                        parts = _, stamp, notes, code, payload = told(packet, air._radios)
                         data = pack(*parts)
                         assert len(data) == charged[packet["relay"], packet["slot"]] <= slot_bytes
-                        assert unpack(data, radio.payload_bytes) == parts
-                        seen.add((bool(stamp), bool(notes), "coded" if covers else bool(payload)))
+                        assert unpack(data) == parts
+                        seen.add((bool(stamp), bool(notes), "coded" if code else bool(payload)))
+                        uses |= {USES[note["use"]] for note, _ in notes}
     assert seen >= {(True, True, False), (True, False, True), (False, True, True), (False, False, "coded")}
+    assert uses >= {(mac.LACKS, 0), (mac.ACK, 0), "next piece"}

@@ -1,9 +1,9 @@
-"""Any stream slot carries any layer that the radio sends."""
+"""Any stream slot carries any layer that the radio sends, and what is most needed goes first."""
 
 import pytest
 
-from lanterncast.mac.radio import REPAIR, SPARE_BITS, item
-from tests.air.rig import line, order, play, seqs_sent, video
+from lanterncast.mac.radio import PASSED_ON, SPARE, WATCHED
+from tests.air.rig import DELAY_FRAMES, Tree, line, order, play, seqs_sent, video
 
 
 def sent(air):
@@ -13,74 +13,96 @@ def sent(air):
 
 def test_a_slot_that_its_layer_leaves_idle_carries_another_and_is_recorded_as_that():
     air = line(2)
-    play(air, {0: order(air, {0: 1, 4: 2, 8: 3}, *(video(seq, b"v", 3) for seq in (7, 8, 9)))})
+    play(air, {0: order(air, {0: 1, 4: 2, 8: 3}, *(video(seq, layer=3) for seq in (7, 8, 9)))})
     assert sent(air) == [(0, 3, 7), (4, 3, 8), (8, 3, 9)]
 
 
-def test_a_layer_without_a_slot_is_not_sent():
+def test_a_layer_above_those_of_the_order_is_not_sent():
     air = line(2)
-    play(air, {0: order(air, {0: 1, 4: 2}, video(7, b"v", 3))})
+    play(air, {0: order(air, {0: 1, 4: 2}, video(7, layer=3), layers=2)})
     assert sent(air) == [(0, 1, -1)]
 
 
-def test_the_base_goes_first_and_then_the_layer_that_lags_most():
+def test_a_turn_carries_no_video():
     air = line(2)
-    items = [video(5, b"v", 1), video(5, b"v", 2), *(video(seq, b"v", 3) for seq in range(5))]
-    play(air, {0: order(air, {0: 3, 2: 2, 4: 1}, *items)})
-    assert sent(air) == [(0, 1, 5), (2, 3, 0), (4, 3, 1)]
+    play(air, {0: order(air, [4], video(7), video(8), turn_slot=0, turn_wait=0)})
+    assert sent(air) == [(0, 0, -1), (4, 1, 7)]
 
 
-def test_a_lag_is_counted_at_the_ladders_pace_and_not_at_that_of_the_slots_held():
-    slots = {0: 1, 2: 2, 4: 3, 6: 3, 8: 3, 10: 3}
-    items = [video(5, b"v", 2), *(video(seq, b"v", 3) for seq in range(3))]
-    for spare, first in ((0, 2), (3 << 2 * SPARE_BITS, 3)):
-        air = line(2)
-        play(air, {0: order(air, slots, *items, spare=spare)})
-        assert sent(air)[0][1] == first
+def test_a_layer_that_stops_is_neither_passed_on_nor_repaired_and_its_queue_is_dropped():
+    tree = Tree(0)
+    tree.stream([0], layer=2)
+    tree.stream([1], missed_by=[1], layer=2)
+    tree.play(*(tree.packet(seq, 2) for seq in range(2, 9)))
+    tree.orders[0]["layers"], before = 1, len(tree.sent[0])
+    tree.wait(5)
+    assert len(tree.sent[0]) == before
+    tree.orders[0]["layers"] = 2
+    tree.wait(5)
+    assert tree.sent[0][before:] == [[(2, 1)]]
 
 
-def test_on_lossy_links_an_idle_slot_repeats_the_packet_that_lags_most():
-    for copies, seqs in ((1, [1, 20]), (2, [1, 20, 1])):
-        air = line(2)
-        play(air, {0: order(air, [0, 2, 4], video(20, b"new"), video(1, b"late"), flood_copies=copies)})
-        assert [seq for *_, seq in sent(air)] == seqs
+def test_the_base_goes_first_however_old_the_other_layers_are():
+    air = line(2)
+    play(air, {0: order(air, [0, 2], video(5, layer=2, born=10 - DELAY_FRAMES), video(6))})
+    assert sent(air) == [(0, 1, 6), (2, 2, 5)]
 
 
-def seqs_before_a_silent_follower(slots, echoing_frames, followed=1 << 1):
-    """What a radio sends of one new packet a frame, with a coded one always waiting for an idle slot."""
-    air, seqs = line(3), []
-    for seq in range(40):
-        items = video(seq, b"v"), item(REPAIR, 1, 100 + seq, b"coded", covers=2)
-        own = order(air, slots, *items, flood_copies=3, followers=1, followed=followed)
-        play(air, {0: own, 1: order(air, [8] * (seq < echoing_frames))})
-        seqs += seqs_sent(air, 0)
-    return seqs
+@pytest.mark.parametrize(("older_by", "layers"), [(0, [2, 3]), (5, [2, 3]), (50, [3, 2])])
+def test_of_upper_layers_the_oldest_goes_first_and_a_lower_one_counts_as_a_little_older(older_by, layers):
+    air = line(2)
+    play(air, {0: order(air, [0, 2], video(5, layer=3, born=-older_by), video(5, layer=2))})
+    assert air.sent()["layer"].tolist() == layers
 
 
-def test_a_packet_that_the_follower_is_not_heard_passing_on_is_repeated_once_ahead_of_idle_repairs():
-    seqs = seqs_before_a_silent_follower([0, 4], echoing_frames=25)
-    assert [seqs.count(seq) for seq in range(28)] == [1] * 25 + [2] * 3
+def test_video_goes_in_order_and_once():
+    air = line(2)
+    play(air, {0: order(air, [0], video(6), video(4), video(5), video(4))})
+    assert seqs_sent(air, 0) == [4]
+    play(air, {0: order(air, range(6), video(4), video(5))})
+    assert seqs_sent(air, 0) == [5, 6]
 
 
-def test_a_follower_that_has_fallen_silent_soon_takes_no_more_slots():
-    seqs = seqs_before_a_silent_follower([0, 4], echoing_frames=25)
-    assert [seqs.count(seq) for seq in range(36, 40)] == [1] * 4
+def test_video_that_is_older_than_the_delay_is_not_passed_on():
+    air, ages = line(2), [DELAY_FRAMES + 2, DELAY_FRAMES + 1, DELAY_FRAMES, 0]
+    play(air, {0: order(air, range(4), *(video(seq, born=-age) for seq, age in enumerate(ages)))})
+    assert seqs_sent(air, 0) == [2, 3]
 
 
-def test_no_echo_is_awaited_in_a_layer_that_is_not_followed():
-    assert seqs_before_a_silent_follower([0, 4], echoing_frames=25, followed=1 << 2).count(25) == 1
+def owing(need, layer=2, age=0):
+    """Relay 0 has one slot, and owes packet 1 of a layer, which was so old when it was lost."""
+    tree = Tree(0)
+    tree.slots[0], tree.orders[1]["need"] = [0], need
+    for seq in range(3):
+        tree.stream([seq], missed_by=[1] * (seq == 1), layer=layer, age=age)
+    tree.sent.clear()
+    return tree
 
 
-def test_a_repeat_never_takes_a_slot_from_new_video_in_its_own_layer():
-    assert seqs_before_a_silent_follower([0], echoing_frames=25) == [*range(40)]
+@pytest.mark.parametrize(
+    ("need", "age", "place"),
+    [(PASSED_ON, 0, 0), (WATCHED, 0, 3), (WATCHED, 100, 0), (SPARE, 0, 3), (SPARE, 200, 3)],
+)
+def test_a_repair_that_others_wait_for_goes_first_a_listeners_when_it_is_old_and_a_spare_one_last(
+    need, age, place
+):
+    tree = owing(need, age=age)
+    tree.stream(range(3), layer=5 if need == SPARE else 3)
+    tree.wait(3)
+    assert tree.sent[0].index([(2, 1)]) == place
 
 
-@pytest.mark.parametrize(("layer", "copies"), [(1, 2), (2, 1)])
-def test_in_a_full_pool_only_the_base_layer_is_repeated(layer, copies):
-    air, rows = line(3), []
-    for seq in range(20):
-        items = [video(seq, b"v", each) for each in (1, 2, 3)]
-        own = order(air, {0: 1, 2: 2, 4: 3}, *items, flood_copies=3, followers=1, followed=0b1110)
-        play(air, {0: own, 1: order(air, {8: 1, 10: 2, 12: 3} if seq < 15 else {})})
-        rows += air.sent()[["relay", "layer", "seq"]].tolist()
-    assert rows.count((0, layer, 15)) == copies
+def test_a_listeners_repair_of_the_base_goes_before_any_upper_layer():
+    tree = owing(WATCHED, layer=1)
+    tree.stream([0], layer=2, age=DELAY_FRAMES // 2)
+    assert tree.sent[0] == [[(1, 1)]]
+
+
+def test_no_load_of_upper_repairs_delays_the_base_layer():
+    tree = Tree(0)
+    tree.stream([0], layer=2)
+    tree.stream(range(1, 100), missed_by=[1], layer=2)
+    tree.stream([100], layer=2)
+    tree.slots[0] = [0]
+    tree.stream(range(50))
+    assert tree.seqs(1) == [*range(50)]

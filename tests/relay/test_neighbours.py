@@ -31,7 +31,8 @@ def listen(neighbours, frames, sends, loss=0.0, promised=15, seed=0):
                 run, last = 0, frame
         if runs:
             missed = sum(each for each, _ in runs)
-            neighbours.hear(HEARD.pack(0, len(runs), missed, frame, promised, 1, *max(runs)), frame + 1)
+            gaps = sum(each > 0 for each, _ in runs), max(span * (each > 0) for each, span in runs)
+            neighbours.hear(HEARD.pack(0, len(runs), missed, frame, promised, 1, *gaps), frame + 1)
         neighbours.judge(frame + 1, CYCLE, True, lambda relay: 0)
         if neighbours.changes.pop(0, None) is not None:
             news.append((frame, neighbours.states(0, 1)[0].loss))
@@ -64,7 +65,7 @@ def test_bursts_neither_put_a_usable_link_out_of_use_nor_make_it_seem_clear(seed
         missed += 12 * fading
         if not fading:
             neighbours.hear(
-                HEARD.pack(0, 12, missed, frame, 15, 1, missed % 256, missed // 12 + 1), frame + 1
+                HEARD.pack(0, 12, missed, frame, 15, 1, missed > 0, (missed // 12 + 1) * (missed > 0)), frame + 1
             )
             neighbours.judge(frame + 1, CYCLE, True, lambda relay: 0)
             missed = 0
@@ -77,7 +78,7 @@ def test_rare_bursts_are_reported_once_by_their_length_and_are_over_within_three
     for frame in range(2500):
         after = frame % 200 == 110 and frame < 2000
         if not (100 <= frame % 200 < 110 and frame < 2000):
-            neighbours.hear(HEARD.pack(0, 12, 120 * after, frame, 15, 1, 120 * after, 10 * after), frame + 1)
+            neighbours.hear(HEARD.pack(0, 12, 120 * after, frame, 15, 1, after, 10 * after), frame + 1)
         neighbours.judge(frame + 1, CYCLE, True, lambda relay: 0)
         if neighbours.changes.pop(0, None) is not None:
             said.append((frame, round(neighbours.states(0, 1)[0].loss, 2)))
@@ -90,7 +91,7 @@ def test_f47_one_gap_that_is_too_long_for_a_burst_is_no_sign_of_bursts(gaps, bur
     neighbours = Neighbours(Radio(), [5])
     listen(neighbours, range(100), lambda frame: 1)
     for frame, gap in zip((200, 300), gaps, strict=False):
-        neighbours.hear(HEARD.pack(0, 1, gap, frame, 15, 1, gap, gap), frame + 1)
+        neighbours.hear(HEARD.pack(0, 1, gap, frame, 15, 1, 1, gap), frame + 1)
     assert neighbours.has_had_burst is burst
 
 

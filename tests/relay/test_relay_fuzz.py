@@ -7,11 +7,12 @@ from hypothesis import strategies as st
 
 from lanterncast.air.air import Air
 from lanterncast.mac import fields
-from lanterncast.mac.radio import BACKLOG, HEARD, INBOX, READING, REPAIR, RUN, TABLE, VIDEO
+from lanterncast.mac.radio import BACKLOG, FLOW, HEARD, INBOX, READING, RUN, TABLE, VIDEO
 from lanterncast.model.mesh import DEFAULT_LAYERS, Mesh, Radio, Site
 from lanterncast.model.plan import Plan, Row
 from lanterncast.relay.config import RelayConfig
 from lanterncast.relay.relay import Relay
+from lanterncast.stream.packets import PREFIX_BYTES, RECORD
 from lanterncast.wire.cable import Stamp
 from lanterncast.wire.notes import CHUNK
 from lanterncast.wire.site import SiteConfig
@@ -25,22 +26,22 @@ SITE = SiteConfig(1, 2, 0xFEEDFACE12345678, 2, (1, 119), (5, 60), (True,))
 
 byte, short = st.integers(0, 255), st.integers(0, 0xFFFF)
 numbers = st.integers(-5, 130) | st.integers(-(2**62), 2**62)
-rows = st.lists(numbers | st.lists(numbers | st.lists(numbers, max_size=3), max_size=7), max_size=3)
+slots = st.lists(numbers | st.lists(numbers, max_size=3), max_size=7)
+rows = st.lists(numbers | slots | st.tuples(slots, st.none() | numbers), max_size=3)
 small = st.integers(0, 3)
-heads = st.builds(HEAD.pack, st.integers(1, 3), short, small, small, small, small, small, short, small)
+heads = st.builds(HEAD.pack, st.integers(1, 3), short, small, small, small, small, small, small)
 bodies = (rows | st.dictionaries(numbers, numbers)).map(msgspec.msgpack.encode)
 chunks = st.tuples(
-    st.just(TABLE), st.just(CHUNK), st.just(0), st.just(1), st.builds(bytes.__add__, heads, bodies)
+    st.just(TABLE), st.just(CHUNK), st.just(1), st.builds(bytes.__add__, heads, bodies)
 )
 notes = st.tuples(
-    st.integers(0, VIDEO - 1), st.integers(0, 7), st.just(0), st.just(1), st.binary(max_size=30)
+    st.integers(0, VIDEO - 1), st.integers(0, 7), st.just(1), st.binary(max_size=30)
 )
 seqs, payloads = st.integers(0, 40) | st.integers(0, 2**32 - 1), st.binary(min_size=1, max_size=500)
-plain = st.tuples(st.just(VIDEO), st.integers(1, 5), st.just(0), seqs, payloads)
-coded = st.tuples(
-    st.just(REPAIR), st.integers(1, 5), st.integers(1, 255), seqs.map(lambda seq: max(seq, 255)), payloads
-)
 frames = st.integers(0, 200) | st.integers(0, 2**32 - 1)
+records = st.builds(RECORD.pack, small | frames, frames, frames, byte, short).map(bytes(PREFIX_BYTES).__add__)
+videos = st.tuples(st.just(VIDEO), st.integers(1, 5), seqs, payloads | st.builds(bytes.__add__, records, payloads))
+flows = st.binary(min_size=5 * FLOW.size, max_size=5 * FLOW.size)
 claims = st.tuples(st.integers(0, 4) | st.integers(0, 2**31 - 1), frames, short, small).map(
     lambda drawn: Stamp(drawn[0], drawn[1] - drawn[2], drawn[1], drawn[3])
 )
@@ -49,22 +50,23 @@ stamps = st.builds(pack_stamp, claims, frames, st.just(SITE.fingerprint)) | st.t
 )
 times = st.tuples(byte, st.integers(-0x8000, 0x7FFF), st.integers(0, 0xFFF), short)
 packets = st.tuples(
-    st.lists(chunks | notes | plain | coded, max_size=4), st.none() | stamps, st.none() | times, short
+    st.lists(chunks | notes | videos, max_size=4), st.none() | stamps, st.none() | times, short, flows
 )
 
 
-def inbox(frame, runs, stamp=None, time=None, missed=0):
+def inbox(frame, runs, stamp=None, time=None, missed=0, flows=bytes(5 * FLOW.size)):
     stamp = stamp or pack_stamp(Stamp(1, 0, frame + 50, 0), frame, SITE.fingerprint)
     *claims, low_bits = time or (0, 0, 0, frame - 1)
     reading = READING.pack(0, 1, 12, *claims, low_bits, 0, (frame - 1) * RADIO.frame_ns, 0, 1e15, 0)
     head = (
         INBOX.pack(frame * RADIO.frame_ns, 1, *stamp, 1, frame - 1, 20, 1, 0, 0, 0)
         + reading
-        + bytes(6 * BACKLOG.size)
+        + bytes(BACKLOG.size)
+        + flows
     )
     items = [
-        RUN.pack(route, kind, covers, 0, target, len(body)) + body
-        for route, kind, covers, target, body in runs
+        RUN.pack(route, kind, target, len(body)) + body
+        for route, kind, target, body in runs
     ]
     return head + HEARD.pack(0, 12, missed, frame - 1, 20, 1, missed % 256, missed % 65) + b"".join(items)
 
@@ -77,7 +79,7 @@ def test_nothing_heard_can_crash_a_relay(heard, gateway):
         Table(RADIO, 2, 5),
     )
     table.set_plan(Plan(1, 2, (Row(None, ((0,),), ((0, 119),)), Row(0, ((1,), (2, 3)), ((1, 119),)))))
-    first = relay.step(inbox(10, [(TABLE, CHUNK, 0, 1, chunk) for chunk in table.chunks(0)]))
+    first = relay.step(inbox(10, [(TABLE, CHUNK, 1, chunk) for chunk in table.chunks(0)]))
     assert np.frombuffer(first, fields.ORDER, 1)["slot_count"] == 3
     for frame, packet in enumerate(heard, 11):
         assert AIR.compact([(1, relay.step(inbox(frame, *packet)))])

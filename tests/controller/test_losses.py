@@ -1,0 +1,142 @@
+"""The loss that plans allow for: each way's standing loss, and the city's weather."""
+
+from dataclasses import replace
+from random import Random
+
+import pytest
+
+from lanterncast.controller.losses import STANDING_S, LinkLosses
+from lanterncast.maps.generate import generate_city
+from lanterncast.wire.cable import LinkState
+
+MESH = generate_city(60)
+LINK, OTHER = MESH.links[0], MESH.links[-1]
+WAYS = [way for pair in MESH.links for way in (pair, pair[::-1])]
+STANDING = MESH.radio.frames(STANDING_S)
+
+
+def lose(losses, ways, rate, frame, packets=1000, hurried=False):
+    for way in ways:
+        losses.measure(way, LinkState(rate, packets), frame)
+    losses.review(frame, hurried=hurried)
+    return dict(losses.rates)
+
+
+def after(losses, frame):
+    return lose(losses, [], 0, frame)
+
+
+def clear_city(mesh=MESH):
+    losses = LinkLosses(mesh)
+    for way in WAYS:
+        lose(losses, [way], mesh.way_loss.get(way, 0), 0)
+    return losses
+
+
+def test_a_links_loss_is_believed_once_it_has_stood_and_so_is_its_end():
+    losses = clear_city()
+    assert lose(losses, [LINK], 0.15, 1000) == after(losses, 1000 + STANDING - 25) == {}
+    assert after(losses, 1000 + STANDING) == lose(losses, [LINK], 0, 2000) == {LINK: 0.15}
+    assert after(losses, 2000 + STANDING) == {}
+
+
+def test_a_loss_is_believed_within_the_five_seconds_after_which_it_is_no_failure():
+    losses = clear_city()
+    lose(losses, [LINK], 0.15, 1000)
+    assert after(losses, 1500) == {LINK: 0.15}
+
+
+def test_squalls_that_pass_change_no_plan():
+    losses = clear_city()
+    for frame in range(1000, 9000, 400):
+        assert lose(losses, WAYS[:20], 0.3, frame) == lose(losses, WAYS[:20], 0, frame + 200) == {}
+
+
+def test_a_loss_that_only_drifts_about_the_mesh_files_changes_nothing():
+    losses, chance = clear_city(mesh := replace(MESH, link_loss=((LINK, 0.1),))), Random(1)
+    for frame in range(100, 9000, 50):
+        lose(losses, [LINK, LINK[::-1]], chance.uniform(0.05, 0.19), frame)
+        assert losses.rates is mesh.link_loss
+
+
+def test_each_direction_has_its_own_loss_and_the_links_is_the_worse():
+    losses = clear_city()
+    lose(losses, [LINK], 0.05, 1000)
+    lose(losses, [LINK[::-1]], 0.18, 1000)
+    assert after(losses, 1000 + STANDING) == {LINK: 0.18} and losses.lesser_rates == ((LINK, 0.05),)
+
+
+def test_changes_that_come_one_after_another_are_gathered_into_few_plans():
+    losses, seen = clear_city(), []
+    for place, frame in enumerate(range(1000, 1000 + 4 * STANDING, 25)):
+        seen.append(len(lose(losses, MESH.links[place : place + 1] if place < 30 else [], 0.15, frame)))
+    assert len({*seen}) <= 4 and seen[-1] == 30
+
+
+def test_while_relays_are_dark_a_rise_counts_at_once_but_a_fall_does_not():
+    losses = clear_city(replace(MESH, link_loss=((OTHER, 0.15),)))
+    lose(losses, [OTHER, OTHER[::-1]], 0, 1000)
+    assert lose(losses, [LINK], 0.15, 1025, hurried=True) == {LINK: 0.15, OTHER: 0.15}
+
+
+def test_when_most_links_turn_lossy_all_are_presumed_so_at_once_and_the_presumption_ends_with_the_loss():
+    losses = LinkLosses(MESH)
+    assert lose(losses, WAYS[:4], 0.15, 100) == {}
+    assert lose(losses, WAYS[:8], 0.15, 125) == dict.fromkeys(MESH.links, 0.15)
+    assert lose(losses, WAYS[:8], 0, 150) == {}
+
+
+def test_a_few_lossy_links_make_no_weather_while_most_are_clear():
+    losses = clear_city()
+    lose(losses, MESH.links[:10], 0.12, 1000)
+    assert after(losses, 1000 + STANDING) == dict.fromkeys(MESH.links[:10], 0.12)
+
+
+def test_the_weather_adds_to_each_links_standing_loss():
+    losses = clear_city(replace(MESH, link_loss=((LINK, 0.1),)))
+    lose(losses, WAYS, 0.05, 1000)
+    lose(losses, [LINK, LINK[::-1]], 0.15, 1000)
+    assert after(losses, 3000) == pytest.approx(dict.fromkeys(MESH.links, 0.05) | {LINK: 0.15})
+
+
+def test_a_link_shares_the_weather_unless_its_own_sample_rules_that_out():
+    losses = LinkLosses(MESH)
+    lose(losses, WAYS[2:-2], 0.02, 100)
+    lose(losses, [LINK], 0.1, 1000, packets=70)
+    lose(losses, [OTHER], 0.1, 1000)
+    rates = after(losses, 1000 + STANDING)
+    assert (rates[LINK], rates[OTHER]) == pytest.approx((0.02, 0.1))
+
+
+def test_rates_a_step_of_rounding_from_the_weather_move_no_belief():
+    losses, steps = LinkLosses(MESH), [0.0982, 0.1206, 0.1481]
+    lose(losses, WAYS, 0.1206, 100)
+    rates = losses.rates
+    for place, way in enumerate(WAYS):
+        lose(losses, [way], steps[place % 3], 2000 + 25 * place)
+    assert losses.rates is rates and dict(rates) == dict.fromkeys(MESH.links, 0.12)
+
+
+@pytest.mark.parametrize(("rate", "unusable"), [(0.2, False), (0.224, False), (0.33, True)])
+@pytest.mark.parametrize("ways", [[LINK], WAYS], ids=["one link", "all"])
+def test_a_link_is_unusable_only_when_rounding_cannot_explain_its_loss(ways, rate, unusable):
+    losses = clear_city()
+    lose(losses, ways, rate, 1000)
+    after(losses, 1000 + STANDING)
+    assert (LINK in losses.unusable) == unusable
+
+
+@pytest.mark.parametrize(("was", "now"), [(0.4, 0.18), (0.18, 0.4)])
+def test_a_link_that_has_surely_crossed_the_usable_loss_is_believed_to_have(was, now):
+    losses = clear_city(replace(MESH, link_loss=((LINK, was),)))
+    lose(losses, [LINK, LINK[::-1]], now, 1000)
+    after(losses, 1000 + STANDING)
+    assert (LINK in losses.unusable) == (now > was)
+
+
+@pytest.mark.parametrize("state", [None, LinkState(1, 0), LinkState(0.5, 10), LinkState(-1, 1000)])
+def test_a_loss_does_not_stand_once_its_link_is_down_or_hardly_measured(state):
+    losses = clear_city()
+    lose(losses, [LINK], 0.15, 1000)
+    losses.measure(LINK, state, 1100)
+    assert after(losses, 3000) == {}

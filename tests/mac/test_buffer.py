@@ -1,0 +1,108 @@
+"""What a radio holds, however seqs run, and what it forgets."""
+
+import pytest
+
+from lanterncast.mac.radio import ALERT, FACT_HEAD, HEADER_BYTES, NOBODY, SEQ_BITS, STAMP_BYTES, item
+from lanterncast.stream.packets import BEGINS_KEYFRAME
+from tests.air.rig import DELAY_FRAMES, Tree, linked
+
+
+@pytest.mark.parametrize("first", [0, (1 << SEQ_BITS) - 300, (1 << 32) - 300, 1 << 45])
+def test_holes_are_mended_while_seqs_wrap_the_ring_and_the_bits_that_name_them(first):
+    tree = Tree(0, 1, delay_s=0.5)
+    for seq in range(first, first + 600):
+        tree.stream([seq], missed_by=[1] * (seq % 7 == first % 7 + 1) + [2] * ((seq - first) % 5 == 3))
+    tree.wait(10)
+    assert tree.seqs(2) == [*range(first, first + 600)]
+
+
+def test_ages_are_right_while_the_frames_in_packets_wrap():
+    tree = Tree(0)
+    tree.air.skip(BEGINS_KEYFRAME - 20)
+    tree.orders[1]["ripeness"] = 30
+    tree.stream(range(100), age=10)
+    assert tree.seqs(1) == [*range(81)]
+
+
+@pytest.mark.parametrize("jump", [2, 100, 447, 448, 511, 512, 513, 10_000, 1 << SEQ_BITS, 1 << 40])
+def test_after_seqs_jump_the_stream_goes_on_and_is_mended_and_nothing_is_made_up(jump):
+    tree, after = Tree(0, 1), range(9 + jump, 9 + jump + DELAY_FRAMES + 20)
+    tree.stream(range(10))
+    for seq in after:
+        tree.stream([seq], missed_by=[2] * (seq == after[5]))
+    assert tree.seqs(2) == [*range(10), *after]
+    assert len(tree.sent[0]) == len(tree.sent[1]) - 1 == 10 + len(after)
+
+
+@pytest.mark.parametrize("jump", range(10_000, 10_512, 64))
+def test_packets_that_wait_to_be_played_outlast_a_jump_in_seqs(jump):
+    """As when a head-end takes over."""
+    tree = Tree(0)
+    tree.orders[1]["ripeness"] = DELAY_FRAMES - 30
+    tree.stream([*range(300), *range(jump, jump + 300)])
+    assert tree.seqs(1)[:301] == [*range(300), jump]
+
+
+def test_a_break_too_long_to_make_good_is_not_fetched_and_holds_nothing_up():
+    tree = Tree(0)
+    tree.stream(range(10))
+    tree.stream(range(10, 230), missed_by=[1])
+    tree.stream(range(230, 240))
+    assert tree.seqs(1) == [*range(10), *range(230, 240)] and len(tree.sent[0]) == 240
+
+
+def test_a_packet_from_before_the_ring_is_not_taken_for_the_one_in_its_place():
+    tree = Tree(0)
+    tree.stream([1024, 0, 512, 1025])
+    assert tree.sent[0] == [[(1, 1024)], [(1, 1025)]] and tree.seqs(1) == [1024, 1025]
+
+
+def test_a_packet_that_comes_by_cable_and_by_air_is_handed_over_and_passed_on_once():
+    tree = Tree(0, 1)
+    tree.stream([0, 1, 0, 1, 2])
+    assert tree.seqs(0) == tree.seqs(2) == [0, 1, 2] and len(tree.sent[0]) == len(tree.sent[1]) == 3
+
+
+def test_a_radio_that_reboots_forgets_what_it_held_lacked_owed_and_had_to_pass_on():
+    tree = Tree(0, 1)
+    tree.orders[1] |= {"feeder": NOBODY, "ripeness": 100}
+    for seq, missed_by in enumerate([[], [1], [2], []]):
+        tree.stream([seq], missed_by)
+    tree.slots[1] = []
+    tree.stream([4, 5])
+    tree.air.boot(1)
+    tree.slots[1], tree.orders[1] = [12, 14], {"feeder": 0}
+    tree.sent.clear()
+    tree.wait(10)
+    assert not tree.sent[0] and not tree.sent[1] and not tree.got[1]
+    assert tree.air.sent()["bytes"][1] == HEADER_BYTES + STAMP_BYTES
+
+
+def test_a_radio_that_was_only_paused_keeps_what_it_held_and_fetches_the_rest():
+    tree = Tree(0)
+    tree.orders[1]["ripeness"] = 100
+    tree.stream(range(20))
+    tree.air.silence(1)
+    tree.stream(range(20, 60))
+    tree.air.resume(1)
+    tree.stream(range(60, 200))
+    assert tree.seqs(1) == [*range(101)]
+
+
+@pytest.mark.parametrize("burst_ms", [0, 50])
+def test_a_snapshot_taken_in_the_midst_of_repairs_plays_on_identically(burst_ms):
+    first, second = trees = [Tree(0, 0, 0, 1, 1, 1, delay_s=1) for _ in range(2)]
+    for tree in trees:
+        tree.air.set_loss(0.3, burst_ms=burst_ms)
+        tree.slots[0], tree.slots[1] = [0, 2, 119], [14, 16, 18]
+        tree.orders[0]["next_hop"], tree.orders[1]["next_hop"] = 1, 1
+    for frame in range(600):
+        if frame % 37 == 36:
+            second.air = linked(first.links, delay_s=1)
+            second.air.restore(first.air.snapshot())
+        for tree in trees:
+            fact = item(ALERT, 0, 0, FACT_HEAD.pack(frame, frame, 0))
+            tree.play(tree.packet(frame), tree.packet(frame, 2), *[fact] * (frame % 9 == 0))
+        assert first.air.sent().tobytes() == second.air.sent().tobytes()
+        assert first.air.lost().tobytes() == second.air.lost().tobytes()
+    assert max(map(len, first.sent[1])) > 1

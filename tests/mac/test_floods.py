@@ -1,0 +1,44 @@
+"""Bug Y4: radios make good a lost piece of a flood by themselves, in the frame after the burst."""
+
+from lanterncast.mac.radio import EVERYONE, FLOOD, FLOOD_HEAD, HEADER_BYTES, STAMP_BYTES, item
+from lanterncast.wire.notes import CHUNK
+from tests.air.rig import line, order, play
+
+SLOTS = [10, 11, 12]
+
+
+def after_a_burst(heads, heard=0):
+    """Relay 1 has had only so many of the pieces that relay 0 has sent."""
+    air = line(2)
+    for place, head in enumerate(heads):
+        air.set_cut([(0, 1)], place >= heard)
+        play(air, {0: order(air, SLOTS, item(FLOOD, CHUNK, EVERYONE, FLOOD_HEAD.pack(*head)))})
+    air.set_cut([(0, 1)], False)
+    return air
+
+
+def ask(air, flood_copies=2):
+    """One frame, in which relay 1 says what it lacks. Returns the pieces that it gets."""
+    inboxes = play(air, {0: order(air, SLOTS), 1: order(air, [0], layers=0, flood_copies=flood_copies)})
+    return [FLOOD_HEAD.unpack(note) for note in inboxes[1].notes]
+
+
+def test_floods_that_a_burst_took_are_resent_in_order_and_only_once():
+    heads = [(3, 0), (3, 1), (5, 0)]
+    air = after_a_burst(heads)
+    assert ask(air) == heads
+    for _ in range(2):
+        ask(air)
+    assert air.sent()["bytes"][air.sent()["relay"] == 0].tolist() == [HEADER_BYTES + STAMP_BYTES]
+
+
+def test_a_long_flood_goes_on_from_the_first_piece_that_is_lacking():
+    heads = [(3, position) for position in range(12)]
+    air = after_a_burst(heads, heard=2)
+    assert [head for _ in range(6) for head in ask(air)] == heads[2:]
+
+
+def test_a_radio_whose_links_lose_nothing_spends_no_bytes_on_asking():
+    air = after_a_burst([(3, 0)])
+    assert ask(air, flood_copies=1) == []
+    assert air.sent()["bytes"].tolist() == [HEADER_BYTES + STAMP_BYTES] * 2

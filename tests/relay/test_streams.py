@@ -1,0 +1,89 @@
+"""Whom a relay has its radio ask, what its viewers get, and when it says that it has no video."""
+
+from itertools import chain
+
+import pytest
+
+from lanterncast.encoding.synthetic import SyntheticSource
+from lanterncast.mac.radio import FEEDERS, NEED_BITS, NOBODY, PASSED_ON, SEEK, SPARE, VIDEO, WATCHED, item
+from lanterncast.model.mesh import DEFAULT_LAYERS
+from lanterncast.relay.config import RelayConfig
+from lanterncast.relay.streams import Streams
+from lanterncast.stream.packets import Packetizer
+from lanterncast.wire.cable import DARK_S
+from lanterncast.wire.site import SiteConfig
+from tests.air.rig import RADIO, Tree
+
+CONFIG = RelayConfig(SiteConfig(1, 2, 0, 2, (1, 119), (5, 60), (True,)), RADIO, DEFAULT_LAYERS, False, (), (0,))
+PARENT, CLEARER, DARK_FRAMES = 5, 6, RADIO.frames(DARK_S)
+
+
+def choices(senders, sent=0, asks=(5,)):
+    """For each layer that has one, the feeder and the need."""
+    streams = Streams(CONFIG, [], asks)
+    streams.use([[slot] for slot in range(sent)], sent)
+    streams.choose_feeders(senders, (PARENT, NOBODY))
+    feeders = [feeder for feeder in FEEDERS.unpack(streams.feeders) if feeder != NOBODY]
+    return [(feeder, (streams.needs >> NEED_BITS * at) % (1 << NEED_BITS)) for at, feeder in enumerate(feeders)]
+
+
+def test_a_relay_asks_its_parent_for_what_it_passes_on_and_the_best_heard_sender_for_the_rest():
+    expected = [(PARENT, PASSED_ON), (CLEARER, WATCHED), (PARENT, WATCHED)]
+    assert choices({PARENT: (3, 0.15), CLEARER: (2, 0.01)}, sent=1) == expected
+
+
+def test_a_sender_whose_parent_is_not_heard_asks_another():
+    assert choices({CLEARER: (1, 0.01)}, sent=2) == [(CLEARER, PASSED_ON)]
+
+
+@pytest.mark.parametrize(("loss", "asks", "owed"), [(0.2, (1, 2), 2), (0, (), 1), (0.4, (3,), 1)])
+def test_only_idle_slots_mend_an_upper_layer_that_nobody_asks_for_or_that_crosses_a_weak_link(loss, asks, owed):
+    needs = [need for _, need in choices({PARENT: (3, loss)}, asks=asks)]
+    assert needs == [WATCHED] * owed + [SPARE] * (3 - owed)
+
+
+@pytest.mark.parametrize(("layer", "size"), [(0, 9), (6, 9), (1, 3), (1, 501)])
+def test_a_packet_from_the_cable_that_would_spoil_the_order_is_left_out(layer, size):
+    outbox = []
+    assert not Streams(CONFIG, outbox, ()).inject(layer, 1, bytes(size)) and not outbox
+
+
+def watch(missed, frames=900, feeder=0):
+    """A listener behind its radio. Returns the layers that it has served, and the frames in which it was dark."""
+    tree, streams, dark = Tree(0), Streams(CONFIG, [], [2]), []
+    tree.slots[0], pictures = range(0, 10, 2), streams.pictures
+    source, packetizer = SyntheticSource(RADIO, DEFAULT_LAYERS[:2], 0), Packetizer(RADIO, DEFAULT_LAYERS[:2], 0)
+    pictures.playout.launch()
+    for frame in range(frames):
+        for picture in source.pictures(frame):
+            packetizer.add(picture)
+        tree.orders[1] |= {"ripeness": pictures.ripeness, "patience": pictures.patience}
+        tree.orders[1] |= {"flags": SEEK * pictures.is_seeking, "feeder": feeder}
+        packets = (item(VIDEO, *packet) for packet in packetizer.take(frame))
+        inbox = tree.play(*packets, missed_by=[1] * (frame in missed))[1]
+        for run in inbox.runs:
+            pictures.push(*run)
+        streams.tend(frame + 1, [*chain(*inbox.flows)])
+        dark += [frame] * (streams.is_dark(frame + 1) and frame > 100)
+    return [layers for _, layers, _ in pictures.served], dark
+
+
+@pytest.mark.parametrize("missed", [(), range(320, 330), range(301, 900, 5)], ids=["none", "burst", "steady"])
+def test_losses_that_are_soon_mended_are_no_darkness_and_cost_no_picture(missed):
+    assert watch(missed) == ([2], [])
+
+
+def test_a_cut_is_called_dark_at_once_though_viewers_never_see_it():
+    levels, dark = watch(range(320, 420))
+    assert levels == [2] and dark[0] == pytest.approx(320 + DARK_FRAMES, abs=3) and dark[-1] < 430
+
+
+def test_a_base_layer_that_loss_holds_up_is_dark_before_its_pictures_fall_and_until_it_has_run_again():
+    levels, dark = watch([*range(320, 600, 3), *range(400, 405), *range(500, 505)], 1000, feeder=NOBODY)
+    assert levels[0] == levels[-1] == 2 and 0 in levels
+    assert dark[0] <= 320 + 102 and dark == [*range(dark[0], dark[-1] + 1)] and 598 <= dark[-1] < 720
+
+
+def test_a_hole_that_is_never_mended_costs_only_the_pictures_up_to_the_next_keyframe():
+    levels, dark = watch(range(350, 353), feeder=NOBODY)
+    assert (levels[-2:], dark) == ([0, 2], [])

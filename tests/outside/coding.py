@@ -47,3 +47,22 @@ def decoded_ticks(ticks: np.ndarray, firsts: np.ndarray, lasts: np.ndarray, seqs
                 equations, lowest = equations - 1, min(lowest, seq)
             seq -= 1
     return decoded
+
+
+@numba.njit
+def undo_xors(ticks: np.ndarray, layers: np.ndarray, seqs: np.ndarray, has: np.ndarray) -> np.ndarray:
+    """For each XOR, in time order, which of its packets it gave, or -1. One that gave none is thrown away.
+
+    `has[layer - 1, seq]` is the tick in which the listener got a packet otherwise.
+    """
+    gave, has = np.full(len(ticks), -1), has.copy()
+    for row, tick in enumerate(ticks):
+        lacks = 0
+        for place in range(layers.shape[1]):
+            if layers[row, place] > 0 and has[layers[row, place] - 1, seqs[row, place]] >= tick:
+                lacks, gave[row] = lacks + 1, place
+        if lacks == 1:
+            has[layers[row, gave[row]] - 1, seqs[row, gave[row]]] = tick
+        else:
+            gave[row] = -1
+    return gave

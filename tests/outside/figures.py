@@ -33,13 +33,13 @@ SHOWN_FACTOR = 0.9
 
 def recompute(record: Record, world: World, hearing: Hearing, service: Service) -> dict:
     counted, window = slice(record.first, record.last + 1), 5 * record.second
-    (mbps, whole), frames = worth(record, hearing), np.arange(record.frames)
+    mbps, whole = worth(record, hearing)
     best_mbps = record.mesh["layers"][-1]["mbps"]
     means, worst_5s, waits, switches, viewer_mbps, viewer_frames = [], [], [], [], 0.0, 0
     for spot in record.mesh["access_points"]:
         relay = record.home[spot["id"]]
         asks, serves, reachable = service.asks(spot), service.layers[relay], world.reachable[relay]
-        gets = np.minimum(asks, serves)
+        gets, frames = np.minimum(asks, serves), service.made[relay]
         rate = np.where((gets == asks) & whole[gets, frames], best_mbps, mbps[gets, frames])
         rate = rate[counted][reachable[counted]]
         if len(rate) >= 10 * record.second:
@@ -48,13 +48,17 @@ def recompute(record: Record, world: World, hearing: Hearing, service: Service) 
             total = np.cumsum(np.append(0, rate))
             worst_5s.append((total[window:] - total[:-window]).min() / window)
         viewers = service.viewers(spot["id"]).sum(0)[:, counted]
-        viewer_mbps += (viewers * np.minimum(mbps[1:], mbps[serves, frames])[:, counted]).sum()
+        viewer_mbps += (viewers * np.minimum(mbps[1:, frames], mbps[serves, frames])[:, counted]).sum()
         viewer_frames += int(viewers.sum())
         waits += _waits(record, asks, serves, reachable)
         switches.append(service.most_in_a_minute(service.unasked_switches(spot)))
     granted = [wait / record.second for wait in waits if wait is not None]
     dark = dark_access_points(record, service.dark)[counted]
-    return {
+    since_0_4_0 = {
+        "delay_s": record.delay / record.second,
+        "worst_served_leaves_out": len(record.home) - len(means),
+    }
+    return (since_0_4_0 if record.delay else {}) | {
         "dark_ap_s": dark.sum() / record.second,
         "dark_aps_max": dark.max(),
         "longest_stall_s": _longest_stall_s(record),
@@ -88,6 +92,11 @@ def check_figures(record: Record, world: World, service: Service, figures: dict)
         theirs = record.report.get(key, "missing")
         if theirs == "missing" or abs((theirs or 0) - (mine or 0)) > tolerance.get(key, 0) + 1e-9:
             yield Breach(f"report {key}", f"it says {theirs}, the checker finds {mine}")
+    if record.delay:  # The two judges differ a little in what they excuse.
+        least, most = (service.longest_starvation_s(during) for during in (service.owed, world.reachable))
+        theirs, slack_s = record.report.get("longest_starvation_s"), TOLERANCE["longest_outage_s"]
+        if theirs is None or not least - slack_s <= theirs <= most + slack_s:
+            yield Breach("report longest_starvation_s", f"it says {theirs}, the checker finds {least}")
     yield from check_repairs(record, world, service.dark, TOLERANCE["longest_outage_s"])
 
 
@@ -128,10 +137,10 @@ def _waits(record, asks, serves, reachable):
 
 def _slowest_picture(record, hearing, service):
     slowest, layer = 0, np.arange(1, record.top + 1)[:, None]
-    for ready, serves in zip(hearing.ready, service.claimed, strict=True):
-        served = (
-            (ready >= record.first) & (ready <= record.last) & (serves[ready.clip(0, record.last)] >= layer)
-        )
+    for ready, due, serves in zip(hearing.ready, service.due, service.claimed, strict=True):
+        when = due if record.delay else ready
+        served = (when >= record.first) & (when <= record.last) & (serves[when.clip(0, record.last)] >= layer)
+        served &= ready <= when
         slowest = max(slowest, int((ready - hearing.made)[served].max(initial=0)))
     return slowest
 

@@ -6,9 +6,9 @@ from itertools import pairwise
 import numpy as np
 
 from .airtime import blame
-from .coding import LONGEST_BLOCK, decoded_ticks
+from .coding import LONGEST_BLOCK, decoded_ticks, undo_xors
 from .losses import LossTally
-from .record import NEVER, Breach, Record, World, stretches, widened
+from .record import COVERS, NEVER, Breach, Record, World, stretches, widened
 
 LEAST_BUDGET_SHARE = 0.8
 PICTURES_PER_S = 30
@@ -20,7 +20,10 @@ THINK_FRAMES = 2
 
 
 class Hearing:
-    """`ready[relay, k - 1, p]` is the frame from which picture p was decodable with k layers, or NEVER."""
+    """`ready[relay, k - 1, p]` is the frame from which picture p was decodable with k layers, or NEVER.
+
+    `lives[relay]` has the same for each of its lives alone, after the frame in which that began.
+    """
 
     def __init__(self, record: Record, world: World):
         self._record, self._world = record, world
@@ -39,7 +42,9 @@ class Hearing:
             target[table["layer"] - 1, column] = table[name]
 
         self._tick = sent["frame"] * record.radio["slots"] + sent["slot"]
-        self._seqs = int(max(sent["seq"].max(), self._last.max())) + 2
+        self._mixed, self._misdescribed = self._xors()
+        covered = self._covers(np.flatnonzero(self._mixed & ~self._misdescribed))[1]
+        self._seqs = int(max(sent["seq"].max(), self._last.max(), covered.max(initial=0))) + 2
         self._by_cable = np.full((record.top, self._seqs), NEVER)
         for row in np.argsort(-table["frame"]):
             packets = slice(table["first_seq"][row], table["last_seq"][row] + 1)
@@ -52,6 +57,7 @@ class Hearing:
         self._impossible = self._coded & ((span < 0) | (span >= LONGEST_BLOCK))
         self.just_decoded = np.zeros_like(world.live)  # by relay and frame: it solved a packet within 1 s
         self.ready = np.full((len(record.names), *self.bytes.shape), NEVER)
+        self.lives = [[] for _ in record.names]
         for relay in range(len(record.names)):
             self._follow(relay)
 
@@ -63,6 +69,7 @@ class Hearing:
         yield from blame(record, "3 gateway-sends-recorded-pictures", unheard[at_gateway])
         yield from blame(record, "model takes-time-to-forward", np.concatenate(self._hasty))
         yield from blame(record, "model block-size", np.flatnonzero(self._impossible))
+        yield from blame(record, "model xor-is-as-listed", np.flatnonzero(self._misdescribed))
         yield from self._losses.breaches()
         if np.count_nonzero(self.bytes >= 0) < len(record.pictures["frame"]):
             yield Breach("2 seq-never-repeats", "two pictures have one number")
@@ -119,7 +126,10 @@ class Hearing:
         """A restart empties a relay's memory, so each of its lives is taken alone."""
         record, sent, slots = self._record, self._record.sent, self._record.radio["slots"]
         heard, own = self._receptions(relay), self._sent_by[relay]
-        heard, own = (rows[(sent["seq"][rows] >= 0) & ~self._impossible[rows]] for rows in (heard, own))
+        heard, own = (
+            rows[(sent["seq"][rows] >= 0) & ~self._impossible[rows] & ~self._misdescribed[rows]]
+            for rows in (heard, own)
+        )
         for born, gone in pairwise([0, *self._world.frames_of("restart", relay), NEVER]):
             got, gave = (
                 rows[(sent["frame"][rows] >= born) & (sent["frame"][rows] < gone)] for rows in (heard, own)
@@ -128,9 +138,7 @@ class Hearing:
                 has = self._by_cable
                 may_pass_on = may_code = has + 1
             else:
-                plain, by_air = got[~self._coded[got]], np.full_like(self._by_cable, NEVER)
-                np.minimum.at(by_air, (sent["layer"][plain] - 1, sent["seq"][plain]), self._tick[plain])
-                has = np.minimum(by_air, self._decode(relay, got))
+                by_air, has = self._gather(relay, got)
                 may_code = (has // slots + THINK_FRAMES) * slots
                 may_pass_on = np.minimum(by_air + FORWARD_SLOTS, may_code)
             unheard = self._latest(has, gave) >= self._tick[gave]
@@ -139,8 +147,49 @@ class Hearing:
             )
             self._unheard.append(gave[unheard])
             self._hasty.append(gave[~unheard & (soonest > self._tick[gave])])
-            np.minimum(self.ready[relay], self._decodable(has), out=self.ready[relay])
+            np.minimum(self.ready[relay], ready := self._decodable(has), out=self.ready[relay])
+            self.lives[relay].append((born, self.ready[relay] if (born, gone) == (0, NEVER) else ready))
         self.just_decoded[relay] = widened(self.just_decoded[relay], 0, record.second)
+
+    def _covers(self, rows):
+        """The layers and seqs of the packets in these XORs, a line for each. -1 is the layer of none."""
+        columns = [self._record.sent[name][rows] for name in COVERS if len(rows)]
+        return np.divmod(np.array(columns, int).reshape(len(COVERS), -1).T, NEVER)
+
+    def _xors(self):
+        """Which rows are XORs, and which of them are not 2 to 4 packets, listed under the highest."""
+        sent, false = self._record.sent, np.zeros(len(self._tick), bool)
+        rows = np.flatnonzero(mixed := sent[COVERS[0]] >= 0 if COVERS[0] in sent else false.copy())
+        layers, seqs = self._covers(rows)
+        packets = np.sort(layers * NEVER + seqs)
+        false[rows] = (
+            (packets[:, -2] < 0)
+            | (layers == 0).any(1)
+            | ((np.diff(packets) == 0) & (packets[:, 1:] >= 0)).any(1)
+            | (packets[:, -1] != sent["layer"][rows] * NEVER + sent["seq"][rows])
+            | (sent["seq_from"][rows] >= 0)
+        )
+        return mixed, false
+
+    def _gather(self, relay, got):
+        """By layer and seq, the tick in which its radio had each packet, and in which it had it at all.
+
+        What an XOR gives can help to solve a block, and the reverse.
+        """
+        sent, got = self._record.sent, got[np.argsort(self._tick[got], kind="stable")]
+        xors, rest = got[self._mixed[got]], got[~self._mixed[got]]
+        layers, seqs = self._covers(xors)
+        every = np.array([self._tick[rest], *(sent[name][rest] for name in ("layer", "seq", "seq_from"))])
+        while True:
+            by_air, (tick, layer, seq, _) = np.full_like(self._by_cable, NEVER), every[:, every[3] < 0]
+            np.minimum.at(by_air, (layer - 1, seq), tick)
+            has = np.minimum(by_air, self._decode(relay, every))
+            place = undo_xors(self._tick[xors], layers, seqs, has)
+            rows = np.flatnonzero(place >= 0)
+            tick, layer, seq = self._tick[xors[rows]], layers[rows, place[rows]], seqs[rows, place[rows]]
+            if (has[layer - 1, seq] <= tick).all():
+                return by_air, has
+            every = np.concatenate([every, [tick, layer, seq, np.full(len(rows), -1)]], axis=1)
 
     def _latest(self, ticks, rows):
         """For each transmission, the latest `ticks[layer - 1, seq]` of the packets that it is made of."""
@@ -149,16 +198,16 @@ class Hearing:
         latest, coded = ticks[layer, seq], self._coded[rows]
         block = (seq[coded, None] - np.arange(LONGEST_BLOCK)).clip(sent["seq_from"][rows[coded], None])
         latest[coded] = ticks[layer[coded, None], block].max(1)
+        layers, seqs = self._covers(rows[mixed := self._mixed[rows]])
+        latest[mixed] = ticks[layers.clip(1) - 1, seqs * (layers > 0)].max(1, where=layers > 0, initial=-1)
         return latest
 
-    def _decode(self, relay, got):
-        sent, decoded = self._record.sent, np.full_like(self._by_cable, NEVER)
-        for layer in np.unique(sent["layer"][got[self._coded[got]]]):
-            rows = got[sent["layer"][got] == layer]
-            rows = rows[np.argsort(self._tick[rows], kind="stable")]
-            decoded[layer - 1] = decoded_ticks(
-                self._tick[rows], sent["seq_from"][rows], sent["seq"][rows], self._seqs
-            )
+    def _decode(self, relay, receptions):
+        (tick, layers, seq, seq_from), decoded = receptions, np.full_like(self._by_cable, NEVER)
+        for layer in np.unique(layers[seq_from >= 0]):
+            rows = np.flatnonzero(layers == layer)
+            rows = rows[np.argsort(tick[rows], kind="stable")]
+            decoded[layer - 1] = decoded_ticks(tick[rows], seq_from[rows], seq[rows], self._seqs)
         self.just_decoded[relay, decoded[decoded < NEVER] // self._record.radio["slots"]] = True
         return decoded
 
@@ -171,7 +220,7 @@ class Hearing:
         rows, mine = rows[in_reach], self._lost_by[relay]
         lost_tick = lost["frame"][mine] * record.radio["slots"] + lost["slot"][mine]
         missed = np.isin(self._tick[rows], lost_tick)  # two neighbours in one slot would both be lost
-        self._losses.add(link[in_reach], frame[in_reach], missed)
+        self._losses.add(*record.way(record.sent["relay"][rows], relay), frame[in_reach], missed)
         return rows[~missed]
 
     def _decodable(self, arrival):
@@ -182,7 +231,9 @@ class Hearing:
             whole = np.maximum(
                 np.maximum.reduceat(arrival[layer], bounds)[::2] // record.radio["slots"], self.made
             )
-            ready[layer] = np.where((first >= 0) & (whole <= self.made + record.second), whole, NEVER)
+            ready[layer] = np.where(
+                (first >= 0) & (whole <= self.made + (record.delay or record.second)), whole, NEVER
+            )
         ready[:, ~self.keyframe & (np.diff(self.numbers, prepend=-2) != 1)] = NEVER
         # A picture needs the layers below it, and every picture back to its keyframe.
         chain = np.cumsum(self.keyframe) * 2 * NEVER

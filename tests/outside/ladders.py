@@ -56,12 +56,21 @@ def check_ladders(record: Record, world: World, hearing: Hearing, service: Servi
         detail = f"{len(pictures)} pictures, from frame {hearing.made[pictures[0]]}"
         yield Breach("ladder encoder-follows", f"{detail} with {hearing.slots[:, pictures[0]].tolist()}")
     running, reach = running_epoch(record), FOLLOW_S * record.second
+    layers, last = service.layers, record.last - record.delay
+    if record.delay:  # by the frame in which each picture left the encoder
+        newest = (np.searchsorted(hearing.made, np.arange(record.frames), side="right") - 1).clip(0)
+        layers = (np.take_along_axis(layers, service.due, axis=1) * (service.due >= 0))[:, newest]
     for switch in np.flatnonzero(np.diff(running)) + 1:
         old, new = (record.plans.get(epoch) for epoch in running[switch - 1 : switch + 1].tolist())
-        if old and new and record.ladder(old) != record.ladder(new) and record.first + 2 * reach <= switch:
-            around = slice(switch - 2 * reach, min(switch + reach, record.last))
-            kept = np.minimum(_undisturbed(record, world, running, around), service.layers[:, around.start])
-            short = service.layers[:, switch - reach : around.stop] < kept[:, None]
+        if (
+            old
+            and new
+            and record.ladder(old) != record.ladder(new)
+            and switch - 2 * reach in range(record.first, last)
+        ):
+            around = slice(switch - 2 * reach, min(switch + reach, last))
+            kept = np.minimum(_undisturbed(record, world, running, around), layers[:, around.start])
+            short = layers[:, switch - reach : around.stop] < kept[:, None]
             if (relays := np.flatnonzero(short.any(1))).size:
                 names = [record.names[relay] for relay in relays[:3]]
                 detail = f"epoch {new['epoch']} in frame {switch}: {len(relays)} relays, such as {names}"
@@ -70,7 +79,7 @@ def check_ladders(record: Record, world: World, hearing: Hearing, service: Servi
 
 def _undisturbed(record, world, running, frames):
     """The layers that come to each relay, in all these frames, down one live path that loses nothing."""
-    frames = slice(frames.start, frames.stop + round(BACKDATED_S * record.second))
+    frames = slice(frames.start, frames.stop + round(BACKDATED_S * record.second) + record.delay)
     plans = [record.plans[e]["relays"] for e in np.unique(running[frames]).tolist() if e in record.plans]
     live = ~world.struck[:, frames].any(1) & world.head_end_live[frames].all()
     live &= ~changing_head_end(record, world)[frames].any()

@@ -17,9 +17,10 @@ class LossTally:
         self._expected = self._variance = 0.0
         self._pairs = self._lost_again = self._lost_again_by_chance = 0
 
-    def add(self, link: np.ndarray, frame: np.ndarray, lost: np.ndarray) -> None:
+    def add(self, way: np.ndarray, link: np.ndarray, frame: np.ndarray, lost: np.ndarray) -> None:
         """One relay's chances to receive, by link and then in time order."""
-        rate, burst_frames = self._world.loss[link, frame], self._world.burst_frames[link, frame]
+        rate = self._world.way_loss[way, link, frame]
+        burst_frames = self._world.way_burst_frames[way, link, frame]
         self._expected += rate.sum(dtype=float)
         self._variance += rate.sum(dtype=float)
         if burst_frames.any():
@@ -34,7 +35,7 @@ class LossTally:
 
     def breaches(self) -> Iterator[Breach]:
         record, lost = self._record, self._record.lost
-        causeless = self._world.loss[record.link_number[lost["relay"], lost["sender"]], lost["frame"]] == 0
+        causeless = self._world.way_loss[(*record.way(lost["sender"], lost["relay"]), lost["frame"])] == 0
         if causeless.any():
             detail = f"{causeless.sum()} from frame {lost['frame'][causeless][0]}"
             yield Breach("1 nothing-lost-without-loss", detail)

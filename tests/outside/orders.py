@@ -101,7 +101,7 @@ def _head_ends(record, entry):
 
 
 def _kind_of_loss(entry):
-    return entry["rate"], entry.get("burst_ms") or 0
+    return entry["rate"], entry.get("burst_ms") or 0, bool(entry.get("one_way"))
 
 
 def _targets(entries, role):
@@ -131,11 +131,11 @@ def _carried_out(record, world, order, events, soon, later_orders):
     }
     if verb in ("cut", "mend", "loss"):
         links = slice(None) if order.get("links") == ["all"] else world.links_of(named)
-        state, wanted = (
-            (world.loss, np.float32(order["rate"])) if verb == "loss" else (world.cut, verb == "cut")
-        )
-        as_wanted = (state[:, soon] == wanted).any(1) | _undone_at_once(world, order, events)
-        return bool(as_wanted[links].all())
+        undone = _undone_at_once(world, order, events)
+        if verb != "loss":
+            return bool(((world.cut[:, soon] == (verb == "cut")).any(1) | undone)[links].all())
+        ways = world.ways_of(order | {"links": None if isinstance(links, slice) else named["links"]})
+        return bool(((world.way_loss[..., soon] == np.float32(order["rate"])).any(2) | undone)[ways].all())
     nodes = world.nodes_of(named)
     nodes += [node for role in named if "all" in order[role] for node in world.all_nodes(role)]
     as_wanted = {

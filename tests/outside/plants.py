@@ -235,7 +235,7 @@ def a_change_of_ladder_costs_a_picture(record):
 
 
 def a_link_loses_nothing_of_what_the_mesh_says(record):
-    record.launch_loss[:] = 0.1
+    record.launch_way_loss[:] = 0.1
 
 
 def a_relay_is_dark_behind_links_that_are_just_usable(record):
@@ -244,7 +244,7 @@ def a_relay_is_dark_behind_links_that_are_just_usable(record):
 
 
 def quality_flaps_on_a_link_that_was_always_lossy(record):
-    record.launch_loss[0] = 0.05
+    record.launch_way_loss[:, 0] = 0.05
     say_served(record, B, *((550 + 20 * i, 1 + i % 2) for i in range(6)))
 
 

@@ -15,6 +15,7 @@ CATCH_UP_S = 1
 BACKDATED_S = 0.5  # a break is dated from the last good picture, which came before the fault
 BLOCKED_S, SHORT_BURST_S = 1, 0.1
 NEVER = 1 << 40
+COVERS = ("cover0", "cover1", "cover2", "cover3")
 
 
 class Breach(NamedTuple):
@@ -29,7 +30,20 @@ def read_lines(path: Path) -> list[dict]:
 def read_table(folder: Path) -> dict[str, np.ndarray]:
     """Every column as int64, with -1 for null."""
     table = pq.read_table(folder)
-    return {name: table[name].cast(pa.int64()).fill_null(-1).to_numpy().copy() for name in table.column_names}
+    names = [name for name in table.column_names if name != "covers"]
+    columns = {name: table[name].cast(pa.int64()).fill_null(-1).to_numpy().copy() for name in names}
+    return columns | (_covers(table["covers"].combine_chunks()) if "covers" in table.column_names else {})
+
+
+def _covers(lists):
+    """Each of `COVERS` is `layer * NEVER + seq`. A row that covers too many gets a packet of no layer."""
+    rows, pairs = lists.value_parent_indices().to_numpy(), lists.flatten().flatten().to_numpy().reshape(-1, 2)
+    columns, place = (
+        np.full((len(COVERS), len(lists)), -1),
+        np.arange(len(rows)) - np.searchsorted(rows, rows),
+    )
+    columns[place % len(COVERS), rows] = (pairs[:, 0] * NEVER + pairs[:, 1]) * (place < len(COVERS))
+    return dict(zip(COVERS, columns, strict=True))
 
 
 def stretches(mask: np.ndarray) -> np.ndarray:
@@ -57,6 +71,7 @@ class Record:
         self.commits = read_lines(folder / "commits.jsonl")
         self.real_viewers = read_lines(folder / "viewers.jsonl")
         self.pacing = read_lines(folder / "pacing.jsonl")
+        self.unserved = read_lines(folder / "unserved.jsonl")
         run = json.loads((folder / "run.json").read_text())
         self.controllers, self.head_ends = run["controllers"], run.get("head_ends", 1)
         self.has_rescues = run.get("version", 1) >= 3
@@ -68,6 +83,7 @@ class Record:
 
         self.radio, self.top = self.mesh["radio"], len(self.mesh["layers"])
         self.second = round(1000 / self.radio["frame_ms"])  # in frames
+        self.delay = round(run.get("delay_s", 0) * self.second)  # 0 in a record from before there was one
         self.first, self.last = self.report["first_frame"], self.report["last_frame"]
         self.frames = max(self.last, int(self.sent["frame"].max())) + 1
         self.names = [relay["id"] for relay in self.mesh["relays"]]
@@ -80,9 +96,19 @@ class Record:
         self.home = {spot["id"]: self.index[spot["relay"]] for spot in self.mesh["access_points"]}
         self.whole_slots = np.array([layer["slots"] for layer in self.mesh["layers"]])
         self.own_mbps = np.diff([0, *(layer["mbps"] for layer in self.mesh["layers"])])
-        self.launch_loss = np.zeros(len(self.links), np.float32)
-        for a, b, rate in self.mesh.get("link_loss") or ():
-            self.launch_loss[self.link_number[self.index[a], self.index[b]]] = rate
+        self.launch_way_loss = np.zeros((2, len(self.links)), np.float32)
+        for a, b, *rates in self.mesh.get("link_loss") or ():
+            a, b = self.index[a], self.index[b]
+            self.launch_way_loss[self.way(a, b)], self.launch_way_loss[self.way(b, a)] = rates[0], rates[-1]
+
+    @property
+    def launch_loss(self) -> np.ndarray:
+        return self.launch_way_loss.max(0)
+
+    def way(self, sender, hearer) -> tuple:
+        """An index for a direction: 0 if it is as the mesh file lists the link, or else 1; and the link."""
+        link = self.link_number[sender, hearer]
+        return (self.links[link, 0] != sender) * 1, link
 
     def ladder(self, plan: dict) -> list[int]:
         return plan.get("ladder") or self.whole_slots.tolist()
@@ -125,8 +151,8 @@ class World:
         self.head_ends = range(nodes - record.head_ends, nodes)
         self.dead, self.paused, self.isolated, self.misconfigured = np.zeros((4, nodes, record.frames), bool)
         self.cut = np.zeros((len(record.links), record.frames), bool)
-        self.loss = np.repeat(record.launch_loss[:, None], record.frames, axis=1)
-        self.burst_frames = np.zeros(self.cut.shape, np.float32)
+        self.way_loss = np.repeat(record.launch_way_loss[..., None], record.frames, axis=2)
+        self.way_burst_frames = np.zeros_like(self.way_loss)
         self.faults = [event for event in record.events if event["do"] != "viewers"]
         switches = {
             "kill": [(self.dead, True), (self.paused, False), (self.misconfigured, False)],
@@ -144,9 +170,10 @@ class World:
             elif event["do"] in ("cut", "mend"):
                 self.cut[self.links_of(event), event["frame"] :] = event["do"] == "cut"
             elif event["do"] == "loss":
-                self.loss[self.links_of(event), event["frame"] :] = event["rate"]
-                burst_frames = (event.get("burst_ms") or 0) / record.radio["frame_ms"]
-                self.burst_frames[self.links_of(event), event["frame"] :] = burst_frames
+                where = (*self.ways_of(event), slice(event["frame"], None))
+                burst_frames = (event.get("burst_ms") or 0) / record.radio["frame_ms"] * (event["rate"] > 0)
+                self.way_loss[where], self.way_burst_frames[where] = event["rate"], burst_frames
+        self.loss, self.burst_frames = self.way_loss.max(0), self.way_burst_frames.max(0)
 
         up = ~(self.dead | self.paused | self.isolated | self.misconfigured)
         self.live, self.head_end_up = up[:relays], up[self.head_ends]
@@ -184,19 +211,25 @@ class World:
         return (whole & self.head_end_up[:, None]).any(0)
 
     def _blocked_by_bursts(self):
-        """Only losses show a block: each within one burst of the next, with nothing heard between."""
+        """Only losses show a block: each within one burst of the next, with nothing heard between.
+
+        Two directions that lose alike are blocked together, and others each by itself.
+        """
         record, sent, lost = self._record, self._record.sent, self._record.lost
         slots, blocked = record.radio["slots"], np.zeros_like(self.cut)
-        link, limit = record.link_number[lost["relay"], lost["sender"]], BLOCKED_S * record.second * slots
-        in_burst = self.burst_frames[link, lost["frame"]] > 0
-        link, tick = link[in_burst], (lost["frame"] * slots + lost["slot"])[in_burst]
-        order = np.lexsort((tick, link))
-        link, tick = link[order], tick[order]
-        joined = (np.diff(link) == 0) & (np.diff(tick) <= self.burst_frames[link, tick // slots][:-1] * slots)
+        (way, link), limit = record.way(lost["sender"], lost["relay"]), BLOCKED_S * record.second * slots
+        in_burst = self.way_burst_frames[way, link, lost["frame"]] > 0
+        way, link, tick = way[in_burst], link[in_burst], (lost["frame"] * slots + lost["slot"])[in_burst]
+        loss, length = self.way_loss[:, link, tick // slots], self.way_burst_frames[:, link, tick // slots]
+        alike, length = (loss[0] == loss[1]) & (length[0] == length[1]), np.choose(way, length)
+        order = np.lexsort((tick, way := np.where(alike, 2, way), link))
+        way, link, tick, length = way[order], link[order], tick[order], length[order]
+        joined = (np.diff(link * 3 + way) == 0) & (np.diff(tick) <= length[:-1] * slots)
         for first, last in stretches(joined):
             if tick[last] - tick[first] > limit:
                 rows = (sent["frame"] >= tick[first] // slots) & (sent["frame"] <= tick[last] // slots)
-                rows = np.flatnonzero(rows)[np.isin(sent["relay"][rows], record.links[link[first]])]
+                senders = record.links[link[first], [[0], [1], [0, 1]][way[first]]]
+                rows = np.flatnonzero(rows)[np.isin(sent["relay"][rows], senders)]
                 tries = np.unique(sent["frame"][rows] * slots + sent["slot"][rows])
                 for start, end in stretches(np.isin(tries, tick[first : last + 1])):
                     if tries[end - 1] - tries[start] > limit:
@@ -231,9 +264,13 @@ class World:
         return self._clear_of(self.troubled | self.loss.any(0), settle_s)
 
     def settled(self, settle_s: float) -> np.ndarray:
-        """Nothing fails. Loss is no failure if the mesh file has it, or if it is usable in short bursts."""
+        """Nothing fails. Loss is no failure if the mesh file has it, or if it leaves links usable.
+
+        Without a delay, long bursts are one.
+        """
         heavy = self.loss > np.maximum(self._record.launch_loss, USABLE_LOSS)[:, None]
-        bursty = (self.loss > 0) & (self.burst_frames > SHORT_BURST_S * self._record.second)
+        long_bursts = self.burst_frames > SHORT_BURST_S * self._record.second
+        bursty = self._blocked if self._record.delay else long_bursts
         trouble = self.troubled | (heavy | bursty).any(0)
         trouble[0] |= self._record.launch_loss.any()  # that loss, too, has yet to stand
         return self._clear_of(trouble, settle_s)
@@ -266,6 +303,14 @@ class World:
         nodes += [len(record.names) + number for number in event.get("controllers", ())]
         head_ends = event.get("head_ends") or [0] * bool(event.get("head_end"))
         return nodes + [self.head_ends[number] for number in head_ends]
+
+    def ways_of(self, event: dict) -> tuple:
+        """An index into `way_loss`."""
+        record, links = self._record, self.links_of(event)
+        if not event.get("one_way") or event.get("links") is None:
+            return 0 if event.get("one_way") else slice(None), links
+        ends = np.array([[record.index[name] for name in link] for link in event["links"]], int)
+        return record.way(*ends.reshape(-1, 2).T)
 
     def links_of(self, event: dict) -> list[int] | slice:
         record = self._record

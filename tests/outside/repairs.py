@@ -20,7 +20,11 @@ def check_repairs(record: Record, world: World, dark: np.ndarray, slack_s: float
     }
     if missing := failures - {repair["frame"] for repair in record.report["repairs"]}:
         yield Breach("report repairs", f"none for the failures in frames {sorted(missing)}")
-    window, running, outages = REPAIR_S * record.second, running_epoch(record), _outages(record, world, dark)
+    window, running, outages = (
+        REPAIR_S * record.second + record.delay,
+        running_epoch(record),
+        _outages(record, world, dark),
+    )
     entries = [entry for kind in KINDS for entry in record.report.get(kind, ())]
 
     def owned(start, end, frames):
@@ -32,7 +36,8 @@ def check_repairs(record: Record, world: World, dark: np.ndarray, slack_s: float
         for relay, start, end in outages:
             if not world.reachable[relay, frame] or end <= frame or start >= frame + window:
                 continue
-            if unfed[relay] and start < frame + BACKDATED_S * record.second:
+            after = abs(start - record.delay - frame) if record.delay else start - frame
+            if unfed[relay] and after < BACKDATED_S * record.second:
                 honest = owned(start, end, [frame])
             else:
                 honest = start < frame or owned(start, end, range(start - window + 1, end))

@@ -6,7 +6,9 @@ import numpy as np
 
 from .airtime import running_epoch
 from .hearing import PICTURES_PER_S, Hearing
-from .record import NEVER, Breach, Record, World, longest, stretches
+from .playout import fed, played
+from .record import NEVER, Breach, Record, World, longest, stretches, widened
+from .steadiness import even_minutes
 
 OUTAGE_S, COLD_START_S, CALM_SETTLE_S, SWITCHES_A_MINUTE = 3, 10, 5, 4
 NOTICE_S = 1.2  # a relay may wait this long for a picture before it knows of a break
@@ -17,19 +19,33 @@ class Service:
     """`layers[relay, frame]` is what the relay says that it served, cut down to what it could decode.
 
     Each break in it is dated from when the next picture was due. `credible` gives the relay time to take
-    packets from its radio, and only a claim beyond that is a lie.
+    packets from its radio, and only a claim beyond that is a lie. Viewers whose server was down got nothing.
+
+    `made[relay, frame]` is when the picture that viewers then had left the encoder, `due[relay, picture]`
+    the reverse, and `starved` is darkness that no buffer hides. Without a delay they follow the air.
     """
 
     def __init__(self, record: Record, world: World, hearing: Hearing):
         self._record, self._world = record, world
         claimed, self.unreported = self._claims()
         relays = range(len(claimed))
-        self.layers, self.credible = (
-            np.minimum(claimed, [self._possible(hearing, relay, slack_frames) for relay in relays])
-            for slack_frames in (0, LONGEST_SLEEP_FRAMES + 1)
-        )
+        self.made = np.tile(np.arange(record.frames, dtype=np.int32), (len(claimed), 1))
+        self.due = np.tile(hearing.made.clip(0, record.frames - 1), (len(claimed), 1))
+        if record.delay:
+            possible = np.array([self._play(hearing, relay) for relay in relays]).swapaxes(0, 1)
+            self.starved = ~np.array([fed(record, world, hearing, relay) for relay in relays])
+        else:
+            slacks = (0, LONGEST_SLEEP_FRAMES + 1)
+            possible = [[self._possible(hearing, relay, slack) for relay in relays] for slack in slacks]
+        self.received, credible = np.minimum(claimed, possible)
+        self._false_claims = (claimed > credible) & ~self.unreported
+        serving = np.ones(claimed.shape, bool)
+        for line in record.unserved:
+            serving[[record.index[name] for name in line["relays"]], line["frame"] :] = not line["unserved"]
+        self.layers, self.credible = self.received * serving, credible * serving
         self.claimed, self.dark = claimed, self.layers == 0
-        self._false_claims = (claimed > self.credible) & ~self.unreported
+        if not record.delay:
+            self.starved = self.received == 0
         self.excused = self._excused()
         self.owed = world.reachable & ~self.excused
         self.owed[:, record.last + 1 :] = False
@@ -54,15 +70,49 @@ class Service:
             for start, end in stretches(dark):
                 if end - start > OUTAGE_S * record.second and (start or end > COLD_START_S * record.second):
                     yield Breach("4 base-in-3-s", f"{record.names[relay]} is dark in frames {start} to {end}")
-        calm, settled = self._world.calm(CALM_SETTLE_S), self._world.settled(CALM_SETTLE_S)
+            for start, end in self._starvations(relay, self.owed) if record.delay else ():
+                if end - start > OUTAGE_S * record.second:
+                    yield Breach("4 starvation", f"{record.names[relay]} in frames {start} to {end}")
+        settle_s = CALM_SETTLE_S + record.delay / record.second
+        calm, settled = self._world.calm(settle_s), self._world.settled(settle_s)
         for spot in record.mesh["access_points"]:
             switches = self.unasked_switches(spot)
             for clause, during in (("steady-quality", calm), ("steady-quality-on-lossy-links", settled)):
-                if self.most_in_a_minute(frames := switches[during[switches]]) > SWITCHES_A_MINUTE:
+                if self._too_many(spot, frames := switches[during[switches]]):
                     yield Breach(
                         clause, f"{spot['id']}, {len(frames)} times from frames {frames[:6].tolist()}"
                     )
                     break
+
+    def _too_many(self, spot, frames):
+        too_many, record = self.most_in_a_minute(frames) > SWITCHES_A_MINUTE, self._record
+        if not (too_many and record.delay):
+            return too_many
+        return any(
+            self.most_in_a_minute(frames[(frames >= start) & (frames < end)]) > SWITCHES_A_MINUTE
+            for start, end in even_minutes(record, self._world, record.home[spot["id"]])
+        )
+
+    def _starvations(self, relay, during):
+        """All but the one that launch allows."""
+        spans = stretches((during[relay] & self.starved[relay])[: self._record.last + 1])
+        return spans[(spans[:, 0] > 0) | (spans[:, 1] > COLD_START_S * self._record.second)]
+
+    def longest_starvation_s(self, during: np.ndarray) -> float:
+        record = self._record
+        spans = np.concatenate([self._starvations(relay, during) for relay in set(record.home.values())])
+        return np.diff(spans[spans[:, 1] > record.first]).max(initial=0) / record.second
+
+    def _play(self, hearing, relay):
+        """The layers that it could have played, and the same with time to date a break."""
+        record = self._record
+        shown, possible = played(record, self._world, hearing, relay)
+        frames = np.flatnonzero(shown >= 0)
+        self.made[relay, frames], self.due[relay] = hearing.made[shown[frames]], -1
+        pictures, firsts = np.unique(shown[frames], return_index=True)
+        self.due[relay, pictures] = frames[firsts]
+        more = (widened(possible > below, 0, LONGEST_SLEEP_FRAMES + 1) for below in range(record.top))
+        return possible, sum(more).astype(np.int8)
 
     def longest_outage_s(self, during: np.ndarray) -> float:
         record = self._record
@@ -163,7 +213,7 @@ class Service:
         world, remember = self._world, np.ones(self._record.frames, bool)
         for gateway in np.flatnonzero(self._record.gateway):
             there = world.live[gateway] & world.cabled[gateway]
-            fed = there & (self.layers[gateway] > 0)
+            fed = there & (self.received[gateway] > 0)
             for start in [0, *world.frames_of("restart", gateway)]:
                 remember[start : start + np.flatnonzero(fed[start:]).min(initial=NEVER)] = False
             remember &= there

@@ -45,14 +45,14 @@ def takeover_figures(record: Record, world: World, dark: np.ndarray) -> dict:
 
 def _freeze_s(record, takeover, frozen):
     start, end = (takeover.frame + seconds * record.second for seconds in (-BACKDATED_S, TAKEOVER_S))
-    spells = stretches(frozen)
+    spells, end = stretches(frozen), end + record.delay
     return np.diff(spells[(spells[:, 1] > start) & (spells[:, 0] < end)]).max(initial=0) / record.second
 
 
 @lru_cache(1)
 def _takeovers(record, world):
     """Those with both head-ends ready, and nothing else going on but controllers that keep their majority."""
-    found, ready, watched = [], READY_S * record.second, WATCHED_S * record.second
+    found, ready, watched = [], READY_S * record.second, WATCHED_S * record.second + record.delay
     relays_fail = np.diff(world.struck, prepend=False).any(0) | np.diff(world.usable, prepend=False).any(0)
     for frame in sorted(set(world.head_end_changes())):
         before, after = slice(max(0, frame - ready), frame), slice(frame, frame + watched)

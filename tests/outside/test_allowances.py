@@ -84,7 +84,7 @@ def test_a_new_head_end_may_encode_whole_layers_only_until_it_is_on_the_air(soun
 )
 def test_a_link_that_is_lossy_from_launch_is_a_failure_for_5_s(sound, loss, first, allowed):
     record = copy.deepcopy(sound)
-    record.launch_loss[0] = loss
+    record.launch_way_loss[:, 0] = loss
     world = World(record)
     service = Service(record, world, Hearing(record, world))
     service.unasked_switches = lambda spot: first + 20 * np.arange(5)

@@ -250,18 +250,18 @@ class Testimony:
                 yield clause, f"{wrong.sum()} pictures from {stamp_ms[wrong][0]:.0f} ms"
 
         # Wherever the relay says that it served k layers all around a picture, the viewer must have had them.
-        got = np.zeros(len(hearing.numbers), int)
+        got, due = np.zeros(len(hearing.numbers), int), self._service.due[relay]
         got[column] = most
         opened, closed = self._frame_at([connection["opened"], connection["closed"]])
         if len(column) and connection["closed"] - connection["pictures"][-1][0] < GAP_S:
             # It left while pictures were still coming.
-            on_the_way = hearing.made >= closed - (NOTICE_S + STALL_DOUBT_S) * record.second
+            on_the_way = due >= closed - (NOTICE_S + STALL_DOUBT_S) * record.second
             got[on_the_way & (np.arange(len(got)) > column[-1])] = record.top
         for layers in range(1, viewer["layers"] + 1):
             served = self._service.credible[relay] >= layers
             served[:opened] = served[min(closed, record.last) :] = False
             steady = ~widened(~served, round(NOTICE_S * record.second), 2 * record.second)
-            short = steady[hearing.made.clip(0, record.frames - 1)] & (got < layers)
+            short = steady[due] & (due >= 0) & (got < layers)
             if short.any():
                 yield (
                     "watch gets-what-is-served",

@@ -7,7 +7,7 @@ from .figures import check_figures, check_verdict, recompute
 from .hearing import LEAST_BUDGET_SHARE, Hearing
 from .ladders import check_ladders
 from .orders import check_causes, check_named, check_orders
-from .record import Breach, Record, World, read_lines
+from .record import COVERS, Breach, Record, World, read_lines
 from .rescue import check_rescue, rescue_figures
 from .service import Service
 from .takeover import check_takeovers, takeover_figures
@@ -25,7 +25,7 @@ def judge(record: Record, trial: Path | None = None) -> tuple[list[Breach], dict
         *hearing.breaches(),
         *service.breaches(),
         *check_ladders(record, world, hearing, service),
-        *check_rescue(record, world, service.dark),
+        *check_rescue(record, world, service.starved),
         *check_takeovers(record, world, service.dark),
         *check_causes(world),
         *check_figures(record, world, service, figures),
@@ -35,7 +35,7 @@ def judge(record: Record, trial: Path | None = None) -> tuple[list[Breach], dict
         "relays": len(record.names),
         "faults": len(world.faults),
         "transmissions": len(record.sent["frame"]),
-        "coded": (record.sent["seq_from"] >= 0).sum(),
+        "coded": ((record.sent["seq_from"] >= 0) | (record.sent.get(COVERS[0], -1) >= 0)).sum(),
         "unexcused_outage_s": service.longest_outage_s(service.owed),
         "worst_clock_error_ns": abs(record.sent["error_ns"]).max(),
         **rescue_figures(record, world),

@@ -61,3 +61,10 @@ def test_f24_the_head_ends_own_word_for_a_thin_line_neither_blames_nor_clears_it
 def test_an_unknown_relay_is_refused(stage):
     with pytest.raises(UserError, match="no relay 'r9'"):
         audit_with(stage, "unserved.jsonl", unserved(600, "r9"))
+
+
+def test_w81_a_source_that_the_operator_chose_is_no_backup(stage):
+    chosen = {"frame": 200, "source": 1, "chosen": 2}, {"frame": 205, "source": 2}
+    stands_in = {"frame": 400, "source": 3}, {"frame": 500, "source": 2}
+    undone = {"frame": 900, "source": 2, "chosen": None}, {"frame": 905, "source": 1}
+    assert audit_with(stage, "sources.jsonl", *chosen, *stands_in, *undone).backup_source_s == 1

@@ -40,6 +40,18 @@ class TestLongBursts:
         report = stage.audit()
         assert report.breach_counts == {"outage": 1} and report.longest_outage_s == outage_s
 
+    @pytest.mark.parametrize(
+        ("bursty", "losers", "outage_s"),
+        [(["r2", "r3"], {3}, 2.54), (["r3", "r2"], {2}, 2.56), (["r3", "r2"], {3}, 4.04)],
+    )
+    def test_bursts_one_way_are_shown_by_the_losses_of_that_way_alone(self, stage, bursty, losers, outage_s):
+        stage.event(600, "loss", rate=0.2, links=LAST_LINK)
+        stage.event(600, "loss", rate=0.2, burst_ms=500, links=[bursty], one_way=True)
+        stage.serve([3], (700, 0), (1104, 2))
+        block(stage.play(), 700, 850)
+        stage.lost = [row for row in stage.lost if row[2] in losers]
+        assert stage.audit().longest_outage_s == outage_s
+
     def test_one_packet_that_gets_through_ends_the_block(self, stage):
         block(dark_for_four_seconds(stage), 700, 850)
         stage.lost.remove((775, 119, 2, 3))

@@ -1,6 +1,9 @@
 """Each loss is charged to the failure that caused it, and the parts add up to the whole."""
 
+from dataclasses import replace
+
 import pytest
+from msgspec import structs
 
 from lanterncast.audit import examine
 from tests.audit.stage import FIRST_PLAN, revised
@@ -139,3 +142,30 @@ def test_a_break_just_after_a_short_failure_is_not_charged_to_one_that_had_yet_t
     stage.event(790, "mend", links=[["r1", "r2"]])
     blame = examine(stage.play().write())._blame
     assert [blame.for_loss(3, 1, start, 804) for start in (730, 749, 750)] == [0, 0, 2]
+
+
+@pytest.mark.parametrize(
+    "event",
+    [
+        {"do": "loss", "rate": 0.34, "links": [["r2", "r3"]]},
+        {"do": "kill", "controllers": [0]},
+        {"do": "kill", "relays": ["r5"]},
+        {"do": "cut", "links": [["r4", "r5"]]},
+    ],
+)
+def test_w79_relays_that_the_mesh_joins_to_no_gateway_are_no_events_doing(stage, event):
+    sites = (structs.replace(site, gateway=site.id == "r0") for site in stage.mesh.relays)
+    stage.mesh, stage.served = replace(stage.mesh, relays=tuple(sites)), stage.served[:4]
+    stage.event(100, **event)
+    assert stage.play().audit().dark_ap_s_without_failure == 15
+
+
+def test_dense_weather_is_judged_in_few_steps_and_a_failure_in_it_is_still_found(stage):
+    for frame in range(100, 1500):
+        stage.event(frame, "loss", rate=0.01 + frame % 7 / 100, links=[["r4", "r5"]])
+    stage.event(700, "loss", rate=0.9, links=[["r1", "r2"]])
+    stage.event(710, "loss", rate=0.95, links=[["r1", "r2"]])
+    stage.serve([2, 3], (704, 0))
+    audit = examine(stage.play().write())
+    assert [(repair.frame, repair.dark_aps) for repair in audit.report.failures] == [(700, 2)]
+    assert len(audit.history.situations) < 5 and len(audit._blame._moments) < 100

@@ -19,7 +19,7 @@ from .figures import SHOWN_FACTOR
 from .schedule import EPISODES
 from .trial import play, simulate
 from .verdict import judge_folder
-from .weather import WEATHER
+from .weather import WEATHER, made_one_way
 
 REAL_TIME = 0.98
 
@@ -32,7 +32,9 @@ def main() -> int:
         else:
             out = args.out or Path(tempfile.mkdtemp(prefix="lanterncast-outside-"))
             first, seeds = _seeds(args.seed, args.cities)
-            print(f"from seed {first}; records are kept in {out}, each under its seed", flush=True)
+            args.one_way |= args.seed is None and first % 2 == 1
+            how = " with --one-way" * args.one_way
+            print(f"from seed {first}{how}; records are kept in {out}, each under its seed", flush=True)
             jobs = {pool.submit(_try_city, out / str(seed), seed, args): out / str(seed) for seed in seeds}
             if not args.no_commands:
                 jobs[pool.submit(_try_commands, out / "commands", first)] = out / "commands"
@@ -77,6 +79,11 @@ def _arguments():
         help=f"{', '.join(EPISODES)}; or disasters: {', '.join(DISASTERS + ODDITIES + TAKEOVERS)}; "
         f"or weather: {', '.join(WEATHER)}",
     )
+    parser.add_argument(
+        "--one-way",
+        action="store_true",
+        help="loss differs by direction (default: in half the runs with no --seed)",
+    )
     parser.add_argument("--simulate", action="store_true", help="on the virtual clock: no viewers or signals")
     parser.add_argument("--encoding", choices=("live", "replay"), help="passed on to run")
     parser.add_argument("--real-time", action="store_true", help="fail a trial that ran slower than that")
@@ -101,6 +108,8 @@ def _seeds(first, count):
 
 def _try_city(folder, seed, args):
     mesh, schedule = draw_trial(seed, args.relays, args.seconds, args.episodes, args.controllers)
+    if args.one_way:
+        mesh, schedule = made_one_way(seed, mesh, schedule)
     if args.simulate:
         simulate(folder, mesh, schedule)
     else:

@@ -56,10 +56,7 @@ def check_ladders(record: Record, world: World, hearing: Hearing, service: Servi
         detail = f"{len(pictures)} pictures, from frame {hearing.made[pictures[0]]}"
         yield Breach("ladder encoder-follows", f"{detail} with {hearing.slots[:, pictures[0]].tolist()}")
     running, reach = running_epoch(record), FOLLOW_S * record.second
-    layers, last = service.layers, record.last - record.delay
-    if record.delay:  # by the frame in which each picture left the encoder
-        newest = (np.searchsorted(hearing.made, np.arange(record.frames), side="right") - 1).clip(0)
-        layers = (np.take_along_axis(layers, service.due, axis=1) * (service.due >= 0))[:, newest]
+    layers, last = service.by_picture, record.last - record.delay
     for switch in np.flatnonzero(np.diff(running)) + 1:
         old, new = (record.plans.get(epoch) for epoch in running[switch - 1 : switch + 1].tolist())
         if (

@@ -24,9 +24,22 @@ def video_row(record, frame=300):
 
 
 def say_served(record, relay, *changes):
-    for frame, layers in changes:
-        for name, value in (("frame", frame), ("relay", relay), ("layers", layers)):
-            record.served[name] = np.append(record.served[name], value)
+    """Each change is a frame, layers and perhaps a picture, which is otherwise the next one due."""
+    for frame, layers, *picture in changes:
+        row = {"frame": frame, "relay": relay, "layers": layers}
+        if record.delay:
+            row["picture"] = picture[0] if picture else _next_due(record, relay, frame)
+        record.served = {name: np.append(column, row[name]) for name, column in record.served.items()}
+
+
+def _next_due(record, relay, frame):
+    served, pictures, lag = record.served, record.pictures, record.delay
+    rows = np.flatnonzero((served["relay"] == relay) & (served["layers"] > 0) & (served["frame"] <= frame))
+    if len(rows):
+        row = rows[served["frame"][rows].argmax()]
+        left = pictures["frame"][pictures["picture"] == served["picture"][row]].min()
+        lag = np.minimum(lag, served["frame"][row] - left + (pictures["frame"] - left) // 10)
+    return pictures["picture"][pictures["frame"] + lag >= frame].min(initial=pictures["picture"].max())
 
 
 def befall(record, *events):

@@ -22,7 +22,8 @@ class Service:
     packets from its radio, and only a claim beyond that is a lie. Viewers whose server was down got nothing.
 
     `made[relay, frame]` is when the picture that viewers then had left the encoder, `due[relay, picture]`
-    the reverse, and `starved` is darkness that no buffer hides. Without a delay they follow the air.
+    the reverse, `by_picture` the layers by that frame, and `starved` is darkness that no buffer hides.
+    Without a delay they follow the air.
     """
 
     def __init__(self, record: Record, world: World, hearing: Hearing):
@@ -44,8 +45,13 @@ class Service:
             serving[[record.index[name] for name in line["relays"]], line["frame"] :] = not line["unserved"]
         self.layers, self.credible = self.received * serving, credible * serving
         self.claimed, self.dark = claimed, self.layers == 0
-        if not record.delay:
-            self.starved = self.received == 0
+        if record.delay:
+            newest = (np.searchsorted(hearing.made, np.arange(record.frames), side="right") - 1).clip(0)
+            self.by_picture = (np.take_along_axis(self.received, self.due, axis=1) * (self.due >= 0))[
+                :, newest
+            ]
+        else:
+            self.starved, self.by_picture = self.received == 0, self.received
         self.excused = self._excused()
         self.owed = world.reachable & ~self.excused
         self.owed[:, record.last + 1 :] = False

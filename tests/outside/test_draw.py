@@ -12,6 +12,7 @@ from tests.outside.crowd import draw_crowd
 from tests.outside.disasters import DISASTERS, RECOVERY_S
 from tests.outside.draw import FIRST_DISASTER_SEED, FIRST_ROUGH_SEED, draw_trial
 from tests.outside.schedule import EPISODES, draw_schedule
+from tests.outside.weather import made_one_way
 
 
 def test_a_seed_always_draws_the_same_trial_and_other_seeds_others():
@@ -50,6 +51,17 @@ def test_rough_cities_mix_link_qualities_hubs_and_uneven_demand():
     assert any("burst_ms" in event for _, schedule in drawn for event in schedule.events)
     asks = Counter(spot["asks"] for mesh, _ in drawn for spot in mesh["access_points"])
     assert asks[1] + asks[2] > asks.total() / 2 and asks[5]
+
+
+def test_one_way_weather_differs_by_direction_and_clears_up_to_the_mesh_file():
+    drawn = draw_trial(FIRST_ROUGH_SEED + 1, relays=60)
+    mesh, schedule = made_one_way(1, *drawn)
+    assert drawn == draw_trial(FIRST_ROUGH_SEED + 1, relays=60)
+    back = {(b, a, rates[1]) for a, b, *rates in mesh["link_loss"] if rates[1:]}
+    cleared = max(event["at"] for event in schedule.events if event["do"] == "mend")
+    one_way = [event for event in schedule.events if event.get("one_way")]
+    assert {(*link, e["rate"]) for e in one_way if e["at"] == cleared for link in e["links"]} == back != set()
+    assert any("links" not in event or event["links"] == ["busiest"] for event in one_way)
 
 
 @pytest.mark.parametrize("disaster", DISASTERS)

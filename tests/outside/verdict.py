@@ -3,6 +3,7 @@
 from pathlib import Path
 
 from .airtime import check_airtime
+from .districts import check_districts, far_from_lone_failures
 from .figures import check_figures, check_verdict, recompute
 from .hearing import LEAST_BUDGET_SHARE, Hearing
 from .ladders import check_ladders
@@ -26,6 +27,7 @@ def judge(record: Record, trial: Path | None = None) -> tuple[list[Breach], dict
         *service.breaches(),
         *check_ladders(record, world, hearing, service),
         *check_rescue(record, world, service.starved),
+        *check_districts(record, world, service),
         *check_takeovers(record, world, service.dark),
         *check_causes(world),
         *check_figures(record, world, service, figures),
@@ -34,6 +36,7 @@ def judge(record: Record, trial: Path | None = None) -> tuple[list[Breach], dict
     figures |= {
         "relays": len(record.names),
         "faults": len(world.faults),
+        "failures_with_far_relays": sum(far.any() for _, far in far_from_lone_failures(record, world)),
         "transmissions": len(record.sent["frame"]),
         "coded": ((record.sent["seq_from"] >= 0) | (record.sent.get(COVERS[0], -1) >= 0)).sum(),
         "unexcused_outage_s": service.longest_outage_s(service.owed),

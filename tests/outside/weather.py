@@ -6,8 +6,9 @@ Episodes come one at a time, as disasters do, and each ends with the links back 
 import math
 import random
 from collections import defaultdict
+from dataclasses import replace
 
-from .schedule import Author
+from .schedule import Author, Schedule
 
 USABLE_RATES, BAD_RATES = (0.01, 0.02, 0.05, 0.08, 0.12, 0.16, 0.2), (0.3, 0.5, 0.8)
 BURSTS_MS = (5, 30, 100)
@@ -107,3 +108,28 @@ class Weather(Author):
 
 
 WEATHER = tuple(name for name in vars(Weather) if name[0] != "_" and name not in ("churn", "clear_up"))
+
+
+def made_one_way(seed: int, mesh: dict, schedule: Schedule) -> tuple[dict, Schedule]:
+    """The same trial, but half of its lossy links, and of its spells of loss, differ by direction."""
+    rng, events, link_loss = random.Random(f"one way {seed}"), [], []
+    for row in mesh.get("link_loss", ()):
+        link_loss.append([*row, rng.choice((0, *USABLE_RATES, *BAD_RATES))] if rng.random() < 0.5 else row)
+    clearings = {event["at"] for event in schedule.events if event.get("rate") == 0 and "links" not in event}
+    for event in schedule.events:
+        if event["do"] == "loss" and event["rate"] and event["at"] not in clearings and rng.random() < 0.5:
+            turned = [
+                link if isinstance(link, str) else link[:: rng.choice((1, -1))]
+                for link in event.get("links", ())
+            ]
+            event = event | {"one_way": True} | ({"links": turned} if turned else {})
+        elif event["do"] == "mend" and event["at"] in clearings:
+            back = defaultdict(list)
+            for a, b, _, rate in (row for row in link_loss if len(row) == 4):
+                back[rate].append([b, a])
+            events += [
+                {"at": event["at"], "do": "loss", "rate": rate, "links": links, "one_way": True}
+                for rate, links in back.items()
+            ]
+        events.append(event)
+    return mesh | {"link_loss": link_loss}, replace(schedule, events=events)

@@ -29,7 +29,7 @@ def within(then, now):
     return then == now
 
 
-@pytest.fixture(autouse=True, params=["0.1.0", "0.2.0"])
+@pytest.fixture(autouse=True, params=["0.1.0", "0.2.0", "0.3.0"])
 def in_a_copy(request, tmp_path, monkeypatch):
     monkeypatch.chdir(shutil.copytree(Path(__file__).with_name(request.param), tmp_path / "written"))
 

@@ -2,12 +2,12 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable
-from itertools import accumulate, groupby
+from itertools import accumulate
 from typing import NamedTuple
 
 from lanterncast.audit.history import History
 from lanterncast.audit.report import DarkAccessPoint
-from lanterncast.audit.spans import Span, at_least, intersect, lasting, subtract
+from lanterncast.audit.spans import Span, at_least, intersect, lasting, only_changes, subtract
 from lanterncast.audit.spool import Service
 from lanterncast.model.world import Why
 from lanterncast.record.blame import NOBODY, Blame
@@ -31,10 +31,11 @@ class Darkness:
         """What a viewer server costs a reachable relay is no doing of any failure in the mesh."""
         self._mesh = mesh = history.mesh
         self.spells: list[Spell] = []
+        unreachable = only_changes((frame, now.why_unreachable) for frame, now in history.situations)
         for relay in (relay for relay, points in enumerate(mesh.access_points_at) if points):
             dark = subtract([counted], at_least(service[relay], 1))
-            whys = [(f, s.why_unreachable.get(relay, Why.OUTAGE)) for f, s in history.situations if dark]
-            reasons = list(lasting([next(alike) for _, alike in groupby(whys, key=lambda entry: entry[1])]))
+            whys = [(f, s.get(relay, Why.OUTAGE)) for f, s in unreachable if dark]
+            reasons = list(lasting(only_changes(whys)))
             own = intersect(dark, subtract(unserved[relay], history.unreachable[relay]))
             self.spells += [Spell(relay, start, end, Why.OUTAGE, NOBODY) for start, end in own]
             self.spells += [

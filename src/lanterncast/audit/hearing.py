@@ -10,16 +10,20 @@ from numpy.typing import NDArray
 
 from lanterncast.audit.delivery import HAD, MAX_BLOCK, TOO_SOON, UNHEARD, Holdings, deliver, false_xors
 from lanterncast.audit.extent import Extent
-from lanterncast.audit.history import History, Situation
+from lanterncast.audit.history import History
 from lanterncast.audit.pictures import SEQ_BITS, Footage, packet_keys
 from lanterncast.audit.report import Clause, Findings
-from lanterncast.audit.spans import FOREVER, lasting, subtract
+from lanterncast.audit.spans import FOREVER, lasting, only_changes, subtract
 from lanterncast.audit.tables import Ints, Rows
 from lanterncast.audit.unrecorded import Unrecorded
 from lanterncast.audit.window import Sent, within
+from lanterncast.model.mesh import Link
 from lanterncast.record.tables import COVER_LAYERS, MAX_COVERS
 
 KEEP_S = 5.0
+
+_Deaf = tuple[frozenset[int], frozenset[Link]]
+"""The relays that are down, and the links that are cut."""
 
 
 class Hearing:
@@ -38,9 +42,10 @@ class Hearing:
         self._takes_time = extent.info.version >= 2
         """Then it is also a breach to send a packet sooner than a radio could."""
         self._without_pictures, without_events = map(extent.lacking, ("pictures", "events.jsonl"))
-        self._situations: list[tuple[int, int, Situation | None]] = [
+        deaf = only_changes((frame, (now.amiss.relays, now.cut)) for frame, now in history.situations)
+        self._situations: list[tuple[int, int, _Deaf | None]] = [
             (*span, situation)
-            for start, end, situation in lasting(history.situations)
+            for start, end, situation in lasting(deaf)
             for span in subtract([(start, end)], without_events)
         ]
         """None where events have been lost, which may have mended everything."""
@@ -188,12 +193,12 @@ class Hearing:
         order = np.argsort(sending)
         return sending[order], lost["relay"][order]
 
-    def _open_links(self, situation: Situation | None) -> NDArray[np.bool_]:
+    def _open_links(self, situation: _Deaf | None) -> NDArray[np.bool_]:
         """For each entry of the adjacency matrix, whether a packet gets through to its receiver."""
         if situation is None:
             return np.ones(len(self._receivers), np.bool_)
-        is_open = ~np.isin(self._receivers, list(situation.amiss.relays))
-        for a, b in situation.cut:
+        is_open = ~np.isin(self._receivers, list(situation[0]))
+        for a, b in situation[1]:
             for sender, receiver in ((a, b), (b, a)):
                 is_open[self._starts[sender] + self._mesh.neighbours[sender].index(receiver)] = False
         return is_open

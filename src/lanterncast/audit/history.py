@@ -8,15 +8,15 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from lanterncast.audit.bursts import Bursts, blocked_links
+from lanterncast.audit.bursts import LinkLoss, blocked_links
 from lanterncast.audit.extent import Extent
 from lanterncast.audit.report import Clause, Findings
-from lanterncast.audit.spans import FOREVER, Span, lasting, union
+from lanterncast.audit.spans import FOREVER, Span, lasting, only_changes, union
 from lanterncast.audit.spool import Spool
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Link, Mesh
 from lanterncast.model.scenario import FIELDS, MAX_CONTROLLERS, Event, parse_event
-from lanterncast.model.world import Action, Why, World
+from lanterncast.model.world import WEAK_LOSS, Action, Why, World
 from lanterncast.record.blame import Amiss
 
 SHORT_BURST_MS = 100
@@ -42,8 +42,7 @@ class Situation(NamedTuple):
     weakly_reached: frozenset[int]
     head_ends: list[int]
     """Those that are live and not isolated."""
-    event: int | None = None
-    """The position in `History.faults` of the one that began it."""
+    long_bursts: frozenset[Link]
 
     def down_links(self, mesh: Mesh) -> frozenset[Link]:
         """The unusable links, and those of relays that are not live."""
@@ -51,8 +50,17 @@ class Situation(NamedTuple):
 
     def with_bursts_blocking(self) -> "Situation":
         """As if every link that loses in long bursts were blocked."""
-        long = {ends for ends, length_ms in self.amiss.bursts.items() if length_ms > SHORT_BURST_MS}
+        long = self.long_bursts
         return self._replace(amiss=self.amiss._replace(links=self.amiss.links | long)) if long else self
+
+
+class Change(NamedTuple):
+    """An event, or a flip of what bursts block, and what was amiss after it."""
+
+    frame: int
+    event: int | None
+    """Its position in `History.faults`."""
+    amiss: Amiss
 
 
 class History:
@@ -94,27 +102,30 @@ class History:
         world = World(mesh, controllers, info.usable_loss, info.head_ends)
         self.faults: list[tuple[int, Action]] = []
         """Every action but `viewers`, repairs included."""
-        bursts: Bursts = [(0, {})]
-        uneven: dict[Link, list[Span]] = defaultdict(list)
+        self.links_failed: set[int] = set()
+        """The positions among them of the losses that made some link unusable."""
+        weather: dict[Link, list[tuple[int, LinkLoss]]] = defaultdict(list)
         for frame, event in events:
             action = world.resolve(event)
-            links = () if action.do != "loss" else mesh.links if action.links is None else action.links
-            before = [_loss_of(world, ends) for ends in links]
+            before = {ends: _loss_of(world, ends) for ends in _lossy_links(mesh, action)}
             world.apply(action)
-            for ends in (
-                ends for ends, was in zip(links, before, strict=True) if _loss_of(world, ends) != was
-            ):
-                since = uneven[ends].pop()[0] if uneven[ends] and uneven[ends][-1][1] == FOREVER else frame
-                uneven[ends].append((since, FOREVER if ends in world.bursts else frame + 1))
+            for ends, was in before.items():
+                if (now := _loss_of(world, ends)) != was:
+                    weather[ends].append((frame, now))
+                if max(was.up, was.down) <= self.usable_loss < action.rate:
+                    self.links_failed.add(len(self.faults))
             self.faults.append((frame, action))
-            bursts += [(frame, world.bursts)] if action.do == "loss" else []
-        self.uneven_loss = {ends: union(spans) for ends, spans in uneven.items()}
+        self.uneven_loss = {
+            ends: union((start, end if loss.burst_ms else start + 1) for start, end, loss in lasting(changes))
+            for ends, changes in weather.items()
+        }
         """When each link lost in bursts, or changed its loss."""
-        self.blocked = blocked_links(extent, mesh, bursts)
+        self.blocked = blocked_links(extent, mesh, weather)
         """When bursts blocked each link for so long that it counts as cut."""
-        self.situations = list(
-            _situations(World(mesh, controllers, info.usable_loss, info.head_ends), self.faults, self.blocked)
-        )
+        self.changes: list[Change] = []
+        self.situations: list[tuple[int, Situation]] = []
+        """A change of loss that leaves every link of the same kind begins no new one."""
+        self._replay(World(mesh, controllers, info.usable_loss, info.head_ends))
         for frame, event in _events(extent.lines("viewers.jsonl"), mesh, do="viewers"):
             _note_viewers(self._real, frame, idle.resolve(event))
         everyone = frozenset(range(len(mesh.relays)))
@@ -140,15 +151,48 @@ class History:
         lasts = [
             (start, end)
             for start, end, now in lasting(self.situations)
-            if not now.settles
-            or (not self.delay_frames and max(now.amiss.bursts.values(), default=0) > SHORT_BURST_MS)
+            if not now.settles or (not self.delay_frames and now.long_bursts)
         ]
         launch = [(0, 1)] if self.mesh.link_loss else []
         return union(launch + lasts + [(frame, frame + 1) for frame, _ in self.faults])
 
+    def _replay(self, world: World) -> None:
+        flips: dict[int, set[Link]] = defaultdict(set)
+        for ends, spans in self.blocked.items():
+            for frame in (edge for span in spans for edge in span):
+                flips[frame].add(ends)
+        events = ((frame, number) for number, (frame, _) in enumerate(self.faults))
+        changes: list[tuple[int, int | set[Link]]] = [(0, set()), *events, *flips.items()]
+        amnesiacs: set[int] = set()
+        shared: dict[frozenset[Any], frozenset[Any]] = {}  # most changes leave most sets as they were
+        never = frozenset(world.unusable_links())
+        for frame, change in sorted(changes, key=lambda entry: entry[0]):
+            links: tuple[Link, ...] = ()
+            if isinstance(change, set):
+                world.block(world.blocked ^ change)
+            else:
+                kinds = _kinds(world, links := _lossy_links(self.mesh, action := self.faults[change][1]))
+                world.apply(action)
+                amnesiacs.update(
+                    action.controllers if action.do == "restart" and action.disk != "kept" else ()
+                )
+            if not links or _kinds(world, links) != kinds:
+                now = _situation(world, amnesiacs, never)
+                if now.majority:
+                    amnesiacs -= world.working_controllers()
+                amiss = now.amiss.about(())._replace(
+                    links=shared.setdefault(now.amiss.links, now.amiss.links)
+                )
+                now = now._replace(amiss=amiss, reachable=shared.setdefault(now.reachable, now.reachable))
+                self.situations.append((frame, now))
+            whole = self.situations[-1][1].amiss._replace(loss=world.loss, bursts=world.bursts)
+            self.changes.append(
+                Change(frame, change if isinstance(change, int) else None, whole.about(links))
+            )
+
     def _spans_by_relay(self, members: list[tuple[int, frozenset[int]]]) -> list[list[Span]]:
         spans: list[list[Span]] = [[] for _ in self.mesh.relays]
-        for start, end, relays in lasting(members):
+        for start, end, relays in lasting(only_changes(members)):
             for relay in relays:
                 spans[relay].append((start, end))
         return [union(found) for found in spans]
@@ -164,8 +208,9 @@ def frame_of(fields: dict[str, Any], place: str) -> int:
     return frame
 
 
-def _loss_of(world: World, ends: Link) -> list[float | None]:
-    return [each.get(way) for each in (world.way_loss, world.way_bursts) for way in (ends, ends[::-1])]
+def _loss_of(world: World, ends: Link) -> LinkLoss:
+    tables = (world.way_loss, world.way_bursts)
+    return LinkLoss._make(each.get(way, 0) for each in tables for way in (ends, ends[::-1]))
 
 
 def _check_causes(lines: Iterable[Line], findings: Findings) -> None:
@@ -200,41 +245,24 @@ def _controllers_needed(events: list[tuple[int, Event]], guess: bool) -> int:
     return max(3, count | 1) if guess else count
 
 
-def _situations(
-    world: World, faults: list[tuple[int, Action]], blocked: dict[Link, list[Span]]
-) -> Iterator[tuple[int, Situation]]:
-    flips: dict[int, set[Link]] = defaultdict(set)
-    for ends, spans in blocked.items():
-        for frame in (edge for span in spans for edge in span):
-            flips[frame].add(ends)
-    events = ((frame, number) for number, (frame, _) in enumerate(faults))
-    changes: list[tuple[int, int | set[Link]]] = [(0, set()), *events, *flips.items()]
-    amnesiacs: set[int] = set()
-    shared: dict[frozenset[int], frozenset[int]] = {}  # most blocks leave the same relays reachable
-    for frame, change in sorted(changes, key=lambda entry: entry[0]):
-        if isinstance(change, set):
-            world.block(world.blocked ^ change)
-        else:
-            world.apply(action := faults[change][1])
-            amnesiacs.update(action.controllers if action.do == "restart" and action.disk != "kept" else ())
-        situation = _situation(world, amnesiacs)
-        if situation.majority:
-            amnesiacs -= world.working_controllers()
-        reachable = shared.setdefault(situation.reachable, situation.reachable)
-        yield (
-            frame,
-            situation._replace(reachable=reachable, event=change if isinstance(change, int) else None),
-        )
+def _lossy_links(mesh: Mesh, action: Action) -> tuple[Link, ...]:
+    """Those whose loss it sets."""
+    return () if action.do != "loss" else mesh.links if action.links is None else action.links
 
 
-def _situation(world: World, amnesiacs: set[int]) -> Situation:
+def _kinds(world: World, links: Iterable[Link]) -> list[object]:
+    """All that a `Situation` takes from the loss of these links."""
+    losses = ((world.loss.get(ends, 0), world.bursts.get(ends, 0)) for ends in links)
+    kinds = ((rate > world.usable_loss, rate > WEAK_LOSS, ms > SHORT_BURST_MS) for rate, ms in losses)
+    return [bool(world.loss), *kinds]
+
+
+def _situation(world: World, amnesiacs: set[int], never: frozenset[Link]) -> Situation:
     """A controller back without its disk is no part of a majority until one, or everyone, can teach it."""
     working, count = world.working_controllers(), len(world.controllers)
     amiss = Amiss.of(world)
     majority = len(working) == count or 2 * len(working - amnesiacs) > count
-    # A link that was never usable has not failed.
-    never = {ends for ends, rate in world.mesh.link_loss if rate > world.usable_loss}
-    heavy = amiss.links - world.cut - never
+    heavy = amiss.links - never - world.cut  # A link that was never usable has not failed.
     return Situation(
         amiss=amiss,
         cut=frozenset(world.cut),
@@ -246,6 +274,7 @@ def _situation(world: World, amnesiacs: set[int]) -> Situation:
         why_unreachable=world.why_unreachable(),
         weakly_reached=world.weakly_reached(),
         head_ends=world.working_head_ends(),
+        long_bursts=frozenset(ends for ends, length_ms in world.bursts.items() if length_ms > SHORT_BURST_MS),
     )
 
 

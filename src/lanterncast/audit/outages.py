@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterable
 from functools import reduce
-from itertools import chain, groupby, pairwise
+from itertools import chain, pairwise
 
 from lanterncast.audit.commits import Commits
 from lanterncast.audit.extent import Extent
@@ -11,7 +11,7 @@ from lanterncast.audit.history import History, Situation
 from lanterncast.audit.pictures import GAP_S, LATE_S
 from lanterncast.audit.report import Clause, Excuse, Findings
 from lanterncast.audit.shelf import Running
-from lanterncast.audit.spans import FOREVER, Span, at_least, intersect, lasting, subtract, union
+from lanterncast.audit.spans import FOREVER, Span, at_least, intersect, lasting, only_changes, subtract, union
 from lanterncast.audit.spool import Service
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.score import heard_layers
@@ -105,7 +105,7 @@ def _unknown_plans(extent: Extent, running: Running, commits: Commits) -> list[S
         (start, commits.is_trimmed(epoch) or (start < extent.start and following > epoch + 2))
         for (start, epoch), (_, following) in pairwise(chain([(0, 0)], running, [(FOREVER, 0)]))
     )
-    return at_least([next(alike) for _, alike in groupby(steps, key=lambda step: step[1])], True)
+    return at_least(only_changes(steps), True)
 
 
 def _unknown_blocks(extent: Extent, history: History, running: Running, commits: Commits) -> list[list[Span]]:

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from lanterncast.audit.commits import Commits
 from lanterncast.audit.darkness import Darkness, Spell
-from lanterncast.audit.history import History, Situation
+from lanterncast.audit.history import Change, History
 from lanterncast.audit.quality import Tally
 from lanterncast.audit.report import Repair
 from lanterncast.audit.shelf import Running
@@ -75,9 +75,9 @@ def blame_of(
     asked = asked or _asked_about(history, commits, running, service)
     ran = pairwise(chain(running, [(FOREVER, 0)]))
     switches = ((start, epoch) for (start, epoch), (end, _) in ran if touches(asked, (start, end + 1)))
-    changes: list[tuple[int, int | Situation]] = [*switches, *history.situations]
+    changes: list[tuple[int, int | Change]] = [*switches, *((c.frame, c) for c in history.changes)]
     for frame, change in sorted(changes, key=lambda entry: entry[0]):
-        if not isinstance(change, Situation):
+        if not isinstance(change, Change):
             blame.switch(frame, partial(commits.plan, change))
         elif change.event is not None and _harms(history.faults[change.event][1]):
             blame.note(frame, change.amiss, change.event)
@@ -110,7 +110,7 @@ class Repairs:
             number: frame
             for number, (frame, action) in enumerate(history.faults)
             if number in self._spells
-            or (frame < counted[1] and (self._hits_mesh(action) or _stops_head_end(action)))
+            or (frame < counted[1] and (self._hits_mesh(number) or _stops_head_end(action)))
         }
         """The frame of each, by its position in `history.faults`."""
         self._short_of = [
@@ -130,16 +130,17 @@ class Repairs:
         for number in self._failures:
             action = history.faults[number][1]
             kind = self.of_the_head_end if _stops_head_end(action) else self.others
-            (self.of_relays_and_links if self._hits_mesh(action) else kind).append(self._measure(number))
+            (self.of_relays_and_links if self._hits_mesh(number) else kind).append(self._measure(number))
         self.dark_ap_s_without_failure = round(
             sum(darkness.seconds_by_reason(self._spells[NOBODY]).values()), 3
         )
 
-    def _hits_mesh(self, action: Action) -> bool:
+    def _hits_mesh(self, number: int) -> bool:
+        action = self._history.faults[number][1]
         return bool(
             (action.do in ("kill", "pause") and action.relays)
             or (action.do == "cut" and action.links)
-            or (action.do == "loss" and action.links != () and action.rate > self._history.usable_loss)
+            or number in self._history.links_failed
         )
 
     def _measure(self, number: int) -> Repair:

@@ -86,7 +86,8 @@ class Findings:
 
     def doubt(self, promises: Iterable[int], why: str) -> None:
         """The record cannot show that these were kept, though it may yet show that they were broken."""
-        self._doubts = dict.fromkeys(promises, why) | self._doubts
+        for promise in promises:
+            self._doubts.setdefault(promise, why)
 
     @property
     def not_shown(self) -> str | None:

@@ -2,10 +2,9 @@
 
 import weakref
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from contextlib import ExitStack
 from heapq import merge
-from itertools import pairwise
 from pathlib import Path
 
 import msgspec
@@ -15,7 +14,6 @@ from lanterncast.audit import quality, timing
 from lanterncast.audit.audience import Crowd
 from lanterncast.audit.beyond_the_air import Lines, Servers
 from lanterncast.audit.claims import Claims
-from lanterncast.audit.collisions import CollisionCheck
 from lanterncast.audit.commits import Commits
 from lanterncast.audit.darkness import Darkness
 from lanterncast.audit.decoding import Chains, Decoding
@@ -27,6 +25,7 @@ from lanterncast.audit.outages import check_outages, find_outages
 from lanterncast.audit.pictures import LATE_S, Footage
 from lanterncast.audit.playout import Playout
 from lanterncast.audit.repairs import Repairs, blame_of, near_failures
+from lanterncast.audit.replay import Progress, Replay
 from lanterncast.audit.report import PROMISES_PROPER, Clause, Excuse, Findings, Repair, Report
 from lanterncast.audit.schedule import ScheduleCheck
 from lanterncast.audit.service import Leeway, verified_service
@@ -39,7 +38,6 @@ from lanterncast.audit.steadiness import Steadiness
 from lanterncast.audit.unrecorded import Unrecorded
 from lanterncast.audit.video import Video
 from lanterncast.audit.viewing import Viewed, Viewing
-from lanterncast.audit.window import Sent
 from lanterncast.model.errors import UNJUDGEABLE, UserError
 from lanterncast.model.mesh import load_mesh
 from lanterncast.model.plan import MAX_CYCLE_FRAMES
@@ -57,9 +55,6 @@ _SEEN = {
     "standstill": Clause.STALL,
 }
 """By a word in the mark that a real run leaves."""
-
-Progress = Callable[[float], None]
-"""Told the share of the air's record that has been checked."""
 
 
 def run_audit(directory: Path | str, progress: Progress | None = None) -> Report:
@@ -197,7 +192,7 @@ class Audit:
     def _replay_air(self, calm: list[Span], progress: Progress) -> tuple[Running, list[Chains | Viewed]]:
         mesh, findings, extent = self.mesh, self._findings, self._extent
         schedule = ScheduleCheck(extent, self.history, self.commits, calm, self._slowed, findings)
-        collisions, table = CollisionCheck(mesh, findings), extent.tables["sent"]
+        replay = Replay(extent, mesh, schedule, findings, progress)
         chains: list[Chains | Viewed] = []
         kills: dict[int, list[int]] = defaultdict(list)
         for frame, action in self.history.faults if self._playout else ():
@@ -210,23 +205,10 @@ class Audit:
                 if self._playout
                 else Decoding(self._footage, hearing, self._claims, self.counted, whole[0])
             )
-            edges = {edge for window in table.windows(*whole) for edge in window}
-            for start, end in pairwise(
-                sorted(edges | {f for f in kills if edges and min(edges) < f < max(edges)})
-            ):
-                if start in kills and isinstance(decoding, Viewing):
-                    decoding.kill(np.array(kills[start]), start)
-                sent = Sent.of(rows := table.read(start, end), mesh, findings)
-                self._transmissions += len(rows["frame"])
-                if len(sent.frame):
-                    decoding.advance(sent.frame[0])
-                    schedule.check(sent)
-                    collisions.check(sent)
-                    hearing.check(sent, extent.tables["lost"].read(start, end))
-                    decoding.advance(end)
-                progress((end - extent.trimmed_before) / (table.end - extent.trimmed_before))
+            replay.play(whole, hearing, decoding, kills)
             chains.append(decoding.finish(whole[1]))
             self._delays += [] if decoding.delay_frames is None else [decoding.delay_frames]
+        self._transmissions = replay.transmissions
         unseen = ((frame, epoch) for frame, epoch in self.commits.planned() if not covers(extent.air, frame))
         running, newest = Running(2), None
         for frame, epoch in merge(unseen, schedule.running):

@@ -2,7 +2,7 @@
 
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import chain, pairwise
+from itertools import chain, groupby, pairwise
 from typing import Any, TypeVar
 
 from lanterncast.audit.shelf import Running
@@ -59,6 +59,11 @@ def lasting(changes: Iterable[tuple[int, T]]) -> Iterator[tuple[int, int, T]]:
     """Each value with the span for which it holds, leaving out those replaced in the same frame."""
     padded: Iterable[tuple[int, Any]] = chain(changes, [(FOREVER, None)])
     return ((start, end, value) for (start, value), (end, _) in pairwise(padded) if start < end)
+
+
+def only_changes(steps: Iterable[tuple[int, T]]) -> list[tuple[int, T]]:
+    """Without those that repeat the value before."""
+    return [next(alike) for _, alike in groupby(steps, key=lambda step: step[1])]
 
 
 def at_least(steps: Steps, value: int) -> list[Span]:

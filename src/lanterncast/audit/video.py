@@ -57,9 +57,19 @@ class Video:
         return found
 
     def backup_source_s(self, extent: Extent) -> float:
-        """For how long any but the first source was on the air."""
+        """For how long any but the first source was on the air, unless the operator had chosen it."""
         steps = [(frame_of(line, place), line.get("source")) for place, line in extent.lines("sources.jsonl")]
-        spans = union((start, end) for start, end, source in lasting(steps) if source != 1)
+        lines = extent.lines("sources.jsonl")
+        choices = [(frame_of(line, place), line["chosen"]) for place, line in lines if "chosen" in line]
+        heard = round(SOURCE_DOWN_S / self._frame_s)  # A head-end takes a moment to follow a new choice.
+        spans = union(
+            span
+            for start, end, source in lasting(steps)
+            if source != 1
+            for span in subtract(
+                [(start, end)], union((a, b + heard) for a, b, chosen in lasting(choices) if chosen == source)
+            )
+        )
         return self._seconds(sum(end - start for start, end in intersect(spans, self._live)))
 
     def _pictures(self) -> Iterator[tuple[int, int]]:

@@ -283,6 +283,8 @@ class World:
 
     def weakly_reached(self) -> frozenset[int]:
         """The relays that would be reachable if weak links were usable, and are not."""
+        if len(self.reachable()) == len(self.relays):
+            return frozenset()
         joined = self._joined(self.unusable_links() - self.weak_links(), self.down_relays())
         return frozenset(joined) - self.reachable()
 

@@ -13,11 +13,11 @@ was due, which can be before the failure that stopped it. It is the first of the
 
 The first three are looked for as the break begins, then in the second before it, since pictures that were
 under way outlast their path, and only then in the second after it. A later failure takes over a spell by
-those three alone.
+those three alone. A relay that the mesh joins to no gateway is nobody's to lose.
 """
 
 from bisect import bisect_right
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import reduce
 from heapq import heappop, heappush
@@ -34,6 +34,8 @@ LEAD_S = 1.0
 """A picture may take this long to come, so its break can be dated this long before the failure."""
 PROMPT_S = 0.1
 """A picture that takes longer than this was held up by something earlier."""
+WEATHER_S = 0.25
+"""Changes of loss that follow one another within this time are taken to have come together."""
 
 MOST_IN_A_FRAME = 4
 """Moments. Each costs a search of the mesh, and hundreds of relays can die in one frame."""
@@ -58,6 +60,15 @@ class Amiss(NamedTuple):
     blocked: frozenset[Link]
     loss: Mapping[Link, float]
     bursts: Mapping[Link, float]
+    touched: Collection[Link] | None = None
+    """If given, the last two speak only of these links, and no other has changed its loss."""
+
+    def about(self, links: Collection[Link]) -> "Amiss":
+        """For keeping, since the weather can change some link's loss hundreds of times a second."""
+        loss, bursts = (
+            {ends: each[ends] for ends in links if ends in each} for each in (self.loss, self.bursts)
+        )
+        return self._replace(loss=loss, bursts=bursts, touched=links)
 
     @staticmethod
     def of(world: World) -> "Amiss":
@@ -81,15 +92,8 @@ class _Faults:
 
     def joined(self, later: "_Faults") -> "_Faults":
         """All that either has out of order, by the failure that came first."""
-        unfed = later.unfed | self.unfed
-        return _Faults(unfed, later.relays | self.relays, later.links | self.links, later.lossy)
-
-    def since(self, first: int) -> "_Faults":
-        return _Faults(
-            {gateway: failure for gateway, failure in self.unfed.items() if failure >= first},
-            {relay: failure for relay, failure in self.relays.items() if failure >= first},
-            {ends: failure for ends, failure in self.links.items() if failure >= first},
-        )
+        links = self.links if later.links is self.links else later.links | self.links
+        return _Faults(later.unfed | self.unfed, later.relays | self.relays, links, later.lossy)
 
 
 @dataclass
@@ -103,17 +107,23 @@ class _Moment:
     """The one that began it."""
     gravity: int = 0
     """2 if that took something down, 1 if it can otherwise stop video."""
-    found: dict[int | tuple[int, bool], dict[int, int]] = field(default_factory=dict)
+    is_weather: bool = False
+    """Whether it began with nothing but a change of loss."""
+    found: dict[int, dict[int, int]] = field(default_factory=dict)
+    broken: dict[bool, dict[int, tuple[int, ...]]] = field(default_factory=dict)
+    weight: int | None = None
     """The answers of searches already made."""
     earliest: int = _UNHURT
     """Of the other failures that it stands for."""
 
     def joined(self, later: "_Moment") -> "_Moment":
-        """Stands for both, which are of one frame."""
+        """Stands for both, which came together."""
         graver = max(later, self, key=lambda moment: (moment.failure != NOBODY, moment.gravity))
         earliest = min(each for each in (self.earliest, self.failure, later.failure) if each != NOBODY)
-        faults = self.faults.joined(later.faults)
-        return _Moment(self.frame, faults, later.plan, graver.failure, graver.gravity, earliest=earliest)
+        faults, is_weather = self.faults.joined(later.faults), self.is_weather and later.is_weather
+        return _Moment(
+            self.frame, faults, later.plan, graver.failure, graver.gravity, is_weather, earliest=earliest
+        )
 
 
 class Blame:
@@ -121,33 +131,53 @@ class Blame:
         """With a playout delay, a break can come so much later than its failure."""
         self._mesh, self._amiss = mesh, Amiss.of(World(mesh))
         self._window, self._lead = mesh.radio.frames(WINDOW_S) + delay_frames, mesh.radio.frames(LEAD_S)
+        self._joined, self._weather = mesh.hops(), mesh.radio.frames(WEATHER_S)
+        self._losses = {ends: (rate, 0.0) for ends, rate in mesh.link_loss}
         self._under_way = self._lead + delay_frames
         links, lossy = (dict.fromkeys(some, NOBODY) for some in (self._amiss.links, self._amiss.loss))
         self._moments = [_Moment(0, _Faults(links=links, lossy=lossy), lambda: None)]
 
     def note(self, frame: int, amiss: Amiss, failure: int = NOBODY, *, stops_video: bool = False) -> None:
         """Whatever is newly amiss is `failure`'s doing. `stops_video` is for harm that no world shows."""
-        before, last, self._amiss = self._amiss, self._moments[-1], amiss
-        old, lossy = last.faults, last.faults.lossy
-        if amiss.loss is not before.loss:
-            lossy = {
-                ends: failure
-                if rate > before.loss.get(ends, 0) or amiss.bursts.get(ends, 0) > before.bursts.get(ends, 0)
-                else lossy[ends]
-                for ends, rate in amiss.loss.items()
-            }
-            stops_video |= failure in lossy.values()
-        blocked = {ends: lossy.get(ends, failure) for ends in amiss.blocked}
+        before, moments, self._amiss = self._amiss, self._moments, amiss
+        old, links = moments[-1].faults, moments[-1].faults.links
+        lossy, is_lossier = self._lossy(amiss, old.lossy, failure)
+        if amiss.links is not before.links:
+            links = dict(links)
+            for ends in before.links - amiss.links:
+                del links[ends]
+            for ends in amiss.links - before.links:
+                links[ends] = lossy.get(ends, failure) if ends in amiss.blocked else failure
         faults = _Faults(
             {gateway: old.unfed.get(gateway, failure) for gateway in amiss.unfed},
             {relay: old.relays.get(relay, failure) for relay in amiss.relays},
-            {ends: old.links.get(ends, blocked.get(ends, failure)) for ends in amiss.links},
+            links,
             lossy,
         )
-        took_down = failure in (*faults.unfed.values(), *faults.relays.values(), *faults.links.values())
-        self._moments.append(_Moment(frame, faults, last.plan, failure, 2 if took_down else stops_video))
-        if len(earlier := self._moments[self._at(frame - 1) + 1 : -1]) >= MOST_IN_A_FRAME:
-            self._moments[-len(earlier) - 1 : -1] = [reduce(_Moment.joined, earlier)]
+        took_down = failure in (*faults.unfed.values(), *faults.relays.values()) or failure in links.values()
+        is_weather = bool(amiss.touched) or amiss.blocked != before.blocked
+        gravity = 2 if took_down else stops_video or is_lossier
+        if is_weather and len(moments) > 1:
+            first, second = moments[-2:]
+            if first.is_weather and second.is_weather and frame - first.frame <= self._weather:
+                moments[-2:] = [first.joined(second)]
+        moments.append(_Moment(frame, faults, moments[-1].plan, failure, gravity, is_weather))
+        if len(earlier := moments[self._at(frame - 1) + 1 : -1]) >= MOST_IN_A_FRAME:
+            moments[-len(earlier) - 1 : -1] = [reduce(_Moment.joined, earlier)]
+
+    def _lossy(self, amiss: Amiss, lossy: dict[Link, int], failure: int) -> tuple[dict[Link, int], bool]:
+        """The failure that last made each lossy link worse, and whether this one has made any so."""
+        links = self._losses.keys() | amiss.loss.keys() if amiss.touched is None else amiss.touched
+        losses = ((ends, (amiss.loss.get(ends, 0), amiss.bursts.get(ends, 0))) for ends in links)
+        changed = {ends: now for ends, now in losses if now != self._losses.get(ends, (0, 0))}
+        lossy, is_lossier = dict(lossy) if changed else lossy, False
+        for ends, now in changed.items():
+            was, self._losses[ends] = self._losses.get(ends, (0, 0)), now
+            if now[0] > was[0] or now[1] > was[1]:
+                lossy[ends], is_lossier = failure, True
+            elif not now[0]:
+                del lossy[ends]
+        return lossy, is_lossier
 
     def switch(self, frame: int, plan: PlanOf) -> None:
         """Call this and `note` in the order of their frames."""
@@ -159,6 +189,8 @@ class Blame:
 
     def for_loss(self, relay: int, layer: int, start: int, end: int) -> int:
         """The failure that took this layer from the relay in frame `start`, until `end` or later."""
+        if relay not in self._joined:
+            return NOBODY
         at, moments = self._at(start), self._moments
         ahead = moments[at : self._at(min(end - 1, start + self._lead)) + 1]
         behind = moments[self._at(start - self._window) : at][::-1]
@@ -175,9 +207,9 @@ class Blame:
                 self._cause(moment, relay, layer)
                 for moment in [*ahead[:prompt], *just_before, *ahead[prompt:]]
             ),
-            (self._on_tree(moment, since).get(relay) for moment in ahead + behind if recent),
+            (self._on_tree(moment, relay, since) for moment in ahead + behind if recent),
             (max(recent, key=self._gravity).failure for _ in recent[:1]),
-            (self._on_tree(ahead[0], 0, lossy=lossy).get(relay) for lossy in (False, True)),
+            (self._on_tree(ahead[0], relay, 0, lossy=lossy) for lossy in (False, True)),
         )
         return next((failure for failure in suspects if failure is not None), NOBODY)
 
@@ -185,7 +217,7 @@ class Blame:
         """Divides up frames in which a relay was dark. `so_far` had the frame before, if that was dark."""
         failure = self.for_loss(relay, 1, start, end) if so_far is None else so_far
         for moment in self._moments[self._at(start) : self._at(end - 1) + 1]:
-            if (cause := self._cause(moment, relay, 1)) not in (None, failure):
+            if relay in self._joined and (cause := self._cause(moment, relay, 1)) not in (None, failure):
                 if start < moment.frame:
                     yield start, moment.frame, failure
                 start, failure = max(start, moment.frame), cause
@@ -211,19 +243,40 @@ class Blame:
             moment.found[layer] = self._last_straws(faults, hearers)
         return moment.found[layer].get(relay)
 
-    def _on_tree(self, moment: _Moment, since: int, *, lossy: bool = False) -> dict[int, int]:
-        """For each relay whose path down the tree was broken, or made lossy, by failure `since` or later."""
-        if (since, lossy) not in moment.found:
-            faults = (_Faults(links=moment.faults.lossy) if lossy else moment.faults).since(since)
-            plan = moment.plan() if faults else None
-            moment.found[since, lossy] = self._last_straws(faults, children_of(plan) if plan else [])
-        return moment.found[since, lossy]
+    def _on_tree(self, moment: _Moment, relay: int, since: int, *, lossy: bool = False) -> int | None:
+        """The first failure from `since` on that had broken a path down the tree, or made it lossy."""
+        failures = self._broken(moment, lossy).get(relay, ())
+        return (
+            min(failure for failure in failures if failure >= since)
+            if failures and failures[0] >= since
+            else None
+        )
+
+    def _broken(self, moment: _Moment, lossy: bool) -> dict[int, tuple[int, ...]]:
+        """For each relay with any on its path down the tree, those failures, the latest first."""
+        if lossy not in moment.broken:
+            faults = _Faults(links=moment.faults.lossy) if lossy else moment.faults
+            plan, found = moment.plan() if faults else None, moment.broken.setdefault(lossy, {})
+            children = children_of(plan) if plan else []
+            todo = [(g, faults.unfed.get(g, NOBODY), tuple[int, ...]()) for g in self._mesh.gateways if plan]
+            for relay, feed, above in todo:
+                if (own := faults.relays.get(relay, NOBODY)) != NOBODY or feed != NOBODY:
+                    above = tuple(sorted({own, feed, *above} - {NOBODY}, reverse=True))
+                if above:
+                    found[relay] = above
+                for child in children[relay]:
+                    if not self._mesh.relays[child].gateway:
+                        todo.append((child, faults.links.get(link(relay, child), NOBODY), above))
+        return moment.broken[lossy]
 
     def _gravity(self, moment: _Moment) -> int:
         """Gravest is a failure with live relays below it."""
-        return moment.gravity + (
-            not self._on_tree(moment, moment.failure).keys() <= moment.faults.relays.keys()
-        )
+        if moment.weight is None:
+            below = (
+                r for r, failures in self._broken(moment, False).items() if failures[0] >= moment.failure
+            )
+            moment.weight = moment.gravity + any(relay not in moment.faults.relays for relay in below)
+        return moment.weight
 
     def _last_straws(self, faults: _Faults, hearers: Sequence[Sequence[int]]) -> dict[int, int]:
         """For each relay that has paths from a gateway and none left, the failure that took the last.

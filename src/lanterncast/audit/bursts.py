@@ -16,10 +16,11 @@ from numpy.typing import NDArray
 from lanterncast.audit.collisions import CollisionCheck
 from lanterncast.audit.extent import Extent
 from lanterncast.audit.report import Findings
-from lanterncast.audit.spans import Span, intersect, union
+from lanterncast.audit.spans import Span, intersect, lasting, touches, union
 from lanterncast.audit.tables import Ints
 from lanterncast.audit.window import Sent
 from lanterncast.model.mesh import Link, Mesh
+from lanterncast.model.world import WEAK_LOSS
 
 BLOCKED_S = 1.0
 
@@ -89,7 +90,12 @@ def _suspects(extent: Extent, mesh: Mesh, weather: Weather) -> list[Suspect]:
         may_go_on = (first <= start + period_reaches.max()) | (last >= end)
         for run in np.flatnonzero(may_go_on | (last - first >= limit)).tolist():
             found[links[at[run]]].append((int(first[run]), int(last[run])))
-    return [(ends, a, b) for ends, spans in found.items() for a, b in union(spans) if b - a >= limit]
+    suspects = []
+    for ends, spans in found.items():
+        # A block changes nothing for a link that is not even weak.
+        weak = union((a, b) for a, b, loss in lasting(weather[ends]) if max(loss.up, loss.down) <= WEAK_LOSS)
+        suspects += [(ends, a, b) for a, b in union(spans) if b - a >= limit and touches(weak, (a, b))]
+    return suspects
 
 
 def _transmissions(extent: Extent, mesh: Mesh, suspects: list[Suspect]) -> dict[Link, Ints]:

@@ -155,6 +155,7 @@ class World:
         self.way_loss: dict[Way, float] = dict(mesh.way_loss)
         self.way_bursts: dict[Way, float] = {}
         """Both are the same for each direction."""
+        self._too_lossy = {ends for ends, rate in mesh.link_loss if rate > usable_loss}
         self.blocked: frozenset[Link] = frozenset()
         """Links in the middle of bursts so long that they count as cut. Only a record can tell."""
         self.viewers: dict[int, tuple[int, ...]] = {}
@@ -230,6 +231,8 @@ class World:
                 ways = action.ways or [way for ends in links for way in (ends, ends[::-1])]
                 self.loss = _set(self.way_loss, self.loss, ways, action.rate)
                 self.bursts = _set(self.way_bursts, self.bursts, ways, action.rate and action.burst_ms)
+                self._too_lossy.difference_update(links)
+                self._too_lossy.update(ends for ends in links if self.loss.get(ends, 0) > self.usable_loss)
             case "isolate":
                 self.isolated.update(action.controllers)
                 self.isolated_head_ends.update(action.head_ends)
@@ -275,11 +278,10 @@ class World:
         } | self.misconfigured
 
     def unusable_links(self) -> set[Link]:
-        return self.cut | self.blocked | {ends for ends, rate in self.loss.items() if rate > self.usable_loss}
+        return self._too_lossy.union(self.cut, self.blocked)
 
     def weak_links(self) -> set[Link]:
-        weak = {ends for ends, rate in self.loss.items() if self.usable_loss < rate <= WEAK_LOSS}
-        return weak - self.cut - self.blocked
+        return {ends for ends in self._too_lossy if self.loss[ends] <= WEAK_LOSS} - self.cut - self.blocked
 
     def weakly_reached(self) -> frozenset[int]:
         """The relays that would be reachable if weak links were usable, and are not."""

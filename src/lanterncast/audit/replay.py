@@ -1,11 +1,6 @@
-"""One pass over `sent` and `lost`, a window at a time.
+"""One pass over `sent` and `lost`, a window at a time."""
 
-Three things go on at once, since their loops hold no interpreter lock: reading the next window, checking
-who sent where, and following who heard what. They report different clauses, so no order between them shows.
-"""
-
-from collections.abc import Callable, Iterator, Mapping
-from concurrent.futures import Executor, ThreadPoolExecutor
+from collections.abc import Callable, Mapping
 from itertools import pairwise
 
 import numpy as np
@@ -17,7 +12,6 @@ from lanterncast.audit.hearing import Hearing
 from lanterncast.audit.report import Findings
 from lanterncast.audit.schedule import ScheduleCheck
 from lanterncast.audit.spans import Span
-from lanterncast.audit.tables import Rows
 from lanterncast.audit.viewing import Viewing
 from lanterncast.audit.window import Sent
 from lanterncast.model.mesh import Mesh
@@ -41,34 +35,15 @@ class Replay:
         table, first = self._extent.tables["sent"], self._extent.trimmed_before
         edges = sorted({edge for window in table.windows(*span) for edge in window})
         edges = sorted({*edges, *(frame for frame in kills if edges and edges[0] < frame < edges[-1])})
-        with ThreadPoolExecutor(2) as pool:
-            for (start, end), rows, lost in self._read(pool, list(pairwise(edges))):
-                if start in kills and isinstance(decoding, Viewing):
-                    decoding.kill(np.array(kills[start]), start)
-                sent = Sent.of(rows, self._mesh, self._findings)
-                self.transmissions += len(rows["frame"])
-                if len(sent.frame):
-                    slots_checked = pool.submit(self._check_slots, sent)
-                    decoding.advance(sent.frame[0])
-                    hearing.check(sent, lost)
-                    decoding.advance(end)
-                    slots_checked.result()
-                self._progress((end - first) / (table.end - first))
-
-    def _check_slots(self, sent: Sent) -> None:
-        self._schedule.check(sent)
-        self._collisions.check(sent)
-
-    def _read(self, pool: Executor, windows: list[Span]) -> Iterator[tuple[Span, Rows, Rows]]:
-        def read(window: Span) -> tuple[Span, Rows, Rows]:
-            return (
-                window,
-                self._extent.tables["sent"].read(*window),
-                self._extent.tables["lost"].read(*window),
-            )
-
-        coming = pool.submit(read, windows[0]) if windows else None
-        for following in [*windows[1:], None]:
-            if coming:
-                ready, coming = coming.result(), following and pool.submit(read, following)
-                yield ready
+        for start, end in pairwise(edges):
+            if start in kills and isinstance(decoding, Viewing):
+                decoding.kill(np.array(kills[start]), start)
+            sent = Sent.of(rows := table.read(start, end), self._mesh, self._findings)
+            self.transmissions += len(rows["frame"])
+            if len(sent.frame):
+                decoding.advance(sent.frame[0])
+                self._schedule.check(sent)
+                self._collisions.check(sent)
+                hearing.check(sent, self._extent.tables["lost"].read(start, end))
+                decoding.advance(end)
+            self._progress((end - first) / (table.end - first))

@@ -6,14 +6,13 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from lanterncast.cli.arguments import between
+from lanterncast.cli.arguments import add_method, between
 from lanterncast.cluster.job import Job
 from lanterncast.cluster.launcher import Ending
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.scenario import MAX_SECONDS, Scenario, load_scenario
 from lanterncast.net.config import LOOPBACK, Settings
-from lanterncast.planner.methods import METHODS
 from lanterncast.system.durable import FOREVER, unsaved_from, whole_spans
 from lanterncast.system.scratch import scratch_folder
 
@@ -41,7 +40,7 @@ def add_settings(parser: argparse.ArgumentParser, plan_seconds: float | None = N
         metavar="FILE",
         help="keep the show in this .webm file, on the head-end's machine; an earlier one is never replaced",
     )
-    parser.add_argument("--method", choices=METHODS, default="search", help="the planner, or a baseline")
+    add_method(parser)
     parser.add_argument("--no-reserve", action="store_true", help="hold back no standbys or spare slots")
     parser.add_argument("--whole-layers", action="store_true", help="thin no layer")
     parser.add_argument(

@@ -14,7 +14,6 @@ from lanterncast.cli.arguments import between
 from lanterncast.cluster.job import Job
 from lanterncast.cluster.launcher import conduct
 from lanterncast.cluster.layout import on_this_machine
-from lanterncast.cluster.record_place import PATIENCE_S
 from lanterncast.machines.roles import roles_of
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh, load_mesh
@@ -23,6 +22,8 @@ from lanterncast.net.config import MAX_GROUPS
 from lanterncast.system.durable import in_time
 
 _MEMORY = Path("/dev/shm")
+_FOLDER_S = 3
+"""For which a start waits to hear that the recording has no folder."""
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -60,7 +61,7 @@ def run_here(args: argparse.Namespace, mesh: Mesh, job: Job, state: Path | None,
     """The audit comes when the ports and the store are free for the next run."""
     settings = options.settings_from(args, mesh)
     if settings.record:
-        in_time(partial(_check_folder_of, Path(settings.record)), PATIENCE_S)
+        in_time(partial(_check_folder_of, Path(settings.record)), _FOLDER_S)
     with ExitStack() as record:
         with (
             on_this_machine(

@@ -58,10 +58,13 @@ def test_e60_the_tracks_stay_together(tmp_path, is_live, step_at):
     assert_together(played(tmp_path, step_at, is_live=is_live), step_at + 30)
 
 
-def test_e60_so_do_those_of_a_playlist_on_the_disk(tmp_path):
-    played(tmp_path, 30, is_live=False)
-    for path in (tmp_path / "v.m3u8", tmp_path / "a.m3u8"):
+@pytest.mark.parametrize("kind", ["mpegts", "fmp4"])
+def test_e60_so_do_those_of_a_playlist_on_the_disk(tmp_path, kind):
+    (tmp_path / "all.m3u8").write_text(MASTER)
+    for name, leave_out in (("v", "-an"), ("a", "-vn")):
+        segments = f"-t 12 -hls_list_size 0 -hls_segment_type {kind} -hls_fmp4_init_filename {name}.mp4"
+        ffmpeg(FILM, leave_out, segments, path := tmp_path / f"{name}.m3u8")
         head, tag, rest = path.read_text().partition("#EXTINF")
         path.write_text(f"{head}{tag}{rest.replace(END, '')}#EXT-X-DISCONTINUITY\n{tag}{rest}")
     with Inlet(str(tmp_path / "all.m3u8")).connection() as container:
-        assert_together(list(moments(container, SIZE)), 60)
+        assert_together(list(moments(container, SIZE)), 24)

@@ -60,9 +60,21 @@ def marks_of(container: InputContainer, streams: Sequence[Stream]) -> list[Mark]
     if not any(_steps(container, streams, *pair) for pair in pairs):
         container.seek(0, unsupported_byte_offset=True)
         return []
-    byte_s = median(abs(b.stamp_s - a.stamp_s) / (b.byte - a.byte) for a, b in pairs)
-    apart = max(round(MARKS_APART_S / byte_s) if byte_s else size, NEAREST_BYTES)
-    return list(_placed(container, streams, _samples(container, streams, {*range(0, size, apart)})))
+    rates = (_bytes_a_second(container, streams, byte) for byte in range(0, size, size // FIRST_SAMPLES + 1))
+    apart = max(round(MARKS_APART_S * median(rates)), NEAREST_BYTES)
+    samples = _samples(container, streams, {*range(0, size, apart)})
+    closer = {
+        first.byte + apart * thirds // 3
+        for first, last in pairwise(samples)
+        if not _is_plain(first, last)
+        for thirds in (-1, 1, 2, 4)
+    }
+    samples += _samples(container, streams, {byte for byte in closer if 0 < byte < size})
+    return list(_placed(container, streams, sorted(set(samples))))
+
+
+def _is_plain(first: Mark, last: Mark) -> bool:
+    return 0 <= last.stamp_s - first.stamp_s <= SPLICE_S
 
 
 def _samples(container: InputContainer, streams: Sequence[Stream], places: set[int]) -> list[Mark]:
@@ -84,6 +96,17 @@ def _samples(container: InputContainer, streams: Sequence[Stream], places: set[i
     return samples
 
 
+def _bytes_a_second(container: InputContainer, streams: Sequence[Stream], byte: int) -> int:
+    container.seek(byte, unsupported_byte_offset=True)
+    first_s, last = dict[bool, float](), byte
+    for packet in packets(container, streams):
+        if packet.dts is not None:
+            stamp_s, last = seconds(packet, packet.dts), packet.pos or last
+            if not 0 <= stamp_s - first_s.setdefault(is_sound(packet), stamp_s) < 1:
+                break
+    return last - byte
+
+
 def _steps(container: InputContainer, streams: Sequence[Stream], first: Mark, last: Mark) -> bool:
     while last.stamp_s - first.stamp_s > SPLICE_S:
         middle = _samples(container, streams, {(first.byte + last.byte) // 2})
@@ -97,7 +120,7 @@ def _steps(container: InputContainer, streams: Sequence[Stream], first: Mark, la
 def _placed(container: InputContainer, streams: Sequence[Stream], samples: list[Mark]) -> Iterator[Mark]:
     """A stretch that steps is read with the one on either side, so that both tracks are seen to cross. So
     are the first and the last."""
-    steps = [True, *(not 0 <= b.stamp_s - a.stamp_s <= SPLICE_S for a, b in pairwise(samples)), True, True]
+    steps = [True, *(not _is_plain(*pair) for pair in pairwise(samples)), True, True]
     is_read = [any(steps[at : at + 3]) for at in range(len(samples))]
     at, shift_s = 0, 0.0
     while at < len(samples):
@@ -158,3 +181,15 @@ def in_step(pictures: Packets, sounds: Packets) -> Packets:
     reads the track that took it first alone, until that has caught up."""
     clock = _Clock(max_step_s=math.inf)
     return map(itemgetter(1), heapq.merge(_timed(pictures, clock), _timed(sounds, clock), key=itemgetter(0)))
+
+
+def with_overlaps(read: Packets) -> Packets:
+    """FFmpeg takes the MP4 fragment that follows a step back for a repeat, and marks it to be dropped."""
+    for packet in read:
+        if packet.is_discard and (packet.pts or 0) >= 0:
+            kept: av.Packet[Any] = av.Packet(bytes(packet))
+            for name in ("stream", "time_base", "pts", "dts", "duration", "is_keyframe"):
+                setattr(kept, name, getattr(packet, name))
+            yield kept
+        else:
+            yield packet

@@ -25,7 +25,7 @@ from lanterncast.sources.late_tracks import with_late_track
 from lanterncast.sources.media import Moment, Sound
 from lanterncast.sources.scouting import Scout, uses_alpha
 from lanterncast.sources.seeking import Start, packets_from
-from lanterncast.sources.splices import SPLICE_S, in_step, may_be_spliced
+from lanterncast.sources.splices import SPLICE_S, in_step, may_be_spliced, with_overlaps
 from lanterncast.sources.timeline import CUSHION_S, MAX_SKEW_S, Manner, Timeline
 from lanterncast.stream.picture import PICTURES_PER_S
 from lanterncast.stream.sizes import Size
@@ -158,7 +158,9 @@ class Tracks:
                     read = sound_first(fetched(read))
                 elif self._is_hls:  # Between its segments, requests wait for each other's answers.
                     read = fetched(read)
-            yield from self._decode(read, stack)
+            yield from self._decode(
+                with_overlaps(read) if self._container.format.name == "hls" else read, stack
+            )
 
     def _packets(self) -> Packets:
         return packets_from(self._container, self.streams, self._start, partial(packets, self._container))

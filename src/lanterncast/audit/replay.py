@@ -1,0 +1,49 @@
+"""One pass over `sent` and `lost`, a window at a time."""
+
+from collections.abc import Callable, Mapping
+from itertools import pairwise
+
+import numpy as np
+
+from lanterncast.audit.collisions import CollisionCheck
+from lanterncast.audit.decoding import Decoding
+from lanterncast.audit.extent import Extent
+from lanterncast.audit.hearing import Hearing
+from lanterncast.audit.report import Findings
+from lanterncast.audit.schedule import ScheduleCheck
+from lanterncast.audit.spans import Span
+from lanterncast.audit.viewing import Viewing
+from lanterncast.audit.window import Sent
+from lanterncast.model.mesh import Mesh
+
+Progress = Callable[[float], None]
+"""Told the share of the air's record that has been checked."""
+
+
+class Replay:
+    def __init__(
+        self, extent: Extent, mesh: Mesh, schedule: ScheduleCheck, findings: Findings, progress: Progress
+    ) -> None:
+        self._extent, self._mesh, self._findings, self._progress = extent, mesh, findings, progress
+        self._schedule, self._collisions = schedule, CollisionCheck(mesh, findings)
+        self.transmissions = 0
+
+    def play(
+        self, span: Span, hearing: Hearing, decoding: Decoding | Viewing, kills: Mapping[int, list[int]]
+    ) -> None:
+        """A window ends at each frame of `kills`, in which those relays lose what they have heard."""
+        table, first = self._extent.tables["sent"], self._extent.trimmed_before
+        edges = sorted({edge for window in table.windows(*span) for edge in window})
+        edges = sorted({*edges, *(frame for frame in kills if edges and edges[0] < frame < edges[-1])})
+        for start, end in pairwise(edges):
+            if start in kills and isinstance(decoding, Viewing):
+                decoding.kill(np.array(kills[start]), start)
+            sent = Sent.of(rows := table.read(start, end), self._mesh, self._findings)
+            self.transmissions += len(rows["frame"])
+            if len(sent.frame):
+                decoding.advance(sent.frame[0])
+                self._schedule.check(sent)
+                self._collisions.check(sent)
+                hearing.check(sent, self._extent.tables["lost"].read(start, end))
+                decoding.advance(end)
+            self._progress((end - first) / (table.end - first))

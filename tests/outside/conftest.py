@@ -1,3 +1,5 @@
+from pathlib import Path
+
 import pytest
 
 from tests.outside.record import Record
@@ -13,3 +15,11 @@ def sound(tmp_path_factory):
     simulate(folder, RING, Schedule({"seconds": 14}, [{"at": 9, "do": "kill", "relays": ["busiest"]}]))
     assert judge_folder(folder)[0] == []
     return Record(folder / "record")
+
+
+@pytest.fixture(scope="session")
+def undelayed():
+    """The same run by 0.3.0, which had no playout delay."""
+    folder = Path(__file__).with_name("ring-of-0.3.0")
+    assert judge_folder(folder)[0] == []
+    return Record(folder)

@@ -154,7 +154,8 @@ class Hearing:
     def _covers(self, rows):
         """The layers and seqs of the packets in these XORs, a line for each. -1 is the layer of none."""
         columns = [self._record.sent[name][rows] for name in COVERS if len(rows)]
-        return np.divmod(np.array(columns, int).reshape(len(COVERS), -1).T, NEVER)
+        layers, seqs = np.divmod(np.array(columns, int).reshape(len(COVERS), -1).T, NEVER)
+        return layers, seqs * (layers >= 0)
 
     def _xors(self):
         """Which rows are XORs, and which of them are not 2 to 4 packets, listed under the highest."""
@@ -199,7 +200,7 @@ class Hearing:
         block = (seq[coded, None] - np.arange(LONGEST_BLOCK)).clip(sent["seq_from"][rows[coded], None])
         latest[coded] = ticks[layer[coded, None], block].max(1)
         layers, seqs = self._covers(rows[mixed := self._mixed[rows]])
-        latest[mixed] = ticks[layers.clip(1) - 1, seqs * (layers > 0)].max(1, where=layers > 0, initial=-1)
+        latest[mixed] = ticks[layers.clip(1) - 1, seqs].max(1, where=layers > 0, initial=-1)
         return latest
 
     def _decode(self, relay, receptions):

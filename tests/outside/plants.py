@@ -59,9 +59,13 @@ def a_misconfigured_relay_speaks(record):
     )
 
 
-def quality_flaps_under_standing_loss(record):
-    befall(record, {"frame": 50, "do": "loss", "rate": 0.2, "burst_ms": 100, "links": [["c", "d"]]})
-    say_served(record, B, *((550 + 20 * i, 1 + i % 2) for i in range(6)))
+def quality_flaps_under_standing_bursts(record):
+    quality_flaps_under_standing_loss(record, burst_ms=100)
+
+
+def quality_flaps_under_standing_loss(record, **bursts):
+    befall(record, {"frame": 50, "do": "loss", "rate": 0.2, "links": [["c", "d"]], **bursts})
+    say_served(record, B, *((550 + record.delay + 20 * i, 1 + i % 2) for i in range(6)))
 
 
 def slow_air_is_said_to_keep_promise_4(record):
@@ -170,14 +174,15 @@ def a_relay_streams_an_old_epoch_just_after_a_failure(record):
 
 
 def quality_flaps(record):
-    say_served(record, B, *((200 + 50 * i, 1 + i % 2) for i in range(6)))
+    say_served(record, B, *((200 + record.delay + 50 * i, 1 + i % 2) for i in range(6)))
 
 
 def quality_flaps_behind_a_falling_ask(record, ask_frame=220):
     """Asking for less does not make the way back up a first step."""
     for frame, counts in ((60, [0, 1]), (ask_frame, [1, 0])):
-        befall(record, {"frame": frame, "do": "viewers", "ap": "at-b", "counts": counts})
-    say_served(record, B, (200, 0), (250, 1), (300, 0), (350, 1), (400, 0), (910, 1))
+        befall(record, {"frame": frame + record.delay, "do": "viewers", "ap": "at-b", "counts": counts})
+    changes = (200, 0), (250, 1), (300, 0), (350, 1), (400, 0), (910, 1)
+    say_served(record, B, *((frame + record.delay, layers) for frame, layers in changes))
 
 
 def quality_flaps_in_step_with_the_ask(record):
@@ -230,8 +235,9 @@ def the_encoder_thins_a_layer_but_the_report_does_not(record):
 
 def a_change_of_ladder_costs_a_picture(record):
     record.plans[99] = record.plans[1] | {"epoch": 99, "ladder": [1, 1]}
-    record.sent["epoch"][(record.sent["frame"] >= 400) & (record.sent["frame"] < 800)] = 99
-    say_served(record, B, (410, 1), (450, 2))
+    frame, late = record.sent["frame"] - record.delay, 2 * record.delay
+    record.sent["epoch"][(frame >= 400) & (frame < 800)] = 99
+    say_served(record, B, (410 + late, 1), (450 + late, 2))
 
 
 def a_link_loses_nothing_of_what_the_mesh_says(record):
@@ -245,12 +251,12 @@ def a_relay_is_dark_behind_links_that_are_just_usable(record):
 
 def quality_flaps_on_a_link_that_was_always_lossy(record):
     record.launch_way_loss[:, 0] = 0.05
-    say_served(record, B, *((550 + 20 * i, 1 + i % 2) for i in range(6)))
+    say_served(record, B, *((550 + record.delay + 20 * i, 1 + i % 2) for i in range(6)))
 
 
 def quality_flaps_long_after_a_failure(record):
     befall(record, {"frame": 50, "do": "kill", "controllers": [2]})
-    say_served(record, B, *((600 + 20 * i, 1 + i % 2) for i in range(6)))
+    say_served(record, B, *((600 + record.delay + 20 * i, 1 + i % 2) for i in range(6)))
 
 
 def lose_some(record, **fields):
@@ -335,7 +341,6 @@ PLANTED = [
     (a_cut_off_relay_claims_to_serve, {"3 serves-what-it-heard"}),
     (a_relay_is_dark_for_just_too_long, {"4 base-in-3-s", "report longest_outage_s"}),
     (relays_report_a_long_outage_as_a_short_one, {"4 base-in-3-s"}),
-    (relays_date_a_break_from_a_keyframe_that_they_held, {"3 serves-what-it-heard"}),
     (resumed_relays_never_take_back_their_claims, {"3 serves-what-it-heard"}),
     (the_encoder_stalls_and_numbers_on, {"model picture-rate", "4 base-in-3-s"}),
     (a_picture_is_larger_than_its_packets, {"model pictures-fit-their-packets"}),
@@ -345,4 +350,8 @@ PLANTED = [
     (quality_flaps_in_step_with_the_ask, {"steady-quality"}),
     (the_report_flatters, {"report worst_served_mbps"}),
     (a_repair_hides_its_outage, {"report repairs"}),
+]
+UNDELAYED = [
+    (quality_flaps_under_standing_bursts, {"steady-quality-on-lossy-links"}),
+    (relays_date_a_break_from_a_keyframe_that_they_held, {"3 serves-what-it-heard"}),
 ]

@@ -32,13 +32,13 @@ def serves_too_long(sound, coded_back, claim_frames):
     return any(b.clause == "3 serves-what-it-heard" and b.detail.startswith("b ") for b in breaches)
 
 
-def test_a_relay_that_has_just_decoded_may_date_a_break_1_s_after_the_encoder(sound):
-    assert not serves_too_long(sound, 90, 100 + INTERVAL_FRAMES)
-    assert serves_too_long(sound, 90, 100 + INTERVAL_FRAMES + 1)
+def test_a_relay_that_has_just_decoded_may_date_a_break_1_s_after_the_encoder(undelayed):
+    assert not serves_too_long(undelayed, 90, 100 + INTERVAL_FRAMES)
+    assert serves_too_long(undelayed, 90, 100 + INTERVAL_FRAMES + 1)
 
 
-def test_a_packet_that_was_decoded_over_1_s_ago_is_no_excuse(sound):
-    assert serves_too_long(sound, 110, 100 + INTERVAL_FRAMES)
+def test_a_packet_that_was_decoded_over_1_s_ago_is_no_excuse(undelayed):
+    assert serves_too_long(undelayed, 110, 100 + INTERVAL_FRAMES)
 
 
 @pytest.mark.parametrize("breaks", [0, 1, 2])
@@ -87,7 +87,7 @@ def test_a_link_that_is_lossy_from_launch_is_a_failure_for_5_s(sound, loss, firs
     record.launch_way_loss[:, 0] = loss
     world = World(record)
     service = Service(record, world, Hearing(record, world))
-    service.unasked_switches = lambda spot: first + 20 * np.arange(5)
+    service.unasked_switches = lambda spot: first + record.delay + 20 * np.arange(5)
     assert any(breach.clause.startswith("steady-quality") for breach in service.breaches()) != allowed
 
 
@@ -135,7 +135,7 @@ def test_a_neighbouring_failure_may_own_an_outage_unless_this_one_caused_it(soun
     record.report["other_failures"] = [{"frame": owner, "outage_s": 1}]
     world = World(record)
     dark = np.zeros_like(world.live)
-    dark[B, 312:412] = True
+    dark[B, 312 + record.delay : 412 + record.delay] = True
     assert (not list(check_repairs(record, world, dark, 0.1))) == allowed
 
 

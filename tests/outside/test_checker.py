@@ -6,7 +6,7 @@ import pytest
 
 from tests.outside.commands import check_resumed
 from tests.outside.hearing import Hearing
-from tests.outside.plants import PLANTED, a_change_of_ladder_costs_a_picture
+from tests.outside.plants import PLANTED, UNDELAYED, a_change_of_ladder_costs_a_picture
 from tests.outside.record import World
 from tests.outside.ring import (
     B,
@@ -22,6 +22,13 @@ from tests.outside.verdict import judge
 @pytest.mark.parametrize(("plant", "clauses"), PLANTED, ids=[plant.__name__ for plant, _ in PLANTED])
 def test_a_planted_breach_is_caught_in_a_record_that_was_sound(sound, plant, clauses):
     record = copy.deepcopy(sound)
+    plant(record)
+    assert clauses <= clauses_of(record)
+
+
+@pytest.mark.parametrize(("plant", "clauses"), UNDELAYED, ids=[plant.__name__ for plant, _ in UNDELAYED])
+def test_so_is_one_that_only_a_record_with_no_delay_can_have(undelayed, plant, clauses):
+    record = copy.deepcopy(undelayed)
     plant(record)
     assert clauses <= clauses_of(record)
 
@@ -44,12 +51,15 @@ def test_a_relay_may_send_any_of_its_layers_in_any_of_its_stream_slots(sound):
 def test_a_relay_that_is_killed_and_restarted_in_one_frame_is_not_blamed_on_the_ladder(sound):
     record = copy.deepcopy(sound)
     a_change_of_ladder_costs_a_picture(record)
-    befall(record, *({"frame": 410, "do": verb, "relays": ["b"]} for verb in ("kill", "restart")))
+    befall(
+        record,
+        *({"frame": 410 + 2 * record.delay, "do": verb, "relays": ["b"]} for verb in ("kill", "restart")),
+    )
     assert "ladder costs-no-picture" not in clauses_of(record)
 
 
-def test_a_break_that_a_relay_had_no_time_to_report_counts_from_when_it_was_due(sound):
-    record = copy.deepcopy(sound)
+def test_a_break_that_a_relay_had_no_time_to_report_counts_from_when_it_was_due(undelayed):
+    record = copy.deepcopy(undelayed)
     silence_video(record, 300, 400)
     befall(record, {"frame": 350, "do": "kill", "relays": ["b"]})
     world = World(record)
@@ -59,8 +69,8 @@ def test_a_break_that_a_relay_had_no_time_to_report_counts_from_when_it_was_due(
     assert layers[due - 1] > 0 and not layers[due:].any()
 
 
-def test_a_picture_that_a_relay_fetched_after_a_restart_does_not_bridge_a_break_before_it(sound):
-    record = copy.deepcopy(sound)
+def test_a_picture_that_a_relay_fetched_after_a_restart_does_not_bridge_a_break_before_it(undelayed):
+    record = copy.deepcopy(undelayed)
     befall(record, *({"frame": f, "do": do, "relays": ["b"]} for f, do in ((320, "kill"), (330, "restart"))))
     world = World(record)
     hearing = Hearing(record, world)

@@ -5,7 +5,7 @@ import random
 import numpy as np
 
 from tests.outside.coding import decoded_ticks
-from tests.outside.record import NEVER, Record
+from tests.outside.record import COVERS, NEVER, Record
 from tests.outside.ring import RING, clauses_of, keep_rows
 from tests.outside.schedule import Schedule
 from tests.outside.trial import simulate
@@ -47,5 +47,5 @@ def test_a_lossy_run_is_believed_only_with_its_coded_packets(tmp_path):
     simulate(tmp_path / "ring", mesh, Schedule({"seconds": 5}))
     record = Record(tmp_path / "ring" / "record")
     assert clauses_of(record) == set()
-    keep_rows(record.sent, record.sent["seq_from"] < 0)
+    keep_rows(record.sent, record.sent[COVERS[0]] < 0)
     assert {"3 sends-what-it-heard", "3 serves-what-it-heard"} <= clauses_of(record)

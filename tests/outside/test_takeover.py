@@ -85,9 +85,9 @@ def test_no_number_names_a_picture_of_each_head_end(record):
 
 
 def test_a_gateway_may_not_follow_both_head_ends_in_one_frame(record):
-    befall(record, hit(1190, "isolate", 0))
+    befall(record, hit(1190 + record.delay, "isolate", 0))
     sent = record.sent
-    sent["epoch"][np.flatnonzero((sent["relay"] == GATE) & (sent["frame"] == 1200))[0]] = 1
+    sent["epoch"][np.flatnonzero((sent["relay"] == GATE) & (sent["frame"] == 1200 + record.delay))[0]] = 1
     assert "1 one-epoch-a-frame" in clauses_of(record)
 
 

@@ -67,7 +67,9 @@ class Playout:
         for start, until, first, _, lag in self._courses_of(relay).tolist():
             if start < until:
                 due = left + np.minimum(self.delay_frames, lag + (left - first) // EASING)
-                found = np.where((due > start) & (left > first), np.minimum(due, until), found)
+                # The course that opens a life takes only what the life before had not played.
+                its_own = left > first if first > -FOREVER else found >= start
+                found = np.where(its_own & (due > start), np.minimum(due, until), found)
         return found
 
     def _courses_of(self, relay: int) -> Ints:

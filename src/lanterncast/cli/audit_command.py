@@ -62,7 +62,9 @@ def _lines(report: Report) -> Iterator[str]:
         yield f"{point.ap} was dark for {point.dark_s:g} s ({', '.join(point.why)})"
     if len(report.dark) > DARK_SHOWN:
         yield f"and {len(report.dark) - DARK_SHOWN:,} more were dark, listed in report.json"
-    for repair in report.failures[:REPAIRS_SHOWN]:
+    # In changing weather, hundreds of links turn unusable and cost nobody anything.
+    gravest = sorted(report.failures, key=lambda repair: (-repair.dark_ap_s, repair.failure.count("loss of")))
+    for repair in sorted(gravest[:REPAIRS_SHOWN], key=lambda repair: repair.frame):
         rest = (
             f"for the {repair.reachable_aps:,} still reachable, outage {repair.outage_s:g} s,"
             f" floor {report.floor_words(repair)},"
@@ -73,7 +75,8 @@ def _lines(report: Report) -> Iterator[str]:
             rest += f"; outage {repair.outage_s:g} s after that" if repair.outage_s else ""
         yield f"frame {repair.frame}, {repair.failure}: {repair.dark_words}; {rest}"
     if len(report.failures) > REPAIRS_SHOWN:
-        yield f"and {len(report.failures) - REPAIRS_SHOWN} more failures, in report.json"
+        rest = "failures, which cost no more darkness than those, are in report.json"
+        yield f"and {len(report.failures) - REPAIRS_SHOWN} more {rest}"
     yield from (f"  {term}: {TERMS[term]}" for term in FAILURE_TERMS if report.failures)
     yield from (f"note: {note}" for note in report.notes)
     yield ""

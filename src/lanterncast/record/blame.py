@@ -286,17 +286,20 @@ class Blame:
         if not faults or not hearers:
             return {}
         found: dict[int, int] = {}
-        todo = sorted(
-            (-min(faults.unfed.get(g, _UNHURT), faults.relays.get(g, _UNHURT)), g)
-            for g in self._mesh.gateways
-        )
+        todo = sorted((-faults.unfed.get(gateway, _UNHURT), gateway) for gateway in self._mesh.gateways)
+        relays, links = faults.relays, faults.links
         while todo:
             negated, relay = heappop(todo)
-            if relay not in found:
-                found[relay] = -negated
-                for other in (other for other in hearers[relay] if other not in found):
-                    own = min(
-                        faults.relays.get(other, _UNHURT), faults.links.get(link(relay, other), _UNHURT)
-                    )
-                    heappush(todo, (max(negated, -own), other))
+            width, flood = -negated, [relay]
+            for relay in flood:  # Most steps lose nothing, and need no heap.
+                if relay in found:
+                    continue
+                if relays.get(relay, width) < width:
+                    heappush(todo, (-relays[relay], relay))
+                    continue
+                found[relay] = width
+                for other in hearers[relay]:
+                    if other not in found:
+                        own = links.get((relay, other) if relay < other else (other, relay), width)
+                        heappush(todo, (-own, other)) if own < width else flood.append(other)
         return {relay: failure for relay, failure in found.items() if failure != _UNHURT}

@@ -52,7 +52,10 @@ def reassemble(frames, batch_frames):
     batches = [(end, runs_of(frames[end - batch_frames : end])) for end in ends]
 
     def run(on_picture):
-        relay, started_s = Reassembler(RADIO, len(LAYERS), DELAY_S, batch_frames, batch_frames), time.process_time()
+        relay, started_s = (
+            Reassembler(RADIO, len(LAYERS), DELAY_S, batch_frames, batch_frames),
+            time.process_time(),
+        )
         relay.on_picture = on_picture
         relay.playout.launch()
         for frame, batch in batches:

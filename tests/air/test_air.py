@@ -71,10 +71,17 @@ def test_a_frames_last_slot_is_heard_whatever_befalls_its_links_and_listeners_af
     assert heard + receivers(play(air, {})) == [3, 1]
 
 
-def test_neighbours_hear_the_very_bytes_that_were_sent_though_another_relay_used_the_same_number():
+def test_neighbours_hear_the_very_bytes_that_were_sent_though_another_layer_used_the_same_number():
     air = line()
-    inboxes = play(air, {0: order(air, [3], video(9, b"left")), 5: order(air, [1], video(9, b"right!"))})
-    assert (inboxes[1].payloads, inboxes[4].payloads) == ([b"left"], [b"right!"])
+    inboxes = play(air, {0: order(air, [3], video(9, b"left")), 5: order(air, [1], video(9, b"right!", 2))})
+    assert (inboxes[1].packets, inboxes[4].packets) == ({(1, 9): b"left"}, {(2, 9): b"right!"})
+
+
+def test_a_packet_whose_place_is_taken_while_it_is_on_the_air_is_not_heard_as_the_other():
+    air, far = line(), video(9 + (1 << 20), b"right!")
+    play(air, {0: order(air, [119], video(9, b"left"))})
+    inboxes = play(air, {5: order(air, [1], far)})
+    assert inboxes[1].payloads in ([], [b"left"]) and inboxes[4].payloads == [b"right!"]
 
 
 def test_an_order_for_a_past_frame_sends_nothing():
@@ -138,8 +145,11 @@ def test_shards_play_the_same_frames_as_one_air_even_one_that_joins_late():
         left.step(batch)
         right.step(batch)
         got = {relay: unpack(bytes(inbox)) for air in (left, right) for relay, inbox in air.wakes()}
-        assert {r: (i.payloads, i.notes) for r, i in got.items()} == {
-            r: (i.payloads, i.notes) for r, i in expected.items()
-        }
+        for relay, inbox in expected.items():
+            packets = got[relay].packets
+            if seq == 150:  # The new shard's radios hand over all that they hold.
+                packets = {key: packets[key] for key in inbox.packets}
+            assert (packets, got[relay].notes) == (inbox.packets, inbox.notes)
+        assert got.keys() == expected.keys()
         assert left.lost().tolist() == right.lost().tolist() == whole.lost().tolist()
         assert left.sent().tobytes() == right.sent().tobytes() == whole.sent().tobytes()

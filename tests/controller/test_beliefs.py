@@ -5,6 +5,7 @@ import random
 import pytest
 
 from lanterncast.controller.beliefs import Beliefs
+from lanterncast.controller.losses import STANDING_S
 from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Mesh, Radio, Site
 from lanterncast.wire.cable import AskFact, LinksFact, LinkState, Report
 from tests.controller.facts import CLEAR, DOWN, about, page
@@ -41,8 +42,14 @@ def down_after(beliefs, frame, *facts):
     return beliefs.links.down
 
 
-def losses_after(beliefs, frame, *facts):
+def down_once_stood(beliefs, frame, *facts):
+    """Loss counts only when it has stood."""
     down_after(beliefs, frame, *facts)
+    return down_after(beliefs, frame + CITY.radio.frames(STANDING_S))
+
+
+def losses_after(beliefs, frame, *facts):
+    down_once_stood(beliefs, frame, *facts)
     return dict(beliefs.conditions().losses)
 
 
@@ -130,38 +137,39 @@ def test_a_district_is_reachable_again_as_soon_as_its_edge_is_heard():
 
 def test_an_unusable_link_is_used_only_when_nothing_else_reaches_a_relay():
     beliefs = Beliefs(CITY)
-    assert down_after(beliefs, 10, loses(4, 1, 8, 0.4), loses(5, 4, 8, 0.4)) == {(1, 4)}
-    assert down_after(beliefs, 20, lost(4, 2, 18), lost(4, 3, 18)) == {(2, 4), (3, 4)}
+    assert down_once_stood(beliefs, 10, loses(4, 1, 8, 0.4), loses(5, 4, 8, 0.4)) == {(1, 4)}
+    assert down_after(beliefs, 520, lost(4, 2, 518), lost(4, 3, 518)) == {(2, 4), (3, 4)}
 
 
 def test_a_small_sample_cannot_make_a_link_unusable():
     beliefs = Beliefs(CITY)
-    assert losses_after(beliefs, 10, loses(4, 1, 8, 0.28, packets=60)) == {(1, 4): 0.2}
+    assert losses_after(beliefs, 10, loses(4, 1, 8, 0.28, packets=64)) == {(1, 4): 0.2}
     assert beliefs.links.down == set()
 
 
 def test_a_link_that_has_come_down_to_20_percent_is_usable_though_its_report_is_rounded_up():
     beliefs = Beliefs(CITY)
-    assert down_after(beliefs, 10, loses(4, 1, 8, 0.5)) == {(1, 4)}
-    assert down_after(beliefs, 20, loses(4, 1, 18, 0.224, packets=1024)) == set()
+    assert down_once_stood(beliefs, 10, loses(4, 1, 8, 0.5)) == {(1, 4)}
+    assert down_once_stood(beliefs, 520, loses(4, 1, 518, 0.224, packets=1024)) == set()
 
 
-def test_the_two_ends_are_weighed_by_their_samples():
-    facts = loses(1, 4, 8, 0, packets=100), loses(4, 1, 8, 0.1, packets=900)
-    assert losses_after(Beliefs(CITY), 10, *facts) == {(1, 4): 0.09}
+def test_each_end_speaks_for_the_direction_that_it_hears():
+    beliefs = Beliefs(CITY)
+    assert losses_after(beliefs, 10, loses(1, 4, 8, 0), loses(4, 1, 8, 0.1)) == {(1, 4): 0.1}
+    assert beliefs.conditions().lesser_losses == (((4, 1), 0),)
 
 
 def test_the_mesh_files_loss_stands_until_the_link_is_measured():
     beliefs = Beliefs(dataclasses.replace(CITY, link_loss=(((1, 4), 0.1),)))
     assert losses_after(beliefs, 10, loses(4, 1, 8, 0, packets=5)) == {(1, 4): 0.1}
-    assert losses_after(beliefs, 20, loses(4, 1, 18, 0)) == {}
+    assert losses_after(beliefs, 520, loses(4, 1, 518, 0), loses(1, 4, 518, 0)) == {}
 
 
 def test_a_rate_that_only_wavers_settles_and_one_that_moves_is_followed():
-    beliefs, chance = Beliefs(CITY), random.Random(1)
-    wavering = [losses_after(beliefs, at, loses(4, 1, at, chance.uniform(0.07, 0.09))) for at in range(50)]
+    beliefs, chance, frames = Beliefs(CITY), random.Random(1), range(0, 25_000, 500)
+    wavering = [losses_after(beliefs, at, loses(4, 1, at, chance.uniform(0.07, 0.09))) for at in frames]
     assert len({losses[1, 4] for losses in wavering}) <= 2
-    assert losses_after(beliefs, 60, loses(4, 1, 60, 0.15)) == {(1, 4): 0.15}
+    assert losses_after(beliefs, 25_000, loses(4, 1, 25_000, 0.28)) == {(1, 4): 0.28}
 
 
 def test_a_gateway_is_dead_while_its_reports_stop():
@@ -200,35 +208,15 @@ def test_facts_that_no_relay_could_have_sent_are_ignored():
     assert down_after(Beliefs(CITY), 10, from_the_future, from_nobody, *about_strangers) == set()
 
 
-def test_links_that_come_back_soon_with_only_a_drizzles_loss_delay_no_later_failure():
-    beliefs = Beliefs(CITY)
-    for frame, other in ((100, 1), (200, 2)):
-        down_after(beliefs, frame, lost(4, other, frame))
-        assert not down_after(beliefs, frame + 10, loses(4, other, frame + 10, 0.02))
-    assert down_after(beliefs, 300, lost(4, 3, 300)) == {(3, 4)}
-
-
-def test_once_two_links_have_come_back_from_bursts_a_link_is_down_only_if_it_stays_so():
+@pytest.mark.parametrize("loss", [0.02, 0.1])
+def test_once_two_links_have_come_back_from_bursts_a_link_is_down_only_if_it_stays_so(loss):
     beliefs = Beliefs(CITY)
     for frame, other in ((100, 1), (200, 2)):
         assert down_after(beliefs, frame, lost(4, other, frame)) == {(other, 4)}
-        assert not down_after(beliefs, frame + 10, loses(4, other, frame + 10, 0.1))
+        assert not down_after(beliefs, frame + 10, loses(4, other, frame + 10, loss))
     assert not down_after(beliefs, 300, lost(4, 3, 300))
     assert down_after(beliefs, 340) == {(3, 4)}
     assert down_after(beliefs, 2300, lost(4, 1, 2300)) == {(1, 4), (3, 4)}
-
-
-def test_a_heavily_lossy_link_is_trouble_only_once_it_has_stayed_down():
-    beliefs = Beliefs(CITY)
-    down_after(beliefs, 100, loses(4, 1, 100, 0.15))
-    down_after(beliefs, 900, lost(4, 1, 900))
-    down_after(beliefs, 950, loses(4, 1, 950, 0.15))
-    down_after(beliefs, 1500, lost(4, 1, 1500))
-    assert beliefs.links.changed_at < 900
-    down_after(beliefs, 1600)
-    assert beliefs.links.changed_at == 1500
-    down_after(beliefs, 1700, lost(4, 2, 1700))
-    assert beliefs.links.changed_at == 1700
 
 
 def test_only_bursts_that_are_everywhere_lengthen_the_lease():

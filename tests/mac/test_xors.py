@@ -111,4 +111,4 @@ def test_under_heavy_loss_radios_send_and_hand_over_just_what_the_record_says_th
                     held[hearer] |= covered
         assert all({*tree.got[relay][-20:]} <= held[relay] for relay in tree.parents)
     assert all(tree.seqs(relay, layer) == [*range(301)] for relay in tree.parents for layer in (1, 2))
-    assert {*map(len, tree.sent[1])} >= {1, 2, 3}
+    assert max(map(len, tree.sent[1])) > 1

@@ -9,6 +9,8 @@ from lanterncast.controller.losses import LinkLosses
 from lanterncast.mac.radio import ALERT, FACT, HEARD, NOBODY
 from lanterncast.maps.generate import generate_city
 from lanterncast.model.mesh import Radio
+from lanterncast.model.world import USABLE_LOSS
+from lanterncast.relay.link_loss import SILENT_BEATS
 from lanterncast.relay.neighbours import Neighbours
 from lanterncast.relay.reports import Collector, Reports
 from lanterncast.wire.cable import AskFact, Light
@@ -65,7 +67,8 @@ def test_bursts_neither_put_a_usable_link_out_of_use_nor_make_it_seem_clear(seed
         missed += 12 * fading
         if not fading:
             neighbours.hear(
-                HEARD.pack(0, 12, missed, frame, 15, 1, missed > 0, (missed // 12 + 1) * (missed > 0)), frame + 1
+                HEARD.pack(0, 12, missed, frame, 15, 1, missed > 0, (missed // 12 + 1) * (missed > 0)),
+                frame + 1,
             )
             neighbours.judge(frame + 1, CYCLE, True, lambda relay: 0)
             missed = 0
@@ -73,29 +76,42 @@ def test_bursts_neither_put_a_usable_link_out_of_use_nor_make_it_seem_clear(seed
     assert min(rates) > 0.06 and max(rates) < 0.25
 
 
-def test_rare_bursts_are_reported_once_by_their_length_and_are_over_within_three_seconds():
+def test_rare_bursts_are_taken_for_a_failure_only_once_and_are_forgotten_when_they_end():
     neighbours, said = Neighbours(Radio(), [5]), []
-    for frame in range(2500):
+    for frame in range(3100):
         after = frame % 200 == 110 and frame < 2000
         if not (100 <= frame % 200 < 110 and frame < 2000):
             neighbours.hear(HEARD.pack(0, 12, 120 * after, frame, 15, 1, after, 10 * after), frame + 1)
         neighbours.judge(frame + 1, CYCLE, True, lambda relay: 0)
         if neighbours.changes.pop(0, None) is not None:
             said.append((frame, round(neighbours.states(0, 1)[0].loss, 2)))
-    assert [loss for _, loss in said] == [0, 1, 0.1, 0]
-    assert said[-1][0] < 1910 + 300
+    assert [frame for frame, loss in said if loss > USABLE_LOSS] == [103]
+    assert all(loss >= 0.05 for frame, loss in said if 110 < frame < 2000) and said[-1][1] == 0
+    assert all(later - earlier >= 60 for (earlier, _), (later, _) in pairwise(said[3:]))
 
 
-@pytest.mark.parametrize(("gaps", "burst"), [([10], True), ([60], False), ([60, 10], True)])
-def test_f47_one_gap_that_is_too_long_for_a_burst_is_no_sign_of_bursts(gaps, burst):
+def test_after_bursts_a_failure_is_still_noticed_within_a_second_and_at_once_when_they_are_long_over():
+    for dies, most_frames in ((1000, 99), (3000, 4)):
+        neighbours = Neighbours(Radio(), [5])
+        news = listen(neighbours, range(100), lambda frame: 12)
+        for frame in range(100, 1000, 50):
+            neighbours.hear(HEARD.pack(0, 12, 240, frame, 15, 1, 1, 20), frame + 1)
+            news += listen(neighbours, range(frame + 1, frame + 30), lambda frame: 12)
+        news += listen(neighbours, range(980, dies + 100), lambda frame, dies=dies: 12 * (frame < dies))
+        (down,) = (frame for frame, loss in news if loss == 1)
+        assert dies < down <= dies + most_frames
+
+
+@pytest.mark.parametrize(("gap", "excused_frames"), [(10, 30), (60, 30), (70, 0)])
+def test_f47_one_gap_excuses_only_a_short_silence_and_none_if_it_is_too_long_for_a_burst(gap, excused_frames):
     neighbours = Neighbours(Radio(), [5])
     listen(neighbours, range(100), lambda frame: 1)
-    for frame, gap in zip((200, 300), gaps, strict=False):
-        neighbours.hear(HEARD.pack(0, 1, gap, frame, 15, 1, 1, gap), frame + 1)
-    assert neighbours.has_had_burst is burst
+    listen(neighbours, range(100, 100 + gap), lambda frame: 0)
+    neighbours.hear(HEARD.pack(0, 1, gap, 100 + gap, 15, 1, 1, gap), 101 + gap)
+    assert neighbours.silence_frames == SILENT_BEATS + excused_frames
 
 
-@pytest.mark.parametrize(("loss", "usable"), [(0.2, True), (0.24, False)])
+@pytest.mark.parametrize(("loss", "usable"), [(0.2, True), (0.28, False)])
 def test_the_controller_can_tell_a_link_just_past_the_usable_loss_from_one_at_it(loss, usable):
     neighbours = Neighbours(Radio(), [5])
     listen(neighbours, range(1500), lambda frame: 5, loss)
@@ -103,14 +119,17 @@ def test_the_controller_can_tell_a_link_just_past_the_usable_loss_from_one_at_it
         LINKS, head(0, 0, 0, Light.LIT, 0) + bytes([link_byte(*neighbours.states(0, 1))]), 0, 5
     )
     losses = LinkLosses(city := generate_city(5))
-    losses.measure(city.links[0], report.links)
+    losses.measure(city.links[0], *report.links, 0)
+    losses.review(1, hurried=True)
     assert (not losses.unusable) == usable
 
 
-def test_a_sudden_heavy_loss_is_known_within_half_a_second():
+def test_a_sudden_heavy_loss_is_news_within_half_a_second_and_known_within_one():
     neighbours = Neighbours(Radio(), [5])
     listen(neighbours, range(500), lambda frame: 12)
     listen(neighbours, range(500, 550), lambda frame: 12, loss=0.4)
+    assert neighbours.states(0, 1)[0].loss > USABLE_LOSS
+    listen(neighbours, range(550, 600), lambda frame: 12, loss=0.4, seed=1)
     assert neighbours.states(0, 1)[0].loss == pytest.approx(0.4, abs=0.1)
 
 

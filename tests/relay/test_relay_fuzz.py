@@ -31,16 +31,14 @@ rows = st.lists(numbers | slots | st.tuples(slots, st.none() | numbers), max_siz
 small = st.integers(0, 3)
 heads = st.builds(HEAD.pack, st.integers(1, 3), short, small, small, small, small, small, small)
 bodies = (rows | st.dictionaries(numbers, numbers)).map(msgspec.msgpack.encode)
-chunks = st.tuples(
-    st.just(TABLE), st.just(CHUNK), st.just(1), st.builds(bytes.__add__, heads, bodies)
-)
-notes = st.tuples(
-    st.integers(0, VIDEO - 1), st.integers(0, 7), st.just(1), st.binary(max_size=30)
-)
+chunks = st.tuples(st.just(TABLE), st.just(CHUNK), st.just(1), st.builds(bytes.__add__, heads, bodies))
+notes = st.tuples(st.integers(0, VIDEO - 1), st.integers(0, 7), st.just(1), st.binary(max_size=30))
 seqs, payloads = st.integers(0, 40) | st.integers(0, 2**32 - 1), st.binary(min_size=1, max_size=500)
 frames = st.integers(0, 200) | st.integers(0, 2**32 - 1)
 records = st.builds(RECORD.pack, small | frames, frames, frames, byte, short).map(bytes(PREFIX_BYTES).__add__)
-videos = st.tuples(st.just(VIDEO), st.integers(1, 5), seqs, payloads | st.builds(bytes.__add__, records, payloads))
+videos = st.tuples(
+    st.just(VIDEO), st.integers(1, 5), seqs, payloads | st.builds(bytes.__add__, records, payloads)
+)
 flows = st.binary(min_size=5 * FLOW.size, max_size=5 * FLOW.size)
 claims = st.tuples(st.integers(0, 4) | st.integers(0, 2**31 - 1), frames, short, small).map(
     lambda drawn: Stamp(drawn[0], drawn[1] - drawn[2], drawn[1], drawn[3])
@@ -64,10 +62,7 @@ def inbox(frame, runs, stamp=None, time=None, missed=0, flows=bytes(5 * FLOW.siz
         + bytes(BACKLOG.size)
         + flows
     )
-    items = [
-        RUN.pack(route, kind, target, len(body)) + body
-        for route, kind, target, body in runs
-    ]
+    items = [RUN.pack(route, kind, target, len(body)) + body for route, kind, target, body in runs]
     return head + HEARD.pack(0, 12, missed, frame - 1, 20, 1, missed % 256, missed % 65) + b"".join(items)
 
 

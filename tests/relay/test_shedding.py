@@ -28,7 +28,10 @@ def spells(sent):
 
 def test_a_long_queue_of_old_video_stops_the_top_layer_for_three_seconds():
     shedding = Shedding(Radio(), 2.5)
-    assert spells(bear(shedding, [0], *SWAMPED) + bear(shedding, range(1, 400), *CLEAR)) == [(3, 300), (4, 100)]
+    assert spells(bear(shedding, [0], *SWAMPED) + bear(shedding, range(1, 400), *CLEAR)) == [
+        (3, 300),
+        (4, 100),
+    ]
 
 
 def test_neither_a_long_queue_of_young_video_nor_video_that_came_old_stops_anything():

@@ -14,7 +14,9 @@ from lanterncast.wire.cable import DARK_S
 from lanterncast.wire.site import SiteConfig
 from tests.air.rig import RADIO, Tree
 
-CONFIG = RelayConfig(SiteConfig(1, 2, 0, 2, (1, 119), (5, 60), (True,)), RADIO, DEFAULT_LAYERS, False, (), (0,))
+CONFIG = RelayConfig(
+    SiteConfig(1, 2, 0, 2, (1, 119), (5, 60), (True,)), RADIO, DEFAULT_LAYERS, False, (), (0,)
+)
 PARENT, CLEARER, DARK_FRAMES = 5, 6, RADIO.frames(DARK_S)
 
 
@@ -24,7 +26,9 @@ def choices(senders, sent=0, asks=(5,)):
     streams.use([[slot] for slot in range(sent)], sent)
     streams.choose_feeders(senders, (PARENT, NOBODY))
     feeders = [feeder for feeder in FEEDERS.unpack(streams.feeders) if feeder != NOBODY]
-    return [(feeder, (streams.needs >> NEED_BITS * at) % (1 << NEED_BITS)) for at, feeder in enumerate(feeders)]
+    return [
+        (feeder, (streams.needs >> NEED_BITS * at) % (1 << NEED_BITS)) for at, feeder in enumerate(feeders)
+    ]
 
 
 def test_a_relay_asks_its_parent_for_what_it_passes_on_and_the_best_heard_sender_for_the_rest():
@@ -37,7 +41,9 @@ def test_a_sender_whose_parent_is_not_heard_asks_another():
 
 
 @pytest.mark.parametrize(("loss", "asks", "owed"), [(0.2, (1, 2), 2), (0, (), 1), (0.4, (3,), 1)])
-def test_only_idle_slots_mend_an_upper_layer_that_nobody_asks_for_or_that_crosses_a_weak_link(loss, asks, owed):
+def test_only_idle_slots_mend_an_upper_layer_that_nobody_asks_for_or_that_crosses_a_weak_link(
+    loss, asks, owed
+):
     needs = [need for _, need in choices({PARENT: (3, loss)}, asks=asks)]
     assert needs == [WATCHED] * owed + [SPARE] * (3 - owed)
 
@@ -52,7 +58,10 @@ def watch(missed, frames=900, feeder=0):
     """A listener behind its radio. Returns the layers that it has served, and the frames in which it was dark."""
     tree, streams, dark = Tree(0), Streams(CONFIG, [], [2]), []
     tree.slots[0], pictures = range(0, 10, 2), streams.pictures
-    source, packetizer = SyntheticSource(RADIO, DEFAULT_LAYERS[:2], 0), Packetizer(RADIO, DEFAULT_LAYERS[:2], 0)
+    source, packetizer = (
+        SyntheticSource(RADIO, DEFAULT_LAYERS[:2], 0),
+        Packetizer(RADIO, DEFAULT_LAYERS[:2], 0),
+    )
     pictures.playout.launch()
     for frame in range(frames):
         for picture in source.pictures(frame):

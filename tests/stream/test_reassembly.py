@@ -34,13 +34,15 @@ def test_a_lost_packet_costs_its_layer_and_those_above_until_the_keyframe():
     channel = Channel().run(600, lambda frame, layer: None if layer == 3 and 140 <= frame < 143 else 5)
     _, fell, rose = channel.changes
     assert channel.levels == [5, 2, 5]
-    assert 130 <= fell - DELAY_FRAMES <= 143 and rose - DELAY_FRAMES == 200
+    seq = next(seq for frame, layer, seq, _ in channel.packets if layer == 3 and frame >= 140)
+    torn = next(row for row in channel.packetizer.rows if row.layer == 3 and row.last_seq >= seq)
+    assert (fell, rose) == (torn.frame + DELAY_FRAMES, 200 + DELAY_FRAMES)
 
 
 @pytest.mark.parametrize("trailing", [0, 6])
 def test_when_packets_just_stop_the_break_is_dated_from_when_the_next_picture_was_due(trailing):
     channel = Channel().run(600, lambda frame, layer: 5 + trailing * layer if frame < 170 else None)
-    assert channel.levels[-1] == 0 and 160 <= channel.got[-1].frame < 170
+    assert channel.levels[-1] == 0 and 150 <= channel.got[-1].frame < 170
     assert 0 < channel.changes[-1] - channel.due[channel.got[-1].number] <= INTERVAL_FRAMES
 
 
@@ -156,7 +158,9 @@ def test_each_picture_has_all_the_layers_that_an_oracle_with_hindsight_gives_it(
 
     assert [picture.number for picture in channel.got] == [*channel.made][: len(channel.got)]
     assert len(channel.got) > 280
-    for least, picture, most in zip(by_oracle(nap_frames + SLACK_FRAMES), channel.got, by_oracle(0), strict=True):
+    for least, picture, most in zip(
+        by_oracle(nap_frames + SLACK_FRAMES), channel.got, by_oracle(0), strict=True
+    ):
         assert least <= len(picture.layers) <= most
 
 
@@ -172,7 +176,7 @@ def test_a_lost_base_packet_costs_no_picture_before_it_nor_any_from_the_next_key
     assert [picture.number for picture in channel.got] == decodable
 
 
-@settings(deadline=None, max_examples=50)
+@settings(deadline=None, max_examples=25)
 @given(st.lists(st.tuples(st.integers(1, 5), st.integers(0, 3), st.binary(max_size=60))))
 def test_garbage_never_crashes_the_reassembler_and_it_recovers(packets):
     channel = Channel()

@@ -20,7 +20,7 @@ class Shedding:
         """The layers that may be sent."""
         self._old_frames, self._queued_frames = (radio.frames(s * delay_s) for s in (OLD_SHARE, QUEUED_SHARE))
         self._stop_frames, self._again_frames = radio.frames(STOP_S), radio.frames(AGAIN_S)
-        self._frame, self._age = -self._stop_frames, 0
+        self._frame, self._age = -(1 + RECURS) * self._stop_frames, 0
         self._hold_frames = self._stop_frames
 
     def bear(self, frame: int, waiting: Sequence[int], ages: Sequence[int], slots: int) -> None:

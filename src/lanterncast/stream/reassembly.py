@@ -205,8 +205,8 @@ class Reassembler:
             self._shown.clear()
         self._shown.append(self._base[0])
         records = [stream.whole.popleft() for stream in streams[:count]]
-        if self.on_picture:
-            self.on_picture(WholePicture(number, encoded_frame, flags >= KEYFRAME, records, self._stride))
+        if on_picture := self.on_picture:  # Another thread clears it when the last viewer leaves.
+            on_picture(WholePicture(number, encoded_frame, flags >= KEYFRAME, records, self._stride))
         self._number, self._encoded_frame = number, encoded_frame
         return True
 

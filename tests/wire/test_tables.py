@@ -8,7 +8,7 @@ from lanterncast.mac.radio import CALL, EVERYONE, FLOOD, ITEM, OFFER, TABLE
 from lanterncast.model.mesh import Radio
 from lanterncast.model.plan import Plan, Row
 from lanterncast.relay.table_sync import TableSync
-from lanterncast.wire.tables import Table
+from lanterncast.wire.tables import Table, TableRow
 
 RELAYS = 300
 SLOW = Radio(slots=2000, slot_bytes=128, guard_us=1)
@@ -20,7 +20,7 @@ def history(epochs, radio, width=3):
     def row(relay):
         layers = chance.choice([0, 0, 1, 5]) or int(relay == 7)
         slots = tuple(tuple(chance.sample(range(radio.slots), width)) for _ in range(layers))
-        return Row(None, slots, ((relay % 8, radio.slots - 1 - relay % 5),))
+        return Row(slots[0][0] % RELAYS if slots else None, slots, ((relay % 8, radio.slots - 1 - relay % 5),))
 
     rows, plans = [row(relay) for relay in range(RELAYS)], {}
     for epoch in range(1, epochs + 1):
@@ -28,6 +28,10 @@ def history(epochs, radio, width=3):
         for relay in [7] * (epoch % 3 == 0) + chance.sample(range(RELAYS), 5):
             rows[relay] = row(relay)
     return plans
+
+
+def held(plan, relay=7):
+    return TableRow(plan.rows[relay].slots, plan.rows[relay].parent)
 
 
 def holder(radio, *plans, owner=7):
@@ -55,12 +59,12 @@ def test_whatever_chunks_come_in_whatever_order_no_row_is_held_for_the_wrong_epo
                 second.accept(passed_on)
         for table in (first, second):
             for epoch, plan in plans.items():
-                assert table.own_slots(epoch) in ((), plan.rows[7].slots)
+                assert table.own_row(epoch) in (TableRow(), held(plan))
     for table in (first, second):
         for gap in list(table.gaps(8)):
             for chunk in head_end.chunks(*gap):
                 table.accept(chunk)
-        assert table.whole_epoch == 8 and table.own_slots(8) == plans[8].rows[7].slots
+        assert table.whole_epoch == 8 and table.own_row(8) == held(plans[8])
         assert table.chunks(0) == head_end.chunks(0)
 
 
@@ -71,16 +75,16 @@ def test_a_repair_is_one_chunk_and_a_row_that_it_leaves_alone_holds_for_both_epo
     for chunk in holder(Radio(), plans[1]).chunks(0):
         table.accept(chunk)
     (change,) = holder(Radio(), *plans.values()).chunks(1)
-    assert table.own_slots(2) == ()
+    assert table.own_row(2) == TableRow()
     assert table.accept(change) and not table.accept(change)
-    assert table.own_slots(1) == table.own_slots(2) == plans[1].rows[sender].slots
+    assert table.own_row(1) == table.own_row(2) == held(plans[1], sender)
 
 
 def drain(outbox):
     data, items = b"".join(outbox), []
     outbox.clear()
     while data:
-        route, _, _, target, size = ITEM.unpack_from(data)
+        route, _, target, size = ITEM.unpack_from(data)
         items.append((route, target, data[ITEM.size : ITEM.size + size]))
         data = data[ITEM.size + size :]
     return items
@@ -93,7 +97,7 @@ def test_a_newcomer_is_offered_its_row_asks_for_the_rest_and_passes_that_on_once
     neighbour.offer(OFFER, [7])
     ((route, target, chunk),) = drain(theirs)
     newcomer.hear_chunk(route, chunk)
-    assert (route, target, table.own_slots(1), ours) == (OFFER, 7, plan.rows[7].slots, [])
+    assert (route, target, table.own_row(1), ours) == (OFFER, 7, held(plan), [])
     for frame in range(100, 104):
         newcomer.want(frame, 1, neighbour=3)
     for route, target, body in drain(ours):

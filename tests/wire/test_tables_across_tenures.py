@@ -43,7 +43,7 @@ def test_d19_a_row_of_that_epoch_is_never_taken_for_a_later_ones(heard):
     for chunks in chunks_of_a_tenure([[1], [FLOODED]]) + chunks_of_a_tenure(heard):
         for chunk in chunks:
             table.accept(chunk)
-    assert table.own_slots(7) == FIRST.rows[MOVED].slots
+    assert table.own_row(7).slots == FIRST.rows[MOVED].slots
 
 
 def test_a_head_end_that_has_heard_every_commit_still_floods_only_the_changes():

@@ -8,7 +8,7 @@ from lanterncast.mac import radio as mac
 from lanterncast.mac.radio import EVERYONE, FLOOD_HEAD, item
 from lanterncast.wire.cable import Stamp
 from lanterncast.wire.stamps import pack_horizon, pack_stamp
-from tests.air.rig import FULL, line, order, play, receivers, seqs_sent, video
+from tests.air.rig import FULL, line, order, play, seqs_sent, video
 
 
 def test_a_payload_is_forwarded_a_whole_slot_after_it_was_heard_and_no_sooner():

@@ -20,7 +20,9 @@ def history(epochs, radio, width=3):
     def row(relay):
         layers = chance.choice([0, 0, 1, 5]) or int(relay == 7)
         slots = tuple(tuple(chance.sample(range(radio.slots), width)) for _ in range(layers))
-        return Row(slots[0][0] % RELAYS if slots else None, slots, ((relay % 8, radio.slots - 1 - relay % 5),))
+        return Row(
+            slots[0][0] % RELAYS if slots else None, slots, ((relay % 8, radio.slots - 1 - relay % 5),)
+        )
 
     rows, plans = [row(relay) for relay in range(RELAYS)], {}
     for epoch in range(1, epochs + 1):

@@ -55,7 +55,7 @@ def test_a_packet_from_the_cable_that_would_spoil_the_order_is_left_out(layer, s
 
 
 def watch(missed, frames=900, feeder=0):
-    """A listener behind its radio. Returns the layers that it has served, and the frames in which it was dark."""
+    """A listener behind its radio. Returns the layers that it served, and the frames in which it was dark."""
     tree, streams, dark = Tree(0), Streams(CONFIG, [], [2]), []
     tree.slots[0], pictures = range(0, 10, 2), streams.pictures
     source, packetizer = (

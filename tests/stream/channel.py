@@ -1,4 +1,4 @@
-"""Pictures cross a channel that delays and loses packets, and hands each layer on in order as a radio does."""
+"""A channel that delays and loses packets, and hands each layer on in order as a radio does."""
 
 from collections import defaultdict
 

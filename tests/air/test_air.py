@@ -68,7 +68,7 @@ def test_a_frames_last_slot_is_heard_whatever_befalls_its_links_and_listeners_af
     heard = receivers(play(air, {}))
     assert len(air.lost()) == 0
     air.resume(1)
-    assert heard + receivers(play(air, {})) == [3, 1]
+    assert heard + [relay for relay, inbox in play(air, {}).items() if inbox.payloads] == [3, 1]
 
 
 def test_neighbours_hear_the_very_bytes_that_were_sent_though_another_layer_used_the_same_number():

@@ -2,7 +2,8 @@
 
 python benchmarks/disasters.py [KIND ...] [--seed 0] [--runs 24] [--radios]
 
-It prints a line of JSON for each run, then one for each kind, and exits 1 if a promise was broken.
+It prints a line of JSON for each run, then one for each kind, and exits 1 if a promise was broken. A kind's
+figures are of each run's longest outage or starvation.
 """
 
 import argparse
@@ -115,6 +116,7 @@ def play(job):
         "seed": seed,
         "city": mesh.name,
         "outage_s": report.longest_outage_s,
+        "starvation_s": report.longest_starvation_s,
         "hops": watch.most_hops,
         "warned": recovery_warning(mesh, city.commits[1].plan) is not None,
         "base_only_after_a_fault_s": watch.base_only_s,
@@ -145,7 +147,7 @@ def main():
             print(json.dumps(run), flush=True)
             runs.append(run)
     for kind in args.kinds:
-        outages = [run["outage_s"] for run in runs if run["kind"] == kind]
+        outages = [max(run["outage_s"], run["starvation_s"]) for run in runs if run["kind"] == kind]
         rates = [run["mbps"] for run in runs if run["kind"] == kind and run["mbps"] is not None]
         broken = sorted(run["seed"] for run in runs if run["kind"] == kind and run["breaches"])
         figures = {

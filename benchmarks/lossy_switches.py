@@ -21,11 +21,12 @@ from lanterncast.maps.generate import SHAPES, generate_city
 from lanterncast.model.plan import Conditions, ladder_of
 from lanterncast.model.score import heard_layers
 from lanterncast.planner.search.first_plan import find_plan
-from lanterncast.relay.link_loss import CATCH_UP_S
 from lanterncast.simulation import simulation
+from lanterncast.stream.picture import DELAY_S
 from tests.simulation.stories import running
+from tests.simulation.watching import layers_of
 
-WATCHED_S, LARGE_ROWS = 2, 60
+WATCHED_S, LARGE_ROWS = 2 + DELAY_S, 60
 
 
 def two_plans(mesh, conditions=None):
@@ -41,7 +42,7 @@ def relays_that_fall(mesh, plans, ladder, directory, switches, **loss):
         return vet(mesh, job, job.plan if job.plan.rows == plans[0].rows else plans[0])
 
     def short():
-        return {p.relay for p in mesh.access_points if city.layers(p.relay) < min(p.asks, kept[p.relay])}
+        return {p.relay for p in mesh.access_points if layers_of(city, p.relay) < min(p.asks, kept[p.relay])}
 
     with patch.object(simulation, "run_job", run_job), running(mesh, directory, first_plan=plans[0]) as city:
         city.do("loss", **loss)
@@ -51,7 +52,7 @@ def relays_that_fall(mesh, plans, ladder, directory, switches, **loss):
             while city.plan.rows != plans[0].rows:
                 city.step()
             fallen = set()
-            for _ in range(10 * WATCHED_S):
+            for _ in range(round(10 * WATCHED_S)):
                 city.wait(0.1)
                 fallen |= short()
             yield fallen
@@ -61,7 +62,7 @@ def measure(case, switches, burst_ms):
     seed, percent = case
     mesh = generate_city(300, seed, SHAPES[seed % len(SHAPES)])
     loss = {"rate": percent / 100} | ({"burst_ms": burst_ms} if burst_ms else {})
-    believed = percent / 100 + burst_ms / 1000 / CATCH_UP_S
+    believed = percent / 100
     plans = two_plans(
         mesh, replace(Conditions.of(mesh), losses=tuple((ends, believed) for ends in mesh.links))
     )

@@ -122,7 +122,7 @@ def test_every_feed_brings_a_gateway_that_has_just_booted_the_whole_table():
     table = Table(MESH.radio, 2, 5)
     for chunk in feed.chunks:
         table.accept(chunk)
-    assert (table.whole_epoch, table.own_slots(3)) == (3, ((2,),))
+    assert (table.whole_epoch, table.own_row(3).slots) == (3, ((2,),))
 
 
 def test_the_encoder_shrinks_before_the_slots_and_grows_after_them():

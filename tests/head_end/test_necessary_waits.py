@@ -5,6 +5,11 @@ Each waits, says for whom, and goes on by itself. journal/bugs/ has the reasons,
 
 from lanterncast.head_end.wait_watch import WaitWatch
 from tests.simulation.stories import flap, running, sketch
+from tests.simulation.watching import (
+    dark,
+    layers_of,
+    longest_break_s,
+)
 
 
 def listen_to(city, seat, monkeypatch):
@@ -44,7 +49,7 @@ def test_y6_the_survivor_waits_for_a_lost_gateway_and_then_for_the_controllers(t
         assert said[-1].endswith(f"the newest epoch, and it does not hear {controllers}")
         city.do("restart", controllers=["all"])
         city.wait(3)
-        assert (city.dark(), said[-1]) == ([], None)
+        assert (dark(city), said[-1]) == ([], None)
     assert_only_late(city.report)
 
 
@@ -52,9 +57,9 @@ def test_y6_video_returns_once_a_head_end_lasts_long_enough_to_make_a_picture(tm
     """A fault that follows the active one about leaves no video, however quick a takeover is."""
     with running(sketch("ga"), tmp_path, head_ends=2, clean=False) as city:
         flap(city, "isolate", lost_s=0.35, back_s=0.05, times=10)
-        assert city.dark() == []
+        assert dark(city) == []
     assert_only_late(city.report)
-    assert city.report.longest_outage_s < 10 * 0.4 + 2
+    assert longest_break_s(city.report) < 10 * 0.4 + 2
 
 
 def test_f19_after_a_split_the_site_with_no_quorum_waits_for_the_other(tmp_path, monkeypatch):
@@ -64,11 +69,11 @@ def test_f19_after_a_split_the_site_with_no_quorum_waits_for_the_other(tmp_path,
         with monkeypatch.context() as split:
             split.setattr(city.world, "cut_off_from", lambda seat: frozenset(beyond[seat]))
             city.wait(3.5)
-            assert city.layers(0) and not (city.layers(1) or city.head_ends[1].head_end)
+            assert layers_of(city, 0) and not (city.layers(1) or city.head_ends[1].head_end)
             silent = "head-end 0, controller 0, controller 1, controller 2, gateway g"
             assert (active[-1], standby[-1]) == (None, f"it has no quorum, as it does not hear {silent}")
         city.wait(3)
-        assert (city.dark(), standby[-1]) == ([], None)
+        assert (dark(city), standby[-1]) == ([], None)
     assert_only_late(city.report)
 
 
@@ -79,4 +84,4 @@ def test_a_survivor_that_can_go_on_waits_for_nobody(tmp_path, monkeypatch):
         said.clear()
         city.do("kill", head_end=True, controllers=["all"])
         city.wait(2)
-        assert (city.dark(), set(said)) == ([], {None})
+        assert (dark(city), set(said)) == ([], {None})

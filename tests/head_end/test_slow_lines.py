@@ -27,7 +27,12 @@ from lanterncast.wire.cable import (
     Word,
 )
 from lanterncast.wire.tenure import Arbiters
-from tests.simulation.stories import layers_at, running, sketch
+from tests.simulation.stories import running, sketch
+from tests.simulation.watching import (
+    dark,
+    layers_at,
+    longest_break_s,
+)
 
 MESH = sketch("gabc")
 TOO_FAR = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug T50 is open past a grant's term")
@@ -63,7 +68,7 @@ def test_f24_a_thin_line_carries_the_layers_that_fit(mbps, layers, head_ends, tm
         throttle(city, monkeypatch, mbps)
         city.wait(12)
         assert layers_at(city, "c") == layers
-    assert city.report.longest_outage_s < 3
+    assert longest_break_s(city.report) < 3
     assert not city.report.breach_counts
 
 
@@ -83,7 +88,7 @@ def test_f24_a_line_that_falls_to_little_more_than_the_base_layer_is_soon_lit(
     with running(MESH, tmp_path, head_ends=head_ends, clean=False) as city:
         throttle(city, monkeypatch, 0.48)
         city.wait(8)
-    assert city.report.longest_outage_s < 3
+    assert longest_break_s(city.report) < 3
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug F24 is open: the buffer must drain first")
@@ -91,7 +96,7 @@ def test_f24_a_line_with_all_five_layers_that_falls_behind_a_large_buffer_is_soo
     with running(replace(sketch("gabc", asks=5), layers=DEFAULT_LAYERS), tmp_path, clean=False) as city:
         throttle(city, monkeypatch, 0.5)
         city.wait(8)
-    assert city.report.longest_outage_s < 3
+    assert longest_break_s(city.report) < 3
 
 
 @pytest.mark.parametrize("head_ends", [1, pytest.param(2, marks=NO_ROOM_FOR_CLAIMS)])
@@ -99,7 +104,7 @@ def test_f24_a_line_that_only_just_carries_the_base_layer_stays_lit(head_ends, t
     with running(MESH, tmp_path, head_ends=head_ends, clean=False) as city:
         throttle(city, monkeypatch, 0.53, header_bytes=130)
         city.wait(14)
-    assert city.report.longest_outage_s < 3
+    assert longest_break_s(city.report) < 3
 
 
 @pytest.mark.parametrize("head_ends", [2, 1])
@@ -114,7 +119,7 @@ def test_f27_the_next_head_end_does_not_flood_a_thin_line(head_ends, tmp_path, m
         city.wait(2.5)
         for _ in range(10):
             city.wait(0.5)
-            assert not city.dark()
+            assert not dark(city)
 
 
 def feed_of(frame):
@@ -181,7 +186,7 @@ def test_t50_leases_grow_for_a_lone_head_end_that_is_far_from_its_gateway(tmp_pa
     with running(MESH, tmp_path, clean=False) as city:
         lengthen(city, monkeypatch, 0.3)
         city.wait(3)
-        assert not city.dark()
+        assert not dark(city)
         city.wait(15)  # At first the delay looks like a queue.
         assert layers_at(city, "c") >= 3
     assert not city.report.breach_counts
@@ -257,10 +262,10 @@ def test_f15_the_stopgap_allows_for_a_slow_line(tmp_path, monkeypatch):
         city.do("kill", controllers=["all"], head_end=True)
         city.do("restart", head_end=True)
         city.wait(3)
-        assert (city.dark(), city.rescuing) == ([], True)
+        assert (dark(city), city.rescuing) == ([], True)
         city.do("restart", controllers=["all"])
         city.wait(5)
-        assert (city.dark(), city.rescuing) == ([], False)
+        assert (dark(city), city.rescuing) == ([], False)
     assert city.report.breach_counts.keys() <= {"ragged-switch"}
 
 
@@ -303,23 +308,23 @@ def test_f36_a_far_standby_helps_when_the_active_ones_cable_is_cut(tmp_path, mon
             city.head_ends._world, "cut_off_from", lambda seat: cut_off_from(seat) if seat else {"gateway 0"}
         )
         city.wait(6)
-        assert not city.dark()
-    assert city.report.longest_outage_s < 3
+        assert not dark(city)
+    assert longest_break_s(city.report) < 3
 
 
 def test_f36_a_far_standby_is_handed_over_to(tmp_path, monkeypatch):
     with with_a_far_standby(tmp_path, monkeypatch) as city:
         city.do("hand_over")
         city.wait(3)
-        assert (city.head_ends.active, city.dark()) == (1, [])
+        assert (city.head_ends.active, dark(city)) == (1, [])
 
 
 def test_f37_a_far_standby_lights_the_city_with_no_majority(tmp_path, monkeypatch):
     with with_a_far_standby(tmp_path, monkeypatch) as city:
         city.do("kill", controllers=[0, 1], head_end=True)
         city.wait(4)
-        assert not city.dark()
-    assert city.report.longest_outage_s < 3
+        assert not dark(city)
+    assert longest_break_s(city.report) < 3
 
 
 def test_f37_leases_shrink_again_once_the_far_standby_is_gone(tmp_path, monkeypatch):
@@ -388,7 +393,7 @@ def test_f42_the_base_layer_goes_round_a_cut_by_a_standby_on_a_thin_line(mbps, t
         monkeypatch.setattr(city.head_ends, "_hear", queue)
         monkeypatch.setattr(city.head_ends._world, "cut_off_from", lambda seat: () if seat else {"gateway 0"})
         city.wait(8)
-    assert city.report.longest_outage_s < 3
+    assert longest_break_s(city.report) < 3
 
 
 def test_f43_spikes_that_no_lease_would_bear_do_not_hide_a_queue():

@@ -9,6 +9,9 @@ from lanterncast.model.plan import Plan, Row
 from lanterncast.wire.cable import Commit, Committed, Detour, Grant, Word
 from lanterncast.wire.tables import Table
 from tests.simulation.stories import running, sketch
+from tests.simulation.watching import (
+    dark,
+)
 
 CITY = generate_city(200, seed=1)
 
@@ -40,7 +43,7 @@ def test_d19_no_relay_keeps_a_row_that_a_predecessor_announced_and_never_stamped
     second.hear(commit(5, 0))
     play(second, range(100, 200))
     assert second.running_epoch == 5
-    assert relay.own_slots(5) == commit(5, 0).commit.plan.rows[0].slots
+    assert relay.own_row(5).slots == commit(5, 0).commit.plan.rows[0].slots
 
 
 def test_t29_a_standby_that_missed_a_commit_gets_it_from_the_one_controller_that_is_left(tmp_path):
@@ -53,7 +56,7 @@ def test_t29_a_standby_that_missed_a_commit_gets_it_from_the_one_controller_that
         city.do("kill", head_end=True, controllers=[0, 1])
         city.do("rejoin", head_end=True)
         city.wait(2.5)
-        assert city.head_ends[1].head_end and not city.dark()
+        assert city.head_ends[1].head_end and not dark(city)
 
 
 def test_t33_head_ends_that_cannot_reach_each_other_find_a_controller_that_reaches_both():

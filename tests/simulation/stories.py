@@ -91,9 +91,5 @@ def flap(city, way, *, lost_s, back_s, times):
     city.wait(2)
 
 
-def layers_at(city, name):
-    return city.layers(city.mesh.relay_index[name])
-
-
 def parent_of(city, name):
     return city.mesh.relays[city.plan.rows[city.mesh.relay_index[name]].parent].id

@@ -4,6 +4,7 @@ from lanterncast.mac.radio import ALERT
 from lanterncast.wire.facts import head
 from lanterncast.wire.notes import ASKS
 from tests.simulation.stories import quick_line, running
+from tests.simulation.watching import play_out
 
 
 def test_y3_a_storm_of_alerts_along_senders_with_one_slot_darkens_nobody(tmp_path, monkeypatch):
@@ -18,4 +19,5 @@ def test_y3_a_storm_of_alerts_along_senders_with_one_slot_darkens_nobody(tmp_pat
         for relay in range(1, 31):
             monkeypatch.setattr(city.relay(relay)._reports, "take", storm(relay))
         city.wait(4)
+        play_out(city)
     assert city.report.dark_ap_s == 0

@@ -3,7 +3,11 @@
 import pyarrow.parquet as pq
 import pytest
 
+from lanterncast.stream.picture import DELAY_S
 from tests.simulation.stories import running, sketch
+from tests.simulation.watching import (
+    play_out,
+)
 
 LEAVES = "bcdefhijklmn"
 
@@ -22,7 +26,8 @@ def test_packets_that_lay_in_the_radio_through_a_pause_do_not_postpone_a_break(l
         resumed = city.frame
         city.do("resume", relays=["all"])
         city.wait(2)
+        play_out(city)
     rows = pq.read_table(tmp_path / "served").to_pylist()
     for leaf in LEAVES:
         *_, last = (row for row in rows if row["relay"] == mesh.relay_index[leaf])
-        assert last["layers"] == 0 and last["frame"] < resumed - 35, leaf
+        assert last["layers"] == 0 and last["frame"] - mesh.radio.frames(DELAY_S) < resumed - 35, leaf

@@ -1,7 +1,13 @@
 import pytest
 
 from lanterncast.relay.relay import Relay
-from tests.simulation.stories import layers_at, parent_of, running, sketch
+from tests.simulation.stories import parent_of, running, sketch
+from tests.simulation.watching import (
+    dark,
+    layers_at,
+    longest_break_s,
+    play_out,
+)
 
 DIAMOND = sketch("gabxy", "gcdx")
 RING = sketch("gabcdefhijkg")
@@ -12,6 +18,7 @@ def test_a_standby_hides_a_senders_death(tmp_path):
         city.do("kill", relays=[parent_of(city, "x")])
         city.wait(2.5)
         assert layers_at(city, "y") >= 3
+        play_out(city)
     assert city.report.longest_outage_s == 0
 
 
@@ -21,7 +28,7 @@ def test_without_standbys_the_controller_repairs_it(tmp_path):
         city.do("kill", relays=[parent_of(city, "x")])
         city.wait(2.5)
         assert layers_at(city, "y") >= 3
-    assert city.report.longest_outage_s < 1.5
+    assert longest_break_s(city.report) < 1.5
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause", "isolate"])
@@ -32,7 +39,7 @@ def test_the_leader_fails_together_with_a_sender(tmp_path, fault):
         city.do(fault, controllers=["leader"])
         city.wait(3)
         assert city.controllers.leader != leader
-        assert city.dark() == []
+        assert dark(city) == []
 
 
 def test_a_cut_that_leaves_only_the_long_way_round(tmp_path):
@@ -51,7 +58,7 @@ def test_the_relay_that_a_repair_leans_on_dies_too(tmp_path, delay_s):
         newest = city.commits[max(city.commits)].plan
         city.do("kill", relays=[city.mesh.relays[newest.rows[city.mesh.relay_index["x"]].parent].id])
         city.wait(3)
-        assert city.dark() == []
+        assert dark(city) == []
 
 
 def test_a_district_goes_dark_and_reboots(tmp_path):
@@ -87,6 +94,7 @@ def test_the_stream_outlives_every_controller(tmp_path):
         city.do("kill", controllers=["all"])
         city.wait(4)
         assert layers_at(city, "y") >= 3
+        play_out(city)
     assert city.report.longest_outage_s == 0
 
 
@@ -97,7 +105,7 @@ def test_a_restarted_head_end_goes_on_from_the_newest_epoch(tmp_path):
         city.do("kill", head_end=True)
         city.do("restart", head_end=True)
         city.wait(3)
-        assert city.dark() == []
+        assert dark(city) == []
         assert city.plan.epoch == max(city.commits) > 1
 
 
@@ -120,7 +128,7 @@ def test_a_hub_keeps_the_base_layer_flowing_to_fifty_leaves_that_each_lose_2_per
     with running(sketch(*(f"g{leaf}" for leaf in map(chr, range(0x100, 0x132))), asks=1), tmp_path) as city:
         city.do("loss", rate=0.02)
         city.wait(8)
-    assert city.report.longest_outage_s < 1.2
+    assert longest_break_s(city.report) < 1.2
 
 
 def test_a_calm_sender_thinks_less_than_half_as_often_as_one_under_loss(tmp_path, monkeypatch):

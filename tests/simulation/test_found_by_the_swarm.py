@@ -7,7 +7,12 @@ from lanterncast.mac.radio import OFFER
 from lanterncast.maps.generate import generate_city
 from lanterncast.relay.table_sync import TableSync
 from lanterncast.simulation.swarm import run_seed
-from tests.simulation.stories import layers_at, parent_of, running, sketch
+from tests.simulation.stories import parent_of, running, sketch
+from tests.simulation.watching import (
+    dark,
+    layers_at,
+    play_out,
+)
 
 
 def test_queues_left_by_heavy_loss_do_not_keep_the_far_end_dark(tmp_path):
@@ -16,14 +21,15 @@ def test_queues_left_by_heavy_loss_do_not_keep_the_far_end_dark(tmp_path):
         city.wait(4)
         city.do("loss", rate=0)
         city.wait(3.1)
-        assert city.dark() == []
+        assert dark(city) == []
 
 
 def test_a_relay_killed_before_it_notices_a_break_is_not_called_a_liar(tmp_path):
     with running(sketch("gab"), tmp_path) as city:
         city.do("cut", links=[["g", "a"]])
-        city.wait(0.5)
-        assert layers_at(city, "b") > 0
+        city.wait(0.15)
+        play_out(city)
+        assert city.layers(city.mesh.relay_index["b"]) > 0
         city.do("kill", relays=["b"])
         city.wait(1)
 
@@ -32,8 +38,9 @@ def test_layers_that_trail_a_dead_gateways_last_picture_are_not_overclaimed(tmp_
     with running(sketch("gabcd", asks=4), tmp_path) as city:
         city.wait(0.62)
         city.do("kill", relays=["g"])
-        city.wait(2)
-        assert layers_at(city, "d") == 0
+        city.wait(0.5)
+        play_out(city)
+        assert city.layers(city.mesh.relay_index["d"]) == 0
 
 
 def test_a_live_relay_that_two_neighbours_lose_is_not_given_up_for_dead(tmp_path):
@@ -86,7 +93,7 @@ def test_a_long_branch_that_returns_while_there_is_no_majority_is_within_the_lea
         city.do("kill", controllers=[0, 1])
         city.do("mend", links=["all"])
         city.wait(3)
-        assert city.dark() == []
+        assert dark(city) == []
 
 
 def test_no_improvement_lays_a_branch_to_a_dead_relay():

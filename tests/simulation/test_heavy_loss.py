@@ -11,8 +11,12 @@ from lanterncast.planner.search.first_plan import find_plan
 from lanterncast.simulation.random_runs import draw_run
 from lanterncast.simulation.swarm import run_seed
 from tests.simulation.lossy import Line
-from tests.simulation.stories import layers_at, running, sketch, unaudited
+from tests.simulation.stories import running, sketch, unaudited
 from tests.simulation.test_known_breaches import KnownBreachError, open_bug, raise_if_late
+from tests.simulation.watching import (
+    layers_at,
+    layers_of,
+)
 
 
 @open_bug("F5")
@@ -62,7 +66,7 @@ def test_f28_nobody_is_held_on_the_base_layer_long_after_heavy_loss(tmp_path):
         for rate, seconds in ((0.3, 5), (0, 10)):
             city.do("loss", rate=rate)
             city.wait(seconds)
-        assert not [at.id for at in town.access_points if city.layers(at.relay) < min(2, at.asks)]
+        assert not [at.id for at in town.access_points if layers_of(city, at.relay) < min(2, at.asks)]
 
 
 def layers_beyond(directory, *faults):

@@ -7,8 +7,12 @@ import pytest
 from benchmarks.disasters import play
 from lanterncast.controller.links import Links
 from lanterncast.controller.recovery import recovery_warning
-from tests.simulation.stories import layers_at, running, sketch
+from tests.simulation.stories import running, sketch
 from tests.simulation.test_recovery import chain, reboot
+from tests.simulation.watching import (
+    layers_at,
+    longest_break_s,
+)
 
 
 class KnownBreachError(Exception):
@@ -36,7 +40,7 @@ TOO_CROWDED = open_bug("F8 (and so F2 and F16)")
 def test_a_reboot_with_30_hops_and_frames_of_20_ms(tmp_path):
     city = reboot(mesh := chain(30, 20), tmp_path, clean=False)
     assert city.report.ok or recovery_warning(mesh, city.commits[1].plan)
-    raise_if_late([*map(str, city.report.breaches)], city.report.longest_outage_s, at_most_s=3.5)
+    raise_if_late([*map(str, city.report.breaches)], longest_break_s(city.report), at_most_s=3.5)
 
 
 @TOO_DEEP
@@ -51,7 +55,7 @@ def test_a_reboot_with_30_hops_and_frames_of_20_ms(tmp_path):
 def test_a_disaster(disaster):
     run = play(disaster)
     assert run["warned"]
-    raise_if_late(run["breaches"], run["outage_s"], at_most_s=4.3)
+    raise_if_late(run["breaches"], max(run["outage_s"], run["starvation_s"]), at_most_s=4.3)
 
 
 @TOO_CROWDED
@@ -60,7 +64,7 @@ def test_a_cut_after_loss_in_a_crowded_frame():
     """The outage outlasts the run, so no ceiling could bind."""
     run = play(("loss", 8200452, True))
     assert run["warned"]
-    raise_if_late(run["breaches"], run["outage_s"], at_most_s=math.inf)
+    raise_if_late(run["breaches"], max(run["outage_s"], run["starvation_s"]), at_most_s=math.inf)
 
 
 @pytest.mark.long

@@ -4,10 +4,15 @@ import numpy as np
 import pytest
 
 from lanterncast.mac import fields
+from lanterncast.mac.radio import BACKLOG, FLOW
 from lanterncast.model.mesh import Radio
 from lanterncast.relay.timekeeping import Timekeeping
 from lanterncast.simulation.swarm import run_seed
-from tests.simulation.stories import layers_at, sketch, unaudited
+from tests.simulation.stories import sketch, unaudited
+from tests.simulation.watching import (
+    dark,
+    layers_at,
+)
 
 WRAP_FRAMES = 1 << 16
 LEAVES = "cdefhi"
@@ -53,13 +58,13 @@ def test_d5_a_clock_that_has_gained_minutes_does_not_date_a_neighbours_lease(wra
             city.wait(0.3)
         city.wait(2)
         assert longest_lease(city) <= city.commits[1].longest_lease_frames
-        assert city.dark() == [] and city._air.collisions == 0
+        assert dark(city) == [] and city._air.collisions == 0
 
 
 def without_stamps(inbox, old_stamp):
     head = np.frombuffer(inbox := bytearray(inbox), fields.INBOX, 1)
     head["stamp"], head["stamp_rest"] = old_stamp
-    at = fields.INBOX_BYTES + fields.READING_BYTES + 5 * fields.BACKLOG_BYTES
+    at = fields.INBOX_BYTES + fields.READING_BYTES + BACKLOG.size + len(STAR.layers) * FLOW.size
     np.frombuffer(inbox, fields.HEARD, head["heard"][0], at)["firsts"] = 0
     return inbox
 
@@ -94,13 +99,13 @@ def test_t25_video_goes_on_when_seqs_pass_32_bits_and_the_radios_addresses_47(tm
         city._air._radios.span[:] = (1 << 47) - 1_500_000
         city.do("restart", head_end=True)
         city.wait(2.5)
-        stream = city.relay(2)._streams.layers[3]
-        assert stream.newest_seq() < 1 << 32 and city._air._radios.span[0] < 1 << 47
+        track = city._air._radios.tracks[2, 4]
+        assert track["top"] < 1 << 32 and city._air._radios.span[0] < 1 << 47
         city.do("loss", rate=0.01)
         for _ in range(30):
             city.wait(0.1)
             assert layers_at(city, "b") == 4
-        assert stream.newest_seq() > 1 << 32 and city._air._radios.span[0] > 1 << 47
+        assert track["top"] > 1 << 32 and city._air._radios.span[0] > 1 << 47
 
 
 @pytest.mark.parametrize("seed", [2, 34])

@@ -5,6 +5,11 @@ import pytest
 from benchmarks.loss_sweep import measure
 from tests.simulation.lossy import LAYERS, Line
 from tests.simulation.stories import running
+from tests.simulation.watching import (
+    layers_of,
+    longest_break_s,
+    play_out,
+)
 
 
 def layers_seen(line, directory, seconds=6, settle_s=0):
@@ -16,7 +21,7 @@ def layers_seen(line, directory, seconds=6, settle_s=0):
         for _ in range(seconds * 10):
             city.wait(0.1)
             for relay, own in enumerate(seen):
-                own.append(city.layers(relay))
+                own.append(layers_of(city, relay))
     return seen
 
 
@@ -43,6 +48,7 @@ def test_a_burst_of_300_ms_costs_the_base_layer_no_picture(tmp_path):
             city.wait(0.3)
             city.do("mend", links=["all"])
             city.wait(1.45)
+        play_out(city)
     assert city.report.dark_ap_s == 0
 
 
@@ -50,7 +56,7 @@ def test_heavy_bursts_on_a_short_row_keep_nobody_dark_for_long(tmp_path):
     with running(Line(hops=4, leaves=4).mesh(), tmp_path, clean=False) as city:
         city.do("loss", rate=0.2, burst_ms=100)
         city.wait(30)
-    assert city.report.longest_outage_s <= 3
+    assert longest_break_s(city.report) <= 3
 
 
 def test_bad_leaves_cost_the_lossless_ones_nothing(tmp_path):

@@ -3,6 +3,10 @@ import pytest
 from lanterncast.controller.jobs import vet
 from lanterncast.simulation import simulation
 from tests.simulation.stories import running, two_ways_round
+from tests.simulation.watching import (
+    layers_of,
+    play_out,
+)
 
 
 @pytest.mark.parametrize("hops", [20, 36])
@@ -15,5 +19,6 @@ def test_a_layer_that_moves_to_a_long_new_branch_loses_no_picture(hops, tmp_path
         city.wait(2)
         plans.append(after)
         city.wait(10)
-        assert city.plan.rows == after.rows and city.layers(20) == 2
+        assert city.plan.rows == after.rows and layers_of(city, 20) == 2
+        play_out(city)
     assert city.report.unasked_switches_per_min_max == 0

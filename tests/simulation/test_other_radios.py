@@ -5,7 +5,11 @@ from dataclasses import replace
 import pytest
 
 from lanterncast.model.mesh import MAX_LAYERS, Layer, Radio
-from tests.simulation.stories import layers_at, running, sketch
+from tests.simulation.stories import running, sketch
+from tests.simulation.watching import (
+    layers_at,
+    play_out,
+)
 
 
 @pytest.mark.parametrize("count", [8, MAX_LAYERS])
@@ -24,4 +28,5 @@ def test_f7_listeners_with_long_frames_and_a_long_cycle_keep_their_video(frame_m
     with running(replace(mesh, layers=mesh.layers[:2]), tmp_path) as city:
         assert city.plan.cycle_frames >= 16
         city.wait(20)
+        play_out(city)
     assert city.report.dark_ap_s == 0

@@ -4,6 +4,9 @@ import pytest
 
 from tests.simulation.stories import running
 from tests.simulation.test_rescue_on_the_air import TOWN, some_relays
+from tests.simulation.watching import (
+    dark,
+)
 
 
 @pytest.mark.parametrize(
@@ -18,15 +21,15 @@ def test_many_relays_that_only_reboot_need_none(rebooted, down_s, tmp_path):
         city.wait(down_s)
         city.do("restart", relays=["all"])
         city.wait(2)
-        assert city.dark() == []
+        assert dark(city) == []
         assert city.rescues == []
 
 
 def test_a_relay_that_only_the_rescue_lights_cannot_keep_calling_it(tmp_path, monkeypatch):
     with running(TOWN, tmp_path, clean=False) as city:
         leaf = next(r for r, row in enumerate(city.plan.rows) if not row.slots and TOWN.access_points_at[r])
-        base = city.relay(leaf)._streams.layers[0]
-        receive = base.receive
-        monkeypatch.setattr(base, "receive", lambda *packet: receive(*packet) if city.rescuing else None)
+        pictures = city.relay(leaf).pictures
+        push = pictures.push
+        monkeypatch.setattr(pictures, "push", lambda *run: push(*run) if city.rescuing else None)
         city.wait(15)
         assert len(city.rescues) == 1

@@ -8,6 +8,10 @@ from lanterncast.maps.generate import generate_city
 from lanterncast.model.mesh import Layer, Radio, link
 from lanterncast.planner.search.first_plan import find_plan
 from tests.simulation.stories import quick_line, running, sketch
+from tests.simulation.watching import (
+    longest_break_s,
+    play_out,
+)
 
 EVERYTHING = {"relays": ["all"], "controllers": ["all"], "head_end": True}
 
@@ -25,7 +29,7 @@ def reboot(mesh, directory, clean=True):
         city.do("restart", **EVERYTHING)
         city.wait(5)
     foreseen_s = worst_recovery_s(mesh, city.commits[1].plan)
-    assert 0.7 * foreseen_s <= city.report.longest_outage_s <= 1.1 * foreseen_s
+    assert 0.7 * foreseen_s <= longest_break_s(city.report) <= 1.1 * foreseen_s
     return city
 
 
@@ -78,7 +82,7 @@ def test_a_ring_that_is_cut_as_it_reboots_is_rescued_before_the_cut_is_found(tmp
         city.do("restart", **EVERYTHING | {"relays": alive})
         city.wait(6)
     assert not city.commits[city.rescues[0] - 1].down_links
-    assert city.report.longest_outage_s < 3
+    assert longest_break_s(city.report) < 3
 
 
 @pytest.mark.parametrize(("hops", "slots"), [(60, 1), (90, 4)])
@@ -86,6 +90,7 @@ def test_the_time_keeps_reaching_the_far_end_of_a_deep_city(hops, slots, tmp_pat
     line, plan = quick_line(hops, slots)
     with running(line, tmp_path, first_plan=plan) as city:
         city.wait(8)
+        play_out(city)
     assert city.report.longest_outage_s == 0
 
 

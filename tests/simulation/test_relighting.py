@@ -6,7 +6,12 @@ import pytest
 from msgspec import structs
 
 from lanterncast.model.mesh import DEFAULT_LAYERS
-from tests.simulation.stories import layers_at, running, sketch
+from tests.simulation.stories import running, sketch
+from tests.simulation.watching import (
+    dark,
+    layers_at,
+    longest_break_s,
+)
 
 
 def lossy(mesh, loss):
@@ -41,7 +46,7 @@ def test_f3_a_street_whose_relays_died_one_by_one_relights_all_at_once(tmp_path)
         city.wait(1)
         city.do("restart", relays=["all"])
         city.wait(3)
-        assert city.dark() == []
+        assert dark(city) == []
 
 
 def test_f4_a_row_of_lossy_links_relights_after_each_restart(tmp_path):
@@ -52,4 +57,4 @@ def test_f4_a_row_of_lossy_links_relights_after_each_restart(tmp_path):
             city.wait(1)
             city.do("restart", relays=["all"])
             city.wait(3.5)
-    assert 0 < city.report.longest_outage_s < 3
+    assert 0 < longest_break_s(city.report) < 3

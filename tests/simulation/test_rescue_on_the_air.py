@@ -8,14 +8,22 @@ from lanterncast.controller.links import Links
 from lanterncast.maps.generate import generate_city
 from lanterncast.model.mesh import Radio
 from lanterncast.simulation.swarm import run_seed
-from tests.simulation.stories import layers_at, running, sketch
+from tests.simulation.stories import running, sketch
+from tests.simulation.watching import (
+    dark,
+    layers_at,
+    layers_of,
+    longest_break_s,
+    play_out,
+    watched,
+)
 
 TOWN = generate_city(120, seed=3)
 EVERYTHING = {"relays": ["all"], "controllers": ["all"], "head_end": True}
 
 
 def fewest_layers(city):
-    return min(city.layers(relay) for relay in city.world.reachable() if city.mesh.access_points_at[relay])
+    return min(layers_of(city, relay) for relay in watched(city))
 
 
 def some_relays(count):
@@ -62,7 +70,7 @@ def test_a_city_that_reboots_without_a_third_of_its_relays_lights_up_in_time(tmp
         dead = some_relays(40)
         city.do("restart", **EVERYTHING | {"relays": [r.id for r in TOWN.relays if r.id not in dead]})
         city.wait(2.3)
-        assert city.dark() == []
+        assert dark(city) == []
         city.wait(4)
         assert fewest_layers(city) > 1
 
@@ -71,11 +79,11 @@ def test_the_base_layer_survives_heavy_loss_and_the_others_return_after_it(tmp_p
     with running(TOWN, tmp_path) as city:
         city.do("loss", rate=0.3)
         city.wait(5)
-        assert sum(city.layers(relay) > 0 for relay in range(120)) > 110
+        assert sum(layers_of(city, relay) > 0 for relay in range(120)) > 110
         city.do("loss", rate=0)
         city.wait(5)
         for relay, places in enumerate(TOWN.access_points_at):
-            assert all(city.layers(relay) >= min(3, TOWN.access_points[place].asks) for place in places)
+            assert all(layers_of(city, relay) >= min(3, TOWN.access_points[place].asks) for place in places)
 
 
 @pytest.mark.parametrize("loss", [{"rate": 0.06}, {"rate": 0.5, "links": ["busiest"]}])
@@ -92,7 +100,7 @@ def test_relays_that_say_they_are_overdue_get_it_though_no_failure_is_known(tmp_
         city.do("kill", relays=["busiest"] * 3)
         city.wait(2)
         assert city.rescues
-        assert city.dark() == []
+        assert dark(city) == []
         city.wait(6)  # Each return goes back to the plan that fails them, and they call again.
     assert [city.report.verdicts[promise] for promise in (1, 2, 3, 4)] == ["kept"] * 4
 
@@ -109,7 +117,7 @@ def test_after_a_mass_failure_those_that_kept_their_path_have_their_layers_back_
         city.wait(2)
         assert (len(city.rescues), city.rescuing) == (1, False)
         assert fewest_layers(city) > 1
-    assert city.report.longest_outage_s < 1.5
+    assert longest_break_s(city.report) < 1.5
 
 
 def test_a_new_leader_ends_the_old_ones_rescue(tmp_path):
@@ -130,15 +138,15 @@ def test_one_controller_with_no_majority_calls_for_it_and_the_majority_ends_it(t
         city.do("restart", controllers=["all"])
         city.wait(4)
         assert fewest_layers(city) > 1
-    assert city.report.longest_outage_s < 1.5
+    assert longest_break_s(city.report) < 1.5
 
 
 def test_a_relay_that_no_rescue_can_light_calls_for_only_one(tmp_path, monkeypatch):
     with running(TOWN, tmp_path, clean=False) as city:
         blind = next(r for r, row in enumerate(city.plan.rows) if not row.slots and TOWN.access_points_at[r])
-        monkeypatch.setattr(city.relay(blind)._streams.layers[0], "receive", lambda *packet: None)
+        monkeypatch.setattr(city.relay(blind).pictures, "push", lambda *run: None)
         city.wait(25)
-        assert (len(city.rescues), city.rescuing, city.dark()) == (1, False, [blind])
+        assert (len(city.rescues), city.rescuing, dark(city)) == (1, False, [blind])
 
 
 @pytest.mark.parametrize("seed", [60033, 84039, 85072, 86088, 87121])
@@ -155,7 +163,7 @@ def test_relays_that_only_reboot_need_none(rebooted, down_s, tmp_path):
         city.wait(down_s)
         city.do("restart", relays=["all"])
         city.wait(2)
-        assert city.dark() == []
+        assert dark(city) == []
         assert city.rescues == []
 
 
@@ -166,6 +174,7 @@ def test_listeners_that_reboot_together_cost_the_others_no_layer(tmp_path):
         city.wait(2)
         city.do("restart", relays=["all"])
         city.wait(3)
+        play_out(city)
     assert city.report.repairs[0].bystanders == 0
 
 

@@ -12,6 +12,9 @@ from lanterncast.relay import relay as relay_module
 from lanterncast.simulation.simulation import Simulation
 from tests.simulation.stories import running, sketch
 from tests.simulation.test_rescue_on_the_air import EVERYTHING, TOWN
+from tests.simulation.watching import (
+    dark,
+)
 
 
 def reboot_with_one_relay_from_another_mesh(directory, monkeypatch):
@@ -36,7 +39,7 @@ def test_a_relay_set_up_from_a_mesh_with_one_more_link_stays_silent_and_is_named
     city, wrong = reboot_with_one_relay_from_another_mesh(tmp_path, monkeypatch)
     assert city.report.collisions == 0
     assert city.misconfigured == {wrong}
-    assert set(city.dark()) <= {wrong}
+    assert set(dark(city)) <= {wrong}
     assert f"relay {TOWN.relays[wrong].id} stays silent" in caplog.text
 
 
@@ -63,5 +66,5 @@ def test_clocks_may_start_up_to_a_day_apart(offset_ms, tmp_path):
     with RecordWriter(tmp_path, TOWN, mode="simulate") as record:
         city = Simulation(TOWN, Scenario(6, offset_ms=offset_ms, events=events), record)
         city.play()
-    assert city.dark() == []
+    assert dark(city) == []
     assert run_audit(tmp_path).ok

@@ -6,7 +6,12 @@ from benchmarks.takeovers import PLANNED_S, UNPLANNED_S, Freezes, lose_the_activ
 from lanterncast.head_end.tenure import Tenure
 from lanterncast.simulation.swarm import run_seed
 from lanterncast.wire.tenure import term_frames
-from tests.simulation.stories import flap, layers_at, quick_line, running, sketch
+from tests.simulation.stories import flap, quick_line, running, sketch
+from tests.simulation.watching import (
+    dark,
+    layers_at,
+    play_out,
+)
 
 TOWN = sketch("gabc", "gdc")
 TWO_TOWNS = sketch("gab", "hcd", gateways="gh")
@@ -42,6 +47,7 @@ def test_a_planned_hand_over_or_a_cut_from_the_gateways_costs_no_layer(tmp_path,
             city.do("mend", cables=["all"])
             city.wait(0.5)
         assert watch.take_longest_s() <= PLANNED_S
+        play_out(city)
     assert city.report.dark_ap_s == 0 and city.report.unasked_switches_per_min_max == 0
 
 
@@ -81,6 +87,7 @@ def test_losses_too_short_for_a_takeover_cost_no_picture(tmp_path, way):
     with running(TOWN, tmp_path, head_ends=2) as city:
         flap(city, way, lost_s=0.2, back_s=0.05, times=16)
         assert active_ones(city) == [0]
+        play_out(city)
     assert city.report.dark_ap_s == 0
 
 
@@ -93,7 +100,7 @@ def test_one_that_has_just_restarted_gives_way_to_one_that_needs_no_controller(t
         assert active_ones(city) == [1]
         city.do("rejoin", head_end=True)
         city.wait(4)
-        assert active_ones(city) == [0] and not city.dark()
+        assert active_ones(city) == [0] and not dark(city)
 
 
 def test_the_other_head_ends_memory_stands_in_for_a_rebooted_gateways(tmp_path):
@@ -105,7 +112,7 @@ def test_the_other_head_ends_memory_stands_in_for_a_rebooted_gateways(tmp_path):
         city.wait(1)
         city.do("resume", head_end=True)
         city.wait(4)
-        assert not city.dark()
+        assert not dark(city)
 
 
 @pytest.mark.parametrize("trusts_itself", [False, True])
@@ -140,6 +147,7 @@ def test_the_standby_feeds_a_gateway_that_only_it_can_reach(tmp_path, between):
         city.do("cut", cables=[[0, "h"], [1, "g"], *between])
         city.wait(4)
         assert min(layers_at(city, "b"), layers_at(city, "d")) >= 3
+        play_out(city)
     assert city.report.dark_ap_s == 0
 
 
@@ -147,7 +155,7 @@ def test_a_gateway_without_a_cable_is_out_of_reach_and_no_outage(tmp_path):
     with running(TWO_TOWNS, tmp_path) as city:
         city.do("cut", cables=[[0, "h"]])
         city.wait(5)
-        assert layers_at(city, "b") and not layers_at(city, "d") and not city.dark()
+        assert layers_at(city, "b") and not city.layers(TWO_TOWNS.relay_index["d"]) and not dark(city)
 
 
 def test_commits_go_on_without_a_head_end_and_a_controller(tmp_path):
@@ -169,6 +177,7 @@ def test_a_hand_over_that_no_standby_can_meet_changes_nothing(tmp_path):
         city.do("restart", head_end=True)
         city.wait(2)
         assert active_ones(city) == [0]
+        play_out(city)
     assert city.report.dark_ap_s == 0
 
 

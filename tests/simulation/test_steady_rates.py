@@ -2,6 +2,7 @@
 
 from lanterncast.maps.generate import generate_city
 from tests.simulation.stories import running
+from tests.simulation.watching import play_out
 
 CITY = generate_city(60, seed=3)
 
@@ -14,6 +15,7 @@ def test_f9_light_standing_loss_costs_little_rate_and_few_changes(tmp_path):
     with running(CITY, tmp_path) as city:
         city.do("loss", rate=0.03)
         city.wait(12)
+        play_out(city)
     assert city.report.worst_served_mbps > 5 and city.report.unasked_switches_per_min_max <= 2
 
 

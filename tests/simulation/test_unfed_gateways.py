@@ -3,8 +3,11 @@
 import pytest
 
 from lanterncast.relay.relay import Relay
-from tests.simulation.stories import layers_at, parent_of, running, sketch, unaudited
+from tests.simulation.stories import parent_of, running, sketch, unaudited
 from tests.simulation.test_known_breaches import KnownBreachError, open_bug
+from tests.simulation.watching import (
+    layers_at,
+)
 
 
 @pytest.mark.parametrize("reserve", [True, False])

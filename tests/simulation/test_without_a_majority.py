@@ -8,9 +8,14 @@ from msgspec import structs
 from lanterncast.head_end.stopgap import Stopgap
 from lanterncast.model.mesh import Radio
 from tests.simulation.stories import parent_of, running, sketch
+from tests.simulation.watching import (
+    dark,
+    longest_break_s,
+    play_out,
+)
 
 
-def longest_outage_s(directory, disk=None):
+def longest_starvation_s(directory, disk=None):
     """All controllers die, and one may come back with this `disk`. Then the only feeder of a branch dies."""
     with running(sketch("gacd", "gbec"), directory, reserve=False) as city:
         city.do("kill", controllers=["all"])
@@ -19,17 +24,17 @@ def longest_outage_s(directory, disk=None):
         city.wait(1)
         city.do("kill", relays=["a"])
         city.wait(4)
-    return city.report.longest_outage_s
+    return longest_break_s(city.report)
 
 
 @pytest.mark.parametrize("disk", ["kept", "empty"])
 def test_f15_a_controller_that_started_alone_and_knows_no_commit_calls_the_rescue(disk, tmp_path):
     """Bug F18."""
-    assert 0 < longest_outage_s(tmp_path, disk) < 3
+    assert 0 < longest_starvation_s(tmp_path, disk) < 3
 
 
 def test_f15_the_base_layer_returns_with_no_controller_at_all(tmp_path):
-    assert 0 < longest_outage_s(tmp_path) < 3
+    assert 0 < longest_starvation_s(tmp_path) < 3
 
 
 @pytest.mark.parametrize("head_ends", [1, 2])
@@ -39,17 +44,17 @@ def test_f15_so_it_does_if_the_controllers_are_lost_in_the_same_failure(way, hea
         city.do(way, controllers=["all"])
         city.do("kill", relays=["a"])
         city.wait(2)
-        assert (city.dark(), city.rescuing) == ([], True)
+        assert (dark(city), city.rescuing) == ([], True)
         city.do({"kill": "restart", "pause": "resume", "isolate": "rejoin"}[way], controllers=["all"])
         city.wait(4)
-        assert (city.dark(), city.rescuing) == ([], False)
+        assert (dark(city), city.rescuing) == ([], False)
 
 
 def test_f15_a_standby_that_has_taken_over_with_no_controller_calls_the_rescue(tmp_path):
     with running(sketch("gacd", "gbec"), tmp_path, reserve=False, head_ends=2) as city:
         city.do("kill", controllers=["all"], head_end=True, relays=["a"])
         city.wait(2.9)
-        assert city.dark() == []
+        assert dark(city) == []
 
 
 def test_f15_with_no_controller_a_relay_that_restarts_costs_nobody_a_layer(tmp_path):
@@ -60,7 +65,7 @@ def test_f15_with_no_controller_a_relay_that_restarts_costs_nobody_a_layer(tmp_p
             city.do("kill", relays=["d"])
             city.do("restart", relays=["d"])
             city.wait(2)
-        assert (city.dark(), city.rescues) == ([], [])
+        assert (dark(city), city.rescues) == ([], [])
 
 
 @pytest.mark.parametrize("dead", [[0, 1], [0, 1, 2]])
@@ -70,14 +75,14 @@ def test_f15_the_only_head_end_restarts_with_no_majority(tmp_path, dead):
         for _ in range(2):
             city.do("restart", head_end=True)
             city.wait(4)
-            assert (city.dark(), city.rescuing) == ([], True)
+            assert (dark(city), city.rescuing) == ([], True)
             city.do("kill", head_end=True)
         city.do("restart", head_end=True)
         city.wait(2)
         city.do("restart", controllers=["all"])
         city.wait(5)
-        assert (city.dark(), city.rescuing) == ([], False)
-    assert not city.report.excused and city.report.longest_outage_s < 3
+        assert (dark(city), city.rescuing) == ([], False)
+    assert not city.report.excused and longest_break_s(city.report) < 3
 
 
 @pytest.mark.xfail(
@@ -90,7 +95,7 @@ def test_f15_the_only_head_end_restarts_with_its_gateway_and_no_majority(tmp_pat
         city.wait(4)
     if not city.report.excused:
         pytest.fail("the wait was not excused")
-    assert city.report.longest_outage_s < 3
+    assert longest_break_s(city.report) < 3
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="F15: it may have taken a newer stamp")
@@ -101,7 +106,7 @@ def test_f15_the_only_head_end_restarts_while_a_gateway_is_away_and_there_is_no_
         city.wait(4)
     if not city.report.excused:
         pytest.fail("the wait was not excused")
-    assert city.report.longest_outage_s < 3
+    assert longest_break_s(city.report) < 3
 
 
 NO_NEW_PLAN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="F15: no plan can be committed")
@@ -116,7 +121,7 @@ def test_f15_a_relay_that_the_rescue_has_no_slot_for_is_lit_again(dead, tmp_path
         city.wait(1)
         city.do("kill", relays=[parent_of(city, "c")])
         city.wait(4)
-    assert city.report.longest_outage_s < 3
+    assert longest_break_s(city.report) < 3
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="F15: only a lone head-end has a stopgap")
@@ -125,7 +130,7 @@ def test_f15_both_head_ends_restart_with_no_majority(tmp_path):
         city.do("kill", controllers=[0, 1], head_ends=["all"])
         city.do("restart", head_ends=["all"])
         city.wait(4)
-    assert city.report.longest_outage_s < 3
+    assert longest_break_s(city.report) < 3
 
 
 def test_w63_the_audit_sees_a_stopgap_that_fails(tmp_path, monkeypatch):
@@ -135,7 +140,8 @@ def test_w63_the_audit_sees_a_stopgap_that_fails(tmp_path, monkeypatch):
         city.do("kill", controllers=[0, 1], head_end=True)
         city.do("restart", head_end=True)
         city.wait(4)
-    assert [breach.clause for breach in city.report.breaches] == ["outage"]
+        play_out(city)
+    assert {breach.clause for breach in city.report.breaches} == {"outage", "starvation"}
 
 
 def test_f22_a_follower_that_missed_the_end_of_one_rescue_calls_the_next(tmp_path):
@@ -150,4 +156,4 @@ def test_f22_a_follower_that_missed_the_end_of_one_rescue_calls_the_next(tmp_pat
         city.wait(1)
         city.do("kill", relays=["a"])
         city.wait(3)
-        assert city.dark() == []
+        assert dark(city) == []

@@ -80,7 +80,7 @@ def _summarise(outcomes: list[Outcome], args: argparse.Namespace) -> int:
         print(msgspec.json.encode(summary | {"failed": failed}).decode())
         return int(bool(failed))
     print(f"{len(ran)} runs, {air_s} s of air time: {clean} clean, {len(failed)} failed")
-    print(f"the longest outage was {outage_s:g} s, and {slow} runs had one of over {AIM_S:g} s")
+    print(f"the longest outage or starvation was {outage_s:g} s, and {slow} runs had one of over {AIM_S:g} s")
     print(f"access points were dark for {dark_ap_s} s in all, counting those that were out of reach")
     if refused:
         print(f"{refused} more cities were drawn in which no plan fits")

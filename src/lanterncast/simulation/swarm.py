@@ -30,6 +30,7 @@ class Outcome(Struct, frozen=True):
     problems: tuple[str, ...] = ()
     """Promises that were broken or not shown, or a crash."""
     longest_outage_s: float = 0
+    """Or starvation, if that was longer."""
     dark_ap_s: float = 0
     """Access-point seconds spent dark, reachable or not."""
     foreseen_s: float = 0
@@ -71,7 +72,7 @@ def run_seed(
     unshown = [f"not shown: {audit.report.not_shown}"] if audit.report.not_shown else []
     return outcome(
         problems=(*map(str, audit.report.breaches), *unshown),
-        longest_outage_s=audit.report.longest_outage_s,
+        longest_outage_s=max(audit.report.longest_outage_s, audit.report.longest_starvation_s or 0),
         dark_ap_s=audit.report.dark_ap_s,
         foreseen_s=worst_recovery_s(mesh, simulation.commits[1].plan),
     )

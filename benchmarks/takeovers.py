@@ -2,8 +2,8 @@
 
     python -m benchmarks.takeovers MESH [--seeds 5] [--first-seed 1]
 
-The freeze is the longest time between two pictures at any relay with an access point. `none` shows what
-keyframes alone cause. Exits 1 if a promise is broken, or a freeze is over its limit.
+The freeze is the longest time between two pictures that any relay hands its viewers. `none` shows what
+its naps alone cause. Exits 1 if a promise is broken, or a freeze is over its limit.
 """
 
 import argparse
@@ -18,10 +18,11 @@ from lanterncast.model.mesh import load_mesh
 from lanterncast.model.scenario import Scenario
 from lanterncast.record.record import RecordWriter
 from lanterncast.simulation.simulation import Simulation
+from lanterncast.stream.picture import DELAY_S
 from lanterncast.stream.reassembly import WholePicture
 
 PLANNED_S, UNPLANNED_S = 0.5, 1.5
-WATCH_S = 4
+WATCH_S = 4 + DELAY_S
 WAYS = ("none", "hand_over", "kill", "pause", "isolate", "cut")
 UNDO = {"kill": "restart", "pause": "resume", "isolate": "rejoin"}
 

@@ -12,6 +12,7 @@ from lanterncast.head_end.peer import Peer
 from lanterncast.head_end.station import PairedStation, Station
 from lanterncast.model.mesh import DEFAULT_LAYERS
 from lanterncast.relay.reports import Collector
+from lanterncast.stream.picture import DELAY_S
 from lanterncast.wire.cable import (
     DRAINING,
     GATEWAY,
@@ -32,6 +33,7 @@ from tests.simulation.watching import (
     dark,
     layers_at,
     longest_break_s,
+    starved,
 )
 
 MESH = sketch("gabc")
@@ -117,9 +119,9 @@ def test_f27_the_next_head_end_does_not_flood_a_thin_line(head_ends, tmp_path, m
         if head_ends == 1:
             city.do("restart", head_end=True)
         city.wait(2.5)
-        for _ in range(10):
+        for step in range(15):
             city.wait(0.5)
-            assert not dark(city)
+            assert not (starved(city) if 0.5 * step < DELAY_S else dark(city))
 
 
 def feed_of(frame):
@@ -262,7 +264,7 @@ def test_f15_the_stopgap_allows_for_a_slow_line(tmp_path, monkeypatch):
         city.do("kill", controllers=["all"], head_end=True)
         city.do("restart", head_end=True)
         city.wait(3)
-        assert (dark(city), city.rescuing) == ([], True)
+        assert (starved(city), city.rescuing) == ([], True)
         city.do("restart", controllers=["all"])
         city.wait(5)
         assert (dark(city), city.rescuing) == ([], False)

@@ -1,12 +1,14 @@
 import pytest
 
 from lanterncast.relay.relay import Relay
+from lanterncast.wire.leases import SENDER_ORDER_FRAMES
 from tests.simulation.stories import parent_of, running, sketch
 from tests.simulation.watching import (
     dark,
     layers_at,
     longest_break_s,
     play_out,
+    starved,
 )
 
 DIAMOND = sketch("gabxy", "gcdx")
@@ -105,8 +107,10 @@ def test_a_restarted_head_end_goes_on_from_the_newest_epoch(tmp_path):
         city.do("kill", head_end=True)
         city.do("restart", head_end=True)
         city.wait(3)
-        assert dark(city) == []
+        assert starved(city) == []
         assert city.plan.epoch == max(city.commits) > 1
+        play_out(city)
+        assert dark(city) == []
 
 
 def test_a_raised_ask_is_granted_where_there_is_airtime(tmp_path):
@@ -131,7 +135,7 @@ def test_a_hub_keeps_the_base_layer_flowing_to_fifty_leaves_that_each_lose_2_per
     assert longest_break_s(city.report) < 1.2
 
 
-def test_a_calm_sender_thinks_less_than_half_as_often_as_one_under_loss(tmp_path, monkeypatch):
+def test_a_sender_thinks_less_than_half_as_often_as_in_trouble_even_under_loss(tmp_path, monkeypatch):
     def wakes_in_2_s():
         steps = []
         monkeypatch.setattr(sender, "step", lambda inbox: steps.append(0) or Relay.step(sender, inbox))
@@ -144,7 +148,7 @@ def test_a_calm_sender_thinks_less_than_half_as_often_as_one_under_loss(tmp_path
         calm = wakes_in_2_s()
         city.do("loss", rate=0.03)
         city.wait(1)
-        assert 2 * calm < wakes_in_2_s()
+        assert 2 * max(calm, wakes_in_2_s()) < city.mesh.radio.frames(2) / SENDER_ORDER_FRAMES
 
 
 @pytest.mark.parametrize("after_frames", [0, 4, 8])

@@ -14,8 +14,10 @@ from tests.simulation.lossy import Line
 from tests.simulation.stories import running, sketch, unaudited
 from tests.simulation.test_known_breaches import KnownBreachError, open_bug, raise_if_late
 from tests.simulation.watching import (
+    held_at,
     layers_at,
     layers_of,
+    play_out,
 )
 
 
@@ -37,6 +39,7 @@ def under_bursts(line, directory, rate, seconds, seed=1):
     with running(line.mesh(), directory, clean=False, seed=seed) as city:
         city.do("loss", rate=rate, burst_ms=100)
         city.wait(seconds)
+        play_out(city)
     return city.report
 
 
@@ -53,9 +56,9 @@ def test_f9_rare_bursts_at_a_hub_make_at_most_four_changes_a_minute(tmp_path):
 
 
 @open_bug("Y4")
-def test_heavy_bursts_20_hops_deep_make_at_most_four_changes_a_minute(tmp_path):
+def test_heavy_bursts_20_hops_deep_break_no_rule(tmp_path):
     report = under_bursts(Line(hops=20, leaves=4), tmp_path, 0.2, 30, seed=23)
-    assert report.breach_counts.keys() <= {"unasked-switches", "outage"}
+    assert report.breach_counts.keys() <= {"starvation", "outage"}
     if report.breaches:
         raise KnownBreachError(report.breaches[0])
 
@@ -77,21 +80,20 @@ def layers_beyond(directory, *faults):
         for verb, seconds in faults:
             city.do(verb, relays=("b",))
             city.wait(seconds)
-        return layers_at(city, "d")
+        now = held_at(city, "d")
+        play_out(city)
+        return min(now, layers_at(city, "d"))
 
 
 def test_f46_two_short_failures_among_light_bursts_hold_nobody_on_the_base_layer(tmp_path):
     assert layers_beyond(tmp_path, ("pause", 0.8), ("resume", 2.2), ("kill", 0.6), ("restart", 6)) == 5
 
 
-@open_bug("F46")
-def test_two_failures_that_the_base_layer_outlasts_hold_nobody_on_it_among_light_bursts(tmp_path):
-    if layers_beyond(tmp_path, ("pause", 0.65), ("resume", 3), ("pause", 0.65), ("resume", 6)) <= 1:
-        raise KnownBreachError("still on the base layer")
+def test_f46_two_failures_that_the_base_layer_outlasts_hold_nobody_on_it_among_light_bursts(tmp_path):
+    assert layers_beyond(tmp_path, ("pause", 0.65), ("resume", 3), ("pause", 0.65), ("resume", 6)) == 5
 
 
-@open_bug("F49")
-def test_an_unusable_side_link_holds_no_layer_back_after_failures(tmp_path):
+def test_f49_an_unusable_side_link_holds_no_layer_back_after_failures(tmp_path):
     mesh = replace(sketch("gabcd", "gb", "ac", asks=4), link_loss=(((0, 2), 0.85), ((1, 3), 0.85)))
     with unaudited(mesh, tmp_path) as city:
         city.wait(4)
@@ -99,6 +101,4 @@ def test_an_unusable_side_link_holds_no_layer_back_after_failures(tmp_path):
             city.do(verb, relays=["a"])
             city.wait(seconds)
         city.wait(3)
-        held = min(layers_at(city, name) for name in "gabcd") <= 1
-    if held:
-        raise KnownBreachError("still on the base layer")
+        assert min(layers_at(city, name) for name in "gabcd") > 1

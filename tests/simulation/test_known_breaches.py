@@ -7,6 +7,7 @@ import pytest
 from benchmarks.disasters import play
 from lanterncast.controller.links import Links
 from lanterncast.controller.recovery import recovery_warning
+from lanterncast.stream.picture import DELAY_S
 from tests.simulation.stories import running, sketch
 from tests.simulation.test_recovery import chain, reboot
 from tests.simulation.watching import (
@@ -88,7 +89,7 @@ def test_a_rescue_spares_the_far_side_of_town(tmp_path, monkeypatch):
     with running(sketch("gacd", "gbec", "gxyz"), tmp_path, reserve=False) as city:
         city.do("kill", relays=["a"])
         fewest = 3
-        for _ in range(25):
+        for _ in range(round(10 * (2.5 + DELAY_S))):
             city.wait(0.1)
             fewest = min(fewest, layers_at(city, "z"))
         assert city.rescues

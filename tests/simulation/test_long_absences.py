@@ -61,6 +61,18 @@ def test_d5_a_clock_that_has_gained_minutes_does_not_date_a_neighbours_lease(wra
         assert dark(city) == [] and city._air.collisions == 0
 
 
+@pytest.mark.parametrize("wraps", [0.3, 0.4, 0.8])
+def test_video_that_a_long_pause_left_in_the_head_end_holds_up_none_that_follows(wraps, tmp_path):
+    with unaudited(sketch("gab"), tmp_path) as city:
+        city.wait(0.3)
+        city.do("pause", head_end=True)
+        city.wait(3)
+        city.skip(round(wraps * WRAP_FRAMES))
+        city.do("resume", head_end=True)
+        city.wait(2)
+        assert dark(city) == []
+
+
 def without_stamps(inbox, old_stamp):
     head = np.frombuffer(inbox := bytearray(inbox), fields.INBOX, 1)
     head["stamp"], head["stamp_rest"] = old_stamp
@@ -96,16 +108,16 @@ def test_t25_video_goes_on_when_seqs_pass_32_bits_and_the_radios_addresses_47(tm
         city.do("kill", head_end=True)
         city.skip((1 << 32) // 4 - city.frame - 350)  # The top layer is numbered from four times the frame.
         city.first_frame = city.frame
-        city._air._radios.span[:] = (1 << 47) - 1_500_000
         city.do("restart", head_end=True)
         city.wait(2.5)
-        track = city._air._radios.tracks[2, 4]
-        assert track["top"] < 1 << 32 and city._air._radios.span[0] < 1 << 47
+        splice = city._air._radios.splices[4]
+        assert splice["top"] < 1 << 32
+        city._air._radios.span[:] = (1 << 47) - 500
         city.do("loss", rate=0.01)
         for _ in range(30):
             city.wait(0.1)
             assert layers_at(city, "b") == 4
-        assert track["top"] > 1 << 32 and city._air._radios.span[0] > 1 << 47
+        assert splice["top"] > 1 << 32 and city._air._radios.span[0] > 1 << 47
 
 
 @pytest.mark.parametrize("seed", [2, 34])

@@ -3,10 +3,10 @@
 import pytest
 
 from benchmarks.loss_sweep import measure
+from lanterncast.stream.picture import DELAY_S
 from tests.simulation.lossy import LAYERS, Line
 from tests.simulation.stories import running
 from tests.simulation.watching import (
-    layers_of,
     longest_break_s,
     play_out,
 )
@@ -18,10 +18,10 @@ def layers_seen(line, directory, seconds=6, settle_s=0):
         line.begin(city)
         city.wait(settle_s)
         seen = [[] for _ in range(line.size)]
-        for _ in range(seconds * 10):
+        for _ in range(round((seconds + DELAY_S) * 10)):
             city.wait(0.1)
             for relay, own in enumerate(seen):
-                own.append(layers_of(city, relay))
+                own.append(city.layers(relay))
     return seen
 
 
@@ -34,9 +34,14 @@ def test_nobody_loses_a_picture(line, tmp_path):
     assert all(set(own) == {LAYERS} for own in layers_seen(line, tmp_path))
 
 
-def test_loss_that_outgrows_the_slots_costs_the_top_layer_and_leaves_the_others_steady(tmp_path):
+def test_loss_that_just_fits_the_slots_costs_no_layer(tmp_path):
     seen = layers_seen(Line(hops=3, leaves=2, loss=0.13), tmp_path, settle_s=5)
-    assert all(set(own) == {LAYERS - 1} for own in seen[1:])
+    assert all(set(own) == {LAYERS} for own in seen)
+
+
+def test_loss_that_outgrows_the_slots_costs_senders_the_top_layer_and_leaves_the_others_steady(tmp_path):
+    seen = layers_seen(Line(hops=3, leaves=2, loss=0.2), tmp_path, seconds=15, settle_s=5)
+    assert all(min(own) == LAYERS - 1 for own in seen[1:4])
 
 
 def test_a_burst_of_300_ms_costs_the_base_layer_no_picture(tmp_path):

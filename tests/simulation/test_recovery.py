@@ -104,6 +104,7 @@ def test_takeovers_do_not_freeze_the_far_end_of_75_hops_for_long(tmp_path):
             city.wait(2.2)
             city.do("resume", head_end=True)
             city.wait(1)
+        play_out(city)
         assert watch.take_longest_s() <= UNPLANNED_S
 
 

@@ -11,6 +11,8 @@ from lanterncast.simulation.swarm import run_seed
 from tests.simulation.stories import running, sketch
 from tests.simulation.watching import (
     dark,
+    held,
+    held_at,
     layers_at,
     layers_of,
     longest_break_s,
@@ -24,6 +26,10 @@ EVERYTHING = {"relays": ["all"], "controllers": ["all"], "head_end": True}
 
 def fewest_layers(city):
     return min(layers_of(city, relay) for relay in watched(city))
+
+
+def fewest_held(city):
+    return min(held(city, relay) for relay in watched(city))
 
 
 def some_relays(count):
@@ -51,8 +57,9 @@ def test_a_relay_that_returns_beside_a_sender_does_not_wait_for_the_next_regular
             city.wait(2 - city.frame % 100 / 100)
             city.do("restart", relays=["c"])
             city.wait(0.6)
-            assert layers_at(city, "c") > 0
+            assert held_at(city, "c") > 0
             city.wait(2)
+    assert city.report.longest_outage_s < 1
 
 
 def test_a_restarted_head_end_starts_in_it_and_is_out_of_it_within_three_seconds(tmp_path):
@@ -61,7 +68,9 @@ def test_a_restarted_head_end_starts_in_it_and_is_out_of_it_within_three_seconds
         city.do("kill", head_end=True)
         city.do("restart", head_end=True)
         city.wait(3)
-        assert (len(city.rescues), city.rescuing, fewest_layers(city)) == (1, False, before)
+        assert (len(city.rescues), city.rescuing, fewest_held(city)) == (1, False, before)
+        play_out(city)
+        assert fewest_layers(city) == before
 
 
 def test_a_city_that_reboots_without_a_third_of_its_relays_lights_up_in_time(tmp_path):
@@ -205,7 +214,9 @@ def test_most_of_a_mesh_behind_one_unusable_link_costs_the_rest_no_layer(tmp_pat
     with running(sketch("gabcd", "gxy", asks=4), tmp_path) as city:
         city.do("loss", rate=0.3, links=[["g", "a"]])
         city.wait(10)
-        assert (city.rescuing, layers_at(city, "y")) == (False, 4)
+        assert (city.rescuing, held_at(city, "y")) == (False, 4)
+        play_out(city)
+        assert layers_at(city, "y") == 4
 
 
 @pytest.mark.parametrize(("away", "back"), [("pause", "resume"), ("isolate", "rejoin")])

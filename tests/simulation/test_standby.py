@@ -7,9 +7,11 @@ from lanterncast.head_end.tenure import Tenure
 from lanterncast.simulation.swarm import run_seed
 from lanterncast.wire.tenure import term_frames
 from tests.simulation.stories import flap, quick_line, running, sketch
+from tests.simulation.test_known_breaches import open_bug, raise_if_late
 from tests.simulation.watching import (
     dark,
     layers_at,
+    longest_break_s,
     play_out,
 )
 
@@ -33,7 +35,20 @@ def test_the_standby_takes_over_without_a_rescue_and_the_other_returns_as_standb
                 city.do(verb, head_end=True)
             city.wait(2)
             assert active_ones(city) == [successor]
+        play_out(city)
         assert watch.take_longest_s() <= UNPLANNED_S and not city.rescues
+
+
+@pytest.mark.parametrize("head_ends", [1, 2])
+def test_the_next_head_end_takes_nothing_from_what_viewers_have_still_to_see(tmp_path, head_ends):
+    with running(TOWN, tmp_path, head_ends=head_ends) as city:
+        for _ in range(3):
+            city.do("kill", head_end=True)
+            city.do("restart", head_end=True)
+            for _ in range(21):
+                city.wait(0.1)
+                assert city.layers(TOWN.relay_index["c"]) >= 3
+            city.wait(4)
 
 
 @pytest.mark.parametrize("way", ["hand_over", "cut"])
@@ -46,8 +61,8 @@ def test_a_planned_hand_over_or_a_cut_from_the_gateways_costs_no_layer(tmp_path,
             assert active_ones(city) == [successor]
             city.do("mend", cables=["all"])
             city.wait(0.5)
-        assert watch.take_longest_s() <= PLANNED_S
         play_out(city)
+        assert watch.take_longest_s() <= PLANNED_S
     assert city.report.dark_ap_s == 0 and city.report.unasked_switches_per_min_max == 0
 
 
@@ -59,6 +74,7 @@ def test_senders_far_away_resume_together_though_the_takeover_outlasted_their_le
         city.do("pause", head_end=True)
         city.wait(2)
         assert city.commits[1].lease_frames < term_frames(line.radio)
+        play_out(city)
         assert watch.take_longest_s() <= UNPLANNED_S / 2
 
 
@@ -73,13 +89,26 @@ def test_a_takeover_needs_no_controller_and_the_stream_outlives_them_and_the_oth
         city.wait(2)
         city.do("kill", head_end=True)
         city.wait(2)
-        assert active_ones(city) == [0] and watch.take_longest_s() <= UNPLANNED_S
+        assert active_ones(city) == [0]
+        play_out(city)
+        assert watch.take_longest_s() <= UNPLANNED_S
 
 
 @pytest.mark.parametrize("mesh", [sketch("ga"), TOWN], ids=["two roofs", "town"])
 def test_each_head_end_is_lost_before_its_first_keyframe_is_through(tmp_path, mesh):
-    with running(mesh, tmp_path, head_ends=2) as city:
+    """The pictures between the takeovers are all shown, though they make no unbroken second (bug Y6)."""
+    with running(mesh, tmp_path, head_ends=2, clean=False) as city:
         flap(city, "isolate", lost_s=0.35, back_s=0.1, times=9)
+        play_out(city)
+    assert city.report.breach_counts.keys() <= {"starvation"}
+    assert city.report.longest_starvation_s < 9 * 0.45 + 0.1
+
+
+@open_bug("Y6", strict=True)
+def test_takeovers_that_follow_each_other_within_a_second_starve_nobody(tmp_path):
+    with running(sketch("ga"), tmp_path, head_ends=2, clean=False) as city:
+        flap(city, "isolate", lost_s=0.35, back_s=0.1, times=9)
+    raise_if_late([*map(str, city.report.breaches)], longest_break_s(city.report), at_most_s=9 * 0.45 + 0.1)
 
 
 @pytest.mark.parametrize("way", ["isolate", "pause"])

@@ -200,7 +200,8 @@ def _log(radios: Radios, packet: np.void, size: int, row: np.void) -> None:
     row["bytes"], row["error_ns"] = size, packet["start_ns"] - packet["nominal_ns"]
     row["covers"].fill(-1)
     for k in range(packet["cover_count"]):
-        layer, seq = radios.video[packet["covers"][k]]["layer"], packet["seqs"][k]
+        video = radios.video[packet["covers"][k]]
+        layer, seq = video["layer"], video["true_seq"]
         if layer == packet["layer"]:
             row["seq"] = max(row["seq"], seq)
         if packet["cover_count"] > 1:

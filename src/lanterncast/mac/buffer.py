@@ -4,6 +4,9 @@ A packet's *place* follows from its layer and seq, and each radio has a bit for 
 time since its picture left the encoder. A *hole* is a packet that a radio lacks, below the newest that it
 has.
 
+A new head-end's seqs jump ahead, and would land on the places of video that is still to be played. So a long
+jump is *spliced* out, and radios count straight across it. Relays and the record get the true seqs.
+
 Invariant: a radio's bit is set only for the very packet that the place now stands for, and only once the
 radio has heard or decoded that packet, or been handed it by a gateway's cable.
 """
@@ -61,19 +64,35 @@ def next_held(radios: Radios, relay: int, layer: int, seq: int) -> int:
 def inject(radios: Radios, relay: int, data: Octets, frame: int) -> None:
     """A packet that a gateway has from its cable, as an item."""
     item, prefix = record_at(data, 0, ITEM), record_at(data, ITEM_BYTES, PREFIX)
-    layer, seq = wide(item["kind"]), wide(item["target"])
+    layer = wide(item["kind"])
+    seq = _spliced(radios.splices[layer], wide(item["target"]))
     place = place_of(radios, layer, seq)
     packet = radios.video[place]
-    if packet["seq"] > seq:
+    if seq < 0:
         return
     if packet["seq"] < seq:
         _vacate(radios, layer, place)
-        age = (frame - prefix["born"] + BEGINS_KEYFRAME // 2) % BEGINS_KEYFRAME - BEGINS_KEYFRAME // 2
+        packet["true_seq"] = item["target"]
+        # One that waited out a long pause must not seem to come from the future, and hold up the rest.
+        age = max(0, (frame - prefix["born"] + radios.delay_frames) % BEGINS_KEYFRAME - radios.delay_frames)
         packet["seq"], packet["layer"], packet["size"], packet["born"] = seq, layer, item["size"], frame - age
         packet["keyframe"] = prefix["born"] >= BEGINS_KEYFRAME
         copy(radios.payloads, place * radios.payload_bytes, data, ITEM_BYTES, wide(item["size"]))
-    if not has_place(radios, relay, place):
+    if packet["true_seq"] == item["target"] and not has_place(radios, relay, place):
         take(radios, relay, place)
+
+
+@native_borrowing
+def _spliced(splice: np.void, true_seq: int) -> int:
+    """It is negative for a packet that comes only after its seq has been spliced out."""
+    if splice["top"] and true_seq - splice["top"] > splice["least_jump"]:
+        splice["first"], splice["shift_before"] = true_seq, splice["shift"]
+        splice["shift"] += true_seq - splice["top"]
+    splice["top"] = max(splice["top"], true_seq + 1)
+    if true_seq >= splice["first"]:
+        return wide(true_seq - splice["shift"])
+    seq = wide(true_seq - splice["shift_before"])
+    return seq if seq < splice["first"] - splice["shift"] else -1
 
 
 @native_borrowing

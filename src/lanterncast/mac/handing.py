@@ -49,7 +49,7 @@ def hand_over(radios: Radios, inbox: np.void, layer: int, frame: int, out: Octet
     """Writes `RUN`s from `at` on, and returns where they end."""
     relay, seq = wide(inbox["relay"]), wide(inbox["next_seq"][layer])
     track, order = radios.tracks[relay, layer], radios.each[relay]["order"]
-    run_at = -1
+    run_at, follower = -1, 0
     if order["flags"] & SEEK:
         keyframe = _keyframe_past_hole(radios, relay, layer, max(seq, track["top"] - reach(radios, layer)))
         seq = max(seq, keyframe)
@@ -64,15 +64,20 @@ def hand_over(radios: Radios, inbox: np.void, layer: int, frame: int, out: Octet
             seq, run_at = after, -1
             continue
         place = place_of(radios, layer, seq)
-        if frame - radios.video[place]["born"] < order["ripeness"]:
+        # A packet is dated by its newest picture, and its oldest may be that of the packet before.
+        if (
+            holds(radios, relay, layer, seq - 1)
+            and frame - born_of(radios, layer, seq - 1) < order["ripeness"]
+        ):
             break
-        if run_at < 0:
+        true_seq = wide(radios.video[place]["true_seq"])
+        if run_at < 0 or true_seq != follower:
             run_at, at = at, at + RUN_BYTES
             run = record_at(out, run_at, fields.RUN)
-            run["route"], run["kind"], run["target"] = VIDEO, layer, seq
+            run["route"], run["kind"], run["target"] = VIDEO, layer, true_seq
         size = wide(radios.video[place]["size"])
         copy(out, at, radios.payloads, place * radios.payload_bytes, size)
-        at, seq = at + size, seq + 1
+        at, seq, follower = at + size, seq + 1, true_seq + 1
         record_at(out, run_at, fields.RUN)["size"] = at - run_at - RUN_BYTES
         run_at = run_at if size == radios.payload_bytes else -1
     inbox["next_seq"][layer] = seq

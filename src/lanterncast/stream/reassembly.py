@@ -93,8 +93,8 @@ class Reassembler:
 
     @property
     def ripeness(self) -> int:
-        """The age in frames from which it wants a packet, whose end may belong to the next picture."""
-        lag = self._lag_frames - self._lead_frames - 2 * self._interval_frames
+        """The age in frames from which it wants a picture's packets."""
+        lag = self._lag_frames - self._lead_frames - self._interval_frames
         return 0 if self.is_seeking else max(0, lag)
 
     @property

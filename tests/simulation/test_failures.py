@@ -1,7 +1,15 @@
 import pytest
 
 from lanterncast.relay.relay import Relay
-from tests.simulation.stories import layers_at, parent_of, running, sketch
+from lanterncast.wire.leases import SENDER_ORDER_FRAMES
+from tests.simulation.stories import parent_of, running, sketch
+from tests.simulation.watching import (
+    dark,
+    layers_at,
+    longest_break_s,
+    play_out,
+    starved,
+)
 
 DIAMOND = sketch("gabxy", "gcdx")
 RING = sketch("gabcdefhijkg")
@@ -12,6 +20,7 @@ def test_a_standby_hides_a_senders_death(tmp_path):
         city.do("kill", relays=[parent_of(city, "x")])
         city.wait(2.5)
         assert layers_at(city, "y") >= 3
+        play_out(city)
     assert city.report.longest_outage_s == 0
 
 
@@ -21,7 +30,7 @@ def test_without_standbys_the_controller_repairs_it(tmp_path):
         city.do("kill", relays=[parent_of(city, "x")])
         city.wait(2.5)
         assert layers_at(city, "y") >= 3
-    assert city.report.longest_outage_s < 1.5
+    assert longest_break_s(city.report) < 1.5
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause", "isolate"])
@@ -32,7 +41,7 @@ def test_the_leader_fails_together_with_a_sender(tmp_path, fault):
         city.do(fault, controllers=["leader"])
         city.wait(3)
         assert city.controllers.leader != leader
-        assert city.dark() == []
+        assert dark(city) == []
 
 
 def test_a_cut_that_leaves_only_the_long_way_round(tmp_path):
@@ -51,7 +60,7 @@ def test_the_relay_that_a_repair_leans_on_dies_too(tmp_path, delay_s):
         newest = city.commits[max(city.commits)].plan
         city.do("kill", relays=[city.mesh.relays[newest.rows[city.mesh.relay_index["x"]].parent].id])
         city.wait(3)
-        assert city.dark() == []
+        assert dark(city) == []
 
 
 def test_a_district_goes_dark_and_reboots(tmp_path):
@@ -87,6 +96,7 @@ def test_the_stream_outlives_every_controller(tmp_path):
         city.do("kill", controllers=["all"])
         city.wait(4)
         assert layers_at(city, "y") >= 3
+        play_out(city)
     assert city.report.longest_outage_s == 0
 
 
@@ -97,8 +107,10 @@ def test_a_restarted_head_end_goes_on_from_the_newest_epoch(tmp_path):
         city.do("kill", head_end=True)
         city.do("restart", head_end=True)
         city.wait(3)
-        assert city.dark() == []
+        assert starved(city) == []
         assert city.plan.epoch == max(city.commits) > 1
+        play_out(city)
+        assert dark(city) == []
 
 
 def test_a_raised_ask_is_granted_where_there_is_airtime(tmp_path):
@@ -120,10 +132,10 @@ def test_a_hub_keeps_the_base_layer_flowing_to_fifty_leaves_that_each_lose_2_per
     with running(sketch(*(f"g{leaf}" for leaf in map(chr, range(0x100, 0x132))), asks=1), tmp_path) as city:
         city.do("loss", rate=0.02)
         city.wait(8)
-    assert city.report.longest_outage_s < 1.2
+    assert longest_break_s(city.report) < 1.2
 
 
-def test_a_calm_sender_thinks_less_than_half_as_often_as_one_under_loss(tmp_path, monkeypatch):
+def test_a_sender_thinks_less_than_half_as_often_as_in_trouble_even_under_loss(tmp_path, monkeypatch):
     def wakes_in_2_s():
         steps = []
         monkeypatch.setattr(sender, "step", lambda inbox: steps.append(0) or Relay.step(sender, inbox))
@@ -136,7 +148,7 @@ def test_a_calm_sender_thinks_less_than_half_as_often_as_one_under_loss(tmp_path
         calm = wakes_in_2_s()
         city.do("loss", rate=0.03)
         city.wait(1)
-        assert 2 * calm < wakes_in_2_s()
+        assert 2 * max(calm, wakes_in_2_s()) < city.mesh.radio.frames(2) / SENDER_ORDER_FRAMES
 
 
 @pytest.mark.parametrize("after_frames", [0, 4, 8])

@@ -38,6 +38,8 @@ from lanterncast.stream.reassembly import Reassembler
 from lanterncast.system.garbage import collect_in_short_pauses
 
 RADIO, RAMP_S, GENERATORS = Radio(), 2, 4
+DELAY_S = 1
+"""It is over within the ramp, and its length costs a server nothing."""
 SECRET = secrets.token_hex()
 
 
@@ -50,16 +52,17 @@ def server(listeners):
     asyncio.run(serve_viewers([*map(post, range(len(listeners)))], listeners, DEFAULT_LAYERS, SECRET))
 
 
-def relay(number):
+def relay(number, nap):
     """Gives what to call with the packets since the last call."""
-    pictures, lines = Reassembler(RADIO, len(DEFAULT_LAYERS)), []
+    pictures, lines = Reassembler(RADIO, len(DEFAULT_LAYERS), DELAY_S, nap, nap), []
+    pictures.playout.launch()
     upstream = SimpleNamespace(pictures=pictures, ask_state=lambda _: "granted")
     connect = partial(connect_near, post(number).address, SECRET)
     line = ViewerLine(upstream, "run", 1, connect, Poller(lines.append, lines.remove), lambda *_: None)
 
     def wake(frame, packets, answer):
-        for layer, _, payload in packets:
-            pictures.push(layer, [payload], frame)
+        for packet in packets:
+            pictures.push(*packet)
         pictures.poll(frame)
         answer()
         line.tend()
@@ -70,8 +73,8 @@ def relay(number):
 
 
 def relays(radio, count):
-    wakes = [*map(relay, range(count))]
     recent = deque(maxlen=MAX_ORDER_FRAMES if count > 1 else 1)
+    wakes = [relay(number, recent.maxlen) for number in range(count)]
     while True:
         frame, packets = radio.recv()
         recent.append(packets)

@@ -12,3 +12,6 @@ On old-town, a trunk link that was set to 20% was named after 1.3 s, and was off
 - It charged a sender's repair slots to its worst child alone. With 15% on every link, the trunk's other links then read as free. One coded packet mends all of a sender's children, so they now share its slots.
 
 **The label.** Any link of 5% would keep a surveyed city amber for ever. It turns amber for one that loses twice what the mesh file says.
+
+**With the playout delay's transport,** plans allow for a standing loss that moves slowly and only by a large factor, so a link that went from 10% to 20% would never have been shown. The page takes each measurement
+that is three standard deviations from that belief. Senders now also hold idle slots against squalls, so a link is charged its price in slots, and not all that its sender holds.

@@ -20,7 +20,7 @@ def test_w74_an_interrupt_cuts_no_long_outage_short(ladder, monkeypatch, changes
     monkeypatch.setattr("lanterncast.cluster.conductor._LINGER_WALL_S", None)
     run = Staged(ladder, monkeypatch)
     run.run_for(INTERRUPT)
-    run.live._hear_keeper(Role("relays"), Served(1, [(50, 1), *changes]))
+    run.live._hear_keeper(Role("relays"), Served(1, [(*change, -1) for change in ((50, 1), *changes)]))
     run.conductor.interrupt(suspend=False)
     asyncio.run(run.conductor._count(100))
     run.live.record.stop_counting.assert_called_once_with(INTERRUPT if counts_all else INTERRUPT - LINGER)

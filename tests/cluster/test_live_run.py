@@ -29,7 +29,7 @@ def test_w11_a_killed_relays_last_notes_leave_it_no_viewers_and_no_video(city): 
     async def story():
         live, orders = await recording(city)
         await live.perform(Event(0, "kill", relays=("b0",)))
-        for message in (Watching(1, 0, (30, 0)), Served(1, [(0, 2)])):
+        for message in (Watching(1, 0, (30, 0)), Served(1, [(0, 2, 0)])):
             live._hear_keeper(KEEPER, message)
         assert live.served[1]
         live._hear_keeper(KEEPER, Obeyed(orders[-1].number))

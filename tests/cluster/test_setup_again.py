@@ -192,10 +192,7 @@ def test_e75_a_relay_that_meets_the_source_on_its_port_gives_way(
 
 
 @pytest.mark.parametrize("viewer_host", [None, "0.0.0.0"])
-def test_w73_a_machine_that_its_relays_have_left_cannot_keep_their_role(
-    setup, ladder, viewer_host, monkeypatch
-):
-    monkeypatch.setattr("lanterncast.relay.erasure.warm_up", lambda *_: None)
+def test_w73_a_machine_that_its_relays_have_left_cannot_keep_their_role(setup, ladder, viewer_host):
     mesh = load_mesh(ladder)
 
     def on(host):

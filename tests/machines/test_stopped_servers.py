@@ -105,11 +105,11 @@ def test_w77_viewers_are_dark_while_either_witness_says_so_whatever_their_relay_
     def seen():
         return service.served[0], service.served_since[0]
 
-    service.hear_layers(0, [(50, 2)])
+    service.hear_layers(0, [(50, 2, 0)], 50)
     service.begin_frame(300, [Trouble("viewers:0.0", "stopped", (0, 1), 1), Trouble("other", "full", (2,))])
     assert seen() == (0, 200)
     service.hear_line(Serving(0, False))
-    service.hear_layers(0, [(310, 1)])
+    service.hear_layers(0, [(310, 1, 90)], 310)
     service.begin_frame(350, [])
     assert (seen(), service.unserved, service.received[0]) == ((0, 200), {0}, 1)
     service.hear_line(Serving(0, True))
@@ -117,6 +117,18 @@ def test_w77_viewers_are_dark_while_either_witness_says_so_whatever_their_relay_
     assert seen() == (1, 600) and service._long_dark_until == 600
     written = [(*call.args, call.kwargs["is_over"]) for call in record.unserved.call_args_list]
     assert written == [(200, [0, 1], False), (350, [1], True), (600, [0], True)]
+
+
+def test_a_change_that_a_relay_announces_counts_from_when_it_is_due_unless_the_relay_dies_first(ladder):
+    service = Service(Mock(world=World(load_mesh(ladder)), at=0), Mock())
+    for relay in (0, 1):
+        service.hear_layers(relay, [(110, 2, 0), (120, 1, 3)], 100)
+    service.forget(105, 1)
+    seen = []
+    for frame in (109, 110, 120):
+        service.begin_frame(frame, [])
+        seen.append(service.served[:2])
+    assert seen == [[0, 0], [2, 0], [1, 0]]
 
 
 def test_w5_every_missing_cable_between_live_nodes_is_named(ladder):

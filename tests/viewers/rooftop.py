@@ -19,7 +19,7 @@ from lanterncast.relay.viewers.process import Post, serve_viewers
 from lanterncast.sources.pattern import read_tick
 from lanterncast.stream import slices
 from lanterncast.stream.packets import Packetizer
-from lanterncast.stream.picture import EncodedPicture, tick_at
+from lanterncast.stream.picture import LEAST_DELAY_S, EncodedPicture, tick_at
 from lanterncast.stream.reassembly import Reassembler
 from tests.encoding.clips import SLOW_RADIO, SMALL_LAYERS, small_clip
 
@@ -33,6 +33,9 @@ def shoot_in_a_loop(tick, clip=None):
 
 
 class Rooftop:
+    delay_s = LEAST_DELAY_S
+    """So that no test waits long for its first picture."""
+
     def __init__(self, speed=1, radio=SLOW_RADIO, layers=SMALL_LAYERS, shoot=shoot_in_a_loop, front=None):
         self.ladder = tuple(layer.slots for layer in layers)
         self.brings = len(layers)
@@ -62,7 +65,8 @@ class Rooftop:
         self._listener.close()
 
     def start_relay(self, run_id="run"):
-        self.pictures = Reassembler(self._radio, len(self._layers))
+        self.pictures = Reassembler(self._radio, len(self._layers), self.delay_s)
+        self.pictures.playout.launch()
         self._running = True
         self._relay = asyncio.run_coroutine_threadsafe(self._run(run_id), self._loop)
 
@@ -97,11 +101,10 @@ class Rooftop:
             frame = self._frame = self._frame + 1
             if (tick := tick_at(self._radio, frame)) > tick_at(self._radio, frame - 1):
                 packetizer.add(EncodedPicture(tick, frame, *self._shoot(tick), self.ladder))
-            for layer, _, payload in packetizer.take(frame):
+            for layer, seq, payload in packetizer.take(frame):
                 if layer <= self.brings:
-                    self.pictures.push(layer, [payload], frame)
-                else:
-                    self.pictures.skip(layer)
+                    self.pictures.push(layer, seq, payload)
+            self.pictures.expected = self.brings
             self.pictures.poll(frame)
             line.tend()
             due_s += 0.01 / self._speed

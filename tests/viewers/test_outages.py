@@ -39,6 +39,20 @@ hear(7100, 7000);
 console.log(JSON.stringify(offsetMs));
 """
 
+EASING = """
+let nowMs = 0;
+performance.now = () => nowMs;
+globalThis.document = { hidden: true };
+const playback = new Playback({}), paces = [];
+playback.way = { layers: Infinity, player: { start() {}, play: (_, __, pace) => paces.push(pace) } };
+playback.start();
+for (let timeMs = 0; timeMs < 40000; timeMs += 100 / 3) {
+  nowMs = Math.ceil((timeMs + Math.min(Math.max(0, timeMs - 8000) / 10, 2000)) / writeMs) * writeMs;
+  playback.play({ timeMs, sentMs: nowMs }, 1);
+}
+console.log(JSON.stringify(paces.filter((pace, at) => pace !== paces[at - 1])));
+"""
+
 UNSHOWN = """
 let nowMs = 0;
 performance.now = () => nowMs;
@@ -63,7 +77,7 @@ def with_playback(script):
 
 def picture(tick):
     keyframe, layers = shoot_in_a_loop(tick)
-    return Picture(tick, keyframe, False, (1,), layers)
+    return Picture(tick, keyframe, (1,), layers)
 
 
 def stamps(user_agent):
@@ -79,7 +93,7 @@ def stamps(user_agent):
 @pytest.mark.parametrize(("player", "has_sound"), [("libmpv", True), ("mpv 0.27.2", True), ("Lavf", False)])
 def test_e21_mpv_has_a_sound_track_to_follow_over_a_gap_even_if_the_source_is_silent(player, has_sound):
     _, _, base = unpack_base(picture(0).layers[0])
-    silent = Picture(0, True, False, (1,), [pack_base(0, [], base)])
+    silent = Picture(0, True, (1,), [pack_base(0, [], base)])
     _, stream = Showing([silent], Muxer(SMALL_LAYERS), 0).after(first_place(player), 1)
     assert (b"A_OPUS" in stream) == has_sound
 
@@ -106,6 +120,12 @@ def test_e32_a_decoder_is_blamed_only_for_time_in_which_the_page_ran(still_ms, a
     """All that came while the page stood still is handled before the decoder can answer. It never does."""
     blamed_ms = with_playback(f"const stillMs = {still_ms}, atOnce = {at_once};{UNSHOWN}")
     assert 5000 < blamed_ms - still_ms < 6500
+
+
+@needs_node
+@pytest.mark.parametrize("write_ms", [60, 165, 200])
+def test_the_page_slows_down_once_for_a_relay_that_eases_back_to_its_delay(write_ms):
+    assert with_playback(f"const writeMs = {write_ms};{EASING}") == [1, 0.9, 1]
 
 
 def test_e16_nor_does_the_server_hold_those_back_for_it():

@@ -8,8 +8,8 @@ from lanterncast.relay.viewers.line import Picture
 from lanterncast.relay.viewers.pacer import Pacer
 
 
-def picture(number, early=False):
-    return Picture(number, number % 30 == 0, early, (), [])
+def picture(number):
+    return Picture(number, number % 30 == 0, (), [])
 
 
 def came_s(number):
@@ -44,17 +44,12 @@ def test_a_hiccup_shorter_than_a_write_leaves_no_write_empty():
             assert pacer.take(now_s)
 
 
-def test_a_picture_takes_the_place_of_its_early_copy():
-    pacer = Pacer()
-    for number, early in ((1, True), (2, True), (1, False)):
-        pacer.add(picture(number, early), 0)
-    assert pacer.take(1) == [picture(1), picture(2, early=True)]
-
-
-def test_those_who_have_had_the_early_copies_get_something_new_with_the_whole_ones():
-    pacer = Pacer()
-    pacer.add(picture(1, early=True), 0)
-    assert pacer.take(0) == [picture(1, early=True)]
-    for number in (1, 2, 3):
-        pacer.add(picture(number), 0.1)
-    assert pacer.take(0.1) == [picture(1), picture(2)]
+def test_a_relay_that_eases_back_to_its_delay_leaves_no_write_empty_and_no_picture_waiting():
+    """It hands over five pictures at a time, at 0.9 of real time."""
+    pacer, coming, sent = Pacer(), list(range(600)), []
+    for now_s in (0.2 + step * 0.06 for step in range(300)):
+        while (came_s := 1.1 * (coming[0] // 5 * 5) / 30) <= now_s:
+            pacer.add(picture(coming.pop(0)), came_s)
+        sent += [taken.number for taken in pacer.take(now_s)]
+        assert -0.2 < now_s - 1.1 * sent[-1] / 30 < 0.2
+    assert sent == list(range(len(sent)))

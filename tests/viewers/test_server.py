@@ -95,12 +95,12 @@ def test_a_player_gets_the_source_at_the_layers_it_asks_for(roof, layers):
 
 
 def test_the_relay_keeps_for_its_first_viewer_the_base_of_the_pictures_since_the_last_keyframe():
-    packetizer, relay = Packetizer(SLOW_RADIO, SMALL_LAYERS, 0), Reassembler(SLOW_RADIO, 3)
+    packetizer, relay = Packetizer(SLOW_RADIO, SMALL_LAYERS, 0), Reassembler(SLOW_RADIO, 3, 0.5)
     for frame in range(200):
         if (tick := tick_at(SLOW_RADIO, frame)) > tick_at(SLOW_RADIO, frame - 1) and tick < 45:
             packetizer.add(EncodedPicture(tick, frame, *shoot_in_a_loop(tick)))
-        for layer, _, payload in packetizer.take(frame):
-            relay.push(layer, [payload], frame)
+        for packet in packetizer.take(frame):
+            relay.push(*packet)
         relay.poll(frame)
     near, far = socket.socketpair()
     with near, far:
@@ -376,8 +376,8 @@ class Tape(list):
     write, backlog = list.append, ()
 
 
-def picture(number, count=3, early=False):
-    return Picture(number, number % 30 == 0, early, (), list(small_clip()[number % 30][:count]))
+def picture(number, count=3):
+    return Picture(number, number % 30 == 0, (), list(small_clip()[number % 30][:count]))
 
 
 def test_relays_share_their_webm_only_if_they_have_the_same_bytes():
@@ -394,21 +394,20 @@ def test_relays_share_their_webm_only_if_they_have_the_same_bytes():
     assert b"different" in watch(damaged)[0] and b"different" not in watch(picture(0))[0]
 
 
-def test_only_those_who_want_a_layer_wait_for_it_and_everyone_gets_the_same_in_the_end():
-    def watch(*showings):
+def test_each_viewer_gets_each_picture_once_with_the_layers_that_it_wants_and_the_relay_has():
+    def watch(*counts):
         audience, tapes = Audience(Muxer(SMALL_LAYERS), lambda *_: None), [Tape(), Tape(), Tape()]
         for wants, tape in enumerate(tapes, 1):
             audience.join(Viewer(tape, 0, wants, Place(websocket=False), ceiling=3), 1)
         audience.show([picture(number, 1) for number in range(30)], 1)
-        for count, early in showings:
-            audience.show([picture(number, count, early) for number in (30, 31, 32)], 2)
+        for count in counts:
+            audience.show([picture(number, count) for number in (30, 31, 32)], 2)
         return tapes
 
-    waiting, risen = watch(), watch((3, False))
-    assert watch((1, True)) == [risen[0], *waiting[1:]]
-    assert watch((1, True), (2, True)) == [*risen[:2], waiting[2]]
-    assert watch((1, True), (2, True), (3, False)) == risen
-    assert watch((1, True), (1, False)) == watch((1, False))
+    risen = watch(3)
+    assert len({tuple(tape) for tape in risen}) == 3
+    assert watch(1) == [risen[0]] * 3 and watch(2) == [risen[0], risen[1], risen[1]]
+    assert watch(3, 3) == risen and watch(1, 3) == watch(1)
 
 
 def test_a_newcomer_starts_at_once_from_the_last_keyframe_and_on_the_base_if_that_was_long_ago():

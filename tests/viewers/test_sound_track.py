@@ -17,9 +17,7 @@ def test_e3_a_viewer_plays_on_when_the_stream_gains_or_loses_its_sound(begins_wi
     for tick in range(60):
         _, sound, base = unpack_base(small_clip()[tick % 30][0])
         layers = [pack_base(tick, sound if (tick < 30) == begins_with_sound else [], base)]
-        pictures.append(
-            Picture(number=tick, keyframe=tick % 30 == 0, layers=layers, early=False, ladder=(1,))
-        )
+        pictures.append(Picture(number=tick, keyframe=tick % 30 == 0, layers=layers, ladder=(1,)))
     _, stream = Showing(pictures, Muxer(SMALL_LAYERS), 0).after(Place(websocket=False), 1)
     with av.open(io.BytesIO(stream)) as file:
         kinds = [type(frame) for frame in file.decode()]

@@ -33,7 +33,7 @@ class StagedRun:
         self.ending, self.store_waits = False, None
         self.watching, self.events = {}, deque()
         self.restarts, self.ailing, self.source = (), [], SourceState("up", 0, 30, 0)
-        self.address, self.late_frames = None, 0
+        self.address, self.late_frames, self.delay_s = None, 0, 0
         self.unserved, self.losses, self.beyond_reach = set(), {}, None
         self._serve()
 

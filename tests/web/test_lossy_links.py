@@ -4,6 +4,7 @@ from unittest.mock import Mock
 
 import msgspec
 
+from lanterncast.controller.losses import LinkLosses
 from lanterncast.faults.notes import Notes
 from lanterncast.machines.roles import Role
 from lanterncast.model.mesh import Radio
@@ -12,7 +13,8 @@ from lanterncast.net import loss_news
 from lanterncast.net.reporting import MAX_NOTE_BYTES, Leading
 from lanterncast.web.operator.metrics import metrics_text
 from lanterncast.web.operator.reasons import verdict
-from tests.web.test_operator_monitor import log, look, monitor, plan, run, wait  # noqa: F401
+from lanterncast.wire.cable import LinkState
+from tests.web.test_operator_monitor import MESH, log, look, monitor, plan, run, wait  # noqa: F401
 
 REPAIRING = plan(Row(None, ((0,), (1, 2), (3, 4, 8))), Row(0, ((5,), (6, 7, 9))), Row(1), Row(0))
 """The gateway and hill each hold one slot for repairs."""
@@ -28,7 +30,7 @@ def test_a_lossy_link_is_named_and_costed_everywhere(run, monitor, log):  # noqa
         [cost[key] for key in ("link", "loss", "slots", "access_points", "mbps")]
         for cost in seen["lossy_links"]
     ]
-    assert costs == [[("gate", "hill"), 0.2, 2, 2, 1.6], [("far", "lane"), 0.3, 0, 0, None]]
+    assert costs == [[("gate", "hill"), 0.2, 1, 2, 1.6], [("far", "lane"), 0.3, 0, 0, None]]
     assert seen["health"] == {"state": "degraded", "text": "2 links lose up to 30%, as far to lane does"}
     figures = {"links_lossy 2.0", "links_worsened 2.0", 'link_loss_ratio{link="0-1"} 0.2'}
     assert {f"lanterncast_{figure}" for figure in figures} <= set(metrics_text(monitor).splitlines())
@@ -37,7 +39,7 @@ def test_a_lossy_link_is_named_and_costed_everywhere(run, monitor, log):  # noqa
 def test_w82_a_layer_that_loss_has_taken_is_not_blamed_on_slots_or_a_keyframe(run, monitor, log):  # noqa: F811
     run.losses = {(0, 1): 0.15}
     run.commit(REPAIRING)
-    for served, cause in ((run.served, "Loss has taken its room"), ([3, 1, 1, 3], "loss has broken layer 2")):
+    for served, cause in ((run.served, "Loss has taken room"), ([3, 1, 1, 3], "loss has broken layer 2")):
         run.served = served
         wait(monitor, 0.1, log)
         found = verdict(monitor, 1)
@@ -55,6 +57,13 @@ def test_a_link_that_the_plan_goes_round_still_has_the_rate_from_before(run, mon
     assert (seen["lossy_links"][0]["lowest_mbps_before"], seen["lowest_mbps"]) == (1.2, 0.4)
 
 
+def test_the_operator_hears_of_a_sure_measurement_before_any_plan_does_and_never_of_chance():
+    losses = LinkLosses(MESH)
+    for way, state in {(1, 0): LinkState(0.2, 1000), (1, 2): LinkState(0.06, 64)}.items():
+        losses.measure(way, state, 0)
+    assert (losses.rates, losses.latest_rates()) == ((), (((0, 1), 0.2),))
+
+
 def test_the_conductor_follows_the_leaders_beliefs_however_many_and_whoever_leads(run, monkeypatch):  # noqa: F811
     notes, leader = (
         Notes(Mock(world=run.world, kept={Role("controller"): {0: None}}), None, lambda: 0),
@@ -69,5 +78,5 @@ def test_the_conductor_follows_the_leaders_beliefs_however_many_and_whoever_lead
     carry(Leading(0, 1))
     news, many = loss_news.LossNews(Radio()), {(70_000, b): 0.1 for b in range(70_001, 79_000)}
     for step, (term, losses) in enumerate([(1, many), (1, {(0, 1): 0.2}), (1, {(0, 1): 0.3}), (2, {})]):
-        news.tell(100 * step, term, tuple(losses.items()))
+        news.tell(100 * step, term, losses.items)
         assert notes.losses == losses

@@ -232,6 +232,17 @@ def test_the_worst_served_now_need_not_be_the_worst_on_average(run, monitor, log
     assert seen["worst_served_access_point"] == "last"
 
 
+def test_darkness_that_the_delay_puts_off_is_charged_to_its_failure(run, monitor):
+    run.delay_s, lit = 10, run.served
+    log = Log(monitor)
+    wait(monitor, 1, log)
+    run.do("cut", links=[("hill", "far")])
+    run.commit(BY_LANE)
+    for run.served, seconds in ((lit, 10), ([3, 3, 0, 3], 0.5), (lit, 6)):
+        wait(monitor, seconds, log)
+    assert [(cost.failure, cost.dark_ap_s) for cost in log.costs()] == [("Link hill to far cut", 0.5)]
+
+
 def test_the_log_has_one_line_for_a_failure_and_its_cost(run, monitor, log):
     run.do("kill", relays=["hill"], controllers=["leader"])
     wait(monitor, 0.5, log)

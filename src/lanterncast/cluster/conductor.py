@@ -238,8 +238,7 @@ class Conductor:
             await self._next_frame()
             reachable = live.world.reachable()
             dark = [p.id for p in mesh.access_points if p.relay in reachable and not live.received[p.relay]]
-            is_due = live.frame > max(live.served_since)  # Relays say what they serve a little before.
-            if is_due and not dark and live.world.head_end is State.LIVE:
+            if live.frame and not dark and live.world.head_end is State.LIVE:
                 break
             if self._job.open_ended and live.frame >= next_doubt:
                 next_doubt = live.frame + mesh.radio.frames(FIRST_DIAL_S)

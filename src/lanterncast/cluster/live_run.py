@@ -102,6 +102,7 @@ class LiveRun:
         self.acting = Acting(self.faults, notes, self._running_plan)
         self._ailments = Ailments(self.world)
         self.cable_watch = CableWatch(cluster, self.faults, self._later)
+        self.delay_s = cluster.settings.delay_s
         self.frame: int = 0
         self.first_frame: int | None = None
         self.commits: deque[Plan] = deque(maxlen=16)

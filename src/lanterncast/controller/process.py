@@ -117,7 +117,7 @@ class _Shell:
                 self._cables.send(CONTROLLER, effect)
                 self._cables.send(HEAD_END, effect)
                 self._announce(effect.term)
-                losses = self._controller.beliefs.links.losses.rates
+                losses = self._controller.beliefs.links.losses.latest_rates
                 self._loss_news.tell(self._frame or 0, effect.term, losses)
             case Committed() | Alarm():
                 self._cables.send("head-end", effect)

@@ -79,7 +79,7 @@ class Notes:
         nodes = self._faults.kept[role]
         match message:
             case Served(relay, changes) if changes and role.kind == "relays" and relay in nodes:
-                self.service.hear_layers(relay, changes)
+                self.service.hear_layers(relay, changes, self._frame())
             case Serving(relay) if role.kind == "relays" and relay in nodes:
                 self.service.hear_line(message)
             case Believed(changes, afresh) if role.kind == "controller" and role.number == self.last_leader:

@@ -3,7 +3,7 @@
 Two witnesses speak for a server. Its launcher says whether it runs, and each relay whether it reaches it.
 """
 
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Sequence
 
 from lanterncast.audit.outages import MAX_OUTAGE_S
@@ -22,28 +22,40 @@ class Service:
         self.unserved: set[int] = set()
         """The relays whose viewers have no server."""
         self._unconnected: set[int] = set()
+        self._announced: dict[int, deque[tuple[int, int]]] = {}
         self._changed_at = list(self.received)
         """When each last joined or left `unserved`."""
         self._long_dark_until = 0
 
-    def hear_layers(self, relay: int, changes: Sequence[tuple[int, int, int]]) -> None:
+    def hear_layers(self, relay: int, changes: Sequence[tuple[int, int, int]], now: int) -> None:
+        """A relay tells of a change as it hands the picture over, which is a little before that is due."""
         self._record().served.add([(frame, relay, *change) for frame, *change in changes])
-        for frame, layers, _ in changes:
-            self.received[relay] = layers
+        self._announced.setdefault(relay, deque()).extend((frame, layers) for frame, layers, _ in changes)
+        self._take_due(relay, now)
+
+    def _take_due(self, relay: int, now: int) -> None:
+        announced = self._announced[relay]
+        while announced and announced[0][0] <= now:
+            frame, self.received[relay] = announced.popleft()
             if relay not in self.unserved:
-                self._serve(relay, max(frame, self._changed_at[relay]), layers)
+                self._serve(relay, max(frame, self._changed_at[relay]), self.received[relay])
+        if not announced:
+            del self._announced[relay]
 
     def hear_line(self, note: Serving) -> None:
         (self._unconnected.discard if note.works else self._unconnected.add)(note.relay)
 
     def forget(self, frame: int, killed: int) -> None:
         self._unconnected.discard(killed)
+        self._announced.pop(killed, None)
         self.received[killed] = 0
         if self.served[killed]:
             self.served_since[killed], self.served[killed] = frame, 0
 
     def begin_frame(self, frame: int, troubles: Iterable[Trouble]) -> None:
         """A silence is noticed late, so it is dated back."""
+        for relay in list(self._announced):
+            self._take_due(relay, frame)
         since = dict.fromkeys(self._unconnected, frame)
         for trouble in troubles:
             if trouble.state == "stopped":

@@ -85,7 +85,9 @@ class Failure:
 
 class Ledger:
     def __init__(self, monitor: Monitor) -> None:
-        self._monitor, self._blame = monitor, Blame(monitor.mesh)
+        delay_s = monitor.run.delay_s
+        self._monitor, self._blame = monitor, Blame(monitor.mesh, monitor.mesh.radio.frames(delay_s))
+        self._open_s = WINDOW_S + delay_s + LATEST_NEWS_S
         self._joined = World(monitor.mesh).reachable()
         self._open: dict[int, Failure] = {}
         self._texts: list[str] = []
@@ -134,7 +136,7 @@ class Ledger:
         over = [
             number
             for number, failure in self._open.items()
-            if not failure.holds and monitor.now_s > failure.seconds + WINDOW_S + LATEST_NEWS_S
+            if not failure.holds and monitor.now_s > failure.seconds + self._open_s
         ]
         for number in over:
             if number not in WITHOUT_FAILURE:

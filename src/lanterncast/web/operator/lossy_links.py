@@ -1,14 +1,15 @@
 """The links that the controllers believe to lose packets, and what each costs in the running plan."""
 
-from collections import Counter, defaultdict
 from collections.abc import Mapping
 
 import numpy as np
 from msgspec import Struct
 
 from lanterncast.model.mesh import Link, Mesh, link
-from lanterncast.model.plan import Ladder, Plan, Row, ladder_of
+from lanterncast.model.plan import Plan, ladder_of
 from lanterncast.model.score import tree_links
+from lanterncast.model.world import WEAK_LOSS
+from lanterncast.planner.price import price
 from lanterncast.web.operator.monitor import LOSSY, Monitor
 
 
@@ -16,7 +17,7 @@ class LossyLink(Struct, frozen=True):
     link: tuple[str, str]
     loss: float
     slots: int
-    """In each frame, that senders hold for its repairs. One sender's links share them."""
+    """In each frame, that its sender holds for its repairs. One sender's links share them."""
     access_points: int
     """Those that the tree feeds through it."""
     viewers: int
@@ -68,7 +69,7 @@ def costed(monitor: Monitor) -> dict[Link, LossyLink]:
     for parent, child in reversed(list(tree_links(mesh, plan) if plan else ())):
         sums[parent] += sums[child]
         behind[link(parent, child)] = sums[child].tolist()
-    slots = repair_slots(mesh, plan, losses) if plan else Counter()
+    slots = {ends: count for (_, ends), count in repair_slots(mesh, plan, losses).items()} if plan else {}
     ranked = []
     for ends, loss in losses.items():
         points, viewers, mbps, asked_mbps = behind.get(ends, (0, 0, 0, 0))
@@ -76,27 +77,22 @@ def costed(monitor: Monitor) -> dict[Link, LossyLink]:
         names = mesh.relays[ends[0]].id, mesh.relays[ends[1]].id
         before = monitor.lowest_before_loss.get(ends)
         cost = LossyLink(
-            names, round(loss, 3), slots[ends], int(points), int(viewers), means[0], means[1], before
+            names, round(loss, 3), slots.get(ends, 0), int(points), int(viewers), means[0], means[1], before
         )
         ranked.append((round((mbps - asked_mbps) * loss, 3), -cost.slots, -loss, ends, cost))
     return {ends: cost for *_, ends, cost in sorted(ranked)}
 
 
-def repair_slots(mesh: Mesh, plan: Plan, losses: Mapping[Link, float]) -> Counter[Link]:
-    """A sender's slots beyond the ladder are for the lossy links to its children. With none, they are for the
-    worst one above it, whose repairs come down the tree in a heap."""
-    above: dict[int, list[Link]] = defaultdict(list)
-    below: dict[int, list[Link]] = defaultdict(list)
+def repair_slots(mesh: Mesh, plan: Plan, losses: Mapping[Link, float]) -> dict[tuple[int, Link], int]:
+    """By sender and link to a child: what the loss costs, as far as the sender holds that much.
+
+    It may hold more, but only because nobody else wanted it.
+    """
+    ladder, found = ladder_of(mesh, plan), {}
     for parent, child in tree_links(mesh, plan):
-        own = [ends for ends in [link(parent, child)] if ends in losses]
-        above[child] = sorted(above[parent] + own, key=losses.__getitem__)[-1:]
-        below[parent] += own
-    ladder, charged = ladder_of(mesh, plan), Counter[Link]()
-    for sender, row in enumerate(plan.rows):
-        for ends in below[sender] or above[sender]:
-            charged[ends] += spare_slots(row, ladder)
-    return charged
-
-
-def spare_slots(row: Row, ladder: Ladder) -> int:
-    return sum(map(len, row.slots)) - sum(ladder[: len(row.slots)])
+        if loss := losses.get(ends := link(parent, child)):
+            row = plan.rows[parent].slots
+            video = sum(ladder[: len(row)])
+            needed = int(price(np.array(video), np.array(min(loss, WEAK_LOSS))))
+            found[parent, ends] = min(needed, sum(map(len, row))) - video
+    return found

@@ -264,7 +264,7 @@ class Monitor:
             "Base layer in 3 s",
             late or stood * (still_s > MAX_OUTAGE_S),
             outage + excused if ready else "starting",
-            "What relays and viewer servers say, ten times a second. The audit times it to the frame.",
+            "What relays and viewer servers say. A starvation that buffers hide is left to the audit.",
             ready,
         )
         if base.state == "holding" and self._slowest < MIN_REAL_TIME:

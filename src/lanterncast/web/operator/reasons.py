@@ -1,5 +1,6 @@
 """Why an access point gets what it gets, in a sentence or two."""
 
+from collections import defaultdict
 from itertools import pairwise, starmap
 
 from msgspec import Struct
@@ -154,13 +155,12 @@ def _airtime_reason(monitor: Monitor, plan: Plan, senders: list[int], layer: int
     free, tightest = min((free_slots(mesh, plan, sender), sender) for sender in lacking)
     needed, name = ladder_of(mesh, plan)[layer - 1], mesh.relays[tightest].id
     reason = f"Layer {layer} is missing on {len(lacking)} of its path's {len(senders)} hops. "
-    if _costing_slots(monitor):
-        ladder, around = ladder_of(mesh, plan), (tightest, *interferers(mesh, tightest))
-        if repairs := sum(lossy_links.spare_slots(plan.rows[other], ladder) for other in around):
-            cause = (
-                f"Loss has taken its room: relay {name} and its interferers hold {repairs} slots for repairs."
-            )
-            return reason + cause, tightest
+    held: dict[int, int] = defaultdict(int)
+    for (sender, _), slots in lossy_links.repair_slots(mesh, plan, lossy_links.lossy(monitor)).items():
+        held[sender] = max(held[sender], slots)
+    if repairs := sum(held[other] for other in (tightest, *interferers(mesh, tightest))):
+        cause = f"Loss has taken room: relay {name} and its interferers hold {repairs} slots for repairs."
+        return reason + cause, tightest
     if free < needed:
         return reason + f"It takes {needed} of a frame's slots, and relay {name} has {free} free.", tightest
     room = f"Each sender has at least {free} free slots for the {needed} that it takes"

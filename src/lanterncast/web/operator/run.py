@@ -34,6 +34,10 @@ class RunState(Protocol):
         """The mesh, and what has been done to it so far."""
 
     @property
+    def delay_s(self) -> float:
+        """After which a picture is due at viewers, and so a failure may show."""
+
+    @property
     def frame(self) -> int: ...
 
     @property

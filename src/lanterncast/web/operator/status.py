@@ -116,6 +116,7 @@ def status(monitor: Monitor, log: Log, most_named: int | None = None) -> dict[st
         "ready": run.first_frame is not None,
         "health": health(monitor, log),
         "frame": run.frame,
+        "delay_s": run.delay_s,
         "first_frame": run.first_frame,
         "epoch": run.commits[-1].epoch if run.commits else 0,
         "running_epoch": run.running_epoch,

@@ -17,7 +17,7 @@ function costWords({ slots, access_points: points, viewers, mbps: got, asked_mbp
   const who = `${counted(points, "access point")} and ${counted(viewers, "viewer")}`;
   const rate = got < asked ? `${Number(got.toFixed(2))} of the ${mbps(asked)} asked for, on average` : "all that is asked for";
   return [
-    slots && `Senders hold ${counted(slots, "slot")} in each frame for its repairs.`,
+    slots && `Its sender holds ${counted(slots, "slot")} in each frame for its repairs.`,
     points ? `Behind it, ${who} get ${rate}.` : "The tree feeds no access point through it.",
     before > state.lowest_mbps && `Since it turned lossy, the city’s lowest rate has fallen from ${mbps(before)} to ${mbps(state.lowest_mbps)}.`,
   ].filter(Boolean).join(" ");

@@ -18,7 +18,7 @@ export class CodecsPlayer {
 
   start() {
     this.stop();
-    this.offsetMs = -Infinity;
+    this.offsetMs = this.soundOffsetMs = -Infinity;
     this.canvas.hidden = false;
   }
 
@@ -28,10 +28,11 @@ export class CodecsPlayer {
     this.closeDecoder();
   }
 
-  // The offset moves only in steps, since each move is a break in the sound.
-  play(picture, offsetMs) {
-    if (Math.abs(offsetMs - this.offsetMs) > SLIP_MS) this.offsetMs = offsetMs;
-    if (this.speaker) this.speaker.play(picture.sound, this.offsetMs);
+  // The sound's offset moves only in steps, since each move is a break in it. At a slow `pace` the picture's glides.
+  play(picture, offsetMs, pace) {
+    if (pace < 1 || Math.abs(offsetMs - this.offsetMs) > SLIP_MS) this.offsetMs = offsetMs;
+    if (pace === 1 || Math.abs(offsetMs - this.soundOffsetMs) > SLIP_MS / 2) this.soundOffsetMs = this.offsetMs;
+    if (this.speaker) this.speaker.play(picture.sound, this.soundOffsetMs);
     this.waiting.push(picture);
     this.playDue();
   }

@@ -11,6 +11,7 @@ const REMEMBER_MS = 4000; // pictures are due after the latest of those that cam
 const UNSHOWN_PICTURES = 180; // a decoder that shows none of so many has failed without saying so,
 const UNSHOWN_MS = 5500; // if it has had this long
 const STILL_MS = 300; // a longer wait for a picture counts as only this, since the page may have stood still
+const PACE_BAND = 0.07;
 const FORGIVE_MS = 30000;
 
 export class Playback {
@@ -46,7 +47,7 @@ export class Playback {
   }
 
   start(header, hasSound) {
-    Object.assign(this, { recent: [], firstSentMs: null });
+    Object.assign(this, { recent: [], firstSentMs: null, lastPace: 1 });
     this.trust();
     this.way.player.start(header, hasSound);
   }
@@ -76,13 +77,15 @@ export class Playback {
     return this.unshown.pictures > UNSHOWN_PICTURES && this.unshown.ms > UNSHOWN_MS;
   }
 
-  // Air seconds in a second, in tenths: pictures from a machine that is short of CPU come ever later.
+  // Air seconds in a second, in tenths. Pictures come ever later from a relay that is easing back to its delay, and
+  // from a machine that is short of CPU. Each change costs some browsers a freeze, so a small one is not followed.
   pace(nowMs) {
     const halfMs = REMEMBER_MS / 2;
     const leastLateMs = (older) =>
       Math.min(...this.recent.filter(({ atMs }) => nowMs - atMs > halfMs === older).map(({ lateMs }) => lateMs));
     const pace = 1 - (leastLateMs(false) - leastLateMs(true)) / halfMs;
-    return pace < 0.87 ? Math.max(0.2, Math.round(10 * pace) / 10) : 1;
+    if (Math.abs(Math.min(pace, 1) - this.lastPace) > PACE_BAND) this.lastPace = Math.min(1, Math.max(0.2, Math.round(10 * pace) / 10));
+    return this.lastPace;
   }
 
   setSound(on) {

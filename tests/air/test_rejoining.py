@@ -64,6 +64,13 @@ class Cast:
         goal = self.frame + frames
         await self.until(lambda _: self.frame >= goal)
 
+    async def halt(self):
+        """The recorder hangs up first, and saves its last rows a few turns of the loop later."""
+        self.hub.send(air.Halt())
+        await self.until(lambda message: message == air.Halt())
+        for _ in range(100):
+            await asyncio.sleep(0)
+
 
 def play(ladder, folder, story, *, far=False):
     mesh = load_mesh(ladder)
@@ -108,10 +115,20 @@ def test_a_shard_rejoins_an_air_whose_snapshot_is_more_than_a_line_holds(ladder,
 
 
 @pytest.mark.parametrize("far", [False, True], ids=["near", "far"])
-def test_a_new_recorder_goes_on_from_a_shards_air_and_can_give_it_back(ladder, tmp_path, far):
-    """T24. A far shard's air lacks some packets, so it is not handed on while they could be sent."""
+def test_a_new_recorder_goes_on_from_a_shards_air_and_can_give_it_back(ladder, tmp_path, monkeypatch, far):
+    """T24. Any air may be handed on at once, since each has played every byte of every batch."""
+    played, step = [], Air.step
+
+    def note_batch(self, batch):
+        played.append((self.frame, bytes(batch)))
+        step(self, b"")
+
+    def gather(self):
+        self.hub.send(air.Batch(self.air.frame + 1, b"orders of frame %d" % self.air.frame))
 
     async def story(cast):
+        monkeypatch.setattr(Air, "step", note_batch)
+        monkeypatch.setattr(Empty, "gather", gather)
         cast.recorder.cancel()
         await cast.let_frames_pass(20)
         back = cast.frame
@@ -120,11 +137,14 @@ def test_a_new_recorder_goes_on_from_a_shards_air_and_can_give_it_back(ladder, t
         cast.shard.cancel()
         cast.start_shard()
         await cast.until_joined()
-        assert cast.replica.restored_in >= back + 100 * far
-        cast.hub.send(air.Halt())
-        await cast.until(lambda message: message == air.Halt())
+        assert cast.replica.restored_in >= back
+        await cast.let_frames_pass(10)
+        last = cast.frame - 3
+        await cast.halt()
         (_, first_end), (second_start, second_end) = whole_spans(tmp_path, "air")
         assert first_end < back <= second_start < cast.frame <= second_end
+        assert len(set(played)) == len(dict(played))
+        assert played.count((last, b"orders of frame %d" % (last - 1))) == 2
 
     play(ladder, tmp_path, story, far=far)
 
@@ -158,8 +178,7 @@ def test_the_recorder_of_another_run_takes_nobodys_place(ladder, tmp_path):
         stranger = replace(cast.cluster, run_id="another run")
         other = asyncio.create_task(run_recorder(stranger, cast.mesh, tmp_path / "other", None))
         await cast.let_frames_pass(150)
-        cast.hub.send(air.Halt())
-        await cast.until(lambda message: message == air.Halt())
+        await cast.halt()
         other.cancel()
         assert whole_spans(tmp_path, "air")[0][1] >= cast.frame and not (tmp_path / "other").exists()
 

@@ -134,6 +134,10 @@ class Run(Command):
         goal = eventually(self.status, "the status")["frame"] + frames
         eventually(lambda: self.status().get("frame", 0) >= goal, f"frame {goal}")
 
+    def let_viewers_see(self, frames: int) -> None:
+        """So many frames from now on. What happens now reaches viewers only after the run's delay."""
+        self.let_frames_pass(frames + round(100 * eventually(self.status, "the status")["delay_s"]))
+
     def events(self) -> list[dict]:
         whole_lines = (self.record / "events.jsonl").read_text().split("\n")[:-1]
         return [event for event in map(json.loads, whole_lines) if event["do"] != "viewers"]

@@ -79,7 +79,7 @@ def test_machines_are_lost_and_replaced_by_empty_ones(start, folder, tmp_path):
         air.act(do="resume", relays=second_district(folder))
     machines["newer"] = start("node", folder, "shard:1", "relays:1", kind=Command)
     back = air.until_recorded("restart", relays=second_district(folder), cause="outside")
-    air.let_frames_pass(450)
+    air.let_viewers_see(450)
 
     air.stop()
     assert [machine.wait() for machine in machines.values()] == [0] * len(MACHINES)
@@ -102,7 +102,7 @@ def test_a_frozen_machine_is_left_behind_and_comes_back(names, start, folder):
     for process in reversed(frozen):
         process.resume()
     air.until_recorded("resume")
-    air.let_frames_pass(450)
+    air.let_viewers_see(450)
 
     air.stop()
     nodes = {"head-end": ["head-end"], "controller:1": [1]}.get(names, second_district(folder))
@@ -137,7 +137,7 @@ def test_a_run_without_a_scenario_starts_without_a_machine_that_it_can_spare(sta
 
     start("node", folder, *MACHINES[-1].split(), kind=Command)
     air.until_recorded("resume", relays=second_district(folder))
-    air.let_frames_pass(450)
+    air.let_viewers_see(450)
 
     air.stop()
 
@@ -161,7 +161,7 @@ def test_every_picture_that_was_sent_is_on_record_though_the_head_ends_machine_h
     keeper.kill()
     launcher.resume()
     air.until_recorded("pause", head_end=True)
-    air.let_frames_pass(150)
+    air.let_viewers_see(150)
 
     assert air.stop()["ok"]
 
@@ -202,7 +202,7 @@ def test_malformed_messages_crash_nothing(start, folder):
                 member.send(b"".join(map(packed, nonsense)) + data + b"\xff" * 8)
 
     asyncio.run(pester())
-    air.let_frames_pass(250)
+    air.let_viewers_see(250)
 
     air.stop()
     assert air.events() == []

@@ -1,4 +1,4 @@
-"""The archives hold what `run --state` of 0.1.0 and `node` of 0.2.0 left, with the plans of those runs."""
+"""The archives hold what `run --state` and `node` of each release left, with the plans of those runs."""
 
 import json
 import re
@@ -6,14 +6,17 @@ import tarfile
 import urllib.request
 from pathlib import Path
 
+import pytest
+
 from lanterncast.model.mesh import load_mesh
 from lanterncast.model.plan import load_plan
 from tests.cluster.rig import QUICK, Command, eventually
 from tests.cluster.test_machines import MACHINES, start_air
 
 
-def test_a_run_goes_on_from_the_last_epoch_that_the_release_committed(start, tmp_path):
-    with tarfile.open(Path(__file__).with_name("released-state.tar.xz")) as archive:
+@pytest.mark.parametrize("release", ["0.1.0", "0.3.0"])
+def test_a_run_goes_on_from_the_last_epoch_that_the_release_committed(start, tmp_path, release):
+    with tarfile.open(Path(__file__).with_name(f"released-state-{release}.tar.xz")) as archive:
         archive.extractall(tmp_path, filter="data")
     mesh = load_mesh(tmp_path / "ladder.json")
     last = max(
@@ -28,11 +31,12 @@ def test_a_run_goes_on_from_the_last_epoch_that_the_release_committed(start, tmp
     assert load_plan(run.record / f"epochs/{last.epoch}.json", mesh) == last
 
 
-def test_a_cluster_of_0_2_0_is_upgraded_in_place_and_keeps_its_status_and_metrics(start, tmp_path):
-    with tarfile.open(Path(__file__).with_name("released-cluster-0.2.0.tar.xz")) as archive:
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0"])
+def test_a_cluster_is_upgraded_in_place_and_keeps_its_status_and_metrics(start, tmp_path, release):
+    with tarfile.open(Path(__file__).with_name(f"released-cluster-{release}.tar.xz")) as archive:
         archive.extractall(tmp_path, filter="data")
     folder, last = tmp_path / "cluster", max(int(path.stem) for path in (tmp_path / "epochs").iterdir())
-    then = json.loads((Path(__file__).parents[1] / "released/0.2.0/port.json").read_text())
+    then = json.loads((Path(__file__).parents[1] / f"released/{release}/port.json").read_text())
 
     start("node", folder, *" ".join(MACHINES).split(), kind=Command)
     air = start_air(start, folder).until_ready()

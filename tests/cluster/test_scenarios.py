@@ -9,6 +9,7 @@ from pathlib import Path
 import psutil
 import pyarrow.parquet as pq
 
+from lanterncast.stream.picture import DELAY_S
 from tests.cluster.rig import LEAN, PATIENCE_S, QUICK, Command, eventually, still_running, write_scenario
 
 CITIES = Path(__file__).parents[2] / "benchmarks" / "cities"
@@ -100,7 +101,7 @@ def test_relays_are_started_from_the_gateway_outward(start, ladder):
 def test_the_head_end_and_controllers_come_back_from_every_fault(start, ladder, tmp_path):
     scenario = write_scenario(
         tmp_path,
-        12,
+        12 + DELAY_S,
         {"at": 0.5, "do": "kill", "controllers": ["leader"], "head_end": True},
         {"at": 1.5, "do": "restart", "controllers": ["all"], "head_end": True, "disk": "old"},
         {"at": 5, "do": "isolate", "controllers": ["leader"]},
@@ -115,7 +116,7 @@ def test_the_head_end_and_controllers_come_back_from_every_fault(start, ladder, 
     assert [event["do"] for event in run.events()] == [
         "kill", "restart", "isolate", "kill", "pause", "resume", "rejoin",
     ]  # fmt: skip
-    assert 0 < report["longest_outage_s"] <= 3
+    assert 0 < report["longest_outage_s"] <= 3 and 1 <= report["longest_starvation_s"] <= 3
 
 
 def test_relays_that_trust_their_own_clocks_collide(start, ladder):

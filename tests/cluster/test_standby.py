@@ -63,6 +63,7 @@ def test_the_standby_takes_over_however_the_active_one_goes(start, ladder):
     run.act(do="kill", relays=["busiest"])
     eventually(lambda: run.status()["epoch"] > epoch, "a commit that the other head-end witnesses")
     run.act(do="restart", relays=["all"])
+    run.let_viewers_see(0)
     settled(run)
     run.let_frames_pass(150)
     assert run.stop()["ok"]
@@ -99,6 +100,8 @@ def test_machines_hand_over_as_they_are_stopped_and_one_at_a_new_address_is_refu
     air.until_recorded("restart", head_ends=[first], cause="outside")
     air.let_frames_pass(150)
     machines[1 - first].process.kill()
+    settled(air, avoiding=1 - first)
+    air.let_viewers_see(0)
     settled(air, avoiding=1 - first)
     air.let_frames_pass(150)
     assert air.stop()["ok"]

@@ -150,7 +150,7 @@ def test_a_misconfigured_relay_stays_silent_and_is_named_until_it_is_set_right(s
     run.act(do="kill", relays=[relay])
     run.act(do="restart", relays=[relay])
     eventually(lambda: not (seen := run.status())["down"] and not seen["dark_access_points"], "its return")
-    run.let_frames_pass(150)
+    run.let_viewers_see(150)
 
     assert run.stop()["ok"]
     wrong, right = (event["frame"] for event in run.events() if event["do"] == "restart")

@@ -34,7 +34,7 @@ def test_kills_and_stops_from_outside_are_recorded_and_survived(start, ladder):
     run.until_recorded("restart", relays=["b1"])
     run.named("head-end").terminate()
     run.until_recorded("restart", head_end=True)
-    run.let_frames_pass(450)
+    run.let_viewers_see(450)
 
     run.stop()
     steps = {"a1": ("pause", "resume"), 1: ("kill", "restart"), "b1": ("kill", "restart")}
@@ -55,7 +55,7 @@ def test_the_run_goes_on_without_a_shard_and_takes_it_back_when_it(fault, start,
         run.let_frames_pass(400)
         shard.resume()
     back = run.until_recorded("resume")
-    run.let_frames_pass(450)
+    run.let_viewers_see(450)
 
     assert still_running([relay])
     run.stop()
@@ -69,7 +69,7 @@ def test_a_keeper_that_alone_is_stopped_costs_its_nodes_nothing(start, ladder):
     run = start("run", ladder, *LEAN).until_ready()
     for role in ("head-end", "controller:0", "relays:0"):
         run.named(f"lc {role}").suspend()
-    run.let_frames_pass(200)
+    run.let_viewers_see(200)
     assert run.story() == []
     assert run.stop()["ok"]
 
@@ -80,7 +80,7 @@ def test_a_keeper_that_is_killed_comes_back_with_all_but_the_relay_that_the_oper
 
     run.named("lc relays:1").kill()
     run.until_recorded("restart", relays=["b0", "b1"], cause="outside")
-    run.let_frames_pass(450)
+    run.let_viewers_see(450)
 
     assert "relay b2" not in [process.name() for process in run.family()]
     run.stop()

@@ -85,7 +85,6 @@ class Hub:
 
         self._shards: dict[int, _Shard] = {}
         self._recorder = Feed(Braid[air.FromRecorder](air.FromRecorder, self._hear_recorder))
-        """One that began from a far shard's snapshot lacks some packets, until they are too old to send."""
         self._recorded, self._recorder_from = air.Recorded(0, 0, 0), 0
         """A new recorder is not behind by the frames that it was never sent."""
 

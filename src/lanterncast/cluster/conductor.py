@@ -122,8 +122,9 @@ class Conductor:
             record.mark(OPEN_ENDED)
             live.restarts = self._place.restarts
         sites = tuple(installation.site(relay).pack() for relay in range(len(self._mesh.relays)))
-        agreement, head_ends = self._cluster.agreement(self._mesh), self._cluster.head_ends
-        live.begin(record, Welcome(self._job.run_id, agreement, 0, sites, head_ends, self._cluster.groups))
+        agreement = self._cluster.agreement(self._mesh)
+        places = self._cluster.head_ends, self._cluster.groups
+        live.begin(record, Welcome(self._job.run_id, agreement, 0, sites, *places, live.delay_s))
         try:
             await first_of(self._read_commits(), self._watch_air(), self._play())
         except BaseException:

@@ -12,6 +12,7 @@ from lanterncast.model.scenario import Cause, Disk
 from lanterncast.model.world import State
 from lanterncast.net.config import Address, GroupPlace
 from lanterncast.net.reporting import Chosen, Note, Scripted
+from lanterncast.stream.picture import DELAY_S
 
 LAUNCHER = "launcher"
 BEAT_S = 0.05
@@ -36,6 +37,8 @@ class Welcome(_Message, frozen=True):
     """Where the others dial them."""
     groups: tuple[GroupPlace, ...] = ()
     """Where viewers are sent."""
+    delay_s: float = DELAY_S
+    """Relays must play by the same one as their radios and the record."""
 
 
 class Taken(_Message, frozen=True):

@@ -112,8 +112,8 @@ class _RelayKeeper(Keeper):
         site = SiteConfig.unpack(welcome.sites[node])
         if node in self.misconfigured:
             site = misconfigured(self.mesh, node, lambda relay: SiteConfig.unpack(welcome.sites[relay]))
-        settings = self.cluster.settings
-        config = RelayConfig.of(self.mesh, site, delay_s=settings.delay_s, discipline=settings.discipline)
+        discipline = self.cluster.settings.discipline
+        config = RelayConfig.of(self.mesh, site, delay_s=welcome.delay_s, discipline=discipline)
         access_points = len(self.mesh.access_points_at[node])
         self._run_relay(self.cluster, config, life, self._place, self._viewers_at[node], access_points, line)
 

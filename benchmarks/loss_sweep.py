@@ -30,7 +30,14 @@ from lanterncast.net.connections import bind
 CITIES = Path(__file__).parent / "cities"
 LOSSES = (0, 0.5, 1, 2, 3, 4, 6, 8, 10, 12, 16, 20)
 WATCHERS, SETTLE_S = 8, 3
-FIGURES = ("worst_served_mbps", "unasked_switches_per_min_max", "epochs", "real_time_factor", "breach_counts")
+FIGURES = (
+    "worst_served_mbps",
+    "longest_starvation_s",
+    "unasked_switches_per_min_max",
+    "epochs",
+    "real_time_factor",
+    "breach_counts",
+)
 SLOT_MBPS = 0.4
 COLOURS = ("#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9")
 

@@ -1,13 +1,12 @@
 """What repair achieves on lossy links, with the plan held still so that nothing else is measured.
 
-python -m benchmarks.lossy_links [CASE ...] [--seconds 20] [--seed 1] [--jobs 2] [--set repairs.AHEAD=0]
+python -m benchmarks.lossy_links [CASE ...] [--seconds 20] [--seed 1] [--jobs 2]
 
 Each case is a row of relays from a gateway, perhaps with leaves at its end, and three layers (2 Mbps). Nobody
-hears a second sender. `--set` changes a constant of `lanterncast.relay`, to compare designs.
+hears a second sender. `repairs` is what the last sender sends beyond one copy of each packet.
 """
 
 import argparse
-import importlib
 import multiprocessing
 import tempfile
 import time
@@ -41,11 +40,7 @@ CASES = {
 """A + marks one more slot in every layer."""
 
 
-def measure(name, seconds, seed, settings):
-    for setting in settings:
-        path, value = setting.split("=")
-        module, constant = path.split(".")
-        setattr(importlib.import_module(f"lanterncast.relay.{module}"), constant, float(value))
+def measure(name, seconds, seed):
     line = CASES[name] if name in CASES else Line.parse(name)
     mesh = line.mesh()
     with tempfile.TemporaryDirectory() as folder:
@@ -65,11 +60,12 @@ def measure(name, seconds, seed, settings):
         report = run_audit(Path(folder))
         sent = pq.read_table(Path(folder) / "sent")
     last = sent.filter((pc.field("relay") == line.hops) & pc.field("seq").is_valid())
-    plain = last.filter(pc.field("seq_from").is_null()).group_by(["layer", "seq"]).aggregate([])
+    plain = last.group_by(["layer", "seq"]).aggregate([])
     broken = sorted({str(breach.clause) for breach in report.breaches})
     return (
         f"{name:26} worst {report.worst_served_mbps:4.2f} Mbps"
         f"  whole {layers.count(LAYERS) / len(layers):4.0%}  outage {report.longest_outage_s:4.2f} s"
+        f"  starvation {report.longest_starvation_s:4.2f} s"
         f"  delay {report.delay_ms_max:4.0f} ms  repairs {len(last) / len(plain) - 1:4.0%}"
         f"  dark {report.dark_ap_s:5.1f} s  cpu {cpu:.2f}  {' '.join(broken)}"
     )
@@ -81,10 +77,9 @@ def main():
     parser.add_argument("--seconds", type=float, default=20)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--jobs", type=int, default=2)
-    parser.add_argument("--set", action="append", default=[])
     given = parser.parse_args()
     with multiprocessing.Pool(given.jobs) as pool:
-        runs = [(name, given.seconds, given.seed, given.set) for name in given.cases]
+        runs = [(name, given.seconds, given.seed) for name in given.cases]
         print(*pool.starmap(measure, runs, 1), sep="\n")
 
 

@@ -25,6 +25,7 @@ from benchmarks.hindsight import fresh_mbps
 SHAPES = ("town", "river", "grid", "strip", "ring", "hub-and-spoke")
 DEMANDS = ((20, 20, 20, 20, 20), (40, 28, 18, 10, 4), (62, 24, 9, 4, 1))
 SECONDS = 60
+FIGURES = "ok", "worst_served_mbps", "longest_outage_s", "longest_starvation_s", "ask_to_service_p99_s"
 
 
 def faults(chance, mesh):
@@ -139,10 +140,7 @@ def play(folder, seed):
     report, fresh = json.loads((record / "report.json").read_text()), fresh_mbps(record)
     return {
         "seed": seed,
-        **{
-            key: report[key]
-            for key in ("ok", "worst_served_mbps", "longest_outage_s", "ask_to_service_p99_s")
-        },
+        **{key: report[key] for key in FIGURES},
         "fresh_mbps": round(fresh, 2),
         "share": round(report["worst_served_mbps"] / fresh, 3),
         "worst_5s_share": round(report["worst_5s_mbps"] / fresh, 3),

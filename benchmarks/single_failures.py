@@ -27,10 +27,18 @@ from lanterncast.model.score import score
 from lanterncast.planner.search.first_plan import find_plan
 from lanterncast.record.record import RecordWriter
 from lanterncast.simulation.simulation import Options, Simulation
+from lanterncast.stream.picture import DELAY_S
 
 WATCH_S = REBUILD_S + 0.2
 """Long enough that the rows of the rebuilt reserve count."""
-FIGURES = ("outage_s", "bystanders", "relays_changed", "relays_changed_by_repairs", "floor_back_s")
+FIGURES = (
+    "outage_s",
+    "starvation_s",
+    "bystanders",
+    "relays_changed",
+    "relays_changed_by_repairs",
+    "floor_back_s",
+)
 warmed: Simulation
 
 
@@ -71,6 +79,7 @@ def try_failure(failure):
     floor = score(mesh, simulation.plan).floor
     with tempfile.TemporaryDirectory() as directory:
         with RecordWriter(directory, mesh, mode="simulate") as record:
+            record.info.delay_s = DELAY_S
             simulation.record.play_into(record)
             simulation.record = record
             simulation.wait(delay_s)
@@ -79,11 +88,12 @@ def try_failure(failure):
             simulation.finish()
         report = run_audit(Path(directory))
     (repair,) = report.repairs
-    in_time = repair.floor_back_s is not None and repair.floor_back_s <= 3
+    in_time = repair.floor_back_s is not None and repair.floor_back_s <= 3 + DELAY_S
     return {
         "failure": repair.failure,
         "promises_kept": report.ok,
         "outage_s": repair.outage_s,
+        "starvation_s": report.longest_starvation_s,
         "bystanders": repair.bystanders,
         "relays_changed": repair.relays_changed,
         "relays_changed_by_repairs": repair.relays_changed_by_repairs,

@@ -30,9 +30,9 @@ class Playout:
     def stop(self, frame: int) -> None:
         self._patient_until, self.lag_frames = frame + self._radio.frames(BREAK_WAIT_S), self.delay_frames
 
-    def start(self, encoded_frame: int, earliest_frame: int) -> None:
-        """With a keyframe, which is due no sooner than that unless the delay is over."""
-        due = max(earliest_frame, self._patient_until)
+    def start(self, encoded_frame: int, earliest_frame: int, *, at_once: bool = False) -> None:
+        """With a picture that is due no sooner than that, unless the delay is over."""
+        due = earliest_frame if at_once else max(earliest_frame, self._patient_until)
         self.lag_frames, self._since_frame = min(due - encoded_frame, self.delay_frames), encoded_frame
 
     def mark(self, encoded_frame: int) -> None:

@@ -2,7 +2,8 @@
 
 Invariant: every picture that is handed over can be decoded, and is handed over by the time that it is due.
 Its number of layers falls at any picture but rises only at a keyframe, and a picture that does not follow the
-last one handed over counts as a fall to 0.
+last one handed over counts as a fall to 0. So does one that is late, but a relay that plays sooner than the
+delay can then go on from it.
 
 This runs in every relay on every wake, so payloads are only counted and kept by reference. Their bytes are
 joined only for the layers that someone watches.
@@ -20,8 +21,9 @@ from lanterncast.stream.packets import KEYFRAME, OFFSET_BYTES, PREFIX_BYTES, REC
 from lanterncast.stream.picture import GAP_S, PICTURES_PER_S
 from lanterncast.stream.playout import Playout
 
-BASE_MARGIN_S, UPPER_MARGIN_S = 0.15, float(os.environ.get("MARGIN", 0.3))
-"""The least buffer with which a relay starts to play the base layer alone, and with others."""
+BASE_MARGIN_S, UPPER_MARGIN_S = 0.05, float(os.environ.get("MARGIN", 0.3))
+"""The least buffer with which a relay starts to play the base layer alone, and with others or after a
+stall."""
 SLACK_FRAMES = 3
 """A relay may wake so much later than it meant to."""
 MAX_RECORD_BYTES = 8 << 20
@@ -90,17 +92,16 @@ class Reassembler:
         self._gap_frames = radio.frames(GAP_S) + self._interval_frames
         self._margins = radio.frames(BASE_MARGIN_S), radio.frames(UPPER_MARGIN_S)
         self._number = self._encoded_frame = self._changed_frame = _NEVER
+        self._decodable = 0
+        """The layers of the last picture that was handed over."""
+        self.patience = max(0, self.playout.delay_frames - self._prompt_frames - self._interval_frames)
+        """The age from which it no longer waits for what is missing before a packet."""
 
     @property
     def ripeness(self) -> int:
         """The age in frames from which it wants a picture's packets."""
         lag = self._lag_frames - self._lead_frames - self._interval_frames
         return 0 if self.is_seeking else max(0, lag)
-
-    @property
-    def patience(self) -> int:
-        """The age from which it no longer waits for what is missing before a packet."""
-        return max(0, self._lag_frames - self._prompt_frames - self._interval_frames)
 
     @property
     def next_frame(self) -> int:
@@ -164,17 +165,18 @@ class Reassembler:
             if number <= self._number and encoded_frame <= self._encoded_frame:
                 base.popleft()  # A radio that has been replaced hands over again what it holds.
                 continue
-            if self.is_seeking:
-                in_time = frame <= encoded_frame + playout.delay_frames > self._changed_frame
-                if not (flags & KEYFRAME and in_time and encoded_frame <= frame):
-                    base.popleft()
-                    continue
-                self.is_seeking = False
-                playout.start(encoded_frame, frame + self._margins[self.expected > 1])
-            due = playout.due(encoded_frame)
             follows = (
                 number == self._number + 1 and 0 <= encoded_frame - self._encoded_frame <= self._gap_frames
             )
+            if self.is_seeking:
+                in_time = frame <= encoded_frame + playout.delay_frames > self._changed_frame
+                if not ((follows or flags & KEYFRAME) and in_time and encoded_frame <= frame):
+                    base.popleft()
+                    continue
+                self.is_seeking = False
+                earliest = frame + self._margins[follows or self.expected > 1]
+                playout.start(encoded_frame, earliest, at_once=follows)
+            due = playout.due(encoded_frame)
             if due < frame or (self.layers and not follows):
                 self._break(due - (not follows))
             elif due > frame + self._lead_frames or not self._hand_over(
@@ -187,7 +189,7 @@ class Reassembler:
     def _hand_over(self, due: int, may_wait: bool) -> bool:
         """Hands over the oldest picture, unless it is worth waiting for more of its layers."""
         number, encoded_frame, flags = self._base[0][:3]
-        most = min(flags & ~KEYFRAME, max(self.layers, self.timely)) if flags & KEYFRAME else self.layers
+        most = min(flags & ~KEYFRAME, max(self.layers, self.timely)) if flags & KEYFRAME else self._decodable
         streams, count = self._streams[:most], 0
         for stream in streams:
             whole = stream.whole
@@ -207,7 +209,7 @@ class Reassembler:
         records = [stream.whole.popleft() for stream in streams[:count]]
         if on_picture := self.on_picture:  # Another thread clears it when the last viewer leaves.
             on_picture(WholePicture(number, encoded_frame, flags >= KEYFRAME, records, self._stride))
-        self._number, self._encoded_frame = number, encoded_frame
+        self._number, self._encoded_frame, self._decodable = number, encoded_frame, count
         return True
 
     def _break(self, by_frame: int) -> None:

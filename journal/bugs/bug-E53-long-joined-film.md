@@ -6,6 +6,8 @@
 
 **Fix.** That is done only for a film of up to about ten minutes, as judged by the samples. For a longer one the slate is worse than the jump, so E40 is open again there.
 
-**Test.** `test_e53_…` in tests/video/test_late_starts.py, which failed without the fix.
+**Test.** `test_e53_…` in tests/sources/test_late_starts.py, which failed without the fix.
 
 **Cost.** A hand-over jumps in long joined recordings. Finding each splice by its byte would cure both, and was not built.
+
+That was built later, and replaced this fix: see [E40](bug-E40-misstated-length.md).

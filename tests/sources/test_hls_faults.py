@@ -19,7 +19,7 @@ from lanterncast.sources.segments import is_media
 from lanterncast.sources.sources import check_source
 from lanterncast.sources.tracks import Tracks, moments
 from tests.encoding.clips import write_video
-from tests.sources.test_feeds import ffmpeg, needs_ffmpeg
+from tests.sources.test_feeds import FEEDS, ffmpeg, needs_ffmpeg
 from tests.sources.test_hls import END, live, master, pictures, playlist, site, write_programme  # noqa: F401
 from tests.sources.test_sources import SIZE
 
@@ -294,6 +294,10 @@ def test_e78_so_does_one_that_is_encrypted_or_in_mp4(tmp_path, options):
 def test_e78_a_segment_may_be_unusual(tmp_path, kind):
     ffmpeg("-f lavfi -i sine=d=3", path := tmp_path / f"part.{kind}")
     assert is_media(path.read_bytes()[100 * (kind == "ts") :], True)
+
+
+def test_e78_a_picture_in_boxes_is_no_segment():
+    assert not is_media((FEEDS / "tiled.heic").read_bytes(), True)
 
 
 def test_e66_a_live_segment_that_comes_after_its_playlist_is_waited_for(tmp_path, monkeypatch):

@@ -1,4 +1,5 @@
 import os
+import subprocess
 from contextlib import closing
 from itertools import count
 from pathlib import Path
@@ -153,3 +154,18 @@ def test_e40_long_recordings_that_are_joined_show_what_they_would_have(long_and_
     into_its_part_s = {150: 150, 293: 3, 310: 13, 329: 32, 331: 1, 555: 225, 700: 70, 720 + 640: 10}
     levels = [levels_at(long_and_joined, [30 * at])[0] for at in into_its_part_s]
     assert levels == pytest.approx([20 + 2 * each % 200 for each in into_its_part_s.values()], abs=2)
+
+
+@needs_ffmpeg
+@pytest.mark.parametrize("name", ["v0.m3u8", "all.m3u8"])
+def test_e40_so_does_a_playlist_on_the_disk_whose_timestamps_step_back(tmp_path, name):
+    film = write_video(tmp_path / "film.mp4", seconds=2, sound_from_s=0, gop_size=15)
+    words = ["-c", "copy", "-hls_time", "0.5", "-master_pl_name", "all.m3u8", "-map", "0"]
+    words += ["-var_stream_map", "v:0,agroup:a a:0,agroup:a"]
+    subprocess.run(
+        ["ffmpeg", "-v", "error", "-nostdin", "-i", film, *words, tmp_path / "v%v.m3u8"], check=True
+    )
+    for path in tmp_path.glob("v?.m3u8"):
+        head, tag, rest = path.read_text().partition("#EXTINF")
+        path.write_text(head + tag + rest.replace("#EXT-X-ENDLIST", "#EXT-X-DISCONTINUITY") + tag + rest)
+    assert_joins_anywhere(str(tmp_path / name), [20, 50, 70, 100, 200])

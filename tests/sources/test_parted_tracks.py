@@ -109,3 +109,12 @@ def test_e87_no_picture_is_lost_or_changed_as_the_decoder_changes_its_threads(tm
             threads.append(decoder._context.thread_count)
     assert [count for count, _ in groupby(threads)] == [3, 1, 3]
     assert np.array_equal([picture.frame.to_ndarray() for picture in given], wanted)
+
+
+@needs_ffmpeg
+def test_e87_a_decoder_that_has_no_threads_is_left_alone(tmp_path):
+    ffmpeg("-f lavfi -i testsrc2=s=160x90:r=30:d=1 -g 5", path := tmp_path / "film.flv")
+    with av.open(path) as container:
+        decoder = PictureDecoder(video := container.streams.video[0], is_live=True)
+        assert sum(len(list(decoder.decode(packet))) for packet in container.demux()) == 30
+        assert decoder._context is video.codec_context

@@ -5,7 +5,7 @@ such a viewer sees exactly what the encoder saw. One who falls to this layer bet
 sharper picture, and until the next sees something about as good, though not the same.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from functools import partial
 from typing import NamedTuple
@@ -13,6 +13,7 @@ from typing import NamedTuple
 import av
 import numpy as np
 
+from lanterncast.encoding import tint
 from lanterncast.encoding.budget import KEYFRAME_SLACK, Budget
 from lanterncast.encoding.easing import blurred, in_part
 from lanterncast.encoding.libvpx import Vp9Encoder
@@ -63,6 +64,8 @@ class LayerEncoder:
         """The last picture, and the last that libvpx made. They differ after a draft or a failed try."""
         self._viewer: _Viewer | None = None
         """Only while the layer touches up."""
+        self._mendings: Iterator[bool] = iter(())
+        """For each picture after a quick keyframe of the base, whether its tint is to be mended there."""
         self._flat = False
         """libvpx has missed a block since the last keyframe."""
 
@@ -71,7 +74,7 @@ class LayerEncoder:
         rate.resize(job.ladder[self._index])
         limit = rate.budget.limit(job.keyframe, job.until)
         if job.keyframe:
-            self._flat = False
+            self._flat, self._mendings = False, iter(())
             self._viewer = _Viewer() if touches_up(job.ladder)[self._index] else None
             coded = self._keyframe(job, lower.result() if lower else None, limit)
             self.keyframe_coarseness = coded.coarseness
@@ -79,6 +82,8 @@ class LayerEncoder:
             limit = limit if lower else rate.budget.limit_before_keyframe(job.until)  # a draft cannot shrink
             start = self._viewer.after(lower.result()) if lower and self._viewer else self._last
             coded = _fitted(partial(self._predicted, job, start), rate.first_try(), limit)
+            if next(self._mendings, False):
+                return self._mend(job, coded, limit)
         if self._viewer:
             self._viewer.unseen += coded.frames if job.keyframe else coded.frames[-1:]
         rate.coded(job.keyframe, job.until, coded.coarseness, len(coded.data))
@@ -98,6 +103,22 @@ class LayerEncoder:
     def close(self) -> None:
         self._vp9.close()
 
+    def _mend(self, job: Job, plain: Coded, limit: float) -> Coded:
+        """The same picture again with its true colours, if that fits. The rate goes by the plain one."""
+        coded, true = plain, tint.mended(plain.decoded, job.picture, self._size)
+        if true is not None:
+            tries = (
+                self._predicted(job._replace(picture=true), self._last, step) for step in tint.QUANTIZERS
+            )
+            coded = next((each for each in tries if len(each.data) <= limit), plain)
+        if true is None or coded is not plain:
+            self._mendings = iter(())
+        self._rate.coded(
+            False, job.until, plain.coarseness, len(plain.data), len(coded.data) - len(plain.data)
+        )
+        self._last = coded
+        return coded
+
     def _keyframe(self, job: Job, below: Coded | None, limit: float) -> Coded:
         if below is None and job.draft and len((draft := job.draft.result()).data) <= limit:
             return draft
@@ -105,7 +126,7 @@ class LayerEncoder:
             code = partial(
                 _standing_alone, self._vp9, job.picture, self._size, KEYFRAME_SPEED, QUICK_AND_BLURRED
             )
-            self._held = _fitted_alone(code, self._keyframes, limit)
+            self._held, self._mendings = _fitted_alone(code, self._keyframes, limit), iter(tint.TRIED_AT)
             return self._held
         wanted = self._keyframes.first_try(limit / KEYFRAME_SLACK, below.coarseness)
         coded = _fitted(partial(self._predicted, job, below), self._rate.keyframe_near(wanted), limit)

@@ -77,8 +77,9 @@ class Rate:
     def first_try(self) -> float:
         return _bounded(self._coarseness)
 
-    def coded(self, keyframe: bool, until: int, coarseness: float, size: int) -> None:
-        self.budget.spend(size)
+    def coded(self, keyframe: bool, until: int, coarseness: float, size: int, besides: int = 0) -> None:
+        """The last are bytes that this coarseness did not cause."""
+        self.budget.spend(size + besides)
         if keyframe:
             self._coarseness = max(min(self._coarseness, COARSEST), coarseness - REFINING_STEPS)
             self._recent = 1

@@ -57,6 +57,8 @@ class PictureDecoder:
         self._given: set[int | None] = set()
         """The stamps of the group's pictures that have come out."""
         self._unfed: deque[av.Packet[Any]] = deque()
+        self._is_single = False
+        """Its threads have been taken away."""
         self._has_paused = False
         """Since the last keyframe."""
         self._last_s, self._quiet_s = math.inf, 0.0
@@ -89,9 +91,9 @@ class PictureDecoder:
             self._extradata = bytes(packet.get_sidedata("new_extradata"))
         if packet.is_keyframe:
             yield from self._feed(len(self._unfed))
-            if self._context.thread_count == 1 and not self._has_paused:
+            if self._is_single and not self._has_paused:
                 yield from self._decoded(None)
-                self._context = self._another(DECODER_THREADS)
+                self._context, self._is_single = self._another(DECODER_THREADS), False
             self._group, self._given, self._has_paused = [packet], set(), False
         elif 0 < len(self._group) < LONGEST_GROUP:
             self._group.append(packet)
@@ -100,8 +102,8 @@ class PictureDecoder:
 
     def _pause(self) -> None:
         self._has_paused = True
-        if self._group and self._context.thread_count > 1:
-            self._context, self._unfed = self._another(), deque(self._group)
+        if self._group and self._context.thread_count > 1:  # FFmpeg lowers it for a codec that has none.
+            self._context, self._unfed, self._is_single = self._another(), deque(self._group), True
 
     def _another(self, threads: int = 1) -> VideoCodecContext:
         new, old = cast(VideoCodecContext, av.CodecContext.create(self._name, "r")), self._context
@@ -123,9 +125,9 @@ class PictureDecoder:
             self._damaged += 1
             return
         for frame in frames:
-            if self._context.thread_count == 1 and frame.pts in self._given:
+            if self._is_single and frame.pts in self._given:
                 continue
-            if self._is_live and self._context.thread_count > 1:
+            if self._group and not self._is_single:
                 self._given.add(frame.pts)
             self._damaged += frame.is_corrupt
             frame.pts = self._stamps.best(frame)

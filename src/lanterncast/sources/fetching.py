@@ -15,6 +15,7 @@ import av
 from av.container import InputContainer
 
 from lanterncast.sources.hls import Hls, NoPlaylistError
+from lanterncast.sources.timeline import HELD_S
 
 _WHEELS_ROOTS = "/etc/pki/tls/cert.pem"
 _ROOTS = (_WHEELS_ROOTS, "/etc/ssl/certs/ca-certificates.crt", "/etc/ssl/cert.pem", "/etc/ssl/ca-bundle.pem")
@@ -87,4 +88,6 @@ class Fetcher:
         read_so_far_s = (container.duration or 0) / av.time_base
         if is_live_mp4(container) and read_so_far_s > LONG_FRAGMENT_S:
             reading.seconds = open_s
+        elif not (container.size or is_live_mp4(container)) and container.streams.audio:
+            reading.seconds = max(read_s, HELD_S + 2)  # Its sender may hold the sound for the next slide.
         return container

@@ -19,6 +19,7 @@ from av.container import InputContainer
 from lanterncast.record.shows import Shows
 from lanterncast.sources.choosing import Notes, choose
 from lanterncast.sources.inlets import Inlet, packets
+from lanterncast.sources.local_hls import rest_of
 from lanterncast.sources.media import Moment, Sound
 from lanterncast.sources.pattern import slate
 from lanterncast.sources.seeking import Start, length_s
@@ -156,9 +157,14 @@ class FileSource:
             return len(list(islice((packet for packet in read if packet.size), 2))) == 1
 
     def _lap(self, container: InputContainer, first_tick: int) -> Generator[Moment | Sound, None, None]:
-        start_s = (container.start_time or 0) / av.time_base + first_tick / PICTURES_PER_S
-        start = Start(start_s, self._marks) if first_tick else Start()
-        with contextlib.closing(moments(container, self._size, start, self._notes)) as read:
+        with contextlib.ExitStack() as stack:
+            into_s = first_tick / PICTURES_PER_S
+            is_in_hls = first_tick and container.format.name == "hls"
+            if rest := stack.enter_context(rest_of(self._path, into_s)) if is_in_hls else None:
+                container, into_s = stack.enter_context(Inlet(rest[0]).connection()), rest[1]
+            start_s = (container.start_time or 0) / av.time_base + into_s
+            start = Start(start_s, self._marks, is_near=bool(rest)) if first_tick else Start()
+            read = stack.enter_context(contextlib.closing(moments(container, self._size, start, self._notes)))
             left, moment = self.lap_ticks - first_tick, None
             for moment in islice(read, left):
                 left -= 1

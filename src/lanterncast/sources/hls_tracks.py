@@ -52,7 +52,7 @@ class Track:
 
     def ask(self, segment: str, now_s: float) -> None:
         """It is awaited while anything is in hand, or for as long as passing it over would cost."""
-        length_s = playlists.lengths_s(self.text).get(segment, 0)
+        length_s = self._lengths_s().get(segment, 0)
         self.awaited_s = {segment: max(self.ends_s, now_s + length_s)}
         self.ends_s = max(self.ends_s, now_s) + length_s
 
@@ -64,8 +64,11 @@ class Track:
         text = self.text
         following = len(playlists.segments(text[text.rindex(segment) :].partition("\n")[2]))
         newer = following - (segment not in playlists.segments(text))
-        latest_s = self.live.grew_s + (2 - newer) * max(playlists.lengths_s(text).values(), default=0)
+        latest_s = self.live.grew_s + (2 - newer) * max(self._lengths_s().values(), default=0)
         return min(self.awaited_s.get(segment, math.inf), latest_s)
+
+    def _lengths_s(self) -> dict[str, float]:
+        return dict(zip(playlists.segments(self.text), playlists.lengths_s(self.text), strict=False))
 
 
 @dataclass

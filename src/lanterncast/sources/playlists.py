@@ -2,7 +2,9 @@
 
 import os
 import re
+from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import urljoin
@@ -84,7 +86,11 @@ def newest(text: str, count: int) -> str:
 
 
 def made_absolute(text: str, address: str) -> str:
-    return _NAMES.sub(lambda name: urljoin(address, name[0]), text)
+    return renamed(text, partial(urljoin, address))
+
+
+def renamed(text: str, new_name: Callable[[str], str]) -> str:
+    return _NAMES.sub(lambda name: new_name(name[0]), text)
 
 
 def number(text: str, tag: str) -> int:
@@ -102,8 +108,5 @@ def segment_s(text: str) -> int:
     return max(number(text, "TARGETDURATION"), 1)
 
 
-def lengths_s(text: str) -> dict[str, float]:
-    """Of each segment."""
-    return dict(
-        zip(segments(text), map(float, re.findall(r"#EXTINF:\s*(\d+(?:\.\d*)?)", text)), strict=False)
-    )
+def lengths_s(text: str) -> list[float]:
+    return [float(each) for each in re.findall(r"#EXTINF:\s*(\d+(?:\.\d*)?)", text)]

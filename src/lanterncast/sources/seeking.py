@@ -30,6 +30,8 @@ class Start(NamedTuple):
     stamp_s: float = -math.inf
     marks: Sequence[Mark] = ()
     """If the file is spliced. The stamp is then the one at which it is played."""
+    is_near: bool = False
+    """The container begins so shortly before it that no seek is needed."""
 
 
 def length_s(container: InputContainer, streams: Sequence[Stream], marks: Sequence[Mark]) -> float:
@@ -77,7 +79,7 @@ def packets_from(
     """From a keyframe that is no later than the start, with the sound from there. If that sound is stored
     before the keyframe, only the sound is given. The pictures' streams come first."""
     start_s, sounds = start.stamp_s, [each for each in streams[1:] if each.type == "audio"]
-    if start_s == -math.inf:
+    if start_s == -math.inf or start.is_near:
         return reader(streams)
     if _has_no_stamps(container):
         return _from_last_keyframe(_counted(reader(streams)), start_s)

@@ -21,6 +21,8 @@ _USUAL = re.compile(
 """How the formats of RFC 8216 begin."""
 _STILLS = ("image2", "gif", "apng", "ico", "tty", "_pipe", "_anim", "mjpeg", "mj2")
 """How the names of FFmpeg's formats for pictures end."""
+_STILL_BRANDS = ("avi", "hei", "mif")
+"""Of the pictures that are made of an MP4's boxes."""
 _SURE = 50
 """FFmpeg's score for a format that is more than a guess."""
 
@@ -29,12 +31,16 @@ def is_media(head: bytes, is_all: bool) -> bool:
     """By its first bytes. One that is unusual is put to FFmpeg, when no more will be shown."""
     if _USUAL.match(head):
         return True
-    with suppress(av.FFmpegError):
-        if is_all:
-            with av.open(
-                io.BytesIO(head), "r", container_options={"protocol_whitelist": "none"}
-            ) as container:
-                return container.probe_score >= _SURE and not container.format.name.endswith(_STILLS)
+    if not is_all:
+        return False
+    nothing_else = {"protocol_whitelist": "none"}
+    with suppress(av.FFmpegError), av.open(io.BytesIO(head), "r", container_options=nothing_else) as found:
+        is_still = found.format.name.endswith(_STILLS) or found.metadata.get("major_brand", "").startswith(
+            _STILL_BRANDS
+        )
+        return (
+            found.probe_score >= _SURE and bool(found.streams.video or found.streams.audio) and not is_still
+        )
     return False
 
 

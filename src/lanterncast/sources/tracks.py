@@ -129,7 +129,7 @@ class Tracks:
     def gives_a_picture(self, most_packets: int) -> bool:
         """In place of `read`, which can take until the next segment to close."""
         with ExitStack() as stack:
-            steps = self._decode(packets(self._container, self._videos), stack)
+            steps = self._decode(self._packets(), stack)
             return any(self.has_had_picture for _ in islice(steps, most_packets))
 
     def read(self, lock: AbstractContextManager[object] = nullcontext()) -> Generator[None, None, None]:  # noqa: B008
@@ -137,30 +137,28 @@ class Tracks:
         closed before its container."""
         self._lock = lock
         with ExitStack() as stack:
+            read = self._in_order(stack)
+            is_in_segments = self._container.format.name == "hls"
+            yield from self._decode(with_overlaps(read) if is_in_segments else read, stack)
 
-            def fetched(read: Packets) -> Packets:
-                return stack.enter_context(closing(read_ahead(read))) if self._is_feed else read
+    def _in_order(self, stack: ExitStack) -> Packets:
+        """The packets of both tracks, about as they are played. What it opens is closed with the stack."""
 
-            if self._is_apart:
-                read = in_step(*map(fetched, self._apart(stack)))
-            else:
-                read = self._packets()
-                if len({stream.type for stream in self.streams}) == 1:
-                    read = with_late_track(
-                        read, self._container, stack.enter_context(ExitStack()), self._note
-                    )
-                if backlog := self._backlog:
-                    read = fetched(backlog.coming(read))
-                    read = backlog.played(
-                        sound_first(read, lambda: backlog.fragment_s) if self._audios else read
-                    )
-                elif self._in_fragments:
-                    read = sound_first(fetched(read))
-                elif self._is_hls:  # Between its segments, requests wait for each other's answers.
-                    read = fetched(read)
-            yield from self._decode(
-                with_overlaps(read) if self._container.format.name == "hls" else read, stack
-            )
+        def fetched(read: Packets) -> Packets:
+            return stack.enter_context(closing(read_ahead(read))) if self._is_feed else read
+
+        if self._is_apart:
+            return in_step(*map(fetched, self._apart(stack)))
+        read = self._packets()
+        if not (self._videos and self._audios):
+            later = stack.enter_context(ExitStack())  # It must outlast the thread that reads ahead.
+            read = with_late_track(read, self._container, later, self._note)
+        if backlog := self._backlog:
+            read = fetched(backlog.coming(read))
+            return backlog.played(sound_first(read, lambda: backlog.fragment_s) if self._audios else read)
+        if self._in_fragments:
+            return sound_first(fetched(read))
+        return fetched(read) if self._is_hls else read  # Its requests wait for each other's answers.
 
     def _packets(self) -> Packets:
         return packets_from(self._container, self.streams, self._start, partial(packets, self._container))
@@ -168,11 +166,7 @@ class Tracks:
     def _apart(self, stack: ExitStack) -> Iterator[Packets]:
         """The pictures and the sound of HLS that has a playlist for each, from a container for each."""
         second = stack.enter_context(reopening.alone(self._container, self._audios[0]))
-        parts: dict[InputContainer, Sequence[Stream]] = {
-            self._container: self._videos,
-            second: choose(second).audios,
-        }
-        for container, streams in parts.items():
+        for container, streams in ((self._container, self._videos), (second, choose(second).audios)):
             read_only(container, streams)
             yield packets_from(container, streams, self._start, partial(packets, container))
 

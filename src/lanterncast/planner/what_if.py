@@ -63,7 +63,7 @@ def as_carried(mesh: Mesh, plan: Plan, conditions: Conditions | None = None) -> 
 
 def slots_needed(mesh: Mesh, plan: Plan, conditions: Conditions) -> Ints:
     """By relay and layer: the ladder's slots, and those that make good the listeners' losses."""
-    return Draft(mesh, plan, conditions, doubt=1).air.need[:, 1:]
+    return Draft(mesh, plan, conditions).air.need[:, 1:]
 
 
 def score_under_loss(mesh: Mesh, plan: Plan) -> Score:

@@ -30,6 +30,7 @@ from lanterncast.simulation.agenda import Agenda, Process
 from lanterncast.simulation.controllers import Controllers
 from lanterncast.simulation.head_ends import HeadEnds
 from lanterncast.simulation.store import Store
+from lanterncast.stream.picture import DELAY_S
 from lanterncast.system.garbage import collect_rarely
 from lanterncast.wire.cable import CONTROLLER, Commit, Grant, Message, Voucher, is_rescue
 
@@ -43,6 +44,7 @@ class Options(Struct, frozen=True, kw_only=True):
     planner: PlannerOptions = PlannerOptions()
     first_plan: Plan | None = None
     """Run this instead of searching for one."""
+    delay_s: float = DELAY_S
     keep_plan: bool = False
     """Never replace the first plan, even to repair it or by the rescue."""
     discipline: bool = True
@@ -68,7 +70,7 @@ class Simulation:
         self.first_plan_left_frame: int | None = None
         """When a second epoch began to run."""
         self._options = options or Options()
-        given = self._options.first_plan
+        record.info.delay_s, given = self._options.delay_s, self._options.first_plan
         self.installation = install(mesh, Turns.of(given) if given else None)
         if self._options.keep_plan:
             self.installation = replace(self.installation, rescue=None, rescue_lease_frames=0)
@@ -83,8 +85,11 @@ class Simulation:
             seed=scenario.seed,
             offset_ms=scenario.offset_ms,
             drift_ppm=scenario.drift_ppm,
+            delay_s=self._options.delay_s,
             owned=range(len(mesh.relays)),
         )
+        self._due_frame = 0
+        """Relays say what they serve a little before it is due at their viewers."""
         self._orders: dict[int, bytes] = {}
         self._relays = [_RelayNode() for _ in mesh.relays]
         for index, node in enumerate(self._relays):
@@ -159,7 +164,8 @@ class Simulation:
         """Plays until every reachable access point has the base layer, and starts counting there."""
         while not self.commits:
             self._tick_cables()
-        while self.dark() and self.frame < self.mesh.radio.frames(WARM_UP_LIMIT_S):
+        limit = self.mesh.radio.frames(WARM_UP_LIMIT_S)
+        while (self.dark() or self.frame < self._due_frame) and self.frame < limit:
             self.step()
         self.first_frame = self.frame
         self._store.save_disks()
@@ -223,7 +229,8 @@ class Simulation:
                 self.misconfigured.add(index)
                 log.warning("%s", complaint(self.mesh, index))
             if served := relay.pictures.served:
-                self.record.served.add([(frame, index, layers) for frame, layers in served])
+                self.record.served.add([(frame, index, *change) for frame, *change in served])
+                self._due_frame = max(self._due_frame, served[-1][0])
                 served.clear()
             if self.mesh.relays[index].gateway and (report := relay.take_report()):
                 self.controllers.broadcast(report)
@@ -282,7 +289,11 @@ class Simulation:
         site = self.installation.site(index)
         if index in self.world.misconfigured:
             site = misconfigured(self.mesh, index, self.installation.site)
-        node.relay = Relay(RelayConfig.of(self.mesh, site, discipline=self._options.discipline))
+        node.relay = Relay(
+            RelayConfig.of(
+                self.mesh, site, delay_s=self._options.delay_s, discipline=self._options.discipline
+            )
+        )
         node.gateway = Gateway(node.relay) if node.relay.config.gateway else None
         self._air.boot(index)
         self.misconfigured.discard(index)

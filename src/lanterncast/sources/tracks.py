@@ -2,7 +2,7 @@
 
 import math
 import time
-from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator
 from contextlib import AbstractContextManager, ExitStack, closing, nullcontext
 from functools import partial
 from itertools import islice
@@ -11,7 +11,6 @@ from typing import Any
 import av
 from av.container import InputContainer
 from av.format import Flags
-from av.stream import Stream
 from av.video.stream import VideoStream
 
 from lanterncast.sources import reopening

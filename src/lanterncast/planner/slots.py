@@ -32,7 +32,8 @@ def fill_slots(
     rivals, place = among(clash, sending), (np.cumsum(sending) - 1).astype(np.uint32)
     rivals = Graph(np.append(rivals.start[senders], rivals.start[-1]), place[rivals.to])
     table = held[senders] & ~barred[senders]
-    _fill(rivals, barred[senders], need[senders], table, dice, evictions)
+    table &= table.cumsum(axis=1, dtype=np.int16) <= need[senders, None]
+    fit_slots(rivals, barred[senders], need[senders], np.full(len(senders), WORTH), table, dice, evictions)
     held[:], held[senders] = False, table
     lacking = need.copy()
     lacking[senders] -= np.count_nonzero(table, axis=1)
@@ -40,22 +41,22 @@ def fill_slots(
 
 
 @native
-def _fill(clash: Graph, barred: Flags, need: Ints, held: Flags, dice: Dice, tries: int) -> None:
+def fit_slots(
+    clash: Graph, barred: Flags, need: Ints, asks: Ints, held: Flags, dice: Dice, tries: int
+) -> bool:
+    """Says whether all then have their need. Each `asks` so much for a slot, or 1 for a spare one."""
     size, slots = held.shape
     price = np.zeros((size, slots), np.int32)  # What a relay must pay its interferers for a slot.
     worth = np.zeros((size, slots), np.int32)  # What its holder asks for it.
     wanting = np.empty(need.sum(), np.int64)
-    count = 0
+    have, count = held.sum(axis=1), 0
     for relay in range(size):
-        have = 0
         for slot in range(slots):
             price[relay, slot] += BARRED * barred[relay, slot]
-            held[relay, slot] &= have < need[relay]
             if held[relay, slot]:
-                have += 1
-                worth[relay, slot] = WORTH
-                _charge(clash, price, relay, slot, WORTH)
-        for _ in range(need[relay] - have):
+                worth[relay, slot] = 1 if have[relay] > need[relay] else asks[relay]
+                _charge(clash, price, relay, slot, worth[relay, slot])
+        for _ in range(need[relay] - have[relay]):
             wanting[count] = relay
             count += 1
     waiting, count = count, 0
@@ -65,6 +66,7 @@ def _fill(clash: Graph, barred: Flags, need: Ints, held: Flags, dice: Dice, trie
             slot += 1
         if slot < slots:
             held[relay, slot], worth[relay, slot] = True, WORTH
+            have[relay] += 1
             _charge(clash, price, relay, slot, WORTH)
         else:
             wanting[count] = relay
@@ -94,10 +96,19 @@ def _fill(clash: Graph, barred: Flags, need: Ints, held: Flags, dice: Dice, trie
             if held[other, slot]:
                 held[other, slot] = False
                 _charge(clash, price, other, slot, -worth[other, slot])
-                wanting[count] = other
-                count += 1
+                have[other] -= 1
+                if have[other] < need[other]:
+                    wanting[count] = other
+                    count += 1
+                for own in range(slots * (have[other] == need[other])):
+                    if held[other, own]:
+                        _charge(clash, price, other, own, -worth[other, own])
+                        worth[other, own] = asks[other]
+                        _charge(clash, price, other, own, asks[other])
+        have[relay] += 1
         held[relay, slot], worth[relay, slot] = True, WORTH + fights[relay]
         _charge(clash, price, relay, slot, worth[relay, slot])
+    return count == 0
 
 
 @native_borrowing

@@ -12,16 +12,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lanterncast.model.plan import Slots
-from lanterncast.planner.graphs import Flags, Ints
+from lanterncast.planner.graphs import Dice, Flags, Graph, Ints
+from lanterncast.planner.slots import WORTH, fit_slots
 from lanterncast.system.native import native
 
 TURN = 1 << 14
 """Added to `blocked` for a slot in which the relay or an interferer has a control turn."""
 
-CHAIN_MOVES = 12
-"""The most slots that one chain of displacements may move."""
-
-_NEVER = 1 << 20
+EVICTIONS = 12
+"""For each slot that is lacking, in one try at making room."""
 
 
 class Airtime(NamedTuple):
@@ -106,22 +105,19 @@ def vacate(air: Airtime, old: Airtime, dormant: Ints, live: Flags) -> None:
 
 
 @native
-def fill(air: Airtime, relay: int, layers: int, chains: int, dice: Ints) -> bool:
-    """Gives `relay` the slots that it needs for so many layers, trying `chains` ways to make room for each.
+def fill(air: Airtime, relay: int, layers: int, tries: int, dice: Dice) -> bool:
+    """Gives `relay` the slots that it needs for so many layers.
 
-    If it fails, the slots that it did find stay with the relay, so a later call goes on from there.
+    It takes free ones, then others' spare ones and, with `tries`, those of senders that can move. If it
+    fails, the free slots that it found stay with the relay, so a later call goes on from there.
     """
     for layer in range(1, layers + 1):
-        tries = 0
         while air.holds[relay, layer] < air.need[relay, layer]:
-            spare = _spare_slot(air, relay, 0)
-            if spare >= 0 and not air.free[relay]:
-                put(air, relay, spare, layer)
-                air.touched[relay] = True
-            elif _displace(air, relay, layer, CHAIN_MOVES if chains else 1, dice):
-                tries = 0
-            elif (tries := tries + 1) >= chains:
-                return False
+            slot = _tightest_free_slot(air, relay) if air.free[relay] else _spare_slot(air, relay)
+            if slot < 0:
+                return _displace(air, relay, layers, tries, dice)
+            put(air, relay, slot, layer)
+            air.touched[relay] = True
     return True
 
 
@@ -136,50 +132,43 @@ def top_up(air: Airtime, relays: Ints, level: Ints, target: Ints) -> None:
 
 
 @native
-def _displace(air: Airtime, relay: int, layer: int, moves: int, dice: Ints) -> bool:
-    """Takes a slot, then finds others for those who held it, and so on. Undoes it all unless all fit."""
-    homeless = [(relay, layer)]
-    log = [(relay, 0, 0)][:0]
-    changed = [homeless[0][0]]
-    for move in range(moves):
-        relay, layer = homeless.pop()
-        slot = _tightest_free_slot(air, relay) if air.free[relay] else _easiest_slot(air, relay, log, dice)
-        if slot < 0:
-            break
-        for other in air.to[air.start[relay] : air.start[relay + 1]]:
-            if air.layer[other, slot]:
-                lost = int(air.layer[other, slot])
-                log.append((other, slot, lost))
-                put(air, other, slot, 0)
-                if air.holds[other, lost] < air.need[other, lost]:
-                    changed.append(other)
-                    spare = _spare_slot(air, other, slot)
-                    if spare < 0:
-                        homeless.append((other, lost))
-                    else:
-                        log.append((other, spare, int(air.layer[other, spare])))
-                        put(air, other, spare, lost)
-        log.append((relay, slot, 0))
-        put(air, relay, slot, layer)
-        if not homeless:
-            for other in changed:
-                air.touched[other] = True
-            return True
-        if len(homeless) >= moves - move:
-            break
-    for relay, slot, layer in log[::-1]:
-        put(air, relay, slot, layer)
-    return False
+def _displace(air: Airtime, relay: int, layers: int, tries: int, dice: Dice) -> bool:
+    """Fits the slots of the relay and the senders round it anew. Nothing changes unless all then fit."""
+    around = air.to[air.start[relay] : air.start[relay + 1]]
+    near = np.append(around[air.held[around] > 0], relay)
+    place, held, blocked = np.full(len(air.held), -1), air.layer[near] > 0, air.blocked[near]
+    place[near] = np.arange(len(near))
+    start, to = np.zeros(len(near) + 1, np.uint32), np.empty(len(near) ** 2, np.uint32)
+    for index, sender in enumerate(near):
+        start[index + 1] = start[index]
+        for other in place[air.to[air.start[sender] : air.start[sender + 1]]]:
+            if other >= 0:
+                to[start[index + 1]] = other
+                start[index + 1] += 1
+                for slot in range(held.shape[1]):
+                    blocked[index, slot] -= held[other, slot]
+    shares = np.minimum(air.need[near], air.holds[near])
+    shares[-1, : layers + 1] = air.need[relay, : layers + 1]
+    need, asks = shares.sum(axis=1), WORTH // 2 * (2 - air.touched[near])
+    evictions = (need[-1] - air.held[relay]) * (1 + tries * EVICTIONS)
+    if not fit_slots(Graph(start, to), blocked > held, need, asks, held, dice, evictions):
+        return False
+    write(air, near, air.layer[near] * held)
+    for index, sender in enumerate(near):
+        for layer in range(1, shares.shape[1]):
+            while air.holds[sender, layer] < shares[index, layer]:
+                new = held[index] & (air.layer[sender] == 0)
+                put(air, sender, new.argmax() if new.any() else _spare_slot(air, sender), layer)
+                air.touched[sender] = True
+    return True
 
 
 @native
-def _spare_slot(air: Airtime, relay: int, start: int) -> int:
-    """The first slot from `start` round the frame in whose layer the relay holds more than it needs."""
-    frame = air.layer.shape[1]
-    for step in range(frame):
-        layer = air.layer[relay, (start + step) % frame]
+def _spare_slot(air: Airtime, relay: int) -> int:
+    """The first slot in whose layer the relay holds more than it needs."""
+    for slot, layer in enumerate(air.layer[relay]):
         if layer and air.holds[relay, layer] > air.need[relay, layer]:
-            return int((start + step) % frame)
+            return slot
     return -1
 
 
@@ -195,31 +184,4 @@ def _tightest_free_slot(air: Airtime, relay: int) -> int:
     for slot in range(len(usable)):
         if blocked[relay, slot] == 0 and (best < 0 or usable[slot] < usable[best]):
             best = slot
-    return best
-
-
-@native
-def _easiest_slot(air: Airtime, relay: int, log: list[tuple[int, int, int]], dice: Ints) -> int:
-    """A slot whose holders are few, can spare it or move, and are changed already; none just fought over."""
-    layer, blocked = air.layer, air.blocked
-    price, each = np.zeros(layer.shape[1], np.int32), np.zeros(air.holds.shape[1], np.int32)
-    for other in air.to[air.start[relay] : air.start[relay + 1]]:
-        if air.held[other]:
-            spares = False
-            for sent in range(1, len(each)):
-                spares |= air.holds[other, sent] > air.need[other, sent]
-            moving = (1 if spares else 4 if air.free[other] else 16) + (0 if air.touched[other] else 12)
-            for sent in range(1, len(each)):
-                each[sent] = 1 if air.holds[other, sent] > air.need[other, sent] else moving
-            for slot in range(len(price)):
-                price[slot] += each[layer[other, slot]]
-    for _, slot, _ in log[-4:]:
-        price[slot] = _NEVER
-    best, lowest = -1, _NEVER
-    for slot in range(len(price)):
-        if blocked[relay, slot] < TURN and not layer[relay, slot] and price[slot] < lowest:
-            dice[0] = (dice[0] * 1103515245 + 12345) & 0x7FFFFFFF
-            noisy = price[slot] + (dice[0] >> 16) % 10
-            if noisy < lowest:
-                best, lowest = slot, noisy
     return best

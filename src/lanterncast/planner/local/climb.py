@@ -22,7 +22,7 @@ from lanterncast.planner.turns import Turns
 
 LAYINGS, NOISE, TOLL = 6, 0.3, 4
 """Each laying draws the relays' costs with some noise, and adds a toll where the last found no slots."""
-CHAINS = 20
+SLOT_TRIES = 20
 """Tries at moving other senders' slots, for each slot, before the whole colouring is taken on."""
 SQUEEZES = 8
 """Recolourings for the rings of each layer. Standbys get twice as many."""
@@ -134,14 +134,14 @@ def _route_as(draft: Draft, found: Schedule) -> None:
 
 
 def _near_running(draft: Draft, found: Schedule) -> bool:
-    """Finds the new senders' slots by short chains of moves, as a repair does, so that few rows change."""
+    """Finds the new senders' slots by moves among their neighbours, as a repair does, so that few rows change."""
     saved = draft.checkpoint()
     for layer, slots in enumerate(found.problem.ladder, 1):
         draft.resize(layer, slots)
     fallen = np.flatnonzero(found.level < draft.level)
     draft.cut(fallen, found.level[fallen])
     draft.level[:] = found.level
-    if all(draft.find_slots(relay, CHAINS) for relay in draft.lacking().tolist()):
+    if all(draft.find_slots(relay, SLOT_TRIES) for relay in draft.lacking().tolist()):
         return True
     draft.restore(saved)
     return False

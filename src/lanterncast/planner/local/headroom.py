@@ -27,7 +27,7 @@ def light_faint(draft: Draft) -> None:
     """Access points beyond weak links get the base before anybody gets more. Others get free slots."""
     if draft.faint.any():
         grant(draft, 1, ((draft.asks > 0) & draft.faint & ~draft.network.hopeless).astype(np.int64), FIRMLY)
-        grant(draft, 1, draft.faint.astype(np.int64), Effort(FIRMLY.failures, FIRMLY.chains))
+        grant(draft, 1, draft.faint.astype(np.int64), Effort(FIRMLY.failures, FIRMLY.tries))
 
 
 def fit(draft: Draft, effort: Effort = FIRMLY, shortcuts: int = 0) -> None:

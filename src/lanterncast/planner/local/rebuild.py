@@ -15,8 +15,8 @@ from lanterncast.planner.local.room import Effort
 
 STEP_ROWS = 60
 """No new path of senders is begun once about this many rows have changed."""
-GENTLY = Effort(failures=4, chains=6)
-QUICKLY = Effort(failures=3, chains=2)
+GENTLY = Effort(failures=4, tries=6)
+QUICKLY = Effort(failures=3, tries=2)
 STANDBY_MISSES, RING_MISSES = 8, 2
 
 

@@ -17,7 +17,7 @@ class Effort(NamedTuple):
 
     failures: int
     """Paths that may prove too crowded before the search gives up."""
-    chains: int
+    tries: int
     """Tries at moving other relays' slots, for each slot that is not free."""
     take_idle: bool = False
     """Whether to take layers above the base from senders that nobody depends on."""
@@ -32,7 +32,7 @@ class Effort(NamedTuple):
 
 def make_room(draft: Draft, relay: int, layer: int, effort: Effort, path: Ints | None = None) -> bool:
     """Finds `relay` its slots for the sake of `layer`. It keeps that layer, and `path` keeps all."""
-    while not draft.find_slots(relay, effort.chains):
+    while not draft.find_slots(relay, effort.tries):
         around = draft.interferers(relay)
         if path is not None:
             around = around[(around[:, None] != path).all(axis=1)]

@@ -23,13 +23,13 @@ def problem_of(mesh):
 def test_however_hot_no_sender_is_cut_off_and_crowd_loads_stay_true(shape, gateways, lossy_share):
     problem, dice = problem_of(generate_city(80, 1, shape, gateways, lossy_share=lossy_share)), new_dice(1)
     level = levels_for(baselines.greedy_backbone(problem), problem.needs(problem.asking))
-    pool, room, limits = CrowdPool(problem.clash), np.full(80, 30), problem.changeable(problem.limits(level))
+    pool, room, limits = CrowdPool(problem.clash), np.full(80, 30), problem.as_limits(problem.limits(level))
     indifferent = np.zeros((80, problem.top + 1), np.int64)
     costs = Costs(indifferent, indifferent + 50 * problem.weight, np.arange(problem.top + 1))
-    links, clash, seen, closed = problem.links, problem.clash, set(), 0
+    clash, seen, closed = problem.clash, set(), 0
     for _ in range(150):
         crowds = pool.refresh(limits.loads[np.arange(80), level], room, problem.joined, 1, dice)
-        anneal(links, limits, clash, problem.gateway, costs, crowds, level, problem.joined, dice, HEAT, 500)
+        anneal(limits, clash, costs, crowds, level, problem.joined, dice, HEAT, 500)
         now, load = problem.within(limits.of), limits.loads[np.arange(80), level]
         assert (level <= now.received(level)).all()
         assert (now.routes.is_open == limits.is_open).all() and (now.load(level) <= load).all()

@@ -1,7 +1,7 @@
 """The plan that `lanterncast plan` and the API give: the search's, unless a plainer way finds a higher rate.
 
-A search that also serves the asks to come, and guesses its senders' losses, can stop short. So it is set
-beside one with no reserve and the textbook trees, and one of those that wins gets what reserve still fits.
+A search that also serves the asks to come can stop short. So it is set beside one with no reserve and the
+textbook trees, and one of those that wins gets what reserve still fits.
 """
 
 import time
@@ -42,11 +42,19 @@ def best_plan(
     def merit(plan: Plan) -> tuple[bool, float]:
         return bool(guard_shares(mesh, plan, now).max() <= MISFIT), score(mesh, plan, now).floor_mbps
 
+    def after(step: Callable[[Judge], bool], plan: Plan, reserve: bool) -> Plan:
+        """Takes one of `improve`'s local steps until it gains nothing."""
+        for _ in mesh.relays:
+            if not step(Judge(draft := Draft(mesh, plan, now, whole_layers=whole_layers), reserve)):
+                break
+            plan = draft.finish()
+        return plan
+
     def lifted(plan: Plan, reserve: bool) -> Plan:
-        """A search guesses each sender's losses. Its tree's real ones may leave room for more."""
+        """A search pays for each link between senders both ways. Its tree may leave room for more."""
         if method != "search" or not now.losses or merit(plan)[1] == mesh.layers[-1].mbps:
             return plan
-        return max(plan, _after(raise_rates, mesh, plan, now, whole_layers, reserve), key=merit)
+        return max(plan, after(raise_rates, plan, reserve), key=merit)
 
     found = find_plan(seconds=seconds, reserve=reserve, method=method, progress=progress, **options)
     best = first = lifted(found, reserve)
@@ -61,22 +69,5 @@ def best_plan(
     if not merit(best)[0]:
         raise UserError(guard_warning(mesh, best, now))
     if reserve and best is not first:
-        best = _after(partial(rebuild_reserve, like=None), mesh, best, now, whole_layers, reserve)
+        best = after(partial(rebuild_reserve, like=None), best, reserve)
     return best if best is found else vetted(mesh, best, now)
-
-
-def _after(
-    step: Callable[[Judge], bool],
-    mesh: Mesh,
-    plan: Plan,
-    conditions: Conditions,
-    whole_layers: bool,
-    reserve: bool,
-) -> Plan:
-    """Takes one of `improve`'s local steps until it gains nothing."""
-    for _ in mesh.relays:
-        draft = Draft(mesh, plan, conditions, whole_layers=whole_layers)
-        if not step(Judge(draft, reserve)):
-            break
-        plan = draft.finish()
-    return plan

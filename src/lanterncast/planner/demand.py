@@ -5,7 +5,8 @@ from weakref import WeakKeyDictionary
 import numpy as np
 
 from lanterncast.model.mesh import Mesh
-from lanterncast.model.plan import Conditions
+from lanterncast.model.plan import Conditions, Ladder
+from lanterncast.model.score import Shortfall, rate_table, shortfall
 from lanterncast.planner.graphs import Ints
 
 _homes: WeakKeyDictionary[Mesh, Ints] = WeakKeyDictionary()
@@ -24,3 +25,13 @@ def asking(mesh: Mesh, conditions: Conditions, weights: tuple[int, ...] | None =
     for layer in range(top, 0, -1):
         counts[layer - 1] += counts[layer]
     return counts
+
+
+def rank(mesh: Mesh, ladder: Ladder, received: Ints, *tables: Ints) -> tuple[Shortfall, ...]:
+    """As `Score.rank`, for each table from `asking`: smaller is better."""
+    hears, rates = (
+        received[:, None] == np.arange(len(ladder) + 1),
+        np.ravel(rate_table(mesh, ladder)).tolist(),
+    )
+    exactly = (-np.diff(table @ hears, axis=0, append=0) for table in tables)
+    return tuple(shortfall(mesh, zip(rates, n.ravel().tolist(), strict=True)) for n in exactly)

@@ -32,9 +32,9 @@ class Style(NamedTuple):
     steps: int
     """Passes over the mesh, to anneal it or to lay paths."""
     anchored: bool = False
-    """It follows no lead. Relays also keep the popular layers
-    that they do not ask for. In other styles they may lose the highest of those, unless it is the rung's top:
-    a plan that fits only those asks is undone by raises within a second."""
+    """It follows no lead, and relays also keep the popular layers that they do not ask for. In other styles
+    they may lose the highest of those, unless it is the rung's top: a plan that fits only those asks is
+    undone by raises within a second."""
     afresh: bool = False
     """It first lays new paths for the layers that go only to those who ask."""
 
@@ -59,11 +59,8 @@ class Climb:
         draft, mesh, best = self._draft, self._draft.mesh, None
         routes, size = self._problem.routes, len(draft.level)
         level = np.array(self.lead[:size] or draft.level) * self._problem.joined
-        limit = (
-            np.array(self.lead[size:]) / 1000
-            if self.lead
-            else routes.worst(routes.usable.in_tree(draft.parent))
-        )
+        paid = routes.worst(routes.usable.in_tree(draft.parent))
+        limit = np.array(self.lead[size:]) / 1000 if self.lead else paid
         for ladder, layers in rungs(mesh, 0, thin=not draft.whole_layers):
             if (mbps := mesh.rates_mbps(ladder)[layers]) <= above_mbps:
                 continue
@@ -99,11 +96,8 @@ class Climb:
         cover = Cover(start, needs, rung.barred, dice, running=True)
         share = 1 if style.anchored else 1 / len(STYLES)  # Of the time that this lead will be given.
         found = cover.search(into * share for into in self.budget.until(1))
-        self.lead = (
-            ()
-            if found
-            else tuple(np.append(cover.closest[0], np.ceil(1000 * cover.closest[1])).astype(int).tolist())
-        )
+        lead = np.append(cover.closest[0], np.ceil(1000 * cover.closest[1])).astype(int)
+        self.lead = () if found else tuple(lead.tolist())
         return found
 
 
@@ -134,7 +128,7 @@ def _route_as(draft: Draft, found: Schedule) -> None:
 
 
 def _near_running(draft: Draft, found: Schedule) -> bool:
-    """Finds the new senders' slots by moves among their neighbours, as a repair does, so that few rows change."""
+    """Finds the new senders' slots among their neighbours, as a repair does, so that few rows change."""
     saved = draft.checkpoint()
     for layer, slots in enumerate(found.problem.ladder, 1):
         draft.resize(layer, slots)
@@ -159,7 +153,7 @@ def _take_on(draft: Draft, schedule: Schedule) -> None:
             else:
                 layers[place] = 0
         rest = (layer for layer, count in enumerate(lacking) for _ in range(count))
-        table[relay, own] = [layer or next(rest) for layer in layers]
+        table[relay, own] = [layer or next(rest, 1) for layer in layers]
     draft.air.touched[:] = (table != draft.air.layer).any(axis=1)
     write(draft.air, np.arange(len(table)), table)
     draft.level[:] = schedule.level

@@ -39,7 +39,7 @@ class Network(NamedTuple):
     @property
     def near(self) -> Ints:
         """For each entry of `links.to`, the link's other end."""
-        return _near(self.links)
+        return np.repeat(np.arange(len(self.live)), np.diff(self.links.start))
 
     @property
     def hopeless(self) -> Flags:
@@ -51,7 +51,8 @@ class Network(NamedTuple):
         return (self.loss <= limit[self.near]) & (self.back <= limit[self.links.to])
 
     def in_tree(self, parent: Ints) -> Flags:
-        return _in_tree(self.links, parent)
+        near, to = self.near, self.links.to
+        return np.asarray((parent[near] == to) | (parent[to] == near))
 
     def paid_for(self, parent: Ints, level: Ints, held: Ints, ladder: Ints) -> Flags:
         """The entries of `links.to` that would cost no sender a slot more, and those that mend the tree."""
@@ -72,20 +73,21 @@ class Network(NamedTuple):
 
 def network_of(mesh: Mesh, conditions: Conditions, parent: Ints) -> Network:
     """Among weak links of one price it prefers those to a `parent`, so that noise moves nobody."""
-    every = links_of(mesh)
-    near, (loss, back) = _near(every), _loss_by_edge(mesh, conditions.losses, conditions.lesser_losses)
-    worse = np.maximum(loss, back)
+    nobody, losses = (
+        np.zeros(len(parent), bool),
+        _loss_by_edge(mesh, conditions.losses, conditions.lesser_losses),
+    )
+    every, worse = Network(links_of(mesh), *losses, nobody, nobody), np.maximum(*losses)
     worse[_edges(mesh, list(conditions.down_links))] = 1
-    used = worse <= USABLE_LOSS
-    links = only(every, used)
-    joined = clear = _joined(links)
-    if ((worse < 1) & clear[near] & ~clear[every.to]).any():
+    near, used = every.near, worse <= USABLE_LOSS
+    joined = clear = _joined((network := every.over(used)).links)
+    if ((worse < 1) & clear[near] & ~clear[every.links.to]).any():
         slots = price(np.ones_like(near), worse.clip(0, WEAK_LOSS))
-        weight = 1 + ~used * (slots + (worse > WEAK_LOSS) + worse * ~_in_tree(every, parent))
-        on_the_way = (worse < 1) & _joined(only(every, worse < 1))[near]
-        used |= _spanning(every, near, np.where(on_the_way, weight, 0))
-        joined = _joined(links := only(every, used))
-    return Network(links, loss[used], back[used], joined & (np.diff(links.start) > 0), joined & ~clear)
+        weight = 1 + ~used * (slots + (worse > WEAK_LOSS) + worse * ~every.in_tree(parent))
+        on_the_way = (worse < 1) & _joined(only(every.links, worse < 1))[near]
+        network = every.over(used | _spanning(every.links, near, np.where(on_the_way, weight, 0)))
+        joined = _joined(network.links)
+    return network._replace(live=joined & (np.diff(network.links.start) > 0), faint=joined & ~clear)
 
 
 def only(links: Links, kept: Flags) -> Links:
@@ -94,15 +96,6 @@ def only(links: Links, kept: Flags) -> Links:
 
 def _joined(links: Links) -> Flags:
     return flood(links, np.ones(len(links.start) - 1, np.int64), 1) > 0
-
-
-def _near(links: Links) -> Ints:
-    return np.repeat(np.arange(len(links.start) - 1), np.diff(links.start))
-
-
-def _in_tree(links: Links, parent: Ints) -> Flags:
-    near = _near(links)
-    return np.asarray((parent[near] == links.to) | (parent[links.to] == near))
 
 
 @lru_cache(maxsize=2)
@@ -124,8 +117,7 @@ def _edges(mesh: Mesh, pairs: list[Way]) -> Ints:
 
 @lru_cache(maxsize=2)
 def _edge_keys(mesh: Mesh) -> Ints:
-    links = links_of(mesh)
-    return np.asarray(_near(links) * len(mesh.relays) + links.to)
+    return np.ravel_multi_index(mesh.adjacency.nonzero(), mesh.adjacency.shape)
 
 
 def _spanning(links: Links, near: Ints, weight: Floats) -> Flags:

@@ -10,9 +10,9 @@ from typing import NamedTuple
 import numpy as np
 
 from lanterncast.planner.crowds import CrowdPool
-from lanterncast.planner.graphs import Dice, Flags, Ints
+from lanterncast.planner.graphs import Dice, Flags, Floats, Ints
 from lanterncast.planner.search.backbone import HEAT, Costs, sweep
-from lanterncast.planner.search.limits import Limits, fixed
+from lanterncast.planner.search.limits import afford
 from lanterncast.planner.search.schedule import Schedule
 from lanterncast.planner.slots import fill_slots
 
@@ -32,27 +32,19 @@ class Pace(NamedTuple):
     stuck_price: int = 60
     """In rises."""
     first_margin_percent: int = 4
+    changes_limits: bool = False
 
 
 USUAL_PACE = Pace()
 
 
 class Annealer:
-    """It keeps to the start's open links, unless it is given `limits` to change."""
-
     def __init__(
-        self,
-        start: Schedule,
-        barred: Flags,
-        dice: Dice,
-        pace: Pace = USUAL_PACE,
-        toll: int = 0,
-        limits: Limits | None = None,
+        self, start: Schedule, barred: Flags, dice: Dice, pace: Pace = USUAL_PACE, toll: int = 0
     ) -> None:
         self.problem, self.barred, self.dice, self.pace = start.problem, barred, dice, pace
         self.level, self.held = start.level.copy(), start.held.copy()
-        self.links = start.problem.routes.every.links if limits else start.problem.links
-        self.limits = limits or fixed(self.links, start.problem.loads)
+        self.limits = self.problem.as_limits(self.problem.limits(self.level), may_change=pace.changes_limits)
         self.room = np.count_nonzero(~barred, axis=1)
         self.margin = self.room * pace.first_margin_percent // 100
         self.pool = CrowdPool(self.problem.clash, toll)
@@ -63,7 +55,7 @@ class Annealer:
 
     def twin(self, dice: Dice) -> "Annealer":
         """A copy that goes its own way from here."""
-        shared = (self.problem, self.problem.clash, self.barred, self.links)
+        shared = (self.problem, self.problem.clash, self.barred)
         twin = copy.deepcopy(self, {id(part): part for part in shared})
         twin.dice = dice
         return twin
@@ -73,31 +65,26 @@ class Annealer:
         self.steps += 1
         if self.steps % MARGIN_MEMORY_STEPS == 0:
             self.margin -= self.margin > 0
-        links, clash, gateway = self.links, self.problem.clash, self.problem.gateway
         moves = self.pace.moves_per_relay * int(np.count_nonzero(free))
         for phase in self.pace.phases:
             load = self.load(self.level)
             crowds = self.pool.refresh(load, self.room - self.margin, free, FIRST_PRICE * rise, self.dice)
             sweep(
-                links,
-                self.limits,
-                clash,
-                gateway,
-                costs,
-                crowds,
-                self.level,
-                free,
-                self.dice,
-                phase,
-                moves,
-                rise,
+                self.limits, self.pool.clash, costs, crowds, self.level, free, self.dice, phase, moves, rise
             )
         self.overfilled = crowds.excess > 0
         self.stuck = self.overfilled & (crowds.price >= self.pace.stuck_price * rise)
         crowds.price[:] -= crowds.price // PRICE_MEMORY_STEPS + FIRST_PRICE * rise * self.stuck
 
-    def forget_prices(self, rise: int) -> None:
-        self.pool.price[:] = FIRST_PRICE * rise
+    def go_on_from(self, level: Ints, needs: Ints) -> None:
+        """Takes these levels, with the limits that join the senders and meet the needs."""
+        self.level = level
+        afford(self.limits, level, needs)
+
+    def restart(self, level: Ints, limit: Floats, rise: int) -> None:
+        """Goes back to these, with every crowd at its first price."""
+        self.limits.of[:], self.pool.price[:] = limit, FIRST_PRICE * rise
+        self.go_on_from(level.copy(), np.zeros_like(level))
 
     def load(self, level: Ints) -> Ints:
         return self.limits.loads[np.arange(len(level)), level]

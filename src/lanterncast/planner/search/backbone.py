@@ -48,10 +48,8 @@ def sender_costs(loads: Ints, usual: int) -> Ints:
 
 @native
 def sweep(
-    links: Graph,
     limits: Limits,
     clash: Graph,
-    gateway: Flags,
     costs: Costs,
     crowds: Crowds,
     level: Ints,
@@ -64,7 +62,7 @@ def sweep(
     """Anneals at the phase's heat for so many sweeps. After each, whatever is still wrong grows dearer."""
     heat, sweeps = phase
     for _ in range(sweeps):
-        heard = anneal(links, limits, clash, gateway, costs, crowds, level, free, dice, heat, moves)
+        heard = anneal(limits, clash, costs, crowds, level, free, dice, heat, moves)
         crowds.price[:] += rise * (crowds.excess > 0)
         for relay in range(len(level)):
             if costs.hearing[relay, heard[relay]]:
@@ -74,10 +72,8 @@ def sweep(
 
 @native
 def anneal(
-    links: Graph,
     limits: Limits,
     clash: Graph,
-    gateway: Flags,
     costs: Costs,
     crowds: Crowds,
     level: Ints,
@@ -91,22 +87,19 @@ def anneal(
     In a move one changes its level or its limit, or two close by swap their levels.
     """
     size, loads, is_lossy = len(level), limits.loads, len(limits.price) > 0
-    top = loads.shape[1] - 1
+    links, gateway, top = limits.links, limits.gateway, loads.shape[1] - 1
     best, second = np.zeros(size, np.int64), np.zeros(size, np.int64)
     near = np.zeros(size, np.int64)  # The load of each relay's interferers.
     for relay in range(size):
-        _listen(links, limits, gateway, level, top, relay, best, second)
+        _listen(limits, level, relay, best, second)
         _add_near(clash, near, relay, loads[relay, level[relay]])
     focus = np.flatnonzero(free)
     near_riser = np.full(size, -1)
     scratch = np.zeros((4, size + 2), np.int64)
     for move in range(moves):
         faller = riser = focus[roll(dice, len(focus))]
-        kind, rises_to, falls_to = (
-            roll(dice, 8 + LIMIT_MOVES * is_lossy),
-            -1,
-            -1,
-        )  # The links that set new limits.
+        kind = roll(dice, 8 + LIMIT_MOVES * is_lossy)
+        rises_to = falls_to = -1  # The links that set new limits.
         for _ in range(4 * (kind >= 3)):
             if level[faller] == 0:
                 faller = riser = focus[roll(dice, len(focus))]
@@ -128,7 +121,7 @@ def anneal(
                 continue
         else:
             low = high = level[riser]
-            edge = _draw_limit(links, limits, riser, high, dice) if high else -1
+            edge = _draw_limit(limits, riser, high, dice) if high else -1
             if edge < 0 or limits.price[edge, high] == loads[riser, high]:
                 continue
             if limits.price[edge, high] > loads[riser, high]:
@@ -138,15 +131,14 @@ def anneal(
         if riser >= 0 and best[riser] < high:
             continue
         if is_lossy and riser >= 0 and level[riser] == 0:
-            rises_to = _draw_limit(links, limits, riser, high, dice)
+            rises_to = _draw_limit(limits, riser, high, dice)
 
         change = -(heat * LUCK[roll(dice, len(LUCK))] >> 8)
         rise = fall = 0
         if riser >= 0:
             limit, fed = limits.loss[rises_to] if rises_to >= 0 else limits.of[riser], top * gateway[riser]
-            rise = (limits.price[rises_to, high] if rises_to >= 0 else loads[riser, high]) - loads[
-                riser, level[riser]
-            ]
+            rise = limits.price[rises_to, high] if rises_to >= 0 else loads[riser, high]
+            rise -= loads[riser, level[riser]]
             change += costs.sending[riser, high] - costs.sending[riser, level[riser]]
             for edge in range(links.start[riser], links.start[riser + 1]):
                 other = links.to[edge]
@@ -159,9 +151,8 @@ def anneal(
             change += costs.hearing[riser, fed] - costs.hearing[riser, best[riser]]
         if faller >= 0:
             limit, fed = limits.loss[falls_to] if falls_to >= 0 else NO_LIMIT, top * gateway[faller]
-            fall = loads[faller, level[faller]] - (
-                limits.price[falls_to, low] if falls_to >= 0 else loads[faller, low]
-            )
+            fall = loads[faller, level[faller]]
+            fall -= limits.price[falls_to, low] if falls_to >= 0 else loads[faller, low]
             change += costs.sending[faller, low] - costs.sending[faller, level[faller]]
             for edge in range(links.start[faller], links.start[faller + 1]):
                 if not limits.is_open[edge]:
@@ -186,40 +177,38 @@ def anneal(
             if faller >= 0:
                 level[faller] = low
             if rises_to >= 0:
-                pay_for(links, limits, riser, rises_to)
+                pay_for(limits, riser, rises_to)
             if falls_to >= 0:
-                set_limit(links, limits, faller, limits.loss[falls_to])
+                set_limit(limits, faller, limits.loss[falls_to])
             most = SEARCH_LIMIT if riser < 0 else HANDOVER_LIMIT
-            if faller < 0 or _still_joined(links, limits, gateway, level, faller, was, had, scratch, most):
+            if faller < 0 or _still_joined(limits, level, faller, was, had, scratch, most):
                 if falls_to >= 0:
-                    pay_for(links, limits, faller, falls_to)
+                    pay_for(limits, faller, falls_to)
                 elif is_lossy and faller >= 0 and low == 0:
-                    set_limit(links, limits, faller, NO_LIMIT)
+                    set_limit(limits, faller, NO_LIMIT)
                 _add_near(clash, near, faller, -fall)
                 _add_near(clash, near, riser, rise)
                 for moved in (faller, riser):
                     if moved >= 0:
-                        _announce(links, limits, gateway, level, top, moved, best, second)
+                        _announce(limits, level, moved, best, second)
                 continue
             level[faller] = was
             if riser >= 0:
                 level[riser] = low
             if rises_to >= 0:
-                set_limit(links, limits, riser, NO_LIMIT)
+                set_limit(limits, riser, NO_LIMIT)
             if falls_to >= 0:
-                set_limit(links, limits, faller, had)
+                set_limit(limits, faller, had)
         _load(crowds, faller, fall)
         _load(crowds, riser, -rise)
     return best
 
 
 @native_borrowing
-def _draw_limit(links: Graph, limits: Limits, relay: int, level: int, dice: Dice) -> int:
+def _draw_limit(limits: Limits, relay: int, level: int, dice: Dice) -> int:
     """Of the relay's links at the price of one drawn at random, the lossiest; or -1."""
-    degree = links.start[relay + 1] - links.start[relay]
-    if not degree:
-        return -1
-    return dearest(links, limits, relay, level, limits.price[links.start[relay] + roll(dice, degree), level])
+    first, degree = limits.links.start[relay], limits.links.start[relay + 1] - limits.links.start[relay]
+    return dearest(limits, relay, level, limits.price[first + roll(dice, degree), level]) if degree else -1
 
 
 @native_borrowing
@@ -230,20 +219,17 @@ def _add_near(clash: Graph, near: Ints, relay: int, slots: int) -> None:
 
 
 @native_borrowing
-def _announce(
-    links: Graph, limits: Limits, gateway: Flags, level: Ints, top: int, moved: int, best: Ints, second: Ints
-) -> None:
-    for edge in range(links.start[moved], links.start[moved + 1]):
-        _listen(links, limits, gateway, level, top, links.to[edge], best, second)
-    _listen(links, limits, gateway, level, top, moved, best, second)
+def _announce(limits: Limits, level: Ints, moved: int, best: Ints, second: Ints) -> None:
+    for edge in range(limits.links.start[moved], limits.links.start[moved + 1]):
+        _listen(limits, level, limits.links.to[edge], best, second)
+    _listen(limits, level, moved, best, second)
 
 
 @native_borrowing
-def _listen(
-    links: Graph, limits: Limits, gateway: Flags, level: Ints, top: int, relay: int, best: Ints, second: Ints
-) -> None:
+def _listen(limits: Limits, level: Ints, relay: int, best: Ints, second: Ints) -> None:
     """Notes the two highest levels among a relay's open neighbours."""
-    high = next_high = top if gateway[relay] else 0
+    links = limits.links
+    high = next_high = (limits.loads.shape[1] - 1) * limits.gateway[relay]
     for edge in range(links.start[relay], links.start[relay + 1]):
         heard = level[links.to[edge]] * limits.is_open[edge]
         next_high = max(next_high, min(high, heard))
@@ -267,20 +253,12 @@ def _load(crowds: Crowds, relay: int, slots: int) -> int:
 
 @native_borrowing
 def _still_joined(
-    links: Graph,
-    limits: Limits,
-    gateway: Flags,
-    level: Ints,
-    faller: int,
-    was: int,
-    had: float,
-    scratch: Ints,
-    most: int,
+    limits: Limits, level: Ints, faller: int, was: int, had: float, scratch: Ints, most: int
 ) -> bool:
     """Whether the invariant holds now that `faller` is below the level `was`, or the limit it `had`."""
-    layer = was
+    links, layer = limits.links, was
     while layer > level[faller] * (level[faller] < was):
-        if not _meet(links, limits, gateway, level, faller, layer, had, scratch, most):
+        if not _meet(limits, level, faller, layer, had, scratch, most):
             return False
         below = 0
         for edge in range(links.start[faller], links.start[faller + 1]):
@@ -291,22 +269,13 @@ def _still_joined(
 
 
 @native_borrowing
-def _meet(
-    links: Graph,
-    limits: Limits,
-    gateway: Flags,
-    level: Ints,
-    faller: int,
-    layer: int,
-    had: float,
-    scratch: Ints,
-    most: int,
-) -> bool:
+def _meet(limits: Limits, level: Ints, faller: int, layer: int, had: float, scratch: Ints, most: int) -> bool:
     """Whether the senders of `layer` beside `faller` still meet each other, all gateways counting as one.
 
     A search spreads from each at the same pace, so a branch that is cut off costs only its own size.
     """
     queue, search_of, merged_into, frontier = scratch[0], scratch[1], scratch[2], scratch[3]
+    links, gateway = limits.links, limits.gateway
     cable = 1  # The search that all gateways belong to. It is under way once it has a frontier.
     merged_into[cable], frontier[cable] = cable, gateway[faller]
     apart, tail = np.int64(gateway[faller]), 0

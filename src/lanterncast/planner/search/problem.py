@@ -13,9 +13,10 @@ from scipy import sparse
 
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions, Ladder
-from lanterncast.model.score import Shortfall, rate_table, shortfall
+from lanterncast.model.score import Shortfall
 from lanterncast.planner import demand
 from lanterncast.planner.graphs import NO_FAILURE, Flags, Floats, Graph, Ints, count_hops
+from lanterncast.planner.local.reach import flood
 from lanterncast.planner.price import price
 from lanterncast.planner.search.limits import NO_LIMIT, Limits, afford
 from lanterncast.planner.search.routes import Routes
@@ -44,14 +45,7 @@ class Problem:
     """The loss that each relay pays for if it sends."""
 
     @staticmethod
-    def of(
-        mesh: Mesh,
-        conditions: Conditions,
-        turns: Turns,
-        *,
-        base_for_all: bool = True,
-        ladder: Ladder | None = None,
-    ) -> "Problem":
+    def of(mesh: Mesh, conditions: Conditions, turns: Turns, *, base_for_all: bool = True) -> "Problem":
         size, routes = len(mesh.relays), Routes.of(mesh, conditions)
         gateway = np.array([site.gateway for site in mesh.relays])
         joined = count_hops(routes.links, gateway, np.ones(size, np.int64), 1, NO_FAILURE) >= 0
@@ -73,7 +67,7 @@ class Problem:
             joined=joined,
             in_touch=joined & base_for_all,
             barred=barred,
-            ladder=ladder or mesh.whole_ladder,
+            ladder=mesh.whole_ladder,
             asking=asking,
             viewers=viewers,
             burden=routes.worst(),
@@ -90,16 +84,19 @@ class Problem:
     def limits(self, level: Ints) -> Floats:
         return np.where(level > 0, self.burden, NO_LIMIT)
 
-    def changeable(self, limit: Floats) -> Limits:
-        """These limits, over every usable link, for a search to change."""
-        every, loss = self.routes.every, self.routes.usable.loss
-        prices = price(self.weight, loss[: len(loss) * bool(loss.any()), None])
-        return Limits(limit.copy(), self.loads.copy(), np.ones(len(loss), bool), loss, every.twin, prices)
+    def as_limits(self, limit: Floats, *, may_change: bool = True) -> Limits:
+        """For the annealer: over every usable link or, unless they `may_change`, over the open ones."""
+        routes = self.routes.every if may_change else self.routes
+        loss = routes.network.loss
+        prices = price(self.weight, loss[: len(loss) * bool(may_change and loss.any()), None])
+        is_open = np.ones(len(loss), bool)
+        return Limits(
+            routes.links, self.gateway, limit.copy(), self.loads.copy(), is_open, loss, routes.twin, prices
+        )
 
     def affording(self, level: Ints, needs: Ints, limit: Floats) -> "Problem":
         """Within these limits, raised as far as these senders need."""
-        if len((limits := self.changeable(limit)).price):
-            afford(self.routes.every.links, self.gateway, limits, level, needs)
+        afford(limits := self.as_limits(limit), level, needs)
         return self.within(limits.of)
 
     @property
@@ -140,22 +137,16 @@ class Problem:
         """These relays and their interferers."""
         return np.asarray(relays | self.mesh.interference @ relays)
 
-    def hops(self, level: Ints, layer: int, failure: tuple[int, int] = NO_FAILURE) -> Ints:
-        return count_hops(self.links, self.gateway, level, layer, failure)
+    def hops(self, level: Ints, layer: int) -> Ints:
+        return count_hops(self.links, self.gateway, level, layer, NO_FAILURE)
 
     def received(self, level: Ints) -> Ints:
         """The layers that reach each relay."""
-        layers, received = np.flatnonzero(np.bincount(level)), np.where(self.gateway, self.top, 0)
-        for layer in layers[layers > 0].tolist():
-            received[(self.hops(level, layer) >= 0) & ~self.gateway] = layer
-        return received
+        return flood(self.routes.network.links, level, self.top)
 
     def rank(self, level: Ints) -> tuple[Shortfall, ...]:
         """As `Score.rank`: smaller is better."""
-        hears = self.received(level) == np.arange(self.top + 1)[:, None]
-        rates = np.array(rate_table(self.mesh, self.ladder)).T.ravel().tolist()
-        exactly = (-np.diff(hears @ table, append=0) for table in (self.asking, self.viewers))
-        return tuple(shortfall(self.mesh, zip(rates, n.ravel().tolist(), strict=True)) for n in exactly)
+        return demand.rank(self.mesh, self.ladder, self.received(level), self.asking.T, self.viewers.T)
 
     def floor_mbps(self, level: Ints) -> float:
         return min((-rate for rate, _ in self.rank(level)[0]), default=self.mesh.layers[-1].mbps)

@@ -73,9 +73,6 @@ class Schedule:
         list(
             Standbys(links, problem.joined, problem.joined).guard(self, layer, build, trunks_only=trunks_only)
         )
-        if layer == 1 and not problem.routes.is_open.all():
-            self.level = np.minimum(self.level, problem.received(self.level))
-            self.held &= (self.level > 0)[:, None]
 
     def refit(self, level: Ints, barred: Flags, dice: Dice, evictions: int | None = None) -> bool:
         """Takes on new levels, if slots can be found for them."""

@@ -64,7 +64,7 @@ def trim(draft: Draft, above: int = 0) -> None:
                 break
             draft.cut(idle[:1], layer - 1)
     lowered = (np.minimum(above, old) <= level) & (level <= old) & (old >= draft.pinned)
-    for relay in np.flatnonzero(draft.air.touched & draft.live & lowered).tolist():
+    for relay in np.flatnonzero(draft.air.touched & draft.counted & lowered).tolist():
         draft.put_back(relay)
 
 

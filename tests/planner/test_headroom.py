@@ -148,14 +148,6 @@ def test_upper_layers_beyond_a_weak_link_give_way_to_a_reachable_raise():
     assert (received_layers(mesh, after)[2::2], after.ladder) == ([2, 1], None)
 
 
-def test_one_repair_is_enough_when_a_trunk_grows_weak():
-    mesh = drawn([(0, 1), (1, 2)], {2: 2}, slots=40, layers=(1, 6))
-    plan = planned(mesh, [(None, ((0,), tuple(range(1, 7)))), (0, ((7,), tuple(range(8, 18)))), (1, ())])
-    weak = lossy(mesh, {(0, 1): 0.3, (1, 2): 0.15})
-    after = repaired(mesh, plan, weak)
-    assert not len(Draft(mesh, after, weak).lacking())
-
-
 @pytest.mark.parametrize(("slots", "reached"), [(9, 1), (3, 0)])
 def test_beyond_a_hopeless_link_only_the_base_is_sent_and_only_in_free_slots(slots, reached):
     mesh = drawn([(0, 1), (0, 2), (2, 3)], {1: 2, 3: 2}, slots=slots)

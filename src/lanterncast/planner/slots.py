@@ -33,7 +33,9 @@ def fill_slots(
     rivals = Graph(np.append(rivals.start[senders], rivals.start[-1]), place[rivals.to])
     table = held[senders] & ~barred[senders]
     table &= table.cumsum(axis=1, dtype=np.int16) <= need[senders, None]
-    fit_slots(rivals, barred[senders], need[senders], np.full(len(senders), WORTH), table, dice, evictions)
+    fit_slots(
+        rivals, barred[senders], need[senders], np.full(table.shape, WORTH, np.int32), table, dice, evictions
+    )
     held[:], held[senders] = False, table
     lacking = need.copy()
     lacking[senders] -= np.count_nonzero(table, axis=1)
@@ -42,19 +44,17 @@ def fill_slots(
 
 @native
 def fit_slots(
-    clash: Graph, barred: Flags, need: Ints, asks: Ints, held: Flags, dice: Dice, tries: int
+    clash: Graph, barred: Flags, need: Ints, worth: NDArray[np.int32], held: Flags, dice: Dice, tries: int
 ) -> bool:
-    """Says whether all then have their need. Each `asks` so much for a slot, or 1 for a spare one."""
+    """Says whether all then have their need. `worth` is what a holder first asks for each slot."""
     size, slots = held.shape
     price = np.zeros((size, slots), np.int32)  # What a relay must pay its interferers for a slot.
-    worth = np.zeros((size, slots), np.int32)  # What its holder asks for it.
     wanting = np.empty(need.sum(), np.int64)
     have, count = held.sum(axis=1), 0
     for relay in range(size):
         for slot in range(slots):
             price[relay, slot] += BARRED * barred[relay, slot]
             if held[relay, slot]:
-                worth[relay, slot] = 1 if have[relay] > need[relay] else asks[relay]
                 _charge(clash, price, relay, slot, worth[relay, slot])
         for _ in range(need[relay] - have[relay]):
             wanting[count] = relay
@@ -103,8 +103,8 @@ def fit_slots(
                 for own in range(slots * (have[other] == need[other])):
                     if held[other, own]:
                         _charge(clash, price, other, own, -worth[other, own])
-                        worth[other, own] = asks[other]
-                        _charge(clash, price, other, own, asks[other])
+                        worth[other, own] = WORTH
+                        _charge(clash, price, other, own, WORTH)
         have[relay] += 1
         held[relay, slot], worth[relay, slot] = True, WORTH + fights[relay]
         _charge(clash, price, relay, slot, worth[relay, slot])

@@ -133,7 +133,10 @@ def top_up(air: Airtime, relays: Ints, level: Ints, target: Ints) -> None:
 
 @native
 def _displace(air: Airtime, relay: int, layers: int, tries: int, dice: Dice) -> bool:
-    """Fits the slots of the relay and the senders round it anew. Nothing changes unless all then fit."""
+    """Fits the slots of the relay and the senders round it anew. Nothing changes unless all then fit.
+
+    The cheapest slots are spare, or their holders can easily move, or their rows have changed already.
+    """
     around = air.to[air.start[relay] : air.start[relay + 1]]
     near = np.append(around[air.held[around] > 0], relay)
     place, held, blocked = np.full(len(air.held), -1), air.layer[near] > 0, air.blocked[near]
@@ -149,9 +152,14 @@ def _displace(air: Airtime, relay: int, layers: int, tries: int, dice: Dice) -> 
                     blocked[index, slot] -= held[other, slot]
     shares = np.minimum(air.need[near], air.holds[near])
     shares[-1, : layers + 1] = air.need[relay, : layers + 1]
-    need, asks = shares.sum(axis=1), WORTH // 2 * (2 - air.touched[near])
+    need, worth = shares.sum(axis=1), np.ones(held.shape, np.int32)
+    for index, sender in enumerate(near):
+        moving = 1 if air.held[sender] > need[index] else WORTH // 8 if air.free[sender] else WORTH // 2
+        for slot, layer in enumerate(air.layer[sender]):
+            if air.holds[sender, layer] <= air.need[sender, layer]:
+                worth[index, slot] = moving + (0 if air.touched[sender] else WORTH // 2 - 1)
     evictions = (need[-1] - air.held[relay]) * (1 + tries * EVICTIONS)
-    if not fit_slots(Graph(start, to), blocked > held, need, asks, held, dice, evictions):
+    if not fit_slots(Graph(start, to), blocked > held, need, worth, held, dice, evictions):
         return False
     write(air, near, air.layer[near] * held)
     for index, sender in enumerate(near):

@@ -117,7 +117,7 @@ def _edges(mesh: Mesh, pairs: list[Way]) -> Ints:
 
 @lru_cache(maxsize=2)
 def _edge_keys(mesh: Mesh) -> Ints:
-    return np.ravel_multi_index(mesh.adjacency.nonzero(), mesh.adjacency.shape)
+    return np.asarray(np.ravel_multi_index(mesh.adjacency.nonzero(), mesh.adjacency.shape))
 
 
 def _spanning(links: Links, near: Ints, weight: Floats) -> Flags:

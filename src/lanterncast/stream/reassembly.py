@@ -93,8 +93,8 @@ class Reassembler:
 
     @property
     def ripeness(self) -> int:
-        """The age in frames from which it wants a packet, whose end may belong to the next picture."""
-        lag = self._lag_frames - self._lead_frames - 2 * self._interval_frames
+        """The age in frames from which it wants a picture's packets."""
+        lag = self._lag_frames - self._lead_frames - self._interval_frames
         return 0 if self.is_seeking else max(0, lag)
 
     @property
@@ -205,8 +205,8 @@ class Reassembler:
             self._shown.clear()
         self._shown.append(self._base[0])
         records = [stream.whole.popleft() for stream in streams[:count]]
-        if self.on_picture:
-            self.on_picture(WholePicture(number, encoded_frame, flags >= KEYFRAME, records, self._stride))
+        if on_picture := self.on_picture:  # Another thread clears it when the last viewer leaves.
+            on_picture(WholePicture(number, encoded_frame, flags >= KEYFRAME, records, self._stride))
         self._number, self._encoded_frame = number, encoded_frame
         return True
 

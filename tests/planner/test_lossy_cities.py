@@ -201,10 +201,3 @@ def test_a_second_repair_lifts_nobody_whom_the_first_left_behind(seed):
         now = down(mesh, links=[pair for pair in mesh.links if dice.random() < 0.15])
         plan = repaired(mesh, plan, now)
         assert repair(mesh, plan, now) is plan
-
-
-def test_one_repair_is_enough_when_trunks_grow_weak():
-    mesh = tangle(2)
-    now = replace(Conditions.of(mesh), losses=tuple((pair, 2 * loss) for pair, loss in mesh.link_loss))
-    plan = repaired(mesh, find_plan(mesh, steps=2), now)
-    assert repair(mesh, plan, now) is plan

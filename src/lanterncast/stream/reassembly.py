@@ -76,6 +76,8 @@ class Reassembler:
         """A keyframe waits until the last moment for so many layers."""
         self.timely = layer_count
         """No layer above these rises, since it would soon fall again."""
+        self.is_hurried = False
+        """Its viewers have waited so long that the base layer is not to wait for the others."""
         self.is_seeking = True
         """It has no picture to play, now or soon."""
         self.served: list[tuple[int, int, int]] = []
@@ -174,7 +176,7 @@ class Reassembler:
                     base.popleft()
                     continue
                 self.is_seeking = False
-                earliest = frame + self._margins[follows or self.expected > 1]
+                earliest = frame + self._margins[follows or (self.expected > 1 and not self.is_hurried)]
                 playout.start(encoded_frame, earliest, at_once=follows)
             due = playout.due(encoded_frame)
             if due < frame or (self.layers and not follows):

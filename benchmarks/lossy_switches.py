@@ -24,7 +24,6 @@ from lanterncast.planner.search.first_plan import find_plan
 from lanterncast.simulation import simulation
 from lanterncast.stream.picture import DELAY_S
 from tests.simulation.stories import running
-from tests.simulation.watching import layers_of
 
 WATCHED_S, LARGE_ROWS = 2 + DELAY_S, 60
 
@@ -42,7 +41,7 @@ def relays_that_fall(mesh, plans, ladder, directory, switches, **loss):
         return vet(mesh, job, job.plan if job.plan.rows == plans[0].rows else plans[0])
 
     def short():
-        return {p.relay for p in mesh.access_points if layers_of(city, p.relay) < min(p.asks, kept[p.relay])}
+        return {p.relay for p in mesh.access_points if city.layers(p.relay) < min(p.asks, kept[p.relay])}
 
     with patch.object(simulation, "run_job", run_job), running(mesh, directory, first_plan=plans[0]) as city:
         city.do("loss", **loss)

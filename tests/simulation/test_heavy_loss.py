@@ -93,6 +93,22 @@ def test_f46_two_failures_that_the_base_layer_outlasts_hold_nobody_on_it_among_l
     assert layers_beyond(tmp_path, ("pause", 0.65), ("resume", 3), ("pause", 0.65), ("resume", 6)) == 5
 
 
+@pytest.mark.parametrize("cuts_s", [[0.28], [0.6, 0.6]])
+def test_f47_short_cuts_soon_after_other_failures_hold_nobody_on_the_base_layer(cuts_s, tmp_path):
+    with unaudited(sketch("gabcd", asks=4), tmp_path) as city:
+        for verb, seconds in (("kill", 1), ("restart", 3)) * 2:
+            city.do(verb, relays=["a"])
+            city.wait(seconds)
+        for seconds in cuts_s:
+            city.do("cut", links=[["b", "c"]])
+            city.wait(seconds)
+            city.do("mend", links=["all"])
+            city.wait(2)
+        city.wait(4)
+        play_out(city)
+        assert layers_at(city, "d") == 4
+
+
 def test_f49_an_unusable_side_link_holds_no_layer_back_after_failures(tmp_path):
     mesh = replace(sketch("gabcd", "gb", "ac", asks=4), link_loss=(((0, 2), 0.85), ((1, 3), 0.85)))
     with unaudited(mesh, tmp_path) as city:

@@ -64,9 +64,10 @@ def test_heavy_bursts_on_a_short_row_keep_nobody_dark_for_long(tmp_path):
     assert longest_break_s(city.report) <= 3
 
 
-def test_bad_leaves_cost_the_lossless_ones_nothing(tmp_path):
-    seen = layers_seen(Line(leaves=20, weak_leaves=5, weak_loss=0.4), tmp_path)
-    assert all(set(own) == {LAYERS} for own in seen[:-5])
+@pytest.mark.parametrize(("extra_slots", "kept"), [(0, LAYERS - 1), (1, LAYERS)])
+def test_bad_leaves_cost_the_lossless_ones_only_the_airtime_for_their_base_layer(extra_slots, kept, tmp_path):
+    seen = layers_seen(Line(leaves=20, weak_leaves=5, weak_loss=0.4, extra_slots=extra_slots), tmp_path)
+    assert all(min(own) >= kept for own in seen[:-5])
 
 
 def test_a_bad_leaf_gets_the_base_layer_if_there_is_room(tmp_path):

@@ -8,12 +8,12 @@ from lanterncast.controller.links import Links
 from lanterncast.maps.generate import generate_city
 from lanterncast.model.mesh import Radio
 from lanterncast.simulation.swarm import run_seed
+from lanterncast.stream.picture import DELAY_S
 from tests.simulation.stories import running, sketch
 from tests.simulation.watching import (
     dark,
     held,
     held_at,
-    layers_at,
     layers_of,
     longest_break_s,
     play_out,
@@ -125,6 +125,8 @@ def test_after_a_mass_failure_those_that_kept_their_path_have_their_layers_back_
         city.do("kill", relays=["busiest"] * 12)
         city.wait(2)
         assert (len(city.rescues), city.rescuing) == (1, False)
+        assert fewest_held(city) > 1
+        play_out(city)
         assert fewest_layers(city) > 1
     assert longest_break_s(city.report) < 1.5
 
@@ -213,10 +215,9 @@ def test_a_city_that_is_slow_to_light_up_at_launch_is_left_to_it():
 def test_most_of_a_mesh_behind_one_unusable_link_costs_the_rest_no_layer(tmp_path):
     with running(sketch("gabcd", "gxy", asks=4), tmp_path) as city:
         city.do("loss", rate=0.3, links=[["g", "a"]])
-        city.wait(10)
-        assert (city.rescuing, held_at(city, "y")) == (False, 4)
-        play_out(city)
-        assert layers_at(city, "y") == 4
+        for _ in range(round(10 * (10 + DELAY_S))):
+            city.wait(0.1)
+            assert (city.rescuing, city.layers(city.mesh.relay_index["y"])) == (False, 4)
 
 
 @pytest.mark.parametrize(("away", "back"), [("pause", "resume"), ("isolate", "rejoin")])

@@ -3,6 +3,7 @@ from dataclasses import replace
 from pathlib import Path
 
 import pytest
+from msgspec import structs
 
 from lanterncast import api
 from lanterncast.advice import trials
@@ -124,3 +125,14 @@ def test_a_mesh_with_nothing_to_gain_or_no_plan_says_so(advise):
     assert advise("--budget", "5", mesh=alone)["options"] == []
     assert "no room for the base layer" in advise(mesh=replace(STREET, radio=Radio(slots=1)), code=2)["error"]
     assert "'nobody' is not in mesh" in advise("--not-at", "nobody", code=2)["error"]
+
+
+@pytest.mark.parametrize(("unlucky", "mbps"), [({0}, 6), ({0, 1}, 5.6)])
+def test_a_search_that_comes_out_a_slot_lower_gets_a_second_chance(advise, monkeypatch, unlucky, mbps):
+    def best_plan(mesh, *, steps, seed):
+        plan = api.plan(mesh, steps=steps, seed=seed)
+        thinned = structs.replace(plan, ladder=(1, 2, 2, 4, 5))
+        return thinned if seed in unlucky and len(mesh.links) > len(STREET.links) else plan
+
+    monkeypatch.setattr(trials, "best_plan", best_plan)
+    assert [each["floor_mbps"] for each in advise("--price", "link=1")["options"]] == [mbps]

@@ -58,15 +58,17 @@ def advise(market: Market, count: int, progress: Progress = lambda done, total: 
         for steps, seed in ((STEPS, 0), (None, 0), (STEPS, 1)):
             plans.start((), steps, seed)
         singles = shortlist.for_paths(market, paths, count)
-        for change in singles:
-            plans.start((change,))
+        plans.start_each([(change,) for change in singles])
+        spends = market.budget < math.inf
+        baskets = [shopping.fill(market, paths, thrifty=thrifty) for thrifty in (True, False) if spends]
+        plans.start_each(baskets)
         first, hopes = plans.first(), []
         if first.score.floor_mbps < market.mesh.layers[-1].mbps:
             tries = min(MOST_RATE_TRIALS, 3 + RATE_TRIALS_BY_RELAYS // len(market.mesh.relays))
             hopes = shortlist.for_rate(market, paths, first.plan, tries)
         weighed = plans.weigh([(change,) for change in singles + hopes])
         options = [each for each in weighed if each.changes[0] in singles or _is_faster(each, plans.today())]
-        purchase = _purchase(market, paths, plans, options) if market.budget < math.inf else None
+        purchase = _purchase(market, paths, plans, options, baskets) if spends else None
         options.sort(key=lambda option: (-option.gain / option.price, KINDS.index(option.changes[0].kind)))
         options = shortlist.best_and_varied(
             options,
@@ -78,14 +80,9 @@ def advise(market: Market, count: int, progress: Progress = lambda done, total: 
 
 
 def gain(today: Option, after: Trial, reach: Reach) -> float:
-    """The paths' worth, and the change in the lowest rate as a share of the top, for all who have it now.
-
-    Two searches of one mesh often differ by a slot, so a fall of that much is not held against a change.
-    """
+    """The paths' worth, and the change in the lowest rate as a share of the top, for all who have it now."""
     mesh, before = after.mesh, today.trial.score
     mbps = after.score.floor_mbps - before.floor_mbps
-    if mbps < 0:
-        mbps = min(0, mbps + mesh.radio.slot_mbps)
     in_rate = RATE_WEIGHT * before.access_points * mbps / mesh.layers[-1].mbps
     return round(reach.worth - today.reach.worth + in_rate, 2)
 
@@ -94,19 +91,20 @@ def _is_faster(option: Option, today: Option) -> bool:
     return option.trial.score.floor_mbps > today.trial.score.floor_mbps
 
 
-def _purchase(market: Market, paths: Paths, plans: "_Plans", options: list[Option]) -> Option | None:
+def _purchase(
+    market: Market, paths: Paths, plans: "_Plans", options: list[Option], baskets: list[Basket]
+) -> Option | None:
     """Only a plan shows what raises the rate, so the best change that does is tried as a start too."""
     faster = [option for option in options if _is_faster(option, plans.today())]
-    baskets = [shopping.fill(market, paths, thrifty=thrifty) for thrifty in (True, False)]
     if faster:
         start = max(faster, key=lambda option: option.gain).changes
-        baskets.append(shopping.fill(market, paths, start, thrifty=True))
+        baskets = [*baskets, shopping.fill(market, paths, start, thrifty=True)]
     rivals = options + plans.weigh(list(filter(None, baskets)))
     return max(rivals, key=lambda option: (option.gain, -option.price), default=None)
 
 
 class _Plans:
-    """Each set of changes is planned once."""
+    """The searches so far, by the set of changes that each is for."""
 
     def __init__(self, market: Market, pool: Executor, progress: Progress) -> None:
         self._market, self._pool, self._progress = market, pool, progress
@@ -119,6 +117,11 @@ class _Plans:
     def start(self, changes: Basket, steps: int | None = STEPS, seed: int = 0) -> None:
         search = self._pool.submit(trial, changed(self._market.mesh, changes), steps, seed)
         self._searches.setdefault(changes, []).append(search)
+
+    def start_each(self, baskets: list[Basket]) -> None:
+        for changes in baskets:
+            if changes not in self._searches:
+                self.start(changes)
 
     def first(self) -> Trial:
         """The soonest plan of the mesh as it is."""
@@ -133,18 +136,24 @@ class _Plans:
     def weigh(self, baskets: list[Basket]) -> list[Option]:
         """Those that have a plan and gain something."""
         baskets = list(dict.fromkeys(baskets))
-        for changes in baskets:
-            if changes not in self._searches:
-                self.start(changes)
+        self.start_each(baskets)
         today, options = self.today(), []
+        for changes in baskets:  # Two searches of one mesh often differ by a slot.
+            if (best := self._best(changes, today)) and len(self._searches[changes]) == 1:
+                fall = today.trial.score.floor_mbps - best.score.floor_mbps
+                if 0 < round(fall / best.mesh.radio.slot_mbps, 3) <= 1:
+                    self.start(changes, seed=1)
         for changes in baskets:
-            mesh = changed(self._market.mesh, changes)
-            if trials := [*self._trials(changes), *filter(None, [carried_over(mesh, today.trial.plan)])]:
-                best, reach = max(trials, key=lambda each: each.merit), Paths.of(mesh).reach
+            if best := self._best(changes, today):
+                reach = Paths.of(best.mesh).reach
                 options.append(
                     Option(changes, self._market.price(*changes), best, reach, gain(today, best, reach))
                 )
         return [option for option in options if option.gain > 0]
+
+    def _best(self, changes: Basket, today: Option) -> Trial | None:
+        carried = carried_over(changed(self._market.mesh, changes), today.trial.plan)
+        return max(filter(None, [*self._trials(changes), carried]), key=lambda each: each.merit, default=None)
 
     def _trials(self, changes: Basket) -> list[Trial]:
         results = [search.result() for search in self._searches[changes]]

@@ -1,0 +1,55 @@
+# What to buy or mend
+
+**Problem.** `explain` guessed one gateway, by the access points that it brings in and then by hops. On Freifunk Leipzig that gained 16 access points, where two mended links gain 29. On NYC Mesh it gained 6, while one relay's death cut off 1,084 and a gateway could make that 442.
+
+## Sift on the graph, then plan
+
+A city of 900 relays has thousands of possible changes, and a plan takes seconds. But two of the three figures, who is reachable and the worst single failure, need only the graph. With the head-end as one more node, each kind of change is one more edge, and one pass of the planner's dominators gives both figures. So every offer is weighed that way, and only the best for each job is planned.
+
+A search of 60 steps was chosen from these lowest rates in Mbps, for three seeds, on one core of a loaded machine.
+
+| Mesh | 0 steps | 20 | 60 | The default of about 300 |
+|---|---|---|---|---|
+| lantern-bay | 4.0, 1 s | 4.8 to 5.2, 3 s | 5.2, 4 s | 5.2, 12 s |
+| lantern-bay-tight | 3.2, 1 s | 3.6, 3 s | 3.6 to 4.0, 5 s | 4.0, 12 s |
+| lantern-bay with uneven loss | 1.2, 7 s | 1.6, 6 s | 1.6, 7 s | 1.6, 19 s |
+| NYC Mesh | 1.6, 1 s | 2.0, 2 s | 2.0, 2 s | 2.0, 10 s |
+
+Steps, and not seconds, make the advice the same on any machine.
+
+## The search's noise
+
+One slot of rate for 2,400 access points outweighs most real gains, and two searches often differ by one. Today's mesh therefore gets the long search and two short ones, so that luck seldom shows as a gain. An option may keep today's plan if that is still valid, so a mend or a gateway seldom shows a false fall.
+
+New links and roofs change who interferes, so they need a new plan. At first a fall of one slot was shown and not counted. On metropolis-2k that put first a roof that saves 5 access points from a failure, with "5.2 (was 5.6) Mbps" beside it. Now such an option gets a second seed, and a fall that remains counts.
+
+## One number to rank by
+
+| Tried | Result |
+|---|---|
+| Reachable first, then the rate, then the failure | Not built. On NYC Mesh it puts 6 more access points above 644 saved from a failure. |
+| The whole top rate at a lit access point counts as much as lighting a dark one | On Leipzig the islands lie behind lossy links, and the lowest rate falls from 6 to 3.6 when one joins. So 6 more access points ranked above 16, and the mend that brings 13 was not listed. |
+| **The rate and the failure each count a quarter** | The orders below. |
+
+The quarter is a judgement, so the page states it, shows all three figures, and always lists the best by each.
+
+## Too many of the same
+
+The first list for NYC Mesh had nine cures for the same hub, which left 440, 441 or 442 cut off. Offers are now one job if they are of one kind and join the same island, or leave the same relay weakest. Gateways that were planned in the hope of a higher rate filled old-town's list in the same way, and are now kept only if the rate rises.
+
+## What raises the rate
+
+Every gateway, and every link that loses over 3%, was planned, to see what the short list misses.
+
+| Mesh | Changes that raise the rate | On the short list | Its best, of the best |
+|---|---|---|---|
+| old-town | 8 of 59 | 2 of 15 | 6.0 of 6.0 |
+| old-town with fair weather | 23 of 173 | 7 of 30 | 5.6 of 5.6 |
+| old-town with uneven loss | 0 of 276 | 0 of 30 | 2.0 of 2.0 |
+| harbor-district | 3 of 199 | 0 of 13 | 5.6 of 6.0 |
+
+In harbor-district five other gateways came out a slot lower, so those three may be luck.
+
+## A budget
+
+Changes are added greedily, once by gain and once by gain for the price, and each set is planned. Plain greed fails in two ways, and each has a test. A link to an empty island gains nothing until the next is bought, so the cheapest chain to each island is one step. Where two relays are equally weak neither cure gains alone, so it goes on while anybody gets safer, and puts back what came to nothing.

@@ -53,3 +53,10 @@ In harbor-district five other gateways came out a slot lower, so those three may
 ## A budget
 
 Changes are added greedily, once by gain and once by gain for the price, and each set is planned. Plain greed fails in two ways, and each has a test. A link to an empty island gains nothing until the next is bought, so the cheapest chain to each island is one step. Where two relays are equally weak neither cure gains alone, so it goes on while anybody gets safer, and puts back what came to nothing.
+
+Against every set of that many mends, it found the best for budgets of 1, 2 and 3 on Leipzig. With a budget of 3 on 30 drawn meshes of 16 relays it found the best in 26, and at worst 86% of it.
+
+## Checks
+
+`plan`, with its default 10 s, gave the stated rate for 10 of 11 meshes that `advise` wrote for Leipzig, NYC Mesh, lantern-bay and old-town. For the other it found a slot more.
+A killed command left its workers waiting for ever, so they now die with it.

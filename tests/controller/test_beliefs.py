@@ -147,7 +147,6 @@ def test_a_small_sample_cannot_make_a_link_unusable():
     assert beliefs.links.down == set()
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a crossing of the usable loss is missed")
 def test_a_link_that_has_come_down_to_20_percent_is_usable_though_its_report_is_rounded_up():
     beliefs = Beliefs(CITY)
     assert down_once_stood(beliefs, 10, loses(4, 1, 8, 0.5)) == {(1, 4)}

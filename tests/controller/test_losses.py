@@ -126,7 +126,6 @@ def test_a_link_is_unusable_only_when_rounding_cannot_explain_its_loss(ways, rat
     assert (LINK in losses.unusable) == unusable
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a crossing of the usable loss is missed")
 @pytest.mark.parametrize(("was", "now"), [(0.4, 0.18), (0.18, 0.4)])
 def test_a_link_that_has_surely_crossed_the_usable_loss_is_believed_to_have(was, now):
     losses = clear_city(replace(MESH, link_loss=((LINK, was),)))

@@ -18,7 +18,6 @@ from lanterncast.wire.facts import head, link_byte, read_fact
 from lanterncast.wire.notes import LINKS
 
 CYCLE = 8
-UNSURE = pytest.mark.xfail(raises=AssertionError, strict=True, reason="heavy random loss is understated")
 
 
 def listen(neighbours, frames, sends, loss=0.0, promised=15, seed=0):
@@ -52,9 +51,7 @@ def test_a_sender_is_down_after_four_frames_and_a_listener_after_four_turns():
 
 @pytest.mark.parametrize("loss", [0.01, 0.08, 0.2, 0.4])
 @pytest.mark.parametrize("packets", [1, 12])
-def test_a_lossy_link_settles_on_its_rate_and_is_not_called_down(loss, packets, request):
-    if (loss, packets) == (0.4, 1):
-        request.applymarker(UNSURE)
+def test_a_lossy_link_settles_on_its_rate_and_is_not_called_down(loss, packets):
     neighbours = Neighbours(Radio(), [5])
     listen(neighbours, range(500), lambda frame: packets, loss)
     news = listen(neighbours, range(500, 6500), lambda frame: packets, loss, seed=1)
@@ -114,7 +111,7 @@ def test_f47_one_gap_excuses_only_a_short_silence_and_none_if_it_is_too_long_for
     assert neighbours.silence_frames == SILENT_BEATS + excused_frames
 
 
-@pytest.mark.parametrize(("loss", "usable"), [(0.2, True), pytest.param(0.28, False, marks=UNSURE)])
+@pytest.mark.parametrize(("loss", "usable"), [(0.2, True), (0.28, False)])
 def test_the_controller_can_tell_a_link_just_past_the_usable_loss_from_one_at_it(loss, usable):
     neighbours = Neighbours(Radio(), [5])
     listen(neighbours, range(1500), lambda frame: 5, loss)

@@ -87,7 +87,6 @@ def test_a_cut_is_called_dark_at_once_though_viewers_never_see_it():
     assert levels == [2] and dark[0] == pytest.approx(320 + DARK_FRAMES, abs=3) and dark[-1] < 430
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="holes that age out count as progress")
 def test_a_base_layer_that_loss_holds_up_is_dark_before_its_pictures_fall_and_until_it_has_run_again():
     levels, dark = watch([*range(320, 600, 3), *range(400, 405), *range(500, 505)], 1000, feeder=NOBODY)
     assert levels[0] == levels[-1] == 2 and 0 in levels

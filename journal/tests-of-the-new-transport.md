@@ -22,19 +22,37 @@ went with that. This lists what became of each. Their author, a model, did not w
 | `stream/test_packets.py`: early offers, a layer called off, and keyframes that wait for a rise or for mending | A picture waits only until it is due, so there is nothing to offer early. One test shows that no upper layer holds the base up. |
 | `controller/test_weather.py` | `controller/test_losses.py`. The weather comes from any well-measured links, not from gateways', and a change of loss is no longer announced as trouble. |
 | `controller/test_beliefs.py`: weighing a link's ends, and a lossy link as trouble | Each end speaks for one direction. Trouble no longer frees layer changes. |
+| `controller/test_improving.py`'s pause after a large table, and `controller/test_controller.py`'s layers that wait for a regular keyframe | Both spared a picture that had only 1 s, and are gone. |
 
 ## Kept, but asking less
 
 | Test | Before | Now |
 |---|---|---|
-| A sudden 40% loss | Known in 0.5 s | Past the usable loss in 0.5 s and known in 1 s, since reports come 0.6 s apart |
+| A sudden 40% loss | Known in 0.5 s | Known in 1 s, since reports come 0.6 s apart |
 | A link just past the usable loss | 24% | 28%, since a report that rounding can explain counts as usable |
-| Rare bursts | One report, over in 3 s | Called down only once, never unusable or clear, and over in 11 s |
+| Rare bursts | One report, over in 3 s | Called down only once, never unusable or clear, and down to 1% in 11 s |
 | F47, one long gap | 60 frames are no burst | Any one gap excuses at most 0.3 s of silence, and 70 frames none |
 | Links that return with a drizzle's loss | Delay no later failure | Delay it by 0.4 s, like any others |
-| Beliefs about loss | At once | After 4 s, and only if far from the last |
+| Beliefs about loss, and whom it strands | At once | After 4 s, and only if far from the last |
+| Loss that keeps a relay dark | Planned for once it is dark | Once it is overdue, or dark behind a link that is not usable |
+| Losses that keep being reported | 4 to 6 repairs in 5 s | At most 8 in 15 s, and 3 after the onset |
+| F26 | No plan with only the base is offered again | None that is as poor as the storm's, which now has spare airtime |
+| A repair after a cut | 12 frames | The simulator's charge and 8 frames, which was 12 and is now 16 |
 | The very bytes that were sent | Even if two relays use one number | Across layers and across the ring. Two gateways that used one number would send the same bytes, so this rests on `stream/test_packet_numbers.py`. |
 | A shard that joins late | The same inboxes | The same, but its first also has all that its radios hold |
 | A gap in the video | Wakes the relay | Does not |
 
-The exhaustive models in `wire/` are unchanged.
+The exhaustive models in `wire/` explore and assert just what they did. One passes two new arguments.
+
+## Faults that the tests found
+
+Each is fixed, and its test failed first.
+
+- The last viewer's leaving in the middle of a hand-over crashed the relay.
+- A link that crossed the usable loss was believed only if its loss had also changed 2.5 times. One at 18% could rise to 47% unnoticed, and one that fell from 50% to 22% stayed weak.
+- A dark relay behind a link just reported at 50% called the whole city's rescue, unless a review of losses fell in that very frame. One whose link had become good could call for none for 4 s.
+- Weather between two steps of rounding never settled, and caused 21 repairs in 15 s.
+- Chance in the length of runs was taken for bursts, so that 40% was reported as 28%. A report was not renewed as its sample grew, so a link at 28% was found unusable with 6 seeds of 20; now it is with all.
+- Holes that aged out counted as progress, so a starved relay said that it was lit just as its viewers went dark.
+- A new head-end's seqs took the places of video that was still to be played.
+- A first stop of a layer within 9 s of the launch lasted twice as long as it should.

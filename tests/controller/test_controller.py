@@ -10,10 +10,14 @@ from lanterncast.controller.jobs import run_job, vet
 from lanterncast.maps.generate import generate_city
 from lanterncast.model.mesh import Radio, link
 from lanterncast.model.score import score, stranded
+from lanterncast.simulation.costs import JOB_S
 from lanterncast.wire.cable import AskFact, Commit, HeadEndStatus, Light, LinksFact, LinkState
 from tests.controller.control_room import GRID, ControlRoom
 from tests.controller.facts import CLEAR, DOWN, about, page
 from tests.simulation.stories import sketch
+
+REPAIR_FRAMES = GRID.radio.frames(JOB_S["repair"][0]) + 8
+"""What the simulator charges for any repair, and a few frames more."""
 
 
 def settled(**how):
@@ -44,7 +48,7 @@ def test_a_healthy_leader_keeps_the_lead():
 def test_a_cut_link_is_planned_round_within_a_few_frames():
     room = settled()
     child, parent = room.cut_a_tree_link()
-    room.wait(12)
+    room.wait(REPAIR_FRAMES)
     assert room.newest.plan.rows[child].parent not in (parent, None)
     assert room.newest.down_links == {link(child, parent)}
     assert room.head_end.epoch == room.newest.plan.epoch
@@ -68,7 +72,7 @@ def test_a_repair_does_not_wait_for_the_head_end_to_take_the_one_before():
     room.head_end_listens = False
     for _ in range(2):
         child, parent = room.cut_a_tree_link()
-        room.wait(12)
+        room.wait(REPAIR_FRAMES)
         assert room.newest.plan.rows[child].parent != parent
 
 
@@ -308,21 +312,21 @@ def test_improvements_that_find_nothing_grow_rare():
     assert 1 <= sum(frame > 3000 for frame, _ in room.jobs) <= 4
 
 
-def test_losses_that_keep_being_reported_are_planned_for_once_a_second():
+def test_losses_that_keep_being_reported_are_planned_for_as_they_begin_and_then_seldom():
     room, chance = settled(), random.Random(1)
     room.jobs.clear()
-    for _ in range(500):
+    for _ in range(1500):
         relay = chance.randrange(len(GRID.relays))
         links = tuple(LinkState(chance.uniform(0.01, 0.1), 300) for _ in GRID.neighbours[relay])
         room.facts.append(LinksFact(relay, room.frame, 0, links, False))
         room.wait(1)
-    repairs = [job for _, job in room.jobs if job.kind == "repair"]
-    assert 4 <= len(repairs) <= 6
-    assert len(repairs[-1].conditions.losses) == len(GRID.links)
+    repairs = {frame: job for frame, job in room.jobs if job.kind == "repair"}
+    assert 1 <= len(repairs) <= 8 and sum(frame > 300 for frame in repairs) <= 3
+    assert len(repairs[max(repairs)].conditions.losses) == len(GRID.links)
 
 
-@pytest.mark.parametrize(("loss", "keyframe"), [(0, True), (0.01, True), (0.03, False)])
-def test_layers_that_a_search_brings_wait_for_the_regular_keyframe_where_loss_fills_the_slots(loss, keyframe):
+@pytest.mark.parametrize("loss", [0, 0.03])
+def test_layers_that_a_search_brings_get_a_keyframe_of_their_own(loss):
     room = settled()
     for relay, near in enumerate(GRID.neighbours):
         room.facts.append(LinksFact(relay, room.frame, 0, (LinkState(loss, 3000),) * len(near), False))
@@ -334,7 +338,7 @@ def test_layers_that_a_search_brings_wait_for_the_regular_keyframe_where_loss_fi
 
     room.planner, before = gaining, len(room.commits)
     room.wait(600)
-    assert {commit.keyframe for commit in room.commits[before:]} == {keyframe}
+    assert {commit.keyframe for commit in room.commits[before:]} == {True}
 
 
 def test_losses_do_not_wait_for_a_relay_that_they_keep_dark():
@@ -342,9 +346,9 @@ def test_losses_do_not_wait_for_a_relay_that_they_keep_dark():
     room.wait(300)
     for loss in (0.05, 0.15):
         links = tuple(LinkState(loss, 300) for _ in GRID.neighbours[7])
-        room.facts.append(LinksFact(7, room.frame, 0, links, True))
+        room.facts.append(LinksFact(7, room.frame, 0, links, Light.OVERDUE))
         room.wait(70)
-    assert max(rate for _, rate in room.jobs[-1][1].conditions.losses) > 0.07  # The other ends said 0.
+    assert max(rate for _, rate in room.jobs[-1][1].conditions.losses) == 0.15
 
 
 def test_a_repair_that_fails_is_not_tried_again_but_whoever_it_left_dark_calls_for_the_rescue(caplog):
@@ -434,8 +438,9 @@ def test_improvements_wait_while_a_city_lights_up_but_not_for_its_last_few_repor
 
 
 def test_f26_a_plan_for_a_city_that_loss_has_cut_off_is_never_gone_back_to():
-    """It gives the few who are left all that they ask, and everyone else the base layer."""
+    """It gives the few who are left all that they ask, and everyone else what airtime is spare."""
     room = settled()
+    calm_mbps = score(GRID, room.newest.plan).floor_mbps
 
     def lose(rate, links):
         ways = [way for pair in links for way in (pair, pair[::-1])]
@@ -446,11 +451,11 @@ def test_f26_a_plan_for_a_city_that_loss_has_cut_off_is_never_gone_back_to():
     lose(0.3, GRID.links)
     room.cut_a_tree_link()
     room.wait(200)
-    assert score(GRID, room.newest.plan).floor == 1
+    assert (stormy_mbps := score(GRID, room.newest.plan).floor_mbps) < calm_mbps
     room.jobs.clear()
     lose(0, GRID.links[::2])
     offered = [job.earlier for _, job in room.jobs if job.earlier]
-    assert offered and all(score(GRID, plan).floor > 1 for plan in offered)
+    assert offered and all(score(GRID, plan).floor_mbps > stormy_mbps for plan in offered)
 
 
 def test_f32_a_repair_is_dropped_if_later_news_shows_that_it_would_darken_many():

@@ -1,6 +1,5 @@
 """When the leader searches, and what becomes of what it finds. The test stands in for the planner."""
 
-import pytest
 from msgspec.structs import replace
 
 from lanterncast.controller.effects import PlanDone
@@ -104,27 +103,6 @@ def test_a_search_goes_on_from_where_the_last_one_gave_up():
     job = leader.job(mending=True)
     leader.improving.finished(0, PlanDone(job, job.plan, 1, SERVED, 4.0, False, lead=(1, 2, 3)))
     assert leader.job(mending=True).lead == (1, 2, 3)
-
-
-@pytest.mark.parametrize(
-    ("lossy_links", "rows", "pauses"),
-    [(GRID.links, 200, True), (GRID.links, 20, False), (GRID.links[:9], 200, False)],
-)
-def test_where_most_links_are_lossy_a_large_table_is_given_time_unless_a_link_fails(
-    lossy_links, rows, pauses
-):
-    def after_a_search():
-        leader = Leader()
-        leader.conditions = replace(CALM, losses=tuple((pair, 0.02) for pair in lossy_links))
-        job = leader.job(mending=True)
-        leader.improving.proposed(leader.frame, PlanDone(job, job.plan, 1, SERVED, 4.4, False, rows=rows))
-        return leader
-
-    waiting, struck = after_a_search(), after_a_search()
-    assert (not waiting.searches(190)) == pauses
-    assert waiting.searches(100)
-    struck.lose(SEVERAL)
-    assert struck.job(mending=True)
 
 
 def test_a_relay_that_has_lost_a_layer_is_spared_until_a_link_fails_however_lossy_links_come_and_go():

@@ -117,6 +117,13 @@ def test_rates_a_step_of_rounding_from_the_weather_move_no_belief():
     assert losses.rates is rates and dict(rates) == dict.fromkeys(MESH.links, 0.12)
 
 
+@pytest.mark.parametrize("rates", [(0.0084, 0.0103), (0.054, 0.056), (0.0982, 0.1206), (0.1481, 0.1824)])
+def test_weather_that_lies_between_two_steps_of_rounding_settles(rates):
+    losses = LinkLosses(MESH)
+    seen = [lose(losses, WAYS, rates[turn % 2], 100 * turn) for turn in range(20)]
+    assert all(each == seen[1] for each in seen[1:]) and seen[1][LINK] == pytest.approx(rates[1], abs=0.01)
+
+
 @pytest.mark.parametrize(("rate", "unusable"), [(0.2, False), (0.224, False), (0.33, True)])
 @pytest.mark.parametrize("ways", [[LINK], WAYS], ids=["one link", "all"])
 def test_a_link_is_unusable_only_when_rounding_cannot_explain_its_loss(ways, rate, unusable):

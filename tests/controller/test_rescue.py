@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from lanterncast.controller import rescue
 from lanterncast.controller.beliefs import Beliefs
 from lanterncast.controller.installation import install
+from lanterncast.controller.losses import REVIEW_S, STANDING_S
 from lanterncast.controller.reach import Reach
 from lanterncast.controller.rescue import Rescue
 from lanterncast.model.plan import Plan, Row
@@ -198,11 +199,14 @@ def test_nothing_that_flaps_can_hold_the_city_in_it():
 def test_a_relay_that_the_plan_serves_only_over_an_unusable_link_is_stranded():
     watch = Watch()
     watch.after(1, about(MESH, B, A, watch.frame, LOSSY))
+    watch.after(MESH.radio.frames(STANDING_S + REVIEW_S))
     assert watch.reach.stranded == {B, C}
 
 
-def test_a_relay_behind_an_unusable_link_costs_nobody_a_layer():
+@pytest.mark.parametrize("calm_frames", [0, 10, 20])
+def test_a_relay_behind_an_unusable_link_costs_nobody_a_layer(calm_frames):
     watch = Watch()
+    watch.after(calm_frames)
     for _ in range(10):
         overdue = LinksFact(Q, watch.frame, 0, (LOSSY,), Light.OVERDUE)
         watch.after(40, about(MESH, P, Q, watch.frame, LOSSY), overdue)

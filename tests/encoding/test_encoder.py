@@ -203,7 +203,7 @@ def test_a_replay_decodes_wherever_it_starts_or_skips_and_is_encoded_once(tmp_pa
     prepare_studio(SLOW_RADIO, SMALL_LAYERS[:2], video, replay=True)
     ticks = [*range(7, 20), *range(23, 70), *range(200, 215)]
     shots = shoot(SLOW_RADIO, SMALL_LAYERS[:2], ticks, video, replay=True)
-    assert caplog.text.count("encoding") == 1
+    assert caplog.text.count("once, to replay") == 1
     assert [tick for tick, shot in zip(ticks, shots, strict=True) if shot.keyframe] == [
         7, 15, 30, 45, 60, 200, 210
     ]  # fmt: skip
@@ -213,7 +213,7 @@ def test_a_replay_decodes_wherever_it_starts_or_skips_and_is_encoded_once(tmp_pa
     (clip,) = tmp_path.rglob("master")
     clip.write_bytes(clip.read_bytes()[:1000])
     assert shoot(SLOW_RADIO, SMALL_LAYERS[:2], [0], video, replay=True)[0].keyframe
-    assert caplog.text.count("encoding") == 2
+    assert caplog.text.count("once, to replay") == 2
 
 
 def test_a_mesh_that_vp9_cannot_fill_is_refused():

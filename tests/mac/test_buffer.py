@@ -21,7 +21,7 @@ def test_ages_are_right_while_the_frames_in_packets_wrap():
     tree.air.skip(BEGINS_KEYFRAME - 20)
     tree.orders[1]["ripeness"] = 30
     tree.stream(range(100), age=10)
-    assert tree.seqs(1) == [*range(81)]
+    assert tree.seqs(1) == [*range(82)]
 
 
 @pytest.mark.parametrize("jump", [2, 100, 447, 448, 511, 512, 513, 10_000, 1 << SEQ_BITS, 1 << 40])
@@ -34,7 +34,6 @@ def test_after_seqs_jump_the_stream_goes_on_and_is_mended_and_nothing_is_made_up
     assert len(tree.sent[0]) == len(tree.sent[1]) - 1 == 10 + len(after)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="new seqs take the places of unplayed packets")
 @pytest.mark.parametrize("jump", [10_000, 10_384, 10_448])
 def test_packets_that_wait_to_be_played_outlast_a_jump_in_seqs(jump):
     """As when a head-end takes over."""
@@ -42,6 +41,16 @@ def test_packets_that_wait_to_be_played_outlast_a_jump_in_seqs(jump):
     tree.orders[1]["ripeness"] = DELAY_FRAMES - 30
     tree.stream([*range(300), *range(jump, jump + 300)])
     assert tree.seqs(1)[:301] == [*range(300), jump]
+
+
+def test_the_record_has_the_true_seqs_across_a_jump_and_the_old_head_ends_stragglers_displace_nothing():
+    tree = Tree(0, 0)
+    tree.stream([0, 1, 3, 5000, 2, 4, 5])
+    tree.stream([5001], missed_by=[1])
+    tree.stream([5002], missed_by=[2])
+    tree.stream(range(5003, 5010))
+    assert tree.seqs(1) == tree.seqs(2) == [0, 1, 2, 3, *range(5000, 5010)]
+    assert {seq for covered in tree.sent[0] for _, seq in covered} == {*tree.seqs(1)}
 
 
 def test_a_break_too_long_to_make_good_is_not_fetched_and_holds_nothing_up():
@@ -74,6 +83,7 @@ def test_a_radio_that_reboots_forgets_what_it_held_lacked_owed_and_had_to_pass_o
     tree.air.boot(1)
     tree.slots[1], tree.orders[1] = [12, 14], {"feeder": 0}
     tree.sent.clear()
+    tree.got.clear()
     tree.wait(10)
     assert not tree.sent[0] and not tree.sent[1] and not tree.got[1]
     assert tree.air.sent()["bytes"][1] == HEADER_BYTES + STAMP_BYTES
@@ -87,7 +97,7 @@ def test_a_radio_that_was_only_paused_keeps_what_it_held_and_fetches_the_rest():
     tree.stream(range(20, 60))
     tree.air.resume(1)
     tree.stream(range(60, 200))
-    assert tree.seqs(1) == [*range(101)]
+    assert tree.seqs(1) == [*range(102)]
 
 
 @pytest.mark.parametrize("burst_ms", [0, 50])

@@ -29,12 +29,12 @@ def test_only_full_payloads_are_joined_into_a_run():
     assert [(seq, len(run)) for _, seq, run in runs] == [(0, 1007), (3, 7), (4, 500)]
 
 
-def test_a_packet_is_handed_over_once_it_is_ripe():
+def test_a_packet_is_handed_over_once_the_one_before_is_ripe_since_it_may_end_that_ones_picture():
     tree = unaided(ripeness=40)
     tree.stream(range(39))
-    assert tree.seqs(1) == []
+    assert tree.seqs(1) == [0]
     tree.stream(range(39, 42))
-    assert tree.seqs(1) == [0, 1, 2]
+    assert tree.seqs(1) == [0, 1, 2, 3]
 
 
 def test_a_hole_holds_up_only_its_own_layer_and_only_until_patience_is_over():
@@ -52,12 +52,6 @@ def test_a_packet_that_comes_after_it_was_given_up_is_not_handed_over():
     assert tree.seqs(1) == [0, 2, 3]
 
 
-def pictures(tree, seqs, keyframes):
-    """Each picture has four packets."""
-    for seq in seqs:
-        tree.play(tree.packet(seq, age=tree.air.frame - seq // 4 * 4, keyframe=seq in keyframes))
-
-
 @pytest.mark.parametrize(
     ("flags", "lost", "handed"),
     [
@@ -70,7 +64,8 @@ def pictures(tree, seqs, keyframes):
 )
 def test_a_dark_relays_radio_seeks_the_first_whole_keyframe(flags, lost, handed):
     tree = unaided(flags=flags)
-    pictures(tree, (seq for seq in range(24) if seq not in lost), keyframes=[8, 16])
+    for seq in range(24):  # Each picture has four packets.
+        tree.stream([seq], missed_by=[1] * (seq in lost), age=seq % 4, keyframe=seq in (8, 16))
     assert tree.seqs(1) == handed
 
 

@@ -19,6 +19,7 @@ from lanterncast.mac import inboxes, state
 from lanterncast.relay.clock import FASTEST_DRIFT, Clock
 from lanterncast.relay.config import RelayConfig
 from lanterncast.relay.relay import Relay
+from lanterncast.stream.picture import DELAY_S
 from lanterncast.wire.leases import Lessor
 from lanterncast.wire.stamps import pack_stamp
 from tests.simulation.stories import sketch
@@ -63,7 +64,8 @@ class World:
 
     def think(self):
         out, ends, before = np.zeros(1024, np.uint8), np.zeros(1, np.int64), self.relay.frame
-        inboxes.write_inboxes(self.radios, self.inboxes, LEAF, np.array([self.local_ns()]), 1, out, ends)
+        clock_ns = np.array([self.local_ns()])
+        inboxes.write_inboxes(self.radios, self.inboxes, LEAF, clock_ns, self.frame, 1, out, ends)
         self.relay.step(out[: ends[0]].tobytes())
         for epoch, (start, end) in self.relay._leases._spans.items():
             if end > self.promised[epoch][1] or max(start, self.frame) < min(end, self.promised[epoch][0]):
@@ -92,7 +94,7 @@ class World:
 
 def explore(moves=4 + DEEPER, absences=1 + (DEEPER > 0)):
     """Returns the number of histories."""
-    config, radios, count = RelayConfig.of(MESH, install(MESH).site(1)), state.new_radios(MESH), 0
+    config, radios, count = RelayConfig.of(MESH, install(MESH).site(1)), state.new_radios(MESH, DELAY_S), 0
     for history in product(SHORT_MOVES + ABSENCES, repeat=moves):
         for rate in (FASTEST_DRIFT, -FASTEST_DRIFT) * (sum(move in ABSENCES for move in history) <= absences):
             world, count = World(config, radios, rate), count + 1

@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from lanterncast.mac.radio import ALERT, EVERYONE, FACT_HEAD, FLOOD, FLOOD_HEAD, REPAIR, item
-from tests.air.rig import FRAME_NS, line, order, play, receivers, unpack, video
+from lanterncast.mac.radio import ALERT, EVERYONE, FACT_HEAD, FLOOD, FLOOD_HEAD, NOBODY, item
+from tests.air.rig import FRAME_NS, FULL, line, order, play, receivers, unpack, video
 
 
 def test_a_packet_reaches_live_neighbours_over_uncut_links_and_nobody_else():
@@ -68,13 +68,20 @@ def test_a_frames_last_slot_is_heard_whatever_befalls_its_links_and_listeners_af
     heard = receivers(play(air, {}))
     assert len(air.lost()) == 0
     air.resume(1)
-    assert heard + receivers(play(air, {})) == [3, 1]
+    assert heard + [relay for relay, inbox in play(air, {}).items() if inbox.payloads] == [3, 1]
 
 
-def test_neighbours_hear_the_very_bytes_that_were_sent_though_another_relay_used_the_same_number():
+def test_neighbours_hear_the_very_bytes_that_were_sent_though_another_layer_used_the_same_number():
     air = line()
-    inboxes = play(air, {0: order(air, [3], video(9, b"left")), 5: order(air, [1], video(9, b"right!"))})
-    assert (inboxes[1].payloads, inboxes[4].payloads) == ([b"left"], [b"right!"])
+    inboxes = play(air, {0: order(air, [3], video(9, b"left")), 5: order(air, [1], video(9, b"right!", 2))})
+    assert (inboxes[1].packets, inboxes[4].packets) == ({(1, 9): b"left"}, {(2, 9): b"right!"})
+
+
+def test_a_packet_whose_place_is_taken_while_it_is_on_the_air_is_not_heard_as_the_other():
+    air, far = line(), video(9 + (1 << 20), b"right!")
+    play(air, {0: order(air, [119], video(9, b"left"))})
+    inboxes = play(air, {5: order(air, [1], far)})
+    assert inboxes[1].payloads in ([], [b"left"]) and inboxes[4].payloads == [b"right!"]
 
 
 def test_an_order_for_a_past_frame_sends_nothing():
@@ -111,12 +118,15 @@ def test_bursts_lose_the_same_share_in_stretches():
 
 
 def busy_orders(air, seq):
-    """Video and floods go down the line, and alerts come up it."""
+    """Video, repairs and floods go down the line, and alerts come up it."""
     flood = item(FLOOD, 0, EVERYONE, FLOOD_HEAD.pack(seq + 1, 0) + bytes(300))
-    items = {0: [video(seq, bytes([seq]) * 500), flood], 2: [item(REPAIR, 1, seq, b"code", 1)]}
+    items = {0: [video(seq, bytes([seq]) * FULL, born=seq), flood]}
     items[5] = [item(ALERT, 0, 0, FACT_HEAD.pack(seq, 0, 0))]
     slots = {relay: [2 * relay + 1, 119 - relay % 3] for relay in range(6)}
-    return {r: order(air, slots[r], *items.get(r, ()), next_hop=max(0, r - 1)) for r in range(6)}
+    return {
+        r: order(air, slots[r], *items.get(r, ()), next_hop=max(0, r - 1), feeder=r - 1 if r else NOBODY)
+        for r in range(6)
+    }
 
 
 def test_shards_play_the_same_frames_as_one_air_even_one_that_joins_late():
@@ -135,8 +145,11 @@ def test_shards_play_the_same_frames_as_one_air_even_one_that_joins_late():
         left.step(batch)
         right.step(batch)
         got = {relay: unpack(bytes(inbox)) for air in (left, right) for relay, inbox in air.wakes()}
-        assert {r: (i.payloads, i.notes) for r, i in got.items()} == {
-            r: (i.payloads, i.notes) for r, i in expected.items()
-        }
+        for relay, inbox in expected.items():
+            packets = got[relay].packets
+            if seq == 150:  # The new shard's radios hand over all that they hold.
+                packets = {key: packets[key] for key in inbox.packets}
+            assert (packets, got[relay].notes) == (inbox.packets, inbox.notes)
+        assert got.keys() == expected.keys()
         assert left.lost().tolist() == right.lost().tolist() == whole.lost().tolist()
-        assert left.sent().tolist() == right.sent().tolist() == whole.sent().tolist()
+        assert left.sent().tobytes() == right.sent().tobytes() == whole.sent().tobytes()

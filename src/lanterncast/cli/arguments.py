@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from lanterncast.planner.methods import METHODS, OWN_METHOD
+from lanterncast.stream.picture import DELAY_S, LEAST_DELAY_S, MOST_DELAY_S
 
 N = TypeVar("N", int, float)
 
@@ -18,6 +19,16 @@ def between(kind: type[N], low: N, high: N) -> Callable[[str], N]:
         return value
 
     return number
+
+
+def add_delay(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--delay",
+        type=between(float, LEAST_DELAY_S, MOST_DELAY_S),
+        default=DELAY_S,
+        metavar="S",
+        help=f"from the encoder to the viewers, which is the time to mend losses in (default: {DELAY_S})",
+    )
 
 
 def add_method(parser: argparse.ArgumentParser) -> None:

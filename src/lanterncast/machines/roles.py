@@ -79,10 +79,8 @@ async def run_relays(cluster: Cluster, mesh: Mesh, role: Role, viewers_at: Mappi
 
 class _RelayKeeper(Keeper):
     def __init__(self, cluster: Cluster, mesh: Mesh, role: Role, viewers_at: Mapping[int, Address]) -> None:
-        from lanterncast.relay import erasure
         from lanterncast.relay.process import run_relay
 
-        erasure.warm_up(mesh.radio.payload_bytes)
         relays = role.nodes(cluster, mesh)
         super().__init__(cluster, mesh, str(role), relays)
         self._run_relay = run_relay
@@ -114,7 +112,8 @@ class _RelayKeeper(Keeper):
         site = SiteConfig.unpack(welcome.sites[node])
         if node in self.misconfigured:
             site = misconfigured(self.mesh, node, lambda relay: SiteConfig.unpack(welcome.sites[relay]))
-        config = RelayConfig.of(self.mesh, site, discipline=self.cluster.settings.discipline)
+        settings = self.cluster.settings
+        config = RelayConfig.of(self.mesh, site, delay_s=settings.delay_s, discipline=settings.discipline)
         access_points = len(self.mesh.access_points_at[node])
         self._run_relay(self.cluster, config, life, self._place, self._viewers_at[node], access_points, line)
 

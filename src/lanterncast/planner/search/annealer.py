@@ -10,8 +10,9 @@ from typing import NamedTuple
 import numpy as np
 
 from lanterncast.planner.crowds import CrowdPool
-from lanterncast.planner.graphs import Dice, Flags, Ints
+from lanterncast.planner.graphs import Dice, Flags, Floats, Ints
 from lanterncast.planner.search.backbone import HEAT, Costs, sweep
+from lanterncast.planner.search.limits import afford
 from lanterncast.planner.search.schedule import Schedule
 from lanterncast.planner.slots import fill_slots
 
@@ -31,6 +32,7 @@ class Pace(NamedTuple):
     stuck_price: int = 60
     """In rises."""
     first_margin_percent: int = 4
+    changes_limits: bool = False
 
 
 USUAL_PACE = Pace()
@@ -42,6 +44,7 @@ class Annealer:
     ) -> None:
         self.problem, self.barred, self.dice, self.pace = start.problem, barred, dice, pace
         self.level, self.held = start.level.copy(), start.held.copy()
+        self.limits = self.problem.as_limits(self.problem.limits(self.level), may_change=pace.changes_limits)
         self.room = np.count_nonzero(~barred, axis=1)
         self.margin = self.room * pace.first_margin_percent // 100
         self.pool = CrowdPool(self.problem.clash, toll)
@@ -62,27 +65,37 @@ class Annealer:
         self.steps += 1
         if self.steps % MARGIN_MEMORY_STEPS == 0:
             self.margin -= self.margin > 0
-        links, clash, gateway = self.problem.links, self.problem.clash, self.problem.gateway
         moves = self.pace.moves_per_relay * int(np.count_nonzero(free))
         for phase in self.pace.phases:
-            load = self.problem.load(self.level)
+            load = self.load(self.level)
             crowds = self.pool.refresh(load, self.room - self.margin, free, FIRST_PRICE * rise, self.dice)
-            sweep(links, clash, gateway, costs, crowds, self.level, free, self.dice, phase, moves, rise)
+            sweep(
+                self.limits, self.pool.clash, costs, crowds, self.level, free, self.dice, phase, moves, rise
+            )
         self.overfilled = crowds.excess > 0
         self.stuck = self.overfilled & (crowds.price >= self.pace.stuck_price * rise)
         crowds.price[:] -= crowds.price // PRICE_MEMORY_STEPS + FIRST_PRICE * rise * self.stuck
 
-    def restart(self, level: Ints, rise: int) -> None:
-        """Goes on from these levels, with every crowd at its first price."""
-        self.level, self.pool.price[:] = level.copy(), FIRST_PRICE * rise
+    def go_on_from(self, level: Ints, needs: Ints) -> None:
+        """Takes these levels, with the limits that join the senders and meet the needs."""
+        self.level = level
+        afford(self.limits, level, needs)
+
+    def restart(self, level: Ints, limit: Floats, rise: int) -> None:
+        """Goes back to these, with every crowd at its first price."""
+        self.limits.of[:], self.pool.price[:] = limit, FIRST_PRICE * rise
+        self.go_on_from(level.copy(), np.zeros_like(level))
+
+    def load(self, level: Ints) -> Ints:
+        return self.limits.loads[np.arange(len(level)), level]
 
     def excess(self) -> Ints:
         """For each crowd, the slots that it is too full by, margins aside."""
-        return self.pool.excess(self.problem.load(self.level), self.room)
+        return self.pool.excess(self.load(self.level), self.room)
 
     def colour(self, level: Ints, held: Flags) -> Flags:
         """Moves `held` toward slots for `level`. Returns the senders that are left lacking."""
-        return fill_slots(self.problem.clash, self.barred, self.problem.load(level), held, self.dice) > 0
+        return fill_slots(self.problem.clash, self.barred, self.load(level), held, self.dice) > 0
 
     def try_slots(self) -> Flags:
         """Colours its own levels, and widens the margin wherever the crowds gave no warning of failure."""

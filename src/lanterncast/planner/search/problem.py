@@ -13,12 +13,12 @@ from scipy import sparse
 
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions, Ladder
-from lanterncast.model.score import Shortfall, rate_table, shortfall
+from lanterncast.model.score import Shortfall
 from lanterncast.planner import demand
 from lanterncast.planner.graphs import NO_FAILURE, Flags, Floats, Graph, Ints, count_hops
-from lanterncast.planner.local.losses import slots_needed
-from lanterncast.planner.local.network import DOUBT
-from lanterncast.planner.local.reach import Links
+from lanterncast.planner.local.reach import flood
+from lanterncast.planner.price import price
+from lanterncast.planner.search.limits import NO_LIMIT, Limits, afford
 from lanterncast.planner.search.routes import Routes
 from lanterncast.planner.turns import Turns
 
@@ -41,18 +41,11 @@ class Problem:
     """Relay by layer, from 1: its reachable access points that ask for the layer."""
     viewers: Ints
     """The same, counting their viewers."""
-    burden: tuple[Floats, Floats]
-    """The loss that each relay must allow for if it sends, and for how many listeners."""
+    burden: Floats
+    """The loss that each relay pays for if it sends."""
 
     @staticmethod
-    def of(
-        mesh: Mesh,
-        conditions: Conditions,
-        turns: Turns,
-        *,
-        base_for_all: bool = True,
-        ladder: Ladder | None = None,
-    ) -> "Problem":
+    def of(mesh: Mesh, conditions: Conditions, turns: Turns, *, base_for_all: bool = True) -> "Problem":
         size, routes = len(mesh.relays), Routes.of(mesh, conditions)
         gateway = np.array([site.gateway for site in mesh.relays])
         joined = count_hops(routes.links, gateway, np.ones(size, np.int64), 1, NO_FAILURE) >= 0
@@ -74,17 +67,37 @@ class Problem:
             joined=joined,
             in_touch=joined & base_for_all,
             barred=barred,
-            ladder=ladder or mesh.whole_ladder,
+            ladder=mesh.whole_ladder,
             asking=asking,
             viewers=viewers,
-            burden=routes.burden(),
+            burden=routes.worst(),
         )
 
     def at(self, ladder: Ladder) -> "Problem":
         return self if ladder == self.ladder else replace(self, ladder=ladder)
 
-    def over(self, routes: Routes) -> "Problem":
-        return replace(self, routes=routes, burden=routes.burden())
+    def within(self, limit: Floats) -> "Problem":
+        """With the links that are open under these limits."""
+        routes = self.routes.within(limit)
+        return self if routes is self.routes else replace(self, routes=routes, burden=routes.worst())
+
+    def limits(self, level: Ints) -> Floats:
+        return np.where(level > 0, self.burden, NO_LIMIT)
+
+    def as_limits(self, limit: Floats, *, may_change: bool = True) -> Limits:
+        """For the annealer: over every usable link or, unless they `may_change`, over the open ones."""
+        routes = self.routes.every if may_change else self.routes
+        loss = routes.network.loss
+        prices = price(self.weight, loss[: len(loss) * bool(may_change and loss.any()), None])
+        is_open = np.ones(len(loss), bool)
+        return Limits(
+            routes.links, self.gateway, limit.copy(), self.loads.copy(), is_open, loss, routes.twin, prices
+        )
+
+    def affording(self, level: Ints, needs: Ints, limit: Floats) -> "Problem":
+        """Within these limits, raised as far as these senders need."""
+        afford(limits := self.as_limits(limit), level, needs)
+        return self.within(limits.of)
 
     @property
     def links(self) -> Graph:
@@ -102,17 +115,10 @@ class Problem:
     @cached_property
     def loads(self) -> Ints:
         """Relay by level: the slots that it needs, with those for making good its links' losses."""
-        loss, listeners = (part[:, None] for part in self.burden)
-        return np.cumsum(slots_needed(np.array([0, *self.ladder]), loss * DOUBT, listeners), axis=1)
+        return price(self.weight, self.burden[:, None])
 
     def load(self, level: Ints) -> Ints:
         return self.loads[np.arange(len(level)), level]
-
-    @cached_property
-    def reach(self) -> Links:
-        """`links` and the gateways, as `local` takes them."""
-        start, to = self.links
-        return Links(start.astype(np.int64), to.astype(np.int64), np.flatnonzero(self.gateway))
 
     @property
     def top(self) -> int:
@@ -131,22 +137,16 @@ class Problem:
         """These relays and their interferers."""
         return np.asarray(relays | self.mesh.interference @ relays)
 
-    def hops(self, level: Ints, layer: int, failure: tuple[int, int] = NO_FAILURE) -> Ints:
-        return count_hops(self.links, self.gateway, level, layer, failure)
+    def hops(self, level: Ints, layer: int) -> Ints:
+        return count_hops(self.links, self.gateway, level, layer, NO_FAILURE)
 
     def received(self, level: Ints) -> Ints:
         """The layers that reach each relay."""
-        layers, received = np.flatnonzero(np.bincount(level)), np.where(self.gateway, self.top, 0)
-        for layer in layers[layers > 0].tolist():
-            received[(self.hops(level, layer) >= 0) & ~self.gateway] = layer
-        return received
+        return flood(self.routes.network.links, level, self.top)
 
     def rank(self, level: Ints) -> tuple[Shortfall, ...]:
         """As `Score.rank`: smaller is better."""
-        hears = self.received(level) == np.arange(self.top + 1)[:, None]
-        rates = np.array(rate_table(self.mesh, self.ladder)).T.ravel().tolist()
-        exactly = (-np.diff(hears @ table, append=0) for table in (self.asking, self.viewers))
-        return tuple(shortfall(self.mesh, zip(rates, n.ravel().tolist(), strict=True)) for n in exactly)
+        return demand.rank(self.mesh, self.ladder, self.received(level), self.asking.T, self.viewers.T)
 
     def floor_mbps(self, level: Ints) -> float:
         return min((-rate for rate, _ in self.rank(level)[0]), default=self.mesh.layers[-1].mbps)

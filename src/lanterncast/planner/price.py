@@ -1,0 +1,33 @@
+"""What loss costs in slots. The first plan, repairs and the search all pay this one price.
+
+One repair mends a different loss at each child, so a sender pays for its worst child and not for their
+number. It pools its slots, so it rounds up only once.
+"""
+
+import numpy as np
+
+from lanterncast.planner.graphs import Floats, Ints
+
+VIDEO_SHARE, LOSS_POWER = 0.87, 1.6
+"""A sender of n ladder slots holds n * VIDEO_SHARE / (1 - q) ** LOSS_POWER, if its worst child loses q.
+Both are fitted to the transport: journal/planning-for-loss.md says how."""
+
+
+def price(slots: Ints, loss: Floats) -> Ints:
+    """What a sender of so many ladder slots holds."""
+    return _rounded(slots, slots * _stretch(loss))
+
+
+def price_by_layer(ladder: Ints, loss: Floats) -> Ints:
+    """By sender and layer, the same for so many layers, if each has a worst child of its own."""
+    slots = np.cumsum(ladder)
+    extra = _rounded(slots, np.cumsum(ladder * _stretch(loss), axis=1)) - slots
+    return np.asarray(slots + np.maximum.accumulate(extra, axis=1))
+
+
+def _stretch(loss: Floats) -> Floats:
+    return VIDEO_SHARE / (1 - loss) ** LOSS_POWER
+
+
+def _rounded(slots: Ints, load: Floats) -> Ints:
+    return np.maximum(slots, np.ceil(load - 1e-9).astype(np.int64))

@@ -183,3 +183,12 @@ def test_an_access_point_behind_a_weak_link_is_dark_but_has_no_outage(stage):
     report = rows_of_r3(stage, (50, 2, 0), (1150, 0, 275)).play().audit()
     assert (report.ok, report.dark_ap_s, report.weak_aps, report.weak_base_share_min) == (True, 4.5, 1, 0.7)
     assert "leaves out 1 of 4 access points" in report.figures()[0][1]
+
+
+def test_a_break_is_charged_to_what_kept_its_picture_away_and_not_to_a_failure_while_it_waited(stage):
+    delayed(stage).event(510, "cut", links=[["r2", "r3"]])
+    stage.event(550, "mend", links=[["r2", "r3"]])
+    stage.event(700, "cut", links=[["r1", "r2"]])
+    stage.event(702, "mend", links=[["r1", "r2"]])
+    blame = examine(stage.play().write())._blame
+    assert [blame.for_loss(3, 1, start, start + 90) for start in (758, 946)] == [0, 2]

@@ -1,8 +1,8 @@
 """A repair stays in its district: one failure takes no layer from an access point that is far from it.
 
 The district is the relays that the failure took off the tree, their neighbours, and every relay that comes to
-send more for them. An access point is far if nothing on its own path interferes with any of those. The manual
-promises this for one relay or link, with a majority and no loss, for 3 s.
+send more for them. An access point is far if its relay interferes with none of those. The manual promises
+this for one relay or link, with a majority and no loss, for 3 s.
 """
 
 from collections.abc import Iterator
@@ -14,6 +14,7 @@ from .record import Breach, Record, World
 from .service import Service
 
 LOCAL_S, QUIET_S = 3, 5
+HARMS = ("kill", "pause", "cut", "isolate", "hand_over")
 
 
 def check_districts(record: Record, world: World, service: Service) -> Iterator[Breach]:
@@ -43,9 +44,12 @@ def far_from_lone_failures(record: Record, world: World) -> Iterator[tuple[int, 
         frame, things = event["frame"], [*event.get("relays", ()), *(event.get("links") or ())]
         if event["do"] not in ("kill", "pause", "cut") or len(things) != 1 or event.get("head_end"):
             continue
-        around = slice(frame - QUIET_S * record.second, frame + LOCAL_S * record.second + record.delay)
+        around = slice(
+            max(0, frame - QUIET_S * record.second), frame + LOCAL_S * record.second + record.delay
+        )
         others = [each for each in world.faults if around.start <= each["frame"] < around.stop]
-        if around.start < record.first or frame >= record.last - record.delay or len(others) > 1:
+        others = [each for each in others if each["do"] in HARMS or each["frame"] >= frame - record.second]
+        if len(others) > 1 or frame not in range(record.first + record.second, record.last - record.delay):
             continue
         epochs = np.unique(running[frame : around.stop]).tolist()
         # A plan that was on its way already may take a layer for reasons of its own.
@@ -64,7 +68,6 @@ def far_from_lone_failures(record: Record, world: World) -> Iterator[tuple[int, 
 
 
 def _far(record, world, frame, plans):
-    paths = _paths(record, plans[0])
     tree = np.zeros(len(record.links), bool)
     for name, row in plans[0]["relays"].items():
         if row["parent"] is not None:
@@ -76,8 +79,7 @@ def _far(record, world, frame, plans):
         district |= _paths(record, plan)[hit].any(0) & (
             record.layers_sent(plan) > record.layers_sent(plans[0])
         )
-    near = district | record.interferes[district].any(0)
-    return after & ~(paths & near).any(1)
+    return after & ~district & ~record.interferes[district].any(0)
 
 
 def _paths(record, plan):

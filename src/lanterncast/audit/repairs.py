@@ -192,7 +192,9 @@ class Repairs:
                 continue
             rows: dict[int, list[int]] = defaultdict(list)
             for relay in self._commits.changed(old, epoch):
-                failure = self._blame.for_loss(relay, 1, start - 1, start) if suspects[1:] else NOBODY
+                failure = (
+                    self._blame.for_loss(relay, 1, start - 1, start, on_air=True) if suspects[1:] else NOBODY
+                )
                 rows[failure if failure in suspects else suspects[-1]].append(relay)
             for failure, relays in rows.items():
                 first = value_at(self._running, self._failures[failure])

@@ -12,8 +12,9 @@ was due, which can be before the failure that stopped it. It is the first of the
 6. an older one that broke its path down the tree, or else made a link on it lossy.
 
 The first three are looked for as the break begins, then in the second before it, since pictures that were
-under way outlast their path, and only then in the second after it. A later failure takes over a spell by
-those three alone. A relay that the mesh joins to no gateway is nobody's to lose.
+under way outlast their path, and only then in the second after it. With a playout delay, the break begins for
+this purpose as its picture leaves the encoder, and lasts until that is due. A later failure takes over a
+spell by those three alone. A relay that the mesh joins to no gateway is nobody's to lose.
 """
 
 from bisect import bisect_right
@@ -130,10 +131,10 @@ class Blame:
     def __init__(self, mesh: Mesh, delay_frames: int = 0) -> None:
         """With a playout delay, a break can come so much later than its failure."""
         self._mesh, self._amiss = mesh, Amiss.of(World(mesh))
-        self._window, self._lead = mesh.radio.frames(WINDOW_S) + delay_frames, mesh.radio.frames(LEAD_S)
+        self._window, self._lead = mesh.radio.frames(WINDOW_S), mesh.radio.frames(LEAD_S)
         self._joined, self._weather = mesh.hops(), mesh.radio.frames(WEATHER_S)
         self._losses = {ends: (rate, 0.0) for ends, rate in mesh.link_loss}
-        self._under_way = self._lead + delay_frames
+        self._delay = delay_frames
         links, lossy = (dict.fromkeys(some, NOBODY) for some in (self._amiss.links, self._amiss.loss))
         self._moments = [_Moment(0, _Faults(links=links, lossy=lossy), lambda: None)]
 
@@ -185,17 +186,24 @@ class Blame:
 
     def forget(self, frame: int) -> None:
         """No later question is about a break before this frame."""
-        del self._moments[: self._at(frame - self._window)]
+        del self._moments[: self._at(frame - self._window - self._delay)]
 
-    def for_loss(self, relay: int, layer: int, start: int, end: int) -> int:
-        """The failure that took this layer from the relay in frame `start`, until `end` or later."""
+    def for_loss(self, relay: int, layer: int, start: int, end: int, *, on_air: bool = False) -> int:
+        """The failure that took this layer from the relay in frame `start`, until `end` or later.
+
+        The frames are its viewers', unless they are `on_air`.
+        """
         if relay not in self._joined:
             return NOBODY
-        at, moments = self._at(start), self._moments
-        ahead = moments[at : self._at(min(end - 1, start + self._lead)) + 1]
+        moments, last = self._moments, self._at(min(end - 1, start + self._lead))
+        if (stopped := moments[self._at(start)].faults.relays.get(relay)) is not None:
+            return stopped
+        delay = 0 if on_air else self._delay
+        at = self._at(start := start - delay)
+        ahead = moments[at : last + 1]
         behind = moments[self._at(start - self._window) : at][::-1]
-        prompt = self._at(start + self._mesh.radio.frames(PROMPT_S)) + 1 - at
-        just_before = behind[: at - self._at(start - self._under_way)]
+        prompt = self._at(start + self._mesh.radio.frames(PROMPT_S) + delay) + 1 - at
+        just_before = behind[: at - self._at(start - self._lead)]
         recent = [
             m
             for m in [ahead[0], *behind, *ahead[1:]]

@@ -43,6 +43,8 @@ class Situation(NamedTuple):
     head_ends: list[int]
     """Those that are live and not isolated."""
     long_bursts: frozenset[Link]
+    is_lossy: bool
+    """Whether any link loses anything. `amiss` has no rates here: `History.loss_of` gives them."""
 
     def down_links(self, mesh: Mesh) -> frozenset[Link]:
         """The unusable links, and those of relays that are not live."""
@@ -120,6 +122,7 @@ class History:
             for ends, changes in weather.items()
         }
         """When each link lost in bursts, or changed its loss."""
+        self._weather, self._launch_loss = dict(weather), dict(mesh.link_loss)
         self.blocked = blocked_links(extent, mesh, weather)
         """When bursts blocked each link for so long that it counts as cut."""
         self.changes: list[Change] = []
@@ -145,6 +148,13 @@ class History:
 
     def situation_at(self, frame: int) -> Situation:
         return self.situations[bisect_right(self.situations, frame, key=lambda entry: entry[0]) - 1][1]
+
+    def loss_of(self, ends: Link, frame: int) -> float:
+        """In the link's worse direction."""
+        changes = self._weather.get(ends, [])
+        if not (before := bisect_right(changes, frame, key=lambda change: change[0])):
+            return self._launch_loss.get(ends, 0)
+        return max(changes[before - 1][1].up, changes[before - 1][1].down)
 
     def unsettled(self) -> list[Span]:
         """Each event's frame, the launch of a lossy mesh, and while a fault keeps a mesh from settling."""
@@ -274,6 +284,7 @@ def _situation(world: World, amnesiacs: set[int], never: frozenset[Link]) -> Sit
         why_unreachable=world.why_unreachable(),
         weakly_reached=world.weakly_reached(),
         head_ends=world.working_head_ends(),
+        is_lossy=bool(world.loss),
         long_bursts=frozenset(ends for ends, length_ms in world.bursts.items() if length_ms > SHORT_BURST_MS),
     )
 

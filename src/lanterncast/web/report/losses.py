@@ -97,7 +97,7 @@ def _owed(
 
 def _thinned_by(audit: Audit, frame: int) -> int:
     """The newest failure in the mesh for which plans may still be made, or else the newest standing loss."""
-    faults, loss = audit.history.faults, audit.history.situation_at(frame).amiss.loss
+    faults, loss_of = audit.history.faults, audit.history.loss_of
     since, standing = frame - audit.mesh.radio.frames(REBUILD_S) - audit.history.delay_frames, NOBODY
     for number in reversed(range(bisect_right(faults, frame, key=lambda fault: fault[0]))):
         when, action = faults[number]
@@ -105,8 +105,8 @@ def _thinned_by(audit: Audit, frame: int) -> int:
         if when >= since and harms and (action.relays or action.links != ()):
             return number
         if standing == NOBODY and action.rate:
-            links = loss if action.links is None else action.links
-            standing = number if any(loss.get(ends) == action.rate for ends in links) else NOBODY
+            links = audit.mesh.links if action.links is None else action.links
+            standing = number if any(loss_of(ends, frame) == action.rate for ends in links) else NOBODY
     return standing
 
 
@@ -126,7 +126,7 @@ class LossyLink(NamedTuple):
 def lossy_links(audit: Audit) -> list[LossyLink]:
     """Those of the tree, the worst first."""
     mesh, history = audit.mesh, audit.history
-    lossy = union((start, end) for start, end, now in lasting(history.situations) if now.amiss.loss)
+    lossy = union((start, end) for start, end, now in lasting(history.situations) if now.is_lossy)
     if not (spans := intersect(lossy, [audit.counted])) or not mesh.access_points:
         return []
     starts, ends = np.array(spans).T
@@ -142,15 +142,12 @@ def lossy_links(audit: Audit) -> list[LossyLink]:
             behind[at, relay] += 1, (mbps := rate_mbps(mesh, now)), now.reachable, mbps * now.reachable
     seen: dict[tuple[int, int], list[tuple[float, ...]]] = defaultdict(list)
     for frame, sums in zip(frames, behind, strict=True):
-        loss, plan = (
-            history.situation_at(frame).amiss.loss,
-            audit.commits.plan(value_at(audit.running, frame)),
-        )
+        plan = audit.commits.plan(value_at(audit.running, frame))
         everyone = sums[:, 2:].sum(axis=0)
         for relay in reversed(tree_order(mesh, plan)):
             if plan and (parent := plan.rows[relay].parent) is not None:
                 sums[parent] += sums[relay]
-                if (rate := loss.get(link(parent, relay))) and sums[relay, 0]:
+                if (rate := history.loss_of(link(parent, relay), frame)) and sums[relay, 0]:
                     own = zip(plan.rows[parent].slots, ladder_of(mesh, plan), strict=False)
                     spare = sum(len(slots) - needed for slots, needed in own)
                     seen[parent, relay].append((rate, spare, *sums[relay, :2], *everyone - sums[relay, 2:]))

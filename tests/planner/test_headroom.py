@@ -148,6 +148,15 @@ def test_upper_layers_beyond_a_weak_link_give_way_to_a_reachable_raise():
     assert (received_layers(mesh, after)[2::2], after.ladder) == ([2, 1], None)
 
 
+def test_upper_layers_cross_a_weak_link_only_if_its_sender_can_pay_beside_its_own_layers():
+    """The gateway needs 11 slots with the base across the weak link, and 13 with two layers."""
+    links, asks = [(0, 1), (0, 2), (2, 3)], {1: 3, 3: 2}
+    for slots, layers in ((15, 1), (30, 2)):
+        mesh = drawn(links, asks, slots=slots, layers=(1, 1, 8))
+        plan = find_plan(mesh, lossy(mesh, {(0, 2): 0.5}), steps=5)
+        assert received_layers(mesh, plan)[1::2] == [3, layers]
+
+
 @pytest.mark.parametrize(("slots", "reached"), [(9, 1), (3, 0)])
 def test_beyond_a_hopeless_link_only_the_base_is_sent_and_only_in_free_slots(slots, reached):
     mesh = drawn([(0, 1), (0, 2), (2, 3)], {1: 2, 3: 2}, slots=slots)

@@ -24,13 +24,14 @@ def feed_faint(
     """Passes what faint relays ask for down the tree, a layer at a time, wherever free slots pay for it."""
     top, asks = len(ladder) - 1, asks * (network.faint & ~network.hopeless)
     wanted, (gets, depth) = levels_for(parent, asks), walk_down(network.links, parent, level, top)
-    due = price_by_layer(ladder, worst_children(network, parent, top * network.live, top))
     senders, paid = np.flatnonzero((wanted > 1) & (level > 0)), np.minimum(level, 1)
     for layer in range(2, top + 1):
+        carried = np.where(network.faint, layer, top) * network.live
+        due = price_by_layer(ladder, worst_children(network, parent, carried, top))
         for relay in senders[np.argsort(depth[senders], kind="stable")].tolist():
             has_it = paid[parent[relay]] >= layer or (gets[relay] >= layer and not network.faint[relay])
             new, alone = ladder[layer] * (level[relay] < layer), np.array([relay])
-            target = max(due[relay, layer], air.held[relay] + new)
+            target = max(due[relay, max(layer, level[relay])], air.held[relay] + new)
             if (
                 has_it
                 and paid[relay] + 1 == layer <= wanted[relay]

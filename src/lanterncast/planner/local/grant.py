@@ -36,7 +36,7 @@ def grant(
 
     reached = lit()
     while missing := worth @ ~reached:
-        if failures >= effort.failures or draft.is_full():
+        if failures >= effort.failures:
             return False
         costs = _costs(draft, layer) + crowding
         path = best_path(links or draft.links, reached, draft.level >= layer, costs, worth, draft.depth)

@@ -13,8 +13,6 @@ from lanterncast.planner.local.grant import grant, open_path
 from lanterncast.planner.local.judge import Judge
 from lanterncast.planner.local.room import Effort
 
-STEP_ROWS = 60
-"""No new path of senders is begun once about this many rows have changed."""
 GENTLY = Effort(failures=4, tries=6)
 QUICKLY = Effort(failures=3, tries=2)
 STANDBY_MISSES, RING_MISSES = 8, 2
@@ -26,7 +24,7 @@ def rebuild_reserve(judge: Judge, like: Draft | None) -> bool:
     if not judge.reserve:
         return False
     unasked = draft.has_access_point * (np.arange(draft.top + 1) <= floor)[:, None].astype(np.int64)
-    draft.keep, draft.most_rows, draft.seed = draft.keep_asked(draft.top) + unasked, STEP_ROWS, 0
+    draft.keep, draft.seed = draft.keep_asked(draft.top) + unasked, 0
     protected = draft.usual_floor(draft.heard())
     buying = GENTLY._replace(take_idle=True, take_rings=True, take_above=protected)
     gaps, enough = judge.standing.gaps, like.gaps() if like else 0
@@ -61,11 +59,11 @@ def _guard(draft: Draft, layer: int, effort: Effort, misses: int, enough: int) -
         return bool((air.need[bridge, : layer + 1].sum(axis=1) > air.held[bridge] + air.free[bridge]).any())
 
     def build(bridges: list[list[int]]) -> bool:
-        tried = sorted(bridges, key=lacks_room)[: effort.failures * (not draft.is_full())]
+        tried = sorted(bridges, key=lacks_room)[: effort.failures]
         return any(open_path(draft, np.array(bridge), layer, effort) is None for bridge in tried)
 
     guarded = draft.standbys(layer).guard(draft, layer, build)
-    while misses and not draft.is_full() and draft.gaps(layer) > enough:
+    while misses and draft.gaps(layer) > enough:
         if (mended := next(guarded, None)) is None:
             break
         misses -= not mended

@@ -40,6 +40,8 @@ The records are of 0.3.0's simulated festival on lantern-bay, with 18,750 change
 | Constant time for each change of loss | 40 s | |
 | With threads, and the too lossy links kept as a set | 37 s, 0.8 GB | 65 s, 0.9 GB |
 
+The new transport's record of the festival on real links has 13 million transmissions. It is audited in 55 s and 0.9 GB, on one core of a busy machine.
+
 The guess was that the replay of who held what was the cost, and that it should become one compiled pass. It was 11 s, of which the compiled loop was 5.
 The minutes went to the events: each copied every link's loss, searched the mesh three times, became a moment for blame, and began a new reading of `lost`.
 Now a change of loss that leaves each link usable, weak or neither begins no new situation, and changes within 0.25 s are one moment.
@@ -54,6 +56,8 @@ Leaving the rates out of each situation silently emptied the morning report's ta
 
 Twelve drawn trials of the new transport were simulated, and each record was judged by both. Every figure agreed. In one, the audit charged a break to the death of the head-end,
 1.2 s after the missing picture had left the encoder, because it looked back from when the picture was due. It now looks forward from when the picture left.
+Taking that as the whole delay before was wrong too: a relay that had just restarted played sooner, and its next break was charged to its own earlier death. The audit uses each relay's own lag.
+On real processes, the checker believed a row that a relay wrote two frames after its recorded kill, even after the restart.
 
 The check that a repair stays in its district first counted an access point as far only if its whole path interfered with nothing in the district, and no event came in the 5 s before.
 It then applied to no drawn failure at all. With the access point's own relay as the measure, it applied to 17 trunk failures in seven cities of 250 to 400 relays, and all kept it.

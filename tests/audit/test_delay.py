@@ -192,3 +192,12 @@ def test_a_break_is_charged_to_what_kept_its_picture_away_and_not_to_a_failure_w
     stage.event(702, "mend", links=[["r1", "r2"]])
     blame = examine(stage.play().write())._blame
     assert [blame.for_loss(3, 1, start, start + 90) for start in (758, 946)] == [0, 2]
+
+
+def test_a_relay_that_plays_sooner_is_not_charged_to_the_failure_that_it_came_back_from(stage):
+    delayed(stage).event(300, "kill", relays=["r3"])
+    stage.event(690, "restart", relays=["r3"])
+    stage.event(830, "cut", links=[["r2", "r3"]])
+    stage.event(860, "mend", links=[["r2", "r3"]])
+    report = rows_of_r3(stage, (250, 2, 0), (710, 2, 175), (850, 0, 207), (910, 2, 225)).play().audit()
+    assert [(repair.frame, repair.dark_ap_s) for repair in report.repairs] == [(300, 4.1), (830, 0.6)]

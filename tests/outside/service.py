@@ -163,7 +163,8 @@ class Service:
         unchecked, notice = np.zeros(claimed.shape, bool), round(NOTICE_S * record.second)
         for relay in range(len(claimed)):
             mine = served["relay"] == relay
-            rows = [(frame, 0) for frame in world.frames_of("kill", relay)]
+            # A real process can write one more row after the frame of its kill.
+            rows = [(frame, 0) for verb in ("kill", "restart") for frame in world.frames_of(verb, relay)]
             rows += zip(served["frame"][mine].tolist(), served["layers"][mine].tolist(), strict=True)
             for frame, layers in sorted(rows, key=lambda row: row[0]):
                 claimed[relay, frame:] = layers

@@ -154,6 +154,14 @@ class TestBreaks:
         say_served(record, B, (key["frame"] + record.delay, 2, key["picture"]))
         assert breaches_of(record) & {UNHEARD} == clauses
 
+    def test_a_row_dated_after_its_kill_does_not_outlive_the_restart(self, record):
+        befall(
+            record, *({"frame": f, "do": do, "relays": ["b"]} for f, do in ((490, "kill"), (500, "restart")))
+        )
+        say_served(record, B, (492, 2))
+        world = World(record)
+        assert Service(record, world, Hearing(record, world)).dark[B, 490:].all()
+
 
 class TestStarvation:
     @pytest.mark.parametrize(("frames", "starves"), [(270, False), (310, True)])

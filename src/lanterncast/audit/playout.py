@@ -72,6 +72,12 @@ class Playout:
                 found = np.where(its_own & (due > start), np.minimum(due, until), found)
         return found
 
+    def lag_frames(self, relay: int, frame: int) -> int:
+        """Until just before this frame."""
+        courses = self._courses_of(relay)
+        start, *_, lag = courses[max(int(np.searchsorted(courses[:, START], frame)) - 1, 0)].tolist()
+        return int(min(self.delay_frames, lag + (frame - start) // (EASING + 1)))
+
     def _courses_of(self, relay: int) -> Ints:
         return self.courses[self._first[relay] : self._first[relay + 1]]
 

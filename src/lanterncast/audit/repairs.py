@@ -10,6 +10,7 @@ from typing import NamedTuple
 from lanterncast.audit.commits import Commits
 from lanterncast.audit.darkness import Darkness, Spell
 from lanterncast.audit.history import Change, History
+from lanterncast.audit.playout import Playout
 from lanterncast.audit.quality import Tally
 from lanterncast.audit.report import Repair
 from lanterncast.audit.shelf import Running
@@ -68,10 +69,15 @@ def _asked_about(history: History, commits: Commits, running: Running, service: 
 
 
 def blame_of(
-    history: History, commits: Commits, running: Running, service: Service, asked: list[Span] | None = None
+    history: History,
+    commits: Commits,
+    running: Running,
+    service: Service,
+    playout: Playout | None,
+    asked: list[Span] | None = None,
 ) -> Blame:
     """It is told of no plan that it will not be `asked` about, since a long run has too many."""
-    blame = Blame(history.mesh, history.delay_frames)
+    blame = Blame(history.mesh, history.delay_frames, playout.lag_frames if playout else None)
     asked = asked or _asked_about(history, commits, running, service)
     ran = pairwise(chain(running, [(FOREVER, 0)]))
     switches = ((start, epoch) for (start, epoch), (end, _) in ran if touches(asked, (start, end + 1)))

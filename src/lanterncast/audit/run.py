@@ -100,7 +100,7 @@ class Audit:
         self._unrecorded = Unrecorded(extent, self.history, self._footage, findings)
         self._claims = Claims(extent.tables["served"], extent.lacking("served"), self.history, findings)
         served = extent.tables["served"]
-        self._playout = Playout(served, self._footage, self._claims) if extent.delay_frames else None
+        self.playout = Playout(served, self._footage, self._claims) if extent.delay_frames else None
 
         end, self._first_frame = extent.end, extent.info.first_frame
         if self._first_frame is None:
@@ -129,7 +129,7 @@ class Audit:
         self._excused: list[Excuse] = []
         self._check_outages(Clause.OUTAGE, self._outages)
         self._starved_frames = self._check_starvation([c for c in chains if isinstance(c, Viewed)])
-        self._blame = blame_of(self.history, self.commits, self.running, self.service)
+        self._blame = blame_of(self.history, self.commits, self.running, self.service, self.playout)
         self.darkness = Darkness(self.history, self.service, self._blame, self.counted, servers.down)
         self.worth = worth_over_time(mesh, self._footage, self.commits, self.running)
         steady = self._clear_of(unsettled, extent.delay_frames) if extent.steady_under_loss else calm
@@ -154,9 +154,9 @@ class Audit:
 
     def stretches_of(self, point: int) -> list[quality.Stretch]:
         worth = self.worth
-        if self._playout:
+        if self.playout:
             left, relay = np.array([frame for frame, _ in worth]), self.mesh.access_points[point].relay
-            frames = self._playout.reaches_viewers(relay, left).tolist()
+            frames = self.playout.reaches_viewers(relay, left).tolist()
             worth = [(frame, each) for frame, (_, each) in zip(frames, worth, strict=True)]
         return quality.stretches_of(point, self.history, self.service, worth, self.counted)
 
@@ -170,7 +170,7 @@ class Audit:
         return longest
 
     def _check_starvation(self, viewed: list[Viewed]) -> int | None:
-        if not self._playout:
+        if not self.playout:
             return None
         found = find_starvations(self.history, self._footage, self._unrecorded, viewed, self._checkable())
         judged = [(0, self._extent.end)]
@@ -195,14 +195,14 @@ class Audit:
         replay = Replay(extent, mesh, schedule, findings, progress)
         chains: list[Chains | Viewed] = []
         kills: dict[int, list[int]] = defaultdict(list)
-        for frame, action in self.history.faults if self._playout else ():
+        for frame, action in self.history.faults if self.playout else ():
             for relay in action.relays if action.do == "kill" else ():
                 kills[frame].append(relay)
         for whole in extent.air:
             hearing = Hearing(extent, self.history, self._footage, self._unrecorded, whole[0], findings)
             decoding = (
-                Viewing(self._footage, hearing, self._claims, self._playout, self.counted, whole[0])
-                if self._playout
+                Viewing(self._footage, hearing, self._claims, self.playout, self.counted, whole[0])
+                if self.playout
                 else Decoding(self._footage, hearing, self._claims, self.counted, whole[0])
             )
             replay.play(whole, hearing, decoding, kills)
@@ -227,7 +227,7 @@ class Audit:
     def _verify_service(self, chains: list[Chains | Viewed]) -> Service:
         extent, footage, checkable = self._extent, self._footage, self._checkable()
         leeway = Leeway.of(self.mesh.radio, footage, min(self.commits.cycle_frames, MAX_CYCLE_FRAMES))
-        for frame, relay, why in self._playout.false_rows if self._playout else ():
+        for frame, relay, why in self.playout.false_rows if self.playout else ():
             if covers(checkable, frame) and not self._unrecorded.may_support(
                 relay, [(frame, frame + 1)], 2, leeway.lasting_frames
             ):

@@ -63,8 +63,10 @@ def _lines(report: Report) -> Iterator[str]:
     if len(report.dark) > DARK_SHOWN:
         yield f"and {len(report.dark) - DARK_SHOWN:,} more were dark, listed in report.json"
     # In changing weather, hundreds of links turn unusable and cost nobody anything.
-    gravest = sorted(report.failures, key=lambda repair: (-repair.dark_ap_s, repair.failure.count("loss of")))
-    for repair in sorted(gravest[:REPAIRS_SHOWN], key=lambda repair: repair.frame):
+    failures = report.failures
+    costly = [repair for repair in failures if repair.dark_aps or "loss of" not in repair.failure]
+    shown = sorted(costly if failures[REPAIRS_SHOWN:] else failures, key=lambda repair: -repair.dark_ap_s)
+    for repair in sorted(shown[:REPAIRS_SHOWN], key=lambda repair: repair.frame):
         rest = (
             f"for the {repair.reachable_aps:,} still reachable, outage {repair.outage_s:g} s,"
             f" floor {report.floor_words(repair)},"
@@ -74,9 +76,10 @@ def _lines(report: Report) -> Iterator[str]:
             rest = "no access point was left reachable"
             rest += f"; outage {repair.outage_s:g} s after that" if repair.outage_s else ""
         yield f"frame {repair.frame}, {repair.failure}: {repair.dark_words}; {rest}"
-    if len(report.failures) > REPAIRS_SHOWN:
-        rest = "failures, which cost no more darkness than those, are in report.json"
-        yield f"and {len(report.failures) - REPAIRS_SHOWN} more {rest}"
+    if shown[REPAIRS_SHOWN:]:
+        yield f"and {len(shown) - REPAIRS_SHOWN:,} more failures, none of them darker, in report.json"
+    if harmless := len(failures) - len(shown):
+        yield f"{harmless:,} changes of loss made a link unusable and nobody dark; report.json lists them"
     yield from (f"  {term}: {TERMS[term]}" for term in FAILURE_TERMS if report.failures)
     yield from (f"note: {note}" for note in report.notes)
     yield ""

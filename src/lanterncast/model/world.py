@@ -285,9 +285,9 @@ class World:
 
     def weakly_reached(self) -> frozenset[int]:
         """The relays that would be reachable if weak links were usable, and are not."""
-        if len(self.reachable()) == len(self.relays):
+        if len(self.reachable()) + len(down := self.down_relays()) == len(self.relays):
             return frozenset()
-        joined = self._joined(self.unusable_links() - self.weak_links(), self.down_relays())
+        joined = self._joined(self.unusable_links() - self.weak_links(), down)
         return frozenset(joined) - self.reachable()
 
     def reachable(self) -> frozenset[int]:
@@ -318,9 +318,9 @@ class World:
         everyone, reachable = range(len(self.relays)), self.reachable()
         if not self.working_head_ends():
             return dict.fromkeys(everyone, Why.HEAD_END_DOWN)
-        if len(reachable) == len(everyone):
-            return {}
         mesh, down = self.mesh, self.down_relays()
+        if len(reachable) + len(down) == len(everyone) and down.isdisjoint(mesh.gateways):
+            return dict.fromkeys(sorted(down), Why.RELAY_DOWN)
         reasons = dict.fromkeys(everyone, Why.CUT_OFF)
         reasons |= dict.fromkeys(mesh.hops(self.cut, down.difference(mesh.gateways)), Why.GATEWAY_DOWN)
         reasons |= dict.fromkeys(self._joined(self.cut, down), Why.LOSSY)

@@ -46,6 +46,8 @@ NOBODY = -1
 _UNHURT = 2**62
 
 PlanOf = Callable[[], Plan | None]
+LagOf = Callable[[int, int], int]
+"""How many frames behind the encoder a relay's viewers were, until just before a frame."""
 Piece = tuple[int, int, int]
 """A first frame, an end, and the failure."""
 
@@ -128,13 +130,13 @@ class _Moment:
 
 
 class Blame:
-    def __init__(self, mesh: Mesh, delay_frames: int = 0) -> None:
-        """With a playout delay, a break can come so much later than its failure."""
+    def __init__(self, mesh: Mesh, delay_frames: int = 0, lag_of: LagOf | None = None) -> None:
+        """With a playout delay, a break can come so much later than its failure, or less by `lag_of`."""
         self._mesh, self._amiss = mesh, Amiss.of(World(mesh))
         self._window, self._lead = mesh.radio.frames(WINDOW_S), mesh.radio.frames(LEAD_S)
         self._joined, self._weather = mesh.hops(), mesh.radio.frames(WEATHER_S)
         self._losses = {ends: (rate, 0.0) for ends, rate in mesh.link_loss}
-        self._delay = delay_frames
+        self._delay, self._lag_of = delay_frames, lag_of
         links, lossy = (dict.fromkeys(some, NOBODY) for some in (self._amiss.links, self._amiss.loss))
         self._moments = [_Moment(0, _Faults(links=links, lossy=lossy), lambda: None)]
 
@@ -198,7 +200,7 @@ class Blame:
         moments, last = self._moments, self._at(min(end - 1, start + self._lead))
         if (stopped := moments[self._at(start)].faults.relays.get(relay)) is not None:
             return stopped
-        delay = 0 if on_air else self._delay
+        delay = 0 if on_air else self._lag_of(relay, start) if self._lag_of else self._delay
         at = self._at(start := start - delay)
         ahead = moments[at : last + 1]
         behind = moments[self._at(start - self._window) : at][::-1]

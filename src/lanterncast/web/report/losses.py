@@ -52,7 +52,9 @@ class _Fall(NamedTuple):
 def lost_layers(audit: Audit) -> dict[int, Lost]:
     """By the failure's position in `History.faults`."""
     frame_s, lost = audit.mesh.radio.frame_ms / 1000, defaultdict[int, Lost](Lost)
-    blame = blame_of(audit.history, audit.commits, audit.running, audit.service, [audit.counted])
+    blame = blame_of(
+        audit.history, audit.commits, audit.running, audit.service, audit.playout, [audit.counted]
+    )
     lead, thinned_by = audit.mesh.radio.frames(LEAD_S), cache(lambda frame: _thinned_by(audit, frame))
     for point, relay in enumerate(point.relay for point in audit.mesh.access_points):
         stretches, frames = audit.stretches_of(point), Counter[int]()

@@ -33,3 +33,12 @@ So `unserved.jsonl` has the spans, and the audit subtracts them from what it has
 
 A new server counts as down until its first pulse, 0.25 s after its start, which is how often a relay looks for one. That stands for the viewers' reconnection, which the server cannot see.
 With one real viewer and a stopped server, the viewer had no bytes for 1.04 s and the record gave 1.16 s.
+
+| The server is killed, for 15 s | The viewer's longest gap, and all gaps | The record's longest outage, and dark time |
+|---|---|---|
+| 1.5 s after each start | 0.85 s, 5.2 s | 0.88 s, 5.9 s |
+| 0.1 s after each start | 2.81 s, 15.9 s | 16.4 s, 16.4 s |
+
+In the second the viewer got a few bytes from some lives, which the record does not credit.
+
+The limit of 2 s of CPU for one turn of the loop must not kill a server that is only busy. With 12,000 viewers who all left at once, the longest turn took 0.34 s.

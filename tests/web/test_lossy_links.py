@@ -64,6 +64,14 @@ def test_the_operator_hears_of_a_sure_measurement_before_any_plan_does_and_never
     assert (losses.rates, losses.latest_rates()) == ((), (((0, 1), 0.2),))
 
 
+def test_a_learnt_loss_that_an_idle_link_no_longer_shows_is_not_shown_to_the_operator():
+    losses = LinkLosses(MESH)
+    losses.measure((0, 1), LinkState(0.15, 1000), 0)
+    assert losses.review(1000, hurried=False) and losses.latest_rates() == (((0, 1), 0.15),)
+    losses.measure((0, 1), LinkState(0.02, 64), 1000)
+    assert losses.latest_rates() == (((0, 1), 0.02),)
+
+
 def test_the_conductor_follows_the_leaders_beliefs_however_many_and_whoever_leads(run, monkeypatch):  # noqa: F811
     notes, leader = (
         Notes(Mock(world=run.world, kept={Role("controller"): {0: None}}), None, lambda: 0),

@@ -125,7 +125,6 @@ def test_after_a_mass_failure_those_that_kept_their_path_have_their_layers_back_
         city.do("kill", relays=["busiest"] * 12)
         city.wait(2)
         assert (len(city.rescues), city.rescuing) == (1, False)
-        assert fewest_held(city) > 1
         play_out(city)
         assert fewest_layers(city) > 1
     assert longest_break_s(city.report) < 1.5

@@ -1,4 +1,4 @@
-# F46 (partly open): short failures among light bursts hold a branch on the base layer
+# F46: short failures among light bursts hold a branch on the base layer
 
 **Found by** an independent tester, a model, on real processes: 2% loss in bursts of 50 ms, a pause of 0.8 s, and a restart 3 s later. Those beyond had the base alone for the 17 s that were left. With no bursts, or one failure, they had five layers within 0.4 s.
 
@@ -18,6 +18,10 @@ All had the same breaches, longest outage and worst-served rate, and one had 8 c
 
 **Wrong turn.** With 0.6 s for a stop, `test_f9_a_base_layer_that_bursts_make_nearly_late_...` saw 24 changes a minute. A silence that the base outlasts must stay a sign of bursts.
 
-**Still open.** A failure of 0.6 to 0.75 s stops the upper layers and looks like a burst, as does any failure within a minute of a stutter.
+**Left open in 0.3.0.** A failure of 0.6 to 0.75 s stops the upper layers and looks like a burst, as does any failure within a minute of a stutter.
 
 **Tests.** `test_f46_...` in tests/video/test_restraint.py and tests/simulation/test_heavy_loss.py, which failed without the fix. The second file has an expected failure for what is left.
+
+## With a playout delay
+
+Fixed in 0.4.0. No relay counts its changes or holds a layer back for them any longer, so nothing has to tell a failure from a burst. Both cases in tests/simulation/test_heavy_loss.py now end with all five layers.

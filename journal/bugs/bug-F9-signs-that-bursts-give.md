@@ -35,7 +35,7 @@ Old-town was simulated for 20 s at 3% in bursts, in 23 seeds, of which 18 were n
 
 Eight new runs of the hub, for 40 s at 3 and 10%, kept the limit. Seeds 4 and 821 were not traced.
 
-**Still open.** Bursts that begin within a minute of other trouble are not freed, which is the expected failure in tests/video/test_restraint.py. [Y4's journal](bug-Y4-heavy-bursts.md) has what more was tried for those who see over four changes.
+**Left open in 0.3.0.** Bursts that begin within a minute of other trouble are not freed, which is the expected failure in tests/video/test_restraint.py. [Y4's journal](bug-Y4-heavy-bursts.md) has what more was tried for those who see over four changes.
 
 ## Why the tester's script showed it with no loss
 
@@ -43,3 +43,7 @@ It took the number of frames in a picture's superframe for the number of layers.
 Read from there, a viewer with real processes saw 0 changes with no loss and 1 with it, while the number of frames changed 100 and 450 times.
 
 **Tests.** `test_f9_...` in tests/video/test_restraint.py and tests/simulation/test_heavy_loss.py, which failed without the fix.
+
+## With a playout delay
+
+No relay counts its changes or holds a layer back for them any longer, so nobody is left on the base layer for a minute. Under bursts the four changes a minute are a target, and no longer a rule.

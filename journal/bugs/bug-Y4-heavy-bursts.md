@@ -85,3 +85,7 @@ lantern-bay with real processes on 32 cores, 3d72930 and dbbd3e8 in turn, three 
 | The same, after | 0.89, 1.00, 0.86 | 0.83, 1.00, 1.16 | 0.94, 0.97, 0.72 | 19.3, 18.2, 21.0 | 2 of 3 |
 
 No run under bursts kept real time, so their timings do not count.
+
+## With a playout delay
+
+Still open, in another form. In the expected failure's run of 20 hops the longest outage is 1.3 s, but the end of the row is starved for 3.4 s, sees 12 layer changes and gets 0.54 Mbps.

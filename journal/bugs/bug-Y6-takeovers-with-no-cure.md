@@ -13,3 +13,7 @@
 **Tried or weighed.** A gateway's keeper could remember the epoch across a restart of the process. That does nothing for a machine that reboots or stays dead, which are the cases that matter, so it was not built.
 
 **Cost.** The outage lasts until the majority returns.
+
+## With a playout delay
+
+The new rule on starvation widens the second pattern. Nine takeovers, one every 0.45 s, leave viewers no outage over 0.44 s, but no unbroken second of pictures for 4 s. A takeover waits out a term of 0.3 s, which is longer than a stream may pause. An expected failure in tests/simulation/test_standby.py holds it.

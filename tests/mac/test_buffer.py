@@ -87,6 +87,10 @@ def test_a_radio_that_reboots_forgets_what_it_held_lacked_owed_and_had_to_pass_o
     tree.wait(10)
     assert not tree.sent[0] and not tree.sent[1] and not tree.got[1]
     assert tree.air.sent()["bytes"][1] == HEADER_BYTES + STAMP_BYTES
+    tree.orders[1]["feeder"] = NOBODY
+    tree.stream([6])
+    tree.wait(10)
+    assert tree.sent[1] == [[(1, 6)]] and tree.seqs(1) == [6]
 
 
 def test_a_radio_that_was_only_paused_keeps_what_it_held_and_fetches_the_rest():

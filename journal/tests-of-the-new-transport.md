@@ -44,6 +44,9 @@ went with that. This lists what became of each. Their author, a model, did not w
 
 The exhaustive models in `wire/` explore and assert just what they did. One passes two new arguments.
 
+Thirteen faults were planted one at a time in the radio, the reassembler, the playout, shedding and losses. Twelve failed a test. A radio that kept its video through a reboot did not,
+and now does.
+
 ## Faults that the tests found
 
 Each is fixed, and its test failed first.

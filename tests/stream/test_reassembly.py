@@ -88,6 +88,12 @@ def test_a_relay_that_boots_late_plays_at_its_first_keyframe_and_eases_back_with
     assert lags[0] <= most_frames and lags == sorted(lags) and lags[-1] == DELAY_FRAMES
 
 
+def test_a_relay_that_plays_sooner_than_the_delay_stalls_at_a_late_picture_and_goes_on_from_it():
+    channel = Channel(first_frame=1000).run(600, lambda frame, layer: 100 if frame == 1240 else 5)
+    assert channel.levels == [5, 0, 5]
+    assert all(later.number == earlier.number + 1 for earlier, later in pairwise(channel.got))
+
+
 def test_after_a_long_outage_pictures_play_without_waiting_for_the_buffer_to_fill():
     channel = Channel().run(300).run(390, lambda frame, layer: None).run(200)
     assert channel.levels[-2:] == [0, 5] and 700 < channel.changes[-1] <= 765

@@ -89,7 +89,9 @@ def test_a_relay_that_boots_late_plays_at_its_first_keyframe_and_eases_back_with
 
 
 def test_a_relay_that_plays_sooner_than_the_delay_stalls_at_a_late_picture_and_goes_on_from_it():
-    channel = Channel(first_frame=1000).run(600, lambda frame, layer: 100 if frame == 1240 else 5)
+    channel = Channel(first_frame=1000).run(
+        600, lambda frame, layer: 100 if (layer, frame // 5) == (1, 248) else 5
+    )
     assert channel.levels == [5, 0, 5]
     assert all(later.number == earlier.number + 1 for earlier, later in pairwise(channel.got))
 

@@ -36,6 +36,7 @@ went with that. This lists what became of each. Their author, a model, did not w
 | Beliefs about loss, and whom it strands | At once | After 4 s, and only if far from the last |
 | Loss that keeps a relay dark | Planned for once it is dark | Once it is overdue, or dark behind a link that is not usable |
 | Losses that keep being reported | 4 to 6 repairs in 5 s | At most 8 in 15 s, and 3 after the onset |
+| F39, links reported down among bursts | Call the rescue unless a relay behind them is lit | Call it, as soon, only if those behind them say that they are dark |
 | F26 | No plan with only the base is offered again | None that is as poor as the storm's, which now has spare airtime |
 | A repair after a cut | 12 frames | The simulator's charge and 8 frames, which was 12 and is now 16 |
 | The very bytes that were sent | Even if two relays use one number | Across layers and across the ring. Two gateways that used one number would send the same bytes, so this rests on `stream/test_packet_numbers.py`. |

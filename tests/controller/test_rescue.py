@@ -267,4 +267,4 @@ def test_f39_in_bursts_a_lit_relay_behind_a_link_belies_the_report_that_it_is_do
     watch.after(1, *(about(MESH, G, relay, watch.frame, LinkState(0.1, 100)) for relay in (X, P)))
     watch.after(50, watch.page(A, lost=[B]), watch.page(P, lost=[Q]))
     assert watch.starts == []
-    assert watch.after(30, *[watch.page(C)] * lit) != lit
+    assert watch.after(30, *([watch.page(C)] if lit else [watch.page(r, Light.DARK) for r in (B, C)])) != lit

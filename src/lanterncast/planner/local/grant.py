@@ -36,7 +36,7 @@ def grant(
 
     reached = lit()
     while missing := worth @ ~reached:
-        if failures >= effort.failures or draft.is_full():
+        if failures >= effort.failures:
             return False
         costs = _costs(draft, layer) + crowding
         path = best_path(links or draft.links, reached, draft.level >= layer, costs, worth, draft.depth)
@@ -64,7 +64,7 @@ def trim(draft: Draft, above: int = 0) -> None:
                 break
             draft.cut(idle[:1], layer - 1)
     lowered = (np.minimum(above, old) <= level) & (level <= old) & (old >= draft.pinned)
-    for relay in np.flatnonzero(draft.air.touched & draft.live & lowered).tolist():
+    for relay in np.flatnonzero(draft.air.touched & draft.counted & lowered).tolist():
         draft.put_back(relay)
 
 

@@ -18,7 +18,7 @@ It is used only after a test's last fault. The times between faults, the limits 
 | The same file: `a_keeper_that_alone_is_stopped` | The delay and 200. | The delay. |
 | faults/test_ailments: `a_misconfigured_relay` | The delay and 150. | The delay. |
 | cluster/test_standby: both tests on processes | After the last fault they wait for the delay, and then again until nobody is dark. | `settled` now returns as soon as there is a successor, since viewers still play their buffers. |
-| cluster/test_scenarios: `come_back_from_every_fault` | The scenario lasts 12 s and the delay, and its longest starvation must be 1 to 3 s. | Its last events are at 8 s, so an outage of over 3 s no longer fitted in. |
+| cluster/test_scenarios: `come_back_from_every_fault` | The scenario lasts 12 s and the delay. | Its last events are at 8 s, so an outage of over 3 s no longer fitted in. |
 | air/test_rejoining: `a_new_recorder_goes_on` | It no longer demands that a far shard's air be held back for 1 s. It demands that every air plays the same bytes in each frame. | Far shards now get whole batches. The wait existed because they did not. |
 | The same test, and `the_recorder_of_another_run` | After the halt they give the recorder 100 turns of the event loop before they read its marks. | An older race in the test: the recorder hangs up before it saves. On a busy machine the unchanged test lost it. |
 

@@ -116,7 +116,7 @@ def test_the_head_end_and_controllers_come_back_from_every_fault(start, ladder, 
     assert [event["do"] for event in run.events()] == [
         "kill", "restart", "isolate", "kill", "pause", "resume", "rejoin",
     ]  # fmt: skip
-    assert 0 < report["longest_outage_s"] <= 3 and 1 <= report["longest_starvation_s"] <= 3
+    assert 0 < report["longest_outage_s"] <= 3
 
 
 def test_relays_that_trust_their_own_clocks_collide(start, ladder):

@@ -22,10 +22,13 @@ The ten-minute limit is gone. An HLS film on the disk cannot be read by byte, so
 
 | Film, in the page cache | Lap before | Lap now | First picture before | Now |
 |---|---|---|---|---|
-| 2 h in three parts, 2.9 GB | 3,660 s | 7,200 s | 0.04 to 0.1 s | 0.4 to 0.8 s |
-| 60 clips, 32 min, 0.8 GB | 35 s | 1,892 s | 0.04 to 0.08 s | 1.1 to 1.2 s |
+| 2 h in three parts, 2.9 GB | 3,660 s | 7,200 s | 0.04 to 0.1 s | 0.3 to 0.8 s |
+| 60 clips, 32 min, 0.8 GB | 35 s | 1,892 s | 0.04 to 0.08 s | 0.6 to 1.1 s |
 
 **Wrong guess.** The bytes a second were first taken from the coarse samples. In the film of 60 clips each pair had a splice between them, so the marks were minutes apart: 5 s to the first picture, and a lap 94 s short.
+
+A real hand-over in a film of 700 s behind an ident of 3 s then jumped by 3 s. The first look, which says whether a file is spliced at all, doubled its distance from the end at each sample, and missed four idents of five.
+Each sample is now 15% nearer. A plain film of an hour still starts in under 0.1 s.
 
 **Weighed.** Reading the film through once and caching the marks would find every step. But a standby or a cleared cache would then wait seconds, which was E53.
 

@@ -169,3 +169,19 @@ def test_e40_so_does_a_playlist_on_the_disk_whose_timestamps_step_back(tmp_path,
         head, tag, rest = path.read_text().partition("#EXTINF")
         path.write_text(head + tag + rest.replace("#EXT-X-ENDLIST", "#EXT-X-DISCONTINUITY") + tag + rest)
     assert_joins_anywhere(str(tmp_path / name), [20, 50, 70, 100, 200])
+
+
+@needs_ffmpeg
+@pytest.mark.parametrize(("ident_s", "noise"), [(3, 0), (5, 0), (4, 9), (11, 5), (20, 9)])
+def test_e40_an_ident_before_a_long_programme_is_found_whatever_its_bit_rate(
+    long_and_joined, tmp_path, ident_s, noise
+):
+    ident = f"color=gray:32x18:10:{ident_s},noise=alls={noise}:allf=t"
+    ffmpeg(
+        "-f lavfi -i",
+        ident,
+        f"-f lavfi -i sine=r=16000:d={ident_s} -q:v 2 -b:a 16k",
+        path := tmp_path / "joined.ts",
+    )
+    path.write_bytes(path.read_bytes() + Path(long_and_joined).with_name("whole.ts").read_bytes())
+    assert levels_at(str(path), [30 * (ident_s + 60)]) == pytest.approx([140], abs=2)

@@ -19,11 +19,12 @@ from av.stream import Stream
 
 from lanterncast.sources.choosing import is_sound
 from lanterncast.sources.inlets import Packets, packets, seconds
-from lanterncast.sources.timeline import MAX_SKEW_S, Manner, Timeline
+from lanterncast.sources.timeline import MAX_SKEW_S, MAX_STEP_BACK_S, Manner, Timeline
 
 SPLICE_S = 10.0
 """A longer step forward is a splice, in a format that is made to be spliced."""
-FIRST_SAMPLES, NEAREST_BYTES = 16, 2**14
+FIRST_SAMPLES, NEAREST_BYTES, NEARER = 16, 2**12, 0.85
+"""A short part is likeliest at either end, so each further sample is nearer to one by that share."""
 MARKS_APART_S = 4.0
 PACKETS_TO_SOUND = 30
 """A sample is of the sound, if it comes so soon. It is of no slide, which may be stored minutes late."""
@@ -54,9 +55,9 @@ def marks_of(container: InputContainer, streams: Sequence[Stream]) -> list[Mark]
     size = container.size or 0
     if not seeks_by_byte(container):
         return []
-    near = [NEAREST_BYTES << k for k in range((size // FIRST_SAMPLES // NEAREST_BYTES).bit_length())]
+    near = [round(size * NEARER**k) for k in range(1, round(math.log(NEAREST_BYTES / (size or 1), NEARER)))]
     places = {*range(0, size, size // FIRST_SAMPLES + 1), *near, *(size - byte for byte in near)}
-    pairs = list(pairwise(_samples(container, streams, places)))  # A short part is likeliest at either end.
+    pairs = list(pairwise(_samples(container, streams, places)))
     if not any(_steps(container, streams, *pair) for pair in pairs):
         container.seek(0, unsupported_byte_offset=True)
         return []
@@ -114,7 +115,7 @@ def _steps(container: InputContainer, streams: Sequence[Stream], first: Mark, la
             return True
         halves = pairwise((first, *middle, last))
         first, last = max(halves, key=lambda half: abs(half[1].stamp_s - half[0].stamp_s))
-    return last.stamp_s < first.stamp_s - MAX_SKEW_S
+    return last.stamp_s < first.stamp_s - MAX_STEP_BACK_S
 
 
 def _placed(container: InputContainer, streams: Sequence[Stream], samples: list[Mark]) -> Iterator[Mark]:

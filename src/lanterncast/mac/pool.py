@@ -1,8 +1,9 @@
 """Which video a stream slot carries. A radio pools its slots, so each may carry any layer that it sends.
 
-The oldest packet goes first, whether it is still to be passed on or is owed to a neighbour (`lacks`). Lower
-layers count as older, so when slots are too few the top layer falls behind. A repair that only a neighbour's
-own viewers wait for counts as younger, and one that nobody waits for takes only an idle slot.
+The oldest packet goes first, whether it is still to be passed on or is owed to a neighbour (`lacks`). The
+base always does, and lower layers count as older, so when slots are too few the top layer falls behind. A
+repair that only a neighbour's own viewers wait for counts as younger, and one that nobody waits for takes
+only an idle slot.
 
 A repair is the XOR of up to `MOST_COVERED` packets that different neighbours lack, so it serves them all.
 
@@ -13,12 +14,14 @@ import numpy as np
 
 from lanterncast.mac.buffer import holds, mark_sent, next_unsent, place_of
 from lanterncast.mac.fields import lowest_bit, wide
-from lanterncast.mac.radio import SPARE, WATCHED, coded_bytes
+from lanterncast.mac.radio import MAX_ORDER_FRAMES, SPARE, WATCHED, coded_bytes
 from lanterncast.mac.state import MOST_CHILDREN, MOST_REPAIRS, WORD, Radios, slot_number
 from lanterncast.system.native import native_borrowing
 
-BASE_LEAD, LAYER_LEAD, WATCHED_LAG = 0.2, 0.04, 0.2
+BASE_LEAD, LAYER_LEAD, WATCHED_LAG, SPARE_LAG = 1.0, 0.04, 0.2, 2.0
 """Shares of the delay by which packets count as older or younger."""
+SILENT_CYCLES = 2
+"""A child that has not spoken for so many turns is owed only the base layer, since it may be dead."""
 
 
 @native_borrowing
@@ -74,10 +77,10 @@ _coded_bytes = native_borrowing(coded_bytes)
 @native_borrowing
 def _rank(radios: Radios, place: int, need: int) -> int:
     """The least goes first."""
-    packet, delay = radios.video[place], radios.delay_frames
-    lag = 0 if packet["layer"] == 1 else radios.knobs[1] + radios.knobs[2] * (packet["layer"] - 2)
-    lag += radios.knobs[3] * (need == WATCHED) + 500 * (need == SPARE)
-    return wide(packet["born"] + lag * delay // 250)
+    packet = radios.video[place]
+    lag = -BASE_LEAD if packet["layer"] == 1 else LAYER_LEAD * (packet["layer"] - 2)
+    lag += WATCHED_LAG * (need == WATCHED) + SPARE_LAG * (need == SPARE)
+    return wide(packet["born"] + round(lag * radios.delay_frames))
 
 
 @native_borrowing
@@ -100,8 +103,9 @@ def _list_repairs(radios: Radios, relay: int, frame: int) -> None:
 @native_borrowing
 def _list_owed(radios: Radios, relay: int, link: int, layer: int, number: int, frame: int) -> bool:
     child, owed, found = radios.children[link, layer], radios.owed[link], 0
-    seq = wide(child["first"])
-    while seq < child["end"] and found < radios.each[relay]["order"]["slot_count"]:
+    seq, order = wide(child["first"]), radios.each[relay]["order"]
+    is_heard = layer == 1 or frame - child["frame"] <= SILENT_CYCLES * max(order["cycle"], MAX_ORDER_FRAMES)
+    while is_heard and seq < child["end"] and found < order["slot_count"]:
         place = place_of(radios, layer, seq)
         bits = owed[place // WORD] >> place % WORD
         if not bits & 1:
@@ -148,10 +152,10 @@ def _combine(radios: Radios, packet: np.void, repairs: np.ndarray, first: int, m
             continue
         if _holders(radios, links, oldest, place, True) != oldest:
             continue
-        if _holders(radios, links, served & ~oldest, place, radios.knobs[4] > 0) != served & ~oldest:
+        if _holders(radios, links, served & ~oldest, place, False) != served & ~oldest:
             continue
         for covered in packet["covers"][:count]:
-            gained = _holders(radios, links, gained, covered, radios.knobs[4] > 0)
+            gained = _holders(radios, links, gained, covered, False)
         if gained:
             packet["covers"][count], packet["repairs"][count], packet["served"][count] = place, at, gained
             oldest, served, count = oldest or gained, served | gained, count + 1

@@ -5,7 +5,7 @@ import random
 import pytest
 
 from lanterncast.controller.beliefs import Beliefs
-from lanterncast.controller.losses import STANDING_S
+from lanterncast.controller.losses import DRIFT_S, STANDING_S
 from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Mesh, Radio, Site
 from lanterncast.wire.cable import AskFact, LinksFact, LinkState, Report
 from tests.controller.facts import CLEAR, DOWN, about, page
@@ -42,10 +42,10 @@ def down_after(beliefs, frame, *facts):
     return beliefs.links.down
 
 
-def down_once_stood(beliefs, frame, *facts):
+def down_once_stood(beliefs, frame, *facts, seconds=STANDING_S):
     """Loss counts only when it has stood."""
     down_after(beliefs, frame, *facts)
-    return down_after(beliefs, frame + CITY.radio.frames(STANDING_S))
+    return down_after(beliefs, frame + CITY.radio.frames(seconds))
 
 
 def losses_after(beliefs, frame, *facts):
@@ -150,7 +150,7 @@ def test_a_small_sample_cannot_make_a_link_unusable():
 def test_a_link_that_has_come_down_to_20_percent_is_usable_though_its_report_is_rounded_up():
     beliefs = Beliefs(CITY)
     assert down_once_stood(beliefs, 10, loses(4, 1, 8, 0.5)) == {(1, 4)}
-    assert down_once_stood(beliefs, 520, loses(4, 1, 518, 0.224, packets=1024)) == set()
+    assert down_once_stood(beliefs, 520, loses(4, 1, 518, 0.224, packets=1024), seconds=DRIFT_S) == set()
 
 
 def test_each_end_speaks_for_the_direction_that_it_hears():

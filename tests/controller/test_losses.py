@@ -5,14 +5,14 @@ from random import Random
 
 import pytest
 
-from lanterncast.controller.losses import STANDING_S, LinkLosses
+from lanterncast.controller.losses import DRIFT_S, STANDING_S, LinkLosses
 from lanterncast.maps.generate import generate_city
 from lanterncast.wire.cable import LinkState
 
 MESH = generate_city(60)
 LINK, OTHER = MESH.links[0], MESH.links[-1]
 WAYS = [way for pair in MESH.links for way in (pair, pair[::-1])]
-STANDING = MESH.radio.frames(STANDING_S)
+STANDING, DRIFT = map(MESH.radio.frames, (STANDING_S, DRIFT_S))
 
 
 def lose(losses, ways, rate, frame, packets=1000, hurried=False):
@@ -104,7 +104,7 @@ def test_a_link_shares_the_weather_unless_its_own_sample_rules_that_out():
     lose(losses, WAYS[2:-2], 0.02, 100)
     lose(losses, [LINK], 0.1, 1000, packets=70)
     lose(losses, [OTHER], 0.1, 1000)
-    rates = after(losses, 1000 + STANDING)
+    rates = after(losses, 1000 + DRIFT)
     assert (rates[LINK], rates[OTHER]) == pytest.approx((0.02, 0.1))
 
 
@@ -137,8 +137,14 @@ def test_a_link_is_unusable_only_when_rounding_cannot_explain_its_loss(ways, rat
 def test_a_link_that_has_surely_crossed_the_usable_loss_is_believed_to_have(was, now):
     losses = clear_city(replace(MESH, link_loss=((LINK, was),)))
     lose(losses, [LINK, LINK[::-1]], now, 1000)
-    after(losses, 1000 + STANDING)
+    after(losses, 1000 + (STANDING if now > was else DRIFT))
     assert (LINK in losses.unusable) == (now > was)
+
+
+def test_a_squall_that_triples_a_links_loss_and_passes_moves_no_belief():
+    losses = clear_city(replace(MESH, link_loss=((LINK, 0.05),)))
+    assert lose(losses, [LINK], 0.17, 1000) == after(losses, 1000 + DRIFT - 25) == {LINK: 0.05}
+    assert lose(losses, [LINK], 0.05, 1000 + DRIFT - 20) == after(losses, 1000 + 2 * DRIFT) == {LINK: 0.05}
 
 
 @pytest.mark.parametrize("state", [None, LinkState(1, 0), LinkState(0.5, 10), LinkState(-1, 1000)])

@@ -3,12 +3,11 @@
 Invariant: it never stops the base layer, and never for a delay that arose further up.
 """
 
-import os
 from collections.abc import Sequence
 
 from lanterncast.model.mesh import MAX_LAYERS, Radio
 
-OLD_SHARE, QUEUED_SHARE = float(os.environ.get("OLD", 0.52)), 0.12
+OLD_SHARE, QUEUED_SHARE = 0.52, 0.12
 """Of the delay: how old the video that waits must be, and how long it would take to send."""
 STOP_S, LONGEST_STOP_S, RECURS_S = 3.0, 24.0, 9.0
 """A stop is twice as long as the last if it comes so soon after that has ended."""

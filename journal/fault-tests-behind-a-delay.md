@@ -43,7 +43,8 @@ No seed or workload changed, except where a row says so.
 | test_found_by_the_swarm: killed before it notices, and layers that trail | The kill and the look come the delay later | The break does |
 | test_heavy_loss: the two of F46 | Five layers are held at the same moment as before, and viewers have them the delay later. The second was an expected failure, which asked for two | The delay |
 | test_heavy_loss: F49 | It is a plain test | It passes |
-| test_heavy_loss: heavy bursts 20 hops deep | It still fails as expected, now by a starvation, and may no longer fail by layer changes | Under bursts their count is a target |
+| test_heavy_loss: heavy bursts 20 hops deep | Its seed is a plain test. A second seed is the expected failure, by starvation or outage and no longer by layer changes | Under bursts their count is a target. Six of eight seeds still break promise 4 |
+| test_known_breaches: a reboot with 30 hops | It is a plain test | It passes, with an outage of 2.94 s |
 | test_known_breaches: F11 | It watches the delay longer | The delay |
 | test_long_absences: D5 and T25 | The inbox's new layout. The store of notes is set near 2^47 just before the loss | Video no longer passes through that store |
 | test_loss: all that watch layers | They watch the viewers, the delay longer | Under loss a picture may take all of the delay |
@@ -57,5 +58,6 @@ No seed or workload changed, except where a row says so.
 | test_standby and test_recovery: freezes | They are read the delay later | The delay |
 | test_standby: each head-end is lost before its first keyframe | It allows a starvation as long as the flapping, and nothing else. A new expected failure holds that starvation (Y6) | Takeovers every 0.45 s leave no unbroken second. The longest outage is 0.44 s |
 | test_switching_under_loss | It watches the delay longer | The delay |
+| test_unfed_gateways: it relights with its cable | At 2 s it is lit and holds three layers, and viewers have them the delay later | After a reconnection a relay plays sooner. Its upper layers are late until it has eased back, here for 2.6 s |
 | test_without_a_majority: W63 | It runs the delay longer, and expects both an outage and a starvation | The delay, and the new clause |
 | test_slow_lines: F27, and the stopgap | Nobody is starved from the same moment as before. In F27 nobody is dark from the delay later | Viewers were just being shown the restart |

@@ -88,4 +88,4 @@ No run under bursts kept real time, so their timings do not count.
 
 ## With a playout delay
 
-Still open, in another form. In the expected failure's run of 20 hops the longest outage is 1.3 s, but the end of the row is starved for 3.4 s, sees 12 layer changes and gets 0.54 Mbps.
+Still open, in another form. A row of 20 hops was simulated for 30 s at 20% in bursts of 100 ms, in eight seeds. Six had a starvation of over 3 s, and of up to 6.9 s. The longest outage was 0 to 3.4 s, the worst-served rate 0.47 to 0.94 Mbps, and the most layer changes 10 to 22.

@@ -5,11 +5,7 @@ Each waits, says for whom, and goes on by itself. journal/bugs/ has the reasons,
 
 from lanterncast.head_end.wait_watch import WaitWatch
 from tests.simulation.stories import flap, running, sketch
-from tests.simulation.watching import (
-    dark,
-    layers_of,
-    longest_break_s,
-)
+from tests.simulation.watching import dark, layers_of, longest_break_s
 
 
 def listen_to(city, seat, monkeypatch):

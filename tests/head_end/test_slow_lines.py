@@ -29,12 +29,7 @@ from lanterncast.wire.cable import (
 )
 from lanterncast.wire.tenure import Arbiters
 from tests.simulation.stories import running, sketch
-from tests.simulation.watching import (
-    dark,
-    layers_at,
-    longest_break_s,
-    starved,
-)
+from tests.simulation.watching import dark, layers_at, longest_break_s, starved
 
 MESH = sketch("gabc")
 TOO_FAR = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug T50 is open past a grant's term")

@@ -9,9 +9,7 @@ from lanterncast.model.plan import Plan, Row
 from lanterncast.wire.cable import Commit, Committed, Detour, Grant, Word
 from lanterncast.wire.tables import Table
 from tests.simulation.stories import running, sketch
-from tests.simulation.watching import (
-    dark,
-)
+from tests.simulation.watching import dark
 
 CITY = generate_city(200, seed=1)
 

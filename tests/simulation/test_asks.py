@@ -3,9 +3,7 @@ import pytest
 from lanterncast.model.mesh import Radio
 from lanterncast.stream.picture import DELAY_S
 from tests.simulation.stories import running, sketch
-from tests.simulation.watching import (
-    layers_at,
-)
+from tests.simulation.watching import layers_at
 
 
 @pytest.mark.parametrize(

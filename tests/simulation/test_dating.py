@@ -5,9 +5,7 @@ import pytest
 
 from lanterncast.stream.picture import DELAY_S
 from tests.simulation.stories import running, sketch
-from tests.simulation.watching import (
-    play_out,
-)
+from tests.simulation.watching import play_out
 
 LEAVES = "bcdefhijklmn"
 

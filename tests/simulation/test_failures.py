@@ -3,13 +3,7 @@ import pytest
 from lanterncast.relay.relay import Relay
 from lanterncast.wire.leases import SENDER_ORDER_FRAMES
 from tests.simulation.stories import parent_of, running, sketch
-from tests.simulation.watching import (
-    dark,
-    layers_at,
-    longest_break_s,
-    play_out,
-    starved,
-)
+from tests.simulation.watching import dark, layers_at, longest_break_s, play_out, starved
 
 DIAMOND = sketch("gabxy", "gcdx")
 RING = sketch("gabcdefhijkg")

@@ -8,11 +8,7 @@ from lanterncast.maps.generate import generate_city
 from lanterncast.relay.table_sync import TableSync
 from lanterncast.simulation.swarm import run_seed
 from tests.simulation.stories import parent_of, running, sketch
-from tests.simulation.watching import (
-    dark,
-    layers_at,
-    play_out,
-)
+from tests.simulation.watching import dark, layers_at, play_out
 
 
 def test_queues_left_by_heavy_loss_do_not_keep_the_far_end_dark(tmp_path):

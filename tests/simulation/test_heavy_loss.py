@@ -13,12 +13,7 @@ from lanterncast.simulation.swarm import run_seed
 from tests.simulation.lossy import Line
 from tests.simulation.stories import running, sketch, unaudited
 from tests.simulation.test_known_breaches import KnownBreachError, open_bug, raise_if_late
-from tests.simulation.watching import (
-    held_at,
-    layers_at,
-    layers_of,
-    play_out,
-)
+from tests.simulation.watching import held_at, layers_at, layers_of, play_out
 
 
 @open_bug("F5")
@@ -55,9 +50,9 @@ def test_f9_rare_bursts_at_a_hub_make_at_most_four_changes_a_minute(tmp_path):
     assert not under_bursts(Line(hops=2, leaves=40), tmp_path, 0.03, 20, seed=4).breaches
 
 
-@open_bug("Y4")
-def test_heavy_bursts_20_hops_deep_break_no_rule(tmp_path):
-    report = under_bursts(Line(hops=20, leaves=4), tmp_path, 0.2, 30, seed=23)
+@pytest.mark.parametrize("seed", [23, pytest.param(2, marks=open_bug("Y4"))])
+def test_heavy_bursts_20_hops_deep_break_no_rule(seed, tmp_path):
+    report = under_bursts(Line(hops=20, leaves=4), tmp_path, 0.2, 30, seed=seed)
     assert report.breach_counts.keys() <= {"starvation", "outage"}
     if report.breaches:
         raise KnownBreachError(report.breaches[0])

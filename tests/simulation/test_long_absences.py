@@ -9,10 +9,7 @@ from lanterncast.model.mesh import Radio
 from lanterncast.relay.timekeeping import Timekeeping
 from lanterncast.simulation.swarm import run_seed
 from tests.simulation.stories import sketch, unaudited
-from tests.simulation.watching import (
-    dark,
-    layers_at,
-)
+from tests.simulation.watching import dark, layers_at
 
 WRAP_FRAMES = 1 << 16
 LEAVES = "cdefhi"

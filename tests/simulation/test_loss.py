@@ -6,10 +6,7 @@ from benchmarks.loss_sweep import measure
 from lanterncast.stream.picture import DELAY_S
 from tests.simulation.lossy import LAYERS, Line
 from tests.simulation.stories import running
-from tests.simulation.watching import (
-    longest_break_s,
-    play_out,
-)
+from tests.simulation.watching import longest_break_s, play_out
 
 
 def layers_seen(line, directory, seconds=6, settle_s=0):

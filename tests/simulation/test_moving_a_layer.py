@@ -3,10 +3,7 @@ import pytest
 from lanterncast.controller.jobs import vet
 from lanterncast.simulation import simulation
 from tests.simulation.stories import running, two_ways_round
-from tests.simulation.watching import (
-    layers_of,
-    play_out,
-)
+from tests.simulation.watching import layers_of, play_out
 
 
 @pytest.mark.parametrize("hops", [20, 36])

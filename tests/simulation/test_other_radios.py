@@ -6,10 +6,7 @@ import pytest
 
 from lanterncast.model.mesh import MAX_LAYERS, Layer, Radio
 from tests.simulation.stories import running, sketch
-from tests.simulation.watching import (
-    layers_at,
-    play_out,
-)
+from tests.simulation.watching import layers_at, play_out
 
 
 @pytest.mark.parametrize("count", [8, MAX_LAYERS])

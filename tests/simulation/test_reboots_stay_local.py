@@ -4,9 +4,7 @@ import pytest
 
 from tests.simulation.stories import running
 from tests.simulation.test_rescue_on_the_air import TOWN, some_relays
-from tests.simulation.watching import (
-    dark,
-)
+from tests.simulation.watching import dark
 
 
 @pytest.mark.parametrize(

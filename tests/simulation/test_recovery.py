@@ -8,10 +8,7 @@ from lanterncast.maps.generate import generate_city
 from lanterncast.model.mesh import Layer, Radio, link
 from lanterncast.planner.search.first_plan import find_plan
 from tests.simulation.stories import quick_line, running, sketch
-from tests.simulation.watching import (
-    longest_break_s,
-    play_out,
-)
+from tests.simulation.watching import longest_break_s, play_out
 
 EVERYTHING = {"relays": ["all"], "controllers": ["all"], "head_end": True}
 

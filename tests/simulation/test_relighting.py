@@ -7,11 +7,7 @@ from msgspec import structs
 
 from lanterncast.model.mesh import DEFAULT_LAYERS
 from tests.simulation.stories import running, sketch
-from tests.simulation.watching import (
-    dark,
-    layers_at,
-    longest_break_s,
-)
+from tests.simulation.watching import dark, layers_at, longest_break_s
 
 
 def lossy(mesh, loss):

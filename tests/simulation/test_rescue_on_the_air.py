@@ -10,15 +10,7 @@ from lanterncast.model.mesh import Radio
 from lanterncast.simulation.swarm import run_seed
 from lanterncast.stream.picture import DELAY_S
 from tests.simulation.stories import running, sketch
-from tests.simulation.watching import (
-    dark,
-    held,
-    held_at,
-    layers_of,
-    longest_break_s,
-    play_out,
-    watched,
-)
+from tests.simulation.watching import dark, held, held_at, layers_of, longest_break_s, play_out, watched
 
 TOWN = generate_city(120, seed=3)
 EVERYTHING = {"relays": ["all"], "controllers": ["all"], "head_end": True}

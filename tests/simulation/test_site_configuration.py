@@ -12,9 +12,7 @@ from lanterncast.relay import relay as relay_module
 from lanterncast.simulation.simulation import Simulation
 from tests.simulation.stories import running, sketch
 from tests.simulation.test_rescue_on_the_air import EVERYTHING, TOWN
-from tests.simulation.watching import (
-    dark,
-)
+from tests.simulation.watching import dark
 
 
 def reboot_with_one_relay_from_another_mesh(directory, monkeypatch):

@@ -8,12 +8,7 @@ from lanterncast.simulation.swarm import run_seed
 from lanterncast.wire.tenure import term_frames
 from tests.simulation.stories import flap, quick_line, running, sketch
 from tests.simulation.test_known_breaches import open_bug, raise_if_late
-from tests.simulation.watching import (
-    dark,
-    layers_at,
-    longest_break_s,
-    play_out,
-)
+from tests.simulation.watching import dark, layers_at, longest_break_s, play_out
 
 TOWN = sketch("gabc", "gdc")
 TWO_TOWNS = sketch("gab", "hcd", gateways="gh")

@@ -5,9 +5,7 @@ import pytest
 from lanterncast.relay.relay import Relay
 from tests.simulation.stories import parent_of, running, sketch, unaudited
 from tests.simulation.test_known_breaches import KnownBreachError, open_bug
-from tests.simulation.watching import (
-    layers_at,
-)
+from tests.simulation.watching import held_at, layers_at, play_out
 
 
 @pytest.mark.parametrize("reserve", [True, False])
@@ -41,6 +39,8 @@ def test_one_that_no_radio_link_can_feed_relights_with_its_cable_and_needs_no_pl
         city.do("kill", controllers=["all"])
         city.do("mend", cables=[[0, "h"]])
         city.wait(2)
+        assert held_at(city, "x") >= 3 and layers_at(city, "x")
+        play_out(city)
         assert layers_at(city, "x") >= 3 and city.rescues == []
 
 

@@ -8,11 +8,7 @@ from msgspec import structs
 from lanterncast.head_end.stopgap import Stopgap
 from lanterncast.model.mesh import Radio
 from tests.simulation.stories import parent_of, running, sketch
-from tests.simulation.watching import (
-    dark,
-    longest_break_s,
-    play_out,
-)
+from tests.simulation.watching import dark, longest_break_s, play_out
 
 
 def longest_starvation_s(directory, disk=None):

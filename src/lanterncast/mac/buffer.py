@@ -167,13 +167,12 @@ def drop_unsent(radios: Radios, relay: int, layer: int) -> None:
 
 
 @native_borrowing
-def waiting_frames(radios: Radios, relay: int) -> float:
-    """How long the video that waits to be passed on would take in all the radio's slots."""
-    radio: np.void = radios.each[relay]
+def waiting_packets(radios: Radios, relay: int) -> int:
+    """To be passed on."""
     waiting = 0
-    for layer in range(1, radio["layers"] + 1):
+    for layer in range(1, radios.each[relay]["layers"] + 1):
         waiting += radios.tracks[relay, layer]["waiting"]
-    return waiting / max(1, wide(radio["order"]["slot_count"]))
+    return waiting
 
 
 @native_borrowing

@@ -62,3 +62,5 @@ On real processes, the checker believed a row that a relay wrote two frames afte
 The check that a repair stays in its district first counted an access point as far only if its whole path interfered with nothing in the district, and no event came in the 5 s before.
 It then applied to no drawn failure at all. With the access point's own relay as the measure, it applied to 17 trunk failures in seven cities of 250 to 400 relays, and all kept it.
 The figure `failures_with_far_relays` says how often it applied.
+
+Twenty more trials showed that both judges had to use a relay's own lag, and that with a delay no fault counts which was over before the picture left. After that they agreed on all twenty.

@@ -97,7 +97,7 @@ def check_figures(record: Record, world: World, service: Service, figures: dict)
         theirs, slack_s = record.report.get("longest_starvation_s"), TOLERANCE["longest_outage_s"]
         if theirs is None or not least - slack_s <= theirs <= most + slack_s:
             yield Breach("report longest_starvation_s", f"it says {theirs}, the checker finds {least}")
-    yield from check_repairs(record, world, service.dark, TOLERANCE["longest_outage_s"])
+    yield from check_repairs(record, world, service.dark, TOLERANCE["longest_outage_s"], service.made)
 
 
 def check_verdict(record: Record) -> Iterator[Breach]:

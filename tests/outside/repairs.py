@@ -11,8 +11,13 @@ REPAIR_S = 3
 KINDS = ("repairs", "head_end_failures", "other_failures")
 
 
-def check_repairs(record: Record, world: World, dark: np.ndarray, slack_s: float) -> Iterator[Breach]:
-    """A failure owns the outages of those whom it took off the running plan. Any near one may own others."""
+def check_repairs(
+    record: Record, world: World, dark: np.ndarray, slack_s: float, made: np.ndarray | None = None
+) -> Iterator[Breach]:
+    """A failure owns the outages of those whom it took off the running plan. Any near one may own others.
+
+    `made[relay, frame]` is when the picture then played had left the encoder, if not the whole delay before.
+    """
     failures = {
         event["frame"]
         for event in world.faults
@@ -36,7 +41,8 @@ def check_repairs(record: Record, world: World, dark: np.ndarray, slack_s: float
         for relay, start, end in outages:
             if not world.reachable[relay, frame] or end <= frame or start >= frame + window:
                 continue
-            after = abs(start - record.delay - frame) if record.delay else start - frame
+            left = start - record.delay if made is None else made[relay, start - 1]
+            after = abs(left - frame) if record.delay else start - frame
             if unfed[relay] and after < BACKDATED_S * record.second:
                 honest = owned(start, end, [frame])
             else:

@@ -13,8 +13,9 @@ was due, which can be before the failure that stopped it. It is the first of the
 
 The first three are looked for as the break begins, then in the second before it, since pictures that were
 under way outlast their path, and only then in the second after it. With a playout delay, the break begins for
-this purpose as its picture leaves the encoder, and lasts until that is due. A later failure takes over a
-spell by those three alone. A relay that the mesh joins to no gateway is nobody's to lose.
+this purpose as its picture leaves the encoder, and lasts until that is due, and no fault that was over by
+then counts. A later failure takes over a spell by those three alone. A relay that the mesh joins to no
+gateway is nobody's to lose.
 """
 
 from bisect import bisect_right
@@ -205,7 +206,7 @@ class Blame:
         ahead = moments[at : last + 1]
         behind = moments[self._at(start - self._window) : at][::-1]
         prompt = self._at(start + self._mesh.radio.frames(PROMPT_S) + delay) + 1 - at
-        just_before = behind[: at - self._at(start - self._lead)]
+        just_before = [] if delay else behind[: at - self._at(start - self._lead)]
         recent = [
             m
             for m in [ahead[0], *behind, *ahead[1:]]

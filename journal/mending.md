@@ -31,3 +31,43 @@ anything recent. Now only those who lack the oldest packet must be sure to decod
 
 **Left out of the model's design:** sending a repair again without a report. The radio answers in the next slot, where the model took four frames.
 
+## What each part gains
+
+Worst-served Mbps in one simulated run each, changing one thing. *20* is 20% loss on every link, and *20b100* the same in bursts of 100 ms.
+
+| Change | old-town 20 | old-town 20b100 | Elsewhere |
+|---|---|---|---|
+| All of it | 4.56 | 3.76 | three-hubs at 20%: 6.00 |
+| Plain resends, no XOR | 2.41 | 3.09 | three-hubs at 20%: 4.27 |
+| Only sure riders | 4.55 | 3.57 | |
+| The base only 0.5 s older, not always first | 4.56 | 3.92 | lantern-bay 20b50: three rescues, and 2.95 s of starvation against 1.3 |
+
+So XORs of four are enough even for a hub of 20 listeners at the planner's slots. 0.3.0's codes over GF(256) were not rebuilt on the new radio, so the two have not met on equal terms.
+They are in 84ce0e3 (`relay/erasure.py`, `relay/repairs.py`).
+
+With only the transport, under the old planner and beliefs, old-town-real's festival stayed at 1.99 (0.3.0: 1.95): the planner withheld the layers. With [the new price](planning-for-loss.md) it was 3.23, and
+with [slow beliefs](standing-loss.md) 3.47. Under bursts the transport alone did the work: old-town 10b100 went from 0.81 to 3.82, and then to 4.55.
+
+| Delay, s | 0.5 | 1 | 1.5 | 2.5 | 4 |
+|---|---|---|---|---|---|
+| old-town-real's festival | 0.40, and promise 4 broken | 2.79 | 3.24 | 3.47 | 3.41 |
+| old-town 10b100 | 1.02 | 3.97 | 4.37 | 4.55 | |
+
+## What failed
+
+**Steeper ranks and earlier shedding.** At 20b50 lantern-bay's ladder is too wide, and listeners' repairs of layer 2 expire while layer 5 is still sent. With 0.3 s between layers, 0.25 s
+for a listener, and half the queue before shedding, that case rose from 1.32 to 1.58. But old-town-fair fell from 4.92 to 3.74, old-town 20b100 from 3.76 to 2.98, and lantern-bay 10b50 from 4.18 to 3.66. The real fault is
+that bursts are priced at no more than 20%, since the planner reads anything above as a weak link. Price and usability need a number each. That is open.
+
+**Shedding later** (at 0.64 of the delay, not 0.52): the bursty leaf 5.60 against 5.42, but old-town-fair 4.55 against 4.96.
+
+**Shedding again every second** took three layers from 655 relays for one catch-up. Now a second layer goes only if the rest are still growing older.
+
+**Notes yielded to any backlog.** The old rule gave notes a slot only while little video waited, and never a base slot of a sender with other layers. With catch-up, a long queue of base packets is
+normal after a break, which is just when the new table must pass. A flood then crossed a dark district at one hop in 0.1 s, and a second rescue followed (`reboot` 850010 with `--radios`). My first guess, that the
+limit on waiting video was the cause, changed nothing there. Now only the backlog that notes have caused counts, and the base yields when it would take every slot.
+
+**A margin before playing.** A returning relay starts with 0.3 s in hand, or the next regular keyframe's upper layers are late. That is outage, and put the same disaster over 3 s. So an overdue
+relay starts with 0.05 s, and a late base picture is a short stall that needs no keyframe.
+
+**Jumps in seq.** A new head-end's numbers landed anywhere in the ring, and overwrote video that viewers had still to see. They are now spliced out.

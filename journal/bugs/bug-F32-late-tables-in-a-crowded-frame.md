@@ -1,4 +1,4 @@
-# F32: relays lag an epoch 5 s after a disaster in a crowded frame (open)
+# F32: relays lag an epoch 5 s after a disaster in a crowded frame
 
 **Found by** the project's own disasters: `--radios`, `loss` 8101009, on commit 034bc85.
 
@@ -33,4 +33,19 @@ B was kept, since it never commits what is known to be worse. With A it dropped 
 
 **Not tried.** Giving reports of cut links a queue of their own, ahead of those of loss and darkness.
 
-**Tests.** B has the one named F32 in tests/controller/test_controller.py. The bug has the expected failure `test_relays_switch_together_once_a_crowded_city_has_settled` in tests/simulation/test_known_breaches.py, which turns on the seed's luck.
+**Tests.** B has the one named F32 in tests/controller/test_controller.py.
+
+## The fix
+
+Radios acknowledge facts hop by hop (`mac/facts.py`). Each holds only the latest fact on a subject, and takes no more when full, so none is dropped. That replaced up to five blind copies at each hop.
+`tests/mac/test_facts.py` failed in seven cases of eight before it. The seed above passes on 84ce0e3 too, so it shows nothing.
+
+The measure is how many of the 113 cut links the leader still does not know, in the same city with other seeds.
+
+| | After 1 s | 2 s | 3 s | 5 s | Dark access-point seconds |
+|---|---|---|---|---|---|
+| 84ce0e3, four seeds | 87 to 112 | 25 to 50 | 9 to 12 | 0 to 4 | 1,663 to 3,838 |
+| Acknowledgements alone, four seeds | 75 to 113 | 13 to 77 | 0 to 60 | 0 to 1 | 1,869 to 8,072 |
+| With [the new transport](../mending.md), two seeds | 56 | 9 | 0 and 2 | 0 | 18 and 19 |
+
+So acknowledgements alone did not cure it: the facts were no longer lost, but waited as long. The crowd had to shrink too. A change of loss is no longer an alert, and relays whose buffer hides the loss do not report darkness.

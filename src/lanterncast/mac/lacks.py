@@ -24,6 +24,8 @@ from lanterncast.mac.state import MOST_NOTES, WORD, Radios, new_item, slot_numbe
 from lanterncast.model.plan import FORWARD_SLOTS
 from lanterncast.system.native import native_borrowing
 
+SAY_EVERY_FRAMES = 2
+"""In stream slots. It also speaks in every turn, and once more after its last hole is filled."""
 _SEQ_MASK, _NEED_MASK = (1 << SEQ_BITS) - 1, (1 << NEED_BITS) - 1
 _PADDING_SHIFT, _OPENS_SHIFT, _NEED_SHIFT, _LAYER_SHIFT = SEQ_BITS, SEQ_BITS + 3, SEQ_BITS + 4, SEQ_BITS + 6
 
@@ -41,13 +43,13 @@ def add_lacks(radios: Radios, packet: np.void, room: int) -> int:
             asks = radio["order"]["feeders"][layer - 1] != NOBODY
             if asks and first_hole(radios, relay, layer, frame) < radios.tracks[relay, layer]["top"]:
                 radio["lacking_frame"] = frame
-    if frame > radio["lacking_frame"] + radios.knobs[0] or radio["lacking_frame"] < 0:
+    if frame > radio["lacking_frame"] + SAY_EVERY_FRAMES or radio["lacking_frame"] < 0:
         return 0
     for layer in range(1, 1 + (wide(radio["layers"]) if packet["cover_count"] else radios.layer_count)):
         track, most = radios.tracks[relay, layer], room - used - NOTE_HEADER_BYTES - LACKS_HEAD_BYTES
         if most <= 0 or packet["note_count"] == MOST_NOTES:
             break
-        due = track["said_to"] or not packet["layer"] or frame >= track["said_frame"] + radios.knobs[0]
+        due = track["said_to"] or not packet["layer"] or frame >= track["said_frame"] + SAY_EVERY_FRAMES
         if due and track["top"] and radio["order"]["feeders"][layer - 1] != NOBODY:
             used += _say(radios, packet, layer, min(most, MAX_NOTE_BYTES - LACKS_HEAD_BYTES))
     return used

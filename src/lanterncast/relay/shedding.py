@@ -3,15 +3,16 @@
 Invariant: it never stops the base layer, and never for a delay that arose further up.
 """
 
-import os
 from collections.abc import Sequence
 
 from lanterncast.model.mesh import MAX_LAYERS, Radio
 
-OLD_SHARE, QUEUED_SHARE = float(os.environ.get("OLD", 0.52)), float(os.environ.get("QUEUED", 0.12))
+OLD_SHARE, QUEUED_SHARE = 0.52, 0.12
 """Of the delay: how old the video that waits must be, and how long it would take to send."""
-GROW, MOST, RECURS = int(os.environ.get("GROW", 2)), 8, 3
-STOP_S, AGAIN_S = float(os.environ.get("STOP", 3.0)), 1.0
+STOP_S, LONGEST_STOP_S, RECURS_S = 3.0, 24.0, 9.0
+"""A stop is twice as long as the last if it comes so soon after that has ended."""
+AGAIN_S = 1.0
+"""After so long it stops another layer, if the rest are still growing older."""
 
 
 class Shedding:
@@ -20,7 +21,8 @@ class Shedding:
         """The layers that may be sent."""
         self._old_frames, self._queued_frames = (radio.frames(s * delay_s) for s in (OLD_SHARE, QUEUED_SHARE))
         self._stop_frames, self._again_frames = radio.frames(STOP_S), radio.frames(AGAIN_S)
-        self._frame, self._age = -(1 + RECURS) * self._stop_frames, 0
+        self._longest_frames, self._recurs_frames = radio.frames(LONGEST_STOP_S), radio.frames(RECURS_S)
+        self._frame, self._age = -self._stop_frames - self._recurs_frames, 0
         self._hold_frames = self._stop_frames
 
     def bear(self, frame: int, waiting: Sequence[int], ages: Sequence[int], slots: int) -> None:
@@ -31,9 +33,9 @@ class Shedding:
         late = age > max(self._old_frames, self._age) and sum(waiting) > self._queued_frames * slots
         if late and since >= self._again_frames:
             if since >= self._hold_frames:
-                recurs = since < self._hold_frames + RECURS * self._stop_frames
+                recurs = since < self._hold_frames + self._recurs_frames
                 self._hold_frames = (
-                    min(GROW * self._hold_frames, MOST * self._stop_frames) if recurs else self._stop_frames
+                    min(2 * self._hold_frames, self._longest_frames) if recurs else self._stop_frames
                 )
             top = max(layer for layer, count in enumerate(waiting, 1) if count)
             self.most, self._frame, self._age = max(1, top - 1), frame, max(ages[: max(1, top - 1)])

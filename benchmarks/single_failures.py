@@ -91,7 +91,7 @@ def try_failure(failure):
     in_time = repair.floor_back_s is not None and repair.floor_back_s <= 3 + DELAY_S
     return {
         "failure": repair.failure,
-        "promises_kept": report.ok,
+        "promises_kept": report.all_kept,
         "outage_s": repair.outage_s,
         "starvation_s": report.longest_starvation_s,
         "bystanders": repair.bystanders,

@@ -82,7 +82,7 @@ def main() -> int:
                     city.do(UNDO.get(way, "rejoin"), head_end=True)  # type: ignore[arg-type]
                 city.finish()
             report, rescues = run_audit(Path(folder)), rescues + len(city.rescues)
-        ok &= report.ok
+        ok &= report.all_kept
         print(f"seed {seed}: {[str(breach) for breach in report.breaches] or 'no breach'}", flush=True)
     for way, seconds in freezes.items():
         print(f"{way:>9}: from {min(seconds):.2f} to {max(seconds):.2f} s")

@@ -59,6 +59,11 @@ def test_a_break_is_dated_from_when_the_missing_picture_was_due(run):
     assert run.play().audit().ok
 
 
+def test_a_relay_may_not_skip_what_it_lacks_with_no_break_to_show_for_it(run):
+    rows_of_r3(lose(run, range(710, 900)), (254, 2, 0), (950, 2, 225))
+    assert any("sooner than due" in str(breach) for breach in run.play().audit().breaches)
+
+
 class TestXors:
     def test_one_gives_the_only_packet_that_its_hearer_lacks_of_any_layer(self, run):
         resend(lose(run, [710]).play(), 720, (1, 710), (2, 705), (2, 712), (1, 715))

@@ -38,7 +38,7 @@ NO_ROOM_FOR_CLAIMS = pytest.mark.xfail(strict=True, raises=AssertionError, reaso
 
 def throttle(city, monkeypatch, mbps, header_bytes=0):
     """What the head-ends send to gateway 0 queues for a line of this rate, behind a buffer with no end."""
-    deliver, free_s = city.head_ends._to_gateway, 0
+    deliver, free_s, city.has_slow_lines = city.head_ends._to_gateway, 0, True
 
     def queue(gateway, message):
         nonlocal free_s
@@ -52,7 +52,7 @@ def throttle(city, monkeypatch, mbps, header_bytes=0):
 
 def lengthen(city, monkeypatch, delay_s):
     """What the head-ends send to the gateways arrives this much later."""
-    deliver = city.head_ends._to_gateway
+    deliver, city.has_slow_lines = city.head_ends._to_gateway, True
     monkeypatch.setattr(
         city.head_ends, "_to_gateway", lambda *what: city._agenda.after(delay_s, partial(deliver, *what))
     )

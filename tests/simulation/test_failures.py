@@ -15,7 +15,7 @@ def test_a_standby_hides_a_senders_death(tmp_path):
         city.wait(2.5)
         assert layers_at(city, "y") >= 3
         play_out(city)
-    assert city.report.longest_outage_s == 0
+    assert city.report.longest_outage_s == 0 and city.report.longest_starvation_s < 0.3
 
 
 def test_without_standbys_the_controller_repairs_it(tmp_path):

@@ -1,5 +1,7 @@
 """Loss on the air, under a plan that does not change. The audit checks every coded packet and every claim."""
 
+from itertools import pairwise
+
 import pytest
 
 from benchmarks.loss_sweep import measure
@@ -39,6 +41,7 @@ def test_loss_that_just_fits_the_slots_costs_no_layer(tmp_path):
 def test_loss_that_outgrows_the_slots_costs_senders_the_top_layer_and_leaves_the_others_steady(tmp_path):
     seen = layers_seen(Line(hops=3, leaves=2, loss=0.2), tmp_path, seconds=15, settle_s=5)
     assert all(min(own) == LAYERS - 1 for own in seen[1:4])
+    assert all(min(own) >= 1 and sum(a != b for a, b in pairwise(own)) <= 4 for own in seen)
 
 
 def test_a_burst_of_300_ms_costs_the_base_layer_no_picture(tmp_path):

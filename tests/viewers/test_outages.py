@@ -75,15 +75,15 @@ def with_playback(script):
     return json.loads(subprocess.check_output(["node", "--input-type=module"], input=script))
 
 
-def picture(tick):
+def picture(tick, lag_ms=0):
     keyframe, layers = shoot_in_a_loop(tick)
-    return Picture(tick, keyframe, (1,), layers)
+    return Picture(tick, keyframe, (1,), layers, lag_ms)
 
 
-def stamps(user_agent):
+def stamps(user_agent, lag_ms=lambda tick: 0):
     muxer, place, stream = Muxer(SMALL_LAYERS), first_place(user_agent), b""
     for tick in TICKS:
-        place, data = Showing([picture(tick)], muxer, 0).after(place, 1)
+        place, data = Showing([picture(tick, lag_ms(tick))], muxer, 0).after(place, 1)
         stream += data
     with av.open(io.BytesIO(stream)) as file:
         frames = list(file.decode())
@@ -102,6 +102,13 @@ def test_e21_vlc_is_sent_no_gap():
     video, sound = stamps("VLC/3.0.21 LibVLC/3.0.21")
     assert len(video) == len(TICKS) and all(0 < b - a < 54 for a, b in pairwise(video))
     assert {b - a for a, b in pairwise(sound[:-1])} == {20}  # FFmpeg gives the last no stamp of its own.
+
+
+@pytest.mark.parametrize("player", ["Lavf/61.7.100", "libmpv"])
+def test_what_a_relay_skips_to_start_sooner_is_no_gap_for_a_player_to_sit_through(player):
+    after = next(b for a, b in pairwise(TICKS) if b > a + 1)
+    video, _ = stamps(player, lambda tick: 2500 if tick < after else 2000)
+    assert video == [tick * 1000 // 30 - 500 * (tick >= after) for tick in TICKS]
 
 
 def test_other_programs_get_stamps_in_air_time():

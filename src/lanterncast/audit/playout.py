@@ -1,7 +1,7 @@
 """When each picture was due at each relay's viewers, by the rows of `served`.
 
-A picture is due the run's delay after it left the encoder. A row may put its first picture sooner, and the
-lag then grows by a tenth of the time that passes, until it is the delay again.
+A picture is due the run's delay after it left the encoder. After a break, a row may put its first picture
+sooner. The lag then grows by a tenth of the time that passes, until it is the delay again.
 """
 
 from collections.abc import Iterator
@@ -35,6 +35,8 @@ class Playout:
         self.delay_frames = delay = footage.late_frames
         self.false_rows: list[tuple[int, int, str]] = []
         """The frame and relay of each that names a picture which cannot have been due then, and why."""
+        self.skips: list[tuple[int, int, int]] = []
+        """The frame, relay and picture of each that is sooner than due, with no break or kill before it."""
         self._footage, self._lives = footage, [sorted({0, *kills}) for kills in claims.kills]
         own = [[[0, FOREVER, -FOREVER, 0, delay]] for _ in self._lives]
         unborn = [lives[:0:-1] for lives in self._lives]
@@ -43,9 +45,11 @@ class Playout:
             own[relay][-1][UNTIL] = start
             own[relay].append([start, FOREVER, left, picture, lag])
 
-        for relay, frame, left, picture in self._rows(table):
+        for relay, frame, left, picture, was_lit in self._rows(table):
             while unborn[relay] and unborn[relay][-1] <= frame:
                 add(relay, unborn[relay].pop(), -FOREVER, 0, delay)
+            if was_lit and frame + ROUNDING_FRAMES < due_frame(np.array(own[relay][-1]), left, delay):
+                self.skips.append((frame, relay, picture))
             if min(frame - left, own[relay][-1][LAG]) < delay:
                 add(relay, frame, left, picture, frame - left)
         for relay, starts in enumerate(unborn):
@@ -81,26 +85,34 @@ class Playout:
     def _courses_of(self, relay: int) -> Ints:
         return self.courses[self._first[relay] : self._first[relay + 1]]
 
-    def _rows(self, table: TableReader) -> Iterator[tuple[int, int, int, int]]:
-        """Of each row that serves anything: its relay and frame, and when its picture left, and which."""
-        footage, delay = self._footage, self.delay_frames
+    def _rows(self, table: TableReader) -> Iterator[tuple[int, int, int, int, bool]]:
+        """Of each row that serves anything: its relay and frame, when its picture left, and which.
+
+        Last, whether it follows another such row in the same life.
+        """
+        footage, delay, lit_at = self._footage, self.delay_frames, dict[int, int]()
         for start, end in table.windows(0, FOREVER):
             rows = table.read(start, end)
-            rows = pick(
-                rows, (rows["layers"] > 0) & (rows["relay"] >= 0) & (rows["relay"] < len(self._lives))
-            )
+            rows = pick(rows, (rows["relay"] >= 0) & (rows["relay"] < len(self._lives)))
             rows = pick(rows, np.argsort(rows["frame"], kind="stable"))
             lefts: dict[int, list[int]] = {}
             for first in np.unique(rows["frame"] // delay * delay).tolist():
                 for part in footage.parts(first - delay - ROUNDING_FRAMES, first + delay):
                     for number, left in zip(part.number.tolist(), part.frame.tolist(), strict=True):
                         lefts.setdefault(number, []).append(left)
-            for relay, frame, picture in zip(
-                *(rows[name].tolist() for name in ("relay", "frame", "picture")), strict=True
+            for relay, frame, picture, layers in zip(
+                *(rows[name].tolist() for name in ("relay", "frame", "picture", "layers")), strict=True
             ):
+                before = lit_at.pop(relay, None)
+                if layers <= 0:
+                    continue
+                lit_at[relay] = frame
+                was_lit = before is not None and not any(
+                    before - delay < kill <= frame for kill in self._lives[relay][1:]
+                )
                 left = max((left for left in lefts.get(picture, ()) if left <= frame), default=-FOREVER)
                 if frame - left > delay + ROUNDING_FRAMES:
                     why = f"picture {picture}, which had not left the encoder within the delay"
                     self.false_rows.append((frame, relay, why if picture >= 0 else "no picture"))
                     left, picture = frame - delay, 0
-                yield relay, frame, left, picture
+                yield relay, frame, left, picture, was_lit

@@ -227,11 +227,15 @@ class Audit:
     def _verify_service(self, chains: list[Chains | Viewed]) -> Service:
         extent, footage, checkable = self._extent, self._footage, self._checkable()
         leeway = Leeway.of(self.mesh.radio, footage, min(self.commits.cycle_frames, MAX_CYCLE_FRAMES))
-        for frame, relay, why in self.playout.false_rows if self.playout else ():
+        false_rows = list(self.playout.false_rows) if self.playout else []
+        if self.playout and not self._extent.lacking("events.jsonl"):
+            why = "picture {}, sooner than due with no break".format
+            false_rows += [(frame, relay, why(picture)) for frame, relay, picture in self.playout.skips]
+        for frame, relay, why_false in false_rows:
             if covers(checkable, frame) and not self._unrecorded.may_support(
                 relay, [(frame, frame + 1)], 2, leeway.lasting_frames
             ):
-                self._findings.add(Clause.OVERCLAIM, frame, relay, f"says that it served {why}")
+                self._findings.add(Clause.OVERCLAIM, frame, relay, f"says that it served {why_false}")
         return verified_service(
             self.mesh, extent, self._claims, chains, checkable, self._unrecorded, leeway, self._findings
         )

@@ -88,6 +88,8 @@ class Simulation:
             delay_s=self._options.delay_s,
             owned=range(len(mesh.relays)),
         )
+        self.has_slow_lines = False
+        """A story has slowed the cables, so the head-ends' word on that is not their own excuse."""
         self._due_frame = 0
         """Relays say what they serve a little before it is due at their viewers."""
         self._orders: dict[int, bytes] = {}
@@ -100,7 +102,7 @@ class Simulation:
             self._chance,
             to_controllers=lambda to, message: self.controllers.hear(message, to=to),
             to_gateway=self._to_gateway,
-            on_line=partial(record.line, outside=True),
+            on_line=lambda seat, change: record.line(seat, change, outside=self.has_slow_lines),
         )
         self._store = Store(
             scenario.controllers, self._agenda, self._chance, self._committed, witnesses=scenario.head_ends

@@ -44,6 +44,8 @@ class WholePicture(NamedTuple):
     records: list[_Record]
     """One for each layer."""
     payload_bytes: int
+    lag_ms: int = 0
+    """From the encoder until it is due."""
 
     @property
     def ladder(self) -> Ladder:
@@ -87,7 +89,7 @@ class Reassembler:
         self._base = self._streams[0].whole
         self._shown: deque[_Record] = deque(maxlen=2 * PICTURES_PER_S)
         """The base of the last keyframe that was handed over, and of each picture since."""
-        self._stride = radio.payload_bytes
+        self._stride, self._frame_ms, self._lag_ms = radio.payload_bytes, radio.frame_ms, 0
         self._lead_frames, self._prompt_frames = nap_frames + SLACK_FRAMES, prompt_frames + SLACK_FRAMES
         self._interval_frames = math.ceil(1000 / PICTURES_PER_S / radio.frame_ms)
         self._gap_frames = radio.frames(GAP_S) + self._interval_frames
@@ -156,7 +158,10 @@ class Reassembler:
     def since_keyframe(self) -> list[WholePicture]:
         """What a viewer who comes now needs, to start at once: the base of the pictures that it missed."""
         shown = self._shown if self.layers else ()
-        return [WholePicture(base[0], base[1], base[2] >= KEYFRAME, [base], self._stride) for base in shown]
+        return [
+            WholePicture(base[0], base[1], base[2] >= KEYFRAME, [base], self._stride, self._lag_ms)
+            for base in shown
+        ]
 
     def poll(self, frame: int) -> None:
         """Hands over the pictures that would be due before the next poll."""
@@ -207,9 +212,12 @@ class Reassembler:
         if flags & KEYFRAME:
             self._shown.clear()
         self._shown.append(self._base[0])
+        self._lag_ms = round((due - encoded_frame) * self._frame_ms)
         records = [stream.whole.popleft() for stream in streams[:count]]
         if on_picture := self.on_picture:  # Another thread clears it when the last viewer leaves.
-            on_picture(WholePicture(number, encoded_frame, flags >= KEYFRAME, records, self._stride))
+            on_picture(
+                WholePicture(number, encoded_frame, flags >= KEYFRAME, records, self._stride, self._lag_ms)
+            )
         self._number, self._encoded_frame, self._decodable = number, encoded_frame, count
         return True
 

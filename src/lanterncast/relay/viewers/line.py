@@ -32,6 +32,7 @@ class Picture(Struct, array_like=True, gc=False):
     keyframe: bool
     ladder: Ladder
     layers: list[bytes]
+    lag_ms: int = 0
 
 
 class News(Struct, array_like=True, gc=False):
@@ -162,4 +163,4 @@ class ViewerLine:
 
 
 def _unpacked(pictures: Sequence[WholePicture]) -> list[Picture]:
-    return [Picture(p.number, p.keyframe, p.ladder, p.layers()) for p in pictures]
+    return [Picture(p.number, p.keyframe, p.ladder, p.layers(), p.lag_ms) for p in pictures]

@@ -282,7 +282,7 @@ def first_place(user_agent: str) -> Place:
     """
     if user_agent.startswith(("libmpv", "mpv")):
         return Place(websocket=False, has_sound=True)
-    return Place(websocket=False, skipped_ms=0 if user_agent.startswith("VLC") else None)
+    return Place(websocket=False, closes_gaps=user_agent.startswith("VLC"))
 
 
 def _reply(viewer: Viewer, data: bytes) -> None:

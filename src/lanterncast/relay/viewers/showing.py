@@ -34,10 +34,13 @@ class Place(NamedTuple):
     """When its last keyframe's cluster began; None until it has had the header."""
     has_sound: bool | None = None
     """As its header said. That holds even if a head-end with another source takes over."""
-    skipped_ms: int | None = None
-    """How far its stamps are behind air time, if the gaps in its stream are closed."""
+    closes_gaps: bool = False
+    skipped_ms: int = 0
+    """How far its stamps are behind air time: by every gap if it closes them, and else by what its relay
+    has skipped in order to play sooner, which a player would sit through. The page needs neither."""
     end_ms: int = 0
     """The air time at which its last picture's sound ends."""
+    lag_ms: int = 0
 
 
 class Muxed(NamedTuple):
@@ -91,7 +94,8 @@ class Showing:
 
     def _advance(self, place: Place, most: int) -> tuple[Place, bytes]:
         """Each picture goes once."""
-        (websocket, layers, number, cluster_ms, has_sound, skipped_ms, end_ms), parts = place, list[bytes]()
+        websocket, layers, number, cluster_ms, has_sound, closes_gaps, skipped_ms, end_ms, lag_ms = place
+        parts = list[bytes]()
         for picture in self._pictures:
             keyframe, follows = picture.keyframe, picture.number == number + 1
             useful = most if keyframe else min(most, layers * follows)
@@ -110,13 +114,15 @@ class Showing:
             if cluster_ms is None:
                 header = webm.header(self._muxer.size, muxed.has_sound)
                 parts.append(message(BINARY, HEADER + header) if websocket else header)
-            elif keyframe and skipped_ms is not None:
-                skipped_ms += max(muxed.cluster_ms - end_ms, 0)
-            data, cluster_ms, has_sound, end_ms = muxed
+            elif keyframe and not websocket:
+                gap_ms = muxed.cluster_ms - end_ms
+                skipped_ms += max(gap_ms if closes_gaps else min(gap_ms, lag_ms - picture.lag_ms), 0)
+            (data, cluster_ms, has_sound, end_ms), lag_ms = muxed, picture.lag_ms
             if keyframe:
-                data = webm.cluster(cluster_ms - (skipped_ms or 0)) + data
+                data = webm.cluster(cluster_ms - skipped_ms) + data
             parts.append(message(BINARY, bytes([layers]) + self._note + data) if websocket else data)
-        return Place(websocket, layers, number, cluster_ms, has_sound, skipped_ms, end_ms), b"".join(parts)
+        stamps = closes_gaps, skipped_ms, end_ms, lag_ms
+        return Place(websocket, layers, number, cluster_ms, has_sound, *stamps), b"".join(parts)
 
     @cached_property
     def _note(self) -> bytes:

@@ -98,7 +98,7 @@ def hear_lacks(radios: Radios, relay: int, link: int, packet: np.void, body: Oct
     elif not child["first"] <= first <= child["end"] or end - child["first"] > reach(radios, layer):
         return
     child["end"], child["need"] = max(child["end"], end), head >> _NEED_SHIFT & _NEED_MASK
-    child["frame"] = packet["frame"]
+    child["frame"], child["retries"] = packet["frame"], 0
     lacked, owed = radios.lacked[link], radios.owed[link]
     for k in range(end - first):
         place = place_of(radios, layer, first + k)

@@ -14,12 +14,13 @@ import numpy as np
 
 from lanterncast.mac.buffer import holds, mark_sent, next_unsent, place_of
 from lanterncast.mac.fields import lowest_bit, wide
-from lanterncast.mac.radio import MAX_ORDER_FRAMES, SPARE, WATCHED, coded_bytes
+from lanterncast.mac.radio import MAX_ORDER_FRAMES, SPARE, STRAINED, WATCHED, coded_bytes
 from lanterncast.mac.state import MOST_CHILDREN, MOST_REPAIRS, WORD, Radios, slot_number
 from lanterncast.system.native import native_borrowing
 
 BASE_LEAD, LAYER_LEAD, WATCHED_LAG, SPARE_LAG = 1.0, 0.04, 0.2, 2.0
 """Shares of the delay by which packets count as older or younger."""
+MOST_RETRIES = 3
 SILENT_CYCLES = 2
 """A child that has not spoken for so many turns is owed only the base layer, since it may be dead."""
 
@@ -79,7 +80,7 @@ def _rank(radios: Radios, place: int, need: int) -> int:
     """The least goes first."""
     packet = radios.video[place]
     lag = -BASE_LEAD if packet["layer"] == 1 else LAYER_LEAD * (packet["layer"] - 2)
-    lag += WATCHED_LAG * (need == WATCHED) + SPARE_LAG * (need == SPARE)
+    lag += WATCHED_LAG * (need in (WATCHED, STRAINED)) + SPARE_LAG * (need == SPARE)
     return wide(packet["born"] + round(lag * radios.delay_frames))
 
 
@@ -112,13 +113,19 @@ def _list_owed(radios: Radios, relay: int, link: int, layer: int, number: int, f
             seq += lowest_bit(bits) if bits else WORD - place % WORD
             continue
         if holds(radios, relay, layer, seq) and frame - radios.video[place]["born"] < radios.delay_frames:
-            _insert(radios, relay, place, _rank(radios, place, wide(child["need"])), 1 << number)
+            rank = _rank(radios, place, wide(child["need"]))
+            rank += round(BASE_LEAD * radios.delay_frames) * (child["retries"] > 0)  # As an upper layer's.
+            _insert(radios, relay, place, rank, 1 << number)
             found += 1
         else:
             owed[place // WORD] &= ~(1 << place % WORD)
         seq += 1
     child["owed"] = found > 0
-    return found > 0
+    if not found and child["need"] == STRAINED and child["retries"] < MOST_RETRIES:
+        child["owed"], child["retries"] = True, child["retries"] + 1
+        for word in range(radios.first_place[layer] // WORD, radios.first_place[layer + 1] // WORD):
+            owed[word] = radios.lacked[link, word] & ~radios.unsent[word, relay]
+    return bool(child["owed"])
 
 
 @native_borrowing

@@ -20,7 +20,7 @@ from lanterncast.stream.packets import KEYFRAME, OFFSET_BYTES, PREFIX_BYTES, REC
 from lanterncast.stream.picture import GAP_S, PICTURES_PER_S
 from lanterncast.stream.playout import Playout
 
-BASE_MARGIN_S, UPPER_MARGIN_S = 0.05, 0.3
+BASE_MARGIN_S, UPPER_MARGIN_S = 0.05, 0.15
 """The least buffer with which a relay starts to play the base layer alone, and with others or after a
 stall."""
 SLACK_FRAMES = 3

@@ -8,7 +8,7 @@ import numpy as np
 
 from lanterncast.planner.graphs import Floats, Ints
 
-VIDEO_SHARE, LOSS_POWER = 0.87, 1.6
+VIDEO_SHARE, LOSS_POWER = 0.8, 2.0
 """A sender of n ladder slots holds n * VIDEO_SHARE / (1 - q) ** LOSS_POWER, if its worst child loses q.
 Both are fitted to the transport: journal/planning-for-loss.md says how."""
 

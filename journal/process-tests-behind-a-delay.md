@@ -22,6 +22,11 @@ It is used only after a test's last fault. The times between faults, the limits 
 | air/test_rejoining: `a_new_recorder_goes_on` | It no longer demands that a far shard's air be held back for 1 s. It demands that every air plays the same bytes in each frame. | Far shards now get whole batches. The wait existed because they did not. |
 | The same test, and `the_recorder_of_another_run` | After the halt they give the recorder 100 turns of the event loop before they read its marks. | An older race in the test: the recorder hangs up before it saves. On a busy machine the unchanged test lost it. |
 
+A first form of `come_back_from_every_fault` also demanded a starvation of at least 1 s, since the head-end is away for that long. That was wrong, and was taken out:
+nobody is reachable without a head-end, so the figure was 0.55 s.
+
+In one run of these tests the longest outage behind a relay's or a head-end's fault was 1.0 s, and the longest starvation 0.7 s, against the limit of 3 s.
+
 ## What the new tests of `--delay` found
 
 A machine of relays took the delay from its own copy of `cluster.json`, while the radios and the record took it from the air's. With a stale copy the relays played

@@ -5,7 +5,7 @@ These are the ways in which the two can differ, and what sees each now.
 
 | The relay has video, but | Seen by | Then |
 |---|---|---|
-| Its server is dead or stopped | The launcher, at once | Dark. A dead one is restarted within 0.5 s, and a stopped one after 1 s. |
+| Its server is dead or stopped | The launcher, at once, or after 0.25 s of a stop | Dark. A dead one is restarted within 0.5 s, and a stopped one after 1 s. |
 | Its server is asleep, frozen or held by a debugger | The pulse, after 1 s | Dark from the missed pulse, and replaced |
 | Its server spins | The same | Dark, and it kills itself after 2 s of CPU, which was 6 s |
 | Its server is starved of CPU | The same | Dark, but spared, since a successor would have the same crowd |
@@ -25,6 +25,9 @@ What lies past the server is not seen: the access point's own radio, a firewall,
 The launcher decides on a replacement by itself. The conductor used to, but its order can arrive just after an overloaded server has caught up and gone to sleep, and would then kill a healthy one.
 
 A stopped server could be continued at once, as a keeper is, which would spare its crowd a reconnection. That would be a second mechanism for one of five ways to fall silent, and was not built.
+
+A tester, a model, then stopped a server for 0.8 s again and again, and the audit blamed the system for layer changes while nothing failed. Such a stop is now a `pause` from outside in `events.jsonl`.
+One of under 0.25 s does not count, since the processes of a paused machine stop and go on one by one, and a viewer's buffer hides it.
 
 ## Where it is written
 

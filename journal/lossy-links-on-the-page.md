@@ -17,3 +17,5 @@ On old-town, a trunk link that was set to 20% was named after 1.3 s, and was off
 that is three standard deviations from that belief. Senders now also hold idle slots against squalls, so a link is charged its price in slots, and not all that its sender holds.
 A first version fell back on the standing loss whenever a measurement was unsure. After 15% on every link had ended, five idle links then stayed listed for all 80 s that were watched, since they carry too few packets to disprove it.
 It now takes the lesser of the two, down to the mesh file's, and the list was empty within 40 s.
+
+A tester, a model, found that a direction which lost everything was shown with the other direction's 5%, since the controllers take it for down and not for lossy. It is now shown as 100%, and a lopsided link is named in its bad direction.

@@ -81,6 +81,19 @@ def test_w9_the_page_gets_each_event_once(city):  # noqa: F811
     asyncio.run(story())
 
 
+def test_w77_a_server_that_is_stopped_for_a_moment_has_failed_on_record_but_a_starved_one_has_not(city):  # noqa: F811
+    live = LiveRun(city[1], city[0])
+    live.first_frame, live.record = 1, Mock()
+    paused, down = (Trouble("viewers:0.0", "stopped", (1,), 0, is_paused) for is_paused in (True, False))
+    for troubles in ([down], [], [paused], [paused], [], [paused], [down], []):
+        live._follow_servers(troubles)
+    verbs = [(action.do, cause) for action, cause in live.take_events()]
+    assert verbs == [("pause", "outside"), ("resume", "outside"), ("pause", "outside")]
+
+    live.launchers, live.ending = SimpleNamespace(troubles=[down]), True
+    assert "server" not in [ailment.kind for ailment in live.ailments()]
+
+
 def test_t32_the_page_hears_of_a_stopped_server(city):  # noqa: F811
     async def story():
         live, _ = await recording(city)

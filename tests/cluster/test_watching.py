@@ -90,7 +90,8 @@ def test_a_viewer_server_that_is_stopped_is_shown_holds_up_nothing_and_is_replac
     report = run.stop()
     assert report["dark_ap_s"] == report["unserved_ap_s"] > 0 and report["dark_aps_max"] == 6
     events = run.events()
-    assert events and all((e["do"], e["cause"], e["relays"]) == ("kill", "outside", []) for e in events)
+    assert events[0]["do"] == "pause" and events[-1]["do"] == "kill"
+    assert all((e["cause"], e["relays"]) == ("outside", []) and e["do"] in ("pause", "kill") for e in events)
 
 
 @pytest.mark.parametrize("victim", ["lc viewers:0.0", "lc front"])

@@ -37,10 +37,11 @@ def server(monkeypatch):
     return running
 
 
-def test_t32_a_stopped_server_is_listed_at_once_and_hangs_after_a_second_in_a_row(server):
+def test_t32_a_stopped_server_is_listed_within_a_pulse_and_hangs_after_a_second_in_a_row(server):
     for _ in range(2):
-        assert after(server, BEAT_S, is_stopped=True) == ("stopped", (3, 5), 0)
-        assert after(server, 0.8, is_stopped=True) and not server.hangs("idle")
+        assert after(server, 0.2, is_stopped=True) is None
+        assert after(server, BEAT_S, is_stopped=True) == ("stopped", (3, 5), 0.25)
+        assert after(server, 0.6, is_stopped=True) and not server.hangs("idle")
         assert after(server, BEAT_S, pulsing=True) is None
     assert after(server, 1, is_stopped=True) and server.hangs("idle")
 

@@ -38,6 +38,10 @@ class StagedRun:
         self._serve()
 
     @property
+    def way_losses(self):
+        return {way: loss for ends, loss in self.losses.items() for way in (ends, ends[::-1])}
+
+    @property
     def served_since(self):
         return [self.frame - self.late_frames] * len(self.served)
 

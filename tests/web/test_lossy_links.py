@@ -61,7 +61,7 @@ def test_the_operator_hears_of_a_sure_measurement_before_any_plan_does_and_never
     losses = LinkLosses(MESH)
     for way, state in {(1, 0): LinkState(0.2, 1000), (1, 2): LinkState(0.06, 64)}.items():
         losses.measure(way, state, 0)
-    assert (losses.rates, losses.latest_rates()) == ((), (((0, 1), 0.2),))
+    assert (losses.rates, losses.latest_rates()) == ((), (((1, 0), 0.2),))
 
 
 def test_a_learnt_loss_that_an_idle_link_no_longer_shows_is_not_shown_to_the_operator():
@@ -70,6 +70,19 @@ def test_a_learnt_loss_that_an_idle_link_no_longer_shows_is_not_shown_to_the_ope
     assert losses.review(1000, hurried=False) and losses.latest_rates() == (((0, 1), 0.15),)
     losses.measure((0, 1), LinkState(0.02, 64), 1000)
     assert losses.latest_rates() == (((0, 1), 0.02),)
+
+
+def test_a_direction_that_loses_everything_is_shown_as_that_and_named(run, monitor, log, monkeypatch):  # noqa: F811
+    losses = LinkLosses(MESH)
+    losses.measure((2, 1), LinkState(1, 0), 0)
+    monkeypatch.setattr(type(run), "way_losses", dict(losses.latest_rates()))
+    run.losses = {(1, 2): 1.0}
+    wait(monitor, 0.1, log)
+    seen = look(monitor, log)
+    assert seen["health"]["text"] == "Link far to hill loses 100% one way"
+    assert seen["lossy_links"][0]["each_way"] == (0, 1)
+    run.do("cut", links=[("hill", "far")])
+    assert look(monitor, log)["lossy_links"] == []
 
 
 def test_the_conductor_follows_the_leaders_beliefs_however_many_and_whoever_leads(run, monkeypatch):  # noqa: F811

@@ -39,9 +39,9 @@ from lanterncast.machines.keeper_messages import (
 )
 from lanterncast.machines.roles import Role
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import Link, Mesh
+from lanterncast.model.mesh import Link, Mesh, Way
 from lanterncast.model.plan import Plan
-from lanterncast.model.scenario import Cause, Event
+from lanterncast.model.scenario import Cause, Event, Verb
 from lanterncast.model.world import Action, Cable, State
 from lanterncast.net.config import Cluster
 from lanterncast.net.reporting import (
@@ -133,6 +133,7 @@ class LiveRun:
         self._first_fault: str | None = None
         self._viewer_ports = {relay: at[1] for relay, at in Ways.planned(cluster, mesh).addresses.items()}
         self._shards: set[Role] = set()
+        self._paused_servers: set[str] = set()
         self._failing: set[Role] = set()
         self._whys: dict[Role, str] = {}
         """Why the conductor has hung up on a role."""
@@ -207,6 +208,10 @@ class LiveRun:
     def losses(self) -> Mapping[Link, float]:
         return self._notes.losses
 
+    @property
+    def way_losses(self) -> Mapping[Way, float]:
+        return self._notes.way_losses
+
     def ailments(self) -> list[Ailment]:
         found = self._ailments.look(self.frame, store_waits=self.store_waits is not None)
         if why := self._begun and (self.record.trouble or self._recorder.trouble):
@@ -214,7 +219,7 @@ class LiveRun:
             found.append(Ailment("record", "", why, unsaved_s))
         else:
             self._saved_frame = self.frame
-        return found + [self._ailment_of(trouble) for trouble in self.launchers.troubles]
+        return found + [self._ailment_of(trouble) for trouble in self.launchers.troubles if not self.ending]
 
     def _ailment_of(self, trouble: Trouble) -> Ailment:
         mesh, why = self._mesh, ""
@@ -329,10 +334,23 @@ class LiveRun:
         self.faults.in_force(began.frame, began.applied)
         self._failures.begin_frame(began.frame)
         if not self.ending:
-            self._notes.service.begin_frame(began.frame, self.launchers.troubles)
+            self._follow_servers(self.launchers.troubles)
         self.record.pace(began.frame, began.wall_s)
         self._pace.hear(began.frame, began.wall_s)
         self._allow_frames()
+
+    def _follow_servers(self, troubles: Sequence[Trouble]) -> None:
+        """One that is stopped from outside has failed, though it has no nodes for the event to name."""
+        self._notes.service.begin_frame(self.frame, troubles)
+        paused = {trouble.server for trouble in troubles if trouble.is_paused}
+        for server in sorted(paused ^ self._paused_servers):
+            ended = server not in paused and any(
+                t.server == server and t.state == "stopped" for t in troubles
+            )
+            if not ended:
+                verb: Verb = "pause" if server in paused else "resume"
+                self._record_event(self.frame + 1, Action(verb, self.faults.at), "outside")
+        self._paused_servers = paused
 
     def _record_event(self, frame: int, action: Action, cause: Cause | None) -> None:
         self.record.event(frame, action, cause)

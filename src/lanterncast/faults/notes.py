@@ -2,13 +2,14 @@
 
 import logging
 from collections.abc import Callable, Mapping
+from operator import itemgetter
 
 from lanterncast.faults.faults import Faults
 from lanterncast.faults.service import Service
 from lanterncast.machines.keeper_messages import FromKeeper
 from lanterncast.machines.misconfiguring import complaint
 from lanterncast.machines.roles import Role
-from lanterncast.model.mesh import Link
+from lanterncast.model.mesh import Link, link
 from lanterncast.model.world import Action, State
 from lanterncast.net.reporting import (
     Active,
@@ -40,7 +41,7 @@ class Notes:
         self.last_active, self._is_active = 0, False
         """The head-end that last said that it is active, and whether it may still be."""
         self._terms: dict[int, int] = {}
-        self._losses = dict(self._mesh.link_loss)
+        self._losses, self.way_losses = dict(self._mesh.link_loss), self._mesh.way_loss
         self._awaited: dict[int, Awaited | None] = {}
 
     @property
@@ -68,7 +69,7 @@ class Notes:
 
     @property
     def losses(self) -> Mapping[Link, float]:
-        """What the last leader believed each link to lose. Each change makes a new one."""
+        """What the last leader believed each link's worse direction to lose. Each change makes a new one."""
         return self._losses
 
     def long_dark_after(self, frame: int) -> bool:
@@ -83,8 +84,11 @@ class Notes:
             case Serving(relay) if role.kind == "relays" and relay in nodes:
                 self.service.hear_line(message)
             case Believed(changes, afresh) if role.kind == "controller" and role.number == self.last_leader:
-                merged = dict(changes) if afresh else self._losses | dict(changes)
-                self._losses = {ends: loss for ends, loss in merged.items() if loss}
+                merged = dict(changes) if afresh else self.way_losses | dict(changes)
+                self.way_losses = {way: loss for way, loss in merged.items() if loss}
+                self._losses = {
+                    link(*way): loss for way, loss in sorted(self.way_losses.items(), key=itemgetter(1))
+                }
             case Watching(relay, position, counts) if role.kind == "relays" and relay in nodes:
                 for point in self._mesh.access_points_at[relay][position : position + 1]:
                     self._said_watching[point] = counts

@@ -93,6 +93,8 @@ class Trouble(Struct, frozen=True, array_like=True):
     relays: tuple[int, ...]
     """Whose viewers it fails."""
     for_s: float = 0
+    is_paused: bool = False
+    """A signal has stopped it, and it has not ended since."""
 
 
 class Beat(_Message, frozen=True):

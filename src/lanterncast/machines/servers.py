@@ -37,7 +37,7 @@ class Server:
         self._main, self._relays = main, tuple(relays)
         self._words = memoryview(mmap.mmap(-1, 8 * (_FULL_UNTIL + len(relays)))).cast("Q")
         self._pulses = self._silent_looks = 0
-        self._is_starting = True
+        self._is_starting, self._stopped_looks = True, 0
         self._down_looks: int | None = None
 
     async def __call__(self) -> None:
@@ -55,6 +55,7 @@ class Server:
     def has_ended(self) -> None:
         """One that has never served has nobody to lose. Its relays say that they find no server."""
         self._pulses, self._silent_looks, self._is_starting = self._words[_PULSES], 0, True
+        self._stopped_looks = 0
         if self._pulses:
             self._down_looks = self._down_looks or 0
 
@@ -62,17 +63,20 @@ class Server:
         """Call every `BEAT_S`."""
         if self._words[_PULSES] != self._pulses:
             self._pulses, self._is_starting = self._words[_PULSES], False
-            self._silent_looks, self._down_looks = 0, None
+            self._silent_looks, self._down_looks, self._stopped_looks = 0, None, 0
         elif is_stopped or not self._is_starting:
             self._silent_looks += 1
+        self._stopped_looks += is_stopped
+        # The processes of a machine that is paused stop and go on one by one, so a moment does not count.
+        is_paused = self._stopped_looks * BEAT_S >= PULSE_S
         if self._down_looks is not None:
             self._down_looks += 1
-        elif is_stopped:
-            self._down_looks = 0
+        elif is_paused:
+            self._down_looks = self._stopped_looks
         elif self._is_silent:
             self._down_looks = self._silent_looks - round(PULSE_S / BEAT_S)
         if self._down_looks is not None:
-            return Trouble(name, "stopped", self._relays, self._down_looks * BEAT_S)
+            return Trouble(name, "stopped", self._relays, self._down_looks * BEAT_S, is_paused)
         if self._pulses < self._words[_ANY_FULL_UNTIL]:
             untils = zip(self._relays, self._words[_FULL_UNTIL:], strict=True)
             return Trouble(name, "full", tuple(relay for relay, until in untils if self._pulses < until))

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from lanterncast.model.mesh import Link, Losses, Radio
+from lanterncast.model.mesh import Losses, Radio, Way
 from lanterncast.net.reporting import MAX_NOTE_BYTES, Believed, tell_conductor
 
 EVERY_S = 0.5
@@ -12,7 +12,7 @@ LINKS_IN_A_NOTE = MAX_NOTE_BYTES // 32
 class LossNews:
     def __init__(self, radio: Radio) -> None:
         self._every_frames, self._due_frame, self._term = radio.frames(EVERY_S), 0, 0
-        self._told: dict[Link, float] = {}
+        self._told: dict[Way, float] = {}
 
     def tell(self, frame: int, term: int, losses: Callable[[], Losses]) -> None:
         """Call often, once the conductor has been told who leads in `term`."""

@@ -37,11 +37,11 @@ class Leading(Struct, frozen=True, tag=True, array_like=True):
 
 
 class Believed(Struct, frozen=True, tag=True, array_like=True):
-    """The links whose loss the leader now believes to be another."""
+    """The directions of links whose loss the leader now believes to be another."""
 
     changes: Losses
     afresh: bool
-    """Every other link loses nothing."""
+    """Every other loses nothing."""
 
 
 class Active(Struct, frozen=True, tag=True, array_like=True):

@@ -16,6 +16,8 @@ from lanterncast.web.operator.monitor import LOSSY, Monitor
 class LossyLink(Struct, frozen=True):
     link: tuple[str, str]
     loss: float
+    """In its worse direction."""
+    each_way: tuple[float, float]
     slots: int
     """In each frame, that its sender holds for its repairs. One sender's links share them."""
     access_points: int
@@ -29,31 +31,37 @@ class LossyLink(Struct, frozen=True):
 
 
 def lossy(monitor: Monitor) -> dict[Link, float]:
-    return {ends: loss for ends, loss in monitor.run.losses.items() if loss >= LOSSY}
+    """One that is cut, or has a relay down, is told as that instead."""
+    if not (found := {ends: loss for ends, loss in monitor.run.losses.items() if loss >= LOSSY}):
+        return {}
+    failed = monitor.run.world.cut | monitor.mesh.links_at(monitor.down_relays)
+    return {ends: loss for ends, loss in found.items() if ends not in failed}
 
 
 def worsened(monitor: Monitor) -> dict[Link, float]:
-    """Those that lose at least twice what the mesh file says. A failure is told as one instead."""
-    if not (found := lossy(monitor)):
-        return {}
+    """Those that lose at least twice what the mesh file says."""
     surveyed = dict(monitor.mesh.link_loss)
-    failed = monitor.run.world.cut | monitor.mesh.links_at(monitor.down_relays)
-    return {
-        ends: loss for ends, loss in found.items() if loss >= 2 * surveyed.get(ends, 0) and ends not in failed
-    }
+    return {ends: loss for ends, loss in lossy(monitor).items() if loss >= 2 * surveyed.get(ends, 0)}
 
 
-def in_words(mesh: Mesh, losses: Mapping[Link, float]) -> str:
-    """Such as "link r1 to r7 loses 20%", or "3 links lose up to 20%, the worst from r1 to r7"."""
+def both_ways(monitor: Monitor, ends: Link) -> tuple[float, float]:
+    """From its first relay, and back."""
+    there, back = (round(monitor.run.way_losses.get(way, 0), 3) for way in (ends, ends[::-1]))
+    return there, back
+
+
+def in_words(monitor: Monitor, losses: Mapping[Link, float]) -> str:
+    """Such as "link r1 to r7 loses 20%", or "3 links lose up to 20%, as r7 to r1 does one way"."""
     worst = max(losses, key=losses.__getitem__, default=None)
     if worst is None:
         return ""
-    ends, loss = " to ".join(mesh.relays[relay].id for relay in worst), f"{losses[worst]:.0%}"
-    return (
-        f"link {ends} loses {loss}"
-        if len(losses) == 1
-        else f"{len(losses):,} links lose up to {loss}, as {ends} does"
-    )
+    there, back = both_ways(monitor, worst)
+    one_way = " one way" * (2 * min(there, back) < max(there, back))
+    way = worst[::-1] if one_way and back > there else worst
+    ends, loss = " to ".join(monitor.mesh.relays[relay].id for relay in way), f"{losses[worst]:.0%}"
+    if len(losses) == 1:
+        return f"link {ends} loses {loss}{one_way}"
+    return f"{len(losses):,} links lose up to {loss}, as {ends} does{one_way}"
 
 
 def costed(monitor: Monitor) -> dict[Link, LossyLink]:
@@ -77,7 +85,15 @@ def costed(monitor: Monitor) -> dict[Link, LossyLink]:
         names = mesh.relays[ends[0]].id, mesh.relays[ends[1]].id
         before = monitor.lowest_before_loss.get(ends)
         cost = LossyLink(
-            names, round(loss, 3), slots.get(ends, 0), int(points), int(viewers), means[0], means[1], before
+            names,
+            round(loss, 3),
+            both_ways(monitor, ends),
+            slots.get(ends, 0),
+            int(points),
+            int(viewers),
+            means[0],
+            means[1],
+            before,
         )
         ranked.append((round((mbps - asked_mbps) * loss, 3), -cost.slots, -loss, ends, cost))
     return {ends: cost for *_, ends, cost in sorted(ranked)}

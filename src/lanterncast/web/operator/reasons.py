@@ -61,9 +61,9 @@ def verdict(monitor: Monitor, access_point: int) -> Verdict:
     is_short = (thinned or gets < asks) and monitor.reachable[relay] and relay not in monitor.run.unserved
     losses = _lossy_on_path(monitor, relay) if is_short else {}
     if losses:
-        reason += f" On its path, {lossy_links.in_words(monitor.mesh, losses)}."
+        reason += f" On its path, {lossy_links.in_words(monitor, losses)}."
     elif is_short and gets and (losses := _costing_slots(monitor)):
-        reason += f" Repairs take slots elsewhere, where {lossy_links.in_words(monitor.mesh, losses)}."
+        reason += f" Repairs take slots elsewhere, where {lossy_links.in_words(monitor, losses)}."
     if gets and monitor.source.state != "up":
         reason += f" The source is down: {SOURCE_WORDS[monitor.source.state]}."
     dark_s = round(float(darkness.spell_s[access_point]), 1)

@@ -3,7 +3,7 @@
 from collections.abc import Mapping, Sequence, Set
 from typing import Literal, NamedTuple, Protocol
 
-from lanterncast.model.mesh import Link
+from lanterncast.model.mesh import Link, Way
 from lanterncast.model.plan import Plan
 from lanterncast.model.scenario import Cause, Event
 from lanterncast.model.world import Action, World
@@ -107,6 +107,10 @@ class RunState(Protocol):
     @property
     def losses(self) -> Mapping[Link, float]:
         """What the controllers believe each link to lose. Each change makes a new one."""
+
+    @property
+    def way_losses(self) -> Mapping[Way, float]:
+        """The same for each direction, of which `losses` has the worse."""
 
     @property
     def served_since(self) -> Sequence[int]:

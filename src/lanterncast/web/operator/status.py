@@ -67,7 +67,7 @@ def health(monitor: Monitor, log: Log) -> Health:
         (slow := next((a.state for a in monitor.ailments if a.line), ""), f"A gateway's line is {slow}"),
         (down, f"{down:,} down, nobody dark"),
         (monitor.leader is None, "No controller leads"),
-        (worse := lossy_links.worsened(monitor), sentence([lossy_links.in_words(monitor.mesh, worse)])),
+        (worse := lossy_links.worsened(monitor), sentence([lossy_links.in_words(monitor, worse)])),
         (source.repeats_per_s > MOST_REPEATS_PER_S, f"Only {source.new_per_s:.0f} new pictures a second"),
         (restarts > MOST_RESTARTS, f"Restarted {restarts} times in {RESTARTS_WINDOW_S // 60} min"),
     )

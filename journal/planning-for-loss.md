@@ -60,7 +60,7 @@ At 10% everywhere, 13 slots carry a ladder of 13, and at 15% a ladder of 12. At 
 The true curve is thus steeper than the model's. 0.8 and 2 cost nothing up to 10%, and as much as the model's from 18%. With them first plans have the rates of the table above, except that 10% everywhere gives 5.2.
 In six new weathers on lantern-bay they have 3.2 on real links and 4.8 on fair ones.
 
-Under bursts of 50 ms at 10%, 0.83 gave 4.16 and 0.87 gave 4.27. The chosen numbers were not run under bursts. A sender with one bad child probably needs less than one with many, which one price cannot say.
+On lantern-bay with bursts of 50 ms at 10%, the chosen numbers gave 4.25, and the model's 4.27. A sender with one bad child probably needs less than one with many, which one price cannot say.
 
 ## Fewer epochs for the reserve
 

@@ -4,6 +4,7 @@ Each file here records one design decision: the problem, the options with their 
 designs that lost a trade-off, as patches. Files name packages as they were at the time: `testbed` has since become `cluster`, `air`, `faults`, `machines` and `simulation`,
 `video` has become `sources`, `encoding` and `stream`, and `record` and `system` have left `model`.
 
+- [What to buy or mend](advice.md)
 - [Aiming shifts](aiming-shifts.md)
 - [Checking `served` against the air](audit.md)
 - [A backup source](backup-source.md)
@@ -25,6 +26,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Inferring failures from neighbours' reports](failure-inference.md)
 - [Fairness over time](fairness-over-time.md)
 - [Falling back by one rule](fallback.md)
+- [The fault tests behind a delay](fault-tests-behind-a-delay.md)
 - [The first end-to-end version](first-end-to-end.md)
 - [The alerts' test once saw no majority beside a dead shard](flaky-alerts-during-a-founding.md)
 - [Control that radios forward](forwarding-radios.md)
@@ -34,6 +36,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Holding back a layer that keeps breaking](holding-back-a-layer.md)
 - [Importing: decide, and say so](importing.md)
 - [Ingest from another machine](ingest.md)
+- [Judging a run that has a playout delay](judging-the-delay.md)
 - [Judging the rescue from outside](judging-the-rescue.md)
 - [Faults, and knowing what really happened](keepers.md)
 - [How large keyframes are, and when they come](keyframes.md)
@@ -45,11 +48,17 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Running 900 relay processes in lock-step](lock-step-air.md)
 - [Long pauses and cuts, in the swarm and in a model](long-absences.md)
 - [Finding the bad link](lossy-links-on-the-page.md)
+- [One way to mend a packet, behind a delay](mending.md)
+- [The morning report](morning-report.md)
 - [Moving the ladder in repairs](moving-ladder.md)
+- [One way to fit slots, and one to find standbys](one-way-to-fit-slots.md)
 - [The operator's page: what it may claim, and how it stays smooth](operator-page.md)
+- [A researcher's own scheduler](own-scheduler.md)
 - [The page's credential](page-credential.md)
 - [Hiding the round trip](pipelined-air.md)
+- [Planning for loss](planning-for-loss.md)
 - [Pooled slots, and why delay was the limit](pooled-slots.md)
+- [The tests on real processes, behind a playout delay](process-tests-behind-a-delay.md)
 - [Holding each layer to its slots](rate-control.md)
 - [When a relay hands a picture over, and what it then claims](reassembly.md)
 - [The record's size](record.md)
@@ -65,6 +74,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [How far the two critical paths are from the machine's limits](roofline.md)
 - [Searching for the tree, the slots and the layers](search.md)
 - [Searching all night](searching-all-night.md)
+- [A second container](second-container.md)
 - [A shard once found its port taken](shard-port-taken.md)
 - [What the simulator charges](simulator-costs.md)
 - [The site configuration, and its seal](site-configuration.md)
@@ -73,6 +83,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [A restarted head-end that made no picture for 4 to 10 s](slow-head-end-start.md)
 - [A standby head-end](standby-head-end.md)
 - [Standby senders, or repair by the controller alone](standby-senders.md)
+- [Believing a link's loss slowly](standing-loss.md)
 - [Starting a relay over the air](starting-a-relay.md)
 - [Beliefs that hold still under standing loss](still-beliefs.md)
 - [How the store takes back a controller whose disk may be old](store-recovery.md)
@@ -82,6 +93,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Surviving takeovers](surviving-takeovers.md)
 - [What the swarm found](swarm.md)
 - [Switching epochs: one epoch everywhere, timed by the head-end](switching-epochs.md)
+- [The unit tests of the new transport](tests-of-the-new-transport.md)
 - [The last tenth of a night's rate](the-last-tenth.md)
 - [Choosing layers and a decoder in the viewer's page](viewer-page.md)
 - [A viewer's port](viewer-ports.md)

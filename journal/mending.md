@@ -29,7 +29,8 @@ links cost no reports.
 **Riders.** The model put a packet into an XOR only if every child served is known to hold the others. A listener's word is up to a cycle old, so it is seldom known to hold
 anything recent. Now only those who lack the oldest packet must be sure to decode. Others ride if they are not known to lack the rest.
 
-**Left out of the model's design:** sending a repair again without a report. The radio answers in the next slot, where the model took four frames.
+**Retries without a report.** At first they were left out, since the radio answers in the next slot where the model took four frames. But a listener has one turn in 16 frames, and on a link that had
+turned 53% lossy only a fifth of its rounds worked: it starved for 4.3 s in an unseen weather. So a listener's base repairs over a bad link go up to three more times, ranked like an upper layer's.
 
 ## What each part gains
 
@@ -67,7 +68,9 @@ that bursts are priced at no more than 20%, since the planner reads anything abo
 normal after a break, which is just when the new table must pass. A flood then crossed a dark district at one hop in 0.1 s, and a second rescue followed (`reboot` 850010 with `--radios`). My first guess, that the
 limit on waiting video was the cause, changed nothing there. Now only the backlog that notes have caused counts, and the base yields when it would take every slot.
 
-**A margin before playing.** A returning relay starts with 0.3 s in hand, or the next regular keyframe's upper layers are late. That is outage, and put the same disaster over 3 s. So an overdue
-relay starts with 0.05 s, and a late base picture is a short stall that needs no keyframe.
+**A margin before playing.** A returning relay first started with 0.3 s in hand, for fear that the next keyframe's upper layers would be late. That is outage, and put the same disaster over 3 s. So an overdue
+relay starts with 0.05 s, and a late base picture is a short stall that needs no keyframe. For the others 0.15 s proved enough: the clean festival's outage fell from 0.75 to 0.60 s, and its worst 5 s rose from 4.37 to 4.52.
+
+**Starting sooner skipped stamps.** ffplay and mpv sat through the 2 s that were skipped. Those are now taken out of a plain stream's stamps. mpv still pauses a few times while a relay eases back.
 
 **Jumps in seq.** A new head-end's numbers landed anywhere in the ring, and overwrote video that viewers had still to see. They are now spliced out.

@@ -2,7 +2,7 @@
 
 import pytest
 
-from lanterncast.mac.radio import HEADER_BYTES, NO_TURN, NOBODY, STAMP_BYTES
+from lanterncast.mac.radio import HEADER_BYTES, NO_TURN, NOBODY, STAMP_BYTES, STRAINED
 from tests.air.rig import DELAY_FRAMES, Tree
 
 
@@ -52,6 +52,13 @@ def test_a_packet_is_resent_only_once_for_each_time_that_it_was_lacked():
     tree = with_a_hole(Tree(0))
     tree.wait(30, missed_by=[1])
     assert tree.copies(0, 4) == 2
+
+
+def test_a_listener_on_a_bad_link_is_sent_a_base_repair_a_few_more_times_unasked():
+    tree = Tree(0)
+    tree.orders[1]["needs"] = STRAINED
+    with_a_hole(tree).wait(30, missed_by=[1])
+    assert tree.copies(0, 4) == 5
 
 
 @pytest.mark.parametrize("turn_slot", [1, 2])

@@ -5,7 +5,18 @@ from itertools import chain
 import pytest
 
 from lanterncast.encoding.synthetic import SyntheticSource
-from lanterncast.mac.radio import FEEDERS, NEED_BITS, NOBODY, PASSED_ON, SEEK, SPARE, VIDEO, WATCHED, item
+from lanterncast.mac.radio import (
+    FEEDERS,
+    NEED_BITS,
+    NOBODY,
+    PASSED_ON,
+    SEEK,
+    SPARE,
+    STRAINED,
+    VIDEO,
+    WATCHED,
+    item,
+)
 from lanterncast.model.mesh import DEFAULT_LAYERS
 from lanterncast.relay.config import RelayConfig
 from lanterncast.relay.streams import Streams
@@ -45,7 +56,7 @@ def test_only_idle_slots_mend_an_upper_layer_that_nobody_asks_for_or_that_crosse
     loss, asks, owed
 ):
     needs = [need for _, need in choices({PARENT: (3, loss)}, asks=asks)]
-    assert needs == [WATCHED] * owed + [SPARE] * (3 - owed)
+    assert needs == [STRAINED if loss > 0.3 else WATCHED] * owed + [SPARE] * (3 - owed)
 
 
 @pytest.mark.parametrize(("layer", "size"), [(0, 9), (6, 9), (1, 3), (1, 501)])

@@ -30,8 +30,8 @@ def test_a_run_of_the_swarm(seed, relays, lossy):
     raise_if_late(run.problems, run.longest_outage_s, at_most_s=7.3)
 
 
-def under_bursts(line, directory, rate, seconds, seed=1):
-    with running(line.mesh(), directory, clean=False, seed=seed) as city:
+def under_bursts(line, directory, rate, seconds, seed=1, **options):
+    with running(line.mesh(), directory, clean=False, seed=seed, **options) as city:
         city.do("loss", rate=rate, burst_ms=100)
         city.wait(seconds)
         play_out(city)
@@ -47,6 +47,14 @@ def test_y4_relays_20_hops_deep_that_heavy_bursts_darken_are_soon_lit_again(tmp_
     report = under_bursts(Line(hops=20, leaves=4), tmp_path, 0.2, 12)
     assert report.longest_outage_s <= 3
     if report.longest_starvation_s > 3:
+        raise KnownBreachError(report.breaches[0])
+
+
+@open_bug("F54")
+def test_a_short_delay_keeps_promise_4_under_heavy_bursts(tmp_path):
+    report = under_bursts(Line(hops=12, leaves=2), tmp_path, 0.2, 10, delay_s=0.5)
+    assert report.breach_counts.keys() <= {"starvation", "outage"}
+    if report.breaches:
         raise KnownBreachError(report.breaches[0])
 
 

@@ -4,7 +4,8 @@ A radio with holes says, for each layer, which packets it lacks from its first h
 holds as much of that as there is room for, and the next goes on from there. What it does not lack, it holds.
 Every note is whole by itself, so a lost one costs only time. A radio with no holes says nothing.
 
-Invariant: a packet is owed to a neighbour only if that has lacked it since the feeder last sent it.
+Invariant: a packet is owed to a neighbour only if that has lacked it since the feeder last sent it, but
+for a few retries that a `STRAINED` listener is given.
 """
 
 import numpy as np

@@ -14,6 +14,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Bursts, and beliefs that hold still](bursts.md)
 - [Chains of layers, and touching up](chains.md)
 - [Checking lossy cities from outside](checking-lossy-cities-from-outside.md)
+- [Checking the judges and fault tests behind a delay](checking-the-judges-behind-a-delay.md)
 - [Choosing the ladder, and what the reserve may cost](choosing-the-ladder.md)
 - [Time: copy the best neighbour, and keep an honest bound](clock.md)
 - [Lighting up where the frame is crowded](crowded-frames.md)

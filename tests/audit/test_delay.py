@@ -55,12 +55,13 @@ def test_a_resend_counts_until_its_picture_is_due(run, frame, counts):
 
 
 def test_a_break_is_dated_from_when_the_missing_picture_was_due(run):
-    rows_of_r3(lose(run, [710]), (4, 2, 0), (782, 0, 177), (804, 2, 200))
+    rows_of_r3(lose(run, [710]), (4, 2, 0), (782, 0, 177), (884, 2, 200))
     assert run.play().audit().ok
 
 
-def test_a_relay_may_not_skip_what_it_lacks_with_no_break_to_show_for_it(run):
-    rows_of_r3(lose(run, range(710, 900)), (254, 2, 0), (950, 2, 225))
+@pytest.mark.parametrize("a_break", [[], [(950, 0, -1)], [(900, 0, -1)]])
+def test_a_relay_may_not_skip_what_it_lacks_with_no_long_break_to_show_for_it(run, a_break):
+    rows_of_r3(lose(run, range(710, 900)), (254, 2, 0), *a_break, (950, 2, 225))
     assert any("sooner than due" in str(breach) for breach in run.play().audit().breaches)
 
 

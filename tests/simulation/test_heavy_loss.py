@@ -45,7 +45,7 @@ def test_y4_heavy_bursts_on_every_link_of_8_hops_break_no_rule(tmp_path):
 @open_bug("Y4")
 def test_y4_relays_20_hops_deep_that_heavy_bursts_darken_are_soon_lit_again(tmp_path):
     report = under_bursts(Line(hops=20, leaves=4), tmp_path, 0.2, 12)
-    assert report.longest_outage_s <= 3
+    assert report.longest_outage_s <= 3 and report.longest_starvation_s <= 7
     if report.longest_starvation_s > 3:
         raise KnownBreachError(report.breaches[0])
 

@@ -12,11 +12,14 @@ from lanterncast.audit.claims import Claims
 from lanterncast.audit.pictures import Footage
 from lanterncast.audit.spans import FOREVER
 from lanterncast.audit.tables import Ints, TableReader, pick
+from lanterncast.model.mesh import Radio
 from lanterncast.system.native import native_borrowing
 
 EASING = 10
 """Frames of pictures for each frame by which the lag grows."""
 ROUNDING_FRAMES = 1
+SKIP_AFTER_S = 1.0
+"""Only after a restart, or a break of so long, may a relay skip pictures to play sooner."""
 
 START, UNTIL, LEFT, PICTURE, LAG = range(5)
 """The columns of a *course*: frames in which one rule says when pictures are due. `LEFT` and `PICTURE` are
@@ -31,12 +34,14 @@ def due_frame(course: Ints, left: int, delay_frames: int) -> int:
 class Playout:
     """Each life of a relay opens with a course at the whole delay, and a row that keeps to that adds none."""
 
-    def __init__(self, table: TableReader, footage: Footage, claims: Claims) -> None:
+    def __init__(self, table: TableReader, footage: Footage, claims: Claims, radio: Radio) -> None:
+        self._skip_frames = radio.frames(SKIP_AFTER_S) - ROUNDING_FRAMES
         self.delay_frames = delay = footage.late_frames
         self.false_rows: list[tuple[int, int, str]] = []
         """The frame and relay of each that names a picture which cannot have been due then, and why."""
         self.skips: list[tuple[int, int, int]] = []
-        """The frame, relay and picture of each that is sooner than due, with no break or kill before it."""
+        """The frame, relay and picture of each that is sooner than due, with no such break or kill before
+        it."""
         self._footage, self._lives = footage, [sorted({0, *kills}) for kills in claims.kills]
         own = [[[0, FOREVER, -FOREVER, 0, delay]] for _ in self._lives]
         unborn = [lives[:0:-1] for lives in self._lives]
@@ -88,9 +93,9 @@ class Playout:
     def _rows(self, table: TableReader) -> Iterator[tuple[int, int, int, int, bool]]:
         """Of each row that serves anything: its relay and frame, when its picture left, and which.
 
-        Last, whether it follows another such row in the same life.
+        Last, whether its relay has had no break in this life that is long enough to skip after.
         """
-        footage, delay, lit_at = self._footage, self.delay_frames, dict[int, int]()
+        footage, delay, last = self._footage, self.delay_frames, dict[int, tuple[int, int]]()
         for start, end in table.windows(0, FOREVER):
             rows = table.read(start, end)
             rows = pick(rows, (rows["relay"] >= 0) & (rows["relay"] < len(self._lives)))
@@ -103,13 +108,14 @@ class Playout:
             for relay, frame, picture, layers in zip(
                 *(rows[name].tolist() for name in ("relay", "frame", "picture", "layers")), strict=True
             ):
-                before = lit_at.pop(relay, None)
+                before, since = last.get(relay, (None, frame))
+                last[relay] = frame, min(since, frame) if layers <= 0 else FOREVER
                 if layers <= 0:
                     continue
-                lit_at[relay] = frame
-                was_lit = before is not None and not any(
+                killed = before is None or any(
                     before - delay < kill <= frame for kill in self._lives[relay][1:]
                 )
+                was_lit = not killed and frame - since < self._skip_frames
                 left = max((left for left in lefts.get(picture, ()) if left <= frame), default=-FOREVER)
                 if frame - left > delay + ROUNDING_FRAMES:
                     why = f"picture {picture}, which had not left the encoder within the delay"

@@ -100,7 +100,9 @@ class Audit:
         self._unrecorded = Unrecorded(extent, self.history, self._footage, findings)
         self._claims = Claims(extent.tables["served"], extent.lacking("served"), self.history, findings)
         served = extent.tables["served"]
-        self.playout = Playout(served, self._footage, self._claims) if extent.delay_frames else None
+        self.playout = (
+            Playout(served, self._footage, self._claims, self.mesh.radio) if extent.delay_frames else None
+        )
 
         end, self._first_frame = extent.end, extent.info.first_frame
         if self._first_frame is None:

@@ -1,7 +1,7 @@
 """The worst-served rate against the loss q on every link. The aim is (1 - 3q) of the dry rate, less a slot.
 
     python benchmarks/loss_sweep.py [CITY ...] [--losses 0 2 8] [--seconds 30] [--jobs 2] > rows.jsonl
-    python benchmarks/loss_sweep.py --plot docs/images/loss-sweep.svg < rows.jsonl
+    python benchmarks/loss_sweep.py --plot loss-sweep.svg < rows.jsonl
     python benchmarks/loss_sweep.py old-town --losses 0 2 3 5 --real
 
 A city is one in `cities/`, or a number, from which one of 300 relays is generated. The loss begins as the run

@@ -74,3 +74,8 @@ relay starts with 0.05 s, and a late base picture is a short stall that needs no
 **Starting sooner skipped stamps.** ffplay and mpv sat through the 2 s that were skipped. Those are now taken out of a plain stream's stamps. mpv still pauses a few times while a relay eases back.
 
 **Jumps in seq.** A new head-end's numbers landed anywhere in the ring, and overwrote video that viewers had still to see. They are now spliced out.
+
+## On real processes
+
+The whole city, once each: the clean festival gave 5.19 Mbps at a factor of 1.0 on 9.7 cores, and lantern-bay-fair's 4.63 at 0.995 on 13 cores. The simulation had given 5.14 and 4.55.
+A third run, beside a test run, ended with three relays called "stuck in a disk" as they were killed. The next two did not, so they were probably only slow to die. That is not traced.

@@ -58,7 +58,7 @@ class Conductor:
     def __init__(self, cluster: Cluster, mesh: Mesh, job: Job, place: RecordPlace) -> None:
         self.live = LiveRun(cluster, mesh)
         if job.open_ended:
-            self.live.can_do_without = self._can_do_without
+            self.live.attendance.can_do_without = self._can_do_without
         self.ran_out = False
         """A run without a scenario has lasted as long as one can, so another must follow."""
         self.outage_s = 0.0
@@ -153,10 +153,14 @@ class Conductor:
             await self._wait_wall(lambda: live.fronts.port is not None, float("inf"))
             self._url = f"http://{Address(cluster.front.host, live.fronts.port or 0)}/"
             for waited_s in count(_REMIND_S, _REMIND_S):
-                if await self._wait_wall(lambda: not live.absent, _REMIND_S):
+                if await self._wait_wall(lambda: not live.attendance.absent, _REMIND_S):
                     return
-                absent = ", ".join(map(str, live.absent))
-                if self._job.open_ended and waited_s >= LATECOMERS_S and self._can_do_without(live.absent):
+                absent = ", ".join(map(str, live.attendance.absent))
+                if (
+                    self._job.open_ended
+                    and waited_s >= LATECOMERS_S
+                    and self._can_do_without(live.attendance.absent)
+                ):
                     log.warning("starting without %s, which can join later", absent)
                     return
                 log.info("waiting for %s", absent)
@@ -180,7 +184,9 @@ class Conductor:
     async def _read_commits(self) -> None:
         live = self.live
         # Until its keeper has answered, a controller may be one of an earlier run.
-        while not all(role in live.rostered or role in live.absent for role in live.faults.kept):
+        while not all(
+            role in live.attendance.rostered or role in live.attendance.absent for role in live.faults.kept
+        ):
             await asyncio.sleep(_LOOK_S)
         async for commit, frame in committed(self._cluster):
             live.hear_commit(commit, frame)
@@ -302,7 +308,7 @@ class Conductor:
             await asyncio.sleep(1)
             self._mark_breach()
             if not live.hub.is_open:
-                raise UserError(live.failure or "the air's hub has died, so the run cannot go on")
+                raise UserError(live.attendance.failure or "the air's hub has died, so the run cannot go on")
             running_s += self._released
             stuck_s = stuck_s + self._released if live.frame == frame else 0
             frame, factor = live.frame, live.real_time_factor
@@ -352,8 +358,8 @@ class Conductor:
         return True
 
     def _raise_failure(self) -> None:
-        if self.live.failure:
-            raise UserError(self.live.failure)
+        if self.live.attendance.failure:
+            raise UserError(self.live.attendance.failure)
 
     def _wall_s(self) -> float:
         return time.monotonic() - self._job.launched_s

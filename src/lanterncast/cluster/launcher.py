@@ -261,7 +261,7 @@ async def _conduct(
     from lanterncast.cluster.conductor import Conductor
 
     async def supervise() -> None:
-        await supervisor.run(cluster, conductor.live.fail, near=True)
+        await supervisor.run(cluster, conductor.live.attendance.fail, near=True)
         await asyncio.Event().wait()
 
     conductor = Conductor(cluster, mesh, job, place)

@@ -13,9 +13,8 @@ from lanterncast.air import air_messages as air
 from lanterncast.air.followers import STALL_S
 from lanterncast.air.pace import Pace
 from lanterncast.audit.outages import MAX_OUTAGE_S
+from lanterncast.cluster.attendance import Attendance
 from lanterncast.cluster.fronts import Fronts
-from lanterncast.cluster.keepers import Keepers
-from lanterncast.cluster.launchers import Launchers
 from lanterncast.cluster.recorder_watch import RecorderWatch
 from lanterncast.cluster.source_watch import SourceWatch
 from lanterncast.controller.installation import Installation, install
@@ -81,7 +80,10 @@ class LiveRun:
 
     def __init__(self, cluster: Cluster, mesh: Mesh) -> None:
         self.hub = Channel[air.ToConductor](air.ToConductor, self._hear_hub)
-        self.keepers = Keepers(cluster, self._hear_keeper, self._lose)
+        self.attendance = Attendance(
+            cluster, self, self._hear_keeper, self._follow_role, self._record_server_death
+        )
+        self.keepers, self.launchers = self.attendance.keepers, self.attendance.launchers
         self.faults = Faults(
             cluster,
             mesh,
@@ -90,7 +92,6 @@ class LiveRun:
             on_event=self._record_event,
             later=self._later,
         )
-        self.launchers = Launchers(cluster, self._give_up_on, self._hear_of_death)
         self.fronts = Fronts(self)
         self.world = self.faults.world
         self._pace = Pace(mesh.radio)
@@ -114,15 +115,11 @@ class LiveRun:
         self.source = SourceWatch(mesh.radio)
         self.changed = asyncio.Event()
         """Set by each frame."""
-        self.failure: str | None = None
-        """Why the run cannot go on."""
         self._failures = FailureCount(mesh.radio)
         self.unasked = self._failures.by_cause
         """How many nodes have been killed or paused with nobody asking, by cause."""
         self.restarts: Sequence[float] = ()
         self.ending = self.halted = False
-        self.can_do_without: Callable[[Sequence[Role]], bool] = lambda roles: False
-        """Whether the run may start though these roles are missing."""
 
         self._cluster, self._mesh = cluster, mesh
         self._lag_frames, self._late_frames = (max(mesh.radio.frames(s), 1) for s in (LAG_S, LATE_S))
@@ -132,18 +129,8 @@ class LiveRun:
         self._recorder = RecorderWatch(mesh.radio, lambda: self._replace_recorder(unless_busy=True))
         self._first_fault: str | None = None
         self._viewer_ports = {relay: at[1] for relay, at in Ways.planned(cluster, mesh).addresses.items()}
-        self._shards: set[Role] = set()
         self._paused_servers: set[str] = set()
-        self._failing: set[Role] = set()
-        self._whys: dict[Role, str] = {}
-        """Why the conductor has hung up on a role."""
-        self.rostered: set[Role] = set()
-        self._begun, self._run_id = False, ""
-
-    @property
-    def absent(self) -> list[Role]:
-        shards = (Role("shard", number) for number in range(len(self._cluster.groups)))
-        return self.keepers.absent + [shard for shard in shards if shard not in self._shards]
+        self._run_id = ""
 
     @cached_property
     def installation(self) -> Installation:
@@ -171,11 +158,8 @@ class LiveRun:
         await (self.launchers.admit(connection) if name == LAUNCHER else self.keepers.admit(name, connection))
 
     def begin(self, record: RecordWriter, welcome: Welcome) -> None:
-        """Has every keeper start its nodes, now or when it comes."""
-        self.record, self._begun, self._run_id = record, True, welcome.run_id
-        for role in self.absent:
-            self.faults.lose(role, "it has not come")
-        self.keepers.welcome(welcome)
+        self.record, self._run_id = record, welcome.run_id
+        self.attendance.begin(welcome)
 
     @property
     def real_time_factor(self) -> float | None:
@@ -214,7 +198,7 @@ class LiveRun:
 
     def ailments(self) -> list[Ailment]:
         found = self._ailments.look(self.frame, store_waits=self.store_waits is not None)
-        if why := self._begun and (self.record.trouble or self._recorder.trouble):
+        if why := self.attendance.has_begun and (self.record.trouble or self._recorder.trouble):
             unsaved_s = (self.frame - self._saved_frame) * self._mesh.radio.frame_ms / 1000
             found.append(Ailment("record", "", why, unsaved_s))
         else:
@@ -239,12 +223,12 @@ class LiveRun:
 
     def choose_source(self, source: int | None) -> None:
         self.source.chosen = Chosen(source, self.source.chosen.frozen)
-        if self._begun and not self.ending:
+        if self.attendance.has_begun and not self.ending:
             self.record.source_chosen(self.frame, None if source is None else source + 1)
         self._tell_head_ends_of_sources()
 
     def _tell_head_ends_of_sources(self) -> None:
-        for role in self.rostered:
+        for role in self.attendance.rostered:
             if role.kind == "head-end":
                 self.keepers.send(role, self.source.chosen)
 
@@ -307,17 +291,8 @@ class LiveRun:
                 self.faults.hear_radio(message)
             case air.FollowerNews():
                 self.faults.hear_follower(message)
-            case air.ShardNews(number, "joined"):
-                self._shards.add(Role("shard", number))
-                self._whys.pop(Role("shard", number), None)
-                self.faults.regain(Role("shard", number))
-                self.fronts.look_again()
-            case air.ShardNews(number, "left"):
-                self._lose(Role("shard", number))
-            case air.ShardNews(number, "stalled"):
-                self._whys[Role("shard", number)] = "no answer to the air"
-                self._lose(Role("shard", number), "stall")
-                self.launchers.send_all(Replace(str(Role("shard", number))))
+            case air.ShardNews():
+                self.attendance.hear_shard(message)
         self.changed.set()
 
     def _replace_recorder(self, *, unless_busy: bool) -> None:
@@ -382,14 +357,14 @@ class LiveRun:
                 if not standing_by and not self.ending:
                     self.record.source_on_air(self.frame, lineup.on_air + 1)
             case Failed(reason, is_local=True) if not self.ending:
-                self._count_as_absent(role, reason)
-                if not self.failure:
+                self.attendance.count_as_absent(role, reason)
+                if not self.attendance.failure:
                     log.error("%s", reason)
             case Failed(reason):
-                self.fail(reason)
+                self.attendance.fail(reason)
             case Changed(state=state, cause=cause) if not self.ending:
                 if state is State.DEAD and cause == "crash":
-                    self._count_as_absent(role, f"a process of {role} has crashed")
+                    self.attendance.count_as_absent(role, f"a process of {role} has crashed")
                 self.faults.hear_keeper(role, message)
             case Obeyed(number):
                 for order in self.faults.orders.confirm(role, number):
@@ -400,69 +375,24 @@ class LiveRun:
             case _:
                 self._notes.hear(role, message, ending=self.ending)
 
-    def fail(self, reason: str) -> bool:
-        """Ends a run that is still starting, and says if it did. One that counts carries on."""
-        if self.first_frame is None:
-            self.failure = self.failure or reason
-            self.changed.set()
-        elif not self.ending:
-            log.error("%s", reason)
-        return self.first_frame is None
-
-    def _count_as_absent(self, failing: Role, reason: str) -> None:
-        """Ends a run that is starting, unless it can do without this controller or head-end too."""
-        if self.first_frame is None:
-            self._failing.add(failing)
-            is_spare = failing.kind in ("controller", "head-end")
-            if not (is_spare and self.can_do_without([*self._failing.union(self.absent)])):
-                self.fail(reason)
-
     def _take_roster(self, role: Role, roster: Roster) -> None:
         self._viewer_ports.update(roster.viewer_ports)
-        self._whys.pop(role, None)
-        self.rostered.add(role)
         for point, counts in self.world.viewers.items():
             keeper, scripted = self.faults.scripted(point, counts)
             if keeper == role:
                 self.keepers.send(role, scripted)
         if role.kind == "head-end":
             self.keepers.send(role, self.source.chosen)
-        self.faults.take_roster(role, roster)
+        self.attendance.take_roster(role, roster)
+
+    def _follow_role(self, role: Role) -> None:
         self._notes.recount_watchers(role)
         self.fronts.look_again()
 
-    def _give_up_on(self, role: Role, why: str) -> None:
-        self._whys[role] = why
-        if role.kind == "shard":
-            self.hub.send(air.Leave(role.number))
-        else:
-            self.keepers.hang_up(role)
-
-    def _hear_of_death(self, role: Role | str, cause: Cause) -> None:
-        """This news races that of the role's line closing, and even that of its successor joining.
-
-        So a role that seems to be in reach is made to join again, and its return is recorded as a crash's.
-        """
-        if self.first_frame is None and cause == "crash":
-            self.fail(f"the process of {role} has crashed")
-        elif self.first_frame is None or self.ending:
-            pass
-        elif isinstance(role, str):  # It served viewers and had no nodes, so the event names none.
-            log.warning("%6.2f s: %s has died (%s)", self.faults.at, role, cause)
-            self._record_event(self.frame + 1, Action("kill", self.faults.at), cause)
-            self.unasked[cause] += 1
-        else:
-            in_reach = role not in self.faults.out_of_reach
-            self.faults.blame_crash(role)
-            if in_reach:
-                self._give_up_on(role, "it has crashed")
-
-    def _lose(self, role: Role, cause: Cause = "outside") -> None:
-        self._shards.discard(role)
-        self.fronts.look_again()
-        if self._begun and not self.ending:
-            self.faults.lose(role, self._whys.get(role, "its connection has closed"), cause)
-            self._notes.recount_watchers(role)
+    def _record_server_death(self, cause: Cause) -> None:
+        """It served viewers and had no nodes, so the event names none."""
+        self._record_event(self.frame + 1, Action("kill", self.faults.at), cause)
+        self.unasked[cause] += 1
 
     def _later(self, seconds: float, call: Callable[[], None]) -> None:
         asyncio.get_running_loop().call_later(seconds, lambda: None if self.ending else call())

@@ -12,7 +12,6 @@ import pytest
 
 from lanterncast.mac import radio as mac
 from lanterncast.mac.fields import ITEM_BYTES
-from lanterncast.mac.state import FLOOD_POSITIONS
 from lanterncast.model.mesh import MAX_LAYERS, MAX_RELAYS, Layer, Radio
 from lanterncast.wire.notes import ASKS, CHUNK, LINKS, WANT_ROWS
 from tests.simulation.stories import running, sketch
@@ -46,7 +45,7 @@ USES = [
     (mac.LACKS, 0),
     "next piece",
 ]
-NEXT_PIECE = {"serial": 13, "position": FLOOD_POSITIONS.bit_length()}
+NEXT_PIECE = {"serial": 13, "position": mac.FLOOD_POSITIONS.bit_length()}
 XOR = {"further": (mac.MOST_COVERED - 1).bit_length(), "lengths": (9000).bit_length()}
 COVER = {"layer": HEADER["layer"], "seq": 20}
 

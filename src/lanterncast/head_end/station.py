@@ -77,7 +77,7 @@ class Station:
         elif isinstance(message, Report | Heartbeat):
             self._lookout.hear(message)
         if isinstance(message, Report) and self.head_end:
-            self.head_end.aired_epoch = max(self.head_end.aired_epoch, message.epoch)
+            self.head_end.hear_report(message)
         if isinstance(message, Report) and self._lines.hear(message) and self.head_end:
             self.head_end.hear(Alarm(message.frame, rescue=False))
         return []

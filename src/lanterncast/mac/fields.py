@@ -30,7 +30,7 @@ def _record(layout: Struct, names: str) -> np.dtype[np.void]:
 
 ITEM = _record(radio.ITEM, "route kind target size")
 SLOT = _record(radio.SLOT, "slot layer")
-FLOOD_HEAD = _record(radio.FLOOD_HEAD, "serial position")
+FLOOD_HEAD = _record(radio.FLOOD_HEAD, "serial position wards")
 FACT_HEAD = _record(radio.FACT_HEAD, "origin frame tag")
 ORDER = _record(radio.ORDER, " ".join(radio.Order._fields))
 INBOX = _record(

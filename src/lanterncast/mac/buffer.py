@@ -63,13 +63,21 @@ def next_held(radios: Radios, relay: int, layer: int, seq: int) -> int:
 @native_borrowing
 def inject(radios: Radios, relay: int, data: Octets, frame: int) -> None:
     """A packet that a gateway has from its cable, as an item."""
+    place = stock(radios, data, frame)
+    if place >= 0 and not has_place(radios, relay, place):
+        take(radios, relay, place)
+
+
+@native_borrowing
+def stock(radios: Radios, data: Octets, frame: int) -> int:
+    """Gives a packet its place, or -1. Radios that are shown the same packets in turn agree on all places."""
     item, prefix = record_at(data, 0, ITEM), record_at(data, ITEM_BYTES, PREFIX)
     layer = wide(item["kind"])
     seq = _spliced(radios.splices[layer], wide(item["target"]))
     place = place_of(radios, layer, seq)
     packet = radios.video[place]
     if seq < 0:
-        return
+        return -1
     if packet["seq"] < seq:
         _vacate(radios, layer, place)
         packet["true_seq"] = item["target"]
@@ -78,8 +86,7 @@ def inject(radios: Radios, relay: int, data: Octets, frame: int) -> None:
         packet["seq"], packet["layer"], packet["size"], packet["born"] = seq, layer, item["size"], frame - age
         packet["keyframe"] = prefix["born"] >= BEGINS_KEYFRAME
         copy(radios.payloads, place * radios.payload_bytes, data, ITEM_BYTES, wide(item["size"]))
-    if packet["true_seq"] == item["target"] and not has_place(radios, relay, place):
-        take(radios, relay, place)
+    return place if packet["true_seq"] == item["target"] else -1
 
 
 @native_borrowing

@@ -83,7 +83,7 @@ def take_fact(radios: Radios, relay: int, sender: int, data: Octets) -> tuple[bo
         digest = (digest ^ byte) * 0x01000193 & 0xFFFFFFFF  # FNV-1a
     if radio["recent_facts"][digest % RECENT_FACTS] == digest:
         return True, False
-    arrived = radio["order"]["next_hop"] == relay
+    arrived = radio["order"]["next_hop"] == radios.numbers[relay]
     room = ROOM_FOR_ALERTS if record_at(data, 0, ITEM)["route"] == ALERT else ROOM_FOR_FACTS
     if not (arrived or hold_fact(radios, relay, data, room)):
         return False, False

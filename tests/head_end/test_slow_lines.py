@@ -11,7 +11,7 @@ from lanterncast.head_end.lines import RETRY_S, Lines
 from lanterncast.head_end.peer import Peer
 from lanterncast.head_end.station import PairedStation, Station
 from lanterncast.model.mesh import DEFAULT_LAYERS
-from lanterncast.relay.reports import Collector
+from lanterncast.relay.collector import Collector
 from lanterncast.stream.picture import DELAY_S
 from lanterncast.wire.cable import (
     DRAINING,

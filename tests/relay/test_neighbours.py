@@ -10,9 +10,10 @@ from lanterncast.mac.radio import ALERT, FACT, HEARD, NOBODY
 from lanterncast.maps.generate import generate_city
 from lanterncast.model.mesh import Radio
 from lanterncast.model.world import USABLE_LOSS
+from lanterncast.relay.collector import Collector
 from lanterncast.relay.link_loss import SILENT_BEATS
 from lanterncast.relay.neighbours import Neighbours
-from lanterncast.relay.reports import Collector, Reports
+from lanterncast.relay.reports import Reports
 from lanterncast.wire.cable import AskFact, Light
 from lanterncast.wire.facts import head, link_byte, read_fact
 from lanterncast.wire.notes import LINKS

@@ -30,8 +30,7 @@ class Timekeeping:
 
     def may_send(self, frame: int, pulse: int) -> bool:
         """Whether the clock will last that frame, with a stamp of this pulse."""
-        clock = self.clock
-        return clock.exact or (clock.steps_before(frame + 1) <= BOUND_STEPS and frame - pulse < FRESH_FRAMES)
+        return self.clock.steps_before(frame + 1) <= BOUND_STEPS and frame - pulse < FRESH_FRAMES
 
     def hear(self, inbox: bytes | memoryview, heard: bytes, local_ns: int, pulse: int) -> None:
         """`heard` holds the inbox's `HEARD` records, and `pulse` is that of its stamp."""

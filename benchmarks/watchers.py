@@ -53,7 +53,9 @@ def always_reachable(mesh, scenario, record):
 
 def describe(viewers):
     def spread(name, values, digits=2):
-        cuts = zip(("least", "median", "99%", "most"), np.percentile([*values], [0, 50, 99, 100]), strict=True)
+        cuts = zip(
+            ("least", "median", "99%", "most"), np.percentile([*values], [0, 50, 99, 100]), strict=True
+        )
         return name, ", ".join(f"{cut} {value:.{digits}f}" for cut, value in cuts)
 
     frozen = [viewer for viewer in viewers if viewer.freezes]

@@ -163,7 +163,7 @@ def _mains(
         elif role.kind == "relays":
             addresses = viewer_addresses(cluster, mesh, role.number, held)
             yield str(role), partial(run_relays, cluster, mesh, role, addresses)
-            for number, server in enumerate(viewer_servers(cluster, mesh, addresses)):
+            for number, server in enumerate(viewer_servers(cluster, mesh, addresses, held)):
                 servers[f"viewers:{role.number}.{number}"] = server
     if servers:
         import lanterncast.relay.viewers.process  # noqa: F401

@@ -151,8 +151,9 @@ class Supervisor:
 
     def _fork(self, part: _Part) -> None:
         ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        kept = part.main.kept if isinstance(part.main, servers.Server) else ()
         with theirs:
-            self._running[fork(f"lc {part.name}", lambda: run_loop(part.main()), theirs)] = part, ours
+            self._running[fork(f"lc {part.name}", lambda: run_loop(part.main()), theirs, kept)] = part, ours
         part.starts, part.has_stalled = part.starts + 1, False
 
     def _restart_later(self, part: _Part, why: str) -> None:

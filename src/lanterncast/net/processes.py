@@ -11,6 +11,7 @@ import sys
 import time
 from collections.abc import Callable, Collection, Coroutine, Iterator
 from contextlib import contextmanager, suppress
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -198,10 +199,12 @@ def _last_words(error: BaseException) -> Failed | None:
     return Failed(str(error), isinstance(error, OSError), isinstance(error, Unavailable | OSError))
 
 
-def fork(name: str, main: Callable[[], object], notes: socket.socket) -> int:
+def fork(
+    name: str, main: Callable[[], object], notes: socket.socket, kept: Collection[socket.socket] = ()
+) -> int:
     """Runs `main` in a child that leads its own process group, and returns its pid.
 
-    Of the open files the child gets the standard three and `notes`, to which `tell_conductor` then
+    Of the open files the child gets the standard three, `kept`, and `notes`, to which `tell_conductor` then
     writes. Call it from the main thread.
     """
     parent = os.getpid()
@@ -220,7 +223,7 @@ def fork(name: str, main: Callable[[], object], notes: socket.socket) -> int:
     try:
         die_with_parent()
         if os.getppid() == parent:
-            _leave_parent(name, notes.fileno())
+            _leave_parent(name, sorted(each.fileno() for each in (notes, *kept)))
             report_through(notes)
             main()
             status = 0
@@ -240,7 +243,7 @@ def _flush_output() -> None:
             stream.flush()
 
 
-def _leave_parent(name: str, kept_fd: int) -> None:
+def _leave_parent(name: str, kept_fds: list[int]) -> None:
     gc.freeze()  # The parent's objects stay shared, and no finaliser of theirs closes a reused descriptor.
     os.setpgid(0, 0)
     _prctl(_PR_SET_NAME, name.encode(), 0, 0, 0)
@@ -249,5 +252,5 @@ def _leave_parent(name: str, kept_fd: int) -> None:
         signal.signal(number, signal.SIG_DFL)
     signal.pthread_sigmask(signal.SIG_UNBLOCK, _HANDLED)
     signal.signal(signal.SIGTTOU, signal.SIG_IGN)
-    os.closerange(3, kept_fd)
-    os.closerange(kept_fd + 1, os.sysconf("SC_OPEN_MAX"))
+    for below, above in pairwise([2, *kept_fds, os.sysconf("SC_OPEN_MAX")]):
+        os.closerange(below + 1, above)

@@ -17,6 +17,7 @@ LAUNCH_WAIT_S, BREAK_WAIT_S = 5.0, 1.0
 class Playout:
     def __init__(self, radio: Radio, delay_s: float) -> None:
         self.delay_frames = self.lag_frames = radio.frames(delay_s)
+        self.delay_ms = round(self.delay_frames * radio.frame_ms)
         self._radio, self._since_frame, self._patient_until = radio, 0, 0
 
     def due(self, encoded_frame: int) -> int:

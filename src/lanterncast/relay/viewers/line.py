@@ -32,7 +32,8 @@ class Picture(Struct, array_like=True, gc=False):
     keyframe: bool
     ladder: Ladder
     layers: list[bytes]
-    lag_ms: int = 0
+    early_ms: int = 0
+    """How much sooner it is due than the delay would have it."""
 
 
 class News(Struct, array_like=True, gc=False):
@@ -146,10 +147,10 @@ class ViewerLine:
 
     def _tell(self, missed: Sequence[WholePicture] = ()) -> None:
         relay, self._told_layers = self._relay, self._relay.pictures.layers
-        pictures = _unpacked(self._waiting)
+        pictures = self._unpacked(self._waiting)
         self._waiting.clear()
         refused = [relay.ask_state(position) == "refused" for position in self._positions]
-        news = News(self._run_id, self._told_layers, refused, pictures, _unpacked(missed))
+        news = News(self._run_id, self._told_layers, refused, pictures, self._unpacked(missed))
         self._send(memoryview(packed(news)))
 
     def _send(self, data: memoryview) -> None:
@@ -161,6 +162,6 @@ class ViewerLine:
         except OSError:
             self.close()
 
-
-def _unpacked(pictures: Sequence[WholePicture]) -> list[Picture]:
-    return [Picture(p.number, p.keyframe, p.ladder, p.layers(), p.lag_ms) for p in pictures]
+    def _unpacked(self, pictures: Sequence[WholePicture]) -> list[Picture]:
+        delay_ms = self._relay.pictures.playout.delay_ms
+        return [Picture(p.number, p.keyframe, p.ladder, p.layers(), delay_ms - p.lag_ms) for p in pictures]

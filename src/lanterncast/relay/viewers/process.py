@@ -19,6 +19,7 @@ from lanterncast.net.processes import die_if_stuck, first_of, give_way
 from lanterncast.relay.viewers.door import Door
 from lanterncast.relay.viewers.server import ViewerServer
 from lanterncast.relay.viewers.showing import Muxer
+from lanterncast.relay.viewers.vault import Vault
 from lanterncast.system.garbage import collect_in_short_pauses
 
 REBIND_S = 1
@@ -37,21 +38,28 @@ class Post(NamedTuple):
     """Called when there is no place for a newcomer, but that of another viewer."""
 
 
-async def run_viewers(posts: Sequence[Post], layers: Sequence[Layer], secret: str) -> None:
+async def run_viewers(
+    posts: Sequence[Post], layers: Sequence[Layer], secret: str, vault: Vault | None = None
+) -> None:
     claims = [_claim(post.address) for post in posts]
-    listeners = [_listen_unless_taken(post.address) for post in posts]
+    left = vault.take_all() if vault else {}
+    listeners = [left.get(post.address.port) or _listen_unless_taken(post.address) for post in posts]
     give_way()
     die_if_stuck()
     collect_in_short_pauses()
     try:
-        await serve_viewers(posts, listeners, layers, secret)
+        await serve_viewers(posts, listeners, layers, secret, vault)
     finally:
         for each in claims:
             each.close()
 
 
 async def serve_viewers(
-    posts: Sequence[Post], listeners: Sequence[socket.socket | None], layers: Sequence[Layer], secret: str
+    posts: Sequence[Post],
+    listeners: Sequence[socket.socket | None],
+    layers: Sequence[Layer],
+    secret: str,
+    vault: Vault | None = None,
 ) -> None:
     """Until cancelled, which cuts every viewer off.
 
@@ -65,6 +73,8 @@ async def serve_viewers(
         while not listener:
             await asyncio.sleep(REBIND_S)
             listener = _listen_unless_taken(post.address)
+        if vault:
+            vault.keep(listener)
         server = ViewerServer(post.access_points, layers, muxer, door.connections, post.front)
         relay = serve_near(post.address, secret, server.follow)
         chores = server.keep_telling(), server.hls.keep_tending()

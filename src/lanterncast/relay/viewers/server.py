@@ -281,8 +281,9 @@ def first_place(user_agent: str) -> Place:
     mpv jumps the gap if it has a sound track to follow. VLC never does, so its gaps are closed.
     """
     if user_agent.startswith(("libmpv", "mpv")):
-        return Place(websocket=False, has_sound=True)
-    return Place(websocket=False, closes_gaps=user_agent.startswith("VLC"))
+        return Place(websocket=False, is_player=True, has_sound=True)
+    is_player = user_agent.startswith(("Lavf", "VLC"))
+    return Place(websocket=False, is_player=is_player, closes_gaps=user_agent.startswith("VLC"))
 
 
 def _reply(viewer: Viewer, data: bytes) -> None:

@@ -35,6 +35,8 @@ Link = tuple[int, int]
 Way = tuple[int, int]
 """One direction of a link: its sender, and then its hearer."""
 
+Mbps = Annotated[float, Meta(ge=0, le=1e6)]
+
 Losses = tuple[tuple[Link, float], ...]
 """The share of packets lost on each link that loses any, sorted by link."""
 
@@ -85,10 +87,12 @@ class Site(Struct, frozen=True, omit_defaults=True):
     gateway: bool = False
 
 
-class AccessPoint(Struct, frozen=True):
+class AccessPoint(Struct, frozen=True, omit_defaults=True):
     id: str
     relay: int
     asks: int
+    least_mbps: float = 0
+    """Its guarantee: it gets so much, or all that it asks, before any other gets more than the base."""
 
 
 class Origin(Struct, frozen=True):
@@ -156,6 +160,11 @@ class Mesh:
         return tuple(relay for relay, site in enumerate(self.relays) if site.gateway)
 
     @cached_property
+    def least_mbps(self) -> tuple[tuple[int, float], ...]:
+        """Each access point that has a guarantee, with it."""
+        return tuple((n, point.least_mbps) for n, point in enumerate(self.access_points) if point.least_mbps)
+
+    @cached_property
     def access_points_at(self) -> tuple[tuple[int, ...], ...]:
         """For each relay, the positions of its access points in `access_points`."""
         found: list[list[int]] = [[] for _ in self.relays]
@@ -208,11 +217,15 @@ class Mesh:
         return frozenset(link(relay, other) for relay in relays for other in self.neighbours[relay])
 
     def hops(
-        self, down_links: Container[Link] = (), down_relays: Container[int] = (), unfed: Container[int] = ()
+        self,
+        down_links: Container[Link] = (),
+        down_relays: Container[int] = (),
+        unfed: Container[int] = (),
+        drained: Container[int] = (),
     ) -> dict[int, int]:
         """Links from the nearest gateway, for each relay that is joined to one, nearest first.
 
-        The `unfed` gateways count as ordinary relays.
+        The `unfed` gateways count as ordinary relays. No path leads through the `drained`.
         """
         found = {
             gateway: 0 for gateway in self.gateways if gateway not in down_relays and gateway not in unfed
@@ -220,7 +233,7 @@ class Mesh:
         todo = deque(found)
         while todo:
             relay = todo.popleft()
-            for other in self.neighbours[relay]:
+            for other in () if relay in drained else self.neighbours[relay]:
                 if other not in found and other not in down_relays and link(relay, other) not in down_links:
                     found[other] = found[relay] + 1
                     todo.append(other)
@@ -234,10 +247,11 @@ class Mesh:
         return matrix
 
 
-class _AccessPointEntry(Struct):
+class _AccessPointEntry(Struct, omit_defaults=True):
     id: str
     relay: str
     asks: int
+    least_mbps: Mbps = 0
 
 
 _Share = Annotated[float, Meta(ge=0, le=1)]
@@ -285,7 +299,9 @@ def parse_mesh(text: str, where: Path | str = "mesh", *, recorded: bool = False)
         layers=tuple(file.layers),
         relays=tuple(file.relays),
         links=tuple(listed),
-        access_points=tuple(AccessPoint(p.id, index[p.relay], p.asks) for p in file.access_points),
+        access_points=tuple(
+            AccessPoint(p.id, index[p.relay], p.asks, p.least_mbps or 0) for p in file.access_points
+        ),
         origin=file.origin,
         listed_backward=frozenset(ends for ends, way in listed.items() if way != ends),
     ).with_way_loss(losses)
@@ -305,7 +321,9 @@ def mesh_json(mesh: Mesh) -> bytes:
         relays=list(mesh.relays),
         links=[(ids[a], ids[b]) for a, b in map(mesh.as_listed, mesh.links)],
         link_loss=losses,
-        access_points=[_AccessPointEntry(p.id, ids[p.relay], p.asks) for p in mesh.access_points],
+        access_points=[
+            _AccessPointEntry(p.id, ids[p.relay], p.asks, p.least_mbps or 0) for p in mesh.access_points
+        ],
     )
     return msgspec.json.encode(file) + b"\n"
 

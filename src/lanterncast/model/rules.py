@@ -30,6 +30,8 @@ def broken_rules(mesh: Mesh, plan: Plan) -> list[str]:
             faults.append("is a gateway, yet has a parent")
         elif row.parent is not None and row.parent not in mesh.neighbours[relay]:
             faults.append("has no link to its parent")
+        if row.drained and row.slots:
+            faults.append("is drained, yet has stream slots")
         if len(row.slots) > received[relay]:
             faults.append(f"sends {len(row.slots)} layers but receives {received[relay]}")
         broken += [f"relay {site.id!r} {fault}" for fault in faults]

@@ -13,6 +13,7 @@ from lanterncast.model.plan import Ladder, rungs
 from lanterncast.planner.graphs import Dice, Floats, Ints, new_dice
 from lanterncast.planner.local.airtime import give_back, write
 from lanterncast.planner.local.draft import Draft
+from lanterncast.planner.local.tree import levels_for
 from lanterncast.planner.search.budget import Budget
 from lanterncast.planner.search.cover import Cover, connected
 from lanterncast.planner.search.problem import Problem
@@ -53,6 +54,9 @@ class Climb:
         self._draft, self._style, self._reserve, self._dice = draft, style, reserve, new_dice(draft.seed)
         self._problem = problem = Problem.of(draft.mesh, draft.conditions, Turns.of(draft.plan))
         self._asked = np.maximum(problem.needs(problem.asking), owed * problem.joined)
+        self._held = draft.guarantees.up_to(np.cumsum(draft.ladder)[draft.heard()])
+        """The guarantees, as far as they are met. Every rung keeps them."""
+        self._lanes = levels_for(draft.parent, self._held.layers) if self._held else 0
 
     def lift(self, above_mbps: float, enough_mbps: float) -> bool:
         """Lifts the draft's lowest rate, and says if it could. The draft is yet to be fitted."""
@@ -84,11 +88,17 @@ class Climb:
             found.add_standbys(layer, self._dice, trunks_only=True, squeezes=SQUEEZES * (1 + (layer == 1)))
 
     def _try(self, ladder: Ladder, layers: int, level: Ints, limit: Floats) -> Schedule | None:
-        draft, style, dice, rung = self._draft, self._style, self._dice, self._problem.at(ladder)
+        draft, style, dice, rung = (
+            self._draft,
+            self._style,
+            self._dice,
+            self._problem.at(self._held.widen(ladder)),
+        )
         popular = int(draft.popular.sum()) - 1
         common = max(1, min(layers, popular - (not style.anchored and popular < layers)))
         unasked = np.minimum(common, draft.heard()) * draft.has_access_point * rung.joined
-        needs = np.minimum(np.maximum(self._asked, unasked), layers)
+        needs = np.maximum(np.minimum(np.maximum(self._asked, unasked), layers), self._held.layers)
+        level = np.maximum(level, self._lanes)
         level, limit = connected(rung, level, needs, np.ones(len(level))), limit * (level > 0)
         start = Schedule(rung.affording(level, needs, limit), level, draft.air.layer > 0)
         if style.afresh and not start.refit(start.level, rung.barred, dice, SQUEEZE_EVICTIONS):

@@ -2,7 +2,8 @@
 
 import pytest
 
-from lanterncast.mac.radio import ALERT, FACT_HEAD, HEADER_BYTES, NOBODY, SEQ_BITS, STAMP_BYTES, item
+from lanterncast.mac.layout import SEQ_BITS
+from lanterncast.mac.radio import ALERT, FACT_HEAD, HEADER_BYTES, NOBODY, STAMP_BYTES, item
 from lanterncast.stream.packets import BEGINS_KEYFRAME
 from tests.air.rig import DELAY_FRAMES, Tree, linked
 

@@ -26,7 +26,7 @@ from lanterncast.wire.site import SiteConfig
 from tests.air.rig import RADIO, Tree
 
 CONFIG = RelayConfig(
-    SiteConfig(1, 2, 0, 2, (1, 119), (5, 60), (True,)), RADIO, DEFAULT_LAYERS, False, (), (0,)
+    SiteConfig(1, 0, 0, 2, (1, 119), (5, 60), (True,)), RADIO, DEFAULT_LAYERS, False, (), (0,)
 )
 PARENT, CLEARER, DARK_FRAMES = 5, 6, RADIO.frames(DARK_S)
 

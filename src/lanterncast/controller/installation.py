@@ -1,4 +1,4 @@
-"""What is fixed for a mesh before it runs: the control turns and the rescue plan.
+"""What is fixed for a mesh before it runs: the wards, the control turns and the rescue plan.
 
 Each relay is installed with its own part, so it can speak and carry a rescue without having heard any table.
 
@@ -20,11 +20,13 @@ from lanterncast.planner.rescue import rescue_plan, site_turns
 from lanterncast.planner.turns import Turns
 from lanterncast.wire.cable import Commit
 from lanterncast.wire.site import MOST_RESCUE_SLOTS, SiteConfig
+from lanterncast.wire.wards import Wards, assign_wards
 
 
 @dataclass(frozen=True, eq=False)
 class Installation:
     mesh: Mesh
+    wards: Wards
     turns: Turns
     rescue: Plan | None
     """None if the frame has no room for one."""
@@ -35,7 +37,7 @@ class Installation:
         slots = self._rescue_slots
         return SiteConfig(
             relay=relay,
-            relays=len(self.mesh.relays),
+            ward=self.wards[relay],
             fingerprint=self.fingerprint,
             cycle_frames=self.turns.cycle_frames,
             turn=next(iter(self.turns.of_relay[relay]), None),
@@ -61,7 +63,7 @@ def install(mesh: Mesh, turns: Turns | None = None) -> Installation:
 
 @lru_cache(maxsize=4)
 def _install(mesh: Mesh, turns: Turns) -> Installation:
-    rescue = rescue_plan(mesh, turns, MOST_RESCUE_SLOTS)
+    wards, rescue = assign_wards(mesh), rescue_plan(mesh, turns, MOST_RESCUE_SLOTS)
     digest = hashlib.sha256(msgspec.msgpack.encode((mesh.fingerprint, turns, rescue))).digest()
     lease_frames = rescue_lease_frames(mesh, rescue) if rescue else 0
-    return Installation(mesh, turns, rescue, lease_frames, int.from_bytes(digest[:8]))
+    return Installation(mesh, wards, turns, rescue, lease_frames, int.from_bytes(digest[:8]))

@@ -7,7 +7,7 @@ from lanterncast.mac.radio import NOBODY, SLOT
 from lanterncast.model.plan import Slots
 from lanterncast.relay.config import RelayConfig
 from lanterncast.wire.cable import is_rescue
-from lanterncast.wire.tables import Table, TableRow
+from lanterncast.wire.tables import Table, TableRow, table_epoch
 
 FEWEST_HOPS = 22
 """Any city is taken to be this deep, since a failure can lengthen its paths before a table says so."""
@@ -16,7 +16,7 @@ FEWEST_HOPS = 22
 class Timetable:
     def __init__(self, config: RelayConfig) -> None:
         site = config.site
-        self.table = Table(config.radio, site.relays, len(config.layers), site.relay)
+        self.table = Table(config.radio, len(config.layers), site.ward, site.relay, config.neighbours)
         self.epoch = self.coming = 0
         """The one that is running, and the newest that has been stamped."""
         self.rescuing = False
@@ -30,14 +30,9 @@ class Timetable:
 
     @property
     def lacking(self) -> int:
-        """The epoch whose table is wanted, if any. In a rescue it is the one before, to build on."""
-        wanted = max(1, self.coming - is_rescue(self.coming))
+        """The epoch whose table is wanted, if any."""
+        wanted = table_epoch(self.coming)
         return wanted if self.table.whole_epoch < wanted else 0
-
-    @property
-    def knows_all(self) -> bool:
-        """Whether `layers_of` speaks of the running epoch."""
-        return self.rescuing or self.table.whole_epoch == self.epoch
 
     @property
     def hops(self) -> int:

@@ -6,7 +6,7 @@ from typing import NamedTuple
 from lanterncast.model.plan import Turn
 
 _HEAD = Struct("<HHQBBHB")
-"""Its number, how many relays there are, the fingerprint, the cycle, its turn, and how many rescue slots."""
+"""Its number, its ward, the fingerprint, the cycle, its turn, and how many rescue slots."""
 _SLOT = Struct("<H")
 _NO_PHASE = 0xFF
 SITE_BYTES = 64
@@ -16,9 +16,9 @@ MOST_RESCUE_SLOTS = (SITE_BYTES - _HEAD.size) // _SLOT.size
 
 class SiteConfig(NamedTuple):
     relay: int
-    relays: int
+    ward: int
     fingerprint: int
-    """Of the city that it was worked out for: the mesh, and every relay's turn and rescue slots."""
+    """Of the city that it was worked out for: the mesh, and every relay's ward, turn and rescue slots."""
     cycle_frames: int
     turn: Turn | None
     """None if the mesh does not join it to a gateway."""
@@ -33,8 +33,8 @@ class SiteConfig(NamedTuple):
 
     @staticmethod
     def unpack(data: bytes) -> "SiteConfig":
-        relay, relays, fingerprint, cycle_frames, phase, slot, count = _HEAD.unpack_from(data)
+        relay, ward, fingerprint, cycle_frames, phase, slot, count = _HEAD.unpack_from(data)
         end = _HEAD.size + count * _SLOT.size
         slots = tuple(each for (each,) in _SLOT.iter_unpack(data[_HEAD.size : end]))
         turn = None if phase == _NO_PHASE else (phase, slot)
-        return SiteConfig(relay, relays, fingerprint, cycle_frames, turn, slots, tuple(map(bool, data[end:])))
+        return SiteConfig(relay, ward, fingerprint, cycle_frames, turn, slots, tuple(map(bool, data[end:])))

@@ -3,6 +3,8 @@
 Invariant: `slots` are the relay's own in `epoch`, or none at all.
 """
 
+from itertools import compress
+
 from lanterncast.mac.radio import NOBODY, SLOT
 from lanterncast.model.plan import Slots
 from lanterncast.relay.config import RelayConfig
@@ -26,7 +28,7 @@ class Timetable:
         self.kept = 0
         """The most layers that the relay sends now, or soon will."""
         self._rescue_slots: Slots = (site.rescue_slots,) if site.rescue_slots else ()
-        self._rescuers = dict(zip(config.neighbours, site.rescuers, strict=False))
+        self._rescuers = frozenset(compress(config.neighbours, site.rescuers))
 
     @property
     def lacking(self) -> int:
@@ -40,7 +42,7 @@ class Timetable:
         return max(FEWEST_HOPS, self.table.hops) * (2 if self.rescuing else 1)
 
     def layers_of(self, neighbour: int) -> int:
-        return int(self._rescuers[neighbour]) if self.rescuing else self.table.layers_of(neighbour)
+        return int(neighbour in self._rescuers) if self.rescuing else self.table.layers_of(neighbour)
 
     def use(self, epoch: int, coming: int) -> None:
         self.epoch, self.coming, self.rescuing = epoch, coming, is_rescue(epoch)

@@ -150,6 +150,7 @@ class World:
         nodes = relays + record.controllers + record.head_ends  # in that order
         self.head_ends = range(nodes - record.head_ends, nodes)
         self.dead, self.paused, self.isolated, self.misconfigured = np.zeros((4, nodes, record.frames), bool)
+        self.drained = np.zeros((relays, record.frames), bool)
         self.cut = np.zeros((len(record.links), record.frames), bool)
         self.way_loss = np.repeat(record.launch_way_loss[..., None], record.frames, axis=2)
         self.way_burst_frames = np.zeros_like(self.way_loss)
@@ -161,6 +162,8 @@ class World:
             "resume": [(self.paused, False)],
             "isolate": [(self.isolated, True)],
             "rejoin": [(self.isolated, False)],
+            "drain": [(self.drained, True)],
+            "undrain": [(self.drained, False)],
         }
         for event in self.faults:
             for state, value in switches.get(event["do"], ()):
@@ -187,14 +190,27 @@ class World:
         self._blocked = self._blocked_by_bursts()
         self.usable = ~self.cut & ~self._blocked & (self.loss <= USABLE_LOSS)
         self.troubled = ~self.majority | ~self.head_end_live
+        self.maintenance = [event for event in self.faults if self._is_maintenance(event)]
         for event in self.faults:
-            self.troubled[event["frame"] : event["frame"] + 1] = True
+            self.troubled[event["frame"] : event["frame"] + 1] |= event not in self.maintenance
         self.reachable = np.zeros_like(self.live)
         for start, end in self.spans():
             self.reachable[:, start:end] = self.reached(start)[:, None]
 
+    def _is_maintenance(self, event):
+        """An order, or switching off or on a relay that has been drained for 3 s with a majority."""
+        if event["do"] in ("drain", "undrain", "guarantee"):
+            return True
+        nodes, lately = (
+            self.nodes_of(event),
+            slice(max(0, event["frame"] - 3 * self._record.second), event["frame"] + 1),
+        )
+        only_relays = bool(nodes) and max(nodes) < len(self.drained)
+        return only_relays and self.drained[nodes, lately].all() and self.majority[lately].all()
+
     def reached(self, frame: int, passes_on: np.ndarray | bool = True) -> np.ndarray:
         """The relays to which video could come in this frame."""
+        passes_on = passes_on & ~self.drained[:, frame]
         return self._record.flood(
             self.live[:, frame], self.usable[:, frame], passes_on, self.cabled[:, frame]
         )

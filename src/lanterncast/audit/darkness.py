@@ -39,7 +39,13 @@ class Darkness:
             own = intersect(dark, subtract(unserved[relay], history.unreachable[relay]))
             self.spells += [Spell(relay, start, end, Why.OUTAGE, NOBODY) for start, end in own]
             self.spells += [
-                Spell(relay, max(start, since), min(end, until), why, failure)
+                Spell(
+                    relay,
+                    max(start, since),
+                    min(end, until),
+                    why,
+                    NOBODY if why is Why.MAINTENANCE else failure,
+                )
                 for span in subtract(dark, own)
                 for start, end, failure in blame.for_darkness(relay, *span)
                 for since, until, why in reasons

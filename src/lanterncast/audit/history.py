@@ -2,7 +2,7 @@
 
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from itertools import zip_longest
 from typing import Any, NamedTuple
 
@@ -15,7 +15,8 @@ from lanterncast.audit.spans import FOREVER, Span, lasting, only_changes, union
 from lanterncast.audit.spool import Spool
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Link, Mesh
-from lanterncast.model.scenario import FIELDS, MAX_CONTROLLERS, Event, parse_event
+from lanterncast.model.plan import Plan
+from lanterncast.model.scenario import FIELDS, MAX_CONTROLLERS, ORDERS, Event, parse_event
 from lanterncast.model.world import WEAK_LOSS, Action, Why, World
 from lanterncast.record.blame import Amiss
 
@@ -32,6 +33,7 @@ class Situation(NamedTuple):
     amiss: Amiss
     cut: frozenset[Link]
     misconfigured: frozenset[int]
+    drained: frozenset[int]
     reachable: frozenset[int]
     unfed: frozenset[int]
     """The gateways with no cable from a working head-end."""
@@ -136,6 +138,18 @@ class History:
         self.down = self._spans_by_relay([(f, s.amiss.relays) for f, s in self.situations])
         """For each relay, when it was dead or paused."""
         self.weakly_reached = self._spans_by_relay([(f, s.weakly_reached) for f, s in self.situations])
+        drained = self._spans_by_relay([(f, s.drained) for f, s in self.situations])
+        self.drained = {relay: spans for relay, spans in enumerate(drained) if spans}
+        self.maintenance = {n for n, (_, action) in enumerate(self.faults) if action.do in ORDERS}
+        """The positions among `faults` of the orders and, after `note_idle`, of work on drained relays."""
+
+    def note_idle(self, plan_at: Callable[[int], Plan | None]) -> None:
+        """Switching a relay off or on is maintenance once the running plan marks it as drained."""
+        for number, (frame, action) in enumerate(self.faults) if self.drained else ():
+            only_relays = action.relays and not (action.controllers or action.head_ends)
+            if only_relays and self.situation_at(frame).drained.issuperset(action.relays):
+                plan = plan_at(frame)
+                self.maintenance.update([number] if plan and plan.drained.issuperset(action.relays) else [])
 
     def in_words(self, frame: int, action: Action) -> str:
         if action == Action("kill", action.at) and frame in self._servers_lost:
@@ -157,14 +171,19 @@ class History:
         return max(changes[before - 1][1].up, changes[before - 1][1].down)
 
     def unsettled(self) -> list[Span]:
-        """Each event's frame, the launch of a lossy mesh, and while a fault keeps a mesh from settling."""
+        """Each event but maintenance, the launch of a lossy mesh, and while a mesh cannot settle."""
         lasts = [
             (start, end)
             for start, end, now in lasting(self.situations)
             if not now.settles or (not self.delay_frames and now.long_bursts)
         ]
         launch = [(0, 1)] if self.mesh.link_loss else []
-        return union(launch + lasts + [(frame, frame + 1) for frame, _ in self.faults])
+        events = [
+            (frame, frame + 1)
+            for number, (frame, _) in enumerate(self.faults)
+            if number not in self.maintenance
+        ]
+        return union(launch + lasts + events)
 
     def _replay(self, world: World) -> None:
         flips: dict[int, set[Link]] = defaultdict(set)
@@ -277,6 +296,7 @@ def _situation(world: World, amnesiacs: set[int], never: frozenset[Link]) -> Sit
         amiss=amiss,
         cut=frozenset(world.cut),
         misconfigured=frozenset(world.misconfigured),
+        drained=frozenset(world.drained),
         reachable=world.reachable(),
         unfed=frozenset(world.unfed_gateways()),
         majority=majority,

@@ -144,7 +144,7 @@ class Repairs:
     def _hits_mesh(self, number: int) -> bool:
         action = self._history.faults[number][1]
         return bool(
-            (action.do in ("kill", "pause") and action.relays)
+            (action.do in ("kill", "pause") and action.relays and number not in self._history.maintenance)
             or (action.do == "cut" and action.links)
             or number in self._history.links_failed
         )

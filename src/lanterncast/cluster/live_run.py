@@ -267,6 +267,8 @@ class LiveRun:
                 log.warning("%s", warning)
             self.commits.append(commit.plan)
             self.planned |= commit.run_id == self._run_id
+            if self.planned and (inherited := self.faults.desk.hear_stored(commit.orders)):
+                self.faults.carry_out(inherited)
             frame = self.frame if seen_frame is None else min(seen_frame, self.frame)
             self._commit_frame = max(frame, self._commit_frame)
             plans = self.installation.plans_of(commit)

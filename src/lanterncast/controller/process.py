@@ -15,6 +15,7 @@ from lanterncast.model.mesh import Mesh
 from lanterncast.net.cables import Cables
 from lanterncast.net.config import Cluster
 from lanterncast.net.loss_news import LossNews
+from lanterncast.net.orders_line import OrdersLine
 from lanterncast.net.reporting import Leading, Seated, StoreWaits, tell_conductor
 from lanterncast.net.ticks import ticks
 from lanterncast.net.watermark import Watermark
@@ -73,7 +74,7 @@ class _Shell:
         )
         plan = functools.partial(jobs.run_job, mesh, options=options)
         self._workers = {kind: PlannerWorker(plan, self._step, nice) for kind, nice in NICENESS.items()}
-        self._tasks = asyncio.TaskGroup()
+        self._tasks, self._orders = asyncio.TaskGroup(), OrdersLine()
         self._frame: int | None = None
         self._announced_term, self._loss_news = 0, LossNews(mesh.radio)
 
@@ -88,6 +89,8 @@ class _Shell:
                 self._frame = self._store.readers.frame = tick.frame
                 self._isolate(self._index in tick.isolated)
                 self._controller.note_reach(self._cables.kin)
+                if orders := self._orders.read():
+                    self._controller.obey(orders)
                 self._step(None)
 
     def _isolate(self, isolated: bool) -> None:

@@ -16,15 +16,17 @@ from typing import Literal
 from msgspec.structs import replace
 
 from lanterncast.air.air_messages import Apply, Command, Cut, FollowerNews, Loss, RadioNews, Switch
+from lanterncast.faults.desk import Desk
 from lanterncast.faults.nodes import Node, action_on
 from lanterncast.faults.orders import Orders, processes_after
 from lanterncast.machines.keeper_messages import Changed, Order, Roster, ToKeeper
 from lanterncast.machines.restarts import when
 from lanterncast.machines.roles import Role, roles_of
 from lanterncast.model.mesh import Mesh
-from lanterncast.model.scenario import Cause, Disk, Verb
+from lanterncast.model.scenario import ORDERS, Cause, Disk, Verb
 from lanterncast.model.world import Action, Cable, State, World
 from lanterncast.net.config import Cluster
+from lanterncast.net.orders_line import in_parts
 from lanterncast.net.reporting import Scripted
 
 HUNG_S = 1
@@ -78,6 +80,7 @@ class Faults:
         self._cluster, self._mesh = cluster, mesh
         self._to_hub, self._on_event, self._later = to_hub, on_event, later
         self.orders = Orders(to_keeper, self.out_of_reach)
+        self.desk = Desk(self.world, lambda _: self._pass_orders_on(self.kept))
         self.kept = {
             role: {number: Node(role, number) for number in role.nodes(cluster, mesh)}
             for role in roles_of(cluster)
@@ -152,12 +155,28 @@ class Faults:
             pending = self._pending.popleft()
             for action, cause in pending.actions:
                 self._on_event(frame, action, cause)
+                if action.do in ORDERS and not self._awaits_order():
+                    self.desk.follow_world()
                 if action.do != "viewers":
                     why = pending.why and f" ({pending.why})"
                     log.info("%6.2f s: %s%s", action.at, self.in_words(action), why)
             for role, order in pending.orders:
                 self.orders.give(role, order)
             pending.done.set()
+
+    def _awaits_order(self) -> bool:
+        """Whether the world shows one that is not on record yet. No controller may hear of it before."""
+        return any(action.do in ORDERS for pending in self._pending for action, _ in pending.actions)
+
+    def _pass_orders_on(self, roles: Iterable[Role]) -> None:
+        parts = in_parts(self.desk.orders) if self.desk.orders.serial else []
+        for role in roles:
+            for part in parts if role.kind == "controller" else ():
+                self.orders.give(role, part)
+
+    @property
+    def orders_are_stored(self) -> bool:
+        return not self._awaits_order() and self.desk.stored_serial >= self.desk.orders.serial
 
     def in_words(self, action: Action) -> str:
         return action.in_words(self._mesh, len(self.world.head_ends))
@@ -201,6 +220,7 @@ class Faults:
             elif node.life:
                 node.end_life()
         self.out_of_reach.pop(role, None)
+        self._pass_orders_on([role])
         self._start(first)
         self._settle(nodes, f"{role} is back")
         self._heal([node for node in nodes if node.process is State.DEAD or node.stalled])

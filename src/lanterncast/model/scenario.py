@@ -10,7 +10,7 @@ from msgspec import Meta, Struct
 
 from lanterncast.model.errors import UserError
 from lanterncast.model.files import decode_json, read_text
-from lanterncast.model.mesh import Mesh, link
+from lanterncast.model.mesh import Mbps, Mesh, link
 
 MAX_CONTROLLERS = 9
 MAX_HEAD_ENDS = 2
@@ -19,8 +19,11 @@ MAX_VIEWERS = 1_000_000_000
 """At one access point. It bounds the sum, since the counts past the top layer are recorded as one."""
 
 Verb = Literal[
-    "viewers", "kill", "pause", "resume", "restart", "cut", "mend", "isolate", "rejoin", "loss", "hand_over"
-]
+    "viewers", "kill", "pause", "resume", "restart", "cut", "mend", "isolate", "rejoin", "loss", "hand_over",
+    "drain", "undrain", "guarantee",
+]  # fmt: skip
+ORDERS: tuple[Verb, ...] = ("drain", "undrain", "guarantee")
+"""They reach the controllers and the store. None is a failure."""
 Cause = Literal["crash", "stall", "outside"]
 """Of an event that nobody ordered. The first two are the node's own fault."""
 Disk = Literal["kept", "old", "empty"]
@@ -38,6 +41,9 @@ FIELDS: dict[Verb, tuple[str, ...]] = {
     "rejoin": _NODES[1:],
     "loss": ("rate", "burst_ms", "links", "one_way"),
     "hand_over": (),
+    "drain": ("relays",),
+    "undrain": ("relays",),
+    "guarantee": ("ap", "least_mbps"),
 }
 """What each verb takes."""
 
@@ -67,6 +73,7 @@ class Event(Struct, frozen=True, omit_defaults=True):
     """Each joins a head-end to a gateway, or to the other head-end."""
     one_way: bool = False
     """The loss is only from each link's first relay to its second."""
+    least_mbps: Mbps | None = None
 
 
 class Scenario(Struct, frozen=True):
@@ -176,7 +183,7 @@ def _missing_or_extra(event: Event) -> Iterator[str]:
     yield from (
         f"{event.do} takes no {name!r}" for name in given if name not in takes and getattr(event, name)
     )
-    if "relays" in takes:
+    if set(_NODES) <= set(takes):
         if not set(given) & set(_NODES):
             yield f"{event.do} needs 'relays', 'controllers' or 'head_end'"
     elif event.do in ("cut", "mend", "isolate", "rejoin"):

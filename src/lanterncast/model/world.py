@@ -4,7 +4,7 @@ The launcher and the simulator use it to carry out a scenario, and `audit` to re
 """
 
 import copy
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Container, Iterable, Iterator, Sequence
 from enum import Enum
 from typing import NamedTuple, TypeVar
 
@@ -36,6 +36,8 @@ class Why(Enum):
     RELAY_DOWN = "relay down"
     CUT_OFF = "cut off"
     LOSSY = "lossy"
+    MAINTENANCE = "maintenance"
+    """Its relay is drained and switched off, or every path to it leads through a drained one."""
     OUTAGE = "outage"
 
 
@@ -75,6 +77,9 @@ class Action(Struct, frozen=True):
     cables: tuple[Cable, ...] = ()
     ways: tuple[Way, ...] = ()
     """For `loss` one way, the directions of `links` that it acts on."""
+    drains: tuple[int, ...] = ()
+    """The relays that are drained or undrained. Their processes are left alone, unlike those of `relays`."""
+    least_mbps: float = 0
 
     @property
     def head_end(self) -> bool:
@@ -84,13 +89,19 @@ class Action(Struct, frozen=True):
         """The same thing as a file has it."""
         if self.do == "viewers":
             return Event(self.at, self.do, ap=mesh.access_points[self.access_point].id, counts=self.counts)
+        if self.do == "guarantee":
+            return Event(
+                self.at, self.do, ap=mesh.access_points[self.access_point].id, least_mbps=self.least_mbps
+            )
         takes, sites = FIELDS[self.do], mesh.relays
         pairs = self.ways or self.links
         links = None if pairs is None else tuple((sites[a].id, sites[b].id) for a, b in pairs)
         return Event(
             self.at,
             self.do,
-            relays=tuple(sites[relay].id for relay in self.relays) if "relays" in takes else None,
+            relays=tuple(sites[relay].id for relay in self.relays + self.drains)
+            if "relays" in takes
+            else None,
             controllers=self.controllers if "controllers" in takes else None,
             head_end=self.head_end,
             disk=self.disk,
@@ -107,8 +118,10 @@ class Action(Struct, frozen=True):
         """Such as "kill r17, controller 2"."""
         if self.do == "hand_over":
             return "hand over to the standby head-end"
+        if self.do == "guarantee":
+            return f"guarantee {mesh.access_points[self.access_point].id} {self.least_mbps:g} Mbps"
         sites = mesh.relays
-        relays = [sites[relay].id for relay in self.relays]
+        relays = [sites[relay].id for relay in self.relays + self.drains]
         links = (
             ["every link"]
             if self.links is None
@@ -147,6 +160,9 @@ class World:
         self.cut_cables: set[Cable] = set()
         self.misconfigured: set[int] = set()
         """Relays that run with a wrong site configuration. They count as down."""
+        self.drained: set[int] = set()
+        self.least_mbps = dict(mesh.least_mbps)
+        """By access point, the guarantees in force."""
         self.cut: set[Link] = set()
         self.loss: dict[Link, float] = dict(mesh.link_loss)
         """The rate on each link that loses anything, in its worse direction."""
@@ -179,7 +195,13 @@ class World:
         if event.do == "viewers":
             point = self.mesh.access_point_index[event.ap or ""]
             return Action(event.do, event.at, point, self._fit(event.counts or ()))
-        relays = self._relays(event.relays or (), plan)
+        if event.do == "guarantee":
+            point = self.mesh.access_point_index[event.ap or ""]
+            return Action(event.do, event.at, point, least_mbps=event.least_mbps or 0)
+        relays = self._relays(event.relays or (), plan, self.drained if event.do == "drain" else ())
+        if event.do in ("drain", "undrain"):
+            drains = tuple(relay for relay in relays if (relay in self.drained) == (event.do == "undrain"))
+            return Action(event.do, event.at, drains=drains)
         controllers = self._controllers(event.controllers or (), leader)
         everywhere = ("all",) if event.one_way else ()
         ways = self._ways(everywhere if event.links is None else event.links, plan)
@@ -221,6 +243,14 @@ class World:
                 return
             case "hand_over":
                 return
+            case "guarantee":
+                self.least_mbps[action.access_point] = action.least_mbps
+                self.least_mbps = {point: mbps for point, mbps in self.least_mbps.items() if mbps}
+                return
+            case "drain":
+                self.drained.update(action.drains)
+            case "undrain":
+                self.drained.difference_update(action.drains)
             case "cut":
                 self.cut.update(links)
                 self.cut_cables.update(action.cables)
@@ -319,12 +349,18 @@ class World:
         if not self.working_head_ends():
             return dict.fromkeys(everyone, Why.HEAD_END_DOWN)
         mesh, down = self.mesh, self.down_relays()
+        switched_off = dict.fromkeys(down & self.drained, Why.MAINTENANCE)
         if len(reachable) + len(down) == len(everyone) and down.isdisjoint(mesh.gateways):
-            return dict.fromkeys(sorted(down), Why.RELAY_DOWN)
+            return dict.fromkeys(sorted(down), Why.RELAY_DOWN) | switched_off
         reasons = dict.fromkeys(everyone, Why.CUT_OFF)
-        reasons |= dict.fromkeys(mesh.hops(self.cut, down.difference(mesh.gateways)), Why.GATEWAY_DOWN)
+        reasons |= dict.fromkeys(
+            mesh.hops(self.cut, down.difference(mesh.gateways), drained=self.drained), Why.GATEWAY_DOWN
+        )
         reasons |= dict.fromkeys(self._joined(self.cut, down), Why.LOSSY)
         reasons |= dict.fromkeys(down.difference(mesh.gateways), Why.RELAY_DOWN)
+        if self.drained:
+            but_for_drains = mesh.hops(self.unusable_links(), down - self.drained, self.unfed_gateways())
+            reasons |= dict.fromkeys(but_for_drains, Why.MAINTENANCE) | switched_off
         return {relay: why for relay, why in reasons.items() if relay not in reachable}
 
     def working_controllers(self) -> set[int]:
@@ -335,7 +371,7 @@ class World:
         return 2 * len(self.working_controllers()) > len(self.controllers)
 
     def _joined(self, down_links: set[Link], down_relays: set[int]) -> Iterable[int]:
-        return self.mesh.hops(down_links, down_relays, self.unfed_gateways())
+        return self.mesh.hops(down_links, down_relays, self.unfed_gateways(), self.drained)
 
     def _head_ends(self, event: Event, active: int) -> list[int]:
         """If the active one is already lost, the other is taken to have followed it."""
@@ -362,13 +398,16 @@ class World:
         padded = counts + (0,) * top
         return (*padded[: top - 1], sum(padded[top - 1 :]))
 
-    def _relays(self, names: Sequence[str], plan: Plan | None) -> tuple[int, ...]:
+    def _relays(
+        self, names: Sequence[str], plan: Plan | None, passed_over: Container[int]
+    ) -> tuple[int, ...]:
         index = self.mesh.relay_index
         found = [index[name] for name in names if name in index]
         words = [name for name in names if name not in index]
         if "all" in words:
             return tuple(range(len(self.relays)))
-        return _with_next(found, self._busiest(plan), words.count("busiest"))
+        busiest = (relay for relay in self._busiest(plan) if relay not in passed_over)
+        return _with_next(found, busiest, words.count("busiest"))
 
     def _ways(self, names: Sequence[tuple[str, str] | str], plan: Plan | None) -> tuple[Way, ...]:
         """Links, each in the direction in which it is named. The busiest runs from the parent."""

@@ -1,11 +1,12 @@
 """What a node tells the conductor, for the record and the operator's page.
 
 It goes through the node's keeper, which still holds it if the node is killed a moment later. Only
-`Scripted` and `Chosen` come back this way.
+`Scripted`, `Chosen` and `Ordered` come back this way.
 """
 
 import os
 import socket
+from typing import TypeVar
 
 import msgspec
 from msgspec import Struct
@@ -16,6 +17,8 @@ from lanterncast.record.shows import Lineup
 from lanterncast.wire.store import Awaited
 
 MAX_NOTE_BYTES = 64 << 10
+
+T = TypeVar("T")
 
 
 class Served(Struct, frozen=True, tag=True, array_like=True):
@@ -117,6 +120,15 @@ class Chosen(Struct, frozen=True, tag=True, array_like=True):
     """Those that the active head-end has seen freeze. One that starts later would take them for stills."""
 
 
+class Ordered(Struct, frozen=True, tag=True, array_like=True):
+    """One part of the operator's standing orders. The keeper passes it on to the controller."""
+
+    serial: int
+    part: int
+    parts: int
+    packed: bytes
+
+
 class Failed(Struct, frozen=True, tag=True, array_like=True):
     """A node's last words, when it cannot go on for a reason that the user can mend."""
 
@@ -168,7 +180,12 @@ def tell_conductor(note: Note) -> None:
 
 def new_choices() -> list[Chosen]:
     """For a head-end."""
-    return [msgspec.msgpack.decode(note, type=Chosen) for note in read_notes(_keeper)[0]] if _keeper else []
+    return passed_on(Chosen)
+
+
+def passed_on(kind: type[T]) -> list[T]:
+    """What the keeper has sent this node since it last looked."""
+    return [msgspec.msgpack.decode(note, type=kind) for note in read_notes(_keeper)[0]] if _keeper else []
 
 
 def read_notes(line: socket.socket) -> tuple[list[bytes], bool]:

@@ -5,27 +5,28 @@ line of its own, so the lines add up to the darkness of the run.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable
 
 import numpy as np
 from msgspec import Struct
 
 from lanterncast.model.plan import Plan
-from lanterncast.model.world import Action, World
-from lanterncast.record.blame import LEAD_S, NOBODY, Amiss, Blame, Piece
+from lanterncast.model.world import Action, Why, World
+from lanterncast.record.blame import LEAD_S, NOBODY, Amiss, Blame
 from lanterncast.record.blame import WINDOW_S as WINDOW_S
 from lanterncast.web.operator.darkness import NO_SERVER, WHYS
 from lanterncast.web.operator.monitor import Monitor
 
 LATEST_NEWS_S = 2 * LEAD_S
 """How long after a break a relay may report it."""
-NO_PATH, SERVERS = NOBODY - 1, NOBODY - 2
+NO_PATH, SERVERS, MAINTENANCE = NOBODY - 1, NOBODY - 2, NOBODY - 3
 NO_KNOWN_CAUSE = "Video lost with no new failure"
 WITHOUT_FAILURE = {
     NOBODY: NO_KNOWN_CAUSE,
     NO_PATH: "No usable path since launch",
     SERVERS: "A server for viewers down",
+    MAINTENANCE: "Maintenance",
 }
+_BY_REASON = {NO_SERVER: SERVERS, Why.MAINTENANCE.value: MAINTENANCE}
 MOST_NAMED = 3
 
 
@@ -169,9 +170,8 @@ class Ledger:
         for relay, point in dark.items():
             if frames := monitor.mesh.radio.frames(darkness.added_s[point]):
                 span, so_far = (monitor.frame - frames, monitor.frame), before.get(relay)
-                pieces: Iterable[Piece] = [(*span, SERVERS)]
-                if WHYS[darkness.why[point]] != NO_SERVER:
-                    pieces = self._blame.for_darkness(relay, *span, so_far)
+                known = _BY_REASON.get(WHYS[darkness.why[point]])
+                pieces = [(*span, known)] if known else self._blame.for_darkness(relay, *span, so_far)
                 for start, end, failure in pieces:
                     line, self._holders[relay] = self._line(failure, relay), failure
                     line.dark_s[relay] += monitor.seconds(end - start)

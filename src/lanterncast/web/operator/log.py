@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from typing import Literal
 
 from lanterncast.model.plan import Plan, ladder_of
-from lanterncast.model.scenario import Cause
+from lanterncast.model.scenario import ORDERS, Cause
 from lanterncast.web.operator.costs import NO_KNOWN_CAUSE, WINDOW_S, Cost, Failure, Ledger
 from lanterncast.web.operator.down import Fault, ailments_of, faults_in, faults_of, in_words, sentence
 from lanterncast.web.operator.monitor import Monitor
@@ -145,8 +145,10 @@ class Log:
                 lines.add(
                     self._ledger.add(sentence(in_words(missed)), stops_video=stops_video, undone=action)
                 )
-            elif cause and action.do == "kill" and not faults:
+            elif cause and action.do == "kill" and not (faults or action.relays):
                 lines.add(self._ledger.of_servers())
+            elif action.do in ORDERS:
+                self._note("control", f"Ordered: {action.in_words(self._monitor.mesh)}")
             for line in lines:
                 if cause in _CAUSES and (words := f" ({_CAUSES[cause]})") not in line.text:
                     line.text += words

@@ -23,7 +23,7 @@ from lanterncast.model.plan import Conditions, Plan, relays_below
 from lanterncast.model.scenario import parse_action
 from lanterncast.model.score import reachable, received_layers
 from lanterncast.model.terms import TERMS
-from lanterncast.web.operator import lossy_links, metrics
+from lanterncast.web.operator import lossy_links, metrics, orders
 from lanterncast.web.operator.down import sentence
 from lanterncast.web.operator.log import Log
 from lanterncast.web.operator.mirror import Mirror
@@ -86,6 +86,7 @@ def operator_app(run: Mirror) -> web.Application:
             web.get("/status", front.status),
             web.get("/metrics", front.metrics),
             web.get("/alerts.yml", front.alerts),
+            web.get("/drain", front.cost_of_drain),
             web.post("/actions", front.act),
             web.post("/source", front.choose_source),
             web.get("/page/mesh", front.mesh_for_page),
@@ -168,6 +169,12 @@ class _Front:
 
     async def alerts(self, request: web.Request) -> web.Response:
         return web.Response(text=(resources.files("lanterncast.web.operator") / "alerts.yml").read_text())
+
+    async def cost_of_drain(self, request: web.Request) -> web.Response:
+        names, index = request.query.getall("relay", []), self._mesh.relay_index
+        for name in (name for name in names if name not in index):
+            raise web.HTTPBadRequest(text=f"relay {name!r} is not in mesh {self._mesh.name!r}\n")
+        return _json({"stranded": orders.stranded_by(self._run.world, [index[name] for name in names])})
 
     async def act(self, request: web.Request) -> web.Response:
         try:
@@ -260,6 +267,7 @@ class _Front:
             state["relay"] = {
                 "position": relay,
                 "interferers": interferers(self._mesh, relay),
+                "stranded_by_drain": orders.stranded_by(world, [relay]),
                 "free_slots": plan and free_slots(self._mesh, plan, relay),
             }
         if (position := _position(request, "link", len(self._mesh.links))) is not None:

@@ -5,8 +5,9 @@ from typing import Any, Literal
 from msgspec import Struct
 
 from lanterncast.model.left_out import leaves_out
-from lanterncast.model.world import State
-from lanterncast.web.operator import lossy_links
+from lanterncast.model.world import State, Why
+from lanterncast.web.operator import lossy_links, orders
+from lanterncast.web.operator.darkness import WHYS
 from lanterncast.web.operator.down import (
     MISCONFIGURED,
     SOURCE_WORDS,
@@ -34,6 +35,7 @@ class Health(Struct, frozen=True):
 def health(monitor: Monitor, log: Log) -> Health:
     """The worst thing that is true. "Live" means that everyone has video and nothing is out of order."""
     run, world, dark = monitor.run, monitor.run.world, monitor.darkness.count
+    dark -= (planned := int(monitor.darkness.counts()[WHYS.index(Why.MAINTENANCE.value)]))
     if run.ending:
         return Health("ended", "The run has ended")
     if not monitor.follows:
@@ -66,10 +68,12 @@ def health(monitor: Monitor, log: Log) -> Health:
         (is_lossy(source), "The source is losing picture and sound on its way here"),
         (slow := next((a.state for a in monitor.ailments if a.line), ""), f"A gateway's line is {slow}"),
         (down, f"{down:,} down, nobody dark"),
+        (not all(each.met for each in orders.guaranteed(monitor)), "A guarantee is not met"),
         (monitor.leader is None, "No controller leads"),
         (worse := lossy_links.worsened(monitor), sentence([lossy_links.in_words(monitor, worse)])),
         (source.repeats_per_s > MOST_REPEATS_PER_S, f"Only {source.new_per_s:.0f} new pictures a second"),
         (restarts > MOST_RESTARTS, f"Restarted {restarts} times in {RESTARTS_WINDOW_S // 60} min"),
+        (planned, f"{planned:,} dark for maintenance"),
     )
     found = [Health("failing", text) for holds, text in failing if holds]
     found += [Health("degraded", text) for holds, text in degraded if holds]
@@ -139,6 +143,9 @@ def status(monitor: Monitor, log: Log, most_named: int | None = None) -> dict[st
         "dark": monitor.dark_groups(most_named),
         "down": down,
         "lossy_links": list(lossy_links.costed(monitor).values())[:most_named],
+        "drained": orders.drained(monitor),
+        "stranded_by_drains": orders.stranded_by(run.world, run.world.drained),
+        "guarantees": orders.guaranteed(monitor),
         "short": monitor.short(),
         "viewers": int(monitor.viewers.sum()),
         "layers": [{"mbps": mbps, "slots": slots, "whole_slots": whole} for mbps, slots, whole in layers],

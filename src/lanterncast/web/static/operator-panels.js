@@ -2,6 +2,7 @@
 
 import { drawSlots } from "./operator-charts.js";
 import { lossBand, percent, showLoss } from "./operator-loss.js";
+import { showDrain } from "./operator-orders.js";
 import { clock, counted, layerColour } from "./operator-paint.js";
 import { byId, duration, list, make, mbps, write } from "./operator-text.js";
 
@@ -122,7 +123,7 @@ export function showWatched({ mesh, state, watched }, commands) {
 export function showSelection(scene, commands) {
   byId("relay-detail").hidden = Boolean(scene.selection.link);
   byId("link-detail").hidden = !scene.selection.link;
-  for (const show of scene.selection.link ? [showLink, showLoss] : [showRelay]) show(scene, commands);
+  for (const show of scene.selection.link ? [showLink, showLoss] : [showRelay, showDrain]) show(scene, commands);
 }
 
 function offer(label, event, commands) {

@@ -3,6 +3,7 @@
 import { CityMap } from "./operator-map.js";
 import { showHealth, showPulse } from "./operator-health.js";
 import { showLossyLinks } from "./operator-loss.js";
+import { showGuarantee, showOrders } from "./operator-orders.js";
 import { showHint, showMesh, showSelection, showVitals, showWatched } from "./operator-panels.js";
 import { showSources } from "./operator-sources.js";
 import { byId, write } from "./operator-text.js";
@@ -110,6 +111,8 @@ function render() {
   showSources(scene, commands);
   showSelection(scene, commands);
   showLossyLinks(scene, commands);
+  showOrders(scene, commands);
+  showGuarantee(scene, commands);
   map.show(scene);
 }
 

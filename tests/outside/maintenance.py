@@ -1,0 +1,45 @@
+"""Drains and guarantees: what the contract says of them, and a schedule that tries them."""
+
+import random
+from collections.abc import Iterator
+
+import numpy as np
+
+from .airtime import running_epoch
+from .record import Breach, Record, World, stretches, widened
+from .schedule import Schedule
+from .service import CALM_SETTLE_S, OUTAGE_S, Service
+
+
+def check_drains(record: Record, world: World, service: Service) -> Iterator[Breach]:
+    sent, limit, running = record.sent, OUTAGE_S * record.second, running_epoch(record)
+    unable = ~world.majority | ~world.reachable.any(0) | (running % 2 == 0)
+    for relay in np.flatnonzero(world.drained.any(1)):
+        due = np.zeros(record.frames, bool)
+        for start, end in stretches(world.drained[relay]):
+            chances = [a for a, b in stretches(~unable[start:]) if b - a >= limit]
+            due[start + min(chances, default=record.frames) + limit : end] = True
+        frames = sent["frame"][video := (sent["relay"] == relay) & (sent["seq"] >= 0)]
+        untold = widened(~world.reachable[relay], 0, limit)[frames] & (sent["epoch"][video] % 2 == 0)
+        if len(late := frames[due[frames] & ~untold]):
+            yield Breach("drain sends-no-video", f"{record.names[relay]} in frames {late[:3].tolist()}")
+    reach = limit + record.delay
+    ordered = np.isin(np.arange(record.frames), [event["frame"] for event in world.maintenance])
+    judged = widened(ordered, 0, reach) & world.calm(CALM_SETTLE_S + record.delay / record.second)
+    judged[: record.first] = judged[record.last :] = False
+    for relay in sorted(set(record.home.values())) if judged.any() else ():
+        had_a_path = ~widened(~world.reachable[relay], 0, reach)
+        for start, end in stretches(service.dark[relay]):
+            if judged[start] and had_a_path[start : start + record.second].all():
+                yield Breach(
+                    "drain costs-no-base-picture", f"{record.names[relay]} in frames {start} to {end}"
+                )
+
+
+def with_maintenance(seed: int, mesh: dict, schedule: Schedule) -> Schedule:
+    """The same faults, while relays are drained and undrained every few seconds."""
+    rng, events, at = random.Random(f"maintenance {seed}"), list(schedule.events), 0.0
+    while (at := round(at + rng.uniform(0.2, 6), 2)) < schedule.header["seconds"] - OUTAGE_S:
+        relay = rng.choice(("busiest", "busiest", rng.choice(mesh["relays"])["id"], "all"))
+        events.append({"at": at, "do": "undrain" if relay == "all" else "drain", "relays": [relay]})
+    return Schedule(schedule.header, events, schedule.signals).in_order()

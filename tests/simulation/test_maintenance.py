@@ -1,0 +1,96 @@
+"""Drains and guarantees on the air, and both judges' checks of them."""
+
+import pytest
+
+from lanterncast.controller import jobs
+from lanterncast.controller.obeying import Obeying
+from lanterncast.model.mesh import Radio
+from lanterncast.planner.drains import silenced
+from tests.outside.verdict import judge_folder
+from tests.simulation.stories import parent_of, running, sketch
+
+DIAMOND = sketch("gacd", "gbc")
+
+
+def clauses(folder):
+    return {breach.clause for breach in judge_folder(folder)[0]}
+
+
+def test_a_drained_roof_is_switched_off_unnoticed_and_stays_drained_through_any_restart(tmp_path):
+    with running(DIAMOND, tmp_path, reserve=False) as city:
+        city.do("drain", relays=[roof := parent_of(city, "c")])
+        city.wait(3.1)
+        city.do("kill", relays=[roof])
+        city.wait(6)
+        city.do("restart", relays=[roof])
+        city.do("kill", controllers=["all"])
+        city.do("restart", controllers=["all"])
+        city.wait(4)
+        assert city.plan.drained == {DIAMOND.relay_index[roof]} and not city.dark()
+    [drain], report = city.report.maintenance, city.report
+    assert (drain.relay, drain.stranded_aps) == (roof, 0) and drain.safe_after_s < 1
+    assert [point.ap for point in report.dark] == [f"at-{roof}"] and not report.repairs
+    assert report.dark_ap_s_by_reason["maintenance"] == 6
+    assert not clauses(tmp_path)
+
+
+@pytest.mark.parametrize("roof", ["c", "g"])
+def test_those_with_no_other_path_are_dark_for_maintenance_until_the_undrain(tmp_path, roof):
+    with running(DIAMOND, tmp_path) as city:
+        city.do("drain", relays=[roof])
+        city.wait(8)
+        assert city.layers(DIAMOND.relay_index[roof]) >= 3 and not city.layers(DIAMOND.relay_index["d"])
+        assert not city.rescues
+        city.do("undrain", relays=["all"])
+        city.wait(4)
+        assert not city.dark()
+    assert city.report.maintenance[0].stranded_aps == (1 if roof == "c" else 4)
+
+
+def test_an_order_given_with_no_majority_is_carried_out_when_there_is_one(tmp_path):
+    with running(DIAMOND, tmp_path) as city:
+        city.do("kill", controllers=["all"])
+        city.do("drain", relays=["a"])
+        city.wait(4)
+        assert not city.plan.drained
+        city.do("restart", controllers=[0, 1])
+        city.wait(4)
+        assert city.plan.drained == {1}
+
+
+def test_a_guarantee_is_met_at_the_cost_of_others_and_outlives_a_failure(tmp_path):
+    mesh = sketch("gacd", "gbc", "gef", "ghi", asks=4, radio=Radio(slots=30))
+    with running(mesh, tmp_path, reserve=False) as city:
+        assert city.plan.ladder or city.layers(mesh.relay_index["d"]) < 4
+        city.do("guarantee", ap="at-d", least_mbps=3.6)
+        city.wait(2)
+        city.do("kill", relays=[parent_of(city, "c")], controllers=["leader"])
+        city.wait(9)
+        assert not city.plan.ladder and city.layers(mesh.relay_index["d"]) == 4
+    [guarantee] = city.report.guarantees
+    assert guarantee.owed_s == 11 and 0 < guarantee.short_s < 7
+
+
+def test_both_judges_catch_a_drained_relay_that_sends_video(tmp_path, monkeypatch):
+    monkeypatch.setattr(Obeying, "hear", lambda *_: None)
+    with running(DIAMOND, tmp_path, clean=False) as city:
+        city.do("drain", relays=[parent_of(city, "c")])
+        city.wait(3.1)
+    assert set(city.report.breach_counts) == {"video-while-drained"}
+    assert city.report.maintenance[0].safe_after_s is None
+    assert "drain sends-no-video" in clauses(tmp_path)
+
+
+def test_both_judges_catch_a_drain_that_costs_somebody_with_another_path_the_base(tmp_path, monkeypatch):
+    def only_silence(mesh, job, options):
+        """Those below it are left to the rescue."""
+        if not job.conditions.drained or job.ends_rescue:
+            return jobs.run_job(mesh, job, options)
+        return jobs.vet(mesh, job, silenced(mesh, job.plan, job.conditions.drained))
+
+    monkeypatch.setattr("lanterncast.simulation.simulation.run_job", only_silence)
+    with running(DIAMOND, tmp_path, clean=False, reserve=False, delay_s=0.5) as city:
+        city.do("drain", relays=[parent_of(city, "c")])
+        city.wait(4)
+    assert "order-cost-the-base" in city.report.breach_counts and city.report.verdicts[4] == "kept"
+    assert "drain costs-no-base-picture" in clauses(tmp_path)

@@ -59,7 +59,7 @@ class Maintenance:
         ordered = (history.faults[number][0] for number in history.maintenance)
         judged = intersect(union((frame, frame + reach) for frame in ordered), quiet)
         for relay, spans in outages.items() if judged else ():
-            relighting = union((end, end + reach) for _, end in [(0, 0), *history.unreachable[relay]])
+            relighting = union((end, end + reach) for _, end in history.unreachable[relay])
             for start, end in spans:
                 if covers(judged, start) and not covers(relighting, start):
                     what = f"lost the base layer for {self._seconds(end - start):g} s to an operator's order"

@@ -58,6 +58,16 @@ def test_an_undrain_calls_for_no_rescue(tmp_path):
         assert not city.rescues and not city.dark()
 
 
+def test_a_drained_relay_stays_out_of_the_rescue(tmp_path):
+    with running(DIAMOND, tmp_path) as city:
+        city.do("drain", relays=["a"])
+        city.wait(3.1)
+        city.do("kill", head_end=True)
+        city.do("restart", head_end=True)
+        city.wait(4)
+        assert city.rescues and not city.dark()
+
+
 def test_an_order_given_with_no_majority_is_carried_out_when_there_is_one(tmp_path):
     with running(DIAMOND, tmp_path) as city:
         city.do("kill", controllers=["all"])

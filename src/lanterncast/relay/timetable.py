@@ -42,14 +42,17 @@ class Timetable:
         return max(FEWEST_HOPS, self.table.hops) * (2 if self.rescuing else 1)
 
     def layers_of(self, neighbour: int) -> int:
-        return int(neighbour in self._rescuers) if self.rescuing else self.table.layers_of(neighbour)
+        if self.rescuing:
+            return int(neighbour in self._rescuers and neighbour not in self.table.drained)
+        return self.table.layers_of(neighbour)
 
     def use(self, epoch: int, coming: int) -> None:
         self.epoch, self.coming, self.rescuing = epoch, coming, is_rescue(epoch)
-        row = TableRow(self._rescue_slots) if self.rescuing else self.table.own_row(epoch)
+        rescue_slots = () if self.table.is_drained else self._rescue_slots
+        row = TableRow(rescue_slots) if self.rescuing else self.table.own_row(epoch)
         self.slots, self.parent = row.slots, NOBODY if row.parent is None else row.parent
         self.packed_slots = b"".join(
             SLOT.pack(slot, layer) for layer, held in enumerate(self.slots, 1) for slot in held
         )
-        in_rescue = len(self._rescue_slots) if self.rescuing or is_rescue(coming) else 0
+        in_rescue = len(rescue_slots) if self.rescuing or is_rescue(coming) else 0
         self.kept = max(self.table.most_own_layers(epoch), in_rescue)

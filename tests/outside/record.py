@@ -275,6 +275,10 @@ class World:
         changes.update(np.flatnonzero(np.diff(self._blocked).any(0)) + 1)
         return list(pairwise(sorted(frame for frame in changes if frame <= frames)))
 
+    def reachable_for(self, seconds: float) -> np.ndarray:
+        """By relay and frame. In calm, only maintenance can have left one unreachable more lately."""
+        return ~np.array([widened(away, 0, round(seconds * self._record.second)) for away in ~self.reachable])
+
     def calm(self, settle_s: float) -> np.ndarray:
         """Nothing fails or is lost. What failed earlier may still be down."""
         return self._clear_of(self.troubled | self.loss.any(0), settle_s)

@@ -81,8 +81,10 @@ class Service:
                     yield Breach("4 starvation", f"{record.names[relay]} in frames {start} to {end}")
         settle_s = CALM_SETTLE_S + record.delay / record.second
         calm, settled = self._world.calm(settle_s), self._world.settled(settle_s)
+        in_touch = self._world.reachable_for(settle_s)
         for spot in record.mesh["access_points"]:
             switches = self.unasked_switches(spot)
+            switches = switches[in_touch[record.home[spot["id"]], switches]]
             for clause, during in (("steady-quality", calm), ("steady-quality-on-lossy-links", settled)):
                 if self._too_many(spot, frames := switches[during[switches]]):
                     yield Breach(

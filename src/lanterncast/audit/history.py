@@ -11,7 +11,7 @@ import msgspec
 from lanterncast.audit.bursts import LinkLoss, blocked_links
 from lanterncast.audit.extent import Extent
 from lanterncast.audit.report import Clause, Findings
-from lanterncast.audit.spans import FOREVER, Span, lasting, only_changes, union
+from lanterncast.audit.spans import FOREVER, Span, lasting, only_changes, touches, union
 from lanterncast.audit.spool import Spool
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Link, Mesh
@@ -20,6 +20,8 @@ from lanterncast.model.scenario import FIELDS, MAX_CONTROLLERS, ORDERS, Event, p
 from lanterncast.model.world import WEAK_LOSS, Action, Why, World
 from lanterncast.record.blame import Amiss
 
+SETTLE_S = 5.0
+"""How long after the last event or loss a run counts as one in which nothing fails."""
 SHORT_BURST_MS = 100
 """Longer bursts can block a link, and in a record with no delay they are a failure."""
 
@@ -162,6 +164,11 @@ class History:
 
     def situation_at(self, frame: int) -> Situation:
         return self.situations[bisect_right(self.situations, frame, key=lambda entry: entry[0]) - 1][1]
+
+    def is_returning(self, relay: int, frame: int, delay_frames: int = 0) -> bool:
+        """Whether it has lately been unreachable. While nothing fails, only maintenance does that."""
+        since = frame - self.mesh.radio.frames(SETTLE_S) - delay_frames
+        return touches(self.unreachable[relay], (since, frame + 1))
 
     def loss_of(self, ends: Link, frame: int) -> float:
         """In the link's worse direction."""

@@ -20,7 +20,7 @@ from lanterncast.audit.darkness import Darkness
 from lanterncast.audit.decoding import Chains, Decoding
 from lanterncast.audit.extent import Extent
 from lanterncast.audit.hearing import Hearing
-from lanterncast.audit.history import History
+from lanterncast.audit.history import SETTLE_S, History
 from lanterncast.audit.ladders import worth_over_time
 from lanterncast.audit.maintenance import Maintenance
 from lanterncast.audit.outages import check_outages, find_outages
@@ -46,9 +46,6 @@ from lanterncast.model.plan import MAX_CYCLE_FRAMES
 from lanterncast.record.breach_mark import breach_seen_in
 from lanterncast.record.shows import Shows
 from lanterncast.system.durable import write_durably
-
-SETTLE_S = 5.0
-"""How long after the last event or loss a run counts as one in which nothing fails."""
 
 _SEEN = {
     "collision": Clause.COLLISION,

@@ -122,8 +122,9 @@ class ScheduleCheck:
         for at in np.flatnonzero(np.minimum.reduceat(sent.epoch, firsts) < newest):
             if covers(self._calm, sent.frame[firsts[at]]):
                 rows = np.arange(firsts[at], ends[at])
-                unreachable = list(self._history.situation_at(sent.frame[rows[0]]).why_unreachable)
-                self._report_ragged(sent, rows[~np.isin(sent.relay[rows], unreachable)], newest[at])
+                behind, frame = sent.relay[rows[sent.epoch[rows] < newest[at]]], int(sent.frame[rows[0]])
+                away = [relay for relay in set(behind.tolist()) if self._history.is_returning(relay, frame)]
+                self._report_ragged(sent, rows[~np.isin(sent.relay[rows], away)], newest[at])
 
     def _report_ragged(self, sent: Sent, rows: Ints, newest: int) -> None:
         if (sent.epoch[rows] < newest).any() and covers(self._slowed, sent.frame[rows[0]]):

@@ -163,3 +163,21 @@ def test_a_gateway_passes_on_news_once_and_keeps_replaying_the_latest():
         sent = [report.facts for frame in frames if (report := collector.report(frame, 0))]
         asks = {fact for facts in sent for fact in facts if isinstance(fact, AskFact)}
         assert asks == {AskFact(3, 20, (0, 1, 0, 1, 0), 7)}
+
+
+def test_what_a_relay_missed_while_it_was_stopped_is_not_its_links_loss():
+    neighbours = Neighbours(Radio(), [7])
+    listen(neighbours, range(200), lambda frame: frame % CYCLE == 0, promised=0)
+    neighbours.excuse(800)
+    neighbours.deaf_until = 800
+    neighbours.hear(HEARD.pack(0, 1, 600 // CYCLE, 808, 0, 1, 1, 0), 809)
+    listen(neighbours, range(810, 900), lambda frame: frame % CYCLE == 0, promised=0)
+    assert neighbours.loss_of(7) == 0
+
+
+@pytest.mark.parametrize("light", Light)
+@pytest.mark.parametrize("short", [False, True])
+def test_a_fact_says_whether_its_relay_is_short_whatever_its_light_and_repeat(light, short):
+    for repeat in range(9):
+        fact = read_fact(LINKS, head(3, 100, 1, light, repeat, short) + bytes(1), 100, 5)
+        assert (fact.light, fact.short, fact.first) == (light, short, 6)

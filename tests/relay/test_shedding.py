@@ -73,3 +73,10 @@ def test_the_base_layer_never_stops_and_all_return_when_the_queue_has_gone(steps
         frame += frames
         assert bear(shedding, [frame], waiting, ages) >= [1]
     assert bear(shedding, [frame + 2400], *CLEAR) == [LAYERS]
+
+
+def test_a_sender_that_is_given_more_slots_sends_every_layer_again():
+    shedding = Shedding(Radio(), 2.5)
+    assert bear(shedding, range(10), *SWAMPED)[-1] == LAYERS - 1
+    shedding.bear(10, *CLEAR, SLOTS + 1)
+    assert shedding.most >= LAYERS

@@ -11,6 +11,7 @@ OLD_SHARE, QUEUED_SHARE = 0.52, 0.12
 """Of the delay: how old the video that waits must be, and how long it would take to send."""
 STOP_S, LONGEST_STOP_S, RECURS_S = 3.0, 24.0, 9.0
 """A stop is twice as long as the last if it comes so soon after that has ended."""
+SLOPE = 0
 AGAIN_S = 1.0
 """After so long it stops another layer, if the rest are still growing older."""
 
@@ -23,14 +24,21 @@ class Shedding:
         self._stop_frames, self._again_frames = radio.frames(STOP_S), radio.frames(AGAIN_S)
         self._longest_frames, self._recurs_frames = radio.frames(LONGEST_STOP_S), radio.frames(RECURS_S)
         self._frame, self._age = -self._stop_frames - self._recurs_frames, 0
-        self._hold_frames = self._stop_frames
+        self._hold_frames, self._slots = self._stop_frames, 0
 
     def bear(self, frame: int, waiting: Sequence[int], ages: Sequence[int], slots: int) -> None:
         """Takes each layer's packets that wait to be passed on, and the age of its oldest."""
+        if slots > self._slots:  # The plan has answered.
+            self._frame = frame - self._hold_frames - self._recurs_frames
+        self._slots = slots
         since, age = frame - self._frame, max(ages)
         if since >= self._hold_frames:
             self.most, self._age = MAX_LAYERS, 0
-        late = age > max(self._old_frames, self._age) and sum(waiting) > self._queued_frames * slots
+        late = (
+            age > max(self._old_frames, self._age)
+            and sum(waiting)
+            > (min(self._queued_frames, (250 - age) * SLOPE) if SLOPE else self._queued_frames) * slots
+        )
         if late and since >= self._again_frames:
             if since >= self._hold_frames:
                 recurs = since < self._hold_frames + self._recurs_frames

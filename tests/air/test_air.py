@@ -137,7 +137,7 @@ def test_shards_play_the_same_frames_as_one_air_even_one_that_joins_late():
     for seq in range(250):
         if seq == 150:
             right = line(owned=[1, 3, 5], **options)
-            right.restore(left.snapshot())
+            right.restore([left.snapshot([0])])
         orders = busy_orders(whole, seq)
         shares = [[(relay, orders[relay]) for relay in range(first, 6, 2)] for first in (0, 1)]
         batch = left.compact(shares[0]) + right.compact(shares[1])

@@ -25,7 +25,7 @@ def test_each_packet_fits_the_bytes_on_record_and_can_be_read_back_from_them(slo
                 city.step()
                 air = city._air
                 charged = {(row["relay"], row["slot"]): row["bytes"] for row in air.sent()}
-                for record in air._packets[: len(charged)]:
+                for record in air._districts[0].packets:
                     if record["frame"] == air.frame - 1:
                         data = encode(packet := packet_of(air._radios, record, int(record["relay"])))
                         assert len(data) + TAG_BYTES == charged[packet.sender, packet.slot] <= slot_bytes

@@ -1,12 +1,12 @@
 """The air's hub: it counts frames, paces them, and keeps every replica of the air in step.
 
-Every replica gets the same batches and commands in the same order, so all compute the same physics. A frame
-is played only when its wall-clock time has come, every shard has given its batch, the conductor allows it,
-and nobody who follows the air is too far behind. A batch is asked for two frames before it is played, so
-the trip to the shards and back overlaps the frame between.
+Every replica gets the same batches and commands in the same order, and the borders of its districts. A frame
+is played only when its wall-clock time has come, every shard has given its batch, every district has played
+the frame before, the conductor allows it, and nobody who follows the air is too far behind. A batch is asked
+for two frames before it is played, so the trip to the shards and back overlaps the frame between.
 
-The air goes on without a shard that has gone. It joins again from a snapshot of the recorder's replica, and
-a new recorder from a shard's.
+The air goes on without a shard that has gone. It joins again from snapshots of the other replicas, as a new
+recorder does. A district that none of them plays begins with no memory.
 """
 
 import asyncio
@@ -22,9 +22,11 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from lanterncast.air import air_messages as air
-from lanterncast.air.feeds import Feed
+from lanterncast.air.exchange import Exchange, is_far, recorders_districts, shards_districts
+from lanterncast.air.feeds import Feed, deflated, inflated
 from lanterncast.air.followers import STALL_S, Followers
 from lanterncast.machines.tether import Tether
+from lanterncast.model.districts import district_count
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.net.braid import Braid
@@ -75,7 +77,9 @@ class _Shard:
 
 class Hub:
     def __init__(self, cluster: Cluster, mesh: Mesh, physics: air.Physics) -> None:
-        self._cluster, self._physics = cluster, physics
+        self._cluster, self._mesh = cluster, mesh
+        self._physics = replace(physics, recorders_districts=recorders_districts(cluster, mesh))
+        self._exchange = Exchange(district_count(mesh))
         self._frame_s = mesh.radio.frame_ms / 1000
         self._frame = 0
         self._changed = asyncio.Event()
@@ -84,7 +88,7 @@ class Hub:
         self._waited_s: dict[str, float] = defaultdict(float)
 
         self._shards: dict[int, _Shard] = {}
-        self._recorder = Feed(Braid[air.FromRecorder](air.FromRecorder, self._hear_recorder))
+        self._recorder = Feed(Braid[air.FromRecorder](air.FromRecorder, self._hear_recorder), ())
         self._recorded, self._recorder_from = air.Recorded(0, 0, 0), 0
         """A new recorder is not behind by the frames that it was never sent."""
 
@@ -113,6 +117,7 @@ class Hub:
                 lambda: None if self.followers.keep_up_with(self._frame, self._frame_s) else HEAD_END
             )
             await self._wait_for_the_record()
+            self._exchange.close_frame()
             self._find_donors()
             if not any(feed.can_give for feed in (self._recorder, *self._feeds())):
                 raise UserError(
@@ -147,20 +152,29 @@ class Hub:
 
     def _begin(self, batch: bytes, wall_s: float) -> None:
         applies, self._begun = self._take_applies(), True
-        commands = [command for apply in applies for command in apply.commands]
-        whole = packed(air.Advance(self._frame, batch, commands))
-        deflated = whole
-        if any(shard.far for shard in self._shards.values()):
-            deflated = packed(air.Advance(self._frame, zlib.compress(batch, 1), commands, deflated=True))
+        commands = [*self._exchange.take_commands(), *(c for apply in applies for c in apply.commands)]
+        far_batch = zlib.compress(batch, 1) if any(shard.far for shard in self._shards.values()) else b""
         if applies and not self._applies:
             # Not before: the conductor wakes a paused head-end only once this frame has begun.
             self.followers.rest(applies[-1].resting, and_no_others=True)
         for shard in sorted(self._shards.values(), key=lambda shard: -shard.needed_lead):  # slowest first
             if shard.feed.takes_frames:
-                shard.feed.send_frame(deflated if shard.far else whole)
+                self._advance(shard.feed, far_batch if shard.far else batch, commands, far=shard.far)
         self.followers.tick(self._frame)
-        self._recorder.send_frame(whole)
+        self._advance_recorder(batch, commands)
         self._conductor.send(air.Began(self._frame, wall_s, len(applies), self._recorded))
+
+    def _advance(self, feed: Feed, batch: bytes, commands: list[air.Command], *, far: bool = False) -> None:
+        borders = air.join_borders(self._exchange.played, feed.districts)
+        feed.send_frame(
+            packed(air.Advance(self._frame, batch, commands, deflated(borders) if far else borders))
+        )
+
+    def _advance_recorder(self, batch: bytes, commands: list[air.Command]) -> None:
+        self._advance(self._recorder, batch, commands)
+        for played in self._exchange.played:
+            if played.district not in self._physics.recorders_districts:
+                self._recorder.send_frame(packed(replace(played, borders={})))
 
     def _take_applies(self) -> list[air.Apply]:
         """A radio is not booted while an order of its last process may be on its way."""
@@ -190,12 +204,18 @@ class Hub:
 
     async def _gather(self) -> bytes:
         def late() -> list[int]:
-            return [n for n, s in self._shards.items() if s.answered < self._frame or s.feed.is_swamped]
+            return [n for n, shard in self._shards.items() if self._awaits(shard) or shard.feed.is_swamped]
 
         if not await self._wait_for(lambda: next((f"shard {number}" for number in late()), None), STALL_S):
             for number in late():
                 self._leave(number, stalled=True)
         return b"".join(self._shards[number].batches.pop(self._frame, b"") for number in sorted(self._shards))
+
+    def _awaits(self, shard: _Shard) -> bool:
+        owes_borders = shard.answered < math.inf and not self._exchange.missing.isdisjoint(
+            shard.feed.districts
+        )
+        return shard.answered < self._frame or owes_borders
 
     async def _wait_for_the_record(self) -> None:
         progress, silent_s = (self._recorder, self._recorded), 0.0
@@ -209,7 +229,8 @@ class Hub:
         if self._halting:
             return None
         reached = max(self._recorded.frame, self._recorder_from)
-        lags = self._recorder.can_give and self._frame >= reached + RECORDER_LAG_FRAMES
+        owes_borders = not self._exchange.missing.isdisjoint(self._recorder.districts)
+        lags = self._recorder.can_give and (owes_borders or self._frame >= reached + RECORDER_LAG_FRAMES)
         if lags or self._recorder.is_swamped:
             return air.RECORDER
         return air.CONDUCTOR if self._frame >= self._allowed_frame else None
@@ -231,7 +252,7 @@ class Hub:
 
     async def _halt(self, batch: bytes) -> None:
         if self._frame:
-            self._recorder.send_frame(packed(air.Advance(self._frame, batch, [])))
+            self._advance_recorder(batch, [])
         recorder = self._recorder.channel
         recorder.send(air.Halt())
         await self._wait_for(lambda: air.RECORDER if recorder.is_open else None)
@@ -240,14 +261,14 @@ class Hub:
 
     async def _serve_shard(self, number: int, connection: socket.socket) -> None:
         await self._has_conductor.wait()
-        far = self._cluster.groups[number].shard.host != self._cluster.hub.host
+        far, districts = is_far(self._cluster, number), shards_districts(self._cluster, self._mesh, number)
         channel = Braid[air.FromShard](air.FromShard, lambda told: self._hear_shard(number, shard, told))
-        shard = _Shard(number, Feed(channel), far)
+        shard = _Shard(number, Feed(channel, districts), far)
         await channel.open(connection)
         self._leave(number)
         self._shards[number] = shard
-        channel.send(self._physics)
-        cut_off = [shard.tether.until_cut(lambda: shard.answered < self._frame)] if far else []
+        channel.send(replace(self._physics, districts=districts, far=far))
+        cut_off = [shard.tether.until_cut(lambda: self._awaits(shard))] if far else []
         await first_of(shard.tether.hold(channel), shard.feed.run(), *cut_off)
         if self._shards.get(number) is shard:
             self._leave(number)
@@ -256,9 +277,9 @@ class Hub:
         channel = Braid[air.FromRecorder](air.FromRecorder, self._hear_recorder)
         await channel.open(connection)
         self._recorder.channel.close()
-        self._recorder = feed = Feed(channel)
+        self._recorder = feed = Feed(channel, self._physics.recorders_districts)
         feed.in_step, feed.wants_snapshot = not self._begun, self._begun
-        channel.send(self._physics)
+        channel.send(replace(self._physics, districts=feed.districts))
         self._find_donors()
         await first_of(channel.until_closed(), feed.run())
 
@@ -266,15 +287,13 @@ class Hub:
         return (shard.feed for shard in self._shards.values())
 
     def _find_donors(self) -> None:
-        if self._recorder.needs_donor:
-            donors = [shard for shard in self._shards.values() if shard.feed.can_give]
-            if donor := min(donors, key=lambda shard: shard.far, default=None):
-                self._recorder.take_from(donor.feed)
-                self._recorder_from = self._frame
-        elif self._recorder.can_give:
-            for feed in self._feeds():
-                if feed.needs_donor:
-                    feed.take_from(self._recorder)
+        near_first = sorted(self._shards.values(), key=lambda shard: shard.far)
+        donors = [feed for feed in (self._recorder, *(shard.feed for shard in near_first)) if feed.can_give]
+        for feed in self._feeds() if self._recorder.can_give else [self._recorder]:
+            if feed.needs_donor and donors:
+                lacking = feed.take_from(donors)
+                self._exchange.forget(lacking if self._begun else ())
+                self._recorder_from = self._frame if feed is self._recorder else self._recorder_from
 
     def _leave(self, number: int, *, stalled: bool = False) -> None:
         if shard := self._shards.pop(number, None):
@@ -293,6 +312,10 @@ class Hub:
                 if frame >= self._frame:
                     shard.batches[frame] = orders
                     self._changed.set()
+            case air.Played():
+                self._hear_played(
+                    replace(message, borders=inflated(message.borders)) if shard.far else message
+                )
             case air.RadioNews():
                 self._conductor.send(message)
             case air.AskSnapshot():
@@ -303,10 +326,17 @@ class Hub:
 
     def _hear_recorder(self, message: air.FromRecorder) -> None:
         if isinstance(message, air.Recorded):
-            self._recorded = replace(message, epoch=max(message.epoch, self._recorded.epoch))
+            epoch, collisions = max(message.epoch, self._recorded.epoch), self._recorded.collisions
+            self._recorded = replace(message, epoch=epoch, collisions=collisions + message.collisions)
             self._changed.set()
+        elif isinstance(message, air.Played):
+            self._hear_played(message)
         else:
             self._recorder.pass_on(message)
+
+    def _hear_played(self, played: air.Played) -> None:
+        self._exchange.hear(played)
+        self._changed.set()
 
     def _hear_conductor(self, message: air.FromConductor) -> None:
         match message:

@@ -1,12 +1,16 @@
-"""One copy of the air, kept in step by the hub. Shards and the recorder are built on it."""
+"""A copy of some districts' air, kept in step by the hub. Shards and the recorder are built on it."""
 
 import asyncio
 import zlib
+from collections import defaultdict
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from lanterncast.air import air_messages as messages
-from lanterncast.air.air import Air
-from lanterncast.air.feeds import PIECE_BYTES, until_drained
+from lanterncast.air.air import Air, Spread
+from lanterncast.air.feeds import PIECE_BYTES, deflated, inflated, until_drained
+from lanterncast.model.districts import district_count
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.net.braid import Braid
@@ -15,25 +19,17 @@ from lanterncast.net.connections import dial
 from lanterncast.net.processes import first_of
 
 
-def warm_up(mesh: Mesh) -> None:
-    """Loads the compiled physics, so that frame 0 does not wait for it."""
-    air = Air(mesh, seed=0, offset_ms=0, drift_ppm=0, owned=[0])
-    air.boot(0)
-    for _ in range(2):
-        list(air.wakes())
-        air.step(air.compact([]))
-
-
 class Replica:
     air: Air
     """Exists from `made` on."""
 
-    def __init__(self, mesh: Mesh, owned: Sequence[int]) -> None:
-        self._mesh, self._owned = mesh, owned
+    def __init__(self, mesh: Mesh, owned: Sequence[int], spread: Spread = map) -> None:
+        self._mesh, self._owned, self._spread = mesh, owned, spread
+        self.district_count = district_count(mesh)
         self.hub = Braid[messages.ToReplica](messages.ToReplica, self._hear)
         self.lead_frames = 0
         self._mismatched = False
-        self._pieces: list[bytes] = []
+        self._pieces: dict[int, list[bytes]] = defaultdict(list)
         self._snapshots = asyncio.Queue[bytes]()
 
     async def follow(self, cluster: Cluster, name: str, host: str) -> None:
@@ -54,6 +50,9 @@ class Replica:
 
     def played(self) -> None:
         """The air has just played a frame."""
+
+    def played_elsewhere(self, played: messages.Played) -> None:
+        """A district that this replica does not play has rows for the record."""
 
     def switched(self, switch: messages.Switch) -> None:
         """A radio, here or elsewhere, has been switched."""
@@ -77,21 +76,35 @@ class Replica:
     def _take_piece(self, piece: messages.Snapshot) -> None:
         if piece.first:
             self._pieces.clear()
-        self._pieces.append(zlib.decompress(piece.deflated))
+        self._pieces[piece.donor].append(zlib.decompress(piece.deflated))
         if piece.last:
-            self.air.restore(b"".join(self._pieces))
+            self.air.restore([b"".join(pieces) for pieces in self._pieces.values()])
             self._pieces.clear()
             self.restored()
+
+    def _play(self, batch: bytes, borders: dict[int, bytes]) -> None:
+        """The hub is told before any relay is, so no relay knows of a frame that the record lacks."""
+        if far := self._physics.far:
+            batch, borders = zlib.decompress(batch), inflated(borders)
+        self.air.step(batch, borders)
+        for played in self.air.played if self.district_count > 1 else ():
+            if played.district in self._physics.recorders_districts:
+                told = deflated(played.borders) if far else played.borders
+                self.hub.send(replace(played, borders=told, sent=b"", lost=b""))
+            else:
+                self.hub.send(played)
+        self.played()
 
     def _hear(self, message: messages.ToReplica) -> None:
         match message:
             case messages.Advance():
                 if message.frame:
-                    self.air.step(zlib.decompress(message.batch) if message.deflated else message.batch)
-                    self.played()
+                    self._play(message.batch, message.borders)
                 for command in message.commands:
                     self._apply(command)
                 self.gather()
+            case messages.Played():
+                self.played_elsewhere(message)
             case messages.Lead():
                 self.lead_frames = message.frames
             case messages.Excuse():
@@ -99,11 +112,11 @@ class Replica:
             case messages.Halt():
                 self.halt()
             case messages.AskSnapshot():
-                self._snapshots.put_nowait(self.air.snapshot())
+                self._snapshots.put_nowait(self.air.snapshot(message.districts))
             case messages.Snapshot():
                 self._take_piece(message)
             case messages.Physics(run_id, fingerprint, seed, offset_ms, drift_ppm, delay_s):
-                self._mismatched = fingerprint != self._mesh.digest
+                self._physics, self._mismatched = message, fingerprint != self._mesh.digest
                 if self._mismatched:
                     self.hub.close()
                     return
@@ -113,7 +126,9 @@ class Replica:
                     offset_ms=offset_ms,
                     drift_ppm=drift_ppm,
                     owned=self._owned,
+                    districts=message.districts,
                     delay_s=delay_s,
+                    spread=self._spread,
                 )
                 self.made(run_id)
 
@@ -122,6 +137,8 @@ class Replica:
             case messages.Switch(relay, do):
                 {"boot": self.air.boot, "silence": self.air.silence, "resume": self.air.resume}[do](relay)
                 self.switched(command)
+            case messages.Forget(district):
+                self.air.forget(district)
             case messages.Cut(links, cut):
                 self.air.set_cut(links, cut)
             case messages.Loss(rate, links, burst_ms, ways):

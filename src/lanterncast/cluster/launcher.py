@@ -188,7 +188,7 @@ def _mains(
         for role in controllers:
             yield str(role), partial(run_keeper, cluster, mesh, role, state_dir)
     if job or shards:
-        from lanterncast.air.replica import warm_up
+        from lanterncast.air.air import warm_up
         from lanterncast.air.shard import run_shard
 
         with _explaining_a_wait("compiling the air; later runs will not need to"):

@@ -2,7 +2,8 @@
 
 Each sender's radio passes a stamp on in its next slot, and a sender whose stamp arrives expired is silent.
 So the lease must outlast the slowest path, even when one failure has pushed the stamp round a detour. Every
-frame of it also delays every later change of plan, so it is no longer than that.
+frame of it also delays every later change of plan, so it is no longer than that. A stamp that crosses a
+border between districts is heard only as the next frame begins.
 """
 
 from collections.abc import Container
@@ -10,6 +11,7 @@ from collections.abc import Container
 import numpy as np
 from numpy.typing import NDArray
 
+from lanterncast.model.districts import districts_of
 from lanterncast.model.mesh import Link, Mesh, link
 from lanterncast.model.plan import Plan
 from lanterncast.system.native import native
@@ -35,7 +37,8 @@ def lease_frames(mesh: Mesh, plan: Plan, down_links: Container[Link] = ()) -> in
     starts = np.cumsum([0, *map(len, links)], dtype=np.int64)
     ends = np.array([other for near in links for other in near], dtype=np.int64)
     repeats = REPEATS_PER_HOP * mesh.radio.slots / np.maximum(1, waits.sum(axis=1))
-    return -(-_slowest_slots(starts, ends, waits, repeats) // mesh.radio.slots) + SLACK_FRAMES
+    homes = np.append(0, districts_of(mesh)[senders])
+    return -(-_slowest_slots(starts, ends, homes, waits, repeats) // mesh.radio.slots) + SLACK_FRAMES
 
 
 def rescue_lease_frames(mesh: Mesh, rescue: Plan) -> int:
@@ -50,7 +53,7 @@ def sender_hops(mesh: Mesh, plan: Plan, down_links: Container[Link] = ()) -> int
 
 
 @native
-def _slowest_slots(starts: Ints, ends: Ints, waits: Ints, repeats: NDArray[np.float64]) -> int:
+def _slowest_slots(starts: Ints, ends: Ints, homes: Ints, waits: Ints, repeats: NDArray[np.float64]) -> int:
     """When the last node that is still joined to node 0 sends a stamp, with any one node or link gone.
 
     `waits` marks each node's slots, and is turned into how long it takes to pass on what it hears in each.
@@ -62,7 +65,7 @@ def _slowest_slots(starts: Ints, ends: Ints, waits: Ints, repeats: NDArray[np.fl
         waits[node] = ahead[np.searchsorted(ahead, np.arange(frame) + 2)] - np.arange(frame)
     sent, parent, path = np.full(count, FAR), np.full(count, -1), np.zeros(count)
     sent[0] = 0
-    _settle(starts, ends, waits, repeats, sent, parent, path, np.arange(1, count), -1, -1)
+    _settle(starts, ends, homes, waits, repeats, sent, parent, path, np.arange(1, count), -1, -1)
     worst = max([sent[node] + path[node] for node in range(count) if sent[node] < FAR])
     for top in [node for node in range(count) if parent[node] >= 0]:
         branch = [top]  # Only those whose quickest path crosses the failure can be pushed further away.
@@ -73,7 +76,7 @@ def _slowest_slots(starts: Ints, ends: Ints, waits: Ints, repeats: NDArray[np.fl
         # First its link to its parent fails (a gateway has none), then the node itself.
         for survivors in (nodes[1:] if parent[top] == 0 else nodes, nodes[1:]):
             sent[nodes] = FAR
-            _settle(starts, ends, waits, repeats, sent, parent, path, survivors, top, before[1][0])
+            _settle(starts, ends, homes, waits, repeats, sent, parent, path, survivors, top, before[1][0])
             for node in survivors:
                 if sent[node] < FAR:
                     worst = max(worst, sent[node] + path[node])
@@ -85,6 +88,7 @@ def _slowest_slots(starts: Ints, ends: Ints, waits: Ints, repeats: NDArray[np.fl
 def _settle(
     starts: Ints,
     ends: Ints,
+    homes: Ints,
     waits: Ints,
     repeats: NDArray[np.float64],
     sent: Ints,
@@ -95,12 +99,15 @@ def _settle(
     to: int,
 ) -> None:
     """Finds when each of `nodes` first sends the stamp, and what loss would add along that `path`."""
-    changed = True
+    changed, frame = True, waits.shape[1]
     while changed:
         changed = False
         for node in nodes:
             for other in ends[starts[node] : starts[node + 1]]:
-                then = sent[other] + waits[node, sent[other] % waits.shape[1]]
+                heard = sent[other]
+                if other and homes[other] != homes[node]:  # As if it were sent just in time for slot 0.
+                    heard += (-2 - heard) % frame
+                then = heard + waits[node, heard % frame]
                 if then < sent[node] and not (node == deaf and other == to):
                     sent[node], parent[node], path[node], changed = (
                         then,

@@ -46,7 +46,7 @@ def share_out(mesh: Mesh, groups: int) -> list[int]:
         relays = np.flatnonzero(homes == district)
         first, end = district * groups // count, (district + 1) * groups // count
         found[relays] = first + np.arange(len(relays)) % max(end - first, 1)
-    return list(found.tolist())
+    return list(np.unique(found, return_inverse=True)[1].tolist())  # None is left empty.
 
 
 def _halves(mesh: Mesh, relays: NDArray[np.int64]) -> list[NDArray[np.int64]]:

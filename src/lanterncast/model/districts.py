@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from lanterncast.model.mesh import Mesh
 
-DISTRICT_RELAYS = 320
+DISTRICT_RELAYS = 500
 """At most. One core must play a district and wake its relays in well under a frame. See
 journal/districts.md."""
 _DIRECTIONS = (1, 0), (2, 1), (1, 1), (1, 2), (0, 1), (-1, 2), (-1, 1), (-2, 1)

@@ -85,6 +85,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [A standby head-end](standby-head-end.md)
 - [Standby senders, or repair by the controller alone](standby-senders.md)
 - [Believing a link's loss slowly](standing-loss.md)
+- [Plans follow harm, and not drift](following-harm.md)
 - [Starting a relay over the air](starting-a-relay.md)
 - [Beliefs that hold still under standing loss](still-beliefs.md)
 - [How the store takes back a controller whose disk may be old](store-recovery.md)

@@ -8,7 +8,6 @@ from unittest.mock import Mock
 
 import pytest
 
-from lanterncast.faults.ailments import Ailments
 from lanterncast.faults.service import Service
 from lanterncast.machines import servers
 from lanterncast.machines.keeper_messages import BEAT_S, Died, Trouble
@@ -20,6 +19,7 @@ from lanterncast.model.mesh import load_mesh
 from lanterncast.model.scenario import Event
 from lanterncast.model.world import World
 from lanterncast.net.reporting import Cabled, Seated, Serving
+from lanterncast.web.operator.ailments import Ailments
 
 
 def after(server, seconds, *, pulsing=False, is_stopped=False):

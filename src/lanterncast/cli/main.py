@@ -38,6 +38,7 @@ COMMANDS = {
     "export": "write a plan as GeoJSON or as an EMANE TDMA schedule",
     "setup": "write a cluster file and its credentials, to run on several machines",
     "node": "start one role of a cluster file on this machine",
+    "page": "serve the operator's page from what a cluster's own nodes know",
 }
 EXIT_CODES = (
     "exit codes: 0 done, 1 a promise or rule is broken, 2 bad input or could not go on, "

@@ -126,7 +126,7 @@ class Conductor:
         places = self._cluster.head_ends, self._cluster.groups
         live.begin(record, Welcome(self._job.run_id, agreement, 0, sites, *places, live.delay_s))
         try:
-            await first_of(self._read_commits(), self._watch_air(), self._play())
+            await first_of(self._read_commits(), live.follow_beliefs(), self._watch_air(), self._play())
         except BaseException:
             await self._stop(everywhere=live.first_frame is None)
             raise

@@ -5,9 +5,7 @@ import logging
 import socket
 from collections import deque
 from collections.abc import Callable, Mapping, Sequence
-from functools import cached_property
-
-from msgspec.structs import replace
+from functools import cached_property, partial
 
 from lanterncast.air import air_messages as air
 from lanterncast.air.followers import STALL_S
@@ -20,7 +18,6 @@ from lanterncast.cluster.source_watch import SourceWatch
 from lanterncast.controller.installation import Installation, install
 from lanterncast.controller.recovery import recovery_warning
 from lanterncast.faults.acting import Acting
-from lanterncast.faults.ailments import Ailments
 from lanterncast.faults.cable_watch import CableWatch
 from lanterncast.faults.failure_count import FailureCount
 from lanterncast.faults.faults import Faults
@@ -42,7 +39,9 @@ from lanterncast.model.mesh import Link, Mesh, Way
 from lanterncast.model.plan import Plan
 from lanterncast.model.scenario import Cause, Event, Verb
 from lanterncast.model.world import Action, Cable, State
+from lanterncast.net.bulletins import Bulletin, subscribe
 from lanterncast.net.config import Cluster
+from lanterncast.net.processes import first_of
 from lanterncast.net.reporting import (
     Cabled,
     Chosen,
@@ -58,7 +57,9 @@ from lanterncast.net.transport import Channel
 from lanterncast.record.record import RecordWriter
 from lanterncast.record.shows import SourceState
 from lanterncast.web.front.entrance import Ways
-from lanterncast.web.operator.run import Ailment
+from lanterncast.web.operator.ailments import Ailments
+from lanterncast.web.operator.believed import Belief, Believed
+from lanterncast.web.operator.run import Ailment, running_rescue
 from lanterncast.wire.cable import Commit, is_rescue
 from lanterncast.wire.store import Awaited
 
@@ -73,8 +74,9 @@ log = logging.getLogger(__name__)
 
 
 class LiveRun:
-    """It is also the `RunView` that the operator's page reads."""
+    """It is also the `RunView` of the operator's page, with the truth laid over what the nodes know."""
 
+    is_emulated = True
     record: RecordWriter
     """Set by `begin`."""
 
@@ -102,6 +104,7 @@ class LiveRun:
         self.long_dark_after = notes.long_dark_after
         self.acting = Acting(self.faults, notes, self._running_plan)
         self._ailments = Ailments(self.world)
+        self._believed = Believed(mesh)
         self.cable_watch = CableWatch(cluster, self.faults, self._later)
         self.delay_s = cluster.settings.delay_s
         self.frame: int = 0
@@ -138,11 +141,8 @@ class LiveRun:
 
     @property
     def rescue(self) -> Plan | None:
-        if not is_rescue(self.running_epoch) or (plan := self.installation.rescue) is None:
-            return None
-        return replace(
-            plan, epoch=self.running_epoch, ladder=self.commits[-1].ladder if self.commits else None
-        )
+        plan = self.installation.rescue if is_rescue(self.running_epoch) else None
+        return running_rescue(plan, self.running_epoch, self.commits)
 
     @property
     def out_of_reach(self) -> Mapping[str, str]:
@@ -178,23 +178,36 @@ class LiveRun:
 
     @property
     def leader(self) -> int | None:
-        return self._notes.leader
+        return self._notes.standing.leader
 
     @property
     def active_head_end(self) -> int | None:
-        return self._notes.active_head_end
+        return self._notes.standing.active_head_end
 
     @property
     def store_waits(self) -> Awaited | None:
-        return self._notes.store_waits
+        return self._notes.standing.store_waits
 
     @property
     def losses(self) -> Mapping[Link, float]:
-        return self._notes.losses
+        return self._believed.losses
 
     @property
     def way_losses(self) -> Mapping[Way, float]:
-        return self._notes.way_losses
+        return self._believed.way_losses
+
+    @property
+    def belief(self) -> Belief:
+        return self._believed.belief
+
+    async def follow_beliefs(self) -> None:
+        def hear(controller: int, bulletin: Bulletin) -> None:
+            is_ours = bulletin.run_id == self._run_id and self.leader in (controller, None)
+            if is_ours and bulletin.survey:
+                self._believed.hear(bulletin.survey)
+
+        places = enumerate(self._cluster.controllers)
+        await first_of(*(subscribe(at.cable, self._cluster.secret, partial(hear, n)) for n, at in places))
 
     def ailments(self) -> list[Ailment]:
         found = self._ailments.look(self.frame, store_waits=self.store_waits is not None)

@@ -42,8 +42,8 @@ class Acting:
 
     def _resolve(self, event: Event, plan: Plan | None) -> Action:
         notes = self._notes
-        leader = notes.last_leader if notes.leader is None else notes.leader
-        return self._world.resolve(event, plan, leader, notes.last_active)
+        leader = notes.standing.last_leader if notes.standing.leader is None else notes.standing.leader
+        return self._world.resolve(event, plan, leader, notes.standing.last_active)
 
     def _keep_dead(self, event: Event) -> Action:
         if event.do != "kill":

@@ -11,7 +11,6 @@ from typing import TypeVar
 import msgspec
 from msgspec import Struct
 
-from lanterncast.model.mesh import Losses
 from lanterncast.record.lines import LineChange
 from lanterncast.record.shows import Lineup
 from lanterncast.wire.store import Awaited
@@ -37,14 +36,6 @@ class Leading(Struct, frozen=True, tag=True, array_like=True):
     controller: int
     term: int
     """0 once it has stopped leading."""
-
-
-class Believed(Struct, frozen=True, tag=True, array_like=True):
-    """The directions of links whose loss the leader now believes to be another."""
-
-    changes: Losses
-    afresh: bool
-    """Every other loses nothing."""
 
 
 class Active(Struct, frozen=True, tag=True, array_like=True):
@@ -152,7 +143,6 @@ Note = (
     | Misconfigured
     | Serving
     | Leading
-    | Believed
     | HeadEndWaits
     | StoreWaits
     | Seated
@@ -166,16 +156,24 @@ Note = (
 )
 
 _keeper: socket.socket | None = None
+_last_notes: dict[object, Note] = {}
 
 
 def report_through(keeper: socket.socket) -> None:
     global _keeper
     _keeper = keeper
+    _last_notes.clear()
 
 
 def tell_conductor(note: Note) -> None:
+    _last_notes[note.change.gateway if isinstance(note, Lined) else type(note)] = note
     if _keeper is not None:
         os.write(_keeper.fileno(), msgspec.msgpack.encode(note))
+
+
+def last_notes() -> list[Note]:
+    """This node's on each subject, for its bulletins."""
+    return list(_last_notes.values())
 
 
 def new_choices() -> list[Chosen]:

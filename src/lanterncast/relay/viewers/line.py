@@ -8,10 +8,10 @@ import socket
 import time
 from collections import deque
 from collections.abc import Callable, Sequence
-from typing import NamedTuple, Protocol
+from typing import Annotated, NamedTuple, Protocol
 
 import msgspec
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from lanterncast.model.plan import Ladder
 from lanterncast.net.transport import Deframer, packed
@@ -23,6 +23,7 @@ GATHER_S = 0.1
 NEWS_EVERY_S = 0.25
 """Even with no picture, while anyone watches. It is also how often a missing server is looked for."""
 MAX_WAITING_PICTURES = 2 * PICTURES_PER_S
+SERVED_PATH = "/served"
 
 
 class Picture(Struct, array_like=True, gc=False):
@@ -51,6 +52,15 @@ class News(Struct, array_like=True, gc=False):
 
 Counts = dict[int, tuple[int, ...]]
 """Server to relay: for each access point that has changed, by position, its viewers of 1, 2, ... layers."""
+
+
+class Service(Struct, frozen=True):
+    """What a server says of one relay at `SERVED_PATH`."""
+
+    layers: Annotated[int, Meta(ge=0)]
+    viewers: Counts
+    """Only where there are any."""
+
 
 _decode_counts = msgspec.msgpack.Decoder(Counts).decode
 

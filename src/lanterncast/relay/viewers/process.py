@@ -17,6 +17,7 @@ from lanterncast.net.config import Address
 from lanterncast.net.connections import claim, listen, serve_near
 from lanterncast.net.processes import die_if_stuck, first_of, give_way
 from lanterncast.relay.viewers.door import Door
+from lanterncast.relay.viewers.line import Service
 from lanterncast.relay.viewers.server import ViewerServer
 from lanterncast.relay.viewers.showing import Muxer
 from lanterncast.relay.viewers.vault import Vault
@@ -66,6 +67,10 @@ async def serve_viewers(
     A post with no listener waits for its port. Its relay finds no server meanwhile, and reports that.
     """
     door, muxer = Door(len(posts)), Muxer(layers)
+    servers: dict[int, ViewerServer] = {}
+
+    def services() -> dict[int, Service]:
+        return {port: server.service() for port, server in servers.items()}
 
     async def serve(post: Post, listener: socket.socket | None) -> None:
         if not listener:
@@ -75,7 +80,8 @@ async def serve_viewers(
             listener = _listen_unless_taken(post.address)
         if vault:
             vault.keep(listener)
-        server = ViewerServer(post.access_points, layers, muxer, door.connections, post.front)
+        server = ViewerServer(post.access_points, layers, muxer, door.connections, post.front, services)
+        servers[post.address.port] = server
         relay = serve_near(post.address, secret, server.follow)
         chores = server.keep_telling(), server.hls.keep_tending()
         await first_of(door.admit(listener, server.http, post.on_full), relay, *chores)

@@ -24,7 +24,7 @@ from lanterncast.relay.hls.playlists import split_file
 from lanterncast.relay.viewers import pages
 from lanterncast.relay.viewers.audience import Audience, Viewer
 from lanterncast.relay.viewers.door import Connection
-from lanterncast.relay.viewers.line import MAX_WAITING_PICTURES, Counts, News
+from lanterncast.relay.viewers.line import MAX_WAITING_PICTURES, SERVED_PATH, Counts, News, Service
 from lanterncast.relay.viewers.links import TRAILING, Names, elsewhere, relay_down, wrong_link
 from lanterncast.relay.viewers.pacer import Pacer
 from lanterncast.relay.viewers.showing import BINARY, PADDING, PONG, TEXT, Muxer, Place, message
@@ -66,8 +66,10 @@ class ViewerServer:
         muxer: Muxer,
         crowd: Callable[[], int],
         front: Address | None,
+        services: Callable[[], dict[int, Service]] = dict,
     ) -> None:
-        """`crowd` gives the number of connections to the whole process."""
+        """For the whole process, `crowd` gives the number of connections, and `services` each port's."""
+        self._services = services
         self.http = web.Server(self._answer, access_log=None, logger=_http_log)
         self._loop, self._layers = asyncio.get_running_loop(), layers
         self._positions = {name: position for position, name in enumerate(access_points)}
@@ -79,7 +81,7 @@ class ViewerServer:
         """The slots of each layer in the latest picture."""
         self._line = Channel[News](News, self._hear)
         self._news = News("", 0, [False] * len(access_points), [])
-        self._heard_s = self._left_s = self._loop.time()
+        self._heard_s = self._left_s = self._watched_s = self._loop.time()
         self._relay_is_here = asyncio.Event()
         self._counts: Counts = {}
         self._told: Counts = {}
@@ -100,6 +102,12 @@ class ViewerServer:
         if self._line is line:
             self._relay_is_here.clear()
             self._left_s = self._loop.time()
+
+    def service(self) -> Service:
+        """A relay speaks steadily only while it knows of a viewer."""
+        viewers = {position: counts for position, counts in self._told.items() if any(counts)}
+        is_silent = viewers and self._loop.time() - max(self._heard_s, self._watched_s) > SILENT_S
+        return Service(0 if is_silent or not self._relay_is_here.is_set() else self._news.available, viewers)
 
     async def keep_telling(self) -> None:
         while True:
@@ -163,6 +171,8 @@ class ViewerServer:
     def _tell_counts(self) -> bool:
         nobody = (0,) * len(self._layers)
         if changes := {at: now for at, now in self._counts.items() if now != self._told.get(at, nobody)}:
+            if not any(map(any, self._told.values())):
+                self._watched_s = self._loop.time()
             self._line.send(changes)
             self._told |= changes
         return bool(changes)
@@ -173,6 +183,8 @@ class ViewerServer:
         door, typed = door.lower(), unquote(typed)
         if request.method not in (hdrs.METH_GET, hdrs.METH_HEAD):
             return pages.plain(405, "viewers can only watch")
+        if request.rel_url.raw_path == SERVED_PATH:
+            return pages.response(200, msgspec.json.encode(self._services()), "application/json")
         if door == "static" and typed in pages.STATIC:
             return pages.static(typed)
         name = self._names.find(typed)

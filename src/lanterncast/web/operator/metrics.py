@@ -41,7 +41,7 @@ def _cluster(monitor: Monitor) -> Iterator[Metric]:
     run, world = monitor.run, monitor.run.world
     yield _metric("ready", "1 once the run is counting.", run.first_frame is not None)
     yield _metric(
-        "monitor_up", "0 while the other figures are stale, for a fault of the program.", monitor.follows
+        "monitor_up", "0 while the other figures are stale.", monitor.follows and not monitor.is_blind
     )
     yield _metric("start_time_seconds", "When this run began, since 1970.", monitor.started_s)
     yield _metric("frames_total", "Frames that the air has played.", run.frame)

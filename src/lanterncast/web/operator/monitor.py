@@ -129,7 +129,12 @@ class Monitor:
     @property
     def air_has_stopped(self) -> bool:
         """Relays report in air time, so their last word stands although viewers get nothing."""
-        return self.still_s > STILL_S and not self.run.ending
+        return self.run.is_emulated and self.still_s > STILL_S and not self.run.ending
+
+    @property
+    def is_blind(self) -> bool:
+        """All that it shows of the mesh is stale."""
+        return not (self.run.is_emulated or self.run.world.working_controllers())
 
     @property
     def real_time_factor(self) -> float | None:
@@ -279,7 +284,9 @@ class Monitor:
                 f"none in {self.frame:,} frames",
                 "The air counts every collision. The epoch in each packet is left to the audit.",
                 self.frame > 0,
-            ),
+            )
+            if collisions is not None
+            else Promise("No collision", "not shown", "not shown", "No node can count collisions."),
             promise(
                 "Never backward",
                 self._went_back,

@@ -266,6 +266,7 @@ class _Front:
         if (relay := _position(request, "relay", len(self._mesh.relays))) is not None:
             state["relay"] = {
                 "position": relay,
+                "believed_dead": relay in self._run.belief.dead,
                 "interferers": interferers(self._mesh, relay),
                 "stranded_by_drain": orders.stranded_by(world, [relay]),
                 "free_slots": plan and free_slots(self._mesh, plan, relay),
@@ -275,6 +276,7 @@ class _Front:
             state["link"] = {
                 "position": position,
                 "loss": self._run.losses.get(ends, 0),
+                "believed_cut": ends in self._run.belief.cut,
                 "true_loss": world.loss.get(ends, 0),
                 "cost": lossy_links.costed(monitor).get(ends),
             }

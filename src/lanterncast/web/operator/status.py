@@ -40,6 +40,8 @@ def health(monitor: Monitor, log: Log) -> Health:
         return Health("ended", "The run has ended")
     if not monitor.follows:
         return Health("failing", "The page has lost track of the run")
+    if monitor.is_blind:
+        return Health("failing", "No controller answers")
     if run.first_frame is None:
         return Health("starting", "Lighting up" if run.commits else "Planning")
     down = sum(fault.state != "too lossy" for fault in log.down_since_s) + len(monitor.ailments)
@@ -93,6 +95,15 @@ def _head_end(monitor: Monitor, seat: int) -> str:
     return "too far" if gateways and gateways <= too_far else "standby"
 
 
+def _believed(monitor: Monitor, most_named: int | None) -> dict[str, Any]:
+    belief, sites = monitor.run.belief, monitor.mesh.relays
+    return {
+        "dead": [sites[relay].id for relay in sorted(belief.dead)[:most_named]],
+        "dark": [sites[relay].id for relay in sorted(belief.dark)[:most_named]],
+        "cut": [(sites[a].id, sites[b].id) for a, b in sorted(belief.cut)[:most_named]],
+    }
+
+
 def status(monitor: Monitor, log: Log, most_named: int | None = None) -> dict[str, Any]:
     run, mesh, darkness, ladder = monitor.run, monitor.mesh, monitor.darkness, monitor.ladder
 
@@ -119,6 +130,8 @@ def status(monitor: Monitor, log: Log, most_named: int | None = None) -> dict[st
     return {
         "ready": run.first_frame is not None,
         "health": health(monitor, log),
+        "emulated": run.is_emulated,
+        "believed": _believed(monitor, most_named),
         "frame": run.frame,
         "delay_s": run.delay_s,
         "first_frame": run.first_frame,

@@ -104,7 +104,8 @@ function render() {
     : notice + (lost && state ? "This is how it last stood." : ""));
   document.body.classList.toggle("stale", Boolean(lost || state?.ended));
   if (!state) return;
-  scene.mayAct = state.ready && !state.ended && !lost && !acting;
+  document.body.classList.toggle("only-looks", !state.emulated);
+  scene.mayAct = state.emulated && state.ready && !state.ended && !lost && !acting;
   showVitals(scene, commands);
   showHealth(scene, commands);
   showWatched(scene, commands);

@@ -58,6 +58,8 @@ class Cost(Struct, frozen=True):
 class Failure:
     def __init__(self, monitor: Monitor, text: str) -> None:
         self.seconds, self.text = monitor.now_s, text
+        self.renewed_s = self.seconds
+        """When it last did new harm."""
         self.holds: set[int] = set()
         """The relays whose darkness is being charged to it."""
         self.dark_s: dict[int, float] = defaultdict(float)
@@ -118,6 +120,15 @@ class Ledger:
         self._texts.append(text)
         return failure
 
+    def renew(self, line: Failure) -> bool:
+        """Lays what is newly amiss to it, unless it is closed."""
+        for number, failure in self._open.items():
+            if failure is line:
+                line.renewed_s = self._monitor.now_s
+                self._note(number, stops_video=True)
+                return True
+        return False
+
     def of_servers(self) -> Failure:
         """Viewer servers that fail at about the same time share a line."""
         return self._line(SERVERS, 0)
@@ -137,7 +148,7 @@ class Ledger:
         over = [
             number
             for number, failure in self._open.items()
-            if not failure.holds and monitor.now_s > failure.seconds + self._open_s
+            if not failure.holds and monitor.now_s > failure.renewed_s + self._open_s
         ]
         for number in over:
             if number not in WITHOUT_FAILURE:

@@ -106,7 +106,7 @@ class Monitor:
         self._slowest = 1.0
         """The lowest real-time factor over a span that was all counted."""
         self._scripted: dict[int, tuple[int, ...]] = {}
-        self._watched: set[int] = set()
+        self._watched: dict[int, Sequence[int]] = {}
         self._newest: Plan | None = None
         self._plans_checked = 0
         self._went_back = self._layers_rose = ""
@@ -322,12 +322,15 @@ class Monitor:
     def _follow_asks(self) -> None:
         scripted, watching = self.run.world.viewers, self.run.watching
         changed = {point for point, counts in scripted.items() if self._scripted.get(point) is not counts}
-        for point in changed | self._watched | watching.keys():
+        if watching != self._watched:
+            changed |= {point for point, counts in watching.items() if self._watched.get(point) != counts}
+            changed |= self._watched.keys() - watching.keys()
+        for point in changed:
             both = scripted.get(point, ()), watching.get(point, ())
             most = max(asks_of(counts, 0) for counts in both)
             self.asks[point] = most or self.mesh.access_points[point].asks
             self.viewers[point] = sum(map(sum, both))
-        self._scripted, self._watched = dict(scripted), set(watching)
+        self._scripted, self._watched = dict(scripted), dict(watching)
 
     def _check_commits(self, commits: Sequence[Plan]) -> None:
         unseen = list(commits)

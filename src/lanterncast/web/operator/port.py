@@ -34,7 +34,8 @@ from lanterncast.web.operator.sources import read_choice
 from lanterncast.web.operator.status import status
 from lanterncast.web.operator.threads import ask, loop_in_a_thread
 
-SAMPLE_S = 0.1
+SAMPLE_S, LONGEST_SAMPLE_S, REST = 0.1, 0.5, 19
+"""Between those two, the wait after a sample is `REST` times the CPU that it took."""
 FAREWELL_S = 1
 """How long the port outlasts the run, if a page is open, so that the page hears of the end."""
 MOST_NAMED = 12
@@ -114,11 +115,14 @@ class _Front:
 
     async def sampling(self, app: web.Application) -> AsyncIterator[None]:
         async def keep_sampling() -> None:
+            wait_s = SAMPLE_S
             while True:
+                began_s = time.thread_time()
                 with self._following():
                     await self._run.refresh()
-                    self._sample(SAMPLE_S)
-                await asyncio.sleep(SAMPLE_S)
+                    self._sample(wait_s)
+                wait_s = min(max(REST * (time.thread_time() - began_s), SAMPLE_S), LONGEST_SAMPLE_S)
+                await asyncio.sleep(wait_s)
 
         task = asyncio.create_task(keep_sampling())
         yield
@@ -278,7 +282,7 @@ class _Front:
                 "loss": self._run.losses.get(ends, 0),
                 "believed_cut": ends in self._run.belief.cut,
                 "true_loss": world.loss.get(ends, 0),
-                "cost": lossy_links.costed(monitor).get(ends),
+                "cost": lossy_links.costed(monitor, among={ends}).get(ends),
             }
         if (point := _position(request, "access_point", len(self._mesh.access_points))) is not None:
             state["access_point"] = {"position": point} | msgspec.structs.asdict(verdict(monitor, point))

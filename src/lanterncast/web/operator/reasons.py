@@ -84,7 +84,9 @@ def _lossy_on_path(monitor: Monitor, relay: int) -> dict[Link, float]:
 
 
 def _costing_slots(monitor: Monitor) -> dict[Link, float]:
-    return {ends: cost.loss for ends, cost in lossy_links.costed(monitor).items() if cost.slots}
+    lossy, plan = lossy_links.lossy(monitor), monitor.plan
+    held = lossy_links.repair_slots(monitor.mesh, plan, lossy) if plan else {}
+    return {ends: lossy[ends] for (_, ends), slots in held.items() if slots}
 
 
 def _reason(monitor: Monitor, relay: int, asks: int, gets: int, dark_for: str) -> tuple[str, int | None]:

@@ -37,7 +37,7 @@ def running_rescue(rescue: Plan | None, running_epoch: int, commits: Sequence[Pl
 
 
 class RunState(Protocol):
-    """The page copies these ten times a second, and changes none."""
+    """The page copies these up to ten times a second, and changes none."""
 
     @property
     def is_emulated(self) -> bool:

@@ -9,6 +9,7 @@ import { showSources } from "./operator-sources.js";
 import { byId, write } from "./operator-text.js";
 
 const POLL_MS = 250;
+const LONGEST_POLL_MS = 1000;
 const TIMEOUT_MS = 8000;
 const TOAST_MS = 5000;
 const DOUBLE_CLICK_MS = 700;
@@ -198,5 +199,7 @@ for (;;) {
     lost = true;
   }
   if (lost || scene.state) render();
-  await Promise.race([woken, new Promise((resolve) => setTimeout(resolve, POLL_MS))]);
+  // A look costs both ends in proportion to the city, so one of over 1,000 relays gets fewer.
+  const waitMs = Math.min(POLL_MS * Math.max(1, (scene.mesh?.relays.length ?? 0) / 1000), LONGEST_POLL_MS);
+  await Promise.race([woken, new Promise((resolve) => setTimeout(resolve, waitMs))]);
 }

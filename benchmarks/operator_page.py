@@ -1,6 +1,6 @@
 """What the operator's page costs its process and Chromium: python -m benchmarks.operator_page [RELAYS...]
 
-The run is staged, with no nodes. It has 100,000 viewers spread over every access point, loss on every link
+The run is staged, with no nodes. It has 100,000 viewers over every access point, loss on every link
 that changes as in the weather, a relay that dies every 2 s, a new plan every 2 s, and layers that come and go.
 """
 
@@ -100,9 +100,7 @@ def main() -> None:
                             "drawings.length && document.getElementById('epoch').innerText > 0"
                         ):
                             time.sleep(0.02)
-                        print(
-                            f"{relays} relays: the map is drawn {time.monotonic() - began_s:.2f} s after loading"
-                        )
+                        print(f"{relays} relays: a map {time.monotonic() - began_s:.2f} s after loading")
                     cpu_s, began_s = others_cpu_s(), time.monotonic()
                     for step in range(round(SECONDS / STEP_S)):
                         night.step()
@@ -116,9 +114,7 @@ def main() -> None:
                     f"  {len(drawings) / SECONDS:.1f} redraws a second, of {statistics.median(drawings):.0f} ms"
                 )
                 cuts = statistics.quantiles(page.evaluate(ZOOM_ON_EVERY_FRAME), n=20)
-                print(
-                    f"  zooming: {cuts[9]:.1f} ms a frame at the median, {cuts[18]:.1f} ms at 95%", flush=True
-                )
+                print(f"  zooming: {cuts[9]:.1f} ms a frame, and {cuts[18]:.1f} ms at 95%", flush=True)
                 page.close()
 
 

@@ -3,12 +3,14 @@
 import asyncio
 import subprocess
 import sys
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
 from lanterncast.model.errors import UserError
 from lanterncast.model.scenario import Event
+from lanterncast.model.standing_orders import StandingOrders
 from lanterncast.net.bulletins import Bulletin, Survey, Verdicts
 from lanterncast.net.config import Address, Cluster, ControllerPlace, GroupPlace
 from lanterncast.net.reporting import Active, Cabled, Leading, Seated, Sourced
@@ -132,6 +134,16 @@ def test_a_silent_head_end_is_down_only_once_the_gateways_lack_video(city):
     city.survey = replace(city.survey, is_fed=False)
     seen = city.after(1)
     assert (seen["health"]["text"], seen["dark_access_points"]) == ("Head-end down", 2)
+
+
+def test_a_relay_that_the_store_has_as_drained_is_off_for_maintenance_and_has_not_failed(city):
+    orders = StandingOrders(1, drained=("lane",))
+    plan = replace(BY_HILL, epoch=9, rows=(*BY_HILL.rows[:3], replace(BY_HILL.rows[3], drained=True)))
+    city.lookout.hear_commit(Mock(mesh_fingerprint=MESH.fingerprint, plan=plan, orders=orders))
+    city.verdicts = replace(city.verdicts, dead=frozenset([3]))
+    seen = city.after(1)
+    assert [(each["relay"], each["is_off"]) for each in seen["drained"]] == [("lane", True)]
+    assert "down" not in [group["state"] for group in seen["down"]]
 
 
 def test_the_command_loads_no_part_of_the_emulator():

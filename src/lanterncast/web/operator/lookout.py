@@ -134,6 +134,11 @@ class Lookout:
     def hear_commit(self, commit: Commit) -> None:
         if commit.mesh_fingerprint == self._mesh.fingerprint:
             self.commits.append(commit.plan)
+            world, drained = self.world, commit.orders.drained_in(self._mesh)
+            world.least_mbps = commit.orders.least_mbps_in(self._mesh)
+            if drained != world.drained:
+                world.apply(Action("undrain", drains=tuple(world.drained)))
+                world.apply(Action("drain", drains=tuple(drained)))
 
     def look(self, now_s: float, words: Mapping[int, Service]) -> None:
         """Brings all of it up to date. `words` are by relay, from the viewer servers that answer."""

@@ -62,7 +62,7 @@ class Monitor:
         self.mesh = mesh = run.world.mesh
         self.started_s = time.time()
         self.saw_ready = False
-        self.source = run.source_state()
+        self.source, self.belief = run.source_state(), run.belief
         self.source_failed_s: dict[tuple[str, str], float] = {}
         """When each source that does not work was first seen so, by its kind and number."""
         self.ailments: Sequence[Ailment] = ()
@@ -228,7 +228,7 @@ class Monitor:
         self.still_s = self.still_s + waited_s if self.frame and not passed_s else 0
         if run.first_frame is not None:
             self.counted_s = min(passed_s, self.seconds(max(0, self.frame - run.first_frame)))
-        self.source, self.ailments = run.source_state(), run.ailments()
+        self.source, self.ailments, self.belief = run.source_state(), run.ailments(), run.belief
         since_s = self.source_failed_s
         self.source_failed_s = {f[:2]: since_s.get(f[:2], self.now_s) for f in failed(self.source)}
         if (rescue := run.rescue) != self.rescue:

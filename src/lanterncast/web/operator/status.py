@@ -96,7 +96,7 @@ def _head_end(monitor: Monitor, seat: int) -> str:
 
 
 def _believed(monitor: Monitor, most_named: int | None) -> dict[str, Any]:
-    belief, sites = monitor.run.belief, monitor.mesh.relays
+    belief, sites = monitor.belief, monitor.mesh.relays
     return {
         "dead": [sites[relay].id for relay in sorted(belief.dead)[:most_named]],
         "dark": [sites[relay].id for relay in sorted(belief.dark)[:most_named]],

@@ -1,7 +1,7 @@
 """What the operator's page costs its process and Chromium: python -m benchmarks.operator_page [RELAYS...]
 
 The run is staged, with no nodes. It has 100,000 viewers over every access point, loss on every link
-that changes as in the weather, a relay that dies every 2 s, a new plan every 2 s, and layers that come and go.
+that changes as in the weather, a death and a new plan every 2 s, and layers that come and go.
 """
 
 import dataclasses
@@ -110,9 +110,7 @@ def main() -> None:
                 size = len(urllib.request.urlopen(f"{address}/status").read())
                 print(f"  /status: {size / 1000:.0f} kB in {time.monotonic() - began_s:.2f} s")
                 drawings = page.evaluate("drawings")
-                print(
-                    f"  {len(drawings) / SECONDS:.1f} redraws a second, of {statistics.median(drawings):.0f} ms"
-                )
+                print(f"  {len(drawings) / SECONDS:.1f} redraws/s, of {statistics.median(drawings):.0f} ms")
                 cuts = statistics.quantiles(page.evaluate(ZOOM_ON_EVERY_FRAME), n=20)
                 print(f"  zooming: {cuts[9]:.1f} ms a frame, and {cuts[18]:.1f} ms at 95%", flush=True)
                 page.close()

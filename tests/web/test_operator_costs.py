@@ -67,8 +67,8 @@ def test_changing_weather_takes_a_line_a_minute_and_leaves_a_death_its_own_darkn
     run, log, pass_s = watched
     for step in range(180):
         run.do("loss", rate=(0.02, 0.3, 0.1)[step % 3], links=[("far", "lane")])
-        if step in (20, 24):
-            run.do("kill" if step == 20 else "restart", relays=["hill"])
+        if step in (22, 26):  # The death comes together with a worse loss.
+            run.do("kill" if step == 22 else "restart", relays=["hill"])
         pass_s(0.5)
     weather = "Link far to lane too lossy; up to 30.0% loss on 1 of the links", 0
     assert [(cost.failure, cost.dark_ap_s) for cost in log.costs()] == [

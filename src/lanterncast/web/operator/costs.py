@@ -86,6 +86,13 @@ class Failure:
         )
 
 
+def _weather_of(world: World) -> Amiss:
+    amiss = Amiss.of(world)
+    return amiss._replace(
+        links=frozenset(ends for ends in amiss.links if world.loss.get(ends, 0) > world.usable_loss)
+    )
+
+
 class Ledger:
     def __init__(self, monitor: Monitor) -> None:
         delay_s = monitor.run.delay_s
@@ -100,6 +107,10 @@ class Ledger:
         self._used = np.zeros(len(monitor.homes), dtype=np.intp)
         """The layers that each access point was using at the last sample."""
         self._noted: frozenset[int] | None = None
+        self._noted_amiss: Amiss | None = None
+        self._weather_number, self._weather_due_s, self._weather_waits = 0, 0.0, False
+        self._weather = _weather_of(monitor.run.world)
+        """As last noted. Each note costs searches of the mesh, so one may wait for most of the delay."""
         self._plan: Plan | None = None
         self._frame = monitor.frame
         """Of the last sample. Whatever is new has held since then, as it has for the monitor."""
@@ -120,14 +131,14 @@ class Ledger:
         self._texts.append(text)
         return failure
 
-    def renew(self, line: Failure) -> bool:
-        """Lays what is newly amiss to it, unless it is closed."""
-        for number, failure in self._open.items():
-            if failure is line:
-                line.renewed_s = self._monitor.now_s
-                self._note(number, stops_video=True)
-                return True
-        return False
+    def add_weather(self, line: Failure | None) -> Failure:
+        """Lays new changes of loss to that line, or to a new one if it is closed."""
+        if line is None or line is not self._open.get(self._weather_number):
+            self._weather_number, self._weather_due_s = len(self._texts), 0
+            self._open[self._weather_number] = line = Failure(self._monitor, "")
+            self._texts.append("")
+        line.renewed_s, self._weather_waits = self._monitor.now_s, True
+        return line
 
     def of_servers(self) -> Failure:
         """Viewer servers that fail at about the same time share a line."""
@@ -136,8 +147,15 @@ class Ledger:
     def sample(self) -> list[Failure]:
         """Charges the time since the last sample. Returns the failures that have had their last charge."""
         monitor = self._monitor
-        if monitor.run.world.reachable() is not self._noted:  # Every event makes a new one.
-            self._note(NOBODY, stops_video=False)
+        if self._weather_waits and monitor.now_s >= self._weather_due_s:
+            self._weather, self._weather_waits = _weather_of(monitor.run.world), False
+            self._weather_due_s = monitor.now_s + min(LATEST_NEWS_S, 0.8 * monitor.run.delay_s)
+            self._note(self._weather_number, stops_video=True)
+        elif monitor.run.world.reachable() is not self._noted:  # Every event makes a new one.
+            self._weather = self._weather if self._weather_waits else _weather_of(monitor.run.world)
+            if self._amiss() != self._noted_amiss:
+                self._note(NOBODY, stops_video=False)
+            self._noted = monitor.run.world.reachable()
         if (plan := monitor.plan) is not self._plan:
             self._plan = plan
             self._blame.switch(self._frame, lambda: plan)
@@ -156,13 +174,18 @@ class Ledger:
         return [self._open.pop(number) for number in over]
 
     def _note(self, failure: int, *, stops_video: bool) -> None:
-        world = self._monitor.run.world
-        self._noted = world.reachable()
-        self._blame.note(self._frame, Amiss.of(world), failure, stops_video=stops_video)
+        self._noted_amiss = self._amiss()
+        self._blame.note(self._frame, self._noted_amiss, failure, stops_video=stops_video)
+
+    def _amiss(self) -> Amiss:
+        world, weather = self._monitor.run.world, self._weather
+        return Amiss.of(world)._replace(
+            links=weather.links | world.cut, loss=weather.loss, bursts=weather.bursts
+        )
 
     def _amiss_with(self, action: Action) -> Amiss:
         world = self._monitor.run.world
-        now, unfed = Amiss.of(world), set(world.working_head_ends()) <= set(action.head_ends)
+        now, unfed = self._amiss(), set(world.working_head_ends()) <= set(action.head_ends)
         relays, links = now.relays.union(action.relays), now.links.union(action.links or ())
         return now._replace(
             unfed=frozenset(world.mesh.gateways) if unfed else now.unfed, relays=relays, links=links

@@ -125,11 +125,11 @@ class Log:
         eased = ["less loss" if loss else "loss ended"] * (not worse and loss != self._loss)
         self._loss = dict(loss)
         if failed := [fault for fault in new if fault.state != "too lossy"]:
-            self._routine, stops_video = None, any(fault.stops_video for fault in failed) or bool(worse)
-            line = self._ledger.add(sentence(in_words(new) + _worse_in_words(worse)), stops_video=stops_video)
-            self._before_their_events |= dict.fromkeys(new, line)
-        elif new or worse:
-            self._follow_weather(new, worse)
+            self._routine, stops_video = None, any(fault.stops_video for fault in failed)
+            line = self._ledger.add(sentence(in_words(failed)), stops_video=stops_video)
+            self._before_their_events |= dict.fromkeys(failed, line)
+        if (unusable := [fault for fault in new if fault.state == "too lossy"]) or worse:
+            self._follow_weather(unusable, worse)
         if self._weather and self._weather.is_changeable(self._monitor.now_s):
             over, eased = [fault for fault in over if fault.state != "usable"], []
         if over or eased:
@@ -138,12 +138,11 @@ class Log:
     def _follow_weather(self, unusable: list[Fault], worse: dict[Link, float]) -> None:
         """Real links change all the time, so the changes of up to `WEATHER_S` share a line."""
         weather = self._weather
-        if not (
-            weather
-            and self._monitor.now_s < weather.line.seconds + WEATHER_S
-            and self._ledger.renew(weather.line)
-        ):
-            self._routine, weather = None, _Weather(self._ledger.add("", stops_video=True), {}, {})
+        going_on = (
+            weather.line if weather and self._monitor.now_s < weather.line.seconds + WEATHER_S else None
+        )
+        if (line := self._ledger.add_weather(going_on)) is not going_on or not weather:
+            self._routine, weather = None, _Weather(line, {}, {})
         weather.unusable |= dict.fromkeys(unusable)
         weather.worse |= {ends: max(rate, weather.worse.get(ends, 0)) for ends, rate in worse.items()}
         weather.line.text = sentence(in_words(weather.unusable) + _worse_in_words(weather.worse))

@@ -8,7 +8,7 @@ the mesh fixes the rescue plan as surely as if it held the rows.
 """
 
 import hashlib
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import lru_cache
 
 import msgspec
@@ -37,6 +37,8 @@ class Installation:
     fingerprint: int
     """Of the lineage, so the same in every revision."""
     before: "Installation | None" = None
+    without_room: "Installation | None" = None
+    """The same with a rescue plan that leaves no room for new roofs, which the commits of 0.3.0 name."""
 
     def site(self, relay: int) -> SiteConfig:
         slots, mesh = self._rescue_slots, self.mesh
@@ -55,6 +57,8 @@ class Installation:
 
     def plans_of(self, commit: Commit) -> list[Plan]:
         """What it commits: its own plan and, as the next epoch, the rescue plan under the same ladder."""
+        if self.without_room and commit.site_fingerprint == self.without_room.fingerprint:
+            return self.without_room.plans_of(commit)
         plan = commit.plan
         ours = (commit.site_fingerprint, commit.mesh_fingerprint) == (self.fingerprint, self.mesh.fingerprint)
         if self.rescue is None or not ours:
@@ -84,8 +88,19 @@ def _extend(mesh: Revision) -> Installation:
 
 @lru_cache(maxsize=4)
 def _install(mesh: Mesh, turns: Turns) -> Installation:
-    wards, rescue = assign_wards(mesh), rescue_plan(mesh, turns, MOST_RESCUE_SLOTS)
-    rescue = rescue and with_room(mesh, rescue)
-    digest = hashlib.sha256(msgspec.msgpack.encode((mesh.fingerprint, turns, rescue))).digest()
+    full = _found(mesh, turns, rescue_plan(mesh, turns, MOST_RESCUE_SLOTS))
+    rescue = full.rescue and with_room(mesh, full.rescue)
+    return full if rescue == full.rescue else replace(_found(mesh, turns, rescue), without_room=full)
+
+
+def _found(mesh: Mesh, turns: Turns, rescue: Plan | None) -> Installation:
+    """Stores keep the fingerprint, so it names the fields of a plan that it covers."""
+    covered = rescue and {
+        "epoch": 0,
+        "cycle_frames": rescue.cycle_frames,
+        "rows": [(row.parent, row.slots, row.turns) for row in rescue.rows],
+        "ladder": None,
+    }
+    digest = hashlib.sha256(msgspec.msgpack.encode((mesh.fingerprint, turns, covered))).digest()
     lease_frames = rescue_lease_frames(mesh, rescue) if rescue else 0
-    return Installation(mesh, wards, turns, rescue, lease_frames, int.from_bytes(digest[:8]))
+    return Installation(mesh, assign_wards(mesh), turns, rescue, lease_frames, int.from_bytes(digest[:8]))

@@ -2,6 +2,7 @@
 
 import random
 from dataclasses import replace
+from pathlib import Path
 
 import pyarrow.parquet as pq
 import pytest
@@ -11,9 +12,10 @@ from lanterncast.controller.installation import install
 from lanterncast.maps.generate import generate_city
 from lanterncast.model.errors import UserError
 from lanterncast.model.lineage import neighbours_by_age, revision_of
-from lanterncast.model.mesh import AccessPoint, Layer, Mesh, Radio, Site, link
+from lanterncast.model.mesh import AccessPoint, Layer, Mesh, Radio, Site, link, load_mesh
 from lanterncast.model.rules import broken_rules
 from lanterncast.planner.room import NoRoom
+from lanterncast.wire.cable import Commit
 from lanterncast.wire.site import MOST_ADDED_SLOTS, SITE_BYTES, SiteConfig
 from tests.simulation.stories import running, sketch
 from tests.simulation.watching import dark
@@ -34,6 +36,14 @@ def test_ten_roofs_in_a_row_fit_and_no_installed_relay_changes(shape):
         site = last.site(relay)
         assert site.turn and site.ward in {last.wards[other] for other in last.mesh.neighbours[relay]}
         assert (site.fingerprint, site.birth_epoch) == (install(mesh).fingerprint, 1)
+
+
+def test_a_commit_of_0_3_0_still_yields_its_own_rescue_plan_which_left_no_room():
+    """The fingerprint and the count of slots are what that release gave."""
+    ours = install(load_mesh(Path(__file__).parents[2] / "benchmarks/cities/lantern-bay.json"))
+    commit = Commit(ours.rescue, ours.mesh.fingerprint, 20, 20, site_fingerprint=13993733270751335673)
+    now, then = (sum(len(row.slots[0]) for row in plan.rows if row.slots) for plan in ours.plans_of(commit))
+    assert now < then == 2490
 
 
 def test_the_largest_site_of_an_added_roof_fits_its_bytes_and_reads_back():

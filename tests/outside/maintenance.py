@@ -1,4 +1,4 @@
-"""Drains and guarantees: what the contract says of them, and a schedule that tries them."""
+"""Drains and changes of the mesh: what the contract says of them, and a schedule that tries them."""
 
 import random
 from collections.abc import Iterator
@@ -34,6 +34,29 @@ def check_drains(record: Record, world: World, service: Service) -> Iterator[Bre
                 yield Breach(
                     "drain costs-no-base-picture", f"{record.names[relay]} in frames {start} to {end}"
                 )
+
+
+def check_applied(record: Record, world: World) -> Iterator[Breach]:
+    applies, running = [event for event in world.faults if event["do"] == "apply"], running_epoch(record)
+    for event, until in zip(applies, [*(later["frame"] for later in applies[1:]), record.last], strict=False):
+        due = event["frame"] + OUTAGE_S * record.second
+        if due < until and world.majority[event["frame"] : due].all():
+            newest = max((epoch for epoch in record.meshes if epoch <= running[due]), default=None)
+            if _contents(record.meshes.get(newest, record.mesh)) != _contents(event["mesh"]):
+                yield Breach("apply in-force-in-3-s", f"that of frame {event['frame']} is not in meshes/")
+
+
+def house_everywhere(record: Record) -> bool:
+    """Each relay that ever had an access point is owed the base throughout. Says if any apply ran."""
+    meshes = [event["mesh"] for event in record.events if event["do"] == "apply"]
+    homes = {spot["relay"] for mesh in meshes for spot in mesh["access_points"]}
+    record.home |= {f"at {name} after an apply": record.index[name] for name in homes}
+    return bool(meshes)
+
+
+def _contents(mesh):
+    spots = {(spot["id"], spot["relay"], spot["asks"]) for spot in mesh["access_points"]}
+    return {relay["id"] for relay in mesh["relays"]}, set(map(frozenset, mesh["links"])), spots
 
 
 def with_maintenance(seed: int, mesh: dict, schedule: Schedule) -> Schedule:

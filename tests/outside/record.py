@@ -67,7 +67,8 @@ class Record:
     def __init__(self, folder: Path):
         self.mesh = json.loads((folder / "mesh.json").read_text())
         self.report = json.loads((folder / "report.json").read_text())
-        self.events = read_lines(folder / "events.jsonl")
+        self.events = [event for event in read_lines(folder / "events.jsonl") if not event.get("refused")]
+        self.meshes = {int(path.stem): json.loads(path.read_text()) for path in folder.glob("meshes/*.json")}
         self.commits = read_lines(folder / "commits.jsonl")
         self.real_viewers = read_lines(folder / "viewers.jsonl")
         self.pacing = read_lines(folder / "pacing.jsonl")
@@ -115,6 +116,11 @@ class Record:
 
     def layers_sent(self, plan: dict) -> np.ndarray:
         return np.array([len(plan["relays"].get(name, {}).get("slots", ())) for name in self.names])
+
+    def marked(self, epoch: int) -> np.ndarray:
+        """The relays that its plan calls drained."""
+        rows = self.plans.get(epoch, {}).get("relays", {})
+        return np.array([bool(rows.get(name, {}).get("drained")) for name in self.names])
 
     def rescue_of(self, epoch: int) -> list[dict]:
         """The plan that follows an odd epoch, if there is one."""
@@ -198,15 +204,26 @@ class World:
             self.reachable[:, start:end] = self.reached(start)[:, None]
 
     def _is_maintenance(self, event):
-        """An order, or switching off or on a relay that has been drained for 3 s with a majority."""
-        if event["do"] in ("drain", "undrain", "guarantee"):
+        """An order, or switching off or on a relay that is drained, by the running plan too."""
+        if event["do"] in ("drain", "undrain", "guarantee", "apply"):
             return True
-        nodes, lately = (
-            self.nodes_of(event),
-            slice(max(0, event["frame"] - 3 * self._record.second), event["frame"] + 1),
+        applied = (
+            [e["mesh"] for e in self.faults if e["do"] == "apply" and e["frame"] <= event["frame"]]
+            if event["do"] == "cut"
+            else []
         )
-        only_relays = bool(nodes) and max(nodes) < len(self.drained)
-        return only_relays and self.drained[nodes, lately].all() and self.majority[lately].all()
+        if applied and event.get("links") and not event.get("cables"):
+            return not any(
+                ends in applied[-1]["links"] or ends[::-1] in applied[-1]["links"] for ends in event["links"]
+            )
+        nodes, record, sent = self.nodes_of(event), self._record, self._record.sent
+        if not (
+            nodes
+            and max(nodes) < len(self.drained)
+            and self.drained[nodes, min(event["frame"], record.frames - 1)].all()
+        ):
+            return False
+        return record.marked(sent["epoch"][sent["frame"] <= event["frame"]].max(initial=0))[nodes].all()
 
     def reached(self, frame: int, passes_on: np.ndarray | bool = True) -> np.ndarray:
         """The relays to which video could come in this frame."""

@@ -210,7 +210,8 @@ class Service:
         for start, end in world.spans((np.flatnonzero(np.diff(running)) + 1).tolist()):
             if not world.majority[start] and running[start] in record.plans:
                 plans = [record.plans[running[start]], *record.rescue_of(running[start])]
-                fed = [world.reached(start, record.layers_sent(plan) > 0) for plan in plans]
+                drained = record.marked((running[start] - 1) | 1)
+                fed = [world.reached(start, (record.layers_sent(plan) > 0) & ~drained) for plan in plans]
                 excused[:, start:end] = ~np.any(fed, 0)[:, None]
         waits = head_end_is_new(record, world) & ~world.majority
         if record.head_ends == 1 and record.has_rescues:

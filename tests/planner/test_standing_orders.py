@@ -1,6 +1,8 @@
 """Drained relays and guarantees, in first plans, repairs and improvements."""
 
 import dataclasses
+import json
+import re
 
 import pytest
 from hypothesis import given, settings
@@ -8,10 +10,13 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from lanterncast import api
+from lanterncast.cli.main import main
+from lanterncast.model.mesh import Radio, mesh_json
 from lanterncast.model.plan import Conditions, ladder_of, relays_below
 from lanterncast.model.rules import left_dark
 from lanterncast.model.score import received_layers
 from tests.planner.test_search import any_mesh
+from tests.simulation.stories import sketch
 
 
 @pytest.fixture(scope="module")
@@ -60,6 +65,20 @@ def test_a_guarantee_is_met_and_costs_nobody_the_base(town, least_mbps):
     for each in every_way(mesh, plan, now):
         assert gets_mbps(mesh, each, screen) >= min(least_mbps, 6)
         assert not left_dark(mesh, each, now) and not api.unmet_guarantees(mesh, each, now)
+
+
+@pytest.mark.parametrize(
+    ("slots", "verdict"), [(30, "gets 3.6: met"), (20, "the guarantees cannot all be met")]
+)
+def test_plan_says_what_a_guarantee_costs_or_that_it_cannot_be_met(tmp_path, capsys, slots, verdict):
+    file = json.loads(mesh_json(sketch("gacd", "gef", "ghi", asks=4, radio=Radio(slots=slots))))
+    file["access_points"][3]["least_mbps"] = 3.6
+    (tmp_path / "mesh.json").write_text(json.dumps(file))
+    assert main(["plan", str(tmp_path / "mesh.json"), "--steps", "5", "--out", str(tmp_path / "plan")]) == 0
+    said = capsys.readouterr().out
+    assert verdict in said
+    paying, free = re.search(r"is (\S+) Mbps with the guarantees and (\S+) without", said).groups()
+    assert float(paying) < float(free)
 
 
 @settings(max_examples=30, deadline=None)

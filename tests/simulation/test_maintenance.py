@@ -1,10 +1,15 @@
 """Drains and guarantees on the air, and both judges' checks of them."""
 
+import dataclasses
+import json
+
 import pytest
 
+from lanterncast.audit import run_audit
 from lanterncast.controller import jobs
 from lanterncast.controller.obeying import Obeying
-from lanterncast.model.mesh import Radio
+from lanterncast.model.mesh import AccessPoint, Radio, load_mesh, mesh_json
+from lanterncast.model.scenario import parse_scenario
 from lanterncast.planner.drains import silenced
 from tests.outside.verdict import judge_folder
 from tests.simulation.stories import parent_of, running, sketch
@@ -115,3 +120,81 @@ def test_both_judges_catch_a_drain_that_costs_somebody_with_another_path_the_bas
         city.wait(4)
     assert "order-cost-the-base" in city.report.breach_counts and city.report.verdicts[4] == "kept"
     assert "drain costs-no-base-picture" in clauses(tmp_path)
+
+
+def document(mesh, *, without=(), cut=(), points=()):
+    """Its file, less some relays and links, and with these access points added or moved."""
+    file, put = (
+        json.loads(mesh_json(mesh)),
+        {name: {"id": name, "relay": at, "asks": 4} for name, at in points},
+    )
+    kept = {point["id"]: point for point in file["access_points"] if point["relay"] not in without}
+    return file | {
+        "relays": [site for site in reversed(file["relays"]) if site["id"] not in without],
+        "links": [
+            ends for ends in file["links"] if "".join(sorted(ends)) not in cut and not {*ends} & {*without}
+        ],
+        "access_points": list((kept | put).values()),
+    }
+
+
+def test_apply_takes_down_and_brings_back_roofs_and_links_at_no_cost_to_others(tmp_path):
+    mesh = sketch("gacd", "gbc", "gec")
+    with running(mesh, tmp_path, reserve=False) as city:
+        roof = parent_of(city, "c")
+        city.do("apply", mesh=document(mesh, without=roof))
+        city.wait(2)
+        cut = "".join(sorted("c" + parent_of(city, "c")))
+        city.do("apply", mesh=document(mesh, without=roof, cut=[cut]))
+        city.wait(4)
+        assert not city.do("restart", relays=["all"]).relays and not city.do("mend", links=["all"]).links
+        assert city.world.down_relays() == {mesh.relay_index[roof]} and len(city.world.cut) == 1
+        city.do("apply", mesh=document(mesh))
+        city.wait(4)
+        assert not (city.dark() or city.world.cut or city.plan.drained or city.rescues)
+    assert {point.ap for point in city.report.dark} <= {f"at-{roof}"} and not city.report.repairs
+    assert city.report.dark_ap_s < 3
+    meshes = [load_mesh(path) for path in sorted(tmp_path.glob("meshes/*"), key=lambda path: int(path.stem))]
+    assert [len(each.links) for each in meshes] == [5, 4, 7]
+    assert not clauses(tmp_path)
+
+
+def test_apply_adds_and_moves_access_points_and_their_viewers_follow(tmp_path):
+    mesh = dataclasses.replace(DIAMOND, access_points=(AccessPoint("stage", 1, 1), AccessPoint("gone", 4, 2)))
+    with running(mesh, tmp_path, reserve=False) as city:
+        city.do("viewers", ap="stage", counts=[0, 0, 5])
+        new = document(mesh, points=[("stage", "c"), ("tent", "d")])
+        city.do("apply", mesh=new | {"access_points": new["access_points"][::2]})
+        city.do("viewers", ap="tent", counts=[0, 2])
+        city.do("kill", controllers=["leader"])
+        city.wait(5)
+        leader = city.controllers[city.controllers.leader]
+        assert leader.beliefs.asks == (3, 2) and city.layers(2) >= 3 and city.layers(3) >= 2
+        city.do("kill", relays=["b", "d"])
+        city.wait(2)
+    assert [(point.ap, point.dark_s) for point in city.report.dark] == [("tent", 2)]
+    assert list(load_mesh(tmp_path / "mesh.json").access_point_index) == ["stage", "gone", "tent"]
+    assert not clauses(tmp_path)
+    next(tmp_path.glob("meshes/*")).unlink()
+    assert set(run_audit(tmp_path).breach_counts) == {"apply-not-in-force"}
+    assert "apply in-force-in-3-s" in clauses(tmp_path)
+
+
+def test_what_apply_cannot_do_is_refused_whole_and_by_name(tmp_path):
+    grown = document(sketch("gacd", "gbc", "de"), points=[("tent", "a")])
+    lines = [
+        {"seconds": 1},
+        {"at": 0, "do": "apply", "mesh": grown},
+        {"at": 0, "do": "cut", "links": [["d", "e"]]},
+    ]
+    with running(DIAMOND, tmp_path) as city:
+        for event in parse_scenario("\n".join(map(json.dumps, lines)), DIAMOND).events:
+            city.perform(event)
+        city.do("kill", controllers=["all"])
+        city.do("apply", mesh=document(DIAMOND, without="a"))
+        assert city.world.mesh is DIAMOND and not city.world.cut
+    roof, link, _, alone = (
+        json.loads(line).get("refused") for line in (tmp_path / "events.jsonl").read_text().splitlines()
+    )
+    assert "add the relays e; nor add the links d to e" in roof and "no link" in link and "majority" in alone
+    assert not clauses(tmp_path)

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+from urllib.request import urlopen
 
 import pytest
 from playwright.sync_api import expect
@@ -11,6 +12,7 @@ from lanterncast.cli import remote
 from lanterncast.cli.main import main
 from lanterncast.web.front.certificate import Certificate
 from tests.simulation.stories import sketch
+from tests.simulation.test_maintenance import document
 from tests.web.staged_run import StagedRun, serving
 from tests.web.test_operator_page import SECRET, browser, click, find, page  # noqa: F401
 
@@ -42,6 +44,27 @@ def test_drain_names_those_with_no_other_path_and_darkens_them_only_if_told_to(r
         assert main(["drain", "b", "--anyway", "--json", "--url", url]) == 0
         assert json.loads(capsys.readouterr().out)["stranded"] == ["at-c", "at-d"]
         assert main(["undrain", "all", "--url", url]) == 0 and not run.world.drained
+
+
+def test_apply_shows_the_difference_and_a_bad_file_changes_nothing(run, tmp_path, capsys):
+    def apply(file, *words):
+        (tmp_path / "new.json").write_text(json.dumps(file))
+        return main(["apply", str(tmp_path / "new.json"), "--url", url, *words]), "".join(capsys.readouterr())
+
+    with serving(run, SECRET) as url:
+        code, said = apply(document(MESH, without="a", points=[("at-d", "c")]), "--dry-run")
+        assert code == 0 and "remove the relays a\n" in said and "at-d to c" in said and "expect 3.6" in said
+        for file, complaint in (
+            (document(MESH, without="c"), "at-d"),
+            (document(sketch("gacde", "gbc")), "add the relays e"),
+            (document(MESH, points=[("tent", "nowhere")]), "unknown relay 'nowhere'"),
+        ):
+            code, said = apply(file)
+            assert code == 2 and complaint in said
+        assert run.world.mesh is MESH
+        assert apply(document(MESH, points=[(f"tent {n}", "d") for n in range(2000)]))[0] == 0
+        status = json.load(urlopen(f"{url}/status"))
+        assert (status["access_points"], status["health"]["state"]) == (2005, "live")
 
 
 def test_no_command_says_that_an_order_has_taken_hold_before_it_has(run, capsys, monkeypatch):

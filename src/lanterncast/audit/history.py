@@ -10,13 +10,15 @@ import msgspec
 
 from lanterncast.audit.bursts import LinkLoss, blocked_links
 from lanterncast.audit.extent import Extent
+from lanterncast.audit.housing import Housing
 from lanterncast.audit.report import Clause, Findings
 from lanterncast.audit.spans import FOREVER, Span, lasting, only_changes, touches, union
 from lanterncast.audit.spool import Spool
+from lanterncast.model.alteration import alteration, altered
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Link, Mesh
 from lanterncast.model.plan import Plan
-from lanterncast.model.scenario import FIELDS, MAX_CONTROLLERS, ORDERS, Event, parse_event
+from lanterncast.model.scenario import FIELDS, MAX_CONTROLLERS, ORDERS, Event, applied_mesh, parse_event
 from lanterncast.model.world import WEAK_LOSS, Action, Why, World
 from lanterncast.record.blame import Amiss
 
@@ -88,6 +90,16 @@ class History:
             else:
                 events.append((frame, event))
         events.sort(key=lambda entry: entry[0])
+        applied = [
+            (f, altered(mesh, alteration(mesh, applied_mesh(e)))) for f, e in events if e.do == "apply"
+        ]
+        self.applied = applied
+        """Each mesh that an `apply` ordered, with its frame."""
+        self.housing = Housing(mesh, info.access_points, applied)
+        self._retired_links = [
+            (0, frozenset[Link]()),
+            *((frame, new.retired_links) for frame, new in applied),
+        ]
         self.start_frame = timed[0] - mesh.radio.frames(timed[1]) if timed else None
         """The frame of `at` 0, if there is an event to tell by."""
         outside = (line for line in extent.lines("events.jsonl") if line[1].get("cause") == "outside")
@@ -112,7 +124,7 @@ class History:
         """The positions among them of the losses that made some link unusable."""
         weather: dict[Link, list[tuple[int, LinkLoss]]] = defaultdict(list)
         for frame, event in events:
-            action = world.resolve(event)
+            action = Action("apply", event.at) if event.do == "apply" else world.resolve(event)
             before = {ends: _loss_of(world, ends) for ends in _lossy_links(mesh, action)}
             world.apply(action)
             for ends, was in before.items():
@@ -142,8 +154,18 @@ class History:
         self.weakly_reached = self._spans_by_relay([(f, s.weakly_reached) for f, s in self.situations])
         drained = self._spans_by_relay([(f, s.drained) for f, s in self.situations])
         self.drained = {relay: spans for relay, spans in enumerate(drained) if spans}
-        self.maintenance = {n for n, (_, action) in enumerate(self.faults) if action.do in ORDERS}
+        self.maintenance = {n for n, fault in enumerate(self.faults) if self._is_ordered(*fault)}
         """The positions among `faults` of the orders and, after `note_idle`, of work on drained relays."""
+
+    def _is_ordered(self, frame: int, action: Action) -> bool:
+        """An order, or the cutting and mending of links to match an `apply`."""
+        if action.do not in ("cut", "mend") or action.cables or not action.links:
+            return action.do in ORDERS
+        soon = self.mesh.radio.frames(1) * (action.do == "mend")
+        spells = lasting(self._retired_links)
+        return any(
+            start <= frame < end + soon and links.issuperset(action.links) for start, end, links in spells
+        )
 
     def note_idle(self, plan_at: Callable[[int], Plan | None]) -> None:
         """Switching a relay off or on is maintenance once the running plan marks it as drained."""
@@ -160,7 +182,9 @@ class History:
 
     def viewers_at(self, point: int) -> list[tuple[int, Counts]]:
         """An access point's viewers' counts from each frame on."""
-        return _together(self._scripted[point], self._real[point])
+        nobody, stays = (0,) * len(self.mesh.layers), union(stay[:2] for stay in self.housing.stays[point])
+        removals = [(end, *nobody) for _, end in stays if end < FOREVER]
+        return _together([*self._scripted[point], *removals], self._real[point])
 
     def situation_at(self, frame: int) -> Situation:
         return self.situations[bisect_right(self.situations, frame, key=lambda entry: entry[0]) - 1][1]
@@ -266,7 +290,7 @@ def _events(
     """Fields and verbs that other tools have added are passed over. `at` is -1 where it is not given."""
     for place, fields in lines:
         known = {name: fields[name] for name in Event.__struct_fields__ if name in fields} | implied
-        if str(known.get("do")) in FIELDS:
+        if str(known.get("do")) in FIELDS and not fields.get("refused"):
             timed = isinstance(at := known.get("at"), int | float) and at >= 0
             event = parse_event(
                 known if timed else known | {"at": 0}, mesh, MAX_CONTROLLERS, place, head_ends

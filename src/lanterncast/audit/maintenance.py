@@ -1,8 +1,10 @@
 """What the operator's orders promise: a drained relay sends no video, and no order costs a base picture."""
 
+import dataclasses
 from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterator
+from pathlib import Path
 
 import numpy as np
 
@@ -14,6 +16,8 @@ from lanterncast.audit.report import Clause, Drain, Findings, Guarantee
 from lanterncast.audit.shelf import Running
 from lanterncast.audit.spans import FOREVER, Span, covers, intersect, lasting, subtract, union, value_at
 from lanterncast.audit.window import Sent
+from lanterncast.model.alteration import differences
+from lanterncast.model.mesh import load_mesh
 from lanterncast.model.world import Why
 
 
@@ -64,6 +68,17 @@ class Maintenance:
                 if covers(judged, start) and not covers(relighting, start):
                     what = f"lost the base layer for {self._seconds(end - start):g} s to an operator's order"
                     self._findings.add(Clause.ORDER_HARMS, start, relay, what)
+
+    def check_applied(self, folder: Path, at_launch: int | None, running: Running, judged: Span) -> None:
+        """Each mesh that stays ordered for as long as a drain may take has been committed by then."""
+        files = {int(path.stem): path for path in folder.glob("*.json") if path.stem.isdecimal()}
+        first = dataclasses.replace(self._mesh, access_points=self._mesh.access_points[:at_launch])
+        for start, end, wanted in lasting(self._history.applied):
+            if start < judged[0] or (due := self._deadline(start, running)) >= min(end, judged[1]):
+                continue
+            newest = max((epoch for epoch in files if epoch <= value_at(running, due)), default=0)
+            if left := differences(load_mesh(files[newest], recorded=True) if newest else first, wanted):
+                self._findings.add(Clause.NOT_APPLIED, due, None, f"an apply had yet to {'; '.join(left)}")
 
     def drains(self, running: Running, counted: Span) -> list[Drain]:
         return sorted(self._drains(running, counted), key=lambda drain: drain.frame)

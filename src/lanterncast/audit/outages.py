@@ -31,9 +31,11 @@ _LACKED = {Clause.OUTAGE: "without the base layer", Clause.STARVATION: "without 
 def find_outages(history: History, service: Service, end_frame: int) -> dict[int, list[Span]]:
     """For each relay with an access point, when it was reachable and had no base layer, from launch on."""
     return {
-        relay: subtract(subtract([(0, end_frame)], history.unreachable[relay]), at_least(service[relay], 1))
-        for relay, points in enumerate(history.mesh.access_points_at)
-        if points
+        relay: subtract(
+            subtract([(0, end_frame)], union(history.unreachable[relay] + vacant)),
+            at_least(service[relay], 1),
+        )
+        for relay, vacant in history.housing.vacant.items()
     }
 
 

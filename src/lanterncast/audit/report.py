@@ -58,6 +58,7 @@ class Clause(Enum):
     STALL = 4, "air-stood-still"
     UNSTEADY = 0, "unasked-switches"
     ORDER_HARMS = 0, "order-cost-the-base"
+    NOT_APPLIED = 0, "apply-not-in-force"
     CRASH = -1, "crash"
     HANG = -1, "stall"
 

@@ -41,7 +41,7 @@ from lanterncast.audit.unrecorded import Unrecorded
 from lanterncast.audit.video import Video
 from lanterncast.audit.viewing import Viewed, Viewing
 from lanterncast.model.errors import UNJUDGEABLE, UserError
-from lanterncast.model.mesh import load_mesh
+from lanterncast.model.mesh import AccessPoint, load_mesh
 from lanterncast.model.plan import MAX_CYCLE_FRAMES
 from lanterncast.record.breach_mark import breach_seen_in
 from lanterncast.record.shows import Shows
@@ -124,7 +124,7 @@ class Audit:
         self._received, servers = self._verify_service(chains), Servers(extent, mesh)
         self.service = servers.pass_on(self._received)
         """For each relay, the layers that its viewers could have from each frame on."""
-        self._unserved_ap_s = servers.cost_ap_s(self._received, self.counted)
+        self._unserved_ap_s = servers.cost_ap_s(self._received, self.counted, self.history.housing)
         outages = find_outages(self.history, self.service, end)
         judged = [(0 if extent.info.keeps_outages else extent.start, end)]
         self._outages = {relay: intersect(spans, judged) for relay, spans in outages.items()}
@@ -159,12 +159,24 @@ class Audit:
         self.report = self._report()
 
     def stretches_of(self, point: int) -> list[quality.Stretch]:
+        """While an access point is not in the mesh, it is unreachable and has no viewers."""
+        stays, found = self.history.housing.stays[point], []
+        if [stay[:2] for stay in stays] == [(0, FOREVER)]:
+            return self._stretches_at(point, stays[0][2], self.counted)
+        for start, end, at in stays:
+            for span in intersect([(start, end)], [self.counted]):
+                found += self._stretches_at(point, at, span)
+        for span in subtract([self.counted], union(stay[:2] for stay in stays)):
+            absent = self._stretches_at(point, self.mesh.access_points[point], span)
+            found += (stretch._replace(reachable=False, viewers=()) for stretch in absent)
+        return sorted(found, key=lambda stretch: stretch[:2])
+
+    def _stretches_at(self, point: int, at: AccessPoint, span: Span) -> list[quality.Stretch]:
         worth = self.worth
         if self.playout:
-            left, relay = np.array([frame for frame, _ in worth]), self.mesh.access_points[point].relay
-            frames = self.playout.reaches_viewers(relay, left).tolist()
+            frames = self.playout.reaches_viewers(at.relay, np.array([frame for frame, _ in worth])).tolist()
             worth = [(frame, each) for frame, (_, each) in zip(frames, worth, strict=True)]
-        return quality.stretches_of(point, self.history, self.service, worth, self.counted)
+        return quality.stretches_of(point, self.history, self.service, worth, span, at)
 
     def _check_outages(self, clause: Clause, spans: dict[int, list[Span]]) -> int:
         extent, history, running, commits = self._extent, self.history, self.running, self.commits
@@ -184,6 +196,10 @@ class Audit:
             troubled += chain(*servers.down, *map(extent.lacking, ("events.jsonl", "served")))
             quiet = intersect(self._clear_of(troubled, extent.delay_frames), [self.counted])
             maintenance.check_harm(self._outages, quiet)
+            judged = max(extent.start, extent.trimmed_before), extent.end
+            maintenance.check_applied(
+                extent.directory / "meshes", extent.info.access_points, self.running, judged
+            )
         return maintenance
 
     def _check_starvation(self, viewed: list[Viewed]) -> int | None:

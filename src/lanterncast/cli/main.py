@@ -26,6 +26,7 @@ COMMANDS = {
     "run": "start the whole cluster, one process a node, and keep a record",
     "drain": "move everybody off a roof of a running cluster, and say when it is safe to switch off",
     "undrain": "let a drained roof carry video again",
+    "apply": "add, move or remove access points, and remove roofs or links, in a running cluster",
     "guarantee": "serve one access point of a running cluster a rate before all others",
     "simulate": "play a scenario in one process on a virtual clock",
     "swarm": "simulate and audit random cities under random faults",

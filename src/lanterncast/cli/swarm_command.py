@@ -36,7 +36,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--absences", action="store_true", help="also keep a district away for minutes or hours"
     )
-    parser.add_argument("--maintenance", action="store_true", help="also drain relays and give guarantees")
+    parser.add_argument("--maintenance", action="store_true", help="also drain, guarantee and apply")
     parser.add_argument("--workers", type=int, default=os.cpu_count() or 1, help="default: one for each core")
 
 

@@ -238,7 +238,7 @@ class Conductor:
     async def _warm_up(self) -> str:
         """Says who has video. A run without a scenario starts without a cable that is cut, as it does without
         a machine, and does not end the show for those who have it because others are dark."""
-        live, mesh = self.live, self._mesh
+        live, mesh = self.live, self.live.world.mesh
         next_doubt = mesh.radio.frames(FIRST_DIAL_S)
         while not self.interrupted:
             live.expect_event(live.frame + 1)  # The count may begin with any frame, and an event with it.

@@ -219,7 +219,7 @@ class LiveRun:
         return found + [self._ailment_of(trouble) for trouble in self.launchers.troubles if not self.ending]
 
     def _ailment_of(self, trouble: Trouble) -> Ailment:
-        mesh, why = self._mesh, ""
+        mesh, why = self.world.mesh, ""
         if trouble.state == "full":
             points = (
                 mesh.access_points[p].id for relay in trouble.relays for p in mesh.access_points_at[relay]
@@ -280,8 +280,8 @@ class LiveRun:
                 log.warning("%s", warning)
             self.commits.append(commit.plan)
             self.planned |= commit.run_id == self._run_id
-            if self.planned and (inherited := self.faults.desk.hear_stored(commit.orders)):
-                self.faults.carry_out(inherited)
+            if self.planned:
+                self.faults.hear_stored(commit.plan.epoch, commit.orders, self.record)
             frame = self.frame if seen_frame is None else min(seen_frame, self.frame)
             self._commit_frame = max(frame, self._commit_frame)
             plans = self.installation.plans_of(commit)
@@ -325,6 +325,7 @@ class LiveRun:
         self._failures.begin_frame(began.frame)
         if not self.ending:
             self._follow_servers(self.launchers.troubles)
+            self.faults.match_mesh(self.running_epoch)
         self.record.pace(began.frame, began.wall_s)
         self._pace.hear(began.frame, began.wall_s)
         self._allow_frames()
@@ -347,7 +348,7 @@ class LiveRun:
         if cause in ("crash", "stall"):
             self._first_fault = self._first_fault or f"a {cause} in frame {frame}"
         self._untaken_events.append((action, cause))
-        if action.relays:
+        if action.relays or action.mesh:
             self.fronts.look_again()
         self._failures.hear(frame, action.do, self.faults.named(action), cause)
         if action.do == "kill":

@@ -80,6 +80,8 @@ class Acting:
             rest = "; the rest of this action goes ahead" * (len(faults.named(action)) > 1)
             raise UserError(f"{error}{rest}") from None
         await _until_written(record)
+        if action.refusal:
+            raise UserError(action.refusal[1])
         if event.do in ORDERS:
             await self._until_stored()
         return asked if event.do == "pause" else _joined(action, held)

@@ -31,7 +31,9 @@ class Notes:
         self.service = Service(faults, record)
         self.watching: dict[int, tuple[int, ...]] = {}
         """By access point. Those of a keeper that is away are left out until it is back."""
-        self._said_watching: dict[int, tuple[int, ...]] = {}
+        self._said_watching: dict[int, dict[int, tuple[int, ...]]] = {}
+        """By relay and position."""
+        faults.on_new_mesh = self._take_mesh
         self.misconfigured: set[int] = set()
         """The relays that stay silent, because their site configuration is not this city's."""
         self.standing = Standing(faults.world)
@@ -48,9 +50,8 @@ class Notes:
             case Serving(relay) if role.kind == "relays" and relay in nodes:
                 self.service.hear_line(message)
             case Watching(relay, position, counts) if role.kind == "relays" and relay in nodes:
-                for point in self._mesh.access_points_at[relay][position : position + 1]:
-                    self._said_watching[point] = counts
-                    self._count_watchers(relay)
+                self._said_watching.setdefault(relay, {})[position] = counts
+                self._count_watchers(relay)
             case Misconfigured(relay) if role.kind == "relays" and relay in nodes:
                 self.misconfigured.add(relay)
                 log.warning("%s", complaint(self._mesh, relay))
@@ -73,8 +74,7 @@ class Notes:
         self.misconfigured.difference_update(killed.relays)
         for relay in killed.relays:
             self.service.forget(frame, relay)
-            for point in self._mesh.access_points_at[relay]:
-                self._said_watching.pop(point, None)
+            self._said_watching.pop(relay, None)
             self._count_watchers(relay)
 
     def recount_watchers(self, role: Role) -> None:
@@ -82,13 +82,24 @@ class Notes:
         for relay in self._faults.kept[role] if role.kind == "relays" else ():
             self._count_watchers(relay)
 
+    def _take_mesh(self) -> None:
+        """Whoever watched at an access point that has moved or gone is sent away."""
+        before, watching, self._mesh = self._mesh, dict(self.watching), self._world.mesh
+        self.watching.clear()
+        for at, counts in ((before.access_points[point], counts) for point, counts in watching.items()):
+            if at.id in self._world.seats_at(at.relay):
+                self.watching[self._mesh.access_point_index[at.id]] = counts
+            else:
+                self._record().real_viewers(self._frame(), at.id, (0,) * len(counts))
+
     def _count_watchers(self, relay: int) -> None:
         node, nobody = self._faults.relays[relay], (0,) * len(self._mesh.layers)
         is_gone = node.keeper in self._faults.out_of_reach or node.process is State.DEAD
         for point in self._mesh.access_points_at[relay]:
-            counts = nobody if is_gone else self._said_watching.get(point, nobody)
+            position = self._world.seats_at(relay).index(name := self._mesh.access_points[point].id)
+            counts = nobody if is_gone else self._said_watching.get(relay, {}).get(position, nobody)
             if counts != self.watching.get(point, nobody):
-                self._record().real_viewers(self._frame(), point, counts)
+                self._record().real_viewers(self._frame(), name, counts)
                 self.watching[point] = counts
                 if not any(counts):
                     del self.watching[point]

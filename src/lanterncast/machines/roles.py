@@ -114,8 +114,7 @@ class _RelayKeeper(Keeper):
             site = misconfigured(self.mesh, node, lambda relay: SiteConfig.unpack(welcome.sites[relay]))
         discipline = self.cluster.settings.discipline
         config = RelayConfig.of(self.mesh, site, delay_s=welcome.delay_s, discipline=discipline)
-        access_points = len(self.mesh.access_points_at[node])
-        self._run_relay(self.cluster, config, life, self._place, self._viewers_at[node], access_points, line)
+        self._run_relay(self.cluster, config, life, self._place, self._viewers_at[node], line)
 
 
 class _HeadEndKeeper(Keeper):

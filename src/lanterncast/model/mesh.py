@@ -117,6 +117,16 @@ class Mesh:
     """The other direction, of each link whose two differ."""
     listed_backward: frozenset[Link] = frozenset()
     """The links that the file lists with the higher relay first."""
+    retired: frozenset[int] = frozenset()
+    retired_links: frozenset[Link] = frozenset()
+    installed: "Mesh | None" = None
+    """In a mesh that `apply` has altered: the relays and other links taken down, and the mesh as it was."""
+
+    @property
+    def standing_links(self) -> list[Link]:
+        return [
+            ends for ends in self.links if ends not in self.retired_links and self.retired.isdisjoint(ends)
+        ]
 
     @cached_property
     def way_loss(self) -> dict[Way, float]:
@@ -310,7 +320,8 @@ def parse_mesh(text: str, where: Path | str = "mesh", *, recorded: bool = False)
 def mesh_json(mesh: Mesh) -> bytes:
     ids = [site.id for site in mesh.relays]
     losses: list[Any] = []
-    for (a, b), _ in mesh.link_loss:
+    standing = dict.fromkeys(mesh.standing_links)
+    for a, b in (ends for ends, _ in mesh.link_loss if ends in standing or not mesh.installed):
         there, back = mesh.way_loss.get((a, b), 0), mesh.way_loss.get((b, a), 0)
         losses.append((ids[a], ids[b], there) if there == back else (ids[a], ids[b], there, back))
     file = _MeshFile(
@@ -318,8 +329,8 @@ def mesh_json(mesh: Mesh) -> bytes:
         origin=mesh.origin,
         radio=mesh.radio,
         layers=list(mesh.layers),
-        relays=list(mesh.relays),
-        links=[(ids[a], ids[b]) for a, b in map(mesh.as_listed, mesh.links)],
+        relays=[site for relay, site in enumerate(mesh.relays) if relay not in mesh.retired],
+        links=[(ids[a], ids[b]) for a, b in map(mesh.as_listed, mesh.standing_links)],
         link_loss=losses,
         access_points=[
             _AccessPointEntry(p.id, ids[p.relay], p.asks, p.least_mbps or 0) for p in mesh.access_points

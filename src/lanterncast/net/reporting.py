@@ -1,7 +1,7 @@
 """What a node tells the conductor, for the record and the operator's page.
 
 It goes through the node's keeper, which still holds it if the node is killed a moment later. Only
-`Scripted`, `Chosen` and `Ordered` come back this way.
+`Scripted`, `Housed`, `Chosen` and `Ordered` come back this way.
 """
 
 import os
@@ -136,6 +136,16 @@ class Scripted(Struct, frozen=True, tag=True, array_like=True):
     relay: int
     position: int
     counts: tuple[int, ...]
+
+
+class Housed(Struct, frozen=True, tag=True, array_like=True):
+    """A relay's access points, once `apply` has changed them. The keeper passes it on to the relay."""
+
+    relay: int
+    seats: tuple[str | None, ...]
+    """Their ids by position, with a gap for each that has left."""
+    asks: tuple[int, ...]
+    """Of those that are there, while they have no viewers."""
 
 
 Note = (

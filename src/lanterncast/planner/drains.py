@@ -15,10 +15,14 @@ from lanterncast.model.world import USABLE_LOSS
 
 
 def as_leaves(mesh: Mesh, conditions: Conditions, plan: Plan | None = None) -> Conditions:
-    """With every link of each drained relay down, but the one that is to feed it. A gateway needs none."""
-    drained, down = conditions.drained, conditions.down_links
-    if not drained:
+    """With every link of each drained relay down, but the one that is to feed it. A gateway needs none.
+
+    What the mesh has retired is down too.
+    """
+    drained, down = conditions.drained, conditions.down_links | mesh.retired_links
+    if not (drained or mesh.retired_links):
         return conditions
+    conditions = replace(conditions, down_links=down)
     losses, usable = dict(conditions.losses), reachable(mesh, conditions)
     joined = mesh.hops(down, conditions.dead_relays, drained=drained)
 
@@ -28,7 +32,7 @@ def as_leaves(mesh: Mesh, conditions: Conditions, plan: Plan | None = None) -> C
         return feeder in usable and loss <= USABLE_LOSS, feeder in joined, *as_it_is, -loss
 
     closed = set(mesh.links_at(drained))
-    for relay in drained.difference(mesh.gateways):
+    for relay in drained.difference(mesh.gateways, mesh.retired):
         feeders = (n for n in mesh.neighbours[relay] if n not in drained and link(relay, n) not in down)
         if offers := [(merit(relay, feeder), feeder) for feeder in feeders]:
             closed.remove(link(relay, max(offers)[1]))

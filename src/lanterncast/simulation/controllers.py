@@ -50,7 +50,7 @@ class Controllers:
         self._plan, self._to_head_end = plan, to_head_end
         self._orders = StandingOrders()
         """As the controllers' keepers hold them."""
-        self._desk = Desk(world, lambda orders: agenda.after(costs.CABLE_S, partial(self._keep, orders)))
+        self.desk = Desk(world, lambda orders: agenda.after(costs.CABLE_S, partial(self._keep, orders)))
         self._nodes = [_Node() for _ in world.controllers]
         for index, node in enumerate(self._nodes):
             self._boot(index, node)
@@ -86,7 +86,7 @@ class Controllers:
     def carry_out(self, action: Action) -> None:
         """Call after the world has taken the action."""
         if action.do in ORDERS:
-            self._desk.follow_world()
+            self.desk.follow_world()
         for index in action.controllers:
             node = self._nodes[index]
             match action.do:

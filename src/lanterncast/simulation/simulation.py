@@ -137,7 +137,7 @@ class Simulation:
 
     def dark(self) -> list[int]:
         """The relays that have a reachable access point but no base layer."""
-        at = self.mesh.access_points_at
+        at = self.world.mesh.access_points_at
         return sorted(relay for relay in self.world.reachable() if at[relay] and not self.layers(relay))
 
     def play(
@@ -188,15 +188,22 @@ class Simulation:
         at = (self.frame - (self.first_frame or 0)) * self.mesh.radio.frame_ms / 1000
         line = {"at": at, "do": verb, **fields}
         return self.perform(
-            parse_event(line, self.mesh, self.scenario.controllers, verb, self.scenario.head_ends)
+            parse_event(line, self.world.mesh, self.scenario.controllers, verb, self.scenario.head_ends)
         )
 
     def perform(self, event: Event) -> Action:
-        action = self.world.resolve(event, self.plan, self.controllers.leader, self.head_ends.active)
+        return self._carry_out(
+            self.world.resolve(event, self.plan, self.controllers.leader, self.head_ends.active)
+        )
+
+    def _carry_out(self, action: Action) -> Action:
         self.world.apply(action)
         self.record.event(self.frame, action)
         if action.do == "viewers":
             self._tell_viewers(action.access_point)
+        elif action.mesh:
+            for index in self.world.seats:
+                self._seat(index)
         elif action.do == "loss":
             self._roofs.on_air(Air.set_loss, action.rate, action.links, action.burst_ms, action.ways)
         elif action.do in ("cut", "mend"):
@@ -209,6 +216,9 @@ class Simulation:
 
     def step(self) -> None:
         """Plays one frame."""
+        at = max(0, self.frame - (self.first_frame or 0)) * self.mesh.radio.frame_ms / 1000
+        for action in self.controllers.desk.works_due(self.head_ends.running_epoch, at):
+            self._carry_out(action)
         self._tick_cables()
         self._feed_gateways()
         for index in self._roofs.step():
@@ -249,6 +259,8 @@ class Simulation:
 
     def _committed(self, commit: Commit) -> None:
         self.commits[commit.plan.epoch] = commit
+        if mesh := self.controllers.desk.hear_stored(commit.plan.epoch, commit.orders):
+            self.record.mesh_from(commit.plan.epoch, mesh)
         for plan in self.installation.plans_of(commit):
             self.record.commit(self.frame, plan)
 
@@ -273,12 +285,17 @@ class Simulation:
         config = RelayConfig.of(self.mesh, site, delay_s=options.delay_s, discipline=options.discipline)
         self._roofs.boot(index, config)
         node.gateway = Gateway(self._roofs.relay(index)) if config.gateway else None
-        for point in self.mesh.access_points_at[index]:
+        self._seat(index)
+
+    def _seat(self, index: int) -> None:
+        if index in self.world.seats and self._relays[index].has_started:
+            self._roofs.on_relay(index, "set_access_points", self.world.seated_asks(index))
+        for point in self.world.mesh.access_points_at[index]:
             if point in self.world.viewers:
                 self._tell_viewers(point)
 
     def _tell_viewers(self, point: int) -> None:
-        index = self.mesh.access_points[point].relay
-        if self._relays[index].has_started:
-            position = self.mesh.access_points_at[index].index(point)
-            self._roofs.on_relay(index, "set_viewers", position, self.world.viewers[point])
+        at = self.world.mesh.access_points[point]
+        if self._relays[at.relay].has_started:
+            position = [name for name in self.world.seats_at(at.relay) if name is not None].index(at.id)
+            self._roofs.on_relay(at.relay, "set_viewers", position, self.world.viewers[point])

@@ -48,6 +48,8 @@ class News(Struct, array_like=True, gc=False):
     pictures: list[Picture]
     missed: list[Picture] = []
     """For the first viewer: the base of those since the last keyframe."""
+    seats: tuple[str | None, ...] | None = None
+    """The access points by position, if `apply` has changed them. One that has left leaves a gap."""
 
 
 Counts = dict[int, tuple[int, ...]]
@@ -94,6 +96,7 @@ class ViewerLine:
         self._relay, self._run_id, self._positions = relay, run_id, range(access_points)
         self._connect, self._poller, self._on_viewers = connect, poller, on_viewers
         self._connection: socket.socket | None = None
+        self._seats: tuple[str | None, ...] | None = None
         self._deframer, self._unsent = Deframer(), memoryview(b"")
         self._watched: Counts = {}
         self._waiting: deque[WholePicture] = deque(maxlen=MAX_WAITING_PICTURES)
@@ -106,6 +109,9 @@ class ViewerLine:
     def works(self) -> bool:
         """Whether a server has taken the line. Its launcher sees whether it keeps up."""
         return self._connection is not None
+
+    def reseat(self, seats: tuple[str | None, ...]) -> None:
+        self._seats, self._positions, self._told_layers = seats, range(len(seats)), -1
 
     def tend(self) -> None:
         """Call each time the radio has had its answer."""
@@ -160,7 +166,9 @@ class ViewerLine:
         pictures = self._unpacked(self._waiting)
         self._waiting.clear()
         refused = [relay.ask_state(position) == "refused" for position in self._positions]
-        news = News(self._run_id, self._told_layers, refused, pictures, self._unpacked(missed))
+        news = News(
+            self._run_id, self._told_layers, refused, pictures, self._unpacked(missed), seats=self._seats
+        )
         self._send(memoryview(packed(news)))
 
     def _send(self, data: memoryview) -> None:

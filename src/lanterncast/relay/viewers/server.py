@@ -72,9 +72,10 @@ class ViewerServer:
         self._services = services
         self.http = web.Server(self._answer, access_log=None, logger=_http_log)
         self._loop, self._layers = asyncio.get_running_loop(), layers
-        self._positions = {name: position for position, name in enumerate(access_points)}
-        self._names, self._front = Names(access_points), front
+        self._installed, self._front = tuple(access_points), front
+        self._positions: dict[str, int] = {}
         self._connections: dict[Viewer, Connection] = {}
+        self._reseat(self._installed)
         self._muxer, self._audience = muxer, Audience(muxer, self._count)
         self.hls = HlsChannel(self._audience, muxer, front)
         self._ladder: Sequence[int] = ()
@@ -138,6 +139,8 @@ class ViewerServer:
             for viewer, connection in self._connections.items():
                 if viewer.place.number >= 0:
                     connection.dismiss(self._parting_s(viewer))
+        if news.seats != self._news.seats:
+            self._reseat(news.seats or self._installed)
         self._news, self._heard_s = news, self._loop.time()
         self._muxer.share(news.missed + news.pictures)  # now, while their bytes are in the cache
         if news.missed:
@@ -146,6 +149,15 @@ class ViewerServer:
             self._pacer.add(picture, self._heard_s)
         if not self._writing:
             self._keep_writing()
+
+    def _reseat(self, seats: Sequence[str | None]) -> None:
+        """The viewers of an access point that has left come back through the front port."""
+        before = self._positions
+        self._positions = {name: position for position, name in enumerate(seats) if name is not None}
+        self._names, left = Names(self._positions), dict(before.items() - self._positions.items()).values()
+        for viewer, connection in self._connections.items():
+            if viewer.access_point in left:
+                connection.dismiss(self._parting_s(viewer))
 
     def _keep_writing(self) -> None:
         """After a write that found nothing, the next picture goes out as soon as it comes."""
@@ -202,6 +214,8 @@ class ViewerServer:
                 await asyncio.wait_for(self._relay_is_here.wait(), STARTING_S)
             except TimeoutError:
                 return relay_down()
+            if name not in self._positions:
+                return relay_down()
         if door == "view":
             return pages.static("viewer.html")
         wants = self._parse_layers(request.query.get("layers", str(len(self._layers))).rstrip(TRAILING))
@@ -230,11 +244,12 @@ class ViewerServer:
         return web.Response()  # to nobody
 
     async def _socket(self, request: web.BaseRequest, position: int, wants: int) -> web.StreamResponse:
+        name = next(name for name, at in self._positions.items() if at == position)
         connection = _connection(request)
         channel = web.WebSocketResponse(max_msg_size=MAX_MESSAGE_BYTES, compress=False, autoping=False)
         await channel.prepare(request)
         ladder = [{"mbps": layer.mbps, **picture_size(self._layers)._asdict()} for layer in self._layers]
-        hello = {"access_point": list(self._positions)[position], "ladder": ladder}
+        hello = {"access_point": name, "ladder": ladder}
         connection.become_stream().write(message(TEXT, msgspec.json.encode(hello)))
         with self._watching(connection, position, wants, Place(websocket=True)) as viewer:
             self._tell([viewer])
@@ -278,7 +293,7 @@ class ViewerServer:
 
         @cache
         def status(access_point: int, wants: int, ceiling: int) -> bytes:
-            refused = self._news.refused[access_point]
+            refused = all(self._news.refused[access_point : access_point + 1])
             ask = "granted" if wants <= available else "refused" if refused else "waiting"
             fields = {"wants": wants, "available": available, "ceiling": ceiling, "ask": ask}
             return message(TEXT, msgspec.json.encode(fields | {"mbps": rates, "sent_ms": sent_ms}))

@@ -15,6 +15,7 @@ from lanterncast.record.blame import LEAD_S, NOBODY, Amiss, Blame
 from lanterncast.record.blame import WINDOW_S as WINDOW_S
 from lanterncast.web.operator.darkness import NO_SERVER, WHYS
 from lanterncast.web.operator.monitor import Monitor
+from lanterncast.web.operator.moves import Moves
 
 LATEST_NEWS_S = 2 * LEAD_S
 """How long after a break a relay may report it."""
@@ -111,6 +112,7 @@ class Ledger:
         self._weather_number, self._weather_due_s, self._weather_waits = 0, 0.0, False
         self._weather = _weather_of(monitor.run.world)
         """As last noted. Each note costs searches of the mesh, so one may wait for most of the delay."""
+        self._mesh = monitor.mesh
         self._plan: Plan | None = None
         self._frame = monitor.frame
         """Of the last sample. Whatever is new has held since then, as it has for the monitor."""
@@ -159,6 +161,8 @@ class Ledger:
         if (plan := monitor.plan) is not self._plan:
             self._plan = plan
             self._blame.switch(self._frame, lambda: plan)
+        if monitor.mesh is not self._mesh:
+            self._used, self._mesh = Moves(self._mesh, monitor.mesh)(self._used), monitor.mesh
         self._charge_darkness()
         self._charge_layers()
         self._frame = monitor.frame
@@ -199,7 +203,7 @@ class Ledger:
         self._holders = {relay: failure for relay, failure in before.items() if relay in dark}
         for relay in before.keys() - dark.keys():
             spent_s = self._line(before[relay], relay).dark_s
-            late_s = float(darkness.added_s[monitor.mesh.access_points_at[relay][0]])
+            late_s = float(darkness.added_s[list(monitor.mesh.access_points_at[relay][:1])].sum())
             spent_s[relay] = max(0, round(spent_s[relay] + late_s, 6))
         for relay, point in dark.items():
             if frames := monitor.mesh.radio.frames(darkness.added_s[point]):

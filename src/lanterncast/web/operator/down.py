@@ -64,7 +64,7 @@ def faults_of(monitor: Monitor) -> Iterator[Fault]:
     for controller, state in enumerate(world.controllers):
         if state is not State.LIVE or controller in world.isolated:
             yield Fault("controller", str(controller), _WORDS.get(state, "isolated"))
-    for a, b in sorted(world.unusable_links()):
+    for a, b in sorted(world.unusable_links() - world.mesh.retired_links):
         yield _link_fault(sites[a], sites[b], "cut" if (a, b) in world.cut else "too lossy")
 
 
@@ -79,7 +79,7 @@ def faults_in(action: Action, monitor: Monitor) -> Iterator[Fault]:
     yield from (_relay_fault(sites[relay], state) for relay in action.relays if relay not in idle)
     for controller in action.controllers:
         yield Fault("controller", str(controller), state)
-    for a, b in action.links or ():
+    for a, b in (ends for ends in action.links or () if ends not in monitor.mesh.retired_links):
         yield _link_fault(sites[a], sites[b], state)
 
 

@@ -16,11 +16,12 @@ from numpy.typing import NDArray
 from lanterncast.audit.outages import LAUNCH_S, MAX_OUTAGE_S
 from lanterncast.audit.quality import WORST_WINDOW_S
 from lanterncast.audit.timing import MIN_REAL_TIME
-from lanterncast.model.mesh import Link
+from lanterncast.model.mesh import Link, Mesh
 from lanterncast.model.plan import Ladder, Plan, ladder_of, whole_layers
 from lanterncast.model.score import rate_table
 from lanterncast.model.world import State, asks_of
 from lanterncast.web.operator.darkness import AIR_STOPPED, WHYS, DarkGroup, Darkness
+from lanterncast.web.operator.moves import Moves
 from lanterncast.web.operator.outages import Outages, SureOutages, past_no_long_bursts
 from lanterncast.web.operator.run import Ailment, RunState
 from lanterncast.web.operator.sources import failed
@@ -218,6 +219,17 @@ class Monitor:
         has = np.minimum(self.gets(), whole_layers(self.mesh, self.ladder))
         reachable, layers = self.reachable[self.homes], range(1, len(self.mesh.layers) + 1)
         return [int((reachable & (has < layer) & (self.asks >= layer)).sum()) for layer in layers]
+
+    def take_mesh(self, mesh: Mesh) -> None:
+        move, self.mesh = Moves(self.mesh, mesh), mesh
+        self.homes = np.array([point.relay for point in mesh.access_points], dtype=np.intp)
+        self.asks = np.array([point.asks for point in mesh.access_points], dtype=np.intp)
+        self.viewers, self._scripted, self._watched = move(0 * self.viewers), {}, set()
+        self._reachable_s, self._megabits = move(self._reachable_s), move(self._megabits)
+        self.lowest_access_point = self.worst_access_point = None
+        self.darkness.take_homes(self.homes, move)
+        for outages in (self._outages, self._overdue, self.sure_outages):
+            outages.move(move)
 
     def sample(self, waited_s: float = 0) -> None:
         """`waited_s` is the wall time since the sample before."""

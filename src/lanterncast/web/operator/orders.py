@@ -32,7 +32,7 @@ def drained(monitor: Monitor) -> list[Drained]:
             bool(plans) and all(plan.rows[relay].drained for plan in plans),
             relay in monitor.down_relays,
         )
-        for relay in sorted(run.world.drained)
+        for relay in sorted(run.world.drained - run.world.mesh.retired)
     ]
 
 

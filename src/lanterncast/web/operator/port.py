@@ -19,12 +19,14 @@ from aiohttp.typedefs import Handler
 from lanterncast.maps.roles import roles
 from lanterncast.model.errors import UserError
 from lanterncast.model.files import decode_json
+from lanterncast.model.mesh import mesh_json
 from lanterncast.model.plan import Conditions, Plan, relays_below
 from lanterncast.model.scenario import parse_action
 from lanterncast.model.score import reachable, received_layers
 from lanterncast.model.terms import TERMS
 from lanterncast.web.operator import lossy_links, metrics, orders
 from lanterncast.web.operator.down import sentence
+from lanterncast.web.operator.guard import MAX_ACTION_BYTES
 from lanterncast.web.operator.log import Log
 from lanterncast.web.operator.mirror import Mirror
 from lanterncast.web.operator.monitor import Monitor
@@ -77,7 +79,7 @@ async def operator_server(
 
 def operator_app(run: Mirror) -> web.Application:
     front = _Front(run)
-    app = web.Application(middlewares=[front.catch_up])
+    app = web.Application(middlewares=[front.catch_up], client_max_size=MAX_ACTION_BYTES)
     app[_FRONT] = front
     app.cleanup_ctx.append(front.sampling)
     app.add_routes(
@@ -87,6 +89,7 @@ def operator_app(run: Mirror) -> web.Application:
             web.get("/status", front.status),
             web.get("/metrics", front.metrics),
             web.get("/alerts.yml", front.alerts),
+            web.get("/mesh", front.mesh_file),
             web.get("/drain", front.cost_of_drain),
             web.post("/actions", front.act),
             web.post("/source", front.choose_source),
@@ -130,6 +133,9 @@ class _Front:
         await asyncio.wait([task])
 
     def _sample(self, waited_s: float) -> None:
+        if (mesh := self._run.world.mesh) is not self._mesh:  # With another name, open pages reload.
+            self._monitor.take_mesh(mesh)
+            self._mesh, self._name = mesh, secrets.token_hex(8)
         self._monitor.sample(waited_s)
         self._log.sample()
         self._monitor.follows = True
@@ -148,7 +154,8 @@ class _Front:
         """No answer is older than its question, or says that the run is ready beside an earlier sample."""
         with self._following():
             await self._run.refresh()
-            if self._run.first_frame is not None and not self._monitor.saw_ready:
+            just_ready = self._run.first_frame is not None and not self._monitor.saw_ready
+            if just_ready or self._run.world.mesh is not self._mesh:
                 self._sample(0)
         return await handler(request)
 
@@ -173,6 +180,10 @@ class _Front:
 
     async def alerts(self, request: web.Request) -> web.Response:
         return web.Response(text=(resources.files("lanterncast.web.operator") / "alerts.yml").read_text())
+
+    async def mesh_file(self, request: web.Request) -> web.Response:
+        mesh = ("installed" in request.query and self._mesh.installed) or self._mesh
+        return web.Response(body=mesh_json(mesh), content_type="application/json")
 
     async def cost_of_drain(self, request: web.Request) -> web.Response:
         names, index = request.query.getall("relay", []), self._mesh.relay_index

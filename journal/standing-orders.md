@@ -57,3 +57,5 @@ New roofs and links are refused. They need a revision in the air's compiled stat
 - Orders are no failures, so at first neither judge gave any time to settle after one. Then 7 of 45 swarm runs broke `ragged-switch`: relays that a drain had cut off lagged just after the undrain.
   They had missed the switch, as the contract allows. Only a relay that was unreachable in the last 5 s is now exempt.
 - Relays behind a drained one stay in touch through its turn, and keep saying that they are overdue. The commit of the undrain made them reachable, and so called a city-wide rescue before its own plan could light them.
+  They now count as reachable only 1.5 s later.
+- Swarm seed 134 had an outage of 3.5 s: an undrain came as a rescue began, and nothing is committed during one. A waiting undrain now ends a rescue that has run for a second.

@@ -3,11 +3,10 @@
 import dataclasses
 import json
 
-import pytest
-
 from lanterncast.audit import run_audit
 from lanterncast.controller import jobs
 from lanterncast.controller.obeying import Obeying
+from lanterncast.controller.rescue import Rescue
 from lanterncast.model.mesh import AccessPoint, Radio, load_mesh, mesh_json
 from lanterncast.model.scenario import parse_scenario
 from lanterncast.planner.drains import silenced
@@ -52,9 +51,6 @@ def test_those_with_no_other_path_are_dark_for_maintenance_until_the_undrain(tmp
     assert city.report.maintenance[0].stranded_aps == 1
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=False, reason="those behind it still say that they are overdue"
-)
 def test_an_undrain_calls_for_no_rescue(tmp_path):
     with running(DIAMOND, tmp_path) as city:
         for verb in ("drain", "undrain"):
@@ -71,6 +67,20 @@ def test_a_drained_relay_stays_out_of_the_rescue(tmp_path):
         city.do("restart", head_end=True)
         city.wait(4)
         assert city.rescues and not city.dark()
+
+
+def test_an_undrain_does_not_wait_for_the_end_of_a_long_rescue(tmp_path, monkeypatch):
+    monkeypatch.setattr(Rescue, "is_over", lambda *_: False)
+    with running(DIAMOND, tmp_path) as city:
+        city.do("drain", relays=["c"])
+        city.wait(1)
+        city.do("kill", head_end=True)
+        city.do("restart", head_end=True)
+        city.wait(2)
+        assert city.rescuing
+        city.do("undrain", relays=["c"])
+        city.wait(3)
+        assert not city.dark()
 
 
 def test_an_order_given_with_no_majority_is_carried_out_when_there_is_one(tmp_path):

@@ -56,12 +56,14 @@ Counts = dict[int, tuple[int, ...]]
 """Server to relay: for each access point that has changed, by position, its viewers of 1, 2, ... layers."""
 
 
-class Service(Struct, frozen=True):
+class Service(Struct, frozen=True, omit_defaults=True):
     """What a server says of one relay at `SERVED_PATH`."""
 
     layers: Annotated[int, Meta(ge=0)]
     viewers: Counts
     """Only where there are any."""
+    seats: tuple[str | None, ...] | None = None
+    """As in `News`."""
 
 
 _decode_counts = msgspec.msgpack.Decoder(Counts).decode

@@ -108,7 +108,8 @@ class ViewerServer:
         """A relay speaks steadily only while it knows of a viewer."""
         viewers = {position: counts for position, counts in self._told.items() if any(counts)}
         is_silent = viewers and self._loop.time() - max(self._heard_s, self._watched_s) > SILENT_S
-        return Service(0 if is_silent or not self._relay_is_here.is_set() else self._news.available, viewers)
+        layers = 0 if is_silent or not self._relay_is_here.is_set() else self._news.available
+        return Service(layers, viewers, self._news.seats)
 
     async def keep_telling(self) -> None:
         while True:

@@ -134,6 +134,9 @@ class Lookout:
     def hear_commit(self, commit: Commit) -> None:
         if commit.mesh_fingerprint == self._mesh.fingerprint:
             self.commits.append(commit.plan)
+            if (mesh := commit.orders.mesh_in(self._mesh)) is not self._mesh:
+                self._mesh, self.watching = mesh, {}
+                self.world.apply(Action("apply", mesh=mesh))
             world, drained = self.world, commit.orders.drained_in(self._mesh)
             world.least_mbps = commit.orders.least_mbps_in(self._mesh)
             if drained != world.drained:
@@ -212,11 +215,14 @@ class Lookout:
     def _count_viewers(self, survey: Survey, words: Mapping[int, Service]) -> None:
         mesh = self._mesh
         self.watching = {
-            point: counts[: len(mesh.layers)]
+            mesh.access_point_index[name]: counts[: len(mesh.layers)]
             for relay, word in words.items()
             for position, counts in word.viewers.items()
-            for point in mesh.access_points_at[relay][position : position + 1]
+            for name in (word.seats or self.world.seats_at(relay))[position : position + 1]
+            if name in mesh.access_point_index
         }
+        if len(survey.asks) != len(mesh.access_points):  # An `apply` has reached only one of us so far.
+            return
         heard = zip(mesh.access_points, survey.asks, survey.viewers, strict=True)
         self.watching |= {
             number: (0,) * (asks - 1) + (viewers,)

@@ -6,6 +6,8 @@ import time
 from collections.abc import Awaitable, Callable
 from functools import partial
 
+from msgspec import structs
+
 from lanterncast.controller.installation import install
 from lanterncast.controller.store.reader import committed
 from lanterncast.model.errors import UserError
@@ -72,6 +74,7 @@ class Page:
         async def read_commits() -> None:
             async for commit, _ in committed(cluster):
                 lookout.hear_commit(commit)
+                self._ways = structs.replace(self._ways, homes=Ways.of(lookout).homes)
 
         async def show() -> None:
             await surveyed.wait()

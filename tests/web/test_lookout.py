@@ -8,7 +8,9 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
+from lanterncast.model.alteration import Alteration
 from lanterncast.model.errors import UserError
+from lanterncast.model.mesh import AccessPoint
 from lanterncast.model.scenario import Event
 from lanterncast.model.standing_orders import StandingOrders
 from lanterncast.net.bulletins import Bulletin, Survey, Verdicts
@@ -144,6 +146,18 @@ def test_a_relay_that_the_store_has_as_drained_is_off_for_maintenance_and_has_no
     seen = city.after(1)
     assert [(each["relay"], each["is_off"]) for each in seen["drained"]] == [("lane", True)]
     assert "down" not in [group["state"] for group in seen["down"]]
+
+
+def test_the_page_follows_an_apply_whether_the_store_or_a_controller_tells_of_it_first(city):
+    city.survey = replace(city.survey, asks=(3, 2, 1), viewers=(7, 30, 5))
+    assert city.after(1)["access_points"] == 2
+    tent = Alteration(MESH.digest, NOTHING, NOTHING, NOTHING, (AccessPoint("tent", HILL, 1),))
+    orders = StandingOrders(1, alteration=tent)
+    city.lookout.hear_commit(
+        Mock(mesh_fingerprint=MESH.fingerprint, plan=replace(BY_HILL, epoch=9), orders=orders)
+    )
+    seen = city.after(1)
+    assert (seen["access_points"], seen["viewers"]) == (3, 42)
 
 
 def test_the_command_loads_no_part_of_the_emulator():

@@ -84,10 +84,10 @@ class Notes:
 
     def _take_mesh(self) -> None:
         """Whoever watched at an access point that has moved or gone is sent away."""
-        before, watching, self._mesh = self._mesh, dict(self.watching), self._world.mesh
+        before, watching, self._mesh = self._mesh, dict(self.watching), self._faults.world.mesh
         self.watching.clear()
         for at, counts in ((before.access_points[point], counts) for point, counts in watching.items()):
-            if at.id in self._world.seats_at(at.relay):
+            if at.id in self._faults.world.seats_at(at.relay):
                 self.watching[self._mesh.access_point_index[at.id]] = counts
             else:
                 self._record().real_viewers(self._frame(), at.id, (0,) * len(counts))
@@ -96,7 +96,7 @@ class Notes:
         node, nobody = self._faults.relays[relay], (0,) * len(self._mesh.layers)
         is_gone = node.keeper in self._faults.out_of_reach or node.process is State.DEAD
         for point in self._mesh.access_points_at[relay]:
-            position = self._world.seats_at(relay).index(name := self._mesh.access_points[point].id)
+            position = self._faults.world.seats_at(relay).index(name := self._mesh.access_points[point].id)
             counts = nobody if is_gone else self._said_watching.get(relay, {}).get(position, nobody)
             if counts != self.watching.get(point, nobody):
                 self._record().real_viewers(self._frame(), name, counts)

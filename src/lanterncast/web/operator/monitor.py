@@ -220,11 +220,11 @@ class Monitor:
         reachable, layers = self.reachable[self.homes], range(1, len(self.mesh.layers) + 1)
         return [int((reachable & (has < layer) & (self.asks >= layer)).sum()) for layer in layers]
 
-    def take_mesh(self, mesh: Mesh) -> None:
+    def _take_mesh(self, mesh: Mesh) -> None:
         move, self.mesh = Moves(self.mesh, mesh), mesh
         self.homes = np.array([point.relay for point in mesh.access_points], dtype=np.intp)
         self.asks = np.array([point.asks for point in mesh.access_points], dtype=np.intp)
-        self.viewers, self._scripted, self._watched = move(0 * self.viewers), {}, set()
+        self.viewers, self._scripted, self._watched = move(0 * self.viewers), {}, {}
         self._reachable_s, self._megabits = move(self._reachable_s), move(self._megabits)
         self.lowest_access_point = self.worst_access_point = None
         self.darkness.take_homes(self.homes, move)
@@ -234,6 +234,8 @@ class Monitor:
     def sample(self, waited_s: float = 0) -> None:
         """`waited_s` is the wall time since the sample before."""
         run, world = self.run, self.run.world
+        if world.mesh is not self.mesh:
+            self._take_mesh(world.mesh)
         launching = not self.saw_ready and self.now_s <= LAUNCH_S
         self.saw_ready = run.first_frame is not None
         passed_s, self.frame = self.seconds(run.frame - self.frame), run.frame

@@ -134,7 +134,6 @@ class _Front:
 
     def _sample(self, waited_s: float) -> None:
         if (mesh := self._run.world.mesh) is not self._mesh:  # With another name, open pages reload.
-            self._monitor.take_mesh(mesh)
             self._mesh, self._name = mesh, secrets.token_hex(8)
         self._monitor.sample(waited_s)
         self._log.sample()

@@ -55,6 +55,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [One way to fit slots, and one to find standbys](one-way-to-fit-slots.md)
 - [The operator's page: what it may claim, and how it stays smooth](operator-page.md)
 - [A researcher's own scheduler](own-scheduler.md)
+- [Packets in bytes, one radio by itself, and where the air's time goes](packets-in-bytes.md)
 - [The page's credential](page-credential.md)
 - [Hiding the round trip](pipelined-air.md)
 - [Planning for loss](planning-for-loss.md)
@@ -101,3 +102,4 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Choosing layers and a decoder in the viewer's page](viewer-page.md)
 - [A viewer's port](viewer-ports.md)
 - [Serving viewers from inside a relay](viewer-server.md)
+- [XORs against codes over GF(256)](xors-or-codes.md)

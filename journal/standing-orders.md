@@ -58,4 +58,4 @@ New roofs and links are refused. They need a revision in the air's compiled stat
   They had missed the switch, as the contract allows. Only a relay that was unreachable in the last 5 s is now exempt.
 - Relays behind a drained one stay in touch through its turn, and keep saying that they are overdue. The commit of the undrain made them reachable, and so called a city-wide rescue before its own plan could light them.
   They now count as reachable only 1.5 s later.
-- Swarm seed 134 had an outage of 3.5 s: an undrain came as a rescue began, and nothing is committed during one. A waiting undrain now ends a rescue that has run for a second.
+- Swarm seed 134 had an outage of 3.5 s: an undrain came as a rescue began, and nothing is committed during one. A waiting undrain now ends a rescue that has run for a second, and the same scenario's longest outage is 0.51 s.

@@ -3,6 +3,8 @@
 import dataclasses
 import json
 
+import pytest
+
 from lanterncast.audit import run_audit
 from lanterncast.controller import jobs
 from lanterncast.controller.obeying import Obeying
@@ -105,6 +107,14 @@ def test_a_guarantee_is_met_at_the_cost_of_others_and_outlives_a_failure(tmp_pat
         assert not city.plan.ladder and city.layers(mesh.relay_index["d"]) == 4
     [guarantee] = city.report.guarantees
     assert guarantee.owed_s == 11 and 0 < guarantee.short_s < 7
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="M1")
+def test_m1_orders_in_quick_succession_leave_layers_steady(tmp_path):
+    with running(sketch("gacd", "gef", "ghi", asks=4, radio=Radio(slots=30)), tmp_path, delay_s=0.5) as city:
+        for mbps in (3.6, 0) * 3:
+            city.do("guarantee", ap="at-d", least_mbps=mbps)
+            city.wait(2)
 
 
 def test_both_judges_catch_a_drained_relay_that_sends_video(tmp_path, monkeypatch):

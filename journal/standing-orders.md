@@ -59,3 +59,8 @@ New roofs and links are refused. They need a revision in the air's compiled stat
 - Relays behind a drained one stay in touch through its turn, and keep saying that they are overdue. The commit of the undrain made them reachable, and so called a city-wide rescue before its own plan could light them.
   They now count as reachable only 1.5 s later.
 - Swarm seed 134 had an outage of 3.5 s: an undrain came as a rescue began, and nothing is committed during one. A waiting undrain now ends a rescue that has run for a second, and the same scenario's longest outage is 0.51 s.
+
+## Timing on real processes
+
+Old-town ran on three shared cores at 0.54 to 0.91 of real time, so these do not count as results. A drain was safe after 1.05 s by `/actions`, 1.8 s on the page and 2.1 s by the command.
+A guarantee was on the air after 0.84 s, a new access point had video after 0.54 s, and a dry run took 12 s.

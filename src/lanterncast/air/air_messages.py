@@ -211,8 +211,29 @@ class Allow(_Message, frozen=True):
     frame: int
 
 
-ToReplica = Physics | AskSnapshot | Snapshot | Advance | Played | Lead | Excuse | Halt
-FromShard = Batch | Played | RadioNews | AskSnapshot | Snapshot
-FromRecorder = Recorded | Played | Snapshot
-FromConductor = Apply | Leave | Release | Allow | Halt
+class Recall(_Message, frozen=True):
+    """Conductor to a new hub, first of all: what it has heard from those before."""
+
+    run_id: str
+    began: Began
+    applied: int
+    in_force: Apply
+    """The last of so many."""
+    shards: list[int]
+    """Those that have joined."""
+    pictures: dict[int, int]
+    """The number of each head-end process's last."""
+
+
+class Resume(_Message, frozen=True):
+    """Replica to hub, as it dials again: its last `Advance`. A new hub answers with one if it may go on."""
+
+    run_id: str
+    frame: int = 0
+
+
+ToReplica = Physics | Resume | AskSnapshot | Snapshot | Advance | Played | Lead | Excuse | Halt
+FromShard = Resume | Batch | Played | RadioNews | AskSnapshot | Snapshot
+FromRecorder = Resume | Recorded | Played | Snapshot
+FromConductor = Recall | Apply | Leave | Release | Allow | Halt
 ToConductor = Began | RadioNews | ShardNews | FollowerNews | RecorderLate | Pictures | Halt

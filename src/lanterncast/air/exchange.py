@@ -30,13 +30,13 @@ def recorders_districts(cluster: Cluster, mesh: Mesh) -> list[int]:
 
 
 class Exchange:
-    def __init__(self, districts: int) -> None:
+    def __init__(self, districts: int, frame: int = -1) -> None:
+        """`frame` is the one that is being played."""
+        self._districts, self._frame = range(districts if districts > 1 else 0), frame
         self.played: list[Played] = []
         """Every district in the last frame that was closed."""
-        self.missing: set[int] = set()
+        self.missing = set(self._districts if frame >= 0 else ())
         """The districts that are awaited for the frame after."""
-        self._districts = range(districts if districts > 1 else 0)
-        self._frame = -1
         self._told: list[Played] = []
         self._silent: set[int] = set()
         self._to_forget: set[int] = set()

@@ -15,6 +15,8 @@ from lanterncast.air.replica import Replica
 from lanterncast.machines.machine import usable_cores
 from lanterncast.model.mesh import Mesh
 from lanterncast.net.config import Cluster
+from lanterncast.net.connections import REDIAL_S
+from lanterncast.net.processes import first_of
 from lanterncast.record import tables
 from lanterncast.record.record import AirWriter
 
@@ -30,9 +32,17 @@ async def run_recorder(
 ) -> None:
     """Returns only on SIGTERM, since a part of the run that ends is started again."""
     recorder = _Recorder(mesh, directory, cap_bytes, claim)
+
+    async def follow_each_hub() -> None:
+        while True:
+            await recorder.follow(cluster, cluster.caller_name(RECORDER), cluster.hub.host)
+            recorder.put_off_the_end()
+            if recorder.has_halted:
+                return
+            await asyncio.sleep(REDIAL_S)
+
     try:
-        await recorder.follow(cluster, cluster.caller_name(RECORDER), cluster.hub.host)
-        recorder.put_off_the_end()
+        await first_of(follow_each_hub(), recorder.told_to_end.wait())
     finally:
         recorder.close_record()
     await recorder.told_to_end.wait()
@@ -44,13 +54,16 @@ class _Recorder(Replica):
         self._directory, self._cap_bytes, self._claim = directory, cap_bytes, claim
         self._writer: AirWriter | None = None
         """Opened at the first frame."""
-        self._epoch = self._collisions = 0
-        self._unwritten: dict[int, list[Played]] = {}
+        self._epoch = self._collisions = self._next_frame = 0
+        self._unwritten: dict[int, dict[int, Played]] = {}
+        self.has_halted = False
         self.told_to_end = asyncio.Event()
 
     def made(self, run_id: str) -> None:
         """The air does not run yet. Once it does, it soon waits for a recorder that is still loading."""
         tables.warm_up()
+        self.close_record()  # If it has fallen out of step, a gap follows.
+        self._unwritten.clear()
 
     def played(self) -> None:
         for played in self.air.played:
@@ -58,17 +71,19 @@ class _Recorder(Replica):
 
     def played_elsewhere(self, played: Played) -> None:
         """A new recorder may get only some districts of its first frame, and begins with the next."""
-        (districts := self._unwritten.setdefault(played.frame, [])).append(played)
+        if played.frame < self._next_frame:  # A new hub may give it again.
+            return
+        (districts := self._unwritten.setdefault(played.frame, {}))[played.district] = played
         if len(districts) == self.district_count:
-            self._write(
-                played.frame, sorted(self._unwritten.pop(played.frame), key=lambda each: each.district)
-            )
+            del self._unwritten[played.frame]
+            self._write(played.frame, [districts[district] for district in sorted(districts)])
 
     def _write(self, frame: int, districts: list[Played]) -> None:
         if self._writer is None:
             self._writer = AirWriter(self._directory, frame, self._cap_bytes, claim=self._claim)
         self._writer.sent.add(sent := sent_rows(districts))
         self._writer.lost.add(lost_rows(districts))
+        self._next_frame = frame + 1
         self._writer.reached(frame + 1)
         self._collisions += sum(played.collisions for played in districts)
         if (frame + 1) % REPORT_EVERY_FRAMES == 0:
@@ -78,6 +93,7 @@ class _Recorder(Replica):
 
     def halt(self) -> None:
         """It hangs up before it saves its last rows, so that nothing else waits for the disk."""
+        self.has_halted = True
         self.put_off_the_end()
         super().halt()
 

@@ -2,7 +2,7 @@
 
 import asyncio
 import zlib
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Sequence
 
 from msgspec.structs import replace
@@ -17,9 +17,14 @@ from lanterncast.net.braid import Braid
 from lanterncast.net.config import Cluster
 from lanterncast.net.connections import dial
 from lanterncast.net.processes import first_of
+from lanterncast.net.transport import packed
+
+UNSURE_FRAMES = 5
+"""What it has told the hub in the last so many may have died with that. The air waits for older words."""
 
 
 class Replica:
+    _physics: messages.Physics
     air: Air
     """Exists from `made` on."""
 
@@ -29,6 +34,9 @@ class Replica:
         self.hub = Braid[messages.ToReplica](messages.ToReplica, self._hear)
         self.lead_frames = 0
         self._mismatched = False
+        self.reached: messages.Resume | None = None
+        """From where it could go on with a new hub."""
+        self._told: deque[tuple[int, bytes]] = deque()
         self._pieces: dict[int, list[bytes]] = defaultdict(list)
         self._snapshots = asyncio.Queue[bytes]()
 
@@ -38,9 +46,18 @@ class Replica:
         self.hub = Braid[messages.ToReplica](messages.ToReplica, self._hear)
         self._snapshots = asyncio.Queue()
         await self.hub.open(connection)
+        if self.reached:
+            self.hub.send(self.reached)
         await first_of(self.hub.until_closed(), self._send_snapshots())
         if self._mismatched:
             raise UserError(f"{name}: this machine's mesh is not the one that the air runs")
+
+    def tell(self, message: messages.FromShard) -> None:
+        """Tells the hub, and any that takes over from it."""
+        self._told.append((self.air.frame, packed(message)))
+        self.hub.send_packed(self._told[-1][1])
+        while self._told[0][0] < self.air.frame - UNSURE_FRAMES:
+            self._told.popleft()
 
     def made(self, run_id: str) -> None:
         """The air is new, as it was before frame 0."""
@@ -90,9 +107,9 @@ class Replica:
         for played in self.air.played if self.district_count > 1 else ():
             if played.district in self._physics.recorders_districts:
                 told = deflated(played.borders) if far else played.borders
-                self.hub.send(replace(played, borders=told, sent=b"", lost=b""))
+                self.tell(replace(played, borders=told, sent=b"", lost=b""))
             else:
-                self.hub.send(played)
+                self.tell(played)
         self.played()
 
     def _hear(self, message: messages.ToReplica) -> None:
@@ -102,7 +119,12 @@ class Replica:
                     self._play(message.batch, message.borders)
                 for command in message.commands:
                     self._apply(command)
+                self.reached = messages.Resume(self._physics.run_id, message.frame)
                 self.gather()
+            case messages.Resume():
+                self.lead_frames = 0
+                for _, told in self._told:
+                    self.hub.send_packed(told)
             case messages.Played():
                 self.played_elsewhere(message)
             case messages.Lead():
@@ -130,6 +152,8 @@ class Replica:
                     delay_s=delay_s,
                     spread=self._spread,
                 )
+                self.reached = None
+                self._told.clear()
                 self.made(run_id)
 
     def _apply(self, command: messages.Command) -> None:

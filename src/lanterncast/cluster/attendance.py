@@ -10,6 +10,7 @@ from collections.abc import Callable, Sequence
 from typing import Protocol
 
 from lanterncast.air import air_messages as air
+from lanterncast.cluster.hub_line import HubLine
 from lanterncast.cluster.keepers import Keepers
 from lanterncast.cluster.launchers import Launchers
 from lanterncast.faults.faults import Faults
@@ -17,13 +18,12 @@ from lanterncast.machines.keeper_messages import FromKeeper, Replace, Roster, We
 from lanterncast.machines.roles import Role
 from lanterncast.model.scenario import Cause
 from lanterncast.net.config import Cluster
-from lanterncast.net.transport import Channel
 
 log = logging.getLogger(__name__)
 
 
 class Run(Protocol):
-    hub: Channel[air.ToConductor]
+    hub: HubLine
     faults: Faults
     changed: asyncio.Event
     first_frame: int | None

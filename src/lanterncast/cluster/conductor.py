@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import AsyncExitStack, suppress
 from itertools import count
 
-from lanterncast.air.air_messages import CONDUCTOR, Halt, Release
+from lanterncast.air.air_messages import Halt, Release
 from lanterncast.air.pace import WINDOW_S
 from lanterncast.cluster.folders import (
     OPEN_ENDED,
@@ -30,7 +30,7 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.world import Action, State
 from lanterncast.net.config import Address, Cluster
-from lanterncast.net.connections import dial, listen, serve
+from lanterncast.net.connections import listen, serve
 from lanterncast.net.processes import first_of
 from lanterncast.record.breach_mark import breach_mark
 from lanterncast.record.record import LINGER_S, RecordWriter
@@ -126,7 +126,8 @@ class Conductor:
         places = self._cluster.head_ends, self._cluster.groups
         live.begin(record, Welcome(self._job.run_id, agreement, 0, sites, *places, live.delay_s))
         try:
-            await first_of(self._read_commits(), live.follow_beliefs(), self._watch_air(), self._play())
+            watching = self._read_commits(), live.follow_beliefs(), self._watch_air(), live.hub.keep_open()
+            await first_of(*watching, self._play())
         except BaseException:
             await self._stop(everywhere=live.first_frame is None)
             raise
@@ -149,7 +150,7 @@ class Conductor:
         cluster, live = self._cluster, self.live
 
         async def reach_hub() -> None:
-            await live.hub.open(await dial(cluster.hub, cluster.secret, CONDUCTOR, near=True))
+            await live.hub.open()
             await self._wait_wall(lambda: live.fronts.port is not None, float("inf"))
             self._url = f"http://{Address(cluster.front.host, live.fronts.port or 0)}/"
             for waited_s in count(_REMIND_S, _REMIND_S):
@@ -168,7 +169,7 @@ class Conductor:
         async def give_up() -> None:
             await self._wait_wall(lambda: False, float("inf"))
 
-        await first_of(reach_hub(), give_up())
+        await first_of(reach_hub(), give_up(), live.hub.keep_open())
 
     def _can_do_without(self, absent: Sequence[Role]) -> bool:
         """The first plan needs a gateway and a majority, and the broadcast a head-end."""
@@ -307,8 +308,6 @@ class Conductor:
         while True:
             await asyncio.sleep(1)
             self._mark_breach()
-            if not live.hub.is_open:
-                raise UserError(live.attendance.failure or "the air's hub has died, so the run cannot go on")
             running_s += self._released
             stuck_s = stuck_s + self._released if live.frame == frame else 0
             frame, factor = live.frame, live.real_time_factor

@@ -174,11 +174,15 @@ def _mains(
         yield FRONT, Server(partial(_run_front, cluster, mesh, None))
 
         from lanterncast.air.hub import run_hub
+        from lanterncast.air.hub_log import HubLog
 
         scenario = job.scenario
         clocks = scenario.offset_ms, scenario.drift_ppm
         physics = Physics(job.run_id, mesh.digest, scenario.seed, *clocks, cluster.settings.delay_s)
-        yield HUB, partial(run_hub, replace(cluster, run_id=job.run_id), mesh, physics)
+        yield (
+            HUB,
+            partial(run_hub, replace(cluster, run_id=job.run_id), mesh, physics, HubLog(len(mesh.relays))),
+        )
     place = find_place()  # It loads pyarrow, and may refuse, which should not wait for the compiler.
     if controllers:
         from lanterncast.controller.process import preload
@@ -239,7 +243,7 @@ def _forked(mains: Iterable[tuple[str, Main]], supervisor: Supervisor | None = N
         ending.callback(supervisor.close, sparing=RECORDER)
         for name, main in mains:
             heed()
-            supervisor.start(name, main, is_role=name != HUB, may_pause=not name.startswith(_NEVER_PAUSED))
+            supervisor.start(name, main, is_role=True, may_pause=not name.startswith(_NEVER_PAUSED))
         heed()
         yield supervisor
 

@@ -13,6 +13,7 @@ from lanterncast.air.pace import Pace
 from lanterncast.audit.outages import MAX_OUTAGE_S
 from lanterncast.cluster.attendance import Attendance
 from lanterncast.cluster.fronts import Fronts
+from lanterncast.cluster.hub_line import HubLine
 from lanterncast.cluster.recorder_watch import RecorderWatch
 from lanterncast.cluster.source_watch import SourceWatch
 from lanterncast.controller.installation import Installation, install
@@ -53,7 +54,6 @@ from lanterncast.net.reporting import (
     Sourced,
 )
 from lanterncast.net.ticks import Pictures
-from lanterncast.net.transport import Channel
 from lanterncast.record.record import RecordWriter
 from lanterncast.record.shows import SourceState
 from lanterncast.web.front.entrance import Ways
@@ -81,7 +81,7 @@ class LiveRun:
     """Set by `begin`."""
 
     def __init__(self, cluster: Cluster, mesh: Mesh) -> None:
-        self.hub = Channel[air.ToConductor](air.ToConductor, self._hear_hub)
+        self.hub = HubLine(cluster, self._hear_hub)
         self.attendance = Attendance(
             cluster, self, self._hear_keeper, self._follow_role, self._record_server_death
         )

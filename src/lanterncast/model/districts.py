@@ -12,16 +12,17 @@ from numpy.typing import NDArray
 from lanterncast.model.mesh import Mesh
 
 DISTRICT_RELAYS = 500
-"""At most. One core must play a district and wake its relays in well under a frame. See
-journal/districts.md."""
+"""At most. One core must play a district and wake its relays in under a frame. See journal/districts.md."""
+CROWDED_DISTRICT_RELAYS = 320
+"""In a city that needs more than two. Its relays crowd the machine's caches, so each radio costs more."""
 _DIRECTIONS = (1, 0), (2, 1), (1, 1), (1, 2), (0, 1), (-1, 2), (-1, 1), (-2, 1)
 
 
 @lru_cache(4)
 def districts_of(mesh: Mesh) -> NDArray[np.int64]:
     """Each relay's, from 0. The city is halved, and its halves halved, until all are small enough."""
-    parts = [np.arange(len(mesh.relays))]
-    while max(map(len, parts)) > DISTRICT_RELAYS:
+    parts, crowded = [np.arange(len(mesh.relays))], min(DISTRICT_RELAYS, CROWDED_DISTRICT_RELAYS)
+    while max(map(len, parts)) > (DISTRICT_RELAYS if len(parts) <= 2 else crowded):
         parts = [half for part in parts for half in _halves(mesh, part) if len(half)]
     homes = np.empty(len(mesh.relays), np.int64)
     for district, part in enumerate(parts):

@@ -62,5 +62,5 @@ New roofs and links are refused. They need a revision in the air's compiled stat
 
 ## Timing on real processes
 
-Old-town ran on three shared cores at 0.54 to 0.91 of real time, so these do not count as results. A drain was safe after 1.05 s by `/actions`, 1.8 s on the page and 2.1 s by the command.
+The manual has the second of two runs on old-town, which kept real time. The first ran at 0.54 to 0.91 of it, on three busy cores. A drain was safe after 1.05 s by `/actions`, 1.8 s on the page and 2.1 s by the command.
 A guarantee was on the air after 0.84 s, a new access point had video after 0.54 s, and a dry run took 12 s.

@@ -102,6 +102,7 @@ def test_the_page_drains_a_roof_and_shows_its_absence_as_maintenance(page, run):
     expect(page.locator("#orders")).to_contain_text("safe to switch off")
     click(page, "Kill")
     expect(page.locator("#pulse")).to_have_text("1 dark for maintenance")
+    expect(page.locator("body")).to_contain_text("1 dark: for maintenance")
     page.locator("#least-mbps").fill("1.2")
     click(page, "Guarantee")
     expect(page.locator("#orders")).to_contain_text("which is met")

@@ -8,11 +8,13 @@ Invariant: the gateway that brought the newest stamp has its uplink, so facts al
 
 from collections import defaultdict, deque
 
-from lanterncast.wire.cable import REPORT_EVERY_FRAMES, Claim, Fact, Feed, LinksFact, Report
+from lanterncast.relay.streams import TIMELY_SHARE
+from lanterncast.wire.cable import REPORT_EVERY_FRAMES, Claim, Fact, Feed, Intake, LinksFact, Report
 from lanterncast.wire.facts import read_fact
 from lanterncast.wire.leases import CABLE_FRAMES, SLACK_FRAMES
 
 REPLAY_FRAMES = 100
+KEPT_GAPS = 8
 STEADY_CLAIMS, LATELY_CLAIMS = 20, 300
 """The first is more than a cut or a pause can hold up for less than a term."""
 GONE_TERMS = 3
@@ -45,7 +47,7 @@ class _Claims:
 class Collector:
     """It keeps replaying what it knows, for controllers that were away."""
 
-    def __init__(self, gateway: int, layer_count: int) -> None:
+    def __init__(self, gateway: int, layer_count: int, delay_frames: int = 0) -> None:
         self._gateway, self._layer_count = gateway, layer_count
         self._known: dict[tuple[int, int], Fact] = {}
         self._news: list[Fact] = []
@@ -53,7 +55,11 @@ class Collector:
         self._report_frame, self._awake_since = -REPORT_EVERY_FRAMES, 0
         self._feed_lag: int | None = None
         self._feed_cap: int | None = None
-        self._fed_horizon = 0
+        self._fed_horizon = self._wanted_from = 0
+        self._delay_frames, self._bridged_frames = delay_frames, TIMELY_SHARE * delay_frames
+        """A longer break could not be made good in time, and trying would hold up what follows."""
+        self._newest_feed: int | None = None
+        self._gaps: deque[tuple[int, int]] = deque(maxlen=KEPT_GAPS)
         self._claims: defaultdict[int, _Claims] = defaultdict(_Claims)
         """By head-end."""
 
@@ -67,6 +73,12 @@ class Collector:
     def note_feed(self, feed: Feed, frame: int, horizon: int) -> None:
         self._feed_cap, self._fed_horizon, lag_frames = feed.cap, horizon, frame - feed.frame
         self._feed_lag = max(0, lag_frames if self._feed_lag is None else min(lag_frames, self._feed_lag))
+        newest = feed.frame if self._newest_feed is None else self._newest_feed
+        if feed.frame - newest > self._bridged_frames:
+            self._wanted_from = feed.frame
+        elif feed.frame - newest > 1:
+            self._gaps.append((newest, feed.frame))
+        self._newest_feed = max(newest, feed.frame)
 
     def hear(self, kind: int, body: bytes, frame: int) -> None:
         if fact := read_fact(kind, body, frame, self._layer_count):
@@ -89,5 +101,22 @@ class Collector:
         awake_since, feed_cap = self._awake_since, self._feed_cap
         claim_lag = max((each.lag for each in self._claims.values() if frame <= each.gone_frame), default=0)
         return Report(
-            self._gateway, frame, facts, fed_frame, awake_since, epoch, feed_lag, feed_cap, claim_lag
+            self._gateway,
+            frame,
+            facts,
+            fed_frame,
+            awake_since,
+            epoch,
+            feed_lag,
+            feed_cap,
+            claim_lag,
+            self._intake(frame),
+        )
+
+    def _intake(self, frame: int) -> Intake | None:
+        if self._newest_feed is None:
+            return None
+        wanted_from = max(self._wanted_from, frame - self._delay_frames)
+        return Intake(
+            self._newest_feed, tuple(gap for gap in self._gaps if gap[1] > wanted_from), wanted_from
         )

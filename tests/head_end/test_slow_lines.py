@@ -351,7 +351,7 @@ def test_f40_the_way_round_by_a_far_standby_is_not_taken_for_a_queue():
 def test_f41_a_claim_that_comes_too_late_does_not_take_away_the_allowance_for_its_line():
     collector, lags = Collector(0, 4), set()
     for frame in range(100, 300, 4):
-        collector.note_claim(Claim(1, 7, frame - (33 if frame % 24 == 0 else 28), stands=False), frame, 30)
+        collector.note_claim(Claim(1, 7, frame - (57 if frame % 24 == 0 else 28), stands=False), frame, 30)
         lags.add(collector.report(frame + 3, frame).claim_lag)
     assert lags == {28}
 

@@ -237,6 +237,22 @@ def test_a_node_that_is_stuck_in_a_disk_holds_up_only_its_own_next_life(city, di
     conduct(city, keeper.run(), story)
 
 
+def test_a_node_that_is_slow_to_die_and_once_waits_for_a_lock_is_not_stuck(disk, monkeypatch):
+    states = [b"R", b"R", b"D"]
+
+    def look(_):
+        if len(states) == 1:
+            disk.thaw()
+        return [states.pop()] if states else []
+
+    monkeypatch.setattr(processes, "_stat", lambda task: look(task) if task.name == str(child.pid) else [])
+    with subprocess.Popen(["sleep", "600"], start_new_session=True) as child:
+        disk.hangs = True
+        stuck = processes.end_groups([child.pid])
+        disk.thaw()
+    assert stuck == []
+
+
 def test_a_part_is_started_again_though_one_of_its_threads_cannot_end(city, tmp_path):
     """T47: its parent is then sent no signal."""
     cluster, lives = city[0], tmp_path / "lives"

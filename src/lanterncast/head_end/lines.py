@@ -35,8 +35,6 @@ STANDING_S = 0.1
 """The queue that a cut, a pause or jitter leaves would be shrinking by then."""
 STEP_S, RETRY_S = 1.0, 60.0
 """From one step to the next, and to one that the line did not bear."""
-TABLE_EVERY_S = 0.5
-"""On a thin line the table goes when it changes, and so often for a gateway that has just booted."""
 
 Mail = tuple[str, Message]
 """For one node, such as "gateway 17", or for all of a kind, such as "gateway"."""
@@ -75,8 +73,7 @@ class Lines:
 class _Line:
     def __init__(self, mesh: Mesh, gateway: int, restarted: bool) -> None:
         self._name, self._frames = mesh.relays[gateway].id, mesh.radio.frames
-        self._whole = LEAN + len(mesh.layers) + 1
-        """One step above all the layers, the table goes in every feed too."""
+        self._whole = LEAN + len(mesh.layers)
         self.step = LEAN if restarted else self._whole
         """As `Feed.cap`."""
         self._is_unknown, self._too_high = restarted, 0
@@ -87,9 +84,8 @@ class _Line:
         """The lag at which `_too_high` was given up."""
         self._queue: tuple[int, int] | None = None
         """The least lag since the line has had a queue, and its frame."""
-        self._changed_at = self._prompt_since = self._flooded_until = self._table_at = self._sent_at = 0
+        self._changed_at = self._prompt_since = self._flooded_until = self._sent_at = 0
         self._fed_at = -math.inf
-        self._chunks: tuple[bytes, ...] = ()
 
     def hear(self, report: Report) -> None:
         if self._is_unknown or report.frame > self._fed_at + self._frames(STEP_S):
@@ -104,19 +100,16 @@ class _Line:
     def fit(self, feed: Feed) -> Feed | None:
         frame, self._fed_at = feed.frame, feed.frame
         layers = min(self.step, max(1, self.step - LEAN))
-        is_new = feed.chunks != self._chunks and self.step != DRAINING
+        chunks = () if self.step == DRAINING else feed.chunks
         self._batch += feed.packets
         every_frames = {DRAINING: self._frames(STANDING_S), LEAN: LEAN_EVERY_FRAMES}.get(self.step, 0)
-        if frame < self._sent_at + every_frames and not is_new:
+        if frame < self._sent_at + every_frames and not chunks:
             return None
         packets = self.arrears.take(frame, self._batch, layers, stalled=self._is_stalled)
         self._batch, self._sent_at = [], frame
         if self.step >= self._whole:
             return feed if packets == feed.packets else replace(feed, packets=packets)
-        due = is_new or (layers and frame >= self._table_at + self._frames(TABLE_EVERY_S))
-        if due:
-            self._chunks, self._table_at = feed.chunks, frame
-        return replace(feed, chunks=feed.chunks if due else (), packets=packets, cap=self.step)
+        return replace(feed, chunks=chunks, packets=packets, cap=self.step)
 
     def _follow(self, report: Report) -> None:
         """It goes on from what the gateway has had. Its own line may differ, and is measured anew."""

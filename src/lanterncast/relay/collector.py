@@ -12,6 +12,7 @@ from lanterncast.relay.streams import TIMELY_SHARE
 from lanterncast.wire.cable import REPORT_EVERY_FRAMES, Claim, Fact, Feed, Intake, LinksFact, Report
 from lanterncast.wire.facts import read_fact
 from lanterncast.wire.leases import CABLE_FRAMES, SLACK_FRAMES
+from lanterncast.wire.tenure import is_usable
 
 REPLAY_FRAMES = 100
 KEPT_GAPS = 8
@@ -36,12 +37,13 @@ class _Claims:
 
     def note(self, lag: int, frame: int, term_frames: int) -> None:
         self.gone_frame = frame + GONE_TERMS * term_frames
-        if lag <= term_frames:
+        if is_usable(lag, term_frames):
             self._lags.append(lag)
             least = min(self._lags)
-            # A long line that wanders gets the most at once, and not by a commit for each step on the way.
+            # A long line that wanders gets whole terms at once, and not by a commit for each step on the way.
             wanders = least > 2 * CABLE_FRAMES and max(self._lags) > least + CABLE_FRAMES
-            self._steady_lags.append(term_frames if wanders else least)
+            most = max(self._lags) + -max(self._lags) % term_frames
+            self._steady_lags.append(most if wanders else least)
 
 
 class Collector:

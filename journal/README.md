@@ -44,6 +44,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [One picture size, and an encoder for each layer](layer-structure.md)
 - [The lifeboat](lifeboat.md)
 - [Lines between machines that lose packets](lines-between-machines.md)
+- [Resending over the cables](resending-over-cables.md)
 - ["Live" while it is not](live-while-it-is-not.md)
 - [Local repair against a full replan](local-repair.md)
 - [Running 900 relay processes in lock-step](lock-step-air.md)

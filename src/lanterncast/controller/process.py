@@ -90,7 +90,7 @@ class _Shell:
             async for tick in ticks(self._cluster, f"controller {self._index}"):
                 self._frame = self._store.readers.frame = tick.frame
                 self._isolate(self._index in tick.isolated)
-                self._controller.note_reach(self._cables.kin)
+                self._controller.note_reach(self._cables.kin, self._store.peers.stretch)
                 if orders := self._orders.read():
                     self._controller.obey(orders)
                 self._step(None)

@@ -9,7 +9,7 @@ a gateway has run a newer epoch (`HeadEndStatus.running_epoch`). From then on th
 """
 
 from lanterncast.model.mesh import Mesh
-from lanterncast.wire.cable import GATEWAY, STATUS_EVERY_FRAMES, Feed, Inquiry, Voucher, is_rescue
+from lanterncast.wire.cable import STATUS_EVERY_FRAMES, Feed, Inquiry, Voucher, is_rescue
 from lanterncast.wire.leases import Lessor
 
 WAIT_S = 0.5
@@ -19,14 +19,14 @@ WAIT_S = 0.5
 class Stopgap:
     def __init__(self, mesh: Mesh, nonce: int, first_frame: int) -> None:
         self.lessor: Lessor | None = None
-        self._gateways, self._nonce = {f"{GATEWAY} {relay}" for relay in mesh.gateways}, nonce
+        self._gateways, self._nonce = len(mesh.gateways), nonce
         self._ask_frame = first_frame + max(1, mesh.radio.frames(WAIT_S))
         self._vouchers: dict[str, Voucher] = {}
 
     @property
-    def awaited(self) -> set[str]:
-        """The gateways that have not vouched."""
-        return self._gateways - self._vouchers.keys()
+    def vouched(self) -> set[str]:
+        """The gateways that have."""
+        return set(self._vouchers)
 
     def inquiry(self, frame: int) -> Inquiry | None:
         if self.lessor or frame < self._ask_frame:
@@ -39,7 +39,7 @@ class Stopgap:
             self._vouchers = self._vouchers | {voucher.gateway: voucher}
 
     def feed(self, frame: int, packets: list[tuple[int, int, bytes]]) -> Feed | None:
-        if len(self._vouchers) < len(self._gateways):
+        if len(self._vouchers) < self._gateways:
             return None
         newest = max(self._vouchers.values(), key=lambda voucher: voucher.epoch)
         if self.lessor is None:

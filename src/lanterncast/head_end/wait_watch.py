@@ -45,9 +45,9 @@ class WaitWatch:
 
     def _look_alone(self, head_end: HeadEnd) -> str | None:
         self._patience_frames -= 1
-        if self._patience_frames > 0 or not (head_end.stopgap and head_end.stopgap.awaited):
+        if self._patience_frames > 0 or not head_end.stopgap or head_end.stopgap.lessor:
             return None
-        unsure = self._named(head_end.stopgap.awaited)
+        unsure = self._named(self._arbiters.gateways - head_end.stopgap.vouched)
         return f"only most controllers can tell it the newest epoch, since {unsure} cannot vouch for that"
 
     def _named(self, arbiters: Set[str]) -> str:

@@ -74,7 +74,7 @@ class _Line:
     def __init__(self, mesh: Mesh, gateway: int, restarted: bool) -> None:
         self._name, self._frames = mesh.relays[gateway].id, mesh.radio.frames
         self._whole = LEAN + len(mesh.layers) + 1
-        """One step above all the layers, so that a line which has failed once is soon tried with all again."""
+        """One step above all the layers, so that after one failure all are soon tried again."""
         self.step = LEAN if restarted else self._whole
         """As `Feed.cap`."""
         self._is_unknown, self._too_high = restarted, 0

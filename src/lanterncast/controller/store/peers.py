@@ -113,6 +113,7 @@ class Peers:
                         return await self._ask_on(idle.pop(), idle, question, shape)
             line = await asyncio.open_connection(sock=await self._dial(seat, QUESTION, within_s))
             async with asyncio.timeout_at(began_s + within_s * self.stretch):
+                await asyncio.sleep(0)  # A question whose time the dialling has used up is not sent.
                 return await self._ask_on(line, idle, question, shape)
         return None
 

@@ -55,3 +55,17 @@ It could even replace shedding there. But with the controller at work it gained 
 **Shedding at a shorter queue when video is older:** 1.18 against 0.96, and no cure.
 
 **A lower price,** with a power of 1 for 2, since overhearing leaves slack. The ladder gained a slot, and held plans fell from a mean of 3.68 to 3.29, with up to ten changes. The slack is real, but not at the worst listener.
+
+**Dropping a late queue of the base layer whole.** A sender with one slot cannot catch up, and rides at the edge of the delay. In a row of six such senders it shortened the starvation at 20% loss from 17 s to 12, and changed
+nothing in four other cases. The lack of a slot is the fault, so it was left out.
+
+## Shedding behind a short delay
+
+With `--delay 1`, old-town's clean festival had 4.56 Mbps, where 0.3.0 has 4.94. The limits for shedding shrank with the delay, so each catch-up after a failure stopped a layer for 3 to 12 s.
+
+| Rule | Clean festival at 1 s | Real links at 1 s | 20% in 100 ms at 2.5 s |
+|---|---|---|---|
+| Limits in proportion to the delay | 4.56 | 2.74 | 3.41 |
+| Only if the queue has grown no younger 0.4 s after it became old | 4.99 | 2.50 | 3.13 |
+| The same, from when it became long | 4.55 | 2.59 | 3.41 |
+| **The usual delay's limits, up to 0.85 of the delay** | 5.19 | 2.78 | unchanged |

@@ -50,6 +50,11 @@ Such an XOR now carries no video if any of its hearers may have had part of it s
 The traces show no loss at any border. In both, a rescue sender with one slot a frame fetches a backlog of 2 s, never catches up, and drops what has grown too old.
 That weakness is the transport's, and a frame's difference decides whether it shows. So 500 is no cure for it.
 
+**Districts of 500 are too large at 2,000.** Four of them, each played by two shards, ran at 0.5 to 0.7 of real time on 32 idle cores. A shard plays its frame and then wakes its relays, and the slowest sets the pace.
+So a city of over 1,000 has districts of at most 320. One of 250 takes 2.0 to 2.6 ms a frame. The first 36 s of the festival at 2,000 then gave 5.08 Mbps and an outage of 0.65 s in simulation.
+
+**A row was compared with a number.** A radio whose next hop's number equalled its own row dropped its facts. All figures here were taken with that fault.
+
 **A launch with 58 hops took 10.4 s,** and 10.2 in one district. Relays near the gateway stopped fitting their rate at 0.5 ppm, though their other measurement rests on a poor first copy for 8 s.
 They now go on fitting for that long. With no such limit at all the count began after 9.6 s. Starting the first epoch without waiting a lease gave 9.8 s, and was not taken.
 
@@ -65,3 +70,11 @@ lantern-bay's festival, in one district and in four of 225. The fair runs are fr
 | Fair, four | 4.63, 4.43, 4.58 | 0.4 | 0.72, 0.51, 0.86 | 1.12, 0.96, 0.96 | 24 to 31 |
 
 With the fix, and other changes of that hour, seed 1 in four kept its promises, called a rescue and got 4.05.
+
+## What is left
+
+A shard's CPU is 41% compiled code, 24% kernel and 18% Python. A third of its wall time goes in sending inboxes, which another thread could do while the next frame is played.
+Reading the noise table and the links' sums in order before each frame, to warm the cache, gained 3% or less, and was dropped.
+
+10,000 relays in 32 districts were simulated for 2 s on four processes, at a load of 90. They held 4.2 GB, and called one rescue. Each second of air took 73 s of CPU in the crews, of which the relays thought for 56 and the physics took 12,
+and 7.3 s in the one thread that has the controllers and joins the crews' answers. So 16 cores would leave that thread as the limit, above the aim of 5 s.

@@ -1,6 +1,7 @@
 """An air in districts, against the same air in one piece. A line of six has a border between 2 and 3."""
 
 import random
+from itertools import pairwise
 from operator import attrgetter
 
 import numpy as np
@@ -11,7 +12,7 @@ from lanterncast.mac.radio import ALERT, CALL, EVERYONE, FACT_HEAD, FILL, NOBODY
 from lanterncast.maps.generate import generate_city
 from lanterncast.model import districts
 from lanterncast.model.districts import districts_of, share_out
-from tests.air.rig import FRAME_NS, Tree, covers, line, order, play, receivers, video
+from tests.air.rig import FRAME_NS, Tree, covers, line, linked, order, play, receivers, video
 from tests.air.test_air import busy_orders
 
 
@@ -34,12 +35,18 @@ def test_a_packet_crosses_a_frame_late_with_its_bytes_and_its_true_time(divided)
     assert beyond.reading[8] == pytest.approx(FRAME_NS / 4, abs=401)
 
 
-def test_a_fact_climbs_across_a_border_once(divided):
-    air, fact, arrived = divided(), FACT_HEAD.pack(5, 0, 0), []
-    for frame in range(12):
-        items = {0: [item(ALERT, 0, 0, fact)] * (frame == 0)}
-        orders = {r: order(air, [10 * r], *items.get(r, ()), next_hop=min(r + 1, 5)) for r in range(6)}
-        arrived += play(air, orders)[5].notes
+@pytest.mark.parametrize("path", [(0, 1, 2, 3, 4, 5), (5, 2, 4, 1, 3, 0), (2, 5, 1, 4, 0, 3)], ids=str)
+def test_a_fact_climbs_across_borders_once_though_a_row_there_is_a_number_here(monkeypatch, path):
+    monkeypatch.setattr(districts, "DISTRICT_RELAYS", 3)
+    monkeypatch.setattr(districts, "_DIRECTIONS", [(1, 0)])
+    next_hops = dict(pairwise((*path, path[-1])))
+    air, fact, arrived = linked([tuple(sorted(hop)) for hop in pairwise(path)]), FACT_HEAD.pack(5, 0, 0), []
+    for frame in range(20):
+        items = {path[0]: [item(ALERT, 0, 0, fact)] * (frame == 0)}
+        orders = {
+            r: order(air, [10 * r] * (frame % 2), *items.get(r, ()), next_hop=next_hops[r]) for r in path
+        }
+        arrived += play(air, orders)[path[-1]].notes
     assert arrived == [fact]
     assert not any(air.radio_of(relay)[0].each["facts"].any() for relay in (0, 5))
 

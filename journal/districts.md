@@ -48,7 +48,7 @@ Such an XOR now carries no video if any of its hearers may have had part of it s
 
 **Districts of 320 failed two fault tests, and those of 500 pass.** A reboot with 81 hops starved for 4.86 s (3.9 in one district or two), and a cut after heavy loss for 4.5 s (2.0 and 1.8).
 The traces show no loss at any border. In both, a rescue sender with one slot a frame fetches a backlog of 2 s, never catches up, and drops what has grown too old.
-That weakness is the transport's, and a frame's difference decides whether it shows. So 500 is no cure for it.
+That weakness is the transport's, and a frame's difference decides whether it shows. Allowing 500 only made the air kinder, and is no cure: it stays open as [F60](bugs/bug-F60-a-backlog-on-one-slot.md).
 
 **Districts of 500 are too large at 2,000.** Four of them, each played by two shards, ran at 0.5 to 0.7 of real time on 32 idle cores. A shard plays its frame and then wakes its relays, and the slowest sets the pace.
 So a city of over 1,000 has districts of at most 320. One of 250 takes 2.0 to 2.6 ms a frame. The first 36 s of the festival at 2,000 then gave 5.08 Mbps and an outage of 0.65 s in simulation.

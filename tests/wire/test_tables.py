@@ -68,7 +68,7 @@ def holder(relay, *plans, mesh=MESH):
 
 
 def rows_in(table):
-    return {key - table.low: table._parse(row) for key, _, row in table._entries.values()}
+    return {key - table.low: table._parse(row).slots for key, _, row in table._entries.values()}
 
 
 @pytest.mark.parametrize(
@@ -95,7 +95,7 @@ def test_whatever_chunks_come_in_whatever_order_no_row_is_held_for_the_wrong_epo
         for table, relay in ((first, OWNER + 1), (second, OWNER)):
             for plan in plans:
                 assert table.own_row(plan.epoch) in (TableRow(), held(plan, relay))
-    newest = {relay: held(plans[-1], relay) for relay in range(299, 601) if plans[-1].rows[relay].slots}
+    newest = {relay: held(plans[-1], relay).slots for relay in range(299, 601) if plans[-1].rows[relay].slots}
     for table, relay in ((first, OWNER + 1), (second, OWNER)):
         for base, _, _ in sorted(table.gaps(15), reverse=True):
             for chunk in (
@@ -103,7 +103,7 @@ def test_whatever_chunks_come_in_whatever_order_no_row_is_held_for_the_wrong_epo
             ):
                 table.accept(chunk)
         assert table.whole_epoch == 15 and table.own_row(15) == held(plans[-1], relay)
-        assert {relay: row for relay, row in rows_in(table).items() if row.slots} == newest
+        assert {relay: row for relay, row in rows_in(table).items() if row} == newest
 
 
 def test_a_relay_that_was_given_a_whole_page_does_not_pass_an_emptied_row_off_as_unchanged():
@@ -132,6 +132,14 @@ def test_a_relay_with_no_page_takes_its_own_row_and_its_neighbours_from_a_repair
         take(each, announced(MESH, WARDS, *plans).take())
     assert table.whole_epoch == 0 and table.own_row(13) == held(plans[6]) != TableRow()
     assert beside.layers_of(OWNER) == len(held(plans[6]).slots)
+
+
+def test_a_relay_that_missed_the_last_repairs_can_use_the_next_unless_that_would_make_it_much_longer():
+    plans = history(9)
+    for count, reached in ((3, 5), (9, 1)):
+        pieces = announced(MESH, WARDS, *plans[:count]).take()
+        take(table := holder(OWNER, plans[0]), pieces)
+        assert (len(pieces), table.whole_epoch) == (1, reached)
 
 
 def test_a_relay_learns_from_its_row_that_it_is_drained():

@@ -13,13 +13,16 @@ from functools import reduce
 from operator import or_
 
 from lanterncast.mac.radio import EVERY_WARD, FLOOD_HEAD, FLOOD_POSITIONS, FLOODS, WARD_BITS
+from lanterncast.model.lineage import neighbours_by_age
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Plan, children_of
-from lanterncast.wire.tables import EMPTY_ROW, HEAD, PAGE_KEYS, TableRow, chunks_of
+from lanterncast.wire.cable import PROMISE_S
+from lanterncast.wire.tables import EMPTY_ROW, HEAD, PAGE_KEYS, Entry, chunks_of, pack_row
 from lanterncast.wire.wards import Wards, pages_of
 
 FEW_PIECES = 8
 """So many may go everywhere for an epoch, and so many more in each lease for the wards that ask."""
+MOST_EPOCHS_BACK = 6
 
 
 class Dispatch:
@@ -28,10 +31,14 @@ class Dispatch:
         self._rows = [EMPTY_ROW] * len(wards)
         self._changed = [0] * len(wards)
         """No row has changed since."""
+        self._entries: list[list[Entry]] = []
+        """The same, by ward."""
         self._heard: list[Plan] = []
         """Since the last that was announced."""
         self._entered: Plan | None = None
         self._announced: deque[Plan] = deque(maxlen=2)
+        self._replaced: deque[tuple[int, int]] = deque(maxlen=MOST_EPOCHS_BACK)
+        """The last few epochs, each after the frame in which the next was announced."""
         self._corridors: list[int] = []
         self._epoch = self._base = self._hops = self._lease_frames = self._serial = self._position = 0
         self._flood: list[bytes] = []
@@ -56,9 +63,13 @@ class Dispatch:
         self._base, self._hops, self._lease_frames = self._epoch, min(hops, 0xFF), lease_frames
         for plan in self._heard:
             self._enter(plan)
+        self._entries = [
+            [(ward * PAGE_KEYS + relay, self._changed[relay], self._rows[relay]) for relay in page]
+            for ward, page in enumerate(self._pages)
+        ]
         self._announced += self._heard[-1:]
         self._heard, self._corridors, self._repeated, self._answered = [], [], set(), {}
-        chunks = self._chunks(range(len(self._pages)), self._base)
+        chunks = self._changes(frame)
         self._position = FLOOD_POSITIONS
         self._flood = self._pieces(frame, chunks, everywhere=len(chunks) <= FEW_PIECES)
         if self._base:
@@ -100,18 +111,32 @@ class Dispatch:
     def _enter(self, plan: Plan) -> None:
         before, missed = self._entered, plan.epoch > self._epoch + 2
         self._entered, self._epoch = plan, plan.epoch
+        neighbours = neighbours_by_age(self._mesh)
         alike = before.rows if before else None
         for relay, row in enumerate(plan.rows):
             if not (alike and row == alike[relay]):
-                data = TableRow(row.slots, row.parent if row.slots else None, row.drained).pack()
+                data = pack_row(row, neighbours[relay])
                 if data != self._rows[relay]:
                     self._rows[relay], self._changed[relay] = data, plan.epoch
         if missed:
             self._changed = [plan.epoch] * len(self._rows)
 
+    def _changes(self, frame: int) -> list[bytes]:
+        """A district that is dark has missed the last few floods. So this one has their changes too, as far
+        as that makes it longer by no more than half."""
+        everywhere = range(len(self._pages))
+        chunks = shortest = self._chunks(everywhere, self._base)
+        for replaced_frame, epoch in reversed(self._replaced):
+            if replaced_frame < frame - self._mesh.radio.frames(PROMISE_S):
+                break
+            if len(longer := self._chunks(everywhere, epoch)) > len(shortest) * 3 // 2:
+                break
+            chunks = longer
+        self._replaced.append((frame, self._base))
+        return chunks
+
     def _chunks(self, wards: range, base: int) -> list[bytes]:
-        rows, changed = self._rows, self._changed
-        entries = [(ward * PAGE_KEYS + r, changed[r], rows[r]) for ward in wards for r in self._pages[ward]]
+        entries = [entry for ward in wards for entry in self._entries[ward]]
         stretch = self._epoch, wards.start * PAGE_KEYS, wards.stop * PAGE_KEYS
         return chunks_of(self._mesh.radio, entries, stretch, base, self._hops)
 

@@ -67,8 +67,8 @@ class Outcome(NamedTuple):
 class Crew:
     """Gateways think beside their cables, so it only hands their inboxes on."""
 
-    def __init__(self, air: Air, gateways: Sequence[int]) -> None:
-        self.air, self._gateways = air, set(gateways)
+    def __init__(self, air: Air, gateways: Sequence[int], kind: type[Relay]) -> None:
+        self.air, self._gateways, self._kind = air, set(gateways), kind
         self.relays: dict[int, Relay] = {}
 
     def tell(self, method: Callable[..., None], *arguments: Any) -> None:
@@ -79,7 +79,7 @@ class Crew:
         method(self.air, *arguments)
 
     def start_relay(self, index: int, config: RelayConfig) -> None:
-        self.relays[index] = Relay(config)
+        self.relays[index] = self._kind(config)
 
     def on_relay(self, index: int, method: str, *arguments: Any) -> None:
         getattr(self.relays[index], method)(*arguments)

@@ -15,6 +15,7 @@ from lanterncast.model.districts import district_count, districts_with, share_ou
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.scenario import Scenario
 from lanterncast.record.record import RecordWriter
+from lanterncast.relay.compiled import compiling, relay_class
 from lanterncast.relay.config import RelayConfig
 from lanterncast.relay.relay import Relay
 from lanterncast.simulation.crews import Crew, CrewProcess, Outcome, Task, Thoughts, think
@@ -32,10 +33,10 @@ class Rooftops:
     def __init__(
         self, mesh: Mesh, scenario: Scenario, record: RecordWriter, delay_s: float, cores: int
     ) -> None:
-        def crew_of(owned: list[int]) -> Crew:
+        def crew_of(owned: list[int], kind: type[Relay] = Relay) -> Crew:
             seed, offset_ms, drift_ppm = scenario.seed, scenario.offset_ms, scenario.drift_ppm
             air = Air(mesh, seed=seed, offset_ms=offset_ms, drift_ppm=drift_ppm, delay_s=delay_s, owned=owned)
-            return Crew(air, mesh.gateways)
+            return Crew(air, mesh.gateways, kind)
 
         self.frame = 0
         """The next to be played."""
@@ -48,9 +49,11 @@ class Rooftops:
         if len(shares) == 1:
             self._crews = [crew_of(shares[0])]
         else:
-            warm_up(mesh)
+            with compiling(len(mesh.relays)):
+                warm_up(mesh)
+            kind = relay_class(len(mesh.relays))
             self._crews = [
-                CrewProcess(partial(crew_of, share), has_gateways=not set(mesh.gateways).isdisjoint(share))
+                CrewProcess(partial(crew_of, share, kind), has_gateways=not set(mesh.gateways).isdisjoint(share))
                 for share in shares
             ]
         self._gateways: dict[int, Relay] = {}

@@ -6,9 +6,11 @@ Invariant: code is loaded only if it is whole, and was made for this Python from
 modules and of all that they import from their package.
 """
 
+import ast
 import hashlib
 import importlib
 import logging
+import math
 import os
 import shlex
 import shutil
@@ -23,6 +25,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from importlib.machinery import EXTENSION_SUFFIXES, ModuleSpec
 from importlib.util import spec_from_file_location
 from pathlib import Path
+from struct import Struct
 from types import ModuleType
 
 from lanterncast.model.errors import UserError
@@ -99,6 +102,10 @@ class Translation:
         shutil.copytree(
             self._package, workshop / self._package.name, ignore=shutil.ignore_patterns("__pycache__")
         )
+        for name, file in zip(self._names, self._files, strict=True):
+            tree = _Numbers(importlib.import_module(name)).visit(ast.parse((workshop / file).read_bytes()))
+            (workshop / file).write_text(ast.unparse(tree), "utf-8")
+        log.info("compiling the relay; later runs will not need to")
         command = [sys.executable, "-c", _BUILD, *map(str, self._files)]
         with (workshop / "log").open("wb") as words:
             build = subprocess.Popen(command, cwd=workshop, stdout=words, stderr=words, process_group=0)
@@ -139,6 +146,26 @@ class Translation:
 def has_compiler() -> bool:
     command = shlex.split(os.environ.get("CC") or sysconfig.get_config_var("CC") or "cc")
     return bool(shutil.which(command[0])) and Path(sysconfig.get_path("include"), "Python.h").exists()
+
+
+class _Numbers(ast.NodeTransformer):
+    """Puts a module's constant numbers in place of their names, which mypyc would look up at every use."""
+
+    def __init__(self, module: ModuleType) -> None:
+        self._names = vars(module)
+
+    def visit_Name(self, node: ast.Name) -> ast.AST:
+        return self._number(node, self._names.get(node.id) if node.id.isupper() else None)
+
+    def visit_Attribute(self, node: ast.Attribute) -> ast.AST:
+        owner = self._names.get(node.value.id) if isinstance(node.value, ast.Name) else None
+        is_constant = isinstance(owner, Struct) or (isinstance(owner, ModuleType) and node.attr.isupper())
+        return self._number(node, getattr(owner, node.attr) if is_constant else None)
+
+    def _number(self, node: ast.Name | ast.Attribute, value: object) -> ast.AST:
+        if isinstance(node.ctx, ast.Load) and isinstance(value, int | float) and type(value) in (int, float):
+            return ast.parse(repr(value), mode="eval").body if math.isfinite(value) else node
+        return self.generic_visit(node)
 
 
 class _Finder:

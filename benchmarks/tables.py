@@ -22,7 +22,9 @@ def measure(mesh):
         tables = [city.relay(relay)._table for relay in mesh.hops()]
         while not city.commits:
             city._tick_cables()
-        while not all(table.whole_epoch for table in tables) and city.frame < mesh.radio.frames(WARM_UP_LIMIT_S):
+        while not all(table.whole_epoch for table in tables) and city.frame < mesh.radio.frames(
+            WARM_UP_LIMIT_S
+        ):
             city.step()
         paged_s, lit_s = (frames * mesh.radio.frame_ms / 1000 for frames in (city.frame, city.warm_up()))
     dispatch = Dispatch(mesh, city.installation.wards)

@@ -18,7 +18,9 @@ def test_no_ward_is_too_large_and_each_hangs_together(shape, gateways):
     for ward, size in Counter(of_relay).items():
         reached = [of_relay.index(ward)]
         for relay in reached:
-            reached += [near for near in mesh.neighbours[relay] if of_relay[near] == ward and near not in reached]
+            reached += [
+                near for near in mesh.neighbours[relay] if of_relay[near] == ward and near not in reached
+            ]
         assert len(reached) == size <= wards.WARD_RELAYS
 
 

@@ -28,6 +28,7 @@ from lanterncast.net import names
 from lanterncast.net.config import Cluster
 from lanterncast.net.connections import listens_at
 from lanterncast.net.processes import first_of
+from lanterncast.relay.compiled import compiling
 from lanterncast.system.interrupts import heed, interrupted_by
 
 if TYPE_CHECKING:
@@ -105,7 +106,13 @@ def _conduct_once(
         )
 
     supervisor = Supervisor()
-    with ExitStack() as held, _forked(_mains(cluster, mesh, roles, state_dir, held, job, place), supervisor):
+    with (
+        ExitStack() as held,
+        _forked(
+            _compiling_relays(mesh, roles, _mains(cluster, mesh, roles, state_dir, held, job, place)),
+            supervisor,
+        ),
+    ):
         in_run = replace(cluster, run_id=job.run_id)
         try:
             conductor = asyncio.run(_conduct(in_run, mesh, job, supervisor, place()))
@@ -135,7 +142,7 @@ def take_part(cluster: Cluster, mesh: Mesh, roles: Sequence[Role], state_dir: Pa
     with (
         log_never_waits(),
         ExitStack() as held,
-        _forked(_mains(cluster, mesh, roles, state_dir, held)) as supervisor,
+        _forked(_compiling_relays(mesh, roles, _mains(cluster, mesh, roles, state_dir, held))) as supervisor,
     ):
         asyncio.run(_outlast(cluster, supervisor))
 
@@ -206,6 +213,14 @@ def _mains(
         yield RECORDER, partial(run_recorder, in_run, mesh, place.path, job.cap_bytes, place.await_claim)
         if place.owes_audits:
             yield "audits", place.audit_earlier
+
+
+def _compiling_relays(
+    mesh: Mesh, roles: Sequence[Role], mains: Iterable[tuple[str, Main]]
+) -> Iterator[tuple[str, Main]]:
+    """The same, while another core compiles the relay."""
+    with compiling(len(mesh.relays) * any(role.kind == "relays" for role in roles)):
+        yield from mains
 
 
 def _side_front_hosts(cluster: Cluster, roles: Sequence[Role]) -> set[str]:

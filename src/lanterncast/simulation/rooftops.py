@@ -53,7 +53,9 @@ class Rooftops:
                 warm_up(mesh)
             kind = relay_class(len(mesh.relays))
             self._crews = [
-                CrewProcess(partial(crew_of, share, kind), has_gateways=not set(mesh.gateways).isdisjoint(share))
+                CrewProcess(
+                    partial(crew_of, share, kind), has_gateways=not set(mesh.gateways).isdisjoint(share)
+                )
                 for share in shares
             ]
         self._gateways: dict[int, Relay] = {}

@@ -37,5 +37,5 @@ def test_whole_wards_that_reboot_under_loss_get_their_pages_from_the_head_end(an
         city.do("kill", relays=[city.mesh.relays[relay].id for relay in rebooted])
         city.do("restart", relays=["all"])
         city.wait(2.9)
-        assert {bool(city.relay(relay)._table.whole_epoch) for relay in rebooted} == {answers}
+        assert all(city.relay(relay)._table.whole_epoch for relay in rebooted) == answers
         assert bool(dark(city)) != answers

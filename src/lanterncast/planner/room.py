@@ -28,20 +28,23 @@ class NoRoom(UserError):
 
 
 def with_room(mesh: Mesh, rescue: Plan) -> Plan:
-    """Without the last few slots below the turns, but for a relay that needs them for the base layer.
+    """Without the last few slots below the turns, where a relay can spare them.
 
+    For a turn's sake it keeps only the base layer's slots, and for a new sender's as many again for repairs.
     Ordinary plans may use those until a new roof does, so room costs no video.
     """
-    base = mesh.layers[0].slots
-    count = _turn_slots(rescue.cycle_frames) + SPARE_BASES * base
+    base, for_turns = mesh.layers[0].slots, _turn_slots(rescue.cycle_frames)
+    count = for_turns + SPARE_BASES * base
     if len(set().union(*map(_uses, rescue.rows))) + count <= mesh.radio.slots:
         return rescue
     end = min(slot for row in rescue.rows for _, slot in row.turns)
 
     def thinned(row: Row) -> Row:
         own = _streams(row)
-        spare = sorted((slot for slot in own if end - count <= slot < end), reverse=True)[: len(own) - base]
-        return replace(row, slots=(tuple(sorted(own - set(spare))),)) if spare else row
+        for slot in sorted(own.intersection(range(end - count, end)), reverse=True):
+            if len(own) > (base if slot >= end - for_turns else 2 * base):
+                own.remove(slot)
+        return replace(row, slots=(tuple(sorted(own)),)) if own else row
 
     return replace(rescue, rows=tuple(map(thinned, rescue.rows)))
 

@@ -5,7 +5,7 @@ from contextlib import suppress
 import pytest
 
 from lanterncast.maps.generate import generate_city
-from lanterncast.relay.compiled import MANY_RELAYS, compiling, relay_class
+from lanterncast.relay.compiled import MANY_RELAYS, _load, compiling, relay_class
 from lanterncast.relay.relay import Relay
 from lanterncast.system.translation import Translation, has_compiler
 from lanterncast.wire import wards
@@ -16,9 +16,9 @@ needs_compiler = pytest.mark.skipif(not has_compiler(), reason="needs a C compil
 
 @pytest.fixture(autouse=True)
 def nothing_remembered():
-    relay_class.cache_clear()
+    _load.cache_clear()
     yield
-    relay_class.cache_clear()
+    _load.cache_clear()
 
 
 @needs_compiler

@@ -6,6 +6,7 @@ Invariant: the compiled relay answers every inbox exactly as the plain one does.
 import os
 from contextlib import AbstractContextManager, nullcontext
 from functools import cache
+from types import ModuleType
 from typing import TYPE_CHECKING
 
 from lanterncast.system.translation import Translation
@@ -34,13 +35,17 @@ def compiling(relays: int) -> AbstractContextManager[None]:
     return translation().making() if _is_wanted(relays) else nullcontext()
 
 
-@cache
 def relay_class(relays: int) -> "type[Relay]":
     """The compiled one, if there is one and there are so many relays that it is worth it."""
     from lanterncast.relay import relay
 
-    modules = translation().load() if _is_wanted(relays) else None
+    modules = _load() if _is_wanted(relays) else None
     return modules[relay.__name__].Relay if modules else relay.Relay
+
+
+@cache
+def _load() -> dict[str, ModuleType] | None:
+    return translation().load()
 
 
 def _is_wanted(relays: int) -> bool:

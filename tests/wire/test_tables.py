@@ -135,11 +135,11 @@ def test_a_relay_with_no_page_takes_its_own_row_and_its_neighbours_from_a_repair
 
 
 def test_a_relay_that_missed_the_last_repairs_can_use_the_next_unless_that_would_make_it_much_longer():
-    plans = history(9)
-    for count, reached in ((3, 5), (9, 1)):
-        pieces = announced(MESH, WARDS, *plans[:count]).take()
+    plans = history(7)
+    for last, reached in ((plans[6], 5), (plans[2], 1)):
+        pieces = announced(MESH, WARDS, *plans[:2], replace(last, epoch=5)).take()
         take(table := holder(OWNER, plans[0]), pieces)
-        assert (len(pieces), table.whole_epoch) == (1, reached)
+        assert table.whole_epoch == reached
 
 
 def test_a_relay_learns_from_its_row_that_it_is_drained():

@@ -129,7 +129,7 @@ class Dispatch:
         for replaced_frame, epoch in reversed(self._replaced):
             if replaced_frame < frame - self._mesh.radio.frames(PROMISE_S):
                 break
-            if len(longer := self._chunks(everywhere, epoch)) > len(shortest) * 3 // 2:
+            if sum(map(len, longer := self._chunks(everywhere, epoch))) > sum(map(len, shortest)) * 3 // 2:
                 break
             chunks = longer
         self._replaced.append((frame, self._base))

@@ -13,6 +13,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Bridging a switch](bridging-a-switch.md)
 - [Bursts, and beliefs that hold still](bursts.md)
 - [Chains of layers, and touching up](chains.md)
+- [Cheaper relays: fewer wakes, and mypyc](cheaper-relays.md)
 - [Checking lossy cities from outside](checking-lossy-cities-from-outside.md)
 - [Checking the judges and fault tests behind a delay](checking-the-judges-behind-a-delay.md)
 - [Choosing the ladder, and what the reserve may cost](choosing-the-ladder.md)
@@ -74,6 +75,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [The rescue](rescue.md)
 - [What to hold back for failures](reserve.md)
 - [Whether the judges had grown kinder](reviewing-the-judges.md)
+- [A mesh that grows while its relays stay installed](revisions.md)
 - [How far the two critical paths are from the machine's limits](roofline.md)
 - [Searching for the tree, the slots and the layers](search.md)
 - [Searching all night](searching-all-night.md)
@@ -104,3 +106,4 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [A viewer's port](viewer-ports.md)
 - [Serving viewers from inside a relay](viewer-server.md)
 - [XORs against codes over GF(256)](xors-or-codes.md)
+- [Wards: relays that hold only nearby rows](wards.md)

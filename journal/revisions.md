@@ -19,7 +19,8 @@ An added roof has a birth epoch and is silent before it.
 ## Room
 
 I expected to need spare turns in the control cycle, which would have cost video and would have changed the turns of every stored plan. What was really full was the *rescue plan*: it gives each relay up to four slots, and so takes every slot
-below the turns. Ordinary plans are made again for a new roof anyway. So the rescue now gives up the three slots below the turns, where a relay has others, and nothing else changes.
+below the turns. Ordinary plans are made again for a new roof anyway. So the rescue now gives up about three slots below the turns, and nothing else changes.
+At first a relay gave all three up unless the base layer needed them. It now gives up the two that are for new senders only if it keeps a slot for repairs. The table is of the first version; docs/benchmarks.md has the second.
 
 `python -m benchmarks.room` draws a roof within reach of a random relay, and links it to all within that reach. Of 100, so many fit:
 

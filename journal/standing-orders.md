@@ -22,7 +22,7 @@ The planner's graphs are undirected, and a relay that hears but does not send wo
 but one are down. A leaf leads nowhere, so nothing relies on it, and any slots that it was still given are stripped afterwards. The price is that its own access points get no standby.
 
 The rescue's slots are in the site configuration, so the row has a `drained` bit that silences them. A relay that boots during a rescue does not know it until its table comes.
-Making blank relays wait for a table would close that gap, but would slow every reboot of the city, which promise 4 can least afford. Both judges allow those 3 s.
+Making blank relays wait for a table would close that gap, but would slow every reboot of the city, which promise 4 can least afford. That is bug M2.
 
 ## A guarantee is a number of slots
 

@@ -19,9 +19,8 @@ def check_drains(record: Record, world: World, service: Service) -> Iterator[Bre
         for start, end in stretches(world.drained[relay]):
             chances = [a for a, b in stretches(~unable[start:]) if b - a >= limit]
             due[start + min(chances, default=record.frames) + limit : end] = True
-        frames = sent["frame"][video := (sent["relay"] == relay) & (sent["seq"] >= 0)]
-        untold = widened(~world.reachable[relay], 0, limit)[frames] & (sent["epoch"][video] % 2 == 0)
-        if len(late := frames[due[frames] & ~untold]):
+        frames = sent["frame"][(sent["relay"] == relay) & (sent["seq"] >= 0)]
+        if len(late := frames[due[frames]]):
             yield Breach("drain sends-no-video", f"{record.names[relay]} in frames {late[:3].tolist()}")
     reach = limit + record.delay
     ordered = np.isin(np.arange(record.frames), [event["frame"] for event in world.maintenance])

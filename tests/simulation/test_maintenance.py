@@ -14,6 +14,7 @@ from lanterncast.model.scenario import parse_scenario
 from lanterncast.planner.drains import silenced
 from tests.outside.verdict import judge_folder
 from tests.simulation.stories import parent_of, running, sketch
+from tests.simulation.test_known_breaches import KnownBreachError
 
 DIAMOND = sketch("gacd", "gbc")
 
@@ -69,6 +70,23 @@ def test_a_drained_relay_stays_out_of_the_rescue(tmp_path):
         city.do("restart", head_end=True)
         city.wait(4)
         assert city.rescues and not city.dark()
+
+
+@pytest.mark.xfail(raises=KnownBreachError, strict=True, reason="M2")
+def test_m2_a_drained_relay_that_boots_in_a_rescue_sends_no_video(tmp_path, monkeypatch):
+    monkeypatch.setattr(Rescue, "is_over", lambda *_: False)
+    with running(sketch("gacde", "gbc"), tmp_path, clean=False) as city:
+        city.do("drain", relays=["d"])
+        city.wait(3.1)
+        city.do("kill", relays=[*"abcde"], head_end=True)
+        city.do("restart", head_end=True)
+        city.wait(2)
+        city.do("restart", relays=["all"])
+        city.wait(4)
+    assert set(city.report.breach_counts) <= {"video-while-drained"}
+    if city.report.breach_counts:
+        assert "drain sends-no-video" in clauses(tmp_path)
+        raise KnownBreachError("the drained relay sent video")
 
 
 def test_an_undrain_does_not_wait_for_the_end_of_a_long_rescue(tmp_path, monkeypatch):

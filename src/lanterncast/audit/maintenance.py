@@ -39,20 +39,13 @@ class Maintenance:
                 self._least[action.access_point].append((frame, action.least_mbps))
 
     def check_silence(self, sent: Sent, running: Running, unknown: list[Span]) -> None:
-        """A drain has 3 s to take hold, once there is a majority and no rescue.
-
-        In a rescue, a relay that has just come back has as long to learn that it is drained.
-        """
+        """A drain has 3 s to take hold, once there is a majority and no rescue."""
         for relay, spans in self._history.drained.items():
             rows = np.flatnonzero((sent.relay == relay) & (sent.seq >= 0))
             if not len(rows):
                 continue
             due = subtract(union((self._deadline(start, running), end) for start, end in spans), unknown)
-            uninformed = union((start, end + self._limit) for start, end in self._history.unreachable[relay])
-            late = [
-                covers(due, frame) and not (covers(uninformed, frame) and self._commits.is_rescue(epoch))
-                for frame, epoch in zip(sent.frame[rows].tolist(), sent.epoch[rows].tolist(), strict=True)
-            ]
+            late = [covers(due, frame) for frame in sent.frame[rows].tolist()]
             sent.report(
                 self._findings, Clause.DRAINED, rows[late], lambda _: "sent video, though it was drained"
             )

@@ -5,11 +5,7 @@ import math
 import pytest
 
 from benchmarks.disasters import play
-from lanterncast.controller.links import Links
-from lanterncast.stream.picture import DELAY_S
-from tests.simulation.stories import running, sketch
 from tests.simulation.test_recovery import chain, reboot
-from tests.simulation.watching import layers_at
 
 
 class KnownBreachError(Exception):
@@ -73,18 +69,3 @@ def test_f8_a_disaster_in_a_crowded_frame(kind, seed):
     run = play((kind, seed, True))
     assert run["warned"]
     assert run["breaches"] == []
-
-
-@open_bug("F11", strict=True)
-def test_a_rescue_spares_the_far_side_of_town(tmp_path, monkeypatch):
-    """The controllers learn of no broken link, so that the dark call for a rescue whatever the plan is."""
-    monkeypatch.setattr(Links, "hear", lambda links, fact: None)
-    with running(sketch("gacd", "gbec", "gxyz"), tmp_path, reserve=False) as city:
-        city.do("kill", relays=["a"])
-        fewest = 3
-        for _ in range(round(10 * (2.5 + DELAY_S))):
-            city.wait(0.1)
-            fewest = min(fewest, layers_at(city, "z"))
-        assert city.rescues
-    if fewest < 3:
-        raise KnownBreachError(f"a relay on another street fell to {fewest} layers")

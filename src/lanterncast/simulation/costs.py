@@ -59,10 +59,10 @@ def planning_s(mesh: Mesh, done: PlanDone | PlanFailed) -> float:
     hub_links = max(0, max(map(len, mesh.neighbours)) - HUB_LINKS)
     relays_s += HUB_S[job.kind][bool(job.conditions.losses)] * hub_links
     thousands = len(mesh.relays) / 1000
-    plan = done.plan if isinstance(done, PlanDone) else job.plan
+    plan = done.patched or done.plan if isinstance(done, PlanDone) else job.plan
     rows = sum(new != old for new, old in zip(plan.rows, job.plan.rows, strict=True))
     size_s = relays_s * max(thousands, float(thousands**GROWTH)) + links_s * len(mesh.links) / 1000
-    plans = len(job.starts) if job.kind == "repair" else 1
+    plans = len(job.starts) + bool(job.dark) if job.kind == "repair" else 1
     steps = done.steps if isinstance(done, PlanDone) else 0
     step_s = STEP_S[0] + STEP_S[1] * len(mesh.links) / 1000
     return plans * (once_s + size_s) + steps * step_s + rows_s * rows / 1000

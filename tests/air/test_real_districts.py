@@ -1,4 +1,4 @@
-"""Real processes, with a ladder whose two rails are two districts."""
+"""Real processes, with a ladder whose two ends are two districts."""
 
 import signal
 
@@ -28,7 +28,7 @@ def is_sound(run):
 def test_the_record_stays_whole_and_its_relays_come_back_when_a_shard(start, ladder, shards, fault):
     run = start("run", ladder, "--shards", shards, *LEAN, program=DIVIDED).until_ready()
     (shard := run.named("lc shard:1")).send_signal(fault)
-    run.until_recorded("pause")
+    assert run.until_recorded("pause")["relays"] == (["b1", "a2", "b2"] if shards == 2 else ["b1", "b2"])
     if fault is signal.SIGSTOP:
         run.let_frames_pass(20)
         shard.resume()

@@ -68,6 +68,7 @@ def on_this_machine(
             groups=tuple(GroupPlace(free(), LOOPBACK, host) for _ in range(max(homes) + 1)),
             settings=settings,
             secret=new_secret(),
+            relay_groups=tuple(homes),
             relays={site.id: RelayPlace(homes[n], ports[site.id]) for n, site in enumerate(mesh.relays)},
             page_credential=new_secret(),
         )

@@ -50,8 +50,11 @@ Such an XOR now carries no video if any of its hearers may have had part of it s
 The traces show no loss at any border. In both, a rescue sender with one slot a frame fetches a backlog of 2 s, never catches up, and drops what has grown too old.
 That weakness is the transport's, and a frame's difference decides whether it shows. Allowing 500 only made the air kinder, and is no cure: it stays open as [F60](bugs/bug-F60-a-backlog-on-one-slot.md).
 
-**Districts of 500 are too large at 2,000.** Four of them, each played by two shards, ran at 0.5 to 0.7 of real time on 32 idle cores. A shard plays its frame and then wakes its relays, and the slowest sets the pace.
-So a city of over 1,000 has districts of at most 320. One of 250 takes 2.0 to 2.6 ms a frame. The first 36 s of the festival at 2,000 then gave 5.08 Mbps and an outage of 0.65 s in simulation.
+**Every shard still played every district.** 2,000 relays ran at 0.5 to 0.7 of real time on 32 idle cores. `run` placed the relays by district, but left unset the list that is read, so they were dealt out in turn.
+It showed only when a killed shard cost its viewers nothing, which was too good. The test now names the relays that pause. At 900 on six cores, the two shards fell from 2.26 cores to 0.91,
+though the machine's load halved too, and the relays fell from 5.9 to 3.7.
+
+The first guess had been that districts of 500 were too large, and so a city of over 1,000 has districts of at most 320. Whether 500 would do there has not been measured since. One of 250 takes 2.0 to 2.6 ms a frame. The first 36 s of the festival at 2,000 then gave 5.08 Mbps and an outage of 0.65 s in simulation.
 
 **A row was compared with a number.** A radio whose next hop's number equalled its own row dropped its facts. All figures here were taken with that fault.
 
@@ -73,7 +76,9 @@ With the fix, and other changes of that hour, seed 1 in four kept its promises, 
 
 ## What is left
 
-A shard's CPU is 41% compiled code, 24% kernel and 18% Python. A third of its wall time goes in sending inboxes, which another thread could do while the next frame is played.
+A shard that is killed on one machine now takes its radios' video with it. On a ladder of six that cost an outage of 1.0 s, where a second copy gave 0.
+
+While it played both districts of 900 relays, a shard's CPU was 41% compiled code, 24% kernel and 18% Python. A third of its wall time went in sending inboxes, which another thread could do while the next frame is played.
 Reading the noise table and the links' sums in order before each frame, to warm the cache, gained 3% or less, and was dropped.
 
 10,000 relays in 32 districts were simulated for 2 s on four processes, at a load of 90. They held 4.2 GB, and called one rescue. Each second of air took 73 s of CPU in the crews, of which the relays thought for 56 and the physics took 12,

@@ -11,5 +11,6 @@ The hub's death ended the run, and every viewer was dark for 10 to 14 s. Since [
 
 The conductor says which frame it last heard of, and gives its unconfirmed commands again. Each replica says which frame it has reached, and repeats its last five frames' words.
 The tests kill the hub before, amid and after handing out a frame that carries an event.
+On six relays the air then stood still for 0.06 to 0.12 s, with no outage and a whole record.
 
 The loss of the air's *machine* still ends the run, since the conductor and the record are there too. A hub that is stopped, and not killed, still holds the air up.

@@ -108,3 +108,4 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Serving viewers from inside a relay](viewer-server.md)
 - [XORs against codes over GF(256)](xors-or-codes.md)
 - [Wards: relays that hold only nearby rows](wards.md)
+- [Repair in a window](windows.md)

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from lanterncast.model.districts import districts_of
 from lanterncast.model.mesh import Link, Mesh, link
-from lanterncast.model.plan import Plan
+from lanterncast.model.plan import FORWARD_SLOTS, Plan
 from lanterncast.system.native import native
 from lanterncast.wire.leases import SLACK_FRAMES
 
@@ -29,11 +29,11 @@ def lease_frames(mesh: Mesh, plan: Plan, down_links: Container[Link] = ()) -> in
     node = {relay: number for number, relay in enumerate(senders, 1)}
     # Node 0 is the head-end, which is cabled to each gateway.
     links = [[node[gateway] for gateway in mesh.gateways if gateway in node]]
-    waits = np.zeros((len(senders) + 1, mesh.radio.slots), np.int64)
     for relay in senders:
         near = [node[n] for n in mesh.neighbours[relay] if n in node and link(relay, n) not in down_links]
         links.append([0, *near] if mesh.relays[relay].gateway else near)
-        waits[node[relay], [slot for slots in plan.rows[relay].slots for slot in slots]] = 1
+    frame, waits = mesh.radio.slots, np.zeros((len(senders) + 1, mesh.radio.slots), np.int64)
+    waits.flat[[node[r] * frame + slot for r in senders for own in plan.rows[r].slots for slot in own]] = 1
     starts = np.cumsum([0, *map(len, links)], dtype=np.int64)
     ends = np.array([other for near in links for other in near], dtype=np.int64)
     repeats = REPEATS_PER_HOP * mesh.radio.slots / np.maximum(1, waits.sum(axis=1))
@@ -59,10 +59,14 @@ def _slowest_slots(starts: Ints, ends: Ints, homes: Ints, waits: Ints, repeats: 
     `waits` marks each node's slots, and is turned into how long it takes to pass on what it hears in each.
     """
     count, frame = waits.shape
+    own = np.zeros(frame, np.int64)
     for node in range(1, count):
-        own = np.flatnonzero(waits[node])
-        ahead = np.concatenate((own, own + frame, own + 2 * frame, own + 3 * frame))
-        waits[node] = ahead[np.searchsorted(ahead, np.arange(frame) + 2)] - np.arange(frame)
+        wait = 0
+        for slot in range(frame - 1, -1, -1):
+            own[slot], wait = waits[node, slot], 0 if waits[node, slot] else wait + 1
+        for slot in range(frame - 1, -1, -1):
+            wait = 0 if own[slot] else wait + 1
+            waits[node, slot - FORWARD_SLOTS] = wait + FORWARD_SLOTS
     sent, parent, path = np.full(count, FAR), np.full(count, -1), np.zeros(count)
     sent[0] = 0
     _settle(starts, ends, homes, waits, repeats, sent, parent, path, np.arange(1, count), -1, -1)
@@ -99,19 +103,19 @@ def _settle(
     to: int,
 ) -> None:
     """Finds when each of `nodes` first sends the stamp, and what loss would add along that `path`."""
-    changed, frame = True, waits.shape[1]
+    changed, forward, frame = True, True, waits.shape[1]
     while changed:
         changed = False
-        for node in nodes:
-            for other in ends[starts[node] : starts[node + 1]]:
-                heard = sent[other]
+        for place in range(len(nodes)):
+            node = nodes[place if forward else -1 - place]  # A branch may be entered from either end.
+            for edge in range(starts[node], starts[node + 1]):
+                other, heard = ends[edge], sent[ends[edge]]
+                if heard >= sent[node] or (node == deaf and other == to):
+                    continue
                 if other and homes[other] != homes[node]:  # As if it were sent just in time for slot 0.
-                    heard += (-2 - heard) % frame
+                    heard += (-FORWARD_SLOTS - heard) % frame
                 then = heard + waits[node, heard % frame]
-                if then < sent[node] and not (node == deaf and other == to):
-                    sent[node], parent[node], path[node], changed = (
-                        then,
-                        other,
-                        path[other] + repeats[node],
-                        True,
-                    )
+                if then < sent[node]:
+                    sent[node], parent[node], changed = then, other, True
+                    path[node] = path[other] + repeats[node]
+        forward = not forward

@@ -38,3 +38,26 @@ One kill was not enough to show it, since the successor listens within milliseco
 
 Both end at the first refused connection. The listeners now wait unread in a socket pair that the launcher holds. If the launcher listened itself, it would hold a descriptor for every relay,
 and could not keep a port that was taken at the start and came free later.
+
+## Layers that flickered after a start
+
+On old-town-fair a real viewer at a restarted relay counted 15 layer changes. The relay started with 0.15 s in hand, and repairs of upper layers took up to 0.6 s.
+I simulated each city's weather with twelve restarts, and took those relays' next 15 s. Rates are of whole layers, darkness included.
+
+| Changes, mean and most; mean Mbps | old-town-fair | old-town-real |
+|---|---|---|
+| As it was | 4.7, 17; 5.28 | 5.5, 12; 2.82 |
+| A layer rises only if it was in time for the last second | 4.1, 11; 5.21 | 4.8, 10; 2.70 |
+| The same for 2 s | 4.0, 11; 5.14 | 4.8, 10; 2.58 |
+| Start with 0.5 s in hand | 1.3, 7; 5.55 | 0.8, 5; 3.39 |
+| That and the first hold | 1.3, 8; 5.47 | 0.8, 5; 3.36 |
+
+Holding layers back was my first guess, and only cost rate. Waiting gains both, and costs 0.35 s of outage. So a relay waits only if one of its links loses packets, and never past 1.5 s of darkness.
+That form, on a later commit, against no wait:
+
+| Restarts | old-town-fair | old-town-real |
+|---|---|---|
+| The same twelve | 5.0 changes to 1.0; 5.14 Mbps to 5.55 | 1.8 to 0.9; 3.61 to 3.58 |
+| Twelve others | 4.7 to 0.9; 5.24 to 5.51 | 4.8 to 4.0; 2.70 to 2.93 |
+
+The worst relay still has 6 to 10 changes. One that has been dark or paused for longer gets no wait, and can flicker as before.

@@ -5,10 +5,12 @@ line of its own, so the lines add up to the darkness of the run.
 """
 
 from collections import defaultdict
+from collections.abc import Mapping
 
 import numpy as np
 from msgspec import Struct
 
+from lanterncast.model.mesh import Link
 from lanterncast.model.plan import Plan
 from lanterncast.model.world import Action, Why, World
 from lanterncast.record.blame import LEAD_S, NOBODY, Amiss, Blame
@@ -87,6 +89,12 @@ class Failure:
         )
 
 
+def _differing(before: Mapping[Link, float], now: Mapping[Link, float]) -> set[Link]:
+    if before is now:
+        return set()
+    return {ends for ends, value in now.items() if before.get(ends) != value} | (before.keys() - now.keys())
+
+
 def _weather_of(world: World) -> Amiss:
     amiss = Amiss.of(world)
     return amiss._replace(
@@ -108,7 +116,7 @@ class Ledger:
         self._used = np.zeros(len(monitor.homes), dtype=np.intp)
         """The layers that each access point was using at the last sample."""
         self._noted: frozenset[int] | None = None
-        self._noted_amiss: Amiss | None = None
+        self._noted_amiss = Amiss.of(World(monitor.mesh))
         self._weather_number, self._weather_due_s, self._weather_waits = 0, 0.0, False
         self._weather = _weather_of(monitor.run.world)
         """As last noted. Each note costs searches of the mesh, so one may wait for most of the delay."""
@@ -178,8 +186,12 @@ class Ledger:
         return [self._open.pop(number) for number in over]
 
     def _note(self, failure: int, *, stops_video: bool) -> None:
-        self._noted_amiss = self._amiss()
-        self._blame.note(self._frame, self._noted_amiss, failure, stops_video=stops_video)
+        before, now = self._noted_amiss, self._amiss()
+        self._noted_amiss, touched = (
+            now,
+            _differing(before.loss, now.loss) | _differing(before.bursts, now.bursts),
+        )
+        self._blame.note(self._frame, now.about(touched), failure, stops_video=stops_video)
 
     def _amiss(self) -> Amiss:
         world, weather = self._monitor.run.world, self._weather

@@ -119,11 +119,9 @@ class Log:
         new: list[Fault] = [fault for fault in self.down_since_s if fault not in before]
         still = {(fault.kind, fault.name) for fault in new}
         over = [f.remedied() for f in before if f not in self.down_since_s and (f.kind, f.name) not in still]
-        worse = {
-            ends: rate for ends, rate in loss.items() - self._loss.items() if rate > self._loss.get(ends, 0)
-        }
+        worse = {ends: rate for ends, rate in loss.items() if rate > self._loss.get(ends, 0)}
         eased = ["less loss" if loss else "loss ended"] * (not worse and loss != self._loss)
-        self._loss = dict(loss)
+        self._loss = loss
         if failed := [fault for fault in new if fault.state != "too lossy"]:
             self._routine, stops_video = None, any(fault.stops_video for fault in failed)
             line = self._ledger.add(sentence(in_words(failed)), stops_video=stops_video)

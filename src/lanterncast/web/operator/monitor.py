@@ -329,7 +329,7 @@ class Monitor:
             rates = [point.lowest_mbps for point in list(self.history)[BEFORE_LOSS]]
             usual, known = median_high(rates) if rates else None, self.lowest_before_loss
             self.lowest_before_loss = {
-                ends: known.get(ends, usual) for ends in losses if losses[ends] >= LOSSY
+                ends: known.get(ends, usual) for ends, loss in losses.items() if loss >= LOSSY
             }
             self._losses = losses
 

@@ -24,3 +24,11 @@ My first guesses, costing every lossy link to show twelve and recounting every a
 The rest is `Blame`, which searches the mesh several times for each change of faults or plan.
 
 Drawing each line and dot by itself, in place of one path for each style, changed nothing: 174 ms against 159. Keeping the links as a picture and drawing at most 500 lossy ones gave 127 ms.
+
+Noting the weather only every 2 s gave nothing by itself (0.34 cores, then 0.35). Telling `Blame` only of the links that changed took a sample from 251 ms to 155.
+
+## The cost of viewers
+
+One viewer server with 40 relays and 107 viewers of every layer is a twenty-third of lantern-bay with a viewer at each access point. It took 0.19 cores, and its relays 0.2 more than with nobody watching, at a load average of up to 95 on 32 cores.
+That scales to about 9 cores, against an aim of 2. Writing every 0.12 s, and not every 0.06 s, gave 0.12 and 0.18. That was left out, since its effect on freezes could not be measured there.
+The bytes are copied by each relay, its line and each socket. Sending a picture once to each server, and only its digest from the other relays, is untried.

@@ -24,3 +24,10 @@ The rules below left the manual, because they describe a branch of the code and 
 
 - One to five default layers take 28, 29, 56, 30 and 58 million samples a second to decode.
 - A viewer server writes every 0.165 s from 200 connections, and every 0.2 s from 5,000. A connection that has given up takes no turn, and a new run lets a dead relay's viewers go at once.
+
+## Running
+
+- The air waits at frame 0 for a plan and every relay. What a full disk or a deletion has left of a record is moved like a whole one, and a link named `DIR.1` is not followed.
+- A controller or head-end that cannot use its folder or port, or a cable that is cut, also joins later. Each host keeps its roles' numbers in whatever order `setup` is given it.
+- A server's failure is a `kill`, after a `pause` if a signal stopped it. Only an action on a controller whose disk is awaited waits for that, with those after it.
+- A name is looked for every second until it is first found. A new recorder that has not joined in 30 s is replaced, and the page's warning ends once one has worked for 10 s. After a power cut the next run removes temporary files.

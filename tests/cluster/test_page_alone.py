@@ -30,7 +30,8 @@ def test_it_follows_viewers_a_failure_and_a_new_run_by_what_the_nodes_say(start,
 
         return eventually(look, f"the page to show {fields}")
 
-    shows(health={"state": "live", "text": "Live"}, emulated=False, leader=air.status()["leader"], viewers=0)
+    shows(ready=True, emulated=False, down=[], dark_access_points=0, source="up", majority=True, viewers=0)
+    eventually(lambda: page.status().get("leader") == air.status().get("leader") is not None, "one leader")
     with urllib.request.urlopen(f"{page.url}/watch/at-b2", timeout=PATIENCE_S):
         shows(viewers=1)
 

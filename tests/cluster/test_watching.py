@@ -101,12 +101,18 @@ def test_a_dead_viewer_servers_port_refuses_nobody_until_the_run_ends(start, lad
     run = start("run", ladder, *LEAN).until_ready()
     with urllib.request.urlopen(f"{run.url}/view/at-b2", timeout=PATIENCE_S) as page:
         address = "127.0.0.1", urlsplit(page.url).port
-    for _ in range(3):  # It is started again later each time.
-        (server := run.named("lc viewers:0.0")).kill()
+    with suppress(psutil.NoSuchProcess):  # Its launcher may be the first to kill it.
+        (server := run.named("lc viewers:0.0")).suspend()
+        eventually(lambda: server.status() == psutil.STATUS_STOPPED, "the server to stop")
+    with socket.create_connection(address, PATIENCE_S) as before:
+        with suppress(psutil.NoSuchProcess):
+            server.kill()
         while still_running([server]):
             pass
-        with urllib.request.urlopen(page.url, timeout=PATIENCE_S) as again:
-            assert again.status == 200
+        with socket.create_connection(address, PATIENCE_S) as after:
+            for player in (before, after):
+                player.sendall(b"GET /view/at-b2 HTTP/1.0\r\n\r\n")
+                assert b" 200 " in player.recv(100)
     run.stop()
     with pytest.raises(ConnectionRefusedError):
         socket.create_connection(address)

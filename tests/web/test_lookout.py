@@ -160,6 +160,22 @@ def test_the_page_follows_an_apply_whether_the_store_or_a_controller_tells_of_it
     assert (seen["access_points"], seen["viewers"]) == (3, 42)
 
 
+@pytest.mark.parametrize("word", [{"is_fed": False}, {"dark": frozenset([FAR])}])
+def test_long_darkness_is_no_breach_here_since_nobody_may_have_known_that_the_path_was_gone(city, word):
+    city.survey = replace(city.survey, **word)
+    assert city.after(6)["health"]["state"] == "failing"
+    city.survey = replace(city.survey, is_fed=True, dark=NOTHING)
+    seen = city.after(2)
+    assert (seen["health"]["text"], seen["promises"][3]["state"]) == ("Live", "not shown")
+
+
+def test_while_no_gateway_is_heard_nobody_leads_and_nobody_is_reachable(city):
+    city.leader, city.survey = None, replace(city.survey, is_fed=False, is_cabled=False)
+    seen = city.after(6)
+    assert (seen["health"]["text"], seen["unreachable_access_points"]) == ("No gateway is live", 2)
+    assert seen["longest_outage_s"] == 0
+
+
 def test_the_command_loads_no_part_of_the_emulator():
     script = "import sys, lanterncast.cli.page_command; print(*sys.modules)"
     loaded = subprocess.check_output([sys.executable, "-c", script], text=True).split()

@@ -52,6 +52,8 @@ class Survey(Struct, frozen=True, array_like=True):
     viewers: tuple[int, ...]
     """For each access point, roughly."""
     verdicts: Verdicts | None
+    is_cabled: bool = True
+    """Whether it hears any gateway. Nobody leads who does not."""
 
 
 class Bulletin(Struct, frozen=True, array_like=True):

@@ -69,7 +69,10 @@ class Lookout:
 
     @property
     def belief(self) -> Belief:
-        return self._believed.belief
+        belief = self._believed.belief
+        if self._survey and not self._survey.is_cabled:
+            return belief._replace(dead=belief.dead.union(self._mesh.gateways))
+        return belief
 
     @property
     def losses(self) -> Mapping[Link, float]:

@@ -370,12 +370,14 @@ class Monitor:
             self._firm[list(past_no_long_bursts(world))] = True
         firm = self._firm[self.homes]
         self._outages.sample(darkness.now, added_s, reachable & ready, passed_s)
-        self._overdue.sample(darkness.now, added_s, firm & majority, passed_s)
+        self._overdue.sample(darkness.now, added_s, firm & (majority and self.run.is_emulated), passed_s)
         if launching:
             self._overdue.excuse()
         self.sure_outages.sample(self.run, darkness, firm & ready, passed_s)
         if ready and (darkness.now & reachable & ~firm).any():
             self._doubts["long bursts may have cut links"] = None
+        if not self.run.is_emulated:
+            self._doubts["a path may have been gone before any node knew"] = None
         if ready and not majority and (darkness.now & reachable).any():
             self._doubts["there was no controller majority"] = None
 

@@ -21,6 +21,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Lighting up where the frame is crowded](crowded-frames.md)
 - [Keeping a crowd away from the air](crowds.md)
 - [Judging darkness where viewers are served](darkness-at-the-server.md)
+- [The air in districts](districts.md)
 - [A record that survives its run](durable-record.md)
 - [Repeating what the next sender does not echo](echoes.md)
 - [An encoder with little slack](encoder-speed.md)
@@ -36,6 +37,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Heavy bursts, and changes that were freed by mistake](heavy-bursts.md)
 - [HLS for televisions and iPhones](hls.md)
 - [Holding back a layer that keeps breaking](holding-back-a-layer.md)
+- [A new hub](hub-takeover.md)
 - [Importing: decide, and say so](importing.md)
 - [Ingest from another machine](ingest.md)
 - [Judging a run that has a playout delay](judging-the-delay.md)
@@ -45,6 +47,8 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [One picture size, and an encoder for each layer](layer-structure.md)
 - [The lifeboat](lifeboat.md)
 - [Lines between machines that lose packets](lines-between-machines.md)
+- [The page from beliefs](page-from-beliefs.md)
+- [Players behind a delay](players-behind-a-delay.md)
 - [Resending over the cables](resending-over-cables.md)
 - ["Live" while it is not](live-while-it-is-not.md)
 - [Local repair against a full replan](local-repair.md)
@@ -82,6 +86,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Searching all night](searching-all-night.md)
 - [A second container](second-container.md)
 - [A shard once found its port taken](shard-port-taken.md)
+- [A shorter manual](shorter-manual.md)
 - [What the simulator charges](simulator-costs.md)
 - [The site configuration, and its seal](site-configuration.md)
 - [Ordering slots so that packets do not wait](slot-order.md)

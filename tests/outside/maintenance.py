@@ -19,8 +19,10 @@ def check_drains(record: Record, world: World, service: Service) -> Iterator[Bre
         for start, end in stretches(world.drained[relay]):
             chances = [a for a, b in stretches(~unable[start:]) if b - a >= limit]
             due[start + min(chances, default=record.frames) + limit : end] = True
-        frames = sent["frame"][(sent["relay"] == relay) & (sent["seq"] >= 0)]
-        if len(late := frames[due[frames]]):
+        frames = sent["frame"][video := (sent["relay"] == relay) & (sent["seq"] >= 0)]
+        marking = [e for e in set(sent["epoch"][video].tolist()) if record.marked((e - 1) | 1)[relay]]
+        told = world.drained[relay, frames] & np.isin(sent["epoch"][video], marking)
+        if len(late := frames[due[frames] | told]):
             yield Breach("drain sends-no-video", f"{record.names[relay]} in frames {late[:3].tolist()}")
     reach = limit + record.delay
     ordered = np.isin(np.arange(record.frames), [event["frame"] for event in world.maintenance])

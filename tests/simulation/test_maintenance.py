@@ -4,11 +4,13 @@ import dataclasses
 import json
 
 import pytest
+from msgspec.structs import replace
 
 from lanterncast.audit import run_audit
 from lanterncast.controller import jobs
 from lanterncast.controller.obeying import Obeying
 from lanterncast.controller.rescue import Rescue
+from lanterncast.head_end.dispatch import Dispatch
 from lanterncast.model.mesh import AccessPoint, Radio, load_mesh, mesh_json
 from lanterncast.model.scenario import parse_scenario
 from lanterncast.planner.drains import silenced
@@ -143,6 +145,24 @@ def test_both_judges_catch_a_drained_relay_that_sends_video(tmp_path, monkeypatc
     assert set(city.report.breach_counts) == {"video-while-drained"}
     assert city.report.maintenance[0].safe_after_s is None
     assert "drain sends-no-video" in clauses(tmp_path)
+
+
+def test_both_judges_catch_it_in_a_rescue_that_soon_follows_the_drain(tmp_path, monkeypatch):
+    monkeypatch.setattr(Dispatch, "note", unmarked(Dispatch.note))
+    with running(DIAMOND, tmp_path, clean=False) as city:
+        city.do("drain", relays=["a"])
+        city.wait(1)
+        city.do("kill", head_end=True)
+        city.do("restart", head_end=True)
+        city.wait(4)
+    assert set(city.report.breach_counts) == {"video-while-drained"}
+    assert "drain sends-no-video" in clauses(tmp_path)
+
+
+def unmarked(note):
+    return lambda dispatch, plan: note(
+        dispatch, replace(plan, rows=tuple(replace(row, drained=False) for row in plan.rows))
+    )
 
 
 def test_both_judges_catch_a_drain_that_costs_somebody_with_another_path_the_base(tmp_path, monkeypatch):

@@ -39,13 +39,20 @@ class Maintenance:
                 self._least[action.access_point].append((frame, action.least_mbps))
 
     def check_silence(self, sent: Sent, running: Running, unknown: list[Span]) -> None:
-        """A drain has 3 s to take hold, once there is a majority and no rescue."""
+        """A drain has 3 s to take hold, once there is a majority and no rescue.
+
+        It holds at once in a plan that marks it, and in that plan's rescue.
+        """
         for relay, spans in self._history.drained.items():
             rows = np.flatnonzero((sent.relay == relay) & (sent.seq >= 0))
             if not len(rows):
                 continue
             due = subtract(union((self._deadline(start, running), end) for start, end in spans), unknown)
-            late = [covers(due, frame) for frame in sent.frame[rows].tolist()]
+            late = [
+                covers(due, frame)
+                or (covers(spans, frame) and self._marks(epoch - self._commits.is_rescue(epoch), relay))
+                for frame, epoch in zip(sent.frame[rows].tolist(), sent.epoch[rows].tolist(), strict=True)
+            ]
             sent.report(
                 self._findings, Clause.DRAINED, rows[late], lambda _: "sent video, though it was drained"
             )

@@ -9,11 +9,14 @@ All timings here are from four cores of a machine whose other cores were busy, a
 
 | Change | Gain | Kept? |
 |---|---|---|
-| Pictures are handed over four frames earlier | Of the 110 wakes, 40 were a listener's second in its cycle. | Yes |
+| Pictures are handed over four frames earlier | 110 to 68 wakes a frame, each with more video | Yes |
 | mypyc, at `-O1` | 470 to 312 µs a wake, and 4.0 to 3.3 MB a relay. It compiles in 47 s. | Yes |
 | mypyc, at `-O2` | 527 and 568 to 359 µs, so no better. It compiles in 63 s. | No |
-| Constant numbers are put in place of their names before mypyc sees them | Looking names up was about a tenth of the compiled relay's samples in `perf`. Not measured alone. | Yes |
+| Constant numbers are put in place of their names before mypyc sees them | Looking names up was about a tenth of the compiled relay's samples in `perf`. With this, mypyc saves 37 and 48%, against 34%. That is within the noise. | Yes |
 | A controller copies the asks when they are read, and skips a page of links that it has heard | These were 20 and 22% of a profile of metropolis-2k's controllers and head-end. Not measured afterwards. | Yes |
+
+With all of these, 15 s of a generated festival in lantern-bay took 6.3 cores for each second of air, and 7.2 GB. Relays took 1.95 cores and controllers 0.93. That was one run on four shared cores, at a factor of 0.23,
+so it does not show real time on six. An earlier one, on a busier machine and without the last two changes, took 9.5 cores and 6.8 GB.
 
 I had expected longer naps to be the cure. Counting the wakes by the length of their orders showed something simpler: listeners woke twice in each cycle, after 13 and 3 frames, or 15 and 1. A relay handed over only the pictures
 that fell due within a nap, but woke for any that was four frames from being late. So the next picture cut nearly every nap short.

@@ -31,7 +31,7 @@ failure is when the planned paths are wrong. The size of 400 was not tuned.
 | A flood also has the changes of the last few epochs, while that makes it at most half as long again | A dark district, which is one to three epochs behind, can use it without asking. Not measured alone. |
 
 At first I counted that half in chunks, so a repair of a few bytes could grow to a whole packet. That takes a slot from video for each copy. In a crowded frame under 15% loss (swarm seed 5100014) the starvation
-went from 6.1 to 7.5 s. It is now counted in bytes. The disasters below are from before that.
+went from 6.1 to 7.5 s. It is now counted in bytes. That gave 6.0 s, but the run passed its ceiling again once other work was merged (89210c3), so this was not its whole cause.
 
 Two details took thought. Radios repair a flood by naming their first missing piece, and a piece for another ward is missing for ever. So the gaps now take turns.
 And a whole page leaves out empty rows, so a relay that was given one cannot tell which rows have become empty since an earlier epoch. It answers with whole pages until it can.
@@ -45,8 +45,9 @@ And a whole page leaves out empty rows, so a relay that was given one cannot tel
 | Before (2f27894) | 1.36 | 0.95 | 1.07 | 0.93 | 1.08, 1.05, 1.88 | 63 |
 | Wards | 1.37 | 0.97 | 1.16 against 1.01, in the ten that were run | 0.99 | | |
 | Also short rows, floods that reach back, and [one wake a cycle](cheaper-relays.md) | 1.37 | 1.00 | 0.97 | 0.96 | 1.07, 1.10, 1.87 | 61 |
+| The same, reaching back by bytes | 1.36 | 1.00 | 1.09 | 1.02 | 1.12, 1.15, 1.87 | 62 |
 
-The last line also has the air's districts and other work of those days, so it does not show what these steps gain alone. Single runs move by up to 0.8 s either way. I traced three that got worse.
+The aim was no worse, and the last line misses that by 0.04 s in the mean. The last two lines also have the air's districts and other work, so they do not show what these steps gain alone. Single runs move by up to 0.8 s either way. I traced three that got worse along the way.
 In two, all had their pages within 0.7 s and then waited for a keyframe. The third was a city of one ward.
 
 ## A change of every row still grows with the city
@@ -54,7 +55,7 @@ In two, all had their pages within 0.7 s and then waited for a keyframe. The thi
 I expected a gateway to carry only its own thousand relays' rows. But `python -m benchmarks.tables` gives 14 frames at 1,000 relays, 39 at 4,000 and 51 at 10,000, with a gateway for each thousand. Corridors follow the plans' trees,
 which need not keep to the nearest gateway. In metropolis-4k all 51 pieces of such a table went through one ward.
 
-The switch waits a frame for each piece, as a sender with one slot needs. I tried counting on half of each sender's slots along the running tree instead. That gave 43 frames for 51, with
+The switch waits a frame for each piece, as a sender with one slot needs. I tried counting on half of each sender's slots along the running tree instead (paths/switch-by-slots.patch). That gave 43 frames for 51, with
 every page in time, which is too little for its code. Sending the nearer wards' pieces first, or planning trees that keep to their gateway, may do better. Neither was tried.
 
 ## What is left

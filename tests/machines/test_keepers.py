@@ -190,7 +190,7 @@ def test_a_role_that_fails_once_in_a_run_is_started_again(
         while not mark.exists():
             await asyncio.sleep(0.01)
 
-    supervisor.start("relays:0", work, is_role=True)
+    supervisor.start("relays:0", work)
     try:
         supervising = supervisor.run(city[0], lambda reason: ends_the_launcher, near=True)
         asyncio.run(asyncio.wait_for(first_of(supervising, until_started_again()), 60))
@@ -277,7 +277,7 @@ def test_a_part_is_started_again_though_one_of_its_threads_cannot_end(city, tmp_
         await first_of(conductor, supervisor.run(cluster, lambda _: False, near=True), second_life())
 
     with closing(Supervisor()) as supervisor:
-        supervisor.start("recorder", main, is_role=True)
+        supervisor.start("recorder", main)
         asyncio.run(asyncio.wait_for(run(), 30))
 
 
@@ -359,7 +359,7 @@ def test_a_part_that_may_not_pause_is_continued_though_it_is_stuck_in_a_disk(cit
         await first_of(conductor, supervisor.run(cluster, lambda _: False, near=True), until_continued())
 
     with closing(Supervisor()) as supervisor:
-        supervisor.start("recorder", main, is_role=True, may_pause=False)
+        supervisor.start("recorder", main, may_pause=False)
         asyncio.run(asyncio.wait_for(run(), 20))
 
 
@@ -373,7 +373,7 @@ def test_a_part_that_is_only_short_of_cpu_is_not_taken_for_hung(tmp_path, monkey
             pass
 
     with closing(Supervisor()) as supervisor, monkeypatch.context() as patch:
-        supervisor.start("recorder", main, is_role=True)
+        supervisor.start("recorder", main)
         eventually((tmp_path / "busy").exists, "it to start")
         time.sleep(0.5)
         patch.setattr(supervisor_module, "signal_group", lambda _, number: signals.append(number))

@@ -258,7 +258,7 @@ def _forked(mains: Iterable[tuple[str, Main]], supervisor: Supervisor | None = N
         ending.callback(supervisor.close, sparing=RECORDER)
         for name, main in mains:
             heed()
-            supervisor.start(name, main, is_role=True, may_pause=not name.startswith(_NEVER_PAUSED))
+            supervisor.start(name, main, may_pause=not name.startswith(_NEVER_PAUSED))
         heed()
         yield supervisor
 

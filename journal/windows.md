@@ -47,7 +47,8 @@ If a link is then crossed the other way, its sender lacks slots, and the next wi
 A repair now has 9 steps, and none while anybody is dark. In a city of 36 relays a failing window still added 60 ms, and four tests caught that, so a cluster no larger than a window leaves it to the search.
 
 **Depth.** A dead trunk's branch is often fed round a ring, which took metropolis-4k's tree from 45 hops to 84, before windows too. But the city-wide search used to undo that, and now seldom runs: after 20 deaths in turn the tree was 99 deep.
-So an improvement lays a short cut, and a window makes room for it.
+So an improvement lays a short cut, and a window makes room for it. That has not cured it: all 18 short cuts found room, but the judge kept only 3, and the tree still reached 99 hops.
+My guess, unchecked, is that they displace standbys, which the judge puts first.
 
 The four noisy tries of the quick repair, and the search's own way of fitting near the running plan, are gone.
 
@@ -58,6 +59,21 @@ The four noisy tries of the quick repair, and the search's own way of fitting ne
 ## Fewer epochs, and raises
 
 Of lantern-bay-real's first 33 commits, 11 were improvements that left the lowest rate as it was. Steps that raise no rate now get two epochs at once and then one every 15 s. A raise used to wait for the running search, which takes 2 to 3 s at 4,000 relays. It now overtakes it. When it did so at once, lantern-bay-fair committed 12 plans in its first 14 s, so it waits until 0.8 s after the last improvement.
+
+## Whole runs
+
+Each is one simulation, and all kept the promises. *Before* is 2f27894. *After* also has the districts and the new beliefs about loss and, but for the first row, the patch, so no difference is the windows' alone.
+
+| Worst-served Mbps; plans | Before | After |
+|---|---|---|
+| metropolis-4k, wear | 4.54; 11 | 5.20; 11 |
+| lantern-bay, festival | 5.14; 10 | 5.15; 12 |
+| lantern-bay, storm | not run | 4.31; 37 |
+| lantern-bay-fair | 4.55; 27 | 4.48; 53 |
+| lantern-bay-real | 2.52; 42 | 2.71; 35 |
+| old-town-real | not run | 3.54; 16 |
+
+lantern-bay-fair got worse. Nights 1 to 12 had 0.90 of fresh plans before, the lowest 0.78, and were not run again.
 
 ## The first plan of a very large city
 

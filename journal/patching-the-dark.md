@@ -45,3 +45,12 @@ a patch stays whole while any of its relays says that it is dark, and stale word
 
 Where the frame cannot give every relay a rescue slot, a patch cannot flood either, and only delays the repair. `reboot` 850010 with `--radios` took 3.51 s with a patch for those whom the rescue missed, and 2.43 s without.
 Such a mesh goes straight to the rescue, as before. These runs also showed a patch taking two slots at the price of one layer, and so a sender's base. It now pays for every layer that it takes.
+
+## Two more cases that are left to the rescue
+
+Under leases of 64 frames, `loss` 9400002 starved relays for 3.42 s, since the patch and then the rescue each waited one out. Such leases now get no patch.
+And one overdue relay, with no report to explain it, was the only word from 103 dark ones for 0.4 s. Its whole branch now counts as dark.
+
+## What it did not gain
+
+The controller grew from 600 lines to about 770 in the five modules concerned, and has two more constants. Flapping links, and the deep and crowded cities of F8, were not worked on.

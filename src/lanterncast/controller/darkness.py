@@ -13,7 +13,7 @@ from collections.abc import Set
 from lanterncast.controller.beliefs import Beliefs
 from lanterncast.controller.links import NEWS_S
 from lanterncast.controller.reach import Reach
-from lanterncast.model.mesh import Mesh
+from lanterncast.model.mesh import Mesh, link
 from lanterncast.model.plan import Plan
 from lanterncast.wire.cable import DARK_S, OVERDUE_S, PROMISE_S, Light
 
@@ -43,7 +43,6 @@ class Darkness:
         """When each relay that says that it is dark last had video, or its last chance of it."""
         self._away_since = self._looked_at = 0
         self._rescued_until = self._too_slow_at = self._rebooted_at = -self._frames(PROMISE_S)
-        self._callers: Set[int] = frozenset()
         self._hopeless: Set[int] = frozenset()
         """Those that the last rescue did not light. They call for nothing until they have had video."""
         self._suspect: Set[int] = frozenset()
@@ -65,7 +64,8 @@ class Darkness:
         self.is_urgent = bool(
             overdue or (self.is_urgent and dark) or (self._uncured and not (struck or self._patched_until))
         )
-        if reach.is_crowded:
+        if reach.is_crowded or frames(OVERDUE_S) + 2 * lease_frames > frames(LAST_RESCUE_S):
+            # There is no room for a patch, or no time for one and then for the rescue.
             self._too_slow_at = frame if len(self._uncured) >= self.many else self._too_slow_at
             self._uncured, led = frozenset(), False
         if dark.isdisjoint(self._patched_until):
@@ -75,9 +75,9 @@ class Darkness:
         late = late and late - reach.beyond_rescue
         # Word that a few have video again may have been lost. The words of many only queue.
         afresh = {r for r in late if beliefs.word_at[r] + frames(DARK_S) >= self._since[r] + wait}
-        self._callers = late if len(late) >= self.many else afresh & overdue
+        callers = late if len(late) >= self.many else afresh & overdue
         too_slow = dark and frame < self._too_slow_at + frames(NEWS_S)
-        return self._has_most_failed(frame) or bool(self._callers or too_slow)
+        return self._has_most_failed(frame) or bool(callers or too_slow)
 
     def begin_patch(self, frame: int, plan: Plan, lease_frames: int) -> frozenset[int]:
         """Whom the next repair is to patch. They stay so until what the patch uncovers has been heard."""
@@ -91,14 +91,14 @@ class Darkness:
         """Call in every frame of a rescue."""
         unlit = {relay for relay, light in self._beliefs.lights.items() if light is Light.OVERDUE}
         self._hopeless = unlit.intersection(self._reach.usable)
-        self._suspect = self._callers if len(self._since) == 1 else frozenset()
+        self._suspect = self._dark if len(self._dark) == 1 else frozenset()
         self._too_slow_at = -self._frames(PROMISE_S)
         self._rescued_until, self._away_since, self._broken_then = frame, frame, self._beliefs.links.broken
         self._uncured, self._patched_until, self._cut_off_at = frozenset(), {}, {}
 
     def _is_too_slow(self, frame: int, new: Set[int], plan: Plan, lease_frames: int) -> bool:
         """Whether many need a patch that begins too late, or whose table has too far to go, hop by hop."""
-        frames, known = self._frames, new | self._dark
+        frames, known = self._frames, new | self._dark | self._above_unexplained(new, plan)
         district = new | (known | self._reach.behind(plan, known)) - self._patched_until.keys()
         if len(district) < self.many:
             return False
@@ -107,6 +107,16 @@ class Darkness:
             return True
         crossing = FRAMES_PER_ROW * len(district) + FRAMES_PER_HOP * self._reach.depth(district)
         return frames(DARK_S + CURE_S) + lease_frames + crossing > frames(LAST_RESCUE_S)
+
+    def _above_unexplained(self, new: Set[int], plan: Plan) -> set[int]:
+        """If no report and no loss explains why a relay is overdue, anything on its path may have failed."""
+        above, losses = set(), self._beliefs.links.losses
+        for relay in new - self._cut_off_at.keys():
+            child, overdue = relay, self._beliefs.lights.get(relay) is Light.OVERDUE
+            while overdue and (parent := plan.rows[child].parent) is not None and child not in above:
+                above.add(child)
+                overdue, child = not losses.is_lossy(link(child, parent)), parent
+        return above
 
     def _struck(self, frame: int) -> Set[int]:
         """Those that have lately lost their path, if more than one relay or link has failed."""

@@ -56,6 +56,17 @@ def test_those_with_no_other_path_are_dark_for_maintenance_until_the_undrain(tmp
     assert city.report.maintenance[0].stranded_aps == 1
 
 
+def test_a_drained_relay_asks_no_neighbour_behind_it_for_repairs(tmp_path):
+    mesh = dataclasses.replace(sketch("gaxbz", "gkb"), link_loss=(((1, 2), 0.1),))
+    with running(mesh, tmp_path) as city:
+        city.do("drain", relays=["x"])
+        city.wait(3)
+        city.do("kill", relays=["k"])
+        city.wait(10)
+        assert city.layers(mesh.relay_index["x"]) >= 3
+    assert city.report.longest_outage_s == 0
+
+
 def test_an_undrain_calls_for_no_rescue(tmp_path):
     with running(DIAMOND, tmp_path) as city:
         for verb in ("drain", "undrain"):

@@ -69,3 +69,8 @@ With `--delay 1`, old-town's clean festival had 4.56 Mbps, where 0.3.0 has 4.94.
 | Only if the queue has grown no younger 0.4 s after it became old | 4.99 | 2.50 | 3.13 |
 | The same, from when it became long | 4.55 | 2.59 | 3.41 |
 | **The usual delay's limits, up to 0.85 of the delay** | 5.19 | 2.78 | unchanged |
+
+## With patches and windows
+
+Those landed afterwards, and moved these figures, in single runs. lantern-bay in bursts of 50 ms fell from 4.18 to 3.69 at 10%, and from 2.46 to 1.80 at 20%. old-town-fair fell from 5.05 to 4.45, and lantern-bay-fair's plans rose from 26 to 53.
+lantern-bay-real rose to 2.71. None of this has been traced, and it is not known which change did it. A quiet night is within 0.25 Mbps of `plan` in three meshes of five. In leipzig and Ninux one access point loses its top layer once, which costs 0.4.

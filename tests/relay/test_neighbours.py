@@ -181,3 +181,12 @@ def test_a_fact_says_whether_its_relay_is_short_whatever_its_light_and_repeat(li
     for repeat in range(9):
         fact = read_fact(LINKS, head(3, 100, 1, light, repeat, short) + bytes(1), 100, 5)
         assert (fact.light, fact.short, fact.first) == (light, short, 6)
+
+
+def test_f61_a_link_that_has_been_silent_for_a_second_is_not_reported_as_heard():
+    neighbours = Neighbours(Radio(), [7])
+    listen(neighbours, range(200), lambda frame: frame % CYCLE == 0, promised=0)
+    for frame, is_heard in ((280, True), (320, False)):
+        neighbours.excuse(frame)
+        neighbours.judge(frame, CYCLE, True, lambda relay: 0)
+        assert neighbours.heard() == [7] and (neighbours.states(0, 1) != [None]) == is_heard

@@ -11,10 +11,10 @@ Invariant: every cure is a committed plan, so a wrong guess costs time or qualit
 from collections.abc import Set
 
 from lanterncast.controller.beliefs import Beliefs
-from lanterncast.controller.links import NEWS_S
 from lanterncast.controller.reach import Reach
 from lanterncast.model.mesh import Mesh, link
 from lanterncast.model.plan import Plan
+from lanterncast.relay.neighbours import NEWS_S
 from lanterncast.wire.cable import DARK_S, OVERDUE_S, PROMISE_S, Light
 
 LAST_RESCUE_S = 2.2

@@ -96,6 +96,10 @@ class Darkness:
         self._rescued_until, self._away_since, self._broken_then = frame, frame, self._beliefs.links.broken
         self._uncured, self._patched_until, self._cut_off_at = frozenset(), {}, {}
 
+    def note_past_rescue(self, frame: int) -> None:
+        """One ran until then, while nobody looked. So what relays had said by its end calls for no other."""
+        self._rescued_until = max(self._rescued_until, frame)
+
     def _is_too_slow(self, frame: int, new: Set[int], plan: Plan, lease_frames: int) -> bool:
         """Whether many need a patch that begins too late, or whose table has too far to go, hop by hop."""
         frames, known = self._frames, new | self._dark | self._above_unexplained(new, plan)

@@ -79,13 +79,12 @@ class Claims:
         )
 
     def _interrupted(self, relay: int, said: Steps, down: list[Span]) -> Steps:
-        """Rows are dated ahead, to when their picture is due. So only a rise after a kill is void."""
-        dead = [span for span in down if any(span[0] <= frame < span[1] for frame in self.kills[relay])]
+        """A fall can be dated while the relay was down, since the picture was due then. A rise cannot."""
         steps: Steps = [(0, 0)]
         for frame, layers in sorted(
             [(frame, 0) for frame in self.kills[relay]] + said, key=lambda step: step[0]
         ):
-            if layers < steps[-1][1] or not layers or not covers(dead, frame):
+            if layers < steps[-1][1] or not layers or not covers(down, frame):
                 steps.append((frame, layers))
         self.stale[relay] = union(
             (back, end) for start, end, _ in lasting(steps) for _, back in down if start < back < end

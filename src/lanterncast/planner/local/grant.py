@@ -21,13 +21,14 @@ def grant(
     layer: int,
     worth: Ints,
     effort: Effort,
+    extra: Floats | None = None,
     links: Links | None = None,
 ) -> bool:
     """Brings `layer` to as much of `worth` as it can, and says if that was all of it.
 
-    With `links`, only those count as up.
+    `extra` is added to each relay's cost as a sender. With `links`, only those count as up.
     """
-    crowding = np.zeros(len(worth))
+    crowding = np.zeros(len(worth)) if extra is None else extra.copy()
     failures = 0
 
     def lit() -> Flags:
@@ -37,7 +38,7 @@ def grant(
     while missing := worth @ ~reached:
         if failures >= effort.failures:
             return False
-        costs = sender_costs(draft, layer) + crowding
+        costs = _costs(draft, layer) + crowding
         path = best_path(links or draft.links, reached, draft.level >= layer, costs, worth, draft.depth)
         if not len(path):
             return False
@@ -67,7 +68,7 @@ def trim(draft: Draft, above: int = 0) -> None:
         draft.put_back(relay)
 
 
-def sender_costs(draft: Draft, layer: int) -> Floats:
+def _costs(draft: Draft, layer: int) -> Floats:
     """To make each relay send `layer`: a row, the airtime, and more for the slots that are not free."""
     whole = draft.air.need[:, : layer + 1].sum(axis=1)
     wanted = np.maximum(whole - draft.air.held, draft.level < layer)

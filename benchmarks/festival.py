@@ -3,6 +3,7 @@
     python benchmarks/festival.py                                   # lantern-bay's festival
     python benchmarks/festival.py --mesh MESH --scenario FILE       # any other
     python benchmarks/festival.py --relays 1000 --seconds 1800      # a generated city and festival
+    python benchmarks/festival.py --watched 2400                    # with real viewers; see watchers.py
 
 Other options go to `lanterncast run`. Cores are CPU seconds for each second of air time while the run counts,
 which is what real time takes even if this run was slower. It exits 1 unless every promise is kept.
@@ -79,7 +80,7 @@ class Meter:
 def _role(name: str) -> str:
     if name.startswith("lc "):
         kind = name[3:].partition(":")[0]
-        return kind if kind in ("shard", "hub", "recorder") else "keeper"
+        return kind if kind in ("shard", "hub", "recorder", "viewers", "front") else "keeper"
     return name.split()[0]
 
 
@@ -103,6 +104,12 @@ def _inputs(args: argparse.Namespace, folder: Path) -> tuple[Path, Path]:
     return mesh_path, scenario_path
 
 
+def _start_watchers(mesh: Path, scenario: Path, record: Path, port: int, places: int) -> psutil.Popen:
+    words = [*(path.resolve() for path in (mesh, scenario, record)), f"http://127.0.0.1:{port}", places]
+    command = [sys.executable, "-m", "benchmarks.watchers", *map(str, words)]
+    return psutil.Popen(command, stdin=subprocess.PIPE, cwd=CITIES.parents[1])
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
@@ -114,6 +121,7 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--out", type=Path, help="keep the record here")
     parser.add_argument("--cores", type=int, help="pin the run, but not this meter, to so many")
+    parser.add_argument("--watched", type=int, help="put a real viewer at so many access points")
     args, run_options = parser.parse_known_args()
 
     with tempfile.TemporaryDirectory() as scratch, socket.socket() as held:
@@ -128,10 +136,14 @@ def main() -> int:
         launched_s = time.monotonic()
         cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[: args.cores]))
         run = psutil.Popen(["taskset", "-c", cores, sys.executable, "-m", "lanterncast", *map(str, command)])
+        watchers = args.watched and _start_watchers(mesh_path, scenario_path, out, port, args.watched)
         while run.poll() is None and not (status := _status(port)).get("ready"):
             time.sleep(0.1)
         ready_s = time.monotonic() - launched_s
         if run.poll() is not None:
+            if watchers:
+                for process in [*watchers.children(), watchers]:
+                    process.kill()
             return run.returncode
 
         meter, first_frame = Meter(run), status["frame"]
@@ -145,6 +157,9 @@ def main() -> int:
         exit_code = run.wait()
         if not exit_code and json.loads((out / "report.json").read_text())["not_shown"]:
             exit_code = 1
+        if watchers:
+            watchers.communicate()
+            exit_code = exit_code or watchers.returncode
         record_mb = sum(path.stat().st_size for path in out.rglob("*")) / 1e6
 
     cores = meter.cores()

@@ -16,6 +16,8 @@ from lanterncast.system.garbage import collect_in_short_pauses
 CLUSTER = bytes.fromhex("1f43b675")
 CLUSTER_HEAD_BYTES, TIMESTAMP, VIDEO_TRACK = 12, 0xE7, 0x81
 FREEZE_S, GIVE_UP_S, RETRY_S = 0.25, 5, 1
+SETTLING_S = 5
+"""Until a viewer has watched for so long, or has lost a layer, a rise is the answer to its own ask."""
 NEXT_RUN_MS = 10**9
 """Added to the times of each later run, so that two runs' pictures are not compared."""
 KEPT_READINGS = 3000
@@ -52,6 +54,8 @@ class Reading:
     counts: Counter = field(default_factory=Counter)
     faults: Counter = field(default_factory=Counter)
     viewers: int = 0
+    changes: list[int] = field(default_factory=list)
+    """By how many layers each picture differs from the one before, where it does."""
 
 
 @dataclass
@@ -69,6 +73,7 @@ class Tally:
     faults: Counter = field(default_factory=Counter)
     readings: dict[tuple, Reading] = field(default_factory=dict)
     latest_ms: int = 0
+    viewers: list["Viewer"] = field(default_factory=list)
 
     def read(self, position, data):
         """`data` begins with an element."""
@@ -121,10 +126,14 @@ class Tally:
             reading.faults["copies differ"] += 1
         if last.tick is not None and seen.tick != last.tick + 1:
             reading.counts["breaks"] += 1
+            reading.counts["missing"] += seen.tick - last.tick - 1
             if not seen.keyframe:
                 self.steps.add((last.tick, seen.tick))
         if seen.layers > (last.asks if seen.keyframe else last.layers):
             reading.faults["layers rose without a keyframe, or past the ask"] += 1
+        if last.layers and seen.layers != last.layers:
+            reading.changes.append(seen.layers - last.layers)
+        reading.counts["layers"] += seen.layers
         reading.counts["bytes"] += len(block)
         reading.counts[seen.layers] += 1
         reading.counts["pictures"] += 1
@@ -142,15 +151,39 @@ def read_block(block, cluster_ms):
 class Viewer:
     def __init__(self, tally, place, layers):
         self.tally, self.place, self.layers = tally, place, layers
-        self.asked_s, self.shown_s, self.longest_freeze_s = time.time(), None, 0
+        self.asked_s, self.first_s, self.shown_s = time.time(), None, None
+        self.freezes = self.longest_freeze_s = self.missing = 0
+        self.unasked_changes_s = []
+        self._bytes = self._pictures = self._layers = 0
+        tally.viewers.append(self)
+
+    @property
+    def mbps(self):
+        return self._bytes * 8e-6 / (self.shown_s - self.asked_s)
+
+    @property
+    def mean_layers(self):
+        return self._layers / self._pictures
+
+    def take(self, reading):
+        self.show()
+        counts = reading.counts
+        self._bytes += counts["bytes"]
+        self._pictures += counts["pictures"]
+        self._layers += counts["layers"]
+        self.missing += counts["missing"]
+        for step in reading.changes:
+            if step < 0 or self.unasked_changes_s or self.shown_s - self.first_s > SETTLING_S:
+                self.unasked_changes_s.append(self.shown_s)
 
     def show(self):
         shown_s, self.shown_s = self.shown_s, time.time()
         if shown_s is None:
+            self.first_s = self.shown_s
             self.tally.first_picture_s.append(self.shown_s - self.asked_s)
         elif (frozen_s := self.shown_s - shown_s) > FREEZE_S:
             self.tally.freezes[self.place, round(shown_s, 2), round(frozen_s, 2)] += 1
-            self.longest_freeze_s = max(self.longest_freeze_s, frozen_s)
+            self.freezes, self.longest_freeze_s = self.freezes + 1, max(self.longest_freeze_s, frozen_s)
 
 
 class Stream(asyncio.BufferedProtocol):
@@ -172,7 +205,7 @@ class Stream(asyncio.BufferedProtocol):
         reading = self.viewer.tally.read(self.position, data)
         self.position, self.buffer = reading.position, reading.rest
         if reading.counts:
-            self.viewer.show()
+            self.viewer.take(reading)
 
     def _pass_headers(self, data):
         if not self.answer.done() and b"\r\n\r\n" in data:

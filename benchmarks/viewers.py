@@ -24,6 +24,7 @@ import sys
 import tempfile
 import time
 import urllib.request
+from bisect import bisect_right
 from collections import Counter
 from contextlib import contextmanager, nullcontext, suppress
 from pathlib import Path
@@ -63,8 +64,8 @@ def draw_viewers(mesh, urls, args):
     return viewers, len({addresses[0].partition("?")[0] for addresses, _, _ in viewers})
 
 
-def compare_with_source(mesh, tallies, faults, decode=True):
-    """Returns how many distinct pictures were decoded."""
+def compare_with_source(mesh, tallies, faults, decode_every=1):
+    """Decodes one in so many groups of pictures, or none for 0. Returns the count of distinct pictures."""
     pictures = {}
     for seen in (seen for tally in tallies for seen in tally.seen.values()):
         if pictures.setdefault((seen.tick, seen.layers), seen).block != seen.block:
@@ -83,7 +84,9 @@ def compare_with_source(mesh, tallies, faults, decode=True):
                 faults["bad header"] += 1
     size, top, decoded = picture_size(mesh.layers), len(mesh.layers), 0
     pattern = Pattern(size)
-    for layers in range(1, top + 1) if decode else ():
+    keyframes = sorted({seen.tick for seen in pictures.values() if seen.keyframe})
+    ticks = [tick for tick in ticks if decode_every and not bisect_right(keyframes, tick) % decode_every]
+    for layers in range(1, top + 1):
         decoder, loop_ticks = av.CodecContext.create("vp9", "r"), 0
         for tick in ticks:
             seen = next(filter(None, (pictures.get((tick, n)) for n in range(layers, top + 1))), None)
@@ -212,7 +215,7 @@ def main():
         "gaps_over_0.25_s": sum(sum(tally.freezes.values()) for tally in tallies),
         "reconnections": counts["reconnections"],
         "generator_cpu_s": round(counts["cpu_s"], 1),
-        "distinct_pictures_decoded": compare_with_source(mesh, tallies, faults, not args.no_decode),
+        "distinct_pictures_decoded": compare_with_source(mesh, tallies, faults, int(not args.no_decode)),
         "faults": faults,
     }
     print(json.dumps(figures, indent=1))

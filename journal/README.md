@@ -13,13 +13,16 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Bridging a switch](bridging-a-switch.md)
 - [Bursts, and beliefs that hold still](bursts.md)
 - [Chains of layers, and touching up](chains.md)
+- [Cheaper relays: fewer wakes, and mypyc](cheaper-relays.md)
 - [Checking lossy cities from outside](checking-lossy-cities-from-outside.md)
 - [Checking the judges and fault tests behind a delay](checking-the-judges-behind-a-delay.md)
+- [Checking the judges of local failures](checking-the-judges-of-local-failures.md)
 - [Choosing the ladder, and what the reserve may cost](choosing-the-ladder.md)
 - [Time: copy the best neighbour, and keep an honest bound](clock.md)
 - [Lighting up where the frame is crowded](crowded-frames.md)
 - [Keeping a crowd away from the air](crowds.md)
 - [Judging darkness where viewers are served](darkness-at-the-server.md)
+- [The air in districts](districts.md)
 - [A record that survives its run](durable-record.md)
 - [Repeating what the next sender does not echo](echoes.md)
 - [An encoder with little slack](encoder-speed.md)
@@ -35,6 +38,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Heavy bursts, and changes that were freed by mistake](heavy-bursts.md)
 - [HLS for televisions and iPhones](hls.md)
 - [Holding back a layer that keeps breaking](holding-back-a-layer.md)
+- [A new hub](hub-takeover.md)
 - [Importing: decide, and say so](importing.md)
 - [Ingest from another machine](ingest.md)
 - [Judging a run that has a playout delay](judging-the-delay.md)
@@ -44,6 +48,9 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [One picture size, and an encoder for each layer](layer-structure.md)
 - [The lifeboat](lifeboat.md)
 - [Lines between machines that lose packets](lines-between-machines.md)
+- [The page from beliefs](page-from-beliefs.md)
+- [Players behind a delay](players-behind-a-delay.md)
+- [Resending over the cables](resending-over-cables.md)
 - ["Live" while it is not](live-while-it-is-not.md)
 - [Local repair against a full replan](local-repair.md)
 - [Running 900 relay processes in lock-step](lock-step-air.md)
@@ -55,6 +62,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [One way to fit slots, and one to find standbys](one-way-to-fit-slots.md)
 - [The operator's page: what it may claim, and how it stays smooth](operator-page.md)
 - [A researcher's own scheduler](own-scheduler.md)
+- [Packets in bytes, one radio by itself, and where the air's time goes](packets-in-bytes.md)
 - [The page's credential](page-credential.md)
 - [Hiding the round trip](pipelined-air.md)
 - [Planning for loss](planning-for-loss.md)
@@ -70,13 +78,16 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Relighting a dark district](relighting.md)
 - [After a repair: replay what was missed, or wait for a keyframe?](replaying-a-break.md)
 - [The rescue](rescue.md)
+- [Patching the dark](patching-the-dark.md)
 - [What to hold back for failures](reserve.md)
 - [Whether the judges had grown kinder](reviewing-the-judges.md)
+- [A mesh that grows while its relays stay installed](revisions.md)
 - [How far the two critical paths are from the machine's limits](roofline.md)
 - [Searching for the tree, the slots and the layers](search.md)
 - [Searching all night](searching-all-night.md)
 - [A second container](second-container.md)
 - [A shard once found its port taken](shard-port-taken.md)
+- [A shorter manual](shorter-manual.md)
 - [What the simulator charges](simulator-costs.md)
 - [The site configuration, and its seal](site-configuration.md)
 - [Ordering slots so that packets do not wait](slot-order.md)
@@ -85,6 +96,8 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [A standby head-end](standby-head-end.md)
 - [Standby senders, or repair by the controller alone](standby-senders.md)
 - [Believing a link's loss slowly](standing-loss.md)
+- [Plans follow harm, and not drift](following-harm.md)
+- [Drains, guarantees and `apply`](standing-orders.md)
 - [Starting a relay over the air](starting-a-relay.md)
 - [Beliefs that hold still under standing loss](still-beliefs.md)
 - [How the store takes back a controller whose disk may be old](store-recovery.md)
@@ -99,3 +112,6 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Choosing layers and a decoder in the viewer's page](viewer-page.md)
 - [A viewer's port](viewer-ports.md)
 - [Serving viewers from inside a relay](viewer-server.md)
+- [XORs against codes over GF(256)](xors-or-codes.md)
+- [Wards: relays that hold only nearby rows](wards.md)
+- [Repair in a window](windows.md)

@@ -26,9 +26,18 @@ On three roofs in a row, with a 1280x720 film, each player ran for 75 s. Meanwhi
 | The page, with Chromium's own HLS | No stall | Stalls for about 1 s | Stalls for about 4 s |
 
 In the last 12 s of the run with GStreamer and the page, the air fell to 0.76 of real time. Both players were decoding on the cluster's three cores, on a machine that other work
-kept busy, and I did not find which was the cause. It stayed at 1.00 in the runs with ffmpeg and hls.js, and with 200 players that only fetch (../docs/hls.md).
+kept busy, and I did not find which was the cause. It stayed at 1.00 in the runs with ffmpeg and hls.js, and with 200 players that only fetch.
 
 ## What went wrong
 
 ffmpeg, GStreamer and Chromium all played the first version, and hls.js did not. AAC's first packet is stamped before the first picture, so it became a segment by itself. hls.js took that for
 a stream without a picture. The packet is now left out, and the test checks the tracks and stamps of every segment, the first included.
+
+## Cost
+
+With five layers of a 1280x720 film, on three cores of a shared machine, in one run of 25 s each:
+
+| Players at one relay | Wait for the first playlist | Transcoder | Viewer server | Lowest `real_time_factor` |
+|---|---|---|---|---|
+| 1 | 3.8 s | 0.47 cores, 118 MiB | 0.02 cores | 1.000 |
+| 200 | 4.4 s | 0.48 cores, 123 MiB | 0.36 cores | 0.999 |

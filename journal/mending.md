@@ -43,8 +43,8 @@ Worst-served Mbps in one simulated run each, changing one thing. *20* is 20% los
 | Only sure riders | 4.55 | 3.57 | |
 | The base only 0.5 s older, not always first | 4.56 | 3.92 | lantern-bay 20b50: three rescues, and 2.95 s of starvation against 1.3 |
 
-So XORs of four are enough even for a hub of 20 listeners at the planner's slots. 0.3.0's codes over GF(256) were not rebuilt on the new radio, so the two have not met on equal terms.
-They are in 84ce0e3 (`relay/erasure.py`, `relay/repairs.py`).
+So XORs of four are enough even for a hub of 20 listeners at the planner's slots. [Codes over GF(256) met them on the same radio](xors-or-codes.md) later.
+0.3.0's own are in 84ce0e3 (`relay/erasure.py`, `relay/repairs.py`).
 
 With only the transport, under the old planner and beliefs, old-town-real's festival stayed at 1.99 (0.3.0: 1.95): the planner withheld the layers. With [the new price](planning-for-loss.md) it was 3.23, and
 with [slow beliefs](standing-loss.md) 3.47. Under bursts the transport alone did the work: old-town 10b100 went from 0.81 to 3.82, and then to 4.55.

@@ -46,6 +46,15 @@ now have the hubs' term too. One search of 396 in the swarm's cities took 401 ms
 
 [W67](bugs/bug-W67-charges-below-the-measured.md) later explained that search, and a rejoin of 5.6 s.
 
+## Charging by counted work
+
+With [windows](windows.md), two repairs in one city can differ tenfold, so no function of the city's size is both safe and close. The planner now counts its passes over the city, its rounds of annealing and its tries for slots.
+825 jobs were timed in planner processes, at a load of about 50: single and mass failures and rain, in eleven cities of 60 to 4,000 relays and 24 of the swarm's. A linear program chose the lowest prices that cover every repair, search and improvement with 12% to spare.
+The fixed parts, which W67 set for a busy machine, are unchanged. The median job of over 0.15 s is charged 1.8 times what it took. The hubs' term and the power are gone, since the counts explain them.
+
+A first fit also had a fixed price for each draft and tree. I dropped those while looking for why four tests of a small city's quick repair failed. The fit was as close without them, and the cause was the window itself.
+One of them then still missed by 1 ms of charge, because I had kept a repair's old 0.5 ms a row on top of the counted work. It now has the fitted price, 0.27 ms, rounded up.
+
 ## What is still too kind
 
 One keeper that restarts 120 relays takes 0.9 s over the last of them, where the model

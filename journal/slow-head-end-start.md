@@ -13,4 +13,5 @@ The air does not wait for that, so it can keep its pace meanwhile. Timed on two 
 
 So a lack of CPU is enough, and the majority plays no part. Both loaded runs broke promise 4. Their air slowed to 0.76 and 0.85, unlike the tester's, whose own restarts were not timed.
 
-Nothing was changed. Building the retakes' encoders only when one is due would halve the time, and was not tried.
+The retakes' encoders are now built only when one is due, on a thread of their own. In five forks each on two cores, `open_studio` took 0.89 to 1.02 s before, and 0.47 to 0.51 s after.
+A head-end with a fifth of a core would still take over 2 s.

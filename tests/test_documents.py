@@ -9,7 +9,7 @@ from lanterncast.model.mesh import MAX_LAYERS
 from lanterncast.model.scenario import MAX_CONTROLLERS
 
 ROOT = Path(__file__).parents[1]
-README = (ROOT / "README.md").read_text()
+KNOWN_ISSUES = (ROOT / "docs/known-issues.md").read_text()
 PAGES = [ROOT / "README.md", ROOT / "CHANGELOG.md", *sorted(ROOT.glob("docs/*.md"))]
 
 
@@ -31,7 +31,7 @@ def test_the_stated_limits_are_the_real_ones():
 
 
 def test_each_known_issue_has_an_expected_failure_and_a_journal_file():
-    rows = re.findall(r"(?m)^\| ((?:[A-Z]\d+(?:, )?)+) \|", README)
+    rows = re.findall(r"(?m)^\| ((?:[A-Z]\d+(?:, )?)+) \|", KNOWN_ISSUES)
     tests = [
         text for path in ROOT.glob("tests/*/*.py") if re.search("xfail|@open_bug", text := path.read_text())
     ]

@@ -1,4 +1,6 @@
-# F11: repairs are not local (open)
+# F11: repairs are not local (fixed)
+
+**Fixed by** [patching the dark](../patching-the-dark.md). The rest of this entry is from before that.
 
 **Found by** the project's own scenarios.
 
@@ -31,4 +33,4 @@ with one slot, reports [starve the base layer](bug-Y3-notes-starve-the-base.md),
 - One is open. A relay that is the only way to 110 others reboots, under 1% loss. They wait 0.75 s for a gap that nobody holds, and say that they are dark for long enough to call a rescue.
   It was traced and not fixed. A rebooted sender could say that it has no history.
 
-**Test.** The expected failure `test_a_rescue_spares_the_far_side_of_town` in tests/simulation/test_known_breaches.py.
+**Tests.** Those named F11 in tests/simulation/test_patches.py and tests/planner/test_patch.py.

@@ -59,3 +59,9 @@ The tester's script gave 14 s of 14 dark before, and 2.4 s after.
 
 **A lead that did not show.** A lone head-end that restarted while it could not hear its gateway's machine was said to be dark for 12 s. No connection can be made across such a cut, so its cable is broken for as long as that lasts.
 On real processes, after cuts of 1, 4 and 7 s, video was back within 0.9 s of the mend. An earlier run of the same script passed its deadline of 100 s on a busy machine, and its output was not kept.
+
+## Limits, and what is still open
+
+The two cases under "What is left with no majority" are now limits in the README. Their tests check that the city waits and then goes on by itself, and a lone head-end names the gateways that cannot vouch.
+
+Two head-ends that both restart are still open. Their stopgap would need the arbiters' approval, and a successor that inherits its epoch but no commit would need one too. That wants its own model, and was not built.

@@ -41,7 +41,7 @@ At 0.8 Mbps two head-ends still stayed dark, in three runs of three. The base la
 They now go only once to a gateway that reports the lowest step, and such a line carries 0.68 Mbps. In four runs the longest wait was 1.8 to 2.3 s, though one ran at only 0.94 of real time. The test is `test_f24_…` in tests/testbed/test_routes.py.
 On such a line a lost claim now costs a round trip. Sending the base layer in every second frame would save perhaps 0.1 Mbps more, but would age every stamp, and was not built.
 
-**What is left.** Each of these is an expected failure. With two head-ends a line of 0.62 Mbps was dark for 8.2 s of 18.
+**What was left at first.** Each of these is an expected failure. With two head-ends a line of 0.62 Mbps was dark for 8.2 s of 18.
 What a router has taken must still pass: with 1 MB of buffer, a fall to 0.8 Mbps was dark for 3.25 s. A bound on what is in flight would cure that, but would touch every healthy line, and was not built.
 
 ## Showing the line
@@ -51,3 +51,11 @@ Only the head-end's log named the line, so the audit took what it does to a swit
 It does not look inside the logic that thins a line, since a restarted head-end also begins with the base layer. A cut-down feed is a thin line only if it was late, or has stayed cut down for longer than a climb takes.
 A `cut` in `events.jsonl` was rejected: it would make the gateway unreachable, and so excuse outages on the head-end's own word. A slow line excuses none. It bears only on the rules that hold while nothing fails,
 only if it crosses a network, and what it alone would excuse is *not shown*.
+
+## The rest
+
+Both expected failures now pass, in the simulator. Neither was tried again on a real network.
+
+- **The large buffer.** A lag was known only once a feed had arrived, and behind a full line each takes 0.12 s. Reports now name the newest feed, so the head-end sees at once that feeds are overdue.
+  It then keeps the upper layers [in arrears](../resending-over-cables.md). That is the bound on what is in flight, and behind the delay a false alarm costs nothing.
+- **No room for claims.** At the lowest step a feed goes in every third frame, which saves more than both head-ends' claims take. Its stamp is up to two frames older for that.

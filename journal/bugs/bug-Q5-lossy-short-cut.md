@@ -15,3 +15,11 @@ tree over the search's links. Of 600 random meshes 74 broke the promise before. 
 **Wrong guesses and failed attempts.** One-way links would be exact, but the annealer's moves rely on links being symmetric.
 
 **Cost.** A large district whose entries all lose exactly the same gets one trunk in its first plan. Standbys and `improve` use the others.
+
+## It came back with the price of loss
+
+The planner that prices links (planning-for-loss.md) dropped the classes of links, and with them this fix and both tests. A link of 11% costs at most a slot, and a search that
+has served everybody stops, so nothing preferred the clean way. The tester's script showed it again.
+
+Now the first tree is grown over the clean links and each relay's best way, where 2% of loss counts as a hop. If every layer fits on it, the search starts there. If not, airtime is short and price decides, as before:
+avoiding lossy links there is what made 563 of lantern-bay's relays send. Of the 47 restored cases, 21 failed before. One still failed until the clean tree was sized for asks that may come, since a lossy link then brought a listener more layers.

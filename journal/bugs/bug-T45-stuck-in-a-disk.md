@@ -10,3 +10,6 @@ so only that node's next life waits for it, and the log says so.
 **Test.** The one that names T45 in `tests/testbed/test_keepers.py`, for a kill, a pause and a restart.
 
 **Cost.** A command that ends may leave such a process, until its disk answers. A restart with an empty or an old disk still holds up that controller's keeper, which must itself write there.
+
+**A false alarm.** At shutdown on a busy machine, keepers called relays stuck that were not. One look at a thread in state D was enough, and a wait for a kernel lock is in that state too. That is the likely cause, and was not traced.
+A thread now counts only if it is in that state at two looks, and has not run between them.

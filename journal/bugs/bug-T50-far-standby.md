@@ -14,4 +14,16 @@ and past 10 frames the leader commits a lease that is so much longer. Its test i
 
 **Cost.** With such a line, every switch takes that much longer. The one that brings the longer lease is heard late, so relays lag at it. They do not collide, and [the record shows the line](bug-F24-thin-line.md#showing-the-line).
 
-**What is left.** Past a round trip of 0.26 s no grant can be used, and the page and the record call that standby `too far`. A longer term would slow every takeover.
+**What was left at first.** Past a round trip of 0.26 s no grant can be used, and the page and the record call that standby `too far`. A longer term would slow every takeover.
+
+## Twice as far
+
+A grant's term counted from the claim's own frame, so the way there used it up. It now counts from the claim's arrival, by at most a term more, and the grant says so.
+A restarted arbiter's wait of one term still covers all that it granted, and near head-ends take over as soon as before. The exhaustive model now gives arbiters the time.
+
+| Option | Why not |
+|---|---|
+| A longer term for all | Every takeover is slower. |
+| A term that each claim asks for | Every restarted arbiter must wait out the longest that could be asked. |
+
+**The limit** is now a round trip of 0.53 s. It is chosen, and not physics: every lease must allow for a standby's lag, so a farther one would slow every repair. The test at 0.15 s each way passes, and one at 0.24 s.

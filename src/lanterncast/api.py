@@ -19,12 +19,14 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Link, Mesh, link
 from lanterncast.model.mesh import load_mesh as load
 from lanterncast.model.plan import Conditions, Plan, Row, load_plan, plan_json
-from lanterncast.model.score import Score, reachable, unusable_links
+from lanterncast.model.score import Score, reachable, unmet_guarantees, unusable_links
 from lanterncast.planner.best_plan import best_plan
 from lanterncast.planner.bound import floor as bounding
 from lanterncast.planner.bound.floor import Bound
+from lanterncast.planner.drains import as_leaves, silenced
 from lanterncast.planner.local import improve as improving
 from lanterncast.planner.local import repair as repairing
+from lanterncast.planner.local.honour import honour
 from lanterncast.planner.methods import OWN_METHOD
 from lanterncast.planner.own_scheduler import BrokenRule, Scheduler, own_plan
 from lanterncast.planner.utility import Utility, plan_for_utility
@@ -32,7 +34,7 @@ from lanterncast.planner.utility import Utility, plan_for_utility
 __all__ = [
     "Bound", "BrokenRule", "Conditions", "Mesh", "Plan", "Row", "Score", "UserError",
     "broken_rules", "conditions", "floor_bound", "improve", "interferers", "load", "load_plan", "plan",
-    "reachable", "repair", "save_plan", "score", "unusable_links",
+    "reachable", "repair", "save_plan", "score", "unmet_guarantees", "unusable_links",
 ]  # fmt: skip
 
 
@@ -71,7 +73,9 @@ def interferers(mesh: Mesh, relay: int) -> list[int]:
 def repair(mesh: Mesh, plan: Plan, conditions: Conditions, *, whole_layers: bool = False) -> Plan:
     """A plan that serves everyone over the links that are up, or `plan` itself if it does."""
     _check(mesh, conditions, {}, plan)
-    return repairing.repair(mesh, plan, conditions or Conditions.of(mesh), whole_layers=whole_layers)
+    now = as_leaves(mesh, conditions or Conditions.of(mesh), plan)
+    repaired = repairing.repair(mesh, plan, now, whole_layers=whole_layers)
+    return silenced(mesh, honour(mesh, repaired, now, whole_layers=whole_layers), now.drained)
 
 
 def improve(mesh: Mesh, plan: Plan, conditions: Conditions, *, steps: int, seed: int, **options: Any) -> Plan:
@@ -80,7 +84,13 @@ def improve(mesh: Mesh, plan: Plan, conditions: Conditions, *, steps: int, seed:
     checks.check_relays(mesh, options.get("spared", ()), "each spared relay")
     if options.get("earlier") is not None:
         checks.check_plan(mesh, options["earlier"])
-    return improving.improve(mesh, plan, conditions or Conditions.of(mesh), steps=steps, seed=seed, **options)
+    now = as_leaves(mesh, conditions or Conditions.of(mesh), plan)
+    if (repaired := repair(mesh, plan, now, whole_layers=options.get("whole_layers", False))) is not plan:
+        return repaired
+    better = silenced(
+        mesh, improving.improve(mesh, plan, now, steps=steps, seed=seed, **options), now.drained
+    )
+    return plan if better == plan else better
 
 
 def score(mesh: Mesh, plan: Plan, conditions: Conditions | None = None) -> Score:
@@ -112,11 +122,14 @@ def conditions(
     asks: Mapping[str, int] | None = None,
     viewers: Mapping[str, int] | None = None,
     losses: Mapping[tuple[str, str], float] | None = None,
+    drained: Iterable[str] = (),
+    least_mbps: Mapping[str, float] | None = None,
 ) -> Conditions:
-    """What has failed, and any asks, viewers (1 each) and link losses that differ from the mesh file's."""
+    """What has failed or is drained, and what differs from the mesh file. Each access point has 1 viewer."""
     checks.check_mesh(mesh)
-    if isinstance(dead_relays, str):
-        raise UserError(f"dead_relays is a list of names; write [{dead_relays!r}]")
+    for field, given in (("dead_relays", dead_relays), ("drained", drained)):
+        if isinstance(given, str):
+            raise UserError(f"{field} is a list of names; write [{given!r}]")
     usual = Conditions.of(mesh)
     dead = [_position(mesh.relay_index, name, "relay") for name in dead_relays]
     down, lost = mesh.links_at(dead) | {_link(mesh, names) for names in cut_links}, dict(usual.losses)
@@ -131,7 +144,19 @@ def conditions(
         checks.check_whole(count, f"the viewers of access point {name!r}")
         watching[_position(mesh.access_point_index, name, "access point")] = count
     lossy = tuple(sorted(item for item in lost.items() if item[1]))
-    return Conditions(tuple(asked), tuple(watching), down, lossy, frozenset(dead))
+    least = dict(usual.least_mbps)
+    for name, mbps in (least_mbps or {}).items():
+        checks.check_number(mbps, f"the least_mbps of access point {name!r}", most=math.inf)
+        least[_position(mesh.access_point_index, name, "access point")] = mbps
+    return Conditions(
+        tuple(asked),
+        tuple(watching),
+        down,
+        lossy,
+        frozenset(dead),
+        drained=frozenset(_position(mesh.relay_index, name, "relay") for name in drained),
+        least_mbps=tuple(sorted(item for item in least.items() if item[1])),
+    )
 
 
 def save_plan(path: Path | str, mesh: Mesh, plan: Plan) -> None:

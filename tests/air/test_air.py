@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from lanterncast.mac.radio import ALERT, EVERYONE, FACT_HEAD, FLOOD, FLOOD_HEAD, NOBODY, item
+from lanterncast.mac.radio import ALERT, EVERY_WARD, EVERYONE, FACT_HEAD, FLOOD, FLOOD_HEAD, NOBODY, item
 from tests.air.rig import FRAME_NS, FULL, line, order, play, receivers, unpack, video
 
 
@@ -119,7 +119,7 @@ def test_bursts_lose_the_same_share_in_stretches():
 
 def busy_orders(air, seq):
     """Video, repairs and floods go down the line, and alerts come up it."""
-    flood = item(FLOOD, 0, EVERYONE, FLOOD_HEAD.pack(seq + 1, 0) + bytes(300))
+    flood = item(FLOOD, 0, EVERYONE, FLOOD_HEAD.pack(seq + 1, 0, EVERY_WARD) + bytes(300))
     items = {0: [video(seq, bytes([seq]) * FULL, born=seq), flood]}
     items[5] = [item(ALERT, 0, 0, FACT_HEAD.pack(seq, 0, 0))]
     slots = {relay: [2 * relay + 1, 119 - relay % 3] for relay in range(6)}
@@ -137,7 +137,7 @@ def test_shards_play_the_same_frames_as_one_air_even_one_that_joins_late():
     for seq in range(250):
         if seq == 150:
             right = line(owned=[1, 3, 5], **options)
-            right.restore(left.snapshot())
+            right.restore([left.snapshot([0])])
         orders = busy_orders(whole, seq)
         shares = [[(relay, orders[relay]) for relay in range(first, 6, 2)] for first in (0, 1)]
         batch = left.compact(shares[0]) + right.compact(shares[1])

@@ -12,9 +12,9 @@ import pytest
 from msgspec.structs import replace
 
 from lanterncast.air import air_messages as air
+from lanterncast.air.air import warm_up
 from lanterncast.air.hub import run_hub
 from lanterncast.air.recorder import run_recorder
-from lanterncast.air.replica import warm_up
 from lanterncast.air.shard import run_shard
 from lanterncast.cluster.layout import on_this_machine
 from lanterncast.model.mesh import load_mesh

@@ -14,7 +14,7 @@ pytestmark = pytest.mark.real_time
 
 mesh = load_mesh(path := pathlib.Path(sys.argv[1]))
 recorder = _Recorder(mesh, path.with_name("record"), None, lambda: None)
-recorder._hear(Physics("run", mesh.digest, 1, 2, 20))
+recorder._hear(Physics("run", mesh.digest, 1, 2, 20, districts=[0]))
 recorder.air.step(recorder.air.compact([]))
 before = set(sys.modules)
 recorder.played()

@@ -7,10 +7,10 @@ import pytest
 from msgspec.structs import replace
 
 from lanterncast.air import air_messages as air
-from lanterncast.air.air import Air
+from lanterncast.air.air import Air, warm_up
 from lanterncast.air.hub import run_hub
 from lanterncast.air.recorder import run_recorder
-from lanterncast.air.replica import Replica, warm_up
+from lanterncast.air.replica import Replica
 from lanterncast.cluster.layout import on_this_machine
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import load_mesh
@@ -98,12 +98,13 @@ def test_a_shard_rejoins_an_air_whose_snapshot_is_more_than_a_line_holds(ladder,
     """T13."""
     video, snapshot, restore = os.urandom(MAX_UNSENT_BYTES + (8 << 20)), Air.snapshot, Air.restore
 
-    def restore_with_video(self, data):
+    def restore_with_video(self, snapshots):
+        [data] = snapshots
         assert data.startswith(video)
-        restore(self, data[len(video) :])
+        restore(self, [data[len(video) :]])
 
     async def story(cast):
-        monkeypatch.setattr(Air, "snapshot", lambda self: video + snapshot(self))
+        monkeypatch.setattr(Air, "snapshot", lambda self, districts: video + snapshot(self, districts))
         monkeypatch.setattr(Air, "restore", restore_with_video)
         cast.shard.cancel()
         cast.start_shard()
@@ -119,7 +120,7 @@ def test_a_new_recorder_goes_on_from_a_shards_air_and_can_give_it_back(ladder, t
     """T24. Any air may be handed on at once, since each has played every byte of every batch."""
     played, step = [], Air.step
 
-    def note_batch(self, batch):
+    def note_batch(self, batch, borders):
         played.append((self.frame, bytes(batch)))
         step(self, b"")
 

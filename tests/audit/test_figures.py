@@ -139,6 +139,13 @@ def test_a_fall_that_is_dated_inside_a_pause_holds_after_it(stage):
     assert stage.play().audit().worst_5s_mbps <= 0.4
 
 
+def test_f8_so_does_a_rise(stage):
+    stage.event(700, "pause", relays=["r3"])
+    stage.event(703, "resume", relays=["r3"])
+    stage.serve([3], (690, 0), (702, 1))
+    assert stage.play().audit().longest_outage_s < 1.1  # It still needs a keyframe.
+
+
 @pytest.mark.parametrize(("lost", "delay_ms"), [(90, 520), (1590, 40)])
 def test_the_slowest_picture_is_among_those_that_came_in_the_counted_span(stage, lost, delay_ms):
     stage.commits = [(0, WITH_SPARE_SLOT)]

@@ -45,10 +45,10 @@ def test_w11_a_killed_relays_last_notes_leave_it_no_viewers_and_no_video(city): 
 def test_w72_a_lost_machines_viewers_count_again_only_if_its_relays_lived(city, same_keeper):  # noqa: F811
     async def story():
         live, orders = await recording(city)
-        live._begun = True
+        live.attendance.has_begun = True
         live._hear_keeper(KEEPER, Watching(1, 0, (20, 0)))
         before = dict(live.watching)
-        live._lose(KEEPER)
+        live.attendance.lose(KEEPER)
         assert before and not live.watching
         processes = {1: (orders[-1].life, State.LIVE)} if same_keeper else {}
         live._hear_keeper(KEEPER, Roster(processes, {}, 0, orders[-1].number * same_keeper))
@@ -107,7 +107,7 @@ def test_w24_the_operators_choice_of_source_is_on_record(city, tmp_path):  # noq
     async def story():
         live, _ = await recording(city)
         with RecordWriter(tmp_path / "record", city[0], mode="run", controllers=3, seed=1) as live.record:
-            live._begun, live.frame = True, 7
+            live.attendance.has_begun, live.frame = True, 7
             live.choose_source(1)
             live.choose_source(None)
 
@@ -121,8 +121,8 @@ def test_w24_the_operators_choice_of_source_is_on_record(city, tmp_path):  # noq
 def test_w69_a_keeper_whose_line_closes_before_its_end_is_known_has_failed_once(city, cause, back_after):  # noqa: F811
     async def story():
         live, _ = await recording(city)
-        live._begun, live.keepers.hang_up = True, Mock()
-        live._lose(KEEPER)
+        live.attendance.has_begun, live.keepers.hang_up = True, Mock()
+        live.attendance.lose(KEEPER)
         await asyncio.sleep(0)
         assert [(action.do, why) for action, why in live.take_events()] == [("pause", "outside")]
         live.launchers._hear(None, Died(str(KEEPER), cause))

@@ -13,7 +13,7 @@ def play(city, lives):  # noqa: F811
 
     async def story():
         live, _ = await counting(city)
-        live.record.trouble, live._begun, live.launchers.send_all = None, True, Mock()
+        live.record.trouble, live.attendance.has_begun, live.launchers.send_all = None, True, Mock()
         unsaved, recorded = [], 0
         for second, works in enumerate(lives):
             for frame in range(100 * second, 100 * second + 100, 10):

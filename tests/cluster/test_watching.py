@@ -3,11 +3,13 @@
 import itertools
 import json
 import signal
+import socket
 import subprocess
 import sys
 import urllib.request
 from contextlib import suppress
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import av
 import psutil
@@ -17,7 +19,7 @@ from lanterncast.model.mesh import load_mesh
 from lanterncast.model.score import received_layers
 from lanterncast.sources.pattern import Pattern, read_tick
 from lanterncast.stream.sizes import picture_size
-from tests.cluster.rig import LEAN, PATIENCE_S, eventually
+from tests.cluster.rig import LEAN, PATIENCE_S, eventually, still_running
 from tests.encoding.clips import luma, psnr
 
 OLD_TOWN = Path(__file__).parents[2] / "benchmarks" / "cities" / "old-town.json"
@@ -92,6 +94,28 @@ def test_a_viewer_server_that_is_stopped_is_shown_holds_up_nothing_and_is_replac
     events = run.events()
     assert events[0]["do"] == "pause" and events[-1]["do"] == "kill"
     assert all((e["cause"], e["relays"]) == ("outside", []) and e["do"] in ("pause", "kill") for e in events)
+
+
+def test_a_dead_viewer_servers_port_refuses_nobody_until_the_run_ends(start, ladder):
+    """An HLS player asks that port every second, and ffmpeg and mpv end at the first refusal."""
+    run = start("run", ladder, *LEAN).until_ready()
+    with urllib.request.urlopen(f"{run.url}/view/at-b2", timeout=PATIENCE_S) as page:
+        address = "127.0.0.1", urlsplit(page.url).port
+    with suppress(psutil.NoSuchProcess):  # Its launcher may be the first to kill it.
+        (server := run.named("lc viewers:0.0")).suspend()
+        eventually(lambda: server.status() == psutil.STATUS_STOPPED, "the server to stop")
+    with socket.create_connection(address, PATIENCE_S) as before:
+        with suppress(psutil.NoSuchProcess):
+            server.kill()
+        while still_running([server]):
+            pass
+        with socket.create_connection(address, PATIENCE_S) as after:
+            for player in (before, after):
+                player.sendall(b"GET /view/at-b2 HTTP/1.0\r\n\r\n")
+                assert b" 200 " in player.recv(100)
+    run.stop()
+    with pytest.raises(ConnectionRefusedError):
+        socket.create_connection(address)
 
 
 @pytest.mark.parametrize("victim", ["lc viewers:0.0", "lc front"])

@@ -3,6 +3,7 @@ import itertools
 import random
 
 import pytest
+from msgspec.structs import replace
 
 from lanterncast.controller.beliefs import Beliefs
 from lanterncast.controller.losses import DRIFT_S, STANDING_S
@@ -169,7 +170,27 @@ def test_a_rate_that_only_wavers_settles_and_one_that_moves_is_followed():
     beliefs, chance, frames = Beliefs(CITY), random.Random(1), range(0, 25_000, 500)
     wavering = [losses_after(beliefs, at, loses(4, 1, at, chance.uniform(0.07, 0.09))) for at in frames]
     assert len({losses[1, 4] for losses in wavering}) <= 2
-    assert losses_after(beliefs, 25_000, loses(4, 1, 25_000, 0.28)) == {(1, 4): 0.28}
+    down_once_stood(beliefs, 25_000, loses(4, 1, 25_000, 0.28), seconds=DRIFT_S)
+    assert dict(beliefs.conditions().losses) == {(1, 4): 0.28}
+
+
+def test_a_rise_is_followed_at_once_if_its_listener_is_short_of_layers():
+    beliefs = surveyed(dataclasses.replace(CITY, link_loss=(((1, 4), 0.08),)))
+    down_after(beliefs, 200, replace(loses(4, 1, 200, 0.16), short=True))
+    assert dict(beliefs.conditions().losses) == {(1, 4): 0.16}
+
+
+def test_a_lossy_link_is_down_only_once_it_has_outlasted_a_burst():
+    beliefs = surveyed(dataclasses.replace(CITY, link_loss=(((1, 4), 0.03),)))
+    assert down_after(beliefs, 105, lost(1, 4, 100), lost(5, 6, 100)) == {(5, 6)}
+    assert down_after(beliefs, 140) == {(1, 4), (5, 6)}
+
+
+@pytest.mark.parametrize(("loss", "dead"), [(0.1, {4}), (0.7, set())])
+def test_only_silence_on_usable_links_makes_a_relay_presumed_dead_and_that_at_once(loss, dead):
+    beliefs = surveyed(dataclasses.replace(CITY, link_loss=(((1, 4), loss), ((2, 4), loss))))
+    down_after(beliefs, 105, lost(1, 4, 100), lost(2, 4, 100))
+    assert beliefs.links.presumed_dead == dead
 
 
 def test_a_gateway_is_dead_while_its_reports_stop():

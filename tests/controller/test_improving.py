@@ -98,6 +98,45 @@ def test_no_improvement_overtakes_a_search_or_comes_before_a_find_has_been_broug
     assert (again.kind, again.earlier, again.enough_mbps) == ("search", found, 4.4)
 
 
+def test_a_new_raise_does_not_wait_for_a_search_to_end():
+    leader = Leader()
+    leader.finish(leader.job())
+    assert leader.job().kind == "search"
+    leader.frame += 100
+    raised, base_only = replace(CALM, asks=(5,) * len(CALM.asks)), (1,) * len(SERVED)
+
+    def beside_the_search():
+        return leader.improving.job(
+            leader.frame, leader.newest, raised, base_only, {"search"}, 0, mending=False
+        )
+
+    job = beside_the_search()
+    assert job.kind == "improve"
+    leader.finish(job)
+    leader.frame += 100
+    assert beside_the_search() is None
+
+
+def test_few_epochs_a_minute_go_to_steps_that_raise_no_rate():
+    leader, chores = Leader(floor_mbps=6.0), []
+    leader.finish(leader.job())
+    leader.improving.disturbed(0)
+    for leader.frame in range(20, 6000):
+        if (job := leader.job()) and job.chores:
+            chores.append(leader.frame)
+            leader.improving.proposed(leader.frame, PlanDone(job, job.plan, 1, SERVED, 6.0, False))
+    assert chores[1] < 100 and 4 <= len(chores) <= 6
+
+
+def test_a_rescue_ends_with_the_running_plan_if_that_was_made_for_these_very_links():
+    leader = Leader()
+    leader.lose(SEVERAL)
+    found = leader.finish(leader.job(mending=True), 4.0)
+    assert leader.improving.start_for_repair(leader.frame, leader.newest, leader.conditions, True) is found
+    leader.commit(3.2)
+    assert leader.improving.start_for_repair(leader.frame, leader.newest, leader.conditions, True) is None
+
+
 def test_a_search_goes_on_from_where_the_last_one_gave_up():
     leader = Leader()
     job = leader.job(mending=True)

@@ -7,6 +7,7 @@ import pytest
 
 from lanterncast.controller.lease_length import REPEATS_PER_HOP, lease_frames
 from lanterncast.maps.generate import SHAPES, generate_city
+from lanterncast.model import districts
 from lanterncast.model.mesh import link
 from lanterncast.model.plan import Plan, Row
 from lanterncast.wire.leases import SLACK_FRAMES
@@ -26,14 +27,17 @@ def slowest_slots(mesh, plan, down_links, down_relay):
             sent[relay] = slot
             for other in sends.intersection(mesh.neighbours[relay]):
                 if link(relay, other) not in down_links:
-                    heapq.heappush(todo, (next_send(other, slot), other))
+                    late = ((slot + 1) // 120 + 1) * 120 - 2
+                    crosses = districts.districts_of(mesh)[relay] != districts.districts_of(mesh)[other]
+                    heapq.heappush(todo, (next_send(other, late if crosses else slot), other))
     return max(sent.values(), default=0)
 
 
 @pytest.mark.parametrize("loss", [False, True])
-@pytest.mark.parametrize("seed", range(24))
+@pytest.mark.parametrize("seed", range(32))
 def test_the_lease_covers_the_worst_single_failure_and_no_more(seed, loss, monkeypatch):
     chance = random.Random(seed)
+    monkeypatch.setattr(districts, "DISTRICT_RELAYS", 40 if seed < 24 else 10)
     mesh = generate_city(40, seed, SHAPES[seed % len(SHAPES)], gateways=1 + seed % 3)
     mesh = dataclasses.replace(mesh, links=tuple(pair for pair in mesh.links if chance.random() < 0.8))
     idle = {relay for relay in range(40) if relay not in mesh.gateways and chance.random() < 0.2}

@@ -7,6 +7,7 @@ import pytest
 
 from lanterncast.controller.losses import DRIFT_S, STANDING_S, LinkLosses
 from lanterncast.maps.generate import generate_city
+from lanterncast.model.plan import Plan, Row
 from lanterncast.wire.cable import LinkState
 
 MESH = generate_city(60)
@@ -137,7 +138,7 @@ def test_a_link_is_unusable_only_when_rounding_cannot_explain_its_loss(ways, rat
 def test_a_link_that_has_surely_crossed_the_usable_loss_is_believed_to_have(was, now):
     losses = clear_city(replace(MESH, link_loss=((LINK, was),)))
     lose(losses, [LINK, LINK[::-1]], now, 1000)
-    after(losses, 1000 + (STANDING if now > was else DRIFT))
+    after(losses, 1000 + DRIFT)
     assert (LINK in losses.unusable) == (now > was)
 
 
@@ -153,3 +154,49 @@ def test_a_loss_does_not_stand_once_its_link_is_down_or_hardly_measured(state):
     lose(losses, [LINK], 0.15, 1000)
     losses.measure(LINK, state, 1100)
     assert after(losses, 3000) == {}
+
+
+def squalled(*short):
+    """A link from the gateway, which the plan relies on, has tripled its loss."""
+    way = MESH.gateways[0], MESH.neighbours[MESH.gateways[0]][0]
+    losses = clear_city(replace(MESH, link_loss=((tuple(sorted(way)), 0.12),)))
+    losses.rely_on(Plan(1, 8, tuple(Row(way[0] if r == way[1] else None, (), ()) for r in range(60))))
+    for end in short:
+        losses.hardship.note(way[end], True)
+    lose(losses, [way], 0.36, 1000)
+    return losses, way
+
+
+@pytest.mark.parametrize("short", [(), (0, 1)], ids=["nobody is short", "the trouble is further up"])
+def test_a_rise_on_the_tree_is_borne_for_as_long_as_it_harms_nobody(short):
+    losses, _ = squalled(*short)
+    assert [*after(losses, 1000 + 4 * DRIFT).values()] == [0.12]
+
+
+def test_a_rise_that_harms_its_listener_counts_at_once_and_is_forgotten_when_it_has_passed():
+    losses, way = squalled(1)
+    assert [*dict(losses.rates).values()] == [0.36]
+    losses.hardship.note(way[1], False)
+    lose(losses, [way], 0.12, 2000)
+    assert [*after(losses, 2000 + DRIFT).values()] == [0.12]
+
+
+def margins(weather, short, frames):
+    losses = LinkLosses(MESH)
+    lose(losses, WAYS, weather, 0)
+    for relay in range(short):
+        losses.hardship.note(relay, True)
+    for frame in frames:
+        after(losses, frame)
+        yield losses.hardship.margin
+
+
+@pytest.mark.parametrize(("weather", "short", "margin"), [(0.16, 20, 0.12), (0.16, 3, 0), (0, 60, 0)])
+def test_only_a_city_that_stays_short_in_bad_weather_is_given_a_margin(weather, short, margin):
+    assert [*margins(weather, short, (50, 100))] == [0, margin]
+
+
+def test_a_margin_is_tried_without_ever_more_rarely():
+    frames = range(100, 24_000, 25)
+    without = (at for at, margin in zip(frames, margins(0.16, 20, frames), strict=True) if not margin)
+    assert {at // 1000 for at in without} == {3, 9, 21}

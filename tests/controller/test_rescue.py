@@ -1,4 +1,4 @@
-"""When the rescue is called for and when it is over, from reports written by hand."""
+"""Who gets a patch, when the rescue is called for and when it is over, from reports written by hand."""
 
 import dataclasses
 
@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from lanterncast.controller import rescue
 from lanterncast.controller.beliefs import Beliefs
+from lanterncast.controller.darkness import Darkness
 from lanterncast.controller.installation import install
 from lanterncast.controller.losses import REVIEW_S, STANDING_S
 from lanterncast.controller.reach import Reach
@@ -23,20 +24,17 @@ MESH = sketch("gabc", "gxb", "gpq")
 G, A, B, C, X, P, Q = range(7)
 PARENTS, SENDERS = (None, G, A, B, G, G, P), (G, A, B, P)
 PLAN = Plan(1, 1, tuple(Row(parent, ((r,),) * (r in SENDERS)) for r, parent in enumerate(PARENTS)))
-LOSSY = LinkState(0.5, 1000)
+LOSSY, LEASE = LinkState(0.5, 1000), 20
 
 
 class Watch:
     """A rescue starts as soon as it is called for, and ends as soon as it is over."""
 
-    def __init__(self, mesh=MESH, plan=PLAN, rescue_plan=None):
+    def __init__(self, mesh=MESH, plan=PLAN, rescue_plan=None, *, led=False):
         self.frame, self.beliefs, self.fed, self.plan = 500, Beliefs(mesh), True, plan
-        self.mesh, self.start, self.starts = mesh, None, []
-        self.reach = Reach(mesh, self.beliefs)
-        site = install(mesh)
-        self.rescue = Rescue(
-            mesh, site.rescue_lease_frames, self.beliefs, self.reach, rescue_plan or site.rescue
-        )
+        self.mesh, self.led, self.rescue, self.starts = mesh, led, None, []
+        self.reach = Reach(mesh, self.beliefs, rescue_plan or install(mesh).rescue)
+        self.darkness = Darkness(mesh, self.beliefs, self.reach)
         self.after(200, *(self.page(relay) for relay in range(len(mesh.relays))))
 
     def after(self, frames, *facts):
@@ -46,12 +44,13 @@ class Watch:
             self.beliefs.hear(self.frame, Report(G, self.frame, list(facts), fed_frame=self.frame * self.fed))
             self.beliefs.update(self.frame)
             self.reach.update(self.frame, self.plan)
-            if self.start is None and self.rescue.is_needed(self.frame, self.plan):
+            if self.rescue:
+                self.darkness.note_rescue(self.frame)
+                self.rescue = None if self.rescue.is_over(self.frame) else self.rescue
+            elif self.darkness.needs_rescue(self.frame, self.plan, LEASE, led=self.led):
                 self.starts.append(self.frame)
-                self.start = self.frame
-            elif self.start is not None and self.rescue.is_over(self.frame, self.start):
-                self.start = None
-        return self.start is not None
+                self.rescue = Rescue(self.mesh.radio, self.beliefs, self.reach, self.frame)
+        return self.rescue is not None
 
     def page(self, relay, light=Light.LIT, **how):
         return page(self.mesh, relay, self.frame, dark=light, **how)
@@ -61,39 +60,94 @@ class Watch:
             self.after(40, self.page(relay, Light.OVERDUE))
 
 
-@pytest.mark.parametrize(("many", "failures", "called"), [(2, 2, True), (2, 1, False), (3, 2, False)])
-def test_several_failures_that_strand_many_call_for_it(many, failures, called, monkeypatch):
-    monkeypatch.setattr(rescue, "MANY_RELAYS", many)
-    watch = Watch()
-    assert watch.after(30, *(watch.page(A, lost=[B]), watch.page(P, lost=[Q]))[:failures]) == called
+def test_one_failure_is_only_repaired_but_after_another_all_who_lost_their_path_are_patched():
+    watch = Watch(led=True)
+    watch.after(30, watch.page(A, lost=[B]))
+    assert not watch.darkness.to_patch
+    watch.after(1, watch.page(P, lost=[Q]))
+    assert watch.darkness.begin_patch(watch.frame, watch.plan, LEASE) == {B, C}
+    watch.after(100, watch.page(A))
+    assert watch.darkness.to_patch == {B, C}
+    watch.after(LEASE)
+    assert (watch.darkness.to_patch, watch.starts) == (set(), [])
 
 
-def test_failures_that_are_over_as_soon_as_a_relay_can_restart_do_not(monkeypatch):
-    monkeypatch.setattr(rescue, "MANY_RELAYS", 2)
+def test_a_patch_stays_whole_while_any_of_its_relays_is_dark():
+    watch = Watch(led=True)
+    watch.after(1, watch.page(A, lost=[B]), watch.page(P, lost=[Q]))
+    watch.darkness.begin_patch(watch.frame, watch.plan, LEASE)
+    watch.after(70, watch.page(A))
+    watch.after(80, watch.page(C, Light.DARK))
+    assert watch.darkness.to_patch == {B, C}
+    watch.after(1, watch.page(C))
+    assert not watch.darkness.to_patch
+
+
+def test_failures_that_are_over_as_soon_as_a_relay_can_restart_call_for_no_rescue():
     watch = Watch()
+    watch.darkness.many = 2
     watch.after(20, watch.page(A, lost=[B]), watch.page(P, lost=[Q]))
     watch.after(200, watch.page(A), watch.page(P))
     assert watch.starts == []
 
 
-def test_y5_a_relay_whose_video_is_held_up_is_no_proof_that_those_beyond_it_are_dark(monkeypatch):
+def test_an_overdue_relay_is_patched_and_rescued_only_if_that_has_not_lit_it_in_time():
+    watch = Watch(led=True)
+    went_dark = watch.frame - 100
+    watch.insist(Q, 0.8)
+    assert (watch.darkness.to_patch, watch.starts) == ({Q}, [])
+    watch.insist(Q, 0.4)
+    assert watch.starts[0] + LEASE - went_dark <= 220
+
+
+def test_an_old_word_of_darkness_does_not_show_that_the_patch_has_failed():
+    watch = Watch(led=True)
+    watch.insist(Q, 0.8)
+    watch.after(300)
+    assert watch.starts == []
+
+
+def test_many_whose_words_come_late_are_rescued_in_time_all_the_same():
+    watch = Watch(led=True)
+    words = [watch.page(relay, Light.DARK) for relay in (A, B, C, X)]
+    watch.after(120)
+    assert not watch.after(30, *words) and watch.after(15)
+
+
+@pytest.mark.parametrize(("hops", "rescued"), [(20, False), (40, True)])
+def test_a_district_too_deep_for_a_patch_to_cross_in_time_is_rescued_at_once(hops, rescued):
+    mesh = sketch("gab", "gxb" + "".join(chr(0x100 + hop) for hop in range(hops)))
+    watch = Watch(mesh, Plan(1, 1, tuple(Row(None, ((0,),) * (r != 3)) for r in range(4 + hops))), led=True)
+    watch.after(50, watch.page(A, lost=[B]), watch.page(B, Light.DARK, lost=[A]))
+    watch.after(1, watch.page(2 + hops, lost=[3 + hops]))
+    watch.darkness.begin_patch(watch.frame, watch.plan, LEASE)
+    assert watch.after(1) == rescued
+
+
+@pytest.mark.parametrize(("rebooted", "frames", "rescued"), [(4, 45, True), (4, 20, False), (3, 90, False)])
+def test_most_of_a_city_that_is_slow_to_light_after_a_reboot_is_rescued(rebooted, frames, rescued):
+    watch = Watch(led=True)
+    assert watch.after(frames, *(watch.page(1 + r, Light.BLANK) for r in range(rebooted))) == rescued
+
+
+def test_y5_a_relay_whose_video_is_held_up_is_no_proof_that_those_beyond_it_are_dark():
     """In bursts, some links are lost for a moment, and a trunk says that it is dark."""
-    monkeypatch.setattr(rescue, "MANY_RELAYS", 3)
     watch = Watch()
+    watch.darkness.many = 3
     watch.after(60, watch.page(A, Light.DARK), watch.page(X, lost=[B]), watch.page(P, lost=[Q]))
     assert watch.starts == []
-    assert watch.after(50, watch.page(A, Light.DARK))
+    assert watch.after(1, watch.page(A, Light.OVERDUE))
 
 
-def test_y5_nor_is_a_guess_that_a_sender_has_died(monkeypatch):
+@pytest.mark.parametrize("led", [False, True])
+def test_y5_nor_is_a_guess_that_a_sender_has_died(led):
     """Two listeners have lost a sender, whose link to its parent is then doubted."""
-    monkeypatch.setattr(rescue, "MANY_RELAYS", 2)
     mesh = sketch("gabc", "gxb", "gpq", "xap", "gy", "gz", "yz")
-    watch = Watch(mesh, replace(PLAN, rows=(*PLAN.rows, Row(G, ()), Row(G, ()))))
+    watch = Watch(mesh, replace(PLAN, rows=(*PLAN.rows, Row(G, ()), Row(G, ()))), led=led)
     watch.after(60, watch.page(X, lost=[A]), watch.page(P, lost=[A]), watch.page(7, lost=[8]))
     assert (G, A) in watch.beliefs.links.broken
+    watch.after(300)
     assert watch.starts == []
-    assert watch.after(1, watch.page(G, lost=[A]))
 
 
 def test_a_relay_that_is_dark_waits_for_a_repair_and_one_that_is_overdue_does_not():
@@ -143,7 +197,7 @@ def test_it_is_not_over_while_there_is_no_video():
 def test_a_relay_that_nothing_can_serve_is_given_up_until_it_has_had_video():
     watch = Watch()
     watch.insist(Q, 30)
-    assert (len(watch.starts), watch.start) == (1, None)
+    assert (len(watch.starts), watch.rescue) == (1, None)
     watch.after(5, watch.page(Q))
     assert watch.after(1, watch.page(Q, Light.OVERDUE))
 
@@ -226,9 +280,9 @@ def test_one_that_a_rescue_left_behind_an_unusable_link_calls_once_the_link_is_g
     assert len(watch.starts) == 2
 
 
-def test_nor_do_many_of_them(monkeypatch):
-    monkeypatch.setattr(rescue, "MANY_RELAYS", 2)
+def test_nor_do_many_of_them():
     watch = Watch()
+    watch.darkness.many = 2
     for _ in range(10):
         dark = LinksFact(P, watch.frame, 0, (LOSSY,), Light.DARK), watch.page(Q, Light.DARK)
         watch.after(40, about(MESH, G, P, watch.frame, LOSSY), *dark)
@@ -236,7 +290,7 @@ def test_nor_do_many_of_them(monkeypatch):
 
 
 def test_a_city_that_is_mostly_behind_unusable_links_stays_in_it_while_that_lasts():
-    watch = Watch()
+    watch = Watch(led=True)
     assert not watch.after(200, replace(watch.page(G), links=(LOSSY,) * 3))
     dark = (replace(watch.page(relay, Light.DARK), links=()) for relay in (A, X, P, Q))
     assert watch.after(2000, *dark)
@@ -259,12 +313,12 @@ def test_f38_a_district_has_not_returned_if_the_way_to_it_is_through_the_dead():
 
 
 @pytest.mark.parametrize("lit", [True, False])
-def test_f39_in_bursts_a_lit_relay_behind_a_link_belies_the_report_that_it_is_down(lit, monkeypatch):
+def test_f39_in_bursts_a_lit_relay_behind_a_link_belies_the_report_that_it_is_down(lit):
     """Word of the link's return has been lost."""
-    monkeypatch.setattr(rescue, "MANY_RELAYS", 2)
     watch = Watch()
+    watch.darkness.many = 2
     watch.after(1, about(MESH, G, X, watch.frame, DOWN), about(MESH, G, P, watch.frame, DOWN))
     watch.after(1, *(about(MESH, G, relay, watch.frame, LinkState(0.1, 100)) for relay in (X, P)))
     watch.after(50, watch.page(A, lost=[B]), watch.page(P, lost=[Q]))
     assert watch.starts == []
-    assert watch.after(30, *([watch.page(C)] if lit else [watch.page(r, Light.DARK) for r in (B, C)])) != lit
+    assert watch.after(65, *([watch.page(C)] if lit else [watch.page(r, Light.DARK) for r in (B, C)])) != lit

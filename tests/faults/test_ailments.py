@@ -11,12 +11,12 @@ import psutil
 import pyarrow.parquet as pq
 import pytest
 
-from lanterncast.faults.ailments import Ailments
 from lanterncast.machines.roles import Role
 from lanterncast.model.mesh import load_mesh
 from lanterncast.model.scenario import Event
 from lanterncast.model.world import World
 from lanterncast.net.reporting import Cabled, HeadEndWaits, Seated
+from lanterncast.web.operator.ailments import Ailments
 from tests.cluster.rig import LEAN, QUICK, Command, eventually
 from tests.cluster.test_machines import MACHINES, folder, start_air  # noqa: F401
 

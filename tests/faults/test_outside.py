@@ -150,11 +150,14 @@ sys.exit(main())
     assert run.story() == [(verb, relay, cause) for verb, cause in story]
 
 
-def test_the_run_ends_with_an_error_without_its_hub(start, ladder):
+def test_the_run_ends_with_an_error_if_its_hub_dies_with_every_copy_of_the_air(start, ladder):
     run = start("run", ladder, *LEAN).until_ready()
     family = run.family()
 
-    run.named("lc hub").kill()
+    victims = [run.named(f"lc {name}") for name in ("hub", "shard:0", "recorder")]
+    victims[0].suspend()
+    for victim in reversed(victims):
+        victim.kill()
 
     assert run.wait() == 2
     assert "hub" in run.stderr.splitlines()[-1]

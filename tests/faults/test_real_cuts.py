@@ -27,7 +27,7 @@ class Staged:
         places = {"air": "air", "head_ends": ["studio"], "controllers": ["air"], "groups": [host]}
         cluster = on_machines(self.mesh, Settings(), **places, first_port=9000)
         monkeypatch.setattr(LiveRun, "_later", self.later)
-        monkeypatch.setattr("lanterncast.cluster.live_run.Channel.send", self.to_hub)
+        monkeypatch.setattr("lanterncast.cluster.live_run.HubLine.send", self.to_hub)
         self.conductor = Conductor(cluster, self.mesh, Job(Scenario(seconds=seconds), ladder), Mock())
         self.conductor._next_frame = self.next_frame
         self.live = self.conductor.live

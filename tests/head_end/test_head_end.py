@@ -10,7 +10,7 @@ from lanterncast.model.plan import Plan, Row
 from lanterncast.stream.picture import EncodedPicture
 from lanterncast.wire.cable import Commit, Committed
 from lanterncast.wire.leases import Leases, Lessor
-from lanterncast.wire.tables import Table
+from tests.wire.pages import asking, page_of, take
 
 MESH = generate_city(2)
 NONCE = 7
@@ -114,14 +114,14 @@ def test_an_epoch_that_changes_no_slot_does_not_hold_up_one_that_does():
     assert start_of_last(101) is not None
 
 
-def test_every_feed_brings_a_gateway_that_has_just_booted_the_whole_table():
-    head_end = HeadEnd(MESH, NONCE, 0)
+def test_feeds_bring_each_change_once_and_a_gateway_that_has_just_booted_its_page():
+    head_end, table, pieces = HeadEnd(MESH, NONCE, 0), page_of(MESH, 0), []
     for frame in range(100):
         head_end.hear(committed(1 + frame // 50, NONCE))
-        feed = head_end.tick(frame)
-    table = Table(MESH.radio, 2, 5)
-    for chunk in feed.chunks:
-        table.accept(chunk)
+        pieces += head_end.tick(frame).chunks
+    assert len(pieces) == 1
+    head_end.hear_report(asking())
+    take(table, head_end.tick(100).chunks)
     assert (table.whole_epoch, table.own_row(3).slots) == (3, ((2,),))
 
 

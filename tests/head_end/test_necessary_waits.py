@@ -1,7 +1,9 @@
-"""Where two head-ends leave viewers dark, since going on could put two epochs in one frame.
+"""Where head-ends leave viewers dark, since going on could put two epochs in one frame.
 
-Each waits, says for whom, and goes on by itself. journal/bugs/ has the reasons, under Y6 and F19.
+Each waits, says for whom, and goes on by itself. journal/bugs/ has the reasons, under Y6, F15 and F19.
 """
+
+import pytest
 
 from lanterncast.head_end.wait_watch import WaitWatch
 from tests.simulation.stories import flap, running, sketch
@@ -10,7 +12,8 @@ from tests.simulation.watching import dark, layers_of, longest_break_s
 
 def listen_to(city, seat, monkeypatch):
     """Feeds a watch as the head-end's process does. The last of the list is what it says now."""
-    station, watch, said = city.head_ends[seat], WaitWatch(city.mesh, seat, controllers=3), []
+    station, said = city.head_ends[seat], []
+    watch = WaitWatch(city.mesh, seat, controllers=3, paired=city.scenario.head_ends == 2)
     hear, tick = station.hear, station.tick
 
     def hearing(message, **how):
@@ -71,6 +74,23 @@ def test_f19_after_a_split_the_site_with_no_quorum_waits_for_the_other(tmp_path,
         city.wait(3)
         assert (dark(city), standby[-1]) == ([], None)
     assert_only_late(city.report)
+
+
+@pytest.mark.parametrize("restarted", [["h"], []], ids=["a gateway restarts too", "a gateway is away"])
+def test_f15_a_lone_head_end_that_nobody_can_vouch_to_waits_for_a_majority(restarted, tmp_path, monkeypatch):
+    """That gateway may have aired a newer epoch than the other knows of."""
+    with running(sketch("gah", gateways="gh"), tmp_path) as city:
+        city.do("kill", controllers=[0, 1], head_end=True, relays=["h"])
+        city.do("restart", head_end=True, **({"relays": restarted} if restarted else {}))
+        while not city.head_ends[0]:
+            city.step()
+        said = listen_to(city, 0, monkeypatch)
+        city.wait(4)
+        assert city.dark() and said[0] is None and said[-1].endswith("since gateway h cannot vouch for that")
+        city.do("restart", controllers=[0, 1])
+        city.wait(3)
+        assert (dark(city), said[-1]) == ([], None)
+    assert city.report.excused
 
 
 def test_a_survivor_that_can_go_on_waits_for_nobody(tmp_path, monkeypatch):

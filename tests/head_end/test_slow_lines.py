@@ -11,7 +11,7 @@ from lanterncast.head_end.lines import RETRY_S, Lines
 from lanterncast.head_end.peer import Peer
 from lanterncast.head_end.station import PairedStation, Station
 from lanterncast.model.mesh import DEFAULT_LAYERS
-from lanterncast.relay.reports import Collector
+from lanterncast.relay.collector import Collector
 from lanterncast.stream.picture import DELAY_S
 from lanterncast.wire.cable import (
     DRAINING,
@@ -20,7 +20,6 @@ from lanterncast.wire.cable import (
     Claim,
     Committed,
     Feed,
-    Forward,
     Grant,
     Heartbeat,
     Report,
@@ -32,8 +31,6 @@ from tests.simulation.stories import running, sketch
 from tests.simulation.watching import dark, layers_at, longest_break_s, starved
 
 MESH = sketch("gabc")
-TOO_FAR = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug T50 is open past a grant's term")
-NO_ROOM_FOR_CLAIMS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug F24 is open for two")
 
 
 def throttle(city, monkeypatch, mbps, header_bytes=0):
@@ -88,7 +85,6 @@ def test_f24_a_line_that_falls_to_little_more_than_the_base_layer_is_soon_lit(
     assert longest_break_s(city.report) < 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug F24 is open: the buffer must drain first")
 def test_f24_a_line_with_all_five_layers_that_falls_behind_a_large_buffer_is_soon_lit(tmp_path, monkeypatch):
     with running(replace(sketch("gabc", asks=5), layers=DEFAULT_LAYERS), tmp_path, clean=False) as city:
         throttle(city, monkeypatch, 0.5)
@@ -96,7 +92,7 @@ def test_f24_a_line_with_all_five_layers_that_falls_behind_a_large_buffer_is_soo
     assert longest_break_s(city.report) < 3
 
 
-@pytest.mark.parametrize("head_ends", [1, pytest.param(2, marks=NO_ROOM_FOR_CLAIMS)])
+@pytest.mark.parametrize("head_ends", [1, 2])
 def test_f24_a_line_that_only_just_carries_the_base_layer_stays_lit(head_ends, tmp_path, monkeypatch):
     with running(MESH, tmp_path, head_ends=head_ends, clean=False) as city:
         throttle(city, monkeypatch, 0.53, header_bytes=130)
@@ -143,14 +139,21 @@ def test_f30_a_standby_goes_on_from_what_the_gateway_has_however_long_that_has_b
     assert layers_fed([1] * 500, restarted=True, feeding=False, cap=LEAN + 2) == 2
 
 
-@pytest.mark.parametrize(("lags", "layers"), [([1] * 9, 4), ([1, 9], 1), ([*range(1, 26, 2), 1], 1)])
-def test_f24_the_standby_forwards_no_more_than_the_active_ones_line_bears(lags, layers):
-    active = Lines(MESH)
-    for place, lag in enumerate(lags):
-        list(active.fit([(GATEWAY, feed_of(100 + 4 * place))]))
-        active.hear(Report(0, 100 + 4 * place, [], feed_lag=lag))
-    [(_, feed)] = Lines(MESH).pass_on(active.capped(Forward("gateway 0", [feed_of(200)])))
-    assert len(feed.packets) == layers
+def test_f24_the_standby_forwards_no_more_than_the_active_one_sends(tmp_path, monkeypatch):
+    with running(sketch("ga", "hb", gateways="gh"), tmp_path, head_ends=2, clean=False) as city:
+        arrive, sent = city.head_ends._arrive, ([], [])
+
+        def note(seat, to, message):
+            if isinstance(message, Feed) and to in (GATEWAY, "gateway 0"):
+                sent[seat].append(message)
+            arrive(seat, to, message)
+
+        monkeypatch.setattr(city.head_ends, "_arrive", note)
+        city.do("cut", cables=[[0, "g"]])
+        throttle(city, monkeypatch, 1)
+        city.wait(3)
+    assert {None, LEAN} <= {feed.cap for feed in sent[1]}
+    assert all(feed in sent[0] for feed in sent[1])
 
 
 def test_f24_the_layers_return_to_a_line_with_jitter():
@@ -198,7 +201,7 @@ def move_the_standby(city, monkeypatch, one_way_s):
         monkeypatch.setattr(city.head_ends, way, far(getattr(city.head_ends, way)))
 
 
-@pytest.mark.parametrize(("one_way_s", "shown"), [(0.11, []), (0.15, [(1, "g", "too far")])])
+@pytest.mark.parametrize(("one_way_s", "shown"), [(0.24, []), (0.3, [(1, "g", "too far")])])
 def test_t50_the_record_shows_a_standby_that_is_too_far_to_take_over(one_way_s, shown, tmp_path, monkeypatch):
     with running(MESH, tmp_path, head_ends=2, clean=False) as city:
         move_the_standby(city, monkeypatch, one_way_s)
@@ -219,7 +222,7 @@ def test_f24_no_other_failure_is_taken_for_a_slow_line(head_ends, tmp_path):
     assert not (tmp_path / "lines.jsonl").exists()
 
 
-@pytest.mark.parametrize("one_way_s", [0.08, 0.11, pytest.param(0.15, marks=TOO_FAR)])
+@pytest.mark.parametrize("one_way_s", [0.08, 0.11, 0.15, 0.24])
 def test_t50_a_standby_that_is_far_from_the_arbiters_takes_over(one_way_s, tmp_path, monkeypatch):
     with running(MESH, tmp_path, head_ends=2) as city:
         move_the_standby(city, monkeypatch, one_way_s)
@@ -229,7 +232,7 @@ def test_t50_a_standby_that_is_far_from_the_arbiters_takes_over(one_way_s, tmp_p
         assert layers_at(city, "c") >= 3
 
 
-@pytest.mark.parametrize(("round_trip", "answers"), [(26, True), (28, False)])
+@pytest.mark.parametrize(("round_trip", "answers"), [(52, True), (54, False)])
 def test_t50_an_arbiter_whose_grants_come_too_late_to_use_does_not_count(round_trip, answers):
     """A head-end that stood on them would keep the arbiters from the other."""
     peer = Peer(Arbiters.of(MESH, 3))
@@ -339,7 +342,7 @@ def test_f40_the_way_round_by_a_far_standby_is_not_taken_for_a_queue():
         word = Word(frame - 14, False, False, frozenset({"gateway 0"}), (), 0, False, None, None)
         station.hear(msgspec.structs.replace(word, answered={"gateway 0": frame - 28}))
         if cut:
-            assert list(station._peer.forwards(frame, feed_of(frame)))
+            assert list(station._peer.forwards(frame, GATEWAY, feed_of(frame)))
         [(_, feed)] = station._lines.fit([(GATEWAY, feed_of(frame))])
         station.hear(Report(0, frame, [], feed_lag=15 if cut else 1))
     assert len(feed.packets) == 4
@@ -348,7 +351,7 @@ def test_f40_the_way_round_by_a_far_standby_is_not_taken_for_a_queue():
 def test_f41_a_claim_that_comes_too_late_does_not_take_away_the_allowance_for_its_line():
     collector, lags = Collector(0, 4), set()
     for frame in range(100, 300, 4):
-        collector.note_claim(Claim(1, 7, frame - (33 if frame % 24 == 0 else 28), stands=False), frame, 30)
+        collector.note_claim(Claim(1, 7, frame - (57 if frame % 24 == 0 else 28), stands=False), frame, 30)
         lags.add(collector.report(frame + 3, frame).claim_lag)
     assert lags == {28}
 
@@ -373,10 +376,7 @@ def test_f41_claims_that_a_cut_held_up_leave_no_allowance():
     assert claim_lags([1] * 25 + [*range(60, 0, -3), 1])[-1] == 1
 
 
-THIN_WAY_ROUND = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug F42 is open")
-
-
-@pytest.mark.parametrize("mbps", [20, pytest.param(2, marks=THIN_WAY_ROUND)])
+@pytest.mark.parametrize("mbps", [20, 2])
 def test_f42_the_base_layer_goes_round_a_cut_by_a_standby_on_a_thin_line(mbps, tmp_path, monkeypatch):
     with running(sketch("ga", "hb", gateways="gh"), tmp_path, head_ends=2, clean=False) as city:
         hear, free_s = city.head_ends._hear, 0
@@ -397,9 +397,24 @@ def test_f43_spikes_that_no_lease_would_bear_do_not_hide_a_queue():
     assert layers_fed(([1] * 9 + [30, 15]) * 4 + [1] * 9 + [*range(1, 26, 2)]) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug F35 is open past a lease's slack")
 def test_f35_a_line_whose_delay_wanders_widely_keeps_its_layers():
     assert layers_fed(([4] * 12 + [16] * 12 + [28] * 12) * 40) == 4
+
+
+def test_f35_viewers_behind_such_a_line_lose_nothing_once_its_wander_is_known(tmp_path, monkeypatch):
+    with running(MESH, tmp_path, clean=False) as city:
+        deliver = city.head_ends._to_gateway
+
+        def wandering(*what):
+            city._agenda.after(0.04 + 0.3 * abs(city.frame % 200 - 100) / 100, partial(deliver, *what))
+
+        monkeypatch.setattr(city.head_ends, "_to_gateway", wandering)
+        city.wait(16)
+        commits = len(city.commits)
+        for _ in range(24):
+            city.wait(0.25)
+            assert layers_at(city, "c") >= 3
+        assert len(city.commits) == commits
 
 
 def test_f45_a_thin_line_settles_though_its_video_goes_round_by_the_standby(tmp_path, monkeypatch):

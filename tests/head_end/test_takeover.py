@@ -7,9 +7,9 @@ from lanterncast.head_end.station import PairedStation
 from lanterncast.maps.generate import generate_city
 from lanterncast.model.plan import Plan, Row
 from lanterncast.wire.cable import Commit, Committed, Detour, Grant, Word
-from lanterncast.wire.tables import Table
 from tests.simulation.stories import running, sketch
 from tests.simulation.watching import dark
+from tests.wire.pages import asking, page_of, take
 
 CITY = generate_city(200, seed=1)
 
@@ -21,19 +21,21 @@ def commit(epoch, shift):
 
 def test_d19_no_relay_keeps_a_row_that_a_predecessor_announced_and_never_stamped():
     """Epoch 3 changes every row and epoch 5 changes them back. The tenure ends just as 3 is announced."""
-    first, relay = HeadEnd(CITY, 7, 0, paired=True), Table(CITY.radio, len(CITY.relays), len(CITY.layers))
+    first, relay = HeadEnd(CITY, 7, 0, paired=True), page_of(CITY, 0)
 
     def play(head_end, frames):
         for frame in frames:
             head_end.approved_epoch = head_end.legacy.epoch if head_end.legacy else 0  # A round trip late.
-            for chunk in feed.chunks if (feed := head_end.tick(frame)) else ():
-                relay.accept(chunk)
+            take(relay, feed.chunks if (feed := head_end.tick(frame)) else ())
+            if not relay.whole_epoch:
+                head_end.hear_report(asking(CITY.gateways[0]))
 
     first.hear(commit(1, 0))
     play(first, range(50))
     first.hear(commit(3, 1))
     told = first.legacy
     play(first, [50])  # Its claim of this frame is lost.
+    assert relay.whole_epoch == 3
 
     second = HeadEnd(CITY, 8, 90, told, paired=True)
     second.hear(commit(1, 0))

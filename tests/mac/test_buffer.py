@@ -2,7 +2,8 @@
 
 import pytest
 
-from lanterncast.mac.radio import ALERT, FACT_HEAD, HEADER_BYTES, NOBODY, SEQ_BITS, STAMP_BYTES, item
+from lanterncast.mac.layout import SEQ_BITS
+from lanterncast.mac.radio import ALERT, FACT_HEAD, HEADER_BYTES, NOBODY, STAMP_BYTES, item
 from lanterncast.stream.packets import BEGINS_KEYFRAME
 from tests.air.rig import DELAY_FRAMES, Tree, linked
 
@@ -114,7 +115,7 @@ def test_a_snapshot_taken_in_the_midst_of_repairs_plays_on_identically(burst_ms)
     for frame in range(600):
         if frame % 37 == 36:
             second.air = linked(first.links, delay_s=1)
-            second.air.restore(first.air.snapshot())
+            second.air.restore([first.air.snapshot([0])])
         for tree in trees:
             fact = item(ALERT, 0, 0, FACT_HEAD.pack(frame, frame, 0))
             tree.play(tree.packet(frame), tree.packet(frame, 2), *[fact] * (frame % 9 == 0))

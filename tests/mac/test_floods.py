@@ -1,6 +1,6 @@
 """Bug Y4: radios make good a lost piece of a flood by themselves, in the frame after the burst."""
 
-from lanterncast.mac.radio import EVERYONE, FLOOD, FLOOD_HEAD, HEADER_BYTES, STAMP_BYTES, item
+from lanterncast.mac.radio import EVERY_WARD, EVERYONE, FLOOD, FLOOD_HEAD, HEADER_BYTES, STAMP_BYTES, item
 from lanterncast.wire.notes import CHUNK
 from tests.air.rig import line, order, play
 
@@ -12,7 +12,7 @@ def after_a_burst(heads, heard=0):
     air = line(2)
     for place, head in enumerate(heads):
         air.set_cut([(0, 1)], place >= heard)
-        play(air, {0: order(air, SLOTS, item(FLOOD, CHUNK, EVERYONE, FLOOD_HEAD.pack(*head)))})
+        play(air, {0: order(air, SLOTS, item(FLOOD, CHUNK, EVERYONE, FLOOD_HEAD.pack(*head, EVERY_WARD)))})
     air.set_cut([(0, 1)], False)
     return air
 
@@ -20,7 +20,7 @@ def after_a_burst(heads, heard=0):
 def ask(air, flood_copies=2):
     """One frame, in which relay 1 says what it lacks. Returns the pieces that it gets."""
     inboxes = play(air, {0: order(air, SLOTS), 1: order(air, [0], layers=0, flood_copies=flood_copies)})
-    return [FLOOD_HEAD.unpack(note) for note in inboxes[1].notes]
+    return [FLOOD_HEAD.unpack(note)[:2] for note in inboxes[1].notes]
 
 
 def test_floods_that_a_burst_took_are_resent_in_order_and_only_once():
@@ -36,6 +36,23 @@ def test_a_long_flood_goes_on_from_the_first_piece_that_is_lacking():
     heads = [(3, position) for position in range(12)]
     air = after_a_burst(heads, heard=2)
     assert [head for _ in range(6) for head in ask(air)] == heads[2:]
+
+
+def test_a_gap_that_is_for_other_wards_does_not_hide_a_lost_piece_behind_it():
+    heads = [(3, 2), (3, 63), (3, 64), (3, 65)]
+    air = after_a_burst(heads, heard=2)
+    assert [head for _ in range(6) for head in ask(air)] == heads[2:]
+
+
+def test_a_flood_stops_at_the_first_radio_of_a_ward_that_it_does_not_name():
+    air, heard = line(4), {1: [], 2: [], 3: []}
+    pieces = [item(FLOOD, CHUNK, EVERYONE, FLOOD_HEAD.pack(1, *head)) for head in [(0, 1 << 5), (1, 3 << 5)]]
+    for sent in ([], pieces, [], []):
+        orders = {relay: order(air, [10 * relay], ward=ward) for relay, ward in [(1, 5), (2, 6), (3, 5)]}
+        inboxes = play(air, {0: order(air, [0], *sent), **orders})
+        for relay, positions in heard.items():
+            positions += [FLOOD_HEAD.unpack(note)[1] for note in inboxes[relay].notes]
+    assert heard == {1: [0, 1], 2: [1], 3: [1]}
 
 
 def test_a_radio_whose_links_lose_nothing_spends_no_bytes_on_asking():

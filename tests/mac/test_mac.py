@@ -97,7 +97,7 @@ def test_a_stamp_crosses_ordered_slots_in_one_frame_and_only_the_greatest_is_pas
 
 def test_a_flood_is_repeated_once_by_each_radio_and_a_much_older_one_by_none():
     def flood(serial):
-        return item(mac.FLOOD, 0, EVERYONE, FLOOD_HEAD.pack(serial, 0) + b"rows")
+        return item(mac.FLOOD, 0, EVERYONE, FLOOD_HEAD.pack(serial, 0, mac.EVERY_WARD) + b"rows")
 
     air, heard = line(), []
     for frame in range(6):
@@ -146,7 +146,7 @@ def test_trouble_cuts_a_long_order_short_but_never_to_less_than_a_short_one(trou
     air, woken = line(), []
     for frame in range(12):
         seq = frame + (trouble == "gap" and frame > 0)
-        note = item(mac.FLOOD, 0, EVERYONE, FLOOD_HEAD.pack(1, frame))
+        note = item(mac.FLOOD, 0, EVERYONE, FLOOD_HEAD.pack(1, frame, mac.EVERY_WARD))
         items = [video(seq, b"picture"), *[note] * (trouble == "note")]
         orders = {2: order(air, [3], *items, stamp=1 + frame * (trouble != "no stamps"))}
         if not (frame and trouble == "silence"):
@@ -176,7 +176,10 @@ def test_a_damaged_order_never_puts_an_impossible_packet_on_the_air(damage, leng
 
 
 def test_a_listeners_call_does_not_wait_for_the_turns_that_a_flood_takes():
-    chunks = [item(mac.FLOOD, 0, EVERYONE, FLOOD_HEAD.pack(8, place) + bytes(480)) for place in range(3)]
+    chunks = [
+        item(mac.FLOOD, 0, EVERYONE, FLOOD_HEAD.pack(8, place, mac.EVERY_WARD) + bytes(472))
+        for place in range(3)
+    ]
     air = line(2)
     turn = order(air, [], *chunks, item(mac.CALL, 0, 1, b"?" * 60), turn_wait=0, cycle=16)
     assert play(air, {0: turn})[1].notes == [b"?" * 60]

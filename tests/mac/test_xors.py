@@ -5,7 +5,8 @@ from random import Random
 
 import pytest
 
-from lanterncast.mac.radio import HEADER_BYTES, MOST_COVERED, NOBODY, coded_bytes
+from lanterncast.mac.layout import MOST_COVERED, XOR_BYTES
+from lanterncast.mac.radio import HEADER_BYTES, NOBODY
 from tests.air.rig import FULL, RADIO, Tree, covers
 
 
@@ -41,7 +42,7 @@ def test_an_xor_is_on_record_with_all_that_it_covers_under_its_highest_layer_and
     tree.wait(2)
     row = tree.air.sent()[0]
     assert (covers(row), row["layer"], row["seq"]) == ([(1, 5), (2, 2), (2, 3)], 2, 3)
-    assert row["bytes"] == HEADER_BYTES + RADIO.payload_bytes - 2 + coded_bytes(3)
+    assert row["bytes"] == HEADER_BYTES + RADIO.payload_bytes - 2 + XOR_BYTES[3]
     assert all(is_whole(tree, child) for child in tree.parents)
 
 

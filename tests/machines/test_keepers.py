@@ -190,7 +190,7 @@ def test_a_role_that_fails_once_in_a_run_is_started_again(
         while not mark.exists():
             await asyncio.sleep(0.01)
 
-    supervisor.start("relays:0", work, is_role=True)
+    supervisor.start("relays:0", work)
     try:
         supervising = supervisor.run(city[0], lambda reason: ends_the_launcher, near=True)
         asyncio.run(asyncio.wait_for(first_of(supervising, until_started_again()), 60))
@@ -237,6 +237,22 @@ def test_a_node_that_is_stuck_in_a_disk_holds_up_only_its_own_next_life(city, di
     conduct(city, keeper.run(), story)
 
 
+def test_a_node_that_is_slow_to_die_and_once_waits_for_a_lock_is_not_stuck(disk, monkeypatch):
+    states = [b"R", b"R", b"D"]
+
+    def look(_):
+        if len(states) == 1:
+            disk.thaw()
+        return [states.pop()] if states else []
+
+    monkeypatch.setattr(processes, "_stat", lambda task: look(task) if task.name == str(child.pid) else [])
+    with subprocess.Popen(["sleep", "600"], start_new_session=True) as child:
+        disk.hangs = True
+        stuck = processes.end_groups([child.pid])
+        disk.thaw()
+    assert stuck == []
+
+
 def test_a_part_is_started_again_though_one_of_its_threads_cannot_end(city, tmp_path):
     """T47: its parent is then sent no signal."""
     cluster, lives = city[0], tmp_path / "lives"
@@ -261,7 +277,7 @@ def test_a_part_is_started_again_though_one_of_its_threads_cannot_end(city, tmp_
         await first_of(conductor, supervisor.run(cluster, lambda _: False, near=True), second_life())
 
     with closing(Supervisor()) as supervisor:
-        supervisor.start("recorder", main, is_role=True)
+        supervisor.start("recorder", main)
         asyncio.run(asyncio.wait_for(run(), 30))
 
 
@@ -343,7 +359,7 @@ def test_a_part_that_may_not_pause_is_continued_though_it_is_stuck_in_a_disk(cit
         await first_of(conductor, supervisor.run(cluster, lambda _: False, near=True), until_continued())
 
     with closing(Supervisor()) as supervisor:
-        supervisor.start("recorder", main, is_role=True, may_pause=False)
+        supervisor.start("recorder", main, may_pause=False)
         asyncio.run(asyncio.wait_for(run(), 20))
 
 
@@ -357,7 +373,7 @@ def test_a_part_that_is_only_short_of_cpu_is_not_taken_for_hung(tmp_path, monkey
             pass
 
     with closing(Supervisor()) as supervisor, monkeypatch.context() as patch:
-        supervisor.start("recorder", main, is_role=True)
+        supervisor.start("recorder", main)
         eventually((tmp_path / "busy").exists, "it to start")
         time.sleep(0.5)
         patch.setattr(supervisor_module, "signal_group", lambda _, number: signals.append(number))

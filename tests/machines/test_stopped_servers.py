@@ -8,7 +8,6 @@ from unittest.mock import Mock
 
 import pytest
 
-from lanterncast.faults.ailments import Ailments
 from lanterncast.faults.service import Service
 from lanterncast.machines import servers
 from lanterncast.machines.keeper_messages import BEAT_S, Died, Trouble
@@ -20,6 +19,7 @@ from lanterncast.model.mesh import load_mesh
 from lanterncast.model.scenario import Event
 from lanterncast.model.world import World
 from lanterncast.net.reporting import Cabled, Seated, Serving
+from lanterncast.web.operator.ailments import Ailments
 
 
 def after(server, seconds, *, pulsing=False, is_stopped=False):
@@ -68,7 +68,7 @@ def test_g4_a_server_is_full_at_the_relays_that_lately_had_no_place(server):
 
 def test_w77_a_server_that_keeps_dying_is_never_kept_waiting_for_long():
     (supervisor := Supervisor())._fork = Mock()
-    supervisor.start("viewers:0.0", Server(None), is_role=True)
+    supervisor.start("viewers:0.0", Server(None))
     waits = [[each.next_wait_s() for _ in range(9)] for each in (supervisor._parts[0].back_off, BackOff())]
     assert list(map(max, waits)) == [0.5, 10]
 
@@ -95,7 +95,7 @@ def test_w77_a_real_server_that_hangs_is_replaced_with_the_true_cause(hang, caus
         return sent
 
     monkeypatch.setattr("lanterncast.machines.supervisor.end_groups", Mock())
-    (supervisor := Supervisor()).start("viewers:0.0", Server(main), is_role=True)
+    (supervisor := Supervisor()).start("viewers:0.0", Server(main))
     assert asyncio.run(story()) == [Died("viewers:0.0", cause)]
 
 

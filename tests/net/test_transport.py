@@ -234,7 +234,6 @@ def test_a_line_with_a_long_round_trip_can_be_dialled(monkeypatch):
     dial_across_a_long_line(dial, monkeypatch)
 
 
-@pytest.mark.xfail(raises=ConnectionError, reason="bug T84 is open")
 def test_a_controller_can_dial_another_across_a_long_line(monkeypatch):
     dial_across_a_long_line(dial_once, monkeypatch)
 

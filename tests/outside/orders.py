@@ -113,6 +113,10 @@ def _carried_out(record, world, order, events, soon, later_orders):
     verb = order["do"]
     if verb == "viewers":
         return any((event["ap"], event["counts"]) == (order["ap"], order["counts"]) for event in events)
+    if verb == "guarantee":
+        return any(
+            (event["ap"], event["least_mbps"]) == (order["ap"], order["least_mbps"]) for event in events
+        )
     if verb == "hand_over":
         return bool(events) or not world.head_end_up[:, soon].all()
     if set(_targets([order], "cables")) - set(_targets(events, "cables")):
@@ -145,6 +149,8 @@ def _carried_out(record, world, order, events, soon, later_orders):
         "resume": ~world.paused,
         "isolate": world.isolated,
         "rejoin": ~world.isolated,
+        "drain": world.drained,
+        "undrain": ~world.drained,
     }[verb][:, soon].any(1)
     if order.get("misconfigured"):
         return bool(world.misconfigured[nodes, soon].any(1).all())

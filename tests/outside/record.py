@@ -67,7 +67,8 @@ class Record:
     def __init__(self, folder: Path):
         self.mesh = json.loads((folder / "mesh.json").read_text())
         self.report = json.loads((folder / "report.json").read_text())
-        self.events = read_lines(folder / "events.jsonl")
+        self.events = [event for event in read_lines(folder / "events.jsonl") if not event.get("refused")]
+        self.meshes = {int(path.stem): json.loads(path.read_text()) for path in folder.glob("meshes/*.json")}
         self.commits = read_lines(folder / "commits.jsonl")
         self.real_viewers = read_lines(folder / "viewers.jsonl")
         self.pacing = read_lines(folder / "pacing.jsonl")
@@ -116,6 +117,11 @@ class Record:
     def layers_sent(self, plan: dict) -> np.ndarray:
         return np.array([len(plan["relays"].get(name, {}).get("slots", ())) for name in self.names])
 
+    def marked(self, epoch: int) -> np.ndarray:
+        """The relays that its plan calls drained."""
+        rows = self.plans.get(epoch, {}).get("relays", {})
+        return np.array([bool(rows.get(name, {}).get("drained")) for name in self.names])
+
     def rescue_of(self, epoch: int) -> list[dict]:
         """The plan that follows an odd epoch, if there is one."""
         return [self.plans[epoch + 1]] if self.has_rescues and epoch % 2 and epoch + 1 in self.plans else []
@@ -150,6 +156,7 @@ class World:
         nodes = relays + record.controllers + record.head_ends  # in that order
         self.head_ends = range(nodes - record.head_ends, nodes)
         self.dead, self.paused, self.isolated, self.misconfigured = np.zeros((4, nodes, record.frames), bool)
+        self.drained = np.zeros((relays, record.frames), bool)
         self.cut = np.zeros((len(record.links), record.frames), bool)
         self.way_loss = np.repeat(record.launch_way_loss[..., None], record.frames, axis=2)
         self.way_burst_frames = np.zeros_like(self.way_loss)
@@ -161,6 +168,8 @@ class World:
             "resume": [(self.paused, False)],
             "isolate": [(self.isolated, True)],
             "rejoin": [(self.isolated, False)],
+            "drain": [(self.drained, True)],
+            "undrain": [(self.drained, False)],
         }
         for event in self.faults:
             for state, value in switches.get(event["do"], ()):
@@ -187,14 +196,38 @@ class World:
         self._blocked = self._blocked_by_bursts()
         self.usable = ~self.cut & ~self._blocked & (self.loss <= USABLE_LOSS)
         self.troubled = ~self.majority | ~self.head_end_live
+        self.maintenance = [event for event in self.faults if self._is_maintenance(event)]
         for event in self.faults:
-            self.troubled[event["frame"] : event["frame"] + 1] = True
+            self.troubled[event["frame"] : event["frame"] + 1] |= event not in self.maintenance
         self.reachable = np.zeros_like(self.live)
         for start, end in self.spans():
             self.reachable[:, start:end] = self.reached(start)[:, None]
 
+    def _is_maintenance(self, event):
+        """An order, or switching off or on a relay that is drained, by the running plan too."""
+        if event["do"] in ("drain", "undrain", "guarantee", "apply"):
+            return True
+        applied = (
+            [e["mesh"] for e in self.faults if e["do"] == "apply" and e["frame"] <= event["frame"]]
+            if event["do"] == "cut"
+            else []
+        )
+        if applied and event.get("links") and not event.get("cables"):
+            return not any(
+                ends in applied[-1]["links"] or ends[::-1] in applied[-1]["links"] for ends in event["links"]
+            )
+        nodes, record, sent = self.nodes_of(event), self._record, self._record.sent
+        if not (
+            nodes
+            and max(nodes) < len(self.drained)
+            and self.drained[nodes, min(event["frame"], record.frames - 1)].all()
+        ):
+            return False
+        return record.marked(sent["epoch"][sent["frame"] <= event["frame"]].max(initial=0))[nodes].all()
+
     def reached(self, frame: int, passes_on: np.ndarray | bool = True) -> np.ndarray:
         """The relays to which video could come in this frame."""
+        passes_on = passes_on & ~self.drained[:, frame]
         return self._record.flood(
             self.live[:, frame], self.usable[:, frame], passes_on, self.cabled[:, frame]
         )
@@ -258,6 +291,10 @@ class World:
         changes = {0, frames, *more_changes, *(event["frame"] for event in self.faults)}
         changes.update(np.flatnonzero(np.diff(self._blocked).any(0)) + 1)
         return list(pairwise(sorted(frame for frame in changes if frame <= frames)))
+
+    def reachable_for(self, seconds: float) -> np.ndarray:
+        """By relay and frame. In calm, only maintenance can have left one unreachable more lately."""
+        return ~np.array([widened(away, 0, round(seconds * self._record.second)) for away in ~self.reachable])
 
     def calm(self, settle_s: float) -> np.ndarray:
         """Nothing fails or is lost. What failed earlier may still be down."""

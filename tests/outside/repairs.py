@@ -21,7 +21,9 @@ def check_repairs(
     failures = {
         event["frame"]
         for event in world.faults
-        if record.first <= event["frame"] <= record.last and _is_a_failure(world, event)
+        if record.first <= event["frame"] <= record.last
+        and _is_a_failure(world, event)
+        and event not in world.maintenance
     }
     if missing := failures - {repair["frame"] for repair in record.report["repairs"]}:
         yield Breach("report repairs", f"none for the failures in frames {sorted(missing)}")

@@ -17,12 +17,13 @@ ONE_RELAY_EVERY_S, COMMIT_TO_AIR_S = 30, 3
 def base_only(record: Record) -> np.ndarray:
     """By frame, whether the running plan gives nobody a second layer, though some plan does."""
     layered = [epoch for epoch, plan in record.plans.items() if record.layers_sent(plan).max() > 1]
+    drained = [epoch for epoch in record.plans if record.marked(epoch).any()]  # Nobody may be left to send.
     running = running_epoch(record)
-    return (running > 0) & ~np.isin(running, layered) & bool(layered)
+    return (running > 0) & ~np.isin(running, layered + drained) & bool(layered)
 
 
 def check_rescue(record: Record, world: World, dark: np.ndarray) -> Iterator[Breach]:
-    stripped, owed = base_only(record), dark & world.reachable
+    stripped, owed = base_only(record), dark & _reachable_as_committed(record, world)
     new, running = head_end_is_new(record, world), running_epoch(record)
     starts, stormy = stretches(stripped)[:, 0].tolist(), _mostly_behind_loss(record, world)
     for start in starts:
@@ -59,6 +60,18 @@ def rescue_figures(record: Record, world: World) -> dict:
         "base_only_s": stripped.sum() / record.second,
         "base_only_after_a_fault_s": since_held[stripped].max(initial=0) / record.second,
     }
+
+
+def _reachable_as_committed(record, world):
+    """Nobody on the air knows of a drain before it runs, so those behind it may still call for help."""
+    reachable, running = world.reachable.copy(), running_epoch(record)
+    for start, end in (
+        world.spans((np.flatnonzero(np.diff(running)) + 1).tolist()) if world.drained.any() else ()
+    ):
+        known = world.drained[:, start] & record.marked((running[start] - 1) | 1)
+        ways = world.live[:, start], world.usable[:, start], ~known, world.cabled[:, start]
+        reachable[:, start:end] |= record.flood(*ways)[:, None]
+    return reachable
 
 
 def _is_a_disaster(record, world, dark, plan, frames):

@@ -81,8 +81,10 @@ class Service:
                     yield Breach("4 starvation", f"{record.names[relay]} in frames {start} to {end}")
         settle_s = CALM_SETTLE_S + record.delay / record.second
         calm, settled = self._world.calm(settle_s), self._world.settled(settle_s)
+        in_touch = self._world.reachable_for(settle_s)
         for spot in record.mesh["access_points"]:
             switches = self.unasked_switches(spot)
+            switches = switches[in_touch[record.home[spot["id"]], switches]]
             for clause, during in (("steady-quality", calm), ("steady-quality-on-lossy-links", settled)):
                 if self._too_many(spot, frames := switches[during[switches]]):
                     yield Breach(
@@ -208,7 +210,8 @@ class Service:
         for start, end in world.spans((np.flatnonzero(np.diff(running)) + 1).tolist()):
             if not world.majority[start] and running[start] in record.plans:
                 plans = [record.plans[running[start]], *record.rescue_of(running[start])]
-                fed = [world.reached(start, record.layers_sent(plan) > 0) for plan in plans]
+                drained = record.marked((running[start] - 1) | 1)
+                fed = [world.reached(start, (record.layers_sent(plan) > 0) & ~drained) for plan in plans]
                 excused[:, start:end] = ~np.any(fed, 0)[:, None]
         waits = head_end_is_new(record, world) & ~world.majority
         if record.head_ends == 1 and record.has_rescues:

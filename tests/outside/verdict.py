@@ -7,6 +7,7 @@ from .districts import check_districts, far_from_lone_failures
 from .figures import check_figures, check_verdict, recompute
 from .hearing import LEAST_BUDGET_SHARE, Hearing
 from .ladders import check_ladders
+from .maintenance import check_applied, check_drains, house_everywhere
 from .orders import check_causes, check_named, check_orders
 from .record import COVERS, Breach, Record, World, read_lines
 from .rescue import check_rescue, rescue_figures
@@ -17,7 +18,7 @@ from .testimony import Testimony
 
 def judge(record: Record, trial: Path | None = None) -> tuple[list[Breach], dict]:
     """The breaches and the figures. `trial` is the folder with what was witnessed from outside."""
-    world = World(record)
+    altered, world = house_everywhere(record), World(record)
     hearing = Hearing(record, world)
     service = Service(record, world, hearing)
     figures = recompute(record, world, hearing, service)
@@ -29,8 +30,10 @@ def judge(record: Record, trial: Path | None = None) -> tuple[list[Breach], dict
         *check_rescue(record, world, service.starved),
         *check_districts(record, world, service),
         *check_takeovers(record, world, service.dark),
+        *check_drains(record, world, service),
         *check_causes(world),
-        *check_figures(record, world, service, figures),
+        *check_applied(record, world),
+        *(() if altered else check_figures(record, world, service, figures)),  # They assume a fixed mesh.
         *check_verdict(record),
     ]
     figures |= {

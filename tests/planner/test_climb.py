@@ -37,10 +37,10 @@ def first():
 
 @pytest.fixture(scope="module")
 def scattered(first):
-    """One roof in twelve is dead, and the plan has been repaired."""
+    """One roof in twelve is dead, and the plan has been repaired in a hurry."""
     roofs = [relay for relay in range(len(CITY.relays)) if relay not in CITY.gateways]
     dead = down(CITY, random.Random(1).sample(roofs, 25))
-    return repaired(CITY, first, dead), dead
+    return repaired(CITY, first, dead, hurried=True), dead
 
 
 def test_one_search_after_many_failures_comes_within_a_slot_of_a_fresh_plan_with_few_new_senders(scattered):

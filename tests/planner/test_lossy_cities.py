@@ -1,5 +1,6 @@
 """What every plan must give on lossy meshes, on drawn cases and on seeded cities."""
 
+import dataclasses
 import random
 from functools import partial
 from itertools import combinations, pairwise
@@ -118,6 +119,26 @@ def test_standbys_use_any_usable_link_and_improving_keeps_them(method, loss):
     assert not unguarded(mesh, settled(mesh, bare, Conditions.of(mesh)))
 
 
+@pytest.mark.parametrize("reserve", [True, False])
+@pytest.mark.parametrize("method", METHODS)
+def test_two_equal_lossy_links_make_no_short_cut(method, reserve):
+    """Q5."""
+    links = [(0, 1), (1, 2), (0, 3), (3, 4), (2, 4), (2, 5)]
+    mesh = lossy(drawn(links, dict.fromkeys(range(6), 2), slots=40), {(0, 1): 0.11, (1, 2): 0.11})
+    assert find_plan(mesh, steps=10, method=method, reserve=reserve).rows[2].parent == 4
+
+
+@pytest.mark.parametrize("mesh", [*map(tangle, range(40)), generate_city(60, 56, lossy_share=0.4)])
+def test_where_airtime_is_ample_nobody_with_a_clean_way_is_fed_over_a_dear_link(mesh):
+    """Q5. A mere standby may take any usable link."""
+    dear = {pair: loss for pair, loss in mesh.link_loss if loss > 0.07}
+    mesh = dataclasses.replace(mesh, radio=Radio(slots=480, guard_us=4), link_loss=tuple(dear.items()))
+    clean_way = mesh.hops(dear.keys())
+    for parent, child in tree_links(mesh, api.plan(mesh, steps=20, seed=1)):
+        if child in clean_way and mesh.access_points_at[child]:
+            assert link(parent, child) not in dear
+
+
 @pytest.mark.parametrize("mesh", [*map(tangle, (19, 22, 49, 58, 69)), generate_city(60, 56, lossy_share=1)])
 def test_no_sender_has_a_child_that_it_lacks_the_slots_for(mesh):
     """Q5."""
@@ -201,3 +222,17 @@ def test_a_second_repair_lifts_nobody_whom_the_first_left_behind(seed):
         now = down(mesh, links=[pair for pair in mesh.links if dice.random() < 0.15])
         plan = repaired(mesh, plan, now)
         assert repair(mesh, plan, now) is plan
+
+
+def test_a_margin_is_paid_for_in_slots_and_makes_no_link_unusable():
+    mesh = lossy(
+        drawn(STREET, dict.fromkeys(range(7), 2), slots=31, layers=(1, 4)), dict.fromkeys(STREET, 0.18)
+    )
+    plan, now = find_plan(mesh, steps=10), replace(Conditions.of(mesh), margin=0.135)
+    after = repair(mesh, plan, now)
+    assert len(reachable(mesh, now)) == 7 and min(received_layers(mesh, after)) >= 1
+    assert score(mesh, after, now).floor_mbps < score(mesh, plan, now).floor_mbps
+    for parent, _ in tree_links(mesh, after):
+        assert held(after, parent) >= price(
+            sum(ladder_of(mesh, after)[: len(after.rows[parent].slots)]), 0.315
+        )

@@ -120,7 +120,7 @@ def test_a_thinner_ladder_leaves_far_rows_as_they_were():
     mesh = generate_city(400, seed=3)
     plan, thinned = find_plan(mesh, steps=30), 0
     for relay in senders(mesh, plan)[::5]:
-        after = repaired(mesh, plan, down(mesh, relays=[relay]))
+        after = repaired(mesh, plan, down(mesh, relays=[relay]), hurried=True)
         thinned += after.ladder != plan.ladder
         assert len(changed(plan, after)) < score(mesh, plan).senders / 2
     assert thinned
@@ -173,19 +173,20 @@ def test_single_failures_in_a_city_are_repaired_at_once_in_few_rows_and_the_same
     assert sorted(rows)[len(rows) // 2] <= 10
 
 
-def test_in_a_full_frame_single_failures_cost_nobody_a_layer():
+@pytest.mark.parametrize(("hurried", "median_rows", "most_rows"), [(True, 15, 60), (False, 40, 150)])
+def test_in_a_full_frame_single_failures_cost_nobody_a_layer(hurried, median_rows, most_rows):
     mesh = generate_city(400, seed=3)
     plan, rows = find_plan(mesh, steps=30), []
     for relay in senders(mesh, plan)[::3]:
         dead = down(mesh, relays=[relay])
-        after = repaired(mesh, plan, dead)
+        after = repaired(mesh, plan, dead, hurried=hurried)
         assert score(mesh, after, dead).missing <= score(mesh, plan).missing
         assert repair(mesh, after, dead) is after
         had, has = received_layers(mesh, plan, dead.down_links), heard_layers(mesh, after, dead.down_links)
         assert all(now >= then for now, then in zip(has, had, strict=True))
         rows.append(rows_changed(mesh, plan, after))
-    assert sorted(rows)[len(rows) // 2] <= 15
-    assert max(rows) <= 60
+    assert sorted(rows)[len(rows) // 2] <= median_rows
+    assert max(rows) <= most_rows
 
 
 @pytest.mark.parametrize("shape", SHAPES)

@@ -40,8 +40,8 @@ def test_a_single_failure_is_repaired_the_same_way_each_time(failures):
         assert repair(CITY, plan, dead) == after
 
 
-def test_a_single_failure_changes_few_rows(failures):
-    rows = sorted(changed(CITY, plan, after) for plan, _, after in failures)
+def test_a_single_failure_changes_few_rows_if_it_is_repaired_in_a_hurry(failures):
+    rows = sorted(changed(CITY, plan, repair(CITY, plan, dead, hurried=True)) for plan, dead, _ in failures)
     assert rows[len(rows) // 2] <= 10
     assert rows[-1] <= 60
 

@@ -10,9 +10,10 @@ from lanterncast.mac.radio import ALERT, FACT, HEARD, NOBODY
 from lanterncast.maps.generate import generate_city
 from lanterncast.model.mesh import Radio
 from lanterncast.model.world import USABLE_LOSS
+from lanterncast.relay.collector import Collector
 from lanterncast.relay.link_loss import SILENT_BEATS
 from lanterncast.relay.neighbours import Neighbours
-from lanterncast.relay.reports import Collector, Reports
+from lanterncast.relay.reports import Reports
 from lanterncast.wire.cable import AskFact, Light
 from lanterncast.wire.facts import head, link_byte, read_fact
 from lanterncast.wire.notes import LINKS
@@ -162,3 +163,30 @@ def test_a_gateway_passes_on_news_once_and_keeps_replaying_the_latest():
         sent = [report.facts for frame in frames if (report := collector.report(frame, 0))]
         asks = {fact for facts in sent for fact in facts if isinstance(fact, AskFact)}
         assert asks == {AskFact(3, 20, (0, 1, 0, 1, 0), 7)}
+
+
+def test_what_a_relay_missed_while_it_was_stopped_is_not_its_links_loss():
+    neighbours = Neighbours(Radio(), [7])
+    listen(neighbours, range(200), lambda frame: frame % CYCLE == 0, promised=0)
+    neighbours.excuse(800)
+    neighbours.deaf_until = 800
+    neighbours.hear(HEARD.pack(0, 1, 600 // CYCLE, 808, 0, 1, 1, 0), 809)
+    listen(neighbours, range(810, 900), lambda frame: frame % CYCLE == 0, promised=0)
+    assert neighbours.loss_of(7) == 0
+
+
+@pytest.mark.parametrize("light", Light)
+@pytest.mark.parametrize("short", [False, True])
+def test_a_fact_says_whether_its_relay_is_short_whatever_its_light_and_repeat(light, short):
+    for repeat in range(9):
+        fact = read_fact(LINKS, head(3, 100, 1, light, repeat, short) + bytes(1), 100, 5)
+        assert (fact.light, fact.short, fact.first) == (light, short, 6)
+
+
+def test_f61_a_link_that_has_been_silent_for_a_second_is_not_reported_as_heard():
+    neighbours = Neighbours(Radio(), [7])
+    listen(neighbours, range(200), lambda frame: frame % CYCLE == 0, promised=0)
+    for frame, is_heard in ((280, True), (320, False)):
+        neighbours.excuse(frame)
+        neighbours.judge(frame, CYCLE, True, lambda relay: 0)
+        assert neighbours.heard() == [7] and (neighbours.states(0, 1) != [None]) == is_heard

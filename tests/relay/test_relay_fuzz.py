@@ -7,30 +7,38 @@ from hypothesis import strategies as st
 
 from lanterncast.air.air import Air
 from lanterncast.mac import fields
-from lanterncast.mac.radio import BACKLOG, FLOW, HEARD, INBOX, READING, RUN, TABLE, VIDEO
+from lanterncast.mac.radio import BACKLOG, CALL, FLOOD_HEAD, FLOW, HEARD, INBOX, READING, RUN, TABLE, VIDEO
 from lanterncast.model.mesh import DEFAULT_LAYERS, Mesh, Radio, Site
 from lanterncast.model.plan import Plan, Row
 from lanterncast.relay.config import RelayConfig
 from lanterncast.relay.relay import Relay
+from lanterncast.relay.table_sync import WANT
 from lanterncast.stream.packets import PREFIX_BYTES, RECORD
 from lanterncast.wire.cable import Stamp
-from lanterncast.wire.notes import CHUNK
+from lanterncast.wire.notes import CHUNK, WANT_ROWS
 from lanterncast.wire.site import SiteConfig
 from lanterncast.wire.stamps import pack_stamp
-from lanterncast.wire.tables import HEAD, Table
+from lanterncast.wire.tables import HEAD, PAGE_KEYS
+from tests.wire.pages import announced
 
 RADIO = Radio()
 MESH = Mesh("pair", RADIO, DEFAULT_LAYERS, (Site("a", 0, 0, True), Site("b", 1, 0)), ((0, 1),), ())
 AIR = Air(MESH, seed=0, offset_ms=0, drift_ppm=0, owned=[1])
-SITE = SiteConfig(1, 2, 0xFEEDFACE12345678, 2, (1, 119), (5, 60), (True,))
+SITE = SiteConfig(1, 0, 0xFEEDFACE12345678, 2, (1, 119), (5, 60), (True,))
 
 byte, short = st.integers(0, 255), st.integers(0, 0xFFFF)
 numbers = st.integers(-5, 130) | st.integers(-(2**62), 2**62)
 slots = st.lists(numbers | st.lists(numbers, max_size=3), max_size=7)
 rows = st.lists(numbers | slots | st.tuples(slots, st.none() | numbers), max_size=3)
 small = st.integers(0, 3)
-heads = st.builds(HEAD.pack, st.integers(1, 3), short, small, small, small, small, small, small)
-bodies = (rows | st.dictionaries(numbers, numbers)).map(msgspec.msgpack.encode)
+keys = small | st.sampled_from([PAGE_KEYS, 2**32 - 1])
+heads = st.builds(
+    bytes.__add__,
+    st.builds(FLOOD_HEAD.pack, small, short, numbers),
+    st.builds(HEAD.pack, st.integers(1, 3), small, keys, keys, small, small, small),
+)
+bodies = (rows | st.tuples(st.lists(small | numbers, max_size=3), rows)).map(msgspec.msgpack.encode)
+wants = st.tuples(st.just(CALL), st.just(WANT_ROWS), st.just(1), st.builds(WANT.pack, keys, keys, keys))
 chunks = st.tuples(st.just(TABLE), st.just(CHUNK), st.just(1), st.builds(bytes.__add__, heads, bodies))
 notes = st.tuples(st.integers(0, VIDEO - 1), st.integers(0, 7), st.just(1), st.binary(max_size=30))
 seqs, payloads = st.integers(0, 40) | st.integers(0, 2**32 - 1), st.binary(min_size=1, max_size=500)
@@ -48,7 +56,7 @@ stamps = st.builds(pack_stamp, claims, frames, st.just(SITE.fingerprint)) | st.t
 )
 times = st.tuples(byte, st.integers(-0x8000, 0x7FFF), st.integers(0, 0xFFF), short)
 packets = st.tuples(
-    st.lists(chunks | notes | videos, max_size=4), st.none() | stamps, st.none() | times, short, flows
+    st.lists(chunks | wants | notes | videos, max_size=4), st.none() | stamps, st.none() | times, short, flows
 )
 
 
@@ -69,12 +77,11 @@ def inbox(frame, runs, stamp=None, time=None, missed=0, flows=bytes(5 * FLOW.siz
 @settings(max_examples=500, deadline=None)
 @given(st.lists(packets, max_size=8), st.booleans())
 def test_nothing_heard_can_crash_a_relay(heard, gateway):
-    relay, table = (
-        Relay(RelayConfig(SITE, RADIO, DEFAULT_LAYERS, gateway, (3,), (0,))),
-        Table(RADIO, 2, 5),
+    relay = Relay(RelayConfig(SITE, RADIO, DEFAULT_LAYERS, gateway, (3,), (0,)))
+    plan = Plan(1, 2, (Row(None, ((0,),), ((0, 119),)), Row(0, ((1,), (2, 3)), ((1, 119),))))
+    first = relay.step(
+        inbox(10, [(TABLE, CHUNK, 1, piece) for piece in announced(MESH, (0, 0), plan).take()])
     )
-    table.set_plan(Plan(1, 2, (Row(None, ((0,),), ((0, 119),)), Row(0, ((1,), (2, 3)), ((1, 119),)))))
-    first = relay.step(inbox(10, [(TABLE, CHUNK, 1, chunk) for chunk in table.chunks(0)]))
     assert np.frombuffer(first, fields.ORDER, 1)["slot_count"] == 3
     for frame, packet in enumerate(heard, 11):
         assert AIR.compact([(1, relay.step(inbox(frame, *packet)))])

@@ -73,3 +73,15 @@ def test_the_base_layer_never_stops_and_all_return_when_the_queue_has_gone(steps
         frame += frames
         assert bear(shedding, [frame], waiting, ages) >= [1]
     assert bear(shedding, [frame + 2400], *CLEAR) == [LAYERS]
+
+
+def test_a_sender_that_is_given_more_slots_sends_every_layer_again():
+    shedding = Shedding(Radio(), 2.5)
+    assert bear(shedding, range(10), *SWAMPED)[-1] == LAYERS - 1
+    shedding.bear(10, *CLEAR, SLOTS + 1)
+    assert shedding.most >= LAYERS
+
+
+def test_behind_a_short_delay_a_catch_up_stops_nothing_until_it_is_nearly_late():
+    assert {*bear(Shedding(Radio(), 1), range(500), SWAMPED[0], [1, 60, 60, 60])} == {4}
+    assert bear(Shedding(Radio(), 1), [0], SWAMPED[0], [1, 90, 90, 90]) == [3]

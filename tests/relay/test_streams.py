@@ -26,7 +26,7 @@ from lanterncast.wire.site import SiteConfig
 from tests.air.rig import RADIO, Tree
 
 CONFIG = RelayConfig(
-    SiteConfig(1, 2, 0, 2, (1, 119), (5, 60), (True,)), RADIO, DEFAULT_LAYERS, False, (), (0,)
+    SiteConfig(1, 0, 0, 2, (1, 119), (5, 60), (True,)), RADIO, DEFAULT_LAYERS, False, (), (0,)
 )
 PARENT, CLEARER, DARK_FRAMES = 5, 6, RADIO.frames(DARK_S)
 
@@ -107,3 +107,13 @@ def test_a_base_layer_that_loss_holds_up_is_dark_before_its_pictures_fall_and_un
 def test_a_hole_that_is_never_mended_costs_only_the_pictures_up_to_the_next_keyframe():
     levels, dark = watch(range(350, 353), feeder=NOBODY)
     assert (levels[-2:], dark) == ([0, 2], [])
+
+
+@pytest.mark.parametrize(("asks", "sent_nearby", "short"), [(4, 5, True), (3, 5, False), (5, 3, False)])
+def test_a_relay_is_short_once_a_layer_that_it_needs_and_should_get_has_stayed_late(asks, sent_nearby, short):
+    streams, said = Streams(CONFIG, [], (asks,)), []
+    streams.choose_feeders({PARENT: (sent_nearby, 0.1)}, (PARENT, NOBODY))
+    for frame in range(10, 110, 10):
+        streams.tend(frame, [*(0, 0, frame, 20, frame) * 3, *(0, 0, 1, 200, 1) * 2])
+        said.append(streams.is_short(frame))
+    assert said == [False] * 5 + [short] * 5

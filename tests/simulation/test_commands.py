@@ -13,6 +13,7 @@ from lanterncast.model.plan import plan_json
 from lanterncast.model.scenario import FIELDS, parse_scenario, scenario_jsonl
 from lanterncast.planner.search.first_plan import find_plan
 from lanterncast.relay.relay import Relay
+from lanterncast.simulation.maintenance import with_maintenance
 from lanterncast.simulation.random_runs import draw_run
 from lanterncast.simulation.swarm import run_seed
 
@@ -96,6 +97,7 @@ def test_the_swarm_draws_valid_scenarios_with_every_kind_of_event():
     kinds = set()
     for seed in range(100):
         mesh, scenario, _ = draw_run(seed, most_relays=10, head_ends=1 + seed % 2)
+        scenario = with_maintenance(mesh, scenario) if seed % 3 == 0 else scenario
         assert parse_scenario(scenario_jsonl(scenario).decode(), mesh) == scenario
         kinds |= {event.do for event in scenario.events} | {event.disk for event in scenario.events}
     assert kinds == {*FIELDS, "kept", "old", "empty"}

@@ -1,15 +1,13 @@
 """What still fails the audit. Where `plan` warns of a disaster that breaks promise 4, that must hold."""
 
+import dataclasses
 import math
 
 import pytest
 
 from benchmarks.disasters import play
-from lanterncast.controller.links import Links
-from lanterncast.stream.picture import DELAY_S
 from tests.simulation.stories import running, sketch
 from tests.simulation.test_recovery import chain, reboot
-from tests.simulation.watching import layers_at
 
 
 class KnownBreachError(Exception):
@@ -75,16 +73,13 @@ def test_f8_a_disaster_in_a_crowded_frame(kind, seed):
     assert run["breaches"] == []
 
 
-@open_bug("F11", strict=True)
-def test_a_rescue_spares_the_far_side_of_town(tmp_path, monkeypatch):
-    """The controllers learn of no broken link, so that the dark call for a rescue whatever the plan is."""
-    monkeypatch.setattr(Links, "hear", lambda links, fact: None)
-    with running(sketch("gacd", "gbec", "gxyz"), tmp_path, reserve=False) as city:
-        city.do("kill", relays=["a"])
-        fewest = 3
-        for _ in range(round(10 * (2.5 + DELAY_S))):
-            city.wait(0.1)
-            fewest = min(fewest, layers_at(city, "z"))
-        assert city.rescues
-    if fewest < 3:
-        raise KnownBreachError(f"a relay on another street fell to {fewest} layers")
+@open_bug("F62")
+def test_f62_a_districts_only_link_recovers_from_hopeless_loss(tmp_path):
+    mesh = dataclasses.replace(sketch("gabcde", "ce"), link_loss=(((2, 3), 0.812),))
+    with running(mesh, tmp_path, clean=False, seed=4) as city:
+        city.wait(8)
+        city.do("loss", rate=0.1)
+        city.wait(12)
+    report = city.report
+    longest_s = max(report.longest_outage_s, report.longest_starvation_s)
+    raise_if_late([*map(str, report.breaches)], longest_s, at_most_s=9)

@@ -96,11 +96,10 @@ def test_loss_that_an_ordinary_plan_can_bear_needs_none(loss, tmp_path):
 
 
 @pytest.mark.usefixtures("deaf_to_failures")
-def test_relays_that_say_they_are_overdue_get_it_though_no_failure_is_known(tmp_path):
+def test_relays_that_say_they_are_overdue_are_lit_though_no_failure_is_known(tmp_path):
     with running(TOWN, tmp_path, reserve=False, clean=False) as city:
         city.do("kill", relays=["busiest"] * 3)
         city.wait(2)
-        assert city.rescues
         assert dark(city) == []
         city.wait(6)  # Each return goes back to the plan that fails them, and they call again.
     assert [city.report.verdicts[promise] for promise in (1, 2, 3, 4)] == ["kept"] * 4
@@ -116,7 +115,7 @@ def test_after_a_mass_failure_those_that_kept_their_path_have_their_layers_back_
     with running(TOWN, tmp_path) as city:
         city.do("kill", relays=["busiest"] * 12)
         city.wait(2)
-        assert (len(city.rescues), city.rescuing) == (1, False)
+        assert city.rescues == []
         play_out(city)
         assert fewest_layers(city) > 1
     assert longest_break_s(city.report) < 1.5
@@ -124,7 +123,8 @@ def test_after_a_mass_failure_those_that_kept_their_path_have_their_layers_back_
 
 def test_a_new_leader_ends_the_old_ones_rescue(tmp_path):
     with running(TOWN, tmp_path, reserve=False) as city:
-        city.do("kill", relays=["busiest"] * 12)
+        city.do("kill", relays=["busiest"] * 12, head_end=True)
+        city.do("restart", head_end=True)
         until_rescued(city)
         city.do("kill", controllers=["leader"])
         city.wait(3)

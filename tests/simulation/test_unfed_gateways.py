@@ -3,9 +3,8 @@
 import pytest
 
 from lanterncast.relay.relay import Relay
-from tests.simulation.stories import parent_of, running, sketch, unaudited
-from tests.simulation.test_known_breaches import KnownBreachError, open_bug
-from tests.simulation.watching import held_at, layers_at, play_out
+from tests.simulation.stories import parent_of, running, sketch
+from tests.simulation.watching import held_at, layers_at, longest_break_s, play_out
 
 
 @pytest.mark.parametrize("reserve", [True, False])
@@ -65,13 +64,44 @@ def test_f48_one_that_has_lost_its_whole_uplink_is_fed_by_radio(reserve, tmp_pat
         assert layers_at(city, "z") >= 3 and city.rescues == []
 
 
-@open_bug("F48")
-def test_a_failure_behind_a_gateway_with_no_uplink_is_repaired(tmp_path, monkeypatch):
-    with unaudited(sketch("gahwxz", "wyz", gateways="gh"), tmp_path, reserve=False) as city:
+@pytest.mark.parametrize("round_too", [(), ("gpqrstz",)])
+def test_f48_a_failure_behind_a_gateway_with_no_uplink_is_repaired(round_too, tmp_path, monkeypatch):
+    with running(sketch("gahwxz", "wyz", *round_too, gateways="gh"), tmp_path, reserve=False) as city:
         cut_uplink(city, "h", monkeypatch)
         city.wait(4)
         city.do("kill", relays=[parent_of(city, "z")])
         city.wait(5)
-        lit = layers_at(city, "z")
-    if not lit:
-        raise KnownBreachError("still dark")
+        assert layers_at(city, "z") >= 3 and city.rescues == []
+
+
+def test_f48_two_in_a_row_are_fed_and_heard_even_by_controllers_that_restart(tmp_path, monkeypatch):
+    with running(sketch("gahbkwxz", "wyz", gateways="ghk"), tmp_path, reserve=False) as city:
+        for name in "hk":
+            cut_uplink(city, name, monkeypatch)
+        city.wait(4)
+        assert layers_at(city, "z") >= 3
+        city.do("kill", controllers=["all"])
+        city.do("restart", controllers=["all"])
+        city.wait(3)
+        city.do("kill", relays=[parent_of(city, "z")])
+        city.wait(5)
+        assert layers_at(city, "z") >= 3 and city.rescues == []
+
+
+def test_f48_with_no_controller_its_district_is_rescued(tmp_path, monkeypatch):
+    with running(sketch("gabchxyz", gateways="gh"), tmp_path, reserve=False) as city:
+        city.do("kill", controllers=["all"])
+        cut_uplink(city, "h", monkeypatch)
+        city.wait(5)
+        assert layers_at(city, "z")
+    assert longest_break_s(city.report) < 3
+
+
+def test_f48_one_that_dies_after_losing_its_uplink_is_planned_round(tmp_path, monkeypatch):
+    with running(sketch("gahz", "gpqrsz", gateways="gh"), tmp_path, reserve=False) as city:
+        cut_uplink(city, "h", monkeypatch)
+        city.wait(3)
+        assert parent_of(city, "z") == "h"
+        city.do("kill", relays=["h"])
+        city.wait(4)
+        assert layers_at(city, "z") >= 3 and city.rescues == []

@@ -14,8 +14,8 @@ FRESH_S = 1.0
 
 def held(city, relay):
     """The layers of which its radio holds a keyframe, and all that follows it up to a fresh picture."""
-    radios, fresh = city._air._radios, city.frame - city.mesh.radio.frames(FRESH_S)
-    bits = np.unpackbits(radios.has[:, relay].copy().view(np.uint8), bitorder="little")
+    (radios, row), fresh = city._air.radio_of(relay), city.frame - city.mesh.radio.frames(FRESH_S)
+    bits = np.unpackbits(radios.has[:, row].copy().view(np.uint8), bitorder="little")
     video = radios.video[bits[: len(radios.video)] > 0]
 
     def is_decodable(layer):

@@ -1,7 +1,8 @@
-"""Controllers that are 80 ms apart, on real processes."""
+"""Controllers that are far apart, on real processes."""
 
 import asyncio
 import socket
+import sys
 import time
 
 import pytest
@@ -54,3 +55,15 @@ def test_far_controllers_that_all_restart_leave_a_restarted_head_end_time_to_kee
 
     if (took_s := run_of(3, tmp_path, story)) >= 3 - REST_OF_OUTAGE_S:
         pytest.fail(f"the store took {took_s:.1f} s")
+
+
+def test_t84_controllers_on_other_continents_found_a_store_and_commit(tmp_path, monkeypatch):
+    """The kernel cannot measure this test's own delay."""
+    monkeypatch.setattr(sys.modules[__name__], "ONE_WAY_S", 0.15)
+    monkeypatch.setattr(peers, "dial_once", dial_far)
+    monkeypatch.setattr(peers, "round_trip_s", lambda _: 2 * ONE_WAY_S)
+
+    async def story(rig):
+        return [(await rig.commit(seat)).plan.epoch for seat in (0, 1)]
+
+    assert run_of(3, tmp_path, story) == [1, 2]

@@ -14,7 +14,7 @@ class Counted(Peers):
         super().__init__(None)
         self.may_answer, self.ends = asyncio.Event(), []
 
-    async def _dial(self, seat, name):
+    async def _dial(self, seat, name, within_s):
         near, far = socket.socketpair()
         reader, writer = await asyncio.open_connection(sock=far)
         self.ends.append((writer, asyncio.create_task(self._answer(reader, writer))))

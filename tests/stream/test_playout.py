@@ -1,10 +1,12 @@
 """When pictures are due."""
 
+import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
 from lanterncast.model.mesh import Radio
 from lanterncast.stream.playout import EASING, Playout
+from tests.stream.channel import Channel
 
 
 def test_viewers_wait_for_the_whole_delay_at_the_launch_and_after_a_short_break_but_not_after_a_long_one():
@@ -25,6 +27,30 @@ def test_a_long_delay_keeps_nobody_waiting_for_over_five_seconds_from_the_launch
     playout.launch()
     playout.start(100, 130)
     assert playout.due(100) == 500
+
+
+def restarted(*, is_lossy):
+    """Upper layers are now and then held up for repairs."""
+    channel = Channel(first_frame=1000)
+    channel.relay.playout.reboot(1050)
+    channel.relay.playout.is_lossy = is_lossy
+    channel.run(80, lambda frame, layer: None)
+    return channel.run(900, lambda frame, layer: 45 if layer > 1 and frame % 100 == 50 else 5)
+
+
+def test_a_relay_that_restarts_among_lossy_links_waits_for_repairs_and_does_not_flicker():
+    hasty, patient = restarted(is_lossy=False), restarted(is_lossy=True)
+    assert len(hasty.levels) > 2 and patient.levels == [5]
+    assert patient.changes[0] - hasty.changes[0] == 35
+
+
+@pytest.mark.parametrize(("earliest", "due"), [(1100, 1135), (1130, 1150), (1280, 1280)])
+def test_that_wait_never_takes_darkness_past_half_of_the_promise(earliest, due):
+    playout = Playout(Radio(), 2.5)
+    playout.reboot(1000)
+    playout.is_lossy = True
+    playout.start(earliest - 20, earliest)
+    assert playout.due(earliest - 20) == due
 
 
 @given(

@@ -39,7 +39,7 @@ def package(tmp_path, monkeypatch):
 
 def in_a_new_process():
     """The result, and whether its code came from the disk."""
-    if cache := sys.modules.get("lanterncast.system.compiled_cache"):
+    if cache := sys.modules.get("lanterncast.system.source_digest"):
         cache._read_module.cache_clear()
     for name in [name for name in sys.modules if name.partition(".")[0] == "hot"]:
         del sys.modules[name]

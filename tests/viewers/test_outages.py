@@ -75,15 +75,15 @@ def with_playback(script):
     return json.loads(subprocess.check_output(["node", "--input-type=module"], input=script))
 
 
-def picture(tick, lag_ms=0):
+def picture(tick, early_ms=0):
     keyframe, layers = shoot_in_a_loop(tick)
-    return Picture(tick, keyframe, (1,), layers, lag_ms)
+    return Picture(tick, keyframe, (1,), layers, early_ms)
 
 
-def stamps(user_agent, lag_ms=lambda tick: 0):
+def stamps(user_agent, early_ms=lambda tick: 0, ticks=TICKS):
     muxer, place, stream = Muxer(SMALL_LAYERS), first_place(user_agent), b""
-    for tick in TICKS:
-        place, data = Showing([picture(tick, lag_ms(tick))], muxer, 0).after(place, 1)
+    for tick in ticks:
+        place, data = Showing([picture(tick, early_ms(tick))], muxer, 0).after(place, 1)
         stream += data
     with av.open(io.BytesIO(stream)) as file:
         frames = list(file.decode())
@@ -107,8 +107,31 @@ def test_e21_vlc_is_sent_no_gap():
 @pytest.mark.parametrize("player", ["Lavf/61.7.100", "libmpv"])
 def test_what_a_relay_skips_to_start_sooner_is_no_gap_for_a_player_to_sit_through(player):
     after = next(b for a, b in pairwise(TICKS) if b > a + 1)
-    video, _ = stamps(player, lambda tick: 2500 if tick < after else 2000)
+    video, _ = stamps(player, lambda tick: 0 if tick < after else 500)
     assert video == [tick * 1000 // 30 - 500 * (tick >= after) for tick in TICKS]
+
+
+def eased(tick):
+    """A relay that starts 0.7 s early after the first gap."""
+    return max(700 - (tick - 300) // 3 * 10, 0) if tick >= 300 else 0
+
+
+@pytest.mark.parametrize("player", ["Lavf/61.7.100", "libmpv", "VLC/3.0.21 LibVLC/3.0.21"])
+def test_a_player_has_picture_and_sound_for_all_the_time_that_its_relay_takes_to_ease_back(player):
+    ticks = range(300, 600)
+    video, sound = stamps(player, eased, ticks)
+    due = [tick * 1000 // 30 - eased(tick) for tick in ticks]
+    assert all(0 <= stamp - due_ms < 20 for stamp, due_ms in zip(video, due, strict=True))
+    assert {b - a for a, b in pairwise(sound[:-1])} == {20} and len(sound[:-1]) == (10_000 + 700) // 20
+
+
+def test_a_start_that_is_earlier_than_the_air_is_old_gives_no_stamp_below_zero():
+    video, _ = stamps("libmpv", lambda tick: 6000 - tick // 3 * 10, range(30, 90))
+    assert len(video) == 60 and video[0] == 0 and all(33 <= b - a <= 54 for a, b in pairwise(video))
+
+
+def test_a_program_knows_a_picture_by_its_stamp_however_soon_its_relay_plays():
+    assert stamps("Python/3.11 aiohttp/3.9", eased)[0] == [tick * 1000 // 30 for tick in TICKS]
 
 
 def test_other_programs_get_stamps_in_air_time():

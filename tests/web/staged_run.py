@@ -20,10 +20,13 @@ from lanterncast.record.shows import SourceState
 from lanterncast.web.front.certificate import Certificate
 from lanterncast.web.front.entrance import Ways
 from lanterncast.web.front.process import door_to
+from lanterncast.web.operator.believed import Belief
 from lanterncast.web.operator.port import operator_server
 
 
 class StagedRun:
+    is_emulated, belief = True, Belief()
+
     def __init__(self, mesh, plan):
         self.world = World(mesh)
         self.frame = self.first_frame = self.collisions = self.leader = self.active_head_end = 0

@@ -2,15 +2,11 @@
 
 from unittest.mock import Mock
 
-import msgspec
-
+from lanterncast.controller.beliefs import Beliefs
 from lanterncast.controller.losses import LinkLosses
-from lanterncast.faults.notes import Notes
-from lanterncast.machines.roles import Role
-from lanterncast.model.mesh import Radio
+from lanterncast.controller.survey import Surveyor
 from lanterncast.model.plan import Row
-from lanterncast.net import loss_news
-from lanterncast.net.reporting import MAX_NOTE_BYTES, Leading
+from lanterncast.web.operator.believed import Believed
 from lanterncast.web.operator.metrics import metrics_text
 from lanterncast.web.operator.reasons import verdict
 from lanterncast.wire.cable import LinkState
@@ -85,19 +81,17 @@ def test_a_direction_that_loses_everything_is_shown_as_that_and_named(run, monit
     assert look(monitor, log)["lossy_links"] == []
 
 
-def test_the_conductor_follows_the_leaders_beliefs_however_many_and_whoever_leads(run, monkeypatch):  # noqa: F811
-    notes, leader = (
-        Notes(Mock(world=run.world, kept={Role("controller"): {0: None}}), None, lambda: 0),
-        Role("controller", 0),
-    )
-
-    def carry(note):
-        assert len(msgspec.msgpack.encode(note)) <= MAX_NOTE_BYTES
-        notes.hear(leader, note, ending=False)
-
-    monkeypatch.setattr(loss_news, "tell_conductor", carry)
-    carry(Leading(0, 1))
-    news, many = loss_news.LossNews(Radio()), {(70_000, b): 0.1 for b in range(70_001, 79_000)}
-    for step, (term, losses) in enumerate([(1, many), (1, {(0, 1): 0.2}), (1, {(0, 1): 0.3}), (2, {})]):
-        news.tell(100 * step, term, losses.items)
-        assert notes.losses == losses
+def test_the_page_follows_the_leaders_beliefs_and_keeps_them_while_nobody_leads():
+    controller, believed = Mock(beliefs=Beliefs(MESH)), Believed(MESH)
+    surveyor, many = Surveyor(MESH, controller), dict.fromkeys(MESH.links, 0.1)
+    for step, (controller.leading, ways, shown) in enumerate(
+        [
+            (True, many, many),
+            (True, {(1, 0): 0.2, (0, 1): 0.1}, {(0, 1): 0.2}),
+            (False, {}, {(0, 1): 0.2}),
+            (True, {}, {}),
+        ]
+    ):
+        controller.beliefs.links.losses.latest_rates = ways.items
+        believed.hear(surveyor.survey(100 * step))
+        assert believed.losses == shown

@@ -132,6 +132,8 @@ def test_names_stay_text():
     mesh = json.loads((path := evening("record") / "mesh.json").read_text())
     mesh["access_points"] += [{"id": name, "relay": "r3", "asks": 2} for name in wanted]
     path.write_text(json.dumps(mesh))
+    info = json.loads((run := path.parent / "run.json").read_text())
+    run.write_text(json.dumps(info | {"access_points": len(mesh["access_points"])}))
     append(
         path.parent,
         "viewers",

@@ -44,7 +44,7 @@ def is_well(samples):
     return has_leader(samples) and samples["source_up"] and not any(samples[name] for name in troubles)
 
 
-def scrape_when_settled(run, shows, *, led=True):
+def scrape_when_settled(run, shows, *, led=True, waits=False):
     """Z6: `firing` takes one scrape to stand for minutes, and on a busy machine the lead lapses for moments.
 
     What has not passed in an alert's own 15 s is no such moment, so that scrape is taken as it is.
@@ -52,8 +52,9 @@ def scrape_when_settled(run, shows, *, led=True):
     began = scrape_when(run, shows)["frames_total"]
 
     def is_settled(samples):
-        passing = ("store_waiting", "store_members_out", "cables_broken", "rescue_running")
-        in_order = samples["controller_majority"] and not any(samples[name] for name in passing)
+        passing = ("store_members_out", "cables_broken", "rescue_running")
+        stores = waits or (samples["controller_majority"] and not samples["store_waiting"])
+        in_order = stores and not any(samples[name] for name in passing)
         stands = samples["frames_total"] >= began + Radio().frames(15)
         return shows(samples) and (stands or (in_order and (has_leader(samples) or not led)))
 
@@ -80,10 +81,7 @@ def seen(tmp_path_factory):
             ("majority", {"controllers": [0, 1]}, lambda samples: samples["store_waiting"]),
         ):
             run.act(do="kill", **nodes)
-            if name == "majority":
-                scrapes[name] = scrape_when(run, shows)
-            else:
-                scrapes[name] = scrape_when_settled(run, shows, led=name != "gateway")
+            scrapes[name] = scrape_when_settled(run, shows, led=name == "head-end", waits=name == "majority")
             run.act(do="restart", **nodes)
             eventually(lambda: not run.status()["down"], "the restart")
             scrape_when(run, is_well)

@@ -63,6 +63,22 @@ def test_a_failure_that_keeps_them_dark_takes_over_from_one_that_is_mended(watch
     assert log.costs()[-1].failure == "Links hill to far, far to lane cut, as before"
 
 
+def test_changing_weather_takes_a_line_a_minute_and_leaves_a_death_its_own_darkness(watched):
+    run, log, pass_s = watched
+    for step in range(180):
+        run.do("loss", rate=(0.02, 0.3, 0.1)[step % 3], links=[("far", "lane")])
+        if step in (22, 26):  # The death comes together with a worse loss.
+            run.do("kill" if step == 22 else "restart", relays=["hill"])
+        pass_s(0.5)
+    weather = "Link far to lane too lossy; up to 30.0% loss on 1 of the links", 0
+    assert [(cost.failure, cost.dark_ap_s) for cost in log.costs()] == [
+        weather,
+        ("Relay hill down", 4),
+        weather,
+    ]
+    assert len(told(log)) < 10
+
+
 def test_a_relay_that_dies_in_the_dark_is_not_said_to_cost_nothing(watched):
     """W7."""
     run, log, pass_s = watched

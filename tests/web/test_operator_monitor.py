@@ -4,7 +4,6 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from lanterncast.faults.ailments import Ailments
 from lanterncast.machines.roles import Role
 from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Mesh, Radio, Site
 from lanterncast.model.plan import Plan, Row
@@ -12,6 +11,7 @@ from lanterncast.model.world import State
 from lanterncast.net.reporting import Lined
 from lanterncast.record.lines import LineChange
 from lanterncast.record.shows import Lineup, SourceState
+from lanterncast.web.operator.ailments import Ailments
 from lanterncast.web.operator.log import Log
 from lanterncast.web.operator.metrics import metrics_text
 from lanterncast.web.operator.monitor import Monitor

@@ -39,7 +39,7 @@ FRAME_NS = MESH.radio.frame_ns
 class World:
     def __init__(self, config, radios, rate):
         self.relay, self.radios, self.rate = Relay(config), radios, rate
-        self.inboxes = inboxes.new_inboxes(MESH, LEAF)
+        self.inboxes = inboxes.new_inboxes(radios, FRAME_NS, LEAF)
         self.frame, self.lessor, self.promised = 1000, Lessor(1, 0, LEASE, LEASE), {}
         self.has_fresh_stamp = False
         radios.each["stamp"] = radios.each["stamp_rest"] = 0

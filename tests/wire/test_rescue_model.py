@@ -63,9 +63,9 @@ def nothing_waits(monkeypatch):
     for name, value in (("SHORTEST_EPOCH_FRAMES", 1), ("IDLE_S", 0), ("STATUS_EVERY_FRAMES", 1)):
         monkeypatch.setattr(head_end_module, name, value)
     video = SimpleNamespace(take=lambda *when, paced: [], can_shrink=lambda *how: True)
-    table = SimpleNamespace(whole_epoch=0, set_plan=lambda plan: None, chunks=lambda *base, **place: [b""])
+    table = SimpleNamespace(note=lambda plan: None, announce=lambda *when: 1, take=tuple)
     monkeypatch.setattr(head_end_module, "Packetizer", lambda *radio, paired: video)
-    monkeypatch.setattr(head_end_module, "Table", lambda *radio: table)
+    monkeypatch.setattr(head_end_module, "Dispatch", lambda *mesh: table)
 
 
 def leader():

@@ -5,8 +5,8 @@ import pytest
 from lanterncast.head_end.head_end import HeadEnd
 from lanterncast.model.plan import Plan, Row
 from lanterncast.wire.cable import Commit, Committed, Legacy, Stamp
-from lanterncast.wire.tables import Table
 from tests.simulation.stories import quick_line
+from tests.wire.pages import asking, page_of, take
 
 MESH, FIRST = quick_line(150)
 MOVED = 7
@@ -27,9 +27,10 @@ def chunks_of_a_tenure(batches):
     for epochs in batches:
         for epoch in epochs:
             head_end.hear(commit(epoch))
-        for _ in range(50):
-            feed = head_end.tick(frame := frame + 1)
-        said.append(feed.chunks)
+        if not said:
+            head_end.hear_report(asking())
+        feeds = [head_end.tick(frame := frame + 1) for _ in range(50)]
+        said.append([piece for feed in feeds for piece in feed.chunks])
     return said
 
 
@@ -39,13 +40,12 @@ def chunks_of_a_tenure(batches):
     ids=["the successor misses it", "it misses it after another", "it hears it and skips it"],
 )
 def test_d19_a_row_of_that_epoch_is_never_taken_for_a_later_ones(heard):
-    table = Table(MESH.radio, len(MESH.relays), len(MESH.layers), MOVED)
+    table = page_of(MESH, MOVED)
     for chunks in chunks_of_a_tenure([[1], [FLOODED]]) + chunks_of_a_tenure(heard):
-        for chunk in chunks:
-            table.accept(chunk)
+        take(table, chunks)
     assert table.own_row(7).slots == FIRST.rows[MOVED].slots
 
 
 def test_a_head_end_that_has_heard_every_commit_still_floods_only_the_changes():
     first, later = chunks_of_a_tenure([[1], [3, 5, 7]])
-    assert len(later) == 1 + len(first) > 2
+    assert len(later) == 1 < len(first)

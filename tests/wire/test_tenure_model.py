@@ -87,9 +87,9 @@ class World(NamedTuple):
 
 
 @cache
-def answer(frozen, claim):
+def answer(frozen, claim, frame):
     thing = frozen.thaw()
-    grant = thing.hear_claim(claim) if isinstance(thing, Tenure) else thing.answer(claim)
+    grant = thing.hear_claim(claim, frame) if isinstance(thing, Tenure) else thing.answer(claim, frame)
     return Frozen(thing), grant
 
 
@@ -106,10 +106,10 @@ def delivered(world, claim, places):
     arbiters, grants, other = list(world.arbiters), [], world.heads[1 - claim.seat]
     for place in places:
         if place < 0:
-            tenure, grant = answer(other.tenure, claim)
+            tenure, grant = answer(other.tenure, claim, other.frame)
             world = world.with_head(1 - claim.seat, other._replace(tenure=tenure))
         else:
-            arbiters[place], grant = answer(arbiters[place], claim)
+            arbiters[place], grant = answer(arbiters[place], claim, max(head.frame for head in world.heads))
         grants.append(grant)
     world, own = world._replace(arbiters=tuple(arbiters)), world.heads[claim.seat]
     yield world

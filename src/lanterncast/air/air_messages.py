@@ -1,5 +1,6 @@
 """What the air's hub says to its replicas and to the conductor, and what they answer."""
 
+from collections.abc import Iterable, Sequence
 from typing import Literal
 
 from msgspec import Struct
@@ -10,6 +11,7 @@ from lanterncast.stream.picture import DELAY_S
 
 CONDUCTOR = "conductor"
 RECORDER = "recorder"
+EVERY_DISTRICT = -1
 
 
 class _Message(Struct, frozen=True, tag=True, array_like=True):
@@ -35,7 +37,13 @@ class Loss(_Message, frozen=True):
     ways: tuple[Way, ...] = ()
 
 
-Command = Switch | Cut | Loss
+class Forget(_Message, frozen=True):
+    """The hub's own command: nobody has played this district, so its radios begin again with no memory."""
+
+    district: int
+
+
+Command = Switch | Cut | Loss | Forget
 
 
 class Physics(_Message, frozen=True):
@@ -47,10 +55,18 @@ class Physics(_Message, frozen=True):
     offset_ms: float
     drift_ppm: float
     delay_s: float = DELAY_S
+    districts: Sequence[int] = ()
+    """Those that it plays."""
+    recorders_districts: Sequence[int] = ()
+    """The recorder has the rows of these, and is sent those of the rest."""
+    far: bool = False
+    """Batches and borders then travel deflated."""
 
 
 class AskSnapshot(_Message, frozen=True):
     """A joining shard to the hub, and the hub to a replica that is in step."""
+
+    districts: Sequence[int] = ()
 
 
 class Snapshot(_Message, frozen=True):
@@ -59,6 +75,8 @@ class Snapshot(_Message, frozen=True):
     deflated: bytes
     first: bool
     last: bool
+    donor: int = 0
+    """The hub numbers those that it asked, and marks only the first and the last piece of them all."""
 
 
 class Advance(_Message, frozen=True):
@@ -67,8 +85,28 @@ class Advance(_Message, frozen=True):
     frame: int
     batch: bytes
     commands: list[Command]
-    deflated: bool = False
-    """The batch is, for a shard on another machine."""
+    borders: dict[int, bytes] = {}
+    """Of the frame before that, by the district that they are for."""
+
+
+class Played(_Message, frozen=True):
+    """Replica to hub, and hub to recorder: one district's frame. A city of one district needs none sent."""
+
+    district: int
+    frame: int
+    borders: dict[int, bytes] = {}
+    """By the district that they are for, or `EVERY_DISTRICT`."""
+    sent: bytes = b""
+    lost: bytes = b""
+    collisions: int = 0
+
+
+def join_borders(played: Sequence[Played], districts: Iterable[int]) -> dict[int, bytes]:
+    """What a replica of these districts needs of all districts' frame, which must come in their order."""
+    joined = {
+        to: b"".join([each.borders.get(to, b"") for each in played]) for to in (*districts, EVERY_DISTRICT)
+    }
+    return {to: data for to, data in joined.items() if data}
 
 
 class Lead(_Message, frozen=True):
@@ -129,6 +167,7 @@ class Recorded(_Message, frozen=True):
     epoch: int
     """The newest that any relay has sent."""
     collisions: int
+    """Since it last said. The hub adds them up for the conductor."""
     trouble: str | None = None
     """Why it cannot save its rows."""
 
@@ -172,8 +211,29 @@ class Allow(_Message, frozen=True):
     frame: int
 
 
-ToReplica = Physics | AskSnapshot | Snapshot | Advance | Lead | Excuse | Halt
-FromShard = Batch | RadioNews | AskSnapshot | Snapshot
-FromRecorder = Recorded | Snapshot
-FromConductor = Apply | Leave | Release | Allow | Halt
+class Recall(_Message, frozen=True):
+    """Conductor to a new hub, first of all: what it has heard from those before."""
+
+    run_id: str
+    began: Began
+    applied: int
+    in_force: Apply
+    """The last of so many."""
+    shards: list[int]
+    """Those that have joined."""
+    pictures: dict[int, int]
+    """The number of each head-end process's last."""
+
+
+class Resume(_Message, frozen=True):
+    """Replica to hub, as it dials again: its last `Advance`. A new hub answers with one if it may go on."""
+
+    run_id: str
+    frame: int = 0
+
+
+ToReplica = Physics | Resume | AskSnapshot | Snapshot | Advance | Played | Lead | Excuse | Halt
+FromShard = Resume | Batch | Played | RadioNews | AskSnapshot | Snapshot
+FromRecorder = Resume | Recorded | Played | Snapshot
+FromConductor = Recall | Apply | Leave | Release | Allow | Halt
 ToConductor = Began | RadioNews | ShardNews | FollowerNews | RecorderLate | Pictures | Halt

@@ -1,11 +1,13 @@
-"""What the hub sends one replica of the air: a snapshot of another's, and every frame from there on.
+"""What the hub sends one replica of the air: snapshots of others', and every frame from there on.
 
 A busy air's snapshot is larger than a message may be, and than a line may hold. So it goes in pieces, as fast
 as the line takes them, and the frames wait behind it.
 """
 
 import asyncio
+import zlib
 from collections import deque
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
 from lanterncast.air.air_messages import AskSnapshot, Snapshot
@@ -22,14 +24,25 @@ async def until_drained(channel: Channel[Any]) -> None:
         await asyncio.sleep(_LOOK_S)
 
 
+def deflated(borders: Mapping[int, bytes]) -> dict[int, bytes]:
+    return {to: zlib.compress(data, 1) for to, data in borders.items()}
+
+
+def inflated(borders: Mapping[int, bytes]) -> dict[int, bytes]:
+    return {to: zlib.decompress(data) for to, data in borders.items()}
+
+
 class Feed:
-    def __init__(self, channel: Channel[Any]) -> None:
-        self.channel = channel
+    def __init__(self, channel: Channel[Any], districts: Sequence[int]) -> None:
+        self.channel, self.districts = channel, districts
         self.wants_snapshot = False
         self.in_step = False
         """It has been sent all that there is."""
-        self._donor: Feed | None = None
-        self._takers: deque[Feed] = deque()
+        self._donors: dict[Feed, int] = {}
+        """Those that have yet to finish, each with its number."""
+        self._tries = self._piece_count = 0
+        self._takers: deque[tuple[Feed, int]] = deque()
+        """Each with the try for which it asked."""
         self._pieces: deque[bytes] = deque()
         self._has_all_pieces = False
         self._missed: deque[bytes] = deque()
@@ -38,12 +51,12 @@ class Feed:
 
     @property
     def needs_donor(self) -> bool:
-        is_served = self._has_all_pieces or (self._donor is not None and self._donor.channel.is_open)
+        is_served = self._has_all_pieces or (self._tries and all(d.channel.is_open for d in self._donors))
         return self.wants_snapshot and self.channel.is_open and not is_served
 
     @property
     def takes_frames(self) -> bool:
-        return self.channel.is_open and (self.in_step or self._donor is not None)
+        return self.channel.is_open and (self.in_step or self._tries > 0)
 
     @property
     def is_swamped(self) -> bool:
@@ -54,25 +67,39 @@ class Feed:
     def can_give(self) -> bool:
         return self.in_step and self.channel.is_open
 
-    def take_from(self, donor: "Feed") -> None:
-        self._donor, self._missed_bytes = donor, 0
+    def take_from(self, donors: Iterable["Feed"]) -> set[int]:
+        """Asks the first, and any other that has a district to add. Returns those that none has."""
+        self._donors, self._tries, self._piece_count, self._missed_bytes = {}, self._tries + 1, 0, 0
         self._pieces.clear()
         self._missed.clear()
-        donor._takers.append(self)
-        donor.channel.send(AskSnapshot())
+        wanted = set(self.districts)
+        for donor in donors:
+            if (districts := wanted.intersection(donor.districts)) or not self._donors:
+                self._donors[donor] = len(self._donors)
+                donor._takers.append((self, self._tries))
+                donor.channel.send(AskSnapshot(sorted(districts)))
+                wanted -= districts
+        return wanted
 
     def pass_on(self, piece: Snapshot) -> None:
         """Of this replica's own snapshot."""
         if self._takers:
-            taker = self._takers.popleft() if piece.last else self._takers[0]
-            taker._pieces.append(packed(piece))
-            taker._has_all_pieces = piece.last
-            taker._woken.set()
+            taker, tries = self._takers.popleft() if piece.last else self._takers[0]
+            if tries == taker._tries:
+                taker._take_piece(self, piece)
+
+    def _take_piece(self, donor: "Feed", piece: Snapshot) -> None:
+        number = self._donors.pop(donor) if piece.last else self._donors[donor]
+        self._piece_count, self._has_all_pieces = self._piece_count + 1, not self._donors
+        self._pieces.append(
+            packed(Snapshot(piece.deflated, self._piece_count == 1, not self._donors, number))
+        )
+        self._woken.set()
 
     def send_frame(self, advance: bytes) -> None:
         if self.in_step:
             self.channel.send_packed(advance)
-        elif self._donor:
+        elif self._tries:
             self._missed.append(advance)
             self._missed_bytes += len(advance)
 

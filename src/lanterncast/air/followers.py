@@ -45,12 +45,12 @@ class Followers:
     ) -> None:
         self.news = Tick(0)
         """What every tick says besides its frame."""
+        self.pictures: dict[int, int] = {}
+        """By a head-end's process, the number of the last that the conductor has been sent."""
         self._head_ends = [f"{HEAD_END} {seat}" for seat in range(head_ends)]
         self._to_conductor, self._on_change = to_conductor, on_change
         self._followers: dict[str, _Follower] = {}
         self._resting: set[str] = set()
-        self._recorded: dict[str, tuple[int, int]] = {}
-        """By head-end, the last pictures that it has sent."""
         self._frame = 0
 
     @property
@@ -113,9 +113,8 @@ class Followers:
 
     def _hear(self, name: str, follower: _Follower, message: int | Pictures) -> None:
         if isinstance(message, Pictures):
-            process, number = self._recorded.get(name, (None, 0))
-            if name in self._head_ends and (message.process != process or message.number > number):
-                self._recorded[name] = message.process, message.number
+            if name in self._head_ends and message.number > self.pictures.get(message.process, -1):
+                self.pictures[message.process] = message.number
                 self._to_conductor(message)
             return
         if follower.stalled:

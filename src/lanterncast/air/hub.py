@@ -1,12 +1,13 @@
 """The air's hub: it counts frames, paces them, and keeps every replica of the air in step.
 
-Every replica gets the same batches and commands in the same order, so all compute the same physics. A frame
-is played only when its wall-clock time has come, every shard has given its batch, the conductor allows it,
-and nobody who follows the air is too far behind. A batch is asked for two frames before it is played, so
-the trip to the shards and back overlaps the frame between.
+Every replica gets the same batches and commands in the same order, and the borders of its districts. A frame
+is played only when its wall-clock time has come, every shard has given its batch, every district has played
+the frame before, the conductor allows it, and nobody who follows the air is too far behind. A batch is asked
+for two frames before it is played, so the trip to the shards and back overlaps the frame between.
 
-The air goes on without a shard that has gone. It joins again from a snapshot of the recorder's replica, and
-a new recorder from a shard's.
+The air goes on without a shard that has gone. It joins again from snapshots of the other replicas, as a new
+recorder does. A district that none of them plays begins with no memory. A hub that dies is
+replaced (`takeover`).
 """
 
 import asyncio
@@ -18,13 +19,18 @@ import zlib
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
+from functools import lru_cache
 
 from msgspec.structs import replace
 
 from lanterncast.air import air_messages as air
-from lanterncast.air.feeds import Feed
+from lanterncast.air.exchange import Exchange, is_far, recorders_districts, shards_districts
+from lanterncast.air.feeds import Feed, deflated, inflated
 from lanterncast.air.followers import STALL_S, Followers
+from lanterncast.air.hub_log import Handout, HubLog
+from lanterncast.air.takeover import Takeover
 from lanterncast.machines.tether import Tether
+from lanterncast.model.districts import district_count
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.net.braid import Braid
@@ -48,12 +54,14 @@ LEAD_SPARE_FRAMES = 200
 
 _PATIENCE_STEP_S = 0.25
 _WAITS_EVERY_FRAMES = 100
+_deflate = lru_cache(1)(zlib.compress)
 
 log = logging.getLogger(__name__)
 
 
-async def run_hub(cluster: Cluster, mesh: Mesh, physics: air.Physics) -> None:
-    hub = Hub(cluster, mesh, physics)
+async def run_hub(cluster: Cluster, mesh: Mesh, physics: air.Physics, hub_log: HubLog | None = None) -> None:
+    """Each of a run's hubs is given the same `hub_log`."""
+    hub = Hub(cluster, mesh, physics, hub_log or HubLog(len(mesh.relays)))
     await first_of(serve(listen(cluster.hub), cluster.secret, hub.welcome), hub.followers.watch(), hub.run())
 
 
@@ -74,8 +82,10 @@ class _Shard:
 
 
 class Hub:
-    def __init__(self, cluster: Cluster, mesh: Mesh, physics: air.Physics) -> None:
-        self._cluster, self._physics = cluster, physics
+    def __init__(self, cluster: Cluster, mesh: Mesh, physics: air.Physics, hub_log: HubLog) -> None:
+        self._cluster, self._mesh = cluster, mesh
+        self._physics = replace(physics, recorders_districts=recorders_districts(cluster, mesh))
+        self._exchange = Exchange(district_count(mesh))
         self._frame_s = mesh.radio.frame_ms / 1000
         self._frame = 0
         self._changed = asyncio.Event()
@@ -84,25 +94,27 @@ class Hub:
         self._waited_s: dict[str, float] = defaultdict(float)
 
         self._shards: dict[int, _Shard] = {}
-        self._recorder = Feed(Braid[air.FromRecorder](air.FromRecorder, self._hear_recorder))
+        self._recorder = Feed(Braid[air.FromRecorder](air.FromRecorder, lambda _: None), ())
         self._recorded, self._recorder_from = air.Recorded(0, 0, 0), 0
         """A new recorder is not behind by the frames that it was never sent."""
 
         self._conductor = Channel[air.FromConductor](air.FromConductor, self._hear_conductor)
         self._allowed_frame = 0
         self._applies: deque[air.Apply] = deque()
-        self._boot_frames: dict[int, int] = {}
+        self._applied = 0
+        self._boot_frames = [0] * len(mesh.relays)
         self.followers = Followers(self._conductor.send, self._changed.set, len(cluster.head_ends))
+        self._log, self._takeover = hub_log, Takeover(hub_log, physics.run_id)
 
     async def run(self) -> None:
-        while not (self._halting or (self._released and self.followers.may_start)):
-            self.followers.tick(0)
-            await asyncio.sleep(self._frame_s)
-        due_s = time.monotonic()
+        has_begun = self._takeover.is_under_way
+        due_s = await (self._take_over() if has_begun else self._await_release())
         batch, beginnings_s = b"", deque[float](maxlen=CATCH_UP_FRAMES)
         while not self._halting:
             began_s = time.monotonic()
-            self._begin(batch, began_s)
+            if not has_begun:
+                self._begin(batch, began_s)
+            has_begun = False
             due_s = max(due_s, began_s - MAX_DEBT_S) + self._frame_s
             beginnings_s.append(began_s)
             soonest_s = beginnings_s[0] + len(beginnings_s) * self._frame_s / CATCH_UP_SPEED
@@ -113,6 +125,7 @@ class Hub:
                 lambda: None if self.followers.keep_up_with(self._frame, self._frame_s) else HEAD_END
             )
             await self._wait_for_the_record()
+            self._exchange.close_frame()
             self._find_donors()
             if not any(feed.can_give for feed in (self._recorder, *self._feeds())):
                 raise UserError(
@@ -128,6 +141,35 @@ class Hub:
                 self._waited_s.clear()
         await self._halt(batch)
 
+    async def _await_release(self) -> float:
+        while not (self._halting or (self._released and self.followers.may_start)):
+            self.followers.tick(0)
+            await asyncio.sleep(self._frame_s)
+        return time.monotonic()
+
+    async def _take_over(self) -> float:
+        """In the midst of a frame. Returns when the last began that the conductor has heard of."""
+        recall, missed = await self._takeover.decide(self._stand_at)
+        for number in set(recall.shards) - {n for n, s in self._shards.items() if s.answered < math.inf}:
+            self._conductor.send(air.ShardNews(number, "left"))
+        for message in (replace(recall.in_force, excused=()), *self._takeover.finish()):
+            self._hear_conductor(message)
+        in_force = [self._applies.popleft() for _ in range(1 + self._applied - recall.applied)]
+        if not self._applies:
+            self.followers.rest(in_force[-1].resting, and_no_others=True)
+        applied, wall_s = recall.applied, recall.began.wall_s
+        for handout in missed:
+            self._conductor.send(air.Began(handout.frame, wall_s, handout.applied - applied, self._recorded))
+            applied = handout.applied
+        return wall_s
+
+    def _stand_at(self, recall: air.Recall, newest: Handout) -> None:
+        self._frame, self._applied, self._begun = newest.frame, newest.applied, True
+        self._exchange = Exchange(district_count(self._mesh), newest.frame - 1)
+        self._recorded, self._recorder_from = recall.began.recorded, newest.frame
+        self._boot_frames = [newest.frame + 1 + MAX_LEAD_FRAMES] * len(self._mesh.relays)
+        self.followers.pictures = recall.pictures
+
     async def welcome(self, name: str, connection: socket.socket) -> None:
         role, _, number = name.partition(" ")
         if role == "shard" and number.isdecimal() and int(number) < len(self._cluster.groups):
@@ -137,9 +179,11 @@ class Hub:
         elif name == air.CONDUCTOR and not self._has_conductor.is_set():
             await self._conductor.open(connection)
             self._has_conductor.set()
+            self._log.note_hub()
             await self._conductor.until_closed()
             self._halting = True
         elif follower := self._cluster.name_in_run(name):
+            await self._takeover.is_decided.wait()
             await self.followers.serve(follower, connection)
         else:
             connection.close()
@@ -147,30 +191,41 @@ class Hub:
 
     def _begin(self, batch: bytes, wall_s: float) -> None:
         applies, self._begun = self._take_applies(), True
-        commands = [command for apply in applies for command in apply.commands]
-        whole = packed(air.Advance(self._frame, batch, commands))
-        deflated = whole
-        if any(shard.far for shard in self._shards.values()):
-            deflated = packed(air.Advance(self._frame, zlib.compress(batch, 1), commands, deflated=True))
+        self._applied += len(applies)
+        commands = [*self._exchange.take_commands(), *(c for apply in applies for c in apply.commands)]
+        self._log.add(handout := Handout(self._frame, batch, commands, self._applied, self._exchange.played))
         if applies and not self._applies:
             # Not before: the conductor wakes a paused head-end only once this frame has begun.
             self.followers.rest(applies[-1].resting, and_no_others=True)
         for shard in sorted(self._shards.values(), key=lambda shard: -shard.needed_lead):  # slowest first
             if shard.feed.takes_frames:
-                shard.feed.send_frame(deflated if shard.far else whole)
+                self._advance(shard.feed, handout, far=shard.far)
         self.followers.tick(self._frame)
-        self._recorder.send_frame(whole)
+        self._advance_recorder(handout)
         self._conductor.send(air.Began(self._frame, wall_s, len(applies), self._recorded))
+
+    def _advance(self, feed: Feed, handout: Handout, *, far: bool = False) -> None:
+        batch, borders = handout.batch, air.join_borders(handout.played, feed.districts)
+        if far:
+            batch, borders = _deflate(batch, 1), deflated(borders)
+        feed.send_frame(packed(air.Advance(handout.frame, batch, handout.commands, borders)))
+
+    def _advance_recorder(self, handout: Handout) -> None:
+        """The rows go first, so that one which has reached a frame lacks none."""
+        for played in handout.played:
+            if played.district not in self._physics.recorders_districts:
+                self._recorder.send_frame(packed(replace(played, borders={})))
+        self._advance(self._recorder, handout)
 
     def _take_applies(self) -> list[air.Apply]:
         """A radio is not booted while an order of its last process may be on its way."""
         taken: list[air.Apply] = []
         while self._applies:
             switches = [command for command in self._applies[0].commands if isinstance(command, air.Switch)]
-            if any(s.do == "boot" and self._frame < self._boot_frames.get(s.relay, 0) for s in switches):
+            if any(s.do == "boot" and self._frame < self._boot_frames[s.relay] for s in switches):
                 break
-            silenced = (switch.relay for switch in switches if switch.do == "silence")
-            self._boot_frames.update(dict.fromkeys(silenced, self._frame + 1 + MAX_LEAD_FRAMES))
+            for relay in (switch.relay for switch in switches if switch.do == "silence"):
+                self._boot_frames[relay] = self._frame + 1 + MAX_LEAD_FRAMES
             taken.append(self._applies.popleft())
         return taken
 
@@ -190,12 +245,18 @@ class Hub:
 
     async def _gather(self) -> bytes:
         def late() -> list[int]:
-            return [n for n, s in self._shards.items() if s.answered < self._frame or s.feed.is_swamped]
+            return [n for n, shard in self._shards.items() if self._awaits(shard) or shard.feed.is_swamped]
 
         if not await self._wait_for(lambda: next((f"shard {number}" for number in late()), None), STALL_S):
             for number in late():
                 self._leave(number, stalled=True)
         return b"".join(self._shards[number].batches.pop(self._frame, b"") for number in sorted(self._shards))
+
+    def _awaits(self, shard: _Shard) -> bool:
+        owes_borders = shard.answered < math.inf and not self._exchange.missing.isdisjoint(
+            shard.feed.districts
+        )
+        return shard.answered < self._frame or owes_borders
 
     async def _wait_for_the_record(self) -> None:
         progress, silent_s = (self._recorder, self._recorded), 0.0
@@ -209,7 +270,8 @@ class Hub:
         if self._halting:
             return None
         reached = max(self._recorded.frame, self._recorder_from)
-        lags = self._recorder.can_give and self._frame >= reached + RECORDER_LAG_FRAMES
+        owes_borders = not self._exchange.missing.isdisjoint(self._recorder.districts)
+        lags = self._recorder.can_give and (owes_borders or self._frame >= reached + RECORDER_LAG_FRAMES)
         if lags or self._recorder.is_swamped:
             return air.RECORDER
         return air.CONDUCTOR if self._frame >= self._allowed_frame else None
@@ -231,7 +293,7 @@ class Hub:
 
     async def _halt(self, batch: bytes) -> None:
         if self._frame:
-            self._recorder.send_frame(packed(air.Advance(self._frame, batch, [])))
+            self._advance_recorder(Handout(self._frame, batch, [], self._applied, self._exchange.played))
         recorder = self._recorder.channel
         recorder.send(air.Halt())
         await self._wait_for(lambda: air.RECORDER if recorder.is_open else None)
@@ -240,25 +302,38 @@ class Hub:
 
     async def _serve_shard(self, number: int, connection: socket.socket) -> None:
         await self._has_conductor.wait()
-        far = self._cluster.groups[number].shard.host != self._cluster.hub.host
+        far, districts = is_far(self._cluster, number), shards_districts(self._cluster, self._mesh, number)
         channel = Braid[air.FromShard](air.FromShard, lambda told: self._hear_shard(number, shard, told))
-        shard = _Shard(number, Feed(channel), far)
+        shard = _Shard(number, Feed(channel, districts), far)
         await channel.open(connection)
+        missed = await self._takeover.missed_by(channel)
         self._leave(number)
         self._shards[number] = shard
-        channel.send(self._physics)
-        cut_off = [shard.tether.until_cut(lambda: shard.answered < self._frame)] if far else []
+        if missed is not None:
+            shard.feed.in_step, shard.answered = True, self._frame - 1
+            for handout in missed:
+                self._advance(shard.feed, handout, far=far)
+        else:
+            channel.send(replace(self._physics, districts=districts, far=far))
+        cut_off = [shard.tether.until_cut(lambda: self._awaits(shard))] if far else []
         await first_of(shard.tether.hold(channel), shard.feed.run(), *cut_off)
         if self._shards.get(number) is shard:
             self._leave(number)
 
     async def _serve_recorder(self, connection: socket.socket) -> None:
-        channel = Braid[air.FromRecorder](air.FromRecorder, self._hear_recorder)
+        channel: Braid[air.FromRecorder] = Braid(
+            air.FromRecorder, lambda told: self._hear_recorder(channel, told)
+        )
         await channel.open(connection)
+        missed = await self._takeover.missed_by(channel)
         self._recorder.channel.close()
-        self._recorder = feed = Feed(channel)
-        feed.in_step, feed.wants_snapshot = not self._begun, self._begun
-        channel.send(self._physics)
+        self._recorder = feed = Feed(channel, self._physics.recorders_districts)
+        feed.in_step = missed is not None or not self._begun
+        feed.wants_snapshot = not feed.in_step
+        for handout in missed or ():
+            self._advance_recorder(handout)
+        if missed is None:
+            channel.send(replace(self._physics, districts=feed.districts))
         self._find_donors()
         await first_of(channel.until_closed(), feed.run())
 
@@ -266,15 +341,13 @@ class Hub:
         return (shard.feed for shard in self._shards.values())
 
     def _find_donors(self) -> None:
-        if self._recorder.needs_donor:
-            donors = [shard for shard in self._shards.values() if shard.feed.can_give]
-            if donor := min(donors, key=lambda shard: shard.far, default=None):
-                self._recorder.take_from(donor.feed)
-                self._recorder_from = self._frame
-        elif self._recorder.can_give:
-            for feed in self._feeds():
-                if feed.needs_donor:
-                    feed.take_from(self._recorder)
+        near_first = sorted(self._shards.values(), key=lambda shard: shard.far)
+        donors = [feed for feed in (self._recorder, *(shard.feed for shard in near_first)) if feed.can_give]
+        for feed in self._feeds() if self._recorder.can_give else [self._recorder]:
+            if feed.needs_donor and donors:
+                lacking = feed.take_from(donors)
+                self._exchange.forget(lacking if self._begun else ())
+                self._recorder_from = self._frame if feed is self._recorder else self._recorder_from
 
     def _leave(self, number: int, *, stalled: bool = False) -> None:
         if shard := self._shards.pop(number, None):
@@ -282,6 +355,8 @@ class Hub:
             self._conductor.send(air.ShardNews(number, "stalled" if stalled else "left"))
 
     def _hear_shard(self, number: int, shard: _Shard, message: air.FromShard) -> None:
+        if isinstance(message, air.Resume):
+            self._takeover.hear_replica(shard.feed.channel, message, number)
         if self._shards.get(number) is not shard:
             return
         shard.tether.heard = True
@@ -293,6 +368,10 @@ class Hub:
                 if frame >= self._frame:
                     shard.batches[frame] = orders
                     self._changed.set()
+            case air.Played():
+                self._hear_played(
+                    replace(message, borders=inflated(message.borders)) if shard.far else message
+                )
             case air.RadioNews():
                 self._conductor.send(message)
             case air.AskSnapshot():
@@ -301,14 +380,25 @@ class Hub:
             case air.Snapshot():
                 shard.feed.pass_on(message)
 
-    def _hear_recorder(self, message: air.FromRecorder) -> None:
+    def _hear_recorder(self, channel: Channel[air.FromRecorder], message: air.FromRecorder) -> None:
         if isinstance(message, air.Recorded):
-            self._recorded = replace(message, epoch=max(message.epoch, self._recorded.epoch))
+            epoch, collisions = max(message.epoch, self._recorded.epoch), self._recorded.collisions
+            self._recorded = replace(message, epoch=epoch, collisions=collisions + message.collisions)
             self._changed.set()
+        elif isinstance(message, air.Played):
+            self._hear_played(message)
+        elif isinstance(message, air.Resume):
+            self._takeover.hear_replica(channel, message)
         else:
             self._recorder.pass_on(message)
 
+    def _hear_played(self, played: air.Played) -> None:
+        self._exchange.hear(played)
+        self._changed.set()
+
     def _hear_conductor(self, message: air.FromConductor) -> None:
+        if self._takeover.puts_off(message):
+            return
         match message:
             case air.Allow():
                 self._allowed_frame = message.frame

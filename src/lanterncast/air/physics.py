@@ -1,4 +1,4 @@
-"""One frame of the shared channel, played in true time.
+"""One frame of the shared channel in one district, played in true time.
 
 The air never consults a plan and never prevents a collision. Two interfering relays whose transmissions
 overlap are both lost to all their neighbours; whatever else is sent reaches each live neighbour over an
@@ -7,7 +7,8 @@ replica agrees.
 
 A radio is handed a packet a whole slot after its end, so it can forward it no sooner. The last packets of a
 frame therefore stay on the air into the next, where they can still collide with its first. Who hears them
-is decided by the state of links and radios in their own frame.
+is decided by the state of links and radios in their own frame. So it is for a packet from another district,
+which is handed over as the next frame begins, with its true time of arrival.
 """
 
 from typing import NamedTuple
@@ -15,7 +16,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from lanterncast.air.clocks import Clocks
+from lanterncast.air.channel import Channel
 from lanterncast.mac.fields import Octets, wide
 from lanterncast.mac.hearing import RECEPTION, hear
 from lanterncast.mac.inboxes import Inboxes
@@ -39,102 +40,65 @@ SENT = np.dtype(
     ]
 )
 LOST = np.dtype([("frame", np.int64), ("slot", np.int16), ("relay", np.int32), ("sender", np.int32)])
-EDGE = np.dtype(
-    [
-        ("receiver", np.int32),
-        ("back", np.int32),
-        ("cut", np.bool_),
-        ("loss", np.float32),
-        ("burst_ns", np.int64),
-    ],
-    align=True,
-)
-"""A link in one direction. `back` is the place of the other direction."""
 _RELAY_BITS, _PLACE_BITS = 16, 13
-_TURN = (1 << _PLACE_BITS) - 1
+TIME_SHIFT = _RELAY_BITS + _PLACE_BITS
+"""A *key* stands for a slot in which a relay may send: its true time, the relay, and the slot's place."""
+_TURN, _RELAY_MASK = (1 << _PLACE_BITS) - 1, (1 << _RELAY_BITS) - 1
 
 
-class Channel(NamedTuple):
-    seed: int
-    frame_ns: int
-    slot_ns: int
-    duration_ns: int
-    first_edge: NDArray[np.int64]
-    edges: NDArray[np.void]
-    live: NDArray[np.bool_]
-    """Both are as they are in this frame, and then as they were in the one before."""
+class Vicinity(NamedTuple):
+    numbers: NDArray[np.int64]
+    """Of a district's relays, and then of their *rivals*: those elsewhere that interfere with any."""
     interferes: Octets
-    """A bit for each pair of relays, a relay with itself included."""
-    offset_ns: NDArray[np.float64]
-    rate: NDArray[np.float64]
-    noise_ns: NDArray[np.int16]
+    """For each of its relays, a bit for each of those, itself included."""
+    deferred_frame: NDArray[np.int64]
+    """By relay. Its packets are heard in order, so once one has to wait for the next frame, all do."""
     receptions: NDArray[np.void]
     """Scratch."""
 
 
-def new_channel(mesh: Mesh, seed: int, clocks: Clocks) -> Channel:
-    relays, links, radio = len(mesh.relays), mesh.adjacency, mesh.radio
-    edges = np.zeros((2, links.nnz), EDGE)
-    edges["receiver"], edges["back"] = links.indices, np.argsort(links.indices, kind="stable")
-    pairs = mesh.interference.tocoo()
-    first, second = (np.concatenate([side, np.arange(relays)]) for side in (pairs.row, pairs.col))
-    interferes = np.zeros((relays, relays // 8 + 1), np.uint8)
-    np.bitwise_or.at(interferes, (first, second >> 3), (1 << (second & 7)).astype(np.uint8))
-    return Channel(
-        seed,
-        radio.frame_ns,
-        radio.frame_ns // radio.slots,
-        round(radio.frame_ns / radio.slots - radio.guard_us * 1000),
-        links.indptr.astype(np.int64),
-        edges,
-        np.zeros((2, relays), np.bool_),
-        interferes,
-        clocks.offset_ns,
-        clocks.rate,
-        clocks.noise_ns,
-        np.zeros(max(map(len, mesh.neighbours)), RECEPTION),
+def new_vicinity(mesh: Mesh, relays: NDArray[np.int64]) -> Vicinity:
+    pairs = mesh.interference[relays]
+    numbers = np.append(relays, np.setdiff1d(pairs.indices, relays))
+    interferes = pairs[:, numbers].toarray() | np.eye(len(relays), len(numbers), dtype=np.bool_)
+    return Vicinity(
+        numbers,
+        np.packbits(interferes, axis=1, bitorder="little"),
+        np.full(len(relays), -1, np.int64),
+        np.zeros(np.diff(mesh.adjacency.indptr).max(), RECEPTION),
     )
 
 
 @native_borrowing
-def _own_slots(order: np.void) -> int:
-    return wide(order["slot_count"]) + wide(order["turn_wait"] == 0)
-
-
-@native_borrowing
-def count_slots(channel: Channel, radios: Radios) -> tuple[int, int]:
-    """The most transmissions that this frame can have, and the most receptions."""
-    sends = receptions = 0
-    for relay in range(len(radios.each)):
-        order = radios.each[relay]["order"]
-        own = _own_slots(order) if order["frames"] else 0
-        sends += own
-        receptions += own * (channel.first_edge[relay + 1] - channel.first_edge[relay])
-    return sends, receptions
-
-
-@native_borrowing
-def list_slots(channel: Channel, radios: Radios, frame: int, keys: NDArray[np.int64]) -> tuple[int, int]:
+def list_slots(
+    channel: Channel, radios: Radios, vicinity: Vicinity, frame: int, keys: NDArray[np.int64]
+) -> tuple[int, int, int, int]:
     """Fills `keys`, which sort by the true time that each relay's clock leads to.
 
-    Returns how many, and how early any relay's frame starts.
+    Returns where the district's own end and where the rivals' do, the most receptions that its own can have,
+    and how early any relay's frame starts.
     """
-    frame_ns, count, earliest_ns = channel.frame_ns, 0, 0
-    for relay in range(len(radios.each)):
-        order = radios.each[relay]["order"]
-        start_ns = float(order["start_ns"] - frame * frame_ns) - channel.offset_ns[relay]
+    frame_ns, own, count, receptions, earliest_ns = channel.frame_ns, 0, 0, 0, 0
+    for relay, number in enumerate(vicinity.numbers):
+        is_own = relay < len(radios.each)
+        order = radios.each[relay]["order"] if is_own else channel.orders[number]
+        slots = radios.slots[relay] if is_own else channel.slots[number]
+        start_ns = float(order["start_ns"] - frame * frame_ns) - channel.offset_ns[number]
         in_time = abs(start_ns) < frame_ns / 2 and abs(order["length_ns"] - frame_ns) < frame_ns / 8
         if not (order["frames"] and in_time):
             continue
         earliest_ns = min(earliest_ns, round(start_ns))
-        slot_ns, pace = order["length_ns"] / radios.slots.shape[1], 1 / (1 + channel.rate[relay])
-        for k in range(_own_slots(order)):
+        slot_ns, pace = order["length_ns"] / len(slots), 1 / (1 + channel.rate[number])
+        for k in range(wide(order["slot_count"]) + wide(order["turn_wait"] == 0)):
             place = k if k < order["slot_count"] else _TURN
-            slot = order["turn_slot"] if place == _TURN else radios.slots[relay, place]["slot"]
+            slot = order["turn_slot"] if place == _TURN else slots[place]["slot"]
             true_ns = round((start_ns + slot * slot_ns) * pace)
             keys[count] = (true_ns << _RELAY_BITS | relay) << _PLACE_BITS | place
             count += 1
-    return count, earliest_ns
+        if is_own:
+            receptions += (count - own) * (radios.first_link[relay + 1] - radios.first_link[relay])
+            own = count
+    return own, count, receptions, earliest_ns
 
 
 @native_borrowing
@@ -142,30 +106,41 @@ def play(
     channel: Channel,
     radios: Radios,
     inboxes: Inboxes,
+    vicinity: Vicinity,
     frame: int,
     keys: NDArray[np.int64],
+    rival_keys: NDArray[np.int64],
     earliest_ns: int,
     packets: NDArray[np.void],
-    held: int,
+    late: int,
+    begun: int,
     sent: NDArray[np.void],
     lost: NDArray[np.void],
 ) -> tuple[int, int, int, int]:
-    """`packets` opens with those `held` over from the frame before.
+    """`packets` opens with the `late` ones from the borders, and then up to `begun` with those held over.
 
-    Returns how many were sent, lost and collided, and how many are held over now, at the front again.
+    Returns how many were sent, lost and collided, and up to where `packets` have now ended.
     """
-    ended, begun, sends, losses, collisions = 0, held, 0, 0, 0
+    ended, sends, losses, collisions = 0, 0, 0, 0
+    for packet in packets[late:begun]:
+        packet["contested"] |= _is_contested(
+            channel, vicinity, rival_keys, radios.rows[packet["relay"]], packet
+        )
     for position in range(len(keys) + 1):
         last = position == len(keys)
-        now_ns = channel.frame_ns + earliest_ns if last else keys[position] >> _RELAY_BITS + _PLACE_BITS
-        while ended < begun and packets[ended]["start_ns"] + channel.duration_ns + channel.slot_ns <= now_ns:
-            collisions += packets[ended]["collided"]
-            losses = _deliver(channel, radios, inboxes, packets[ended], frame, lost, losses)
+        now_ns = channel.frame_ns + earliest_ns if last else keys[position] >> TIME_SHIFT
+        while ended < begun and (
+            ended < late or packets[ended]["start_ns"] + channel.duration_ns + channel.slot_ns <= now_ns
+        ):
+            packet, relay = packets[ended], radios.rows[packets[ended]["relay"]]
+            if ended < late or not _defer(vicinity, relay, packet, frame):
+                collisions += packet["collided"] and relay >= 0
+                losses = _deliver(channel, radios, inboxes, vicinity.receptions, packet, frame, lost, losses)
             ended += 1
         if last:
             break
         packet = packets[begun]
-        relay, place = keys[position] >> _PLACE_BITS & (1 << _RELAY_BITS) - 1, keys[position] & _TURN
+        relay, place = keys[position] >> _PLACE_BITS & _RELAY_MASK, keys[position] & _TURN
         if place == _TURN:
             packet["slot"], packet["layer"] = radios.each[relay]["order"]["turn_slot"], 0
         else:
@@ -177,20 +152,46 @@ def play(
         size = fill_packet(radios, packet)
         if not size:
             continue
+        packet["relay"] = radios.numbers[relay]
         packet["nominal_ns"] = packet["slot"] * channel.frame_ns // radios.slots.shape[1]
-        packet["clock_ns"] = _reading(channel, relay, frame, now_ns)
-        interferes = channel.interferes[relay]
-        for earlier in range(ended, begun):
-            other = packets[earlier]
+        packet["clock_ns"] = _reading(channel, radios.numbers[relay], frame, now_ns)
+        packet["contested"] = _is_contested(channel, vicinity, rival_keys, relay, packet)
+        for other in packets[ended:begun]:
             overlaps = abs(now_ns - other["start_ns"]) < channel.duration_ns
-            if overlaps and interferes[other["relay"] >> 3] >> (other["relay"] & 7) & 1:
+            if overlaps and _interferes(vicinity, relay, radios.rows[other["relay"]]):
                 packet["collided"] = other["collided"] = True
         _log(radios, packet, size, sent[sends])
         begun, sends = begun + 1, sends + 1
-    for k in range(begun - ended):
-        packets[k] = packets[ended + k]
-        packets[k]["start_ns"] -= channel.frame_ns
-    return sends, losses, collisions, begun - ended
+    for packet in packets[late:begun]:
+        packet["start_ns"] -= channel.frame_ns
+    return sends, losses, collisions, ended
+
+
+@native_borrowing
+def _interferes(vicinity: Vicinity, relay: int, other: int) -> bool:
+    return bool(vicinity.interferes[relay, other >> 3] >> (other & 7) & 1)
+
+
+@native_borrowing
+def _is_contested(
+    channel: Channel, vicinity: Vicinity, rival_keys: NDArray[np.int64], relay: int, packet: np.void
+) -> bool:
+    first = np.searchsorted(rival_keys, packet["start_ns"] - channel.duration_ns + 1 << TIME_SHIFT)
+    for key in rival_keys[first:]:
+        if key >> TIME_SHIFT >= packet["start_ns"] + channel.duration_ns:
+            break
+        if _interferes(vicinity, relay, key >> _PLACE_BITS & _RELAY_MASK):
+            return True
+    return False
+
+
+@native_borrowing
+def _defer(vicinity: Vicinity, relay: int, packet: np.void, frame: int) -> bool:
+    """Whether a packet that has ended must wait for word from the other districts (`borders`)."""
+    if packet["contested"] and not packet["collided"]:
+        vicinity.deferred_frame[relay] = frame
+    packet["deferred"] = vicinity.deferred_frame[relay] == frame
+    return bool(packet["deferred"])
 
 
 @native_borrowing
@@ -213,6 +214,7 @@ def _deliver(
     channel: Channel,
     radios: Radios,
     inboxes: Inboxes,
+    receptions: NDArray[np.void],
     packet: np.void,
     frame: int,
     lost: NDArray[np.void],
@@ -224,26 +226,28 @@ def _deliver(
     edges, live = channel.edges[frame - packet["frame"]], channel.live[frame - packet["frame"]]
     for place in range(channel.first_edge[sender], channel.first_edge[sender + 1]):
         edge = edges[place]
-        relay = edge["receiver"]
-        if edge["cut"] or not live[relay]:
+        number = wide(edge["receiver"])
+        relay = radios.rows[number]
+        if relay < 0 or edge["cut"] or not live[number]:
             continue
         if packet["collided"] or (edge["loss"] and _is_lost(channel, edge, place, salt, nominal_ns)):
             loss = lost[losses]
             loss["frame"], loss["slot"], loss["relay"], loss["sender"] = (
                 packet["frame"],
                 packet["slot"],
-                relay,
+                number,
                 sender,
             )
             losses += 1
             continue
-        reception = channel.receptions[count]
-        reception["relay"], reception["link"] = relay, edge["back"]
+        reception = receptions[count]
+        reception["relay"] = relay
+        reception["link"] = radios.first_link[relay] + edge["back"] - channel.first_edge[number]
         count += 1
         if inboxes.row[relay] >= 0:
             noise_ns = channel.noise_ns[(_mix(salt + place) >> 24 & 0xFFFFFF) * len(channel.noise_ns) >> 24]
-            reception["arrival_ns"] = _reading(channel, relay, frame, packet["start_ns"]) + noise_ns
-    hear(radios, inboxes, packet, channel.receptions[:count])
+            reception["arrival_ns"] = _reading(channel, number, frame, packet["start_ns"]) + noise_ns
+    hear(radios, inboxes, packet, receptions[:count])
     return losses
 
 

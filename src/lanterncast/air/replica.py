@@ -1,39 +1,43 @@
-"""One copy of the air, kept in step by the hub. Shards and the recorder are built on it."""
+"""A copy of some districts' air, kept in step by the hub. Shards and the recorder are built on it."""
 
 import asyncio
 import zlib
+from collections import defaultdict, deque
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from lanterncast.air import air_messages as messages
-from lanterncast.air.air import Air
-from lanterncast.air.feeds import PIECE_BYTES, until_drained
+from lanterncast.air.air import Air, Spread
+from lanterncast.air.feeds import PIECE_BYTES, deflated, inflated, until_drained
+from lanterncast.model.districts import district_count
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.net.braid import Braid
 from lanterncast.net.config import Cluster
 from lanterncast.net.connections import dial
 from lanterncast.net.processes import first_of
+from lanterncast.net.transport import packed
 
-
-def warm_up(mesh: Mesh) -> None:
-    """Loads the compiled physics, so that frame 0 does not wait for it."""
-    air = Air(mesh, seed=0, offset_ms=0, drift_ppm=0, owned=[0])
-    air.boot(0)
-    for _ in range(2):
-        list(air.wakes())
-        air.step(air.compact([]))
+UNSURE_FRAMES = 5
+"""What it has told the hub in the last so many may have died with that. The air waits for older words."""
 
 
 class Replica:
+    _physics: messages.Physics
     air: Air
     """Exists from `made` on."""
 
-    def __init__(self, mesh: Mesh, owned: Sequence[int]) -> None:
-        self._mesh, self._owned = mesh, owned
+    def __init__(self, mesh: Mesh, owned: Sequence[int], spread: Spread = map) -> None:
+        self._mesh, self._owned, self._spread = mesh, owned, spread
+        self.district_count = district_count(mesh)
         self.hub = Braid[messages.ToReplica](messages.ToReplica, self._hear)
         self.lead_frames = 0
         self._mismatched = False
-        self._pieces: list[bytes] = []
+        self.reached: messages.Resume | None = None
+        """From where it could go on with a new hub."""
+        self._told: deque[tuple[int, bytes]] = deque()
+        self._pieces: dict[int, list[bytes]] = defaultdict(list)
         self._snapshots = asyncio.Queue[bytes]()
 
     async def follow(self, cluster: Cluster, name: str, host: str) -> None:
@@ -42,9 +46,18 @@ class Replica:
         self.hub = Braid[messages.ToReplica](messages.ToReplica, self._hear)
         self._snapshots = asyncio.Queue()
         await self.hub.open(connection)
+        if self.reached:
+            self.hub.send(self.reached)
         await first_of(self.hub.until_closed(), self._send_snapshots())
         if self._mismatched:
             raise UserError(f"{name}: this machine's mesh is not the one that the air runs")
+
+    def tell(self, message: messages.FromShard) -> None:
+        """Tells the hub, and any that takes over from it."""
+        self._told.append((self.air.frame, packed(message)))
+        self.hub.send_packed(self._told[-1][1])
+        while self._told[0][0] < self.air.frame - UNSURE_FRAMES:
+            self._told.popleft()
 
     def made(self, run_id: str) -> None:
         """The air is new, as it was before frame 0."""
@@ -54,6 +67,9 @@ class Replica:
 
     def played(self) -> None:
         """The air has just played a frame."""
+
+    def played_elsewhere(self, played: messages.Played) -> None:
+        """A district that this replica does not play has rows for the record."""
 
     def switched(self, switch: messages.Switch) -> None:
         """A radio, here or elsewhere, has been switched."""
@@ -77,21 +93,40 @@ class Replica:
     def _take_piece(self, piece: messages.Snapshot) -> None:
         if piece.first:
             self._pieces.clear()
-        self._pieces.append(zlib.decompress(piece.deflated))
+        self._pieces[piece.donor].append(zlib.decompress(piece.deflated))
         if piece.last:
-            self.air.restore(b"".join(self._pieces))
+            self.air.restore([b"".join(pieces) for pieces in self._pieces.values()])
             self._pieces.clear()
             self.restored()
+
+    def _play(self, batch: bytes, borders: dict[int, bytes]) -> None:
+        """The hub is told before any relay is, so no relay knows of a frame that the record lacks."""
+        if far := self._physics.far:
+            batch, borders = zlib.decompress(batch), inflated(borders)
+        self.air.step(batch, borders)
+        for played in self.air.played if self.district_count > 1 else ():
+            if played.district in self._physics.recorders_districts:
+                told = deflated(played.borders) if far else played.borders
+                self.tell(replace(played, borders=told, sent=b"", lost=b""))
+            else:
+                self.tell(played)
+        self.played()
 
     def _hear(self, message: messages.ToReplica) -> None:
         match message:
             case messages.Advance():
                 if message.frame:
-                    self.air.step(zlib.decompress(message.batch) if message.deflated else message.batch)
-                    self.played()
+                    self._play(message.batch, message.borders)
                 for command in message.commands:
                     self._apply(command)
+                self.reached = messages.Resume(self._physics.run_id, message.frame)
                 self.gather()
+            case messages.Resume():
+                self.lead_frames = 0
+                for _, told in self._told:
+                    self.hub.send_packed(told)
+            case messages.Played():
+                self.played_elsewhere(message)
             case messages.Lead():
                 self.lead_frames = message.frames
             case messages.Excuse():
@@ -99,11 +134,11 @@ class Replica:
             case messages.Halt():
                 self.halt()
             case messages.AskSnapshot():
-                self._snapshots.put_nowait(self.air.snapshot())
+                self._snapshots.put_nowait(self.air.snapshot(message.districts))
             case messages.Snapshot():
                 self._take_piece(message)
             case messages.Physics(run_id, fingerprint, seed, offset_ms, drift_ppm, delay_s):
-                self._mismatched = fingerprint != self._mesh.digest
+                self._physics, self._mismatched = message, fingerprint != self._mesh.digest
                 if self._mismatched:
                     self.hub.close()
                     return
@@ -113,8 +148,12 @@ class Replica:
                     offset_ms=offset_ms,
                     drift_ppm=drift_ppm,
                     owned=self._owned,
+                    districts=message.districts,
                     delay_s=delay_s,
+                    spread=self._spread,
                 )
+                self.reached = None
+                self._told.clear()
                 self.made(run_id)
 
     def _apply(self, command: messages.Command) -> None:
@@ -122,6 +161,8 @@ class Replica:
             case messages.Switch(relay, do):
                 {"boot": self.air.boot, "silence": self.air.silence, "resume": self.air.resume}[do](relay)
                 self.switched(command)
+            case messages.Forget(district):
+                self.air.forget(district)
             case messages.Cut(links, cut):
                 self.air.set_cut(links, cut)
             case messages.Loss(rate, links, burst_ms, ways):

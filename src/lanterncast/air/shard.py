@@ -44,7 +44,6 @@ async def run_shard(cluster: Cluster, mesh: Mesh, group: int) -> None:
     async def stay_in_step() -> None:
         while True:
             await shard.follow(cluster, f"shard {group}", address.host)
-            shard.fall_out()
             await asyncio.sleep(REDIAL_S)
 
     async def stay_in_step_while_tethered() -> None:
@@ -121,6 +120,7 @@ class Shard(Replica):
                 self.excuse(tuple(self._awaited))
 
     def made(self, run_id: str) -> None:
+        self.fall_out()
         if run_id != self._cluster.run_id:
             self._cluster = replace(self._cluster, run_id=run_id)
             self.detach_all()
@@ -128,12 +128,12 @@ class Shard(Replica):
 
     def restored(self) -> None:
         self._in_step, self._asked_frame = True, self.air.frame + 1
-        self.hub.send(Batch(self._asked_frame, b""))
+        self.tell(Batch(self._asked_frame, b""))
         for radio in self._radios.values():
             self._tell(radio, "attached")
 
     def fall_out(self) -> None:
-        self._in_step, self._gathering, self.lead_frames = False, False, 0
+        self._in_step, self._gathering, self.lead_frames, self.reached = False, False, 0, None
         self._awaited.clear()
         self._orders.clear()
         for radio in self._radios.values():
@@ -163,7 +163,7 @@ class Shard(Replica):
         """Sends the batch once it is whole, and then wakes the relays if the next is due."""
         while self._in_step and not self._awaited:
             if self._gathering:
-                self.hub.send(Batch(self._asked_frame, self.air.compact(list(self._orders.items()))))
+                self.tell(Batch(self._asked_frame, self.air.compact(list(self._orders.items()))))
                 self._gathering = False
                 self._orders.clear()
             if self._asked_frame > self.air.frame + self.lead_frames:
@@ -228,4 +228,4 @@ class Shard(Replica):
 
     def _tell(self, radio: _Radio, news: Literal["attached", "detached", "stalled", "answering"]) -> None:
         if self._in_step:
-            self.hub.send(RadioNews(radio.relay, radio.life, news))
+            self.tell(RadioNews(radio.relay, radio.life, news))

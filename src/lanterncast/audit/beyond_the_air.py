@@ -9,6 +9,7 @@ from msgspec import Struct
 
 from lanterncast.audit.extent import Extent
 from lanterncast.audit.history import History, frame_of
+from lanterncast.audit.housing import Housing
 from lanterncast.audit.report import SlowLine
 from lanterncast.audit.spans import Span, at_least, intersect, lasting, stacked, subtract, union
 from lanterncast.audit.spool import Service
@@ -54,13 +55,14 @@ class Servers:
             )
         return passed
 
-    def cost_ap_s(self, service: Service, counted: Span) -> float:
+    def cost_ap_s(self, service: Service, counted: Span, housing: Housing) -> float:
         """The darkness at relays that had the base layer."""
         frames = sum(
-            (end - start) * len(self._mesh.access_points_at[relay])
+            (end - start) * len(points)
             for relay, down in enumerate(self.down)
             if down
-            for start, end in intersect(intersect(down, [counted]), at_least(service[relay], 1))
+            for span in intersect(intersect(down, [counted]), at_least(service[relay], 1))
+            for start, end, points in housing.divide(relay, span)
         )
         return round(frames * self._mesh.radio.frame_ms / 1000, 3)
 

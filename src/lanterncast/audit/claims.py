@@ -79,12 +79,13 @@ class Claims:
         )
 
     def _interrupted(self, relay: int, said: Steps, down: list[Span]) -> Steps:
-        """A fall can be dated while the relay was down, since the picture was due then. A rise cannot."""
+        """Rows are dated ahead, to when their picture is due. So only a rise after a kill is void."""
+        dead = [span for span in down if any(span[0] <= frame < span[1] for frame in self.kills[relay])]
         steps: Steps = [(0, 0)]
         for frame, layers in sorted(
             [(frame, 0) for frame in self.kills[relay]] + said, key=lambda step: step[0]
         ):
-            if layers < steps[-1][1] or not layers or not covers(down, frame):
+            if layers < steps[-1][1] or not layers or not covers(dead, frame):
                 steps.append((frame, layers))
         self.stale[relay] = union(
             (back, end) for start, end, _ in lasting(steps) for _, back in down if start < back < end

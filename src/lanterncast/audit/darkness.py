@@ -22,6 +22,7 @@ class Spell(NamedTuple):
     why: Why
     failure: int
     """The position in `History.faults` of the one to blame, or `NOBODY`."""
+    points: tuple[int, ...] = ()
 
 
 class Darkness:
@@ -29,45 +30,57 @@ class Darkness:
         self, history: History, service: Service, blame: Blame, counted: Span, unserved: list[list[Span]]
     ) -> None:
         """What a viewer server costs a reachable relay is no doing of any failure in the mesh."""
-        self._mesh = mesh = history.mesh
+        self._mesh = history.mesh
         self.spells: list[Spell] = []
         unreachable = only_changes((frame, now.why_unreachable) for frame, now in history.situations)
-        for relay in (relay for relay, points in enumerate(mesh.access_points_at) if points):
+        for relay in history.housing.vacant:
             dark = subtract([counted], at_least(service[relay], 1))
             whys = [(f, s.get(relay, Why.OUTAGE)) for f, s in unreachable if dark]
             reasons = list(lasting(only_changes(whys)))
             own = intersect(dark, subtract(unserved[relay], history.unreachable[relay]))
             self.spells += [Spell(relay, start, end, Why.OUTAGE, NOBODY) for start, end in own]
             self.spells += [
-                Spell(relay, max(start, since), min(end, until), why, failure)
+                Spell(
+                    relay,
+                    max(start, since),
+                    min(end, until),
+                    why,
+                    NOBODY if why is Why.MAINTENANCE else failure,
+                )
                 for span in subtract(dark, own)
                 for start, end, failure in blame.for_darkness(relay, *span)
                 for since, until, why in reasons
                 if since < end and start < until
             ]
+        self.spells = [
+            spell._replace(start=start, end=end, points=points)
+            for spell in self.spells
+            for start, end, points in history.housing.divide(spell.relay, (spell.start, spell.end))
+        ]
 
     def seconds_by_reason(self, spells: Iterable[Spell]) -> dict[str, float]:
         """Access-point seconds, the most first."""
         frames: Counter[Why] = Counter()
         for spell in spells:
-            frames[spell.why] += (spell.end - spell.start) * len(self._mesh.access_points_at[spell.relay])
+            frames[spell.why] += (spell.end - spell.start) * len(spell.points)
         return {why.value: self._mesh.radio.frame_ms * count / 1000 for why, count in frames.most_common()}
 
     def most_at_once(self) -> int:
         changes: Counter[int] = Counter()
         for spell in self.spells:
-            changes[spell.start] += len(self._mesh.access_points_at[spell.relay])
-            changes[spell.end] -= len(self._mesh.access_points_at[spell.relay])
+            changes[spell.start] += len(spell.points)
+            changes[spell.end] -= len(spell.points)
         return max(accumulate(changes[frame] for frame in sorted(changes)), default=0)
 
     def access_points(self, spells: Iterable[Spell]) -> list[DarkAccessPoint]:
         """Those dark for longest first."""
-        mesh, by_relay, found = self._mesh, defaultdict(list), []
+        mesh, frames, found = self._mesh, defaultdict[int, Counter[Why]](Counter), []
         for spell in spells:
-            by_relay[spell.relay].append(spell)
-        for relay, own in by_relay.items():
-            points = mesh.access_points_at[relay]
-            why = {reason: round(s / len(points), 3) for reason, s in self.seconds_by_reason(own).items()}
-            dark_s = round(sum(why.values()), 3)
-            found += [DarkAccessPoint(mesh.access_points[point].id, dark_s, why) for point in points]
+            for point in spell.points:
+                frames[point][spell.why] += spell.end - spell.start
+        for point, own in frames.items():
+            why = {
+                why.value: round(mesh.radio.frame_ms * count / 1000, 3) for why, count in own.most_common()
+            }
+            found.append(DarkAccessPoint(mesh.access_points[point].id, round(sum(why.values()), 3), why))
         return sorted(found, key=lambda point: -point.dark_s)

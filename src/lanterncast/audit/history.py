@@ -2,7 +2,7 @@
 
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from itertools import zip_longest
 from typing import Any, NamedTuple
 
@@ -10,15 +10,20 @@ import msgspec
 
 from lanterncast.audit.bursts import LinkLoss, blocked_links
 from lanterncast.audit.extent import Extent
+from lanterncast.audit.housing import Housing
 from lanterncast.audit.report import Clause, Findings
-from lanterncast.audit.spans import FOREVER, Span, lasting, only_changes, union
+from lanterncast.audit.spans import FOREVER, Span, lasting, only_changes, touches, union
 from lanterncast.audit.spool import Spool
+from lanterncast.model.alteration import alteration, altered
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Link, Mesh
-from lanterncast.model.scenario import FIELDS, MAX_CONTROLLERS, Event, parse_event
+from lanterncast.model.plan import Plan
+from lanterncast.model.scenario import FIELDS, MAX_CONTROLLERS, ORDERS, Event, applied_mesh, parse_event
 from lanterncast.model.world import WEAK_LOSS, Action, Why, World
 from lanterncast.record.blame import Amiss
 
+SETTLE_S = 5.0
+"""How long after the last event or loss a run counts as one in which nothing fails."""
 SHORT_BURST_MS = 100
 """Longer bursts can block a link, and in a record with no delay they are a failure."""
 
@@ -32,6 +37,7 @@ class Situation(NamedTuple):
     amiss: Amiss
     cut: frozenset[Link]
     misconfigured: frozenset[int]
+    drained: frozenset[int]
     reachable: frozenset[int]
     unfed: frozenset[int]
     """The gateways with no cable from a working head-end."""
@@ -84,6 +90,16 @@ class History:
             else:
                 events.append((frame, event))
         events.sort(key=lambda entry: entry[0])
+        applied = [
+            (f, altered(mesh, alteration(mesh, applied_mesh(e)))) for f, e in events if e.do == "apply"
+        ]
+        self.applied = applied
+        """Each mesh that an `apply` ordered, with its frame."""
+        self.housing = Housing(mesh, info.access_points, applied)
+        self._retired_links = [
+            (0, frozenset[Link]()),
+            *((frame, new.retired_links) for frame, new in applied),
+        ]
         self.start_frame = timed[0] - mesh.radio.frames(timed[1]) if timed else None
         """The frame of `at` 0, if there is an event to tell by."""
         outside = (line for line in extent.lines("events.jsonl") if line[1].get("cause") == "outside")
@@ -108,7 +124,7 @@ class History:
         """The positions among them of the losses that made some link unusable."""
         weather: dict[Link, list[tuple[int, LinkLoss]]] = defaultdict(list)
         for frame, event in events:
-            action = world.resolve(event)
+            action = Action("apply", event.at) if event.do == "apply" else world.resolve(event)
             before = {ends: _loss_of(world, ends) for ends in _lossy_links(mesh, action)}
             world.apply(action)
             for ends, was in before.items():
@@ -136,6 +152,28 @@ class History:
         self.down = self._spans_by_relay([(f, s.amiss.relays) for f, s in self.situations])
         """For each relay, when it was dead or paused."""
         self.weakly_reached = self._spans_by_relay([(f, s.weakly_reached) for f, s in self.situations])
+        drained = self._spans_by_relay([(f, s.drained) for f, s in self.situations])
+        self.drained = {relay: spans for relay, spans in enumerate(drained) if spans}
+        self.maintenance = {n for n, fault in enumerate(self.faults) if self._is_ordered(*fault)}
+        """The positions among `faults` of the orders and, after `note_idle`, of work on drained relays."""
+
+    def _is_ordered(self, frame: int, action: Action) -> bool:
+        """An order, or the cutting and mending of links to match an `apply`."""
+        if action.do not in ("cut", "mend") or action.cables or not action.links:
+            return action.do in ORDERS
+        soon = self.mesh.radio.frames(1) * (action.do == "mend")
+        spells = lasting(self._retired_links)
+        return any(
+            start <= frame < end + soon and links.issuperset(action.links) for start, end, links in spells
+        )
+
+    def note_idle(self, plan_at: Callable[[int], Plan | None]) -> None:
+        """Switching a relay off or on is maintenance once the running plan marks it as drained."""
+        for number, (frame, action) in enumerate(self.faults) if self.drained else ():
+            only_relays = action.relays and not (action.controllers or action.head_ends)
+            if only_relays and self.situation_at(frame).drained.issuperset(action.relays):
+                plan = plan_at(frame)
+                self.maintenance.update([number] if plan and plan.drained.issuperset(action.relays) else [])
 
     def in_words(self, frame: int, action: Action) -> str:
         if action == Action("kill", action.at) and frame in self._servers_lost:
@@ -144,10 +182,17 @@ class History:
 
     def viewers_at(self, point: int) -> list[tuple[int, Counts]]:
         """An access point's viewers' counts from each frame on."""
-        return _together(self._scripted[point], self._real[point])
+        nobody, stays = (0,) * len(self.mesh.layers), union(stay[:2] for stay in self.housing.stays[point])
+        removals = [(end, *nobody) for _, end in stays if end < FOREVER]
+        return _together([*self._scripted[point], *removals], self._real[point])
 
     def situation_at(self, frame: int) -> Situation:
         return self.situations[bisect_right(self.situations, frame, key=lambda entry: entry[0]) - 1][1]
+
+    def is_returning(self, relay: int, frame: int, delay_frames: int = 0) -> bool:
+        """Whether it has lately been unreachable. While nothing fails, only maintenance does that."""
+        since = frame - self.mesh.radio.frames(SETTLE_S) - delay_frames
+        return touches(self.unreachable[relay], (since, frame + 1))
 
     def loss_of(self, ends: Link, frame: int) -> float:
         """In the link's worse direction."""
@@ -157,14 +202,19 @@ class History:
         return max(changes[before - 1][1].up, changes[before - 1][1].down)
 
     def unsettled(self) -> list[Span]:
-        """Each event's frame, the launch of a lossy mesh, and while a fault keeps a mesh from settling."""
+        """Each event but maintenance, the launch of a lossy mesh, and while a mesh cannot settle."""
         lasts = [
             (start, end)
             for start, end, now in lasting(self.situations)
             if not now.settles or (not self.delay_frames and now.long_bursts)
         ]
         launch = [(0, 1)] if self.mesh.link_loss else []
-        return union(launch + lasts + [(frame, frame + 1) for frame, _ in self.faults])
+        events = [
+            (frame, frame + 1)
+            for number, (frame, _) in enumerate(self.faults)
+            if number not in self.maintenance
+        ]
+        return union(launch + lasts + events)
 
     def _replay(self, world: World) -> None:
         flips: dict[int, set[Link]] = defaultdict(set)
@@ -240,7 +290,7 @@ def _events(
     """Fields and verbs that other tools have added are passed over. `at` is -1 where it is not given."""
     for place, fields in lines:
         known = {name: fields[name] for name in Event.__struct_fields__ if name in fields} | implied
-        if str(known.get("do")) in FIELDS:
+        if str(known.get("do")) in FIELDS and not fields.get("refused"):
             timed = isinstance(at := known.get("at"), int | float) and at >= 0
             event = parse_event(
                 known if timed else known | {"at": 0}, mesh, MAX_CONTROLLERS, place, head_ends
@@ -277,6 +327,7 @@ def _situation(world: World, amnesiacs: set[int], never: frozenset[Link]) -> Sit
         amiss=amiss,
         cut=frozenset(world.cut),
         misconfigured=frozenset(world.misconfigured),
+        drained=frozenset(world.drained),
         reachable=world.reachable(),
         unfed=frozenset(world.unfed_gateways()),
         majority=majority,

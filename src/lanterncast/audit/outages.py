@@ -5,6 +5,8 @@ from collections.abc import Iterable
 from functools import reduce
 from itertools import chain, pairwise
 
+from msgspec import structs
+
 from lanterncast.audit.commits import Commits
 from lanterncast.audit.extent import Extent
 from lanterncast.audit.history import History, Situation
@@ -14,6 +16,7 @@ from lanterncast.audit.shelf import Running
 from lanterncast.audit.spans import FOREVER, Span, at_least, intersect, lasting, only_changes, subtract, union
 from lanterncast.audit.spool import Service
 from lanterncast.model.mesh import Mesh
+from lanterncast.model.plan import Plan, Row
 from lanterncast.model.score import heard_layers
 from lanterncast.record.history_cap import MAX_OUTAGE_S as MAX_OUTAGE_S
 
@@ -28,9 +31,11 @@ _LACKED = {Clause.OUTAGE: "without the base layer", Clause.STARVATION: "without 
 def find_outages(history: History, service: Service, end_frame: int) -> dict[int, list[Span]]:
     """For each relay with an access point, when it was reachable and had no base layer, from launch on."""
     return {
-        relay: subtract(subtract([(0, end_frame)], history.unreachable[relay]), at_least(service[relay], 1))
-        for relay, points in enumerate(history.mesh.access_points_at)
-        if points
+        relay: subtract(
+            subtract([(0, end_frame)], union(history.unreachable[relay] + vacant)),
+            at_least(service[relay], 1),
+        )
+        for relay, vacant in history.housing.vacant.items()
     }
 
 
@@ -119,7 +124,7 @@ def _unknown_blocks(extent: Extent, history: History, running: Running, commits:
     ]
     spans = _plan_excuses(mesh, at_worst, running, commits)
     for start, end, worst in at_worst:
-        joined = mesh.hops(worst.amiss.links, worst.amiss.relays, worst.unfed)
+        joined = mesh.hops(worst.amiss.links, worst.amiss.relays, worst.unfed, worst.drained)
         for own in (own for relay, own in enumerate(spans) if relay not in joined):
             own.append((start, end))
     return spans
@@ -173,6 +178,12 @@ def _without_vouchers(extent: Extent, history: History, service: Service) -> lis
     return union(spans)
 
 
+def _without(plan: Plan, drained: frozenset[int]) -> Plan:
+    """A rescue's plan gives drained relays slots, which they leave unused."""
+    rows = (Row() if relay in drained else row for relay, row in enumerate(plan.rows))
+    return structs.replace(plan, rows=tuple(rows)) if drained else plan
+
+
 def _plan_excuses(
     mesh: Mesh, situations: Iterable[tuple[int, int, Situation]], running: Running, commits: Commits
 ) -> list[list[Span]]:
@@ -186,7 +197,11 @@ def _plan_excuses(
             for span in intersect([(start, end)], [(epoch_start, epoch_end)]):
                 rescue = [epoch + 1] if commits.is_rescue(epoch + 1) else []
                 plans = filter(None, map(commits.plan, (epoch, *rescue)))
-                heard = [heard_layers(mesh, plan, situation.down_links(mesh)) for plan in plans]
+                ordinary = commits.plan(epoch - commits.is_rescue(epoch))
+                drained = ordinary.drained if ordinary else frozenset()
+                heard = [
+                    heard_layers(mesh, _without(plan, drained), situation.down_links(mesh)) for plan in plans
+                ]
                 for relay, own in enumerate(excuses):
                     if not any(layers[relay] for layers in heard):
                         own.append(span)

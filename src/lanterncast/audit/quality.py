@@ -10,7 +10,7 @@ from lanterncast.audit.history import Counts, History
 from lanterncast.audit.ladders import Worth
 from lanterncast.audit.spans import Span, at_least, intersect, touches, union
 from lanterncast.audit.spool import Service
-from lanterncast.model.mesh import Mesh
+from lanterncast.model.mesh import AccessPoint, Mesh
 from lanterncast.model.world import asks_of
 
 MIN_REACHABLE_S = 10.0
@@ -68,10 +68,15 @@ class Tally(NamedTuple):
 
 
 def stretches_of(
-    point: int, history: History, service: Service, worths: list[tuple[int, Worth]], counted: Span
+    point: int,
+    history: History,
+    service: Service,
+    worths: list[tuple[int, Worth]],
+    counted: Span,
+    at: AccessPoint,
 ) -> list[Stretch]:
     """They cover the counted span. The first has no length, and holds what was so before it."""
-    relay, default = history.mesh.access_points[point].relay, history.mesh.access_points[point].asks
+    relay, default = at.relay, at.asks
     changes: list[tuple[int, str, int | Counts]] = [(f, "receives", layers) for f, layers in service[relay]]
     changes += [(frame, "worth", at) for at, (frame, _) in enumerate(worths)]
     changes += [(frame, "viewers", counts) for frame, counts in history.viewers_at(point)]

@@ -62,7 +62,7 @@ def _asked_about(history: History, commits: Commits, running: Running, service: 
     spans = near_failures(history)
     spans += [(at, at + 1) for at, epoch in running if covers(soon, at) or covers(soon, commits.frame(epoch))]
     unfed = union((start, end) for start, end, situation in lasting(history.situations) if situation.unfed)
-    for relay in (relay for relay, points in enumerate(history.mesh.access_points_at) if points):
+    for relay in history.housing.vacant:
         no_matter = union(at_least(service[relay], 1) + subtract(history.unreachable[relay], unfed))
         spans = union(spans + subtract([(0, FOREVER)], no_matter))
     return union((start - window - 2, end + lead + 1) for start, end in spans)
@@ -143,7 +143,7 @@ class Repairs:
 
     def _hits_mesh(self, number: int) -> bool:
         action = self._history.faults[number][1]
-        return bool(
+        return number not in self._history.maintenance and bool(
             (action.do in ("kill", "pause") and action.relays)
             or (action.do == "cut" and action.links)
             or number in self._history.links_failed
@@ -175,7 +175,7 @@ class Repairs:
             dark_ap_s=round(sum(by_reason.values()), 3),
             dark_longest_s=dark[0].dark_s if dark else 0.0,
             dark_ap_s_by_reason=by_reason,
-            reachable_aps=sum(len(self._mesh.access_points_at[relay]) for relay in reachable),
+            reachable_aps=sum(len(self._history.housing.points_at(relay, frame)) for relay in reachable),
         )
 
     def _charge_falls(self) -> dict[int, list[_Fall]]:
@@ -234,7 +234,9 @@ class Repairs:
         """
         lately = [(max(frame - self._lead - self._window, self._counted[0]), frame + 1)]
         floor = max(1, *(k for k, short in enumerate(self._short_of) if not k or subtract(lately, short)))
-        short = {relay: self._short(self._mesh.access_points_at[relay], floor) for relay in dict(hit)}
+        short = {
+            relay: self._short(self._history.housing.points_at(relay, frame), floor) for relay in dict(hit)
+        }
         return max([frame, *(end for relay, at in hit for start, end in short[relay] if start <= at < end)])
 
     def _bystanders(self, frame: int, action: Action, falls: list[_Fall]) -> int:

@@ -40,6 +40,7 @@ class Clause(Enum):
     UNCOMMITTED = 1, "uncommitted-epoch"
     WRONG_SLOT = 1, "slot-not-given"
     MISCONFIGURED = 1, "sent-while-misconfigured"
+    DRAINED = 1, "video-while-drained"
     OVERSIZE = 1, "oversize-packet"
     COLLISION = 1, "collision"
     RAGGED_SWITCH = 1, "ragged-switch"
@@ -56,6 +57,8 @@ class Clause(Enum):
     STARVATION = 4, "starvation"
     STALL = 4, "air-stood-still"
     UNSTEADY = 0, "unasked-switches"
+    ORDER_HARMS = 0, "order-cost-the-base"
+    NOT_APPLIED = 0, "apply-not-in-force"
     CRASH = -1, "crash"
     HANG = -1, "stall"
 
@@ -156,6 +159,40 @@ class DarkAccessPoint(Struct, frozen=True):
     dark_s: float
     why: dict[str, float]
     """Seconds for each reason, the most first."""
+
+
+class Drain(Struct, frozen=True):
+    relay: str
+    frame: int
+    seconds: float
+    safe_after_s: float | None
+    """When a plan ran that marks it as drained. None if none did."""
+    stranded_aps: int
+    """Those with no path but through drained relays, as it began."""
+
+    def __str__(self) -> str:
+        safe = (
+            "never safe to switch off"
+            if self.safe_after_s is None
+            else f"safe to switch off after {self.safe_after_s:g} s"
+        )
+        return (
+            f"frame {self.frame}, maintenance: {self.relay} was drained for {self.seconds:g} s, and {safe}; "
+            f"{self.stranded_aps:,} of the access points had no other path"
+        )
+
+
+class Guarantee(Struct, frozen=True):
+    ap: str
+    least_mbps: float
+    """The last that it had."""
+    owed_s: float
+    short_s: float
+    """For which it was reachable and had a guarantee, and the part of that in which it got less."""
+
+    def __str__(self) -> str:
+        short = f"had less for {self.short_s:g} s of {self.owed_s:g}"
+        return f"{self.ap} was guaranteed {self.least_mbps:g} Mbps, and {short}"
 
 
 class Repair(Struct, frozen=True):
@@ -261,6 +298,8 @@ class Report(Struct, kw_only=True):
     dark_ap_s_without_failure: float
     """With the `dark_ap_s` of all failures, it makes up the run's."""
     dark: list[DarkAccessPoint]
+    maintenance: list[Drain] = []
+    guarantees: list[Guarantee] = []
     breach_counts: dict[str, int]
     breaches: list[Breach]
     """The first few of each clause."""

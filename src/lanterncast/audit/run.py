@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable
 from contextlib import ExitStack
 from heapq import merge
+from itertools import chain
 from pathlib import Path
 
 import msgspec
@@ -19,19 +20,20 @@ from lanterncast.audit.darkness import Darkness
 from lanterncast.audit.decoding import Chains, Decoding
 from lanterncast.audit.extent import Extent
 from lanterncast.audit.hearing import Hearing
-from lanterncast.audit.history import History
+from lanterncast.audit.history import SETTLE_S, History
 from lanterncast.audit.ladders import worth_over_time
+from lanterncast.audit.maintenance import Maintenance
 from lanterncast.audit.outages import check_outages, find_outages
 from lanterncast.audit.pictures import LATE_S, Footage
 from lanterncast.audit.playout import Playout
 from lanterncast.audit.repairs import Repairs, blame_of, near_failures
 from lanterncast.audit.replay import Progress, Replay
-from lanterncast.audit.report import PROMISES_PROPER, Clause, Excuse, Findings, Repair, Report
+from lanterncast.audit.report import PROMISES_PROPER, Clause, Excuse, Findings, Guarantee, Repair, Report
 from lanterncast.audit.schedule import ScheduleCheck
 from lanterncast.audit.service import Leeway, verified_service
 from lanterncast.audit.shelf import Running
 from lanterncast.audit.snapshot import may_be_growing, snapshot
-from lanterncast.audit.spans import FOREVER, Span, covers, intersect, subtract, union
+from lanterncast.audit.spans import FOREVER, Span, covers, intersect, subtract, union, value_at
 from lanterncast.audit.spool import Service
 from lanterncast.audit.starvation import find_starvations
 from lanterncast.audit.steadiness import Steadiness
@@ -39,14 +41,11 @@ from lanterncast.audit.unrecorded import Unrecorded
 from lanterncast.audit.video import Video
 from lanterncast.audit.viewing import Viewed, Viewing
 from lanterncast.model.errors import UNJUDGEABLE, UserError
-from lanterncast.model.mesh import load_mesh
+from lanterncast.model.mesh import AccessPoint, load_mesh
 from lanterncast.model.plan import MAX_CYCLE_FRAMES
 from lanterncast.record.breach_mark import breach_seen_in
 from lanterncast.record.shows import Shows
 from lanterncast.system.durable import write_durably
-
-SETTLE_S = 5.0
-"""How long after the last event or loss a run counts as one in which nothing fails."""
 
 _SEEN = {
     "collision": Clause.COLLISION,
@@ -111,7 +110,8 @@ class Audit:
         self.counted: Span = (min(start, end), end)
         self._lines = Lines(extent, self.history)
         unsettled = self.history.unsettled() + extent.lacking("events.jsonl")
-        calm = self._clear_of(unsettled + self._lossy() + extent.lacking("lost"))
+        lossy = self._lossy() + extent.lacking("lost")
+        calm = self._clear_of(unsettled + lossy)
 
         self._slowed = subtract([(0, FOREVER)], self._clear_of(self._lines.unsettled, extent.delay_frames))
 
@@ -124,16 +124,19 @@ class Audit:
         self._received, servers = self._verify_service(chains), Servers(extent, mesh)
         self.service = servers.pass_on(self._received)
         """For each relay, the layers that its viewers could have from each frame on."""
-        self._unserved_ap_s = servers.cost_ap_s(self._received, self.counted)
+        self._unserved_ap_s = servers.cost_ap_s(self._received, self.counted, self.history.housing)
         outages = find_outages(self.history, self.service, end)
         judged = [(0 if extent.info.keeps_outages else extent.start, end)]
         self._outages = {relay: intersect(spans, judged) for relay, spans in outages.items()}
         self._excused: list[Excuse] = []
         self._check_outages(Clause.OUTAGE, self._outages)
         self._starved_frames = self._check_starvation([c for c in chains if isinstance(c, Viewed)])
+        self._maintenance = self._check_maintenance(lossy, servers)
+        self._guarantees: list[Guarantee] = []
         self._blame = blame_of(self.history, self.commits, self.running, self.service, self.playout)
         self.darkness = Darkness(self.history, self.service, self._blame, self.counted, servers.down)
         self.worth = worth_over_time(mesh, self._footage, self.commits, self.running)
+        unsettled = self.history.unsettled() + extent.lacking("events.jsonl")  # More is maintenance now.
         steady = self._clear_of(unsettled, extent.delay_frames) if extent.steady_under_loss else calm
         steady = subtract(steady, extent.lacking("served"))
         self.tallies: list[quality.Tally] = []
@@ -145,6 +148,7 @@ class Audit:
             steadiness.check(point, switches := quality.unasked_switches(stretches), findings)
             self.tallies.append(quality.Tally.of(mesh, stretches, switches, near))
             self.crowd.add(stretches)
+            self._guarantees += filter(None, [self._maintenance.guarantee(point, stretches)])
             self._waits.update(quality.raise_waits(stretches))
         self._pacing = timing.Pacing(extent, mesh.radio, self.counted, findings)
         self.clock = self._pacing.clock
@@ -155,12 +159,24 @@ class Audit:
         self.report = self._report()
 
     def stretches_of(self, point: int) -> list[quality.Stretch]:
+        """While an access point is not in the mesh, it is unreachable and has no viewers."""
+        stays, found = self.history.housing.stays[point], []
+        if [stay[:2] for stay in stays] == [(0, FOREVER)]:
+            return self._stretches_at(point, stays[0][2], self.counted)
+        for start, end, at in stays:
+            for span in intersect([(start, end)], [self.counted]):
+                found += self._stretches_at(point, at, span)
+        for span in subtract([self.counted], union(stay[:2] for stay in stays)):
+            absent = self._stretches_at(point, self.mesh.access_points[point], span)
+            found += (stretch._replace(reachable=False, viewers=()) for stretch in absent)
+        return sorted(found, key=lambda stretch: stretch[:2])
+
+    def _stretches_at(self, point: int, at: AccessPoint, span: Span) -> list[quality.Stretch]:
         worth = self.worth
         if self.playout:
-            left, relay = np.array([frame for frame, _ in worth]), self.mesh.access_points[point].relay
-            frames = self.playout.reaches_viewers(relay, left).tolist()
+            frames = self.playout.reaches_viewers(at.relay, np.array([frame for frame, _ in worth])).tolist()
             worth = [(frame, each) for frame, (_, each) in zip(frames, worth, strict=True)]
-        return quality.stretches_of(point, self.history, self.service, worth, self.counted)
+        return quality.stretches_of(point, self.history, self.service, worth, span, at)
 
     def _check_outages(self, clause: Clause, spans: dict[int, list[Span]]) -> int:
         extent, history, running, commits = self._extent, self.history, self.running, self.commits
@@ -170,6 +186,21 @@ class Audit:
         )
         self._excused += excused
         return longest
+
+    def _check_maintenance(self, lossy: list[Span], servers: Servers) -> Maintenance:
+        history, extent = self.history, self._extent
+        history.note_idle(lambda frame: self.commits.plan(value_at(self.running, frame)))
+        maintenance = Maintenance(history, self.commits, self._findings)
+        if history.maintenance:
+            troubled = history.unsettled() + lossy + self._lines.unsettled
+            troubled += chain(*servers.down, *map(extent.lacking, ("events.jsonl", "served")))
+            quiet = intersect(self._clear_of(troubled, extent.delay_frames), [self.counted])
+            maintenance.check_harm(self._outages, quiet)
+            judged = max(extent.start, extent.trimmed_before), extent.end
+            maintenance.check_applied(
+                extent.directory / "meshes", extent.info.access_points, self.running, judged
+            )
+        return maintenance
 
     def _check_starvation(self, viewed: list[Viewed]) -> int | None:
         if not self.playout:
@@ -325,6 +356,8 @@ class Audit:
             other_failures=self._judged(repairs.others),
             dark_ap_s_without_failure=repairs.dark_ap_s_without_failure,
             dark=darkness.access_points(darkness.spells),
+            maintenance=self._maintenance.drains(self.running, self.counted),
+            guarantees=self._guarantees,
             breach_counts={clause.value[1]: counts[clause] for clause in Clause if counts[clause]},
             breaches=self._findings.breaches(),
             notes=extent.notes + [never] * (self._first_frame is None),

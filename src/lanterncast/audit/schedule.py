@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 from lanterncast.audit.commits import Commits
 from lanterncast.audit.extent import Extent
 from lanterncast.audit.history import History
+from lanterncast.audit.maintenance import Maintenance
 from lanterncast.audit.report import SLOW_LINE, Clause, Findings
 from lanterncast.audit.shelf import Running
 from lanterncast.audit.spans import FOREVER, Span, covers, lasting, subtract
@@ -48,6 +49,7 @@ class ScheduleCheck:
         self._last_frame = np.full(len(mesh.relays), -1)
         self._last_epoch = np.full(len(mesh.relays), -1)
         self.running = Running(2)
+        self._maintenance = Maintenance(history, commits, findings)
 
     def check(self, sent: Sent) -> None:
         oversize = np.flatnonzero(sent.bytes > self._mesh.radio.slot_bytes)
@@ -57,6 +59,7 @@ class ScheduleCheck:
         self._check_each_relay(sent)
         self._check_silence(sent)
         self._check_switches(sent)
+        self._maintenance.check_silence(sent, self.running, self._without_events)
         changes = np.flatnonzero(np.diff(sent.epoch)) + 1
         for epoch in np.unique(sent.epoch[np.append(changes, 0)]).tolist():
             self._check_epoch(sent, epoch)
@@ -119,8 +122,9 @@ class ScheduleCheck:
         for at in np.flatnonzero(np.minimum.reduceat(sent.epoch, firsts) < newest):
             if covers(self._calm, sent.frame[firsts[at]]):
                 rows = np.arange(firsts[at], ends[at])
-                unreachable = list(self._history.situation_at(sent.frame[rows[0]]).why_unreachable)
-                self._report_ragged(sent, rows[~np.isin(sent.relay[rows], unreachable)], newest[at])
+                behind, frame = sent.relay[rows[sent.epoch[rows] < newest[at]]], int(sent.frame[rows[0]])
+                away = [relay for relay in set(behind.tolist()) if self._history.is_returning(relay, frame)]
+                self._report_ragged(sent, rows[~np.isin(sent.relay[rows], away)], newest[at])
 
     def _report_ragged(self, sent: Sent, rows: Ints, newest: int) -> None:
         if (sent.epoch[rows] < newest).any() and covers(self._slowed, sent.frame[rows[0]]):

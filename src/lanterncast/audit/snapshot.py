@@ -35,7 +35,7 @@ def _copy(directory: Path, into: Path) -> None:
         _mirror(directory / "whole", into / "whole", shutil.copyfile)
         for path in (*directory.glob("*.jsonl"), *directory.glob("*.json")):
             shutil.copyfile(path, into / path.name)
-        for name in ("epochs", *COLUMNS):
+        for name in ("epochs", "meshes", *COLUMNS):
             _mirror(directory / name, into / name, _share)
         for path in directory.glob("*-before-*"):
             (into / path.name).touch()

@@ -32,7 +32,7 @@ def find_starvations(
                 yield meal.first_done, max(meal.last_done, meal.first_done + 1)
 
     found = {}
-    for relay in (relay for relay, points in enumerate(history.mesh.access_points_at) if points):
-        unjudged = union(history.unreachable[relay] + unknown + unrecorded.may_feed(relay))
+    for relay, vacant in history.housing.vacant.items():
+        unjudged = union(history.unreachable[relay] + vacant + unknown + unrecorded.may_feed(relay))
         found[relay] = subtract([(0, FOREVER)], union([*fed(relay, unjudged), *unjudged]))
     return found

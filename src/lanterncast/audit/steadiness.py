@@ -30,8 +30,12 @@ class Steadiness:
         self._mesh, self._slowed, self._counted = history.mesh, slowed, counted
 
     def check(self, point: int, switches: list[int], findings: Findings) -> None:
-        name, relay = self._mesh.access_points[point].id, self._mesh.access_points[point].relay
+        for start, end, at in self._history.housing.stays[point]:
+            self._check(at.id, at.relay, [frame for frame in switches if start < frame < end], findings)
+
+    def _check(self, name: str, relay: int, switches: list[int], findings: Findings) -> None:
         frames = [frame for frame in switches if covers(self._steady, frame)]
+        frames = [f for f in frames if not self._history.is_returning(relay, f, self._history.delay_frames)]
         if self._worst_minute(relay, frames)[0] <= MAX_SWITCHES_PER_MIN:
             return
         count, last = self._worst_minute(

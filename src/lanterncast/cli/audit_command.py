@@ -80,6 +80,11 @@ def _lines(report: Report) -> Iterator[str]:
         yield f"and {len(shown) - REPAIRS_SHOWN:,} more failures, none of them darker, in report.json"
     if harmless := len(failures) - len(shown):
         yield f"{harmless:,} changes of loss made a link unusable and nobody dark; report.json lists them"
+    for orders in (report.maintenance, report.guarantees):
+        yield from map(str, orders[:REPAIRS_SHOWN])
+        yield from [f"and {len(orders) - REPAIRS_SHOWN:,} more, in report.json"] * bool(
+            orders[REPAIRS_SHOWN:]
+        )
     yield from (f"  {term}: {TERMS[term]}" for term in FAILURE_TERMS if report.failures)
     yield from (f"note: {note}" for note in report.notes)
     yield ""

@@ -24,6 +24,10 @@ COMMANDS = {
     "demo": "run a built-in city, sized to this machine, and watch video cross it",
     "plan": "find the fairest tree, slots and layers for a mesh",
     "run": "start the whole cluster, one process a node, and keep a record",
+    "drain": "move everybody off a roof of a running cluster, and say when it is safe to switch off",
+    "undrain": "let a drained roof carry video again",
+    "apply": "add, move or remove access points, and remove roofs or links, in a running cluster",
+    "guarantee": "serve one access point of a running cluster a rate before all others",
     "simulate": "play a scenario in one process on a virtual clock",
     "swarm": "simulate and audit random cities under random faults",
     "audit": "check a record against the four promises",
@@ -35,6 +39,7 @@ COMMANDS = {
     "export": "write a plan as GeoJSON or as an EMANE TDMA schedule",
     "setup": "write a cluster file and its credentials, to run on several machines",
     "node": "start one role of a cluster file on this machine",
+    "page": "serve the operator's page from what a cluster's own nodes know",
 }
 EXIT_CODES = (
     "exit codes: 0 done, 1 a promise or rule is broken, 2 bad input or could not go on, "

@@ -5,8 +5,9 @@ import json
 import math
 from pathlib import Path
 
-from msgspec import structs
+from msgspec import structs, to_builtins
 
+from lanterncast.cli import guarantee_costs
 from lanterncast.cli.arguments import add_method
 from lanterncast.cli.progress import progress_bar
 from lanterncast.controller.recovery import longest_recovery_s
@@ -68,23 +69,29 @@ def run(args: argparse.Namespace) -> int:
     with progress_bar() as bar:
         task = bar.add_task("loading the search (the first time, compiling it)", total=None)
         warm_up()
-        try:
+
+        def planned(now: Conditions, words: str) -> Plan:
             if args.method not in METHODS:
-                plan = own_plan(args.method, mesh, Conditions.of(mesh), whole_layers=args.whole_layers)
-            else:
-                plan = best_plan(
-                    mesh,
-                    seconds=seconds,
-                    steps=args.steps,
-                    seed=args.seed,
-                    reserve=not args.no_reserve,
-                    method=args.method,
-                    whole_layers=args.whole_layers,
-                    ordered=not args.unordered,
-                    progress=lambda spent, mbps: bar.update(
-                        task, description=f"searching: {mbps:g} Mbps", completed=spent, total=1
-                    ),
-                )
+                return own_plan(args.method, mesh, now, whole_layers=args.whole_layers)
+            return best_plan(
+                mesh,
+                now,
+                seconds=seconds,
+                steps=args.steps,
+                seed=args.seed,
+                reserve=not args.no_reserve,
+                method=args.method,
+                whole_layers=args.whole_layers,
+                ordered=not args.unordered,
+                progress=lambda spent, mbps: bar.update(
+                    task, description=f"{words}: {mbps:g} Mbps", completed=spent, total=1
+                ),
+            )
+
+        try:
+            plan, free = planned(now := Conditions.of(mesh), "searching"), None
+            if 0 < len(mesh.least_mbps) < len(mesh.access_points):
+                free = planned(structs.replace(now, least_mbps=()), "searching without the guarantees")
         except PlannerBug as fault:
             bar.console.print(f"lanterncast: no plan written, because of a bug: {fault}", markup=False)
             return 1
@@ -95,11 +102,20 @@ def run(args: argparse.Namespace) -> int:
         bound = floor_bound(
             mesh, reached_mbps=result.floor_mbps, seconds=bound_seconds, whole_layers=args.whole_layers
         )
-    print(_as_json(mesh, plan, result, bound) if args.json else _as_text(mesh, plan, result, bound, args.out))
+        found = guarantee_costs.outcomes(mesh, plan, bound_seconds, whole_layers=args.whole_layers)
+        paying, unpaid = (
+            guarantee_costs.others(mesh, each) if free and each else None for each in (plan, free)
+        )
+    if args.json:
+        costs = {"guarantees": found, "others": paying, "others_without_guarantees": unpaid} if found else {}
+        print(json.dumps(_figures(mesh, plan, result, bound) | to_builtins(costs)))
+    else:
+        lines = _lines(mesh, plan, result, bound) + guarantee_costs.in_words(found, paying, unpaid)
+        print(*lines, f"wrote {args.out}", sep="\n")
     return 0
 
 
-def _as_text(mesh: Mesh, plan: Plan, result: Score, bound: Bound, out: Path) -> str:
+def _lines(mesh: Mesh, plan: Plan, result: Score, bound: Bound) -> list[str]:
     verdict = "proven best" if bound.mbps <= result.floor_mbps else f"at most {bound.mbps:g}"
     seconds = longest_recovery_s(mesh, plan)
     recovery = f"worst recovery of the base layer: {seconds:g} s, if everything reboots"
@@ -125,7 +141,7 @@ def _as_text(mesh: Mesh, plan: Plan, result: Score, bound: Bound, out: Path) -> 
     for why, (relays, points) in zip(reasons, _uncounted(mesh), strict=True):
         if relays:
             lines.append(f"{why}: {relays} relays and {points} access points")
-    return "\n".join([*lines, f"wrote {out}"])
+    return lines
 
 
 def _uncounted(mesh: Mesh) -> list[tuple[int, int]]:
@@ -135,24 +151,21 @@ def _uncounted(mesh: Mesh) -> list[tuple[int, int]]:
     return [(len(group), sum(len(mesh.access_points_at[relay]) for relay in group)) for group in groups]
 
 
-def _as_json(mesh: Mesh, plan: Plan, result: Score, bound: Bound) -> str:
+def _figures(mesh: Mesh, plan: Plan, result: Score, bound: Bound) -> dict[str, object]:
     no_path, unusable = _uncounted(mesh)
-    return json.dumps(
-        {name: value for name, value in structs.asdict(result).items() if name != "rank"}
-        | {
-            "access_points_left_out": len(mesh.access_points) - result.access_points,
-            "cycle_frames": plan.cycle_frames,
-            "control_share": control_share(mesh, plan),
-            "relays_without_path": no_path[0],
-            "access_points_without_path": no_path[1],
-            "relays_behind_unusable_links": unusable[0],
-            "access_points_behind_unusable_links": unusable[1],
-            "warnings": warnings(mesh, plan),
-            "worst_recovery_s": longest_recovery_s(mesh, plan),
-            "floor_bound": bound.floor,
-            "floor_mbps_bound": bound.mbps,
-            "bound_reason": bound.reason,
-            "bottleneck": [mesh.relays[relay].id for relay in bound.relays],
-            "missing_slots": bound.missing_slots,
-        }
-    )
+    return {name: value for name, value in structs.asdict(result).items() if name != "rank"} | {
+        "access_points_left_out": len(mesh.access_points) - result.access_points,
+        "cycle_frames": plan.cycle_frames,
+        "control_share": control_share(mesh, plan),
+        "relays_without_path": no_path[0],
+        "access_points_without_path": no_path[1],
+        "relays_behind_unusable_links": unusable[0],
+        "access_points_behind_unusable_links": unusable[1],
+        "warnings": warnings(mesh, plan),
+        "worst_recovery_s": longest_recovery_s(mesh, plan),
+        "floor_bound": bound.floor,
+        "floor_mbps_bound": bound.mbps,
+        "bound_reason": bound.reason,
+        "bottleneck": [mesh.relays[relay].id for relay in bound.relays],
+        "missing_slots": bound.missing_slots,
+    }

@@ -36,6 +36,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--absences", action="store_true", help="also keep a district away for minutes or hours"
     )
+    parser.add_argument("--maintenance", action="store_true", help="also drain, guarantee and apply")
     parser.add_argument("--workers", type=int, default=os.cpu_count() or 1, help="default: one for each core")
 
 
@@ -44,7 +45,12 @@ def run(args: argparse.Namespace) -> int:
     for option, (least, most) in limits.items():
         if not least <= getattr(args, option) <= most:
             raise UserError(f"--{option} must be from {least} to {most}")
-    kind = {"lossy": args.lossy, "head_ends": args.head_ends, "absences": args.absences}
+    kind = {
+        "lossy": args.lossy,
+        "head_ends": args.head_ends,
+        "absences": args.absences,
+        "maintenance": args.maintenance,
+    }
     if args.out:
         check_unused(args.out)
         runs, total = iter([run_seed(args.seed, args.relays, args.out, **kind)]), 1
@@ -86,6 +92,6 @@ def _summarise(outcomes: list[Outcome], args: argparse.Namespace) -> int:
         print(f"{refused} more cities were drawn in which no plan fits")
     if failed and not args.out:
         same = f"--relays {args.relays}{' --lossy' * args.lossy}{' --head-ends 2' * (args.head_ends > 1)}"
-        same += " --absences" * args.absences
+        same += " --absences" * args.absences + " --maintenance" * args.maintenance
         print(f"replay one with: lanterncast swarm --seed {failed[0].seed} {same} --out DIR")
     return int(bool(failed))

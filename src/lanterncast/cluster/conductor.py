@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import AsyncExitStack, suppress
 from itertools import count
 
-from lanterncast.air.air_messages import CONDUCTOR, Halt, Release
+from lanterncast.air.air_messages import Halt, Release
 from lanterncast.air.pace import WINDOW_S
 from lanterncast.cluster.folders import (
     OPEN_ENDED,
@@ -30,7 +30,7 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.world import Action, State
 from lanterncast.net.config import Address, Cluster
-from lanterncast.net.connections import dial, listen, serve
+from lanterncast.net.connections import listen, serve
 from lanterncast.net.processes import first_of
 from lanterncast.record.breach_mark import breach_mark
 from lanterncast.record.record import LINGER_S, RecordWriter
@@ -58,7 +58,7 @@ class Conductor:
     def __init__(self, cluster: Cluster, mesh: Mesh, job: Job, place: RecordPlace) -> None:
         self.live = LiveRun(cluster, mesh)
         if job.open_ended:
-            self.live.can_do_without = self._can_do_without
+            self.live.attendance.can_do_without = self._can_do_without
         self.ran_out = False
         """A run without a scenario has lasted as long as one can, so another must follow."""
         self.outage_s = 0.0
@@ -126,7 +126,8 @@ class Conductor:
         places = self._cluster.head_ends, self._cluster.groups
         live.begin(record, Welcome(self._job.run_id, agreement, 0, sites, *places, live.delay_s))
         try:
-            await first_of(self._read_commits(), self._watch_air(), self._play())
+            watching = self._read_commits(), live.follow_beliefs(), self._watch_air(), live.hub.keep_open()
+            await first_of(*watching, self._play())
         except BaseException:
             await self._stop(everywhere=live.first_frame is None)
             raise
@@ -149,14 +150,18 @@ class Conductor:
         cluster, live = self._cluster, self.live
 
         async def reach_hub() -> None:
-            await live.hub.open(await dial(cluster.hub, cluster.secret, CONDUCTOR, near=True))
+            await live.hub.open()
             await self._wait_wall(lambda: live.fronts.port is not None, float("inf"))
             self._url = f"http://{Address(cluster.front.host, live.fronts.port or 0)}/"
             for waited_s in count(_REMIND_S, _REMIND_S):
-                if await self._wait_wall(lambda: not live.absent, _REMIND_S):
+                if await self._wait_wall(lambda: not live.attendance.absent, _REMIND_S):
                     return
-                absent = ", ".join(map(str, live.absent))
-                if self._job.open_ended and waited_s >= LATECOMERS_S and self._can_do_without(live.absent):
+                absent = ", ".join(map(str, live.attendance.absent))
+                if (
+                    self._job.open_ended
+                    and waited_s >= LATECOMERS_S
+                    and self._can_do_without(live.attendance.absent)
+                ):
                     log.warning("starting without %s, which can join later", absent)
                     return
                 log.info("waiting for %s", absent)
@@ -164,7 +169,7 @@ class Conductor:
         async def give_up() -> None:
             await self._wait_wall(lambda: False, float("inf"))
 
-        await first_of(reach_hub(), give_up())
+        await first_of(reach_hub(), give_up(), live.hub.keep_open())
 
     def _can_do_without(self, absent: Sequence[Role]) -> bool:
         """The first plan needs a gateway and a majority, and the broadcast a head-end."""
@@ -180,7 +185,9 @@ class Conductor:
     async def _read_commits(self) -> None:
         live = self.live
         # Until its keeper has answered, a controller may be one of an earlier run.
-        while not all(role in live.rostered or role in live.absent for role in live.faults.kept):
+        while not all(
+            role in live.attendance.rostered or role in live.attendance.absent for role in live.faults.kept
+        ):
             await asyncio.sleep(_LOOK_S)
         async for commit, frame in committed(self._cluster):
             live.hear_commit(commit, frame)
@@ -232,7 +239,7 @@ class Conductor:
     async def _warm_up(self) -> str:
         """Says who has video. A run without a scenario starts without a cable that is cut, as it does without
         a machine, and does not end the show for those who have it because others are dark."""
-        live, mesh = self.live, self._mesh
+        live, mesh = self.live, self.live.world.mesh
         next_doubt = mesh.radio.frames(FIRST_DIAL_S)
         while not self.interrupted:
             live.expect_event(live.frame + 1)  # The count may begin with any frame, and an event with it.
@@ -301,8 +308,6 @@ class Conductor:
         while True:
             await asyncio.sleep(1)
             self._mark_breach()
-            if not live.hub.is_open:
-                raise UserError(live.failure or "the air's hub has died, so the run cannot go on")
             running_s += self._released
             stuck_s = stuck_s + self._released if live.frame == frame else 0
             frame, factor = live.frame, live.real_time_factor
@@ -352,8 +357,8 @@ class Conductor:
         return True
 
     def _raise_failure(self) -> None:
-        if self.live.failure:
-            raise UserError(self.live.failure)
+        if self.live.attendance.failure:
+            raise UserError(self.live.attendance.failure)
 
     def _wall_s(self) -> float:
         return time.monotonic() - self._job.launched_s

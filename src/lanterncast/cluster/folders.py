@@ -29,6 +29,7 @@ _MARKS = f"{OPEN_ENDED}|{AUDITED}|(numbered-|{TRIMMED}|{TRIMMED_PLANS}|{FORGOTTE
 _OWN_FILES = {
     "": rf"(mesh|run|report)\.json|\.(mesh|run|report)|\.?({'|'.join(map(re.escape, LOGS))})|{_MARKS}",
     "epochs": r"\d+(\.again-in-frame-\d+)?\.json",
+    "meshes": r"\d+\.json",
     "whole": rf"\.?(air|main)-\d+(\.json|-\d+({UNSAVED})?)?|run-[0-9a-f]+|spared-\d+|{BROKEN_BY}.+",
 }
 """By folder, tables aside. A name that begins with a dot is that of a file which is being written."""

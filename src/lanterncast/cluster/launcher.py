@@ -28,6 +28,7 @@ from lanterncast.net import names
 from lanterncast.net.config import Cluster
 from lanterncast.net.connections import listens_at
 from lanterncast.net.processes import first_of
+from lanterncast.relay.compiled import compiling
 from lanterncast.system.interrupts import heed, interrupted_by
 
 if TYPE_CHECKING:
@@ -105,7 +106,13 @@ def _conduct_once(
         )
 
     supervisor = Supervisor()
-    with ExitStack() as held, _forked(_mains(cluster, mesh, roles, state_dir, held, job, place), supervisor):
+    with (
+        ExitStack() as held,
+        _forked(
+            _compiling_relays(mesh, roles, _mains(cluster, mesh, roles, state_dir, held, job, place)),
+            supervisor,
+        ),
+    ):
         in_run = replace(cluster, run_id=job.run_id)
         try:
             conductor = asyncio.run(_conduct(in_run, mesh, job, supervisor, place()))
@@ -135,7 +142,7 @@ def take_part(cluster: Cluster, mesh: Mesh, roles: Sequence[Role], state_dir: Pa
     with (
         log_never_waits(),
         ExitStack() as held,
-        _forked(_mains(cluster, mesh, roles, state_dir, held)) as supervisor,
+        _forked(_compiling_relays(mesh, roles, _mains(cluster, mesh, roles, state_dir, held))) as supervisor,
     ):
         asyncio.run(_outlast(cluster, supervisor))
 
@@ -163,7 +170,7 @@ def _mains(
         elif role.kind == "relays":
             addresses = viewer_addresses(cluster, mesh, role.number, held)
             yield str(role), partial(run_relays, cluster, mesh, role, addresses)
-            for number, server in enumerate(viewer_servers(cluster, mesh, addresses)):
+            for number, server in enumerate(viewer_servers(cluster, mesh, addresses, held)):
                 servers[f"viewers:{role.number}.{number}"] = server
     if servers:
         import lanterncast.relay.viewers.process  # noqa: F401
@@ -174,11 +181,15 @@ def _mains(
         yield FRONT, Server(partial(_run_front, cluster, mesh, None))
 
         from lanterncast.air.hub import run_hub
+        from lanterncast.air.hub_log import HubLog
 
         scenario = job.scenario
         clocks = scenario.offset_ms, scenario.drift_ppm
         physics = Physics(job.run_id, mesh.digest, scenario.seed, *clocks, cluster.settings.delay_s)
-        yield HUB, partial(run_hub, replace(cluster, run_id=job.run_id), mesh, physics)
+        yield (
+            HUB,
+            partial(run_hub, replace(cluster, run_id=job.run_id), mesh, physics, HubLog(len(mesh.relays))),
+        )
     place = find_place()  # It loads pyarrow, and may refuse, which should not wait for the compiler.
     if controllers:
         from lanterncast.controller.process import preload
@@ -188,7 +199,7 @@ def _mains(
         for role in controllers:
             yield str(role), partial(run_keeper, cluster, mesh, role, state_dir)
     if job or shards:
-        from lanterncast.air.replica import warm_up
+        from lanterncast.air.air import warm_up
         from lanterncast.air.shard import run_shard
 
         with _explaining_a_wait("compiling the air; later runs will not need to"):
@@ -202,6 +213,14 @@ def _mains(
         yield RECORDER, partial(run_recorder, in_run, mesh, place.path, job.cap_bytes, place.await_claim)
         if place.owes_audits:
             yield "audits", place.audit_earlier
+
+
+def _compiling_relays(
+    mesh: Mesh, roles: Sequence[Role], mains: Iterable[tuple[str, Main]]
+) -> Iterator[tuple[str, Main]]:
+    """The same, while another core compiles the relay."""
+    with compiling(len(mesh.relays) * any(role.kind == "relays" for role in roles)):
+        yield from mains
 
 
 def _side_front_hosts(cluster: Cluster, roles: Sequence[Role]) -> set[str]:
@@ -239,7 +258,7 @@ def _forked(mains: Iterable[tuple[str, Main]], supervisor: Supervisor | None = N
         ending.callback(supervisor.close, sparing=RECORDER)
         for name, main in mains:
             heed()
-            supervisor.start(name, main, is_role=name != HUB, may_pause=not name.startswith(_NEVER_PAUSED))
+            supervisor.start(name, main, may_pause=not name.startswith(_NEVER_PAUSED))
         heed()
         yield supervisor
 
@@ -261,7 +280,7 @@ async def _conduct(
     from lanterncast.cluster.conductor import Conductor
 
     async def supervise() -> None:
-        await supervisor.run(cluster, conductor.live.fail, near=True)
+        await supervisor.run(cluster, conductor.live.attendance.fail, near=True)
         await asyncio.Event().wait()
 
     conductor = Conductor(cluster, mesh, job, place)

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from lanterncast.cluster.viewer_ports import claim_among_runs, claim_viewer_ports
 from lanterncast.machines.machine import usable_cores
+from lanterncast.model.districts import district_count, districts_of, share_out
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.net.config import (
@@ -28,9 +29,10 @@ RELAYS_PER_SHARD = 125
 CORES_PER_SHARD = 3
 
 
-def shard_count(relays: int, cores: int) -> int:
-    """Each shard repeats the physics, so more of them pay only while cores are left for their relays."""
-    return max(1, min(math.ceil(relays / RELAYS_PER_SHARD), cores // CORES_PER_SHARD))
+def shard_count(mesh: Mesh, cores: int) -> int:
+    """One for each district. Those that share one repeat its physics, which pays only with cores to spare."""
+    districts, wanted = district_count(mesh), math.ceil(len(mesh.relays) / RELAYS_PER_SHARD)
+    return districts * max(1, min(wanted, cores // CORES_PER_SHARD) // districts)
 
 
 @contextmanager
@@ -50,7 +52,7 @@ def on_this_machine(
         def free() -> Address:
             return Address(*held.enter_context(bind(Address(LOOPBACK, 0))).getsockname())
 
-        groups = min(shards or shard_count(len(mesh.relays), usable_cores()), len(mesh.relays))
+        homes = share_out(mesh, shards or shard_count(mesh, usable_cores()))
         front = _front(host, port, held)
         front_port = held.enter_context(bind(front)).getsockname()[1]
         ports = claim_viewer_ports(front, [site.id for site in mesh.relays], held)
@@ -63,10 +65,11 @@ def on_this_machine(
             controllers=tuple(
                 ControllerPlace(LOOPBACK, free().port, free().port) for _ in range(controllers)
             ),
-            groups=tuple(GroupPlace(free(), LOOPBACK, host) for _ in range(groups)),
+            groups=tuple(GroupPlace(free(), LOOPBACK, host) for _ in range(max(homes) + 1)),
             settings=settings,
             secret=new_secret(),
-            relays={site.id: RelayPlace(n % groups, ports[site.id]) for n, site in enumerate(mesh.relays)},
+            relay_groups=tuple(homes),
+            relays={site.id: RelayPlace(homes[n], ports[site.id]) for n, site in enumerate(mesh.relays)},
             page_credential=new_secret(),
         )
 
@@ -141,7 +144,7 @@ def _in_their_seats(hosts: Sequence[str], earlier: Sequence[str]) -> list[str]:
 
 def _groups_of_relays(mesh: Mesh, groups: int, before: Mapping[str, RelayPlace]) -> dict[str, int]:
     """A relay stays in its group, unless that would leave some group empty."""
-    sectors = dict(zip((site.id for site in mesh.relays), _districts(mesh, groups), strict=True))
+    sectors = dict(zip((site.id for site in mesh.relays), _sectors(mesh, groups), strict=True))
     kept = {name: before[name].group if name in before else group for name, group in sectors.items()}
     return kept if set(kept.values()) == set(sectors.values()) else sectors
 
@@ -161,16 +164,19 @@ def hosts_of_gateways(cluster: Cluster, mesh: Mesh) -> set[str]:
     return {cluster.groups[cluster.group_of(r)].host for r, site in enumerate(mesh.relays) if site.gateway}
 
 
-def _districts(mesh: Mesh, groups: int) -> tuple[int, ...]:
-    """Equal sectors around the gateways. Video flows outward, so a sector carries little for the rest."""
+def _sectors(mesh: Mesh, groups: int) -> tuple[int, ...]:
+    """Equal shares of as few districts as can be, since a shard plays each that it has a relay in.
+
+    A district is cut in sectors around the gateways. Video flows outward, so each carries little for others.
+    """
     gateways = [site for site in mesh.relays if site.gateway]
 
-    def place(relay: int) -> tuple[int, float]:
+    def place(relay: int) -> tuple[int, int, float]:
         site = mesh.relays[relay]
         number, gateway = min(
             enumerate(gateways), key=lambda g: math.dist((g[1].x, g[1].y), (site.x, site.y))
         )
-        return number, math.atan2(site.y - gateway.y, site.x - gateway.x)
+        return districts_of(mesh)[relay], number, math.atan2(site.y - gateway.y, site.x - gateway.x)
 
     ranks = {relay: rank for rank, relay in enumerate(sorted(range(len(mesh.relays)), key=place))}
     return tuple(ranks[relay] * groups // len(ranks) for relay in range(len(ranks)))

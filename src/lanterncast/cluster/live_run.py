@@ -5,23 +5,20 @@ import logging
 import socket
 from collections import deque
 from collections.abc import Callable, Mapping, Sequence
-from functools import cached_property
-
-from msgspec.structs import replace
+from functools import cached_property, partial
 
 from lanterncast.air import air_messages as air
 from lanterncast.air.followers import STALL_S
 from lanterncast.air.pace import Pace
 from lanterncast.audit.outages import MAX_OUTAGE_S
+from lanterncast.cluster.attendance import Attendance
 from lanterncast.cluster.fronts import Fronts
-from lanterncast.cluster.keepers import Keepers
-from lanterncast.cluster.launchers import Launchers
+from lanterncast.cluster.hub_line import HubLine
 from lanterncast.cluster.recorder_watch import RecorderWatch
 from lanterncast.cluster.source_watch import SourceWatch
 from lanterncast.controller.installation import Installation, install
 from lanterncast.controller.recovery import recovery_warning
 from lanterncast.faults.acting import Acting
-from lanterncast.faults.ailments import Ailments
 from lanterncast.faults.cable_watch import CableWatch
 from lanterncast.faults.failure_count import FailureCount
 from lanterncast.faults.faults import Faults
@@ -43,7 +40,9 @@ from lanterncast.model.mesh import Link, Mesh, Way
 from lanterncast.model.plan import Plan
 from lanterncast.model.scenario import Cause, Event, Verb
 from lanterncast.model.world import Action, Cable, State
+from lanterncast.net.bulletins import Bulletin, subscribe
 from lanterncast.net.config import Cluster
+from lanterncast.net.processes import first_of
 from lanterncast.net.reporting import (
     Cabled,
     Chosen,
@@ -55,11 +54,12 @@ from lanterncast.net.reporting import (
     Sourced,
 )
 from lanterncast.net.ticks import Pictures
-from lanterncast.net.transport import Channel
 from lanterncast.record.record import RecordWriter
 from lanterncast.record.shows import SourceState
 from lanterncast.web.front.entrance import Ways
-from lanterncast.web.operator.run import Ailment
+from lanterncast.web.operator.ailments import Ailments
+from lanterncast.web.operator.believed import Belief, Believed
+from lanterncast.web.operator.run import Ailment, running_rescue
 from lanterncast.wire.cable import Commit, is_rescue
 from lanterncast.wire.store import Awaited
 
@@ -74,14 +74,18 @@ log = logging.getLogger(__name__)
 
 
 class LiveRun:
-    """It is also the `RunView` that the operator's page reads."""
+    """It is also the `RunView` of the operator's page, with the truth laid over what the nodes know."""
 
+    is_emulated = True
     record: RecordWriter
     """Set by `begin`."""
 
     def __init__(self, cluster: Cluster, mesh: Mesh) -> None:
-        self.hub = Channel[air.ToConductor](air.ToConductor, self._hear_hub)
-        self.keepers = Keepers(cluster, self._hear_keeper, self._lose)
+        self.hub = HubLine(cluster, self._hear_hub)
+        self.attendance = Attendance(
+            cluster, self, self._hear_keeper, self._follow_role, self._record_server_death
+        )
+        self.keepers, self.launchers = self.attendance.keepers, self.attendance.launchers
         self.faults = Faults(
             cluster,
             mesh,
@@ -90,7 +94,6 @@ class LiveRun:
             on_event=self._record_event,
             later=self._later,
         )
-        self.launchers = Launchers(cluster, self._give_up_on, self._hear_of_death)
         self.fronts = Fronts(self)
         self.world = self.faults.world
         self._pace = Pace(mesh.radio)
@@ -101,6 +104,7 @@ class LiveRun:
         self.long_dark_after = notes.long_dark_after
         self.acting = Acting(self.faults, notes, self._running_plan)
         self._ailments = Ailments(self.world)
+        self._believed = Believed(mesh)
         self.cable_watch = CableWatch(cluster, self.faults, self._later)
         self.delay_s = cluster.settings.delay_s
         self.frame: int = 0
@@ -114,15 +118,11 @@ class LiveRun:
         self.source = SourceWatch(mesh.radio)
         self.changed = asyncio.Event()
         """Set by each frame."""
-        self.failure: str | None = None
-        """Why the run cannot go on."""
         self._failures = FailureCount(mesh.radio)
         self.unasked = self._failures.by_cause
         """How many nodes have been killed or paused with nobody asking, by cause."""
         self.restarts: Sequence[float] = ()
         self.ending = self.halted = False
-        self.can_do_without: Callable[[Sequence[Role]], bool] = lambda roles: False
-        """Whether the run may start though these roles are missing."""
 
         self._cluster, self._mesh = cluster, mesh
         self._lag_frames, self._late_frames = (max(mesh.radio.frames(s), 1) for s in (LAG_S, LATE_S))
@@ -132,18 +132,8 @@ class LiveRun:
         self._recorder = RecorderWatch(mesh.radio, lambda: self._replace_recorder(unless_busy=True))
         self._first_fault: str | None = None
         self._viewer_ports = {relay: at[1] for relay, at in Ways.planned(cluster, mesh).addresses.items()}
-        self._shards: set[Role] = set()
         self._paused_servers: set[str] = set()
-        self._failing: set[Role] = set()
-        self._whys: dict[Role, str] = {}
-        """Why the conductor has hung up on a role."""
-        self.rostered: set[Role] = set()
-        self._begun, self._run_id = False, ""
-
-    @property
-    def absent(self) -> list[Role]:
-        shards = (Role("shard", number) for number in range(len(self._cluster.groups)))
-        return self.keepers.absent + [shard for shard in shards if shard not in self._shards]
+        self._run_id = ""
 
     @cached_property
     def installation(self) -> Installation:
@@ -151,11 +141,8 @@ class LiveRun:
 
     @property
     def rescue(self) -> Plan | None:
-        if not is_rescue(self.running_epoch) or (plan := self.installation.rescue) is None:
-            return None
-        return replace(
-            plan, epoch=self.running_epoch, ladder=self.commits[-1].ladder if self.commits else None
-        )
+        plan = self.installation.rescue if is_rescue(self.running_epoch) else None
+        return running_rescue(plan, self.running_epoch, self.commits)
 
     @property
     def out_of_reach(self) -> Mapping[str, str]:
@@ -171,11 +158,8 @@ class LiveRun:
         await (self.launchers.admit(connection) if name == LAUNCHER else self.keepers.admit(name, connection))
 
     def begin(self, record: RecordWriter, welcome: Welcome) -> None:
-        """Has every keeper start its nodes, now or when it comes."""
-        self.record, self._begun, self._run_id = record, True, welcome.run_id
-        for role in self.absent:
-            self.faults.lose(role, "it has not come")
-        self.keepers.welcome(welcome)
+        self.record, self._run_id = record, welcome.run_id
+        self.attendance.begin(welcome)
 
     @property
     def real_time_factor(self) -> float | None:
@@ -194,27 +178,40 @@ class LiveRun:
 
     @property
     def leader(self) -> int | None:
-        return self._notes.leader
+        return self._notes.standing.leader
 
     @property
     def active_head_end(self) -> int | None:
-        return self._notes.active_head_end
+        return self._notes.standing.active_head_end
 
     @property
     def store_waits(self) -> Awaited | None:
-        return self._notes.store_waits
+        return self._notes.standing.store_waits
 
     @property
     def losses(self) -> Mapping[Link, float]:
-        return self._notes.losses
+        return self._believed.losses
 
     @property
     def way_losses(self) -> Mapping[Way, float]:
-        return self._notes.way_losses
+        return self._believed.way_losses
+
+    @property
+    def belief(self) -> Belief:
+        return self._believed.belief
+
+    async def follow_beliefs(self) -> None:
+        def hear(controller: int, bulletin: Bulletin) -> None:
+            is_ours = bulletin.run_id == self._run_id and self.leader in (controller, None)
+            if is_ours and bulletin.survey:
+                self._believed.hear(bulletin.survey)
+
+        places = enumerate(self._cluster.controllers)
+        await first_of(*(subscribe(at.cable, self._cluster.secret, partial(hear, n)) for n, at in places))
 
     def ailments(self) -> list[Ailment]:
         found = self._ailments.look(self.frame, store_waits=self.store_waits is not None)
-        if why := self._begun and (self.record.trouble or self._recorder.trouble):
+        if why := self.attendance.has_begun and (self.record.trouble or self._recorder.trouble):
             unsaved_s = (self.frame - self._saved_frame) * self._mesh.radio.frame_ms / 1000
             found.append(Ailment("record", "", why, unsaved_s))
         else:
@@ -222,7 +219,7 @@ class LiveRun:
         return found + [self._ailment_of(trouble) for trouble in self.launchers.troubles if not self.ending]
 
     def _ailment_of(self, trouble: Trouble) -> Ailment:
-        mesh, why = self._mesh, ""
+        mesh, why = self.world.mesh, ""
         if trouble.state == "full":
             points = (
                 mesh.access_points[p].id for relay in trouble.relays for p in mesh.access_points_at[relay]
@@ -239,12 +236,12 @@ class LiveRun:
 
     def choose_source(self, source: int | None) -> None:
         self.source.chosen = Chosen(source, self.source.chosen.frozen)
-        if self._begun and not self.ending:
+        if self.attendance.has_begun and not self.ending:
             self.record.source_chosen(self.frame, None if source is None else source + 1)
         self._tell_head_ends_of_sources()
 
     def _tell_head_ends_of_sources(self) -> None:
-        for role in self.rostered:
+        for role in self.attendance.rostered:
             if role.kind == "head-end":
                 self.keepers.send(role, self.source.chosen)
 
@@ -283,6 +280,8 @@ class LiveRun:
                 log.warning("%s", warning)
             self.commits.append(commit.plan)
             self.planned |= commit.run_id == self._run_id
+            if self.planned:
+                self.faults.hear_stored(commit.plan.epoch, commit.orders, self.record)
             frame = self.frame if seen_frame is None else min(seen_frame, self.frame)
             self._commit_frame = max(frame, self._commit_frame)
             plans = self.installation.plans_of(commit)
@@ -307,17 +306,8 @@ class LiveRun:
                 self.faults.hear_radio(message)
             case air.FollowerNews():
                 self.faults.hear_follower(message)
-            case air.ShardNews(number, "joined"):
-                self._shards.add(Role("shard", number))
-                self._whys.pop(Role("shard", number), None)
-                self.faults.regain(Role("shard", number))
-                self.fronts.look_again()
-            case air.ShardNews(number, "left"):
-                self._lose(Role("shard", number))
-            case air.ShardNews(number, "stalled"):
-                self._whys[Role("shard", number)] = "no answer to the air"
-                self._lose(Role("shard", number), "stall")
-                self.launchers.send_all(Replace(str(Role("shard", number))))
+            case air.ShardNews():
+                self.attendance.hear_shard(message)
         self.changed.set()
 
     def _replace_recorder(self, *, unless_busy: bool) -> None:
@@ -335,6 +325,7 @@ class LiveRun:
         self._failures.begin_frame(began.frame)
         if not self.ending:
             self._follow_servers(self.launchers.troubles)
+            self.faults.match_mesh(self.running_epoch)
         self.record.pace(began.frame, began.wall_s)
         self._pace.hear(began.frame, began.wall_s)
         self._allow_frames()
@@ -357,7 +348,7 @@ class LiveRun:
         if cause in ("crash", "stall"):
             self._first_fault = self._first_fault or f"a {cause} in frame {frame}"
         self._untaken_events.append((action, cause))
-        if action.relays:
+        if action.relays or action.mesh:
             self.fronts.look_again()
         self._failures.hear(frame, action.do, self.faults.named(action), cause)
         if action.do == "kill":
@@ -382,14 +373,14 @@ class LiveRun:
                 if not standing_by and not self.ending:
                     self.record.source_on_air(self.frame, lineup.on_air + 1)
             case Failed(reason, is_local=True) if not self.ending:
-                self._count_as_absent(role, reason)
-                if not self.failure:
+                self.attendance.count_as_absent(role, reason)
+                if not self.attendance.failure:
                     log.error("%s", reason)
             case Failed(reason):
-                self.fail(reason)
+                self.attendance.fail(reason)
             case Changed(state=state, cause=cause) if not self.ending:
                 if state is State.DEAD and cause == "crash":
-                    self._count_as_absent(role, f"a process of {role} has crashed")
+                    self.attendance.count_as_absent(role, f"a process of {role} has crashed")
                 self.faults.hear_keeper(role, message)
             case Obeyed(number):
                 for order in self.faults.orders.confirm(role, number):
@@ -400,69 +391,24 @@ class LiveRun:
             case _:
                 self._notes.hear(role, message, ending=self.ending)
 
-    def fail(self, reason: str) -> bool:
-        """Ends a run that is still starting, and says if it did. One that counts carries on."""
-        if self.first_frame is None:
-            self.failure = self.failure or reason
-            self.changed.set()
-        elif not self.ending:
-            log.error("%s", reason)
-        return self.first_frame is None
-
-    def _count_as_absent(self, failing: Role, reason: str) -> None:
-        """Ends a run that is starting, unless it can do without this controller or head-end too."""
-        if self.first_frame is None:
-            self._failing.add(failing)
-            is_spare = failing.kind in ("controller", "head-end")
-            if not (is_spare and self.can_do_without([*self._failing.union(self.absent)])):
-                self.fail(reason)
-
     def _take_roster(self, role: Role, roster: Roster) -> None:
         self._viewer_ports.update(roster.viewer_ports)
-        self._whys.pop(role, None)
-        self.rostered.add(role)
         for point, counts in self.world.viewers.items():
             keeper, scripted = self.faults.scripted(point, counts)
             if keeper == role:
                 self.keepers.send(role, scripted)
         if role.kind == "head-end":
             self.keepers.send(role, self.source.chosen)
-        self.faults.take_roster(role, roster)
+        self.attendance.take_roster(role, roster)
+
+    def _follow_role(self, role: Role) -> None:
         self._notes.recount_watchers(role)
         self.fronts.look_again()
 
-    def _give_up_on(self, role: Role, why: str) -> None:
-        self._whys[role] = why
-        if role.kind == "shard":
-            self.hub.send(air.Leave(role.number))
-        else:
-            self.keepers.hang_up(role)
-
-    def _hear_of_death(self, role: Role | str, cause: Cause) -> None:
-        """This news races that of the role's line closing, and even that of its successor joining.
-
-        So a role that seems to be in reach is made to join again, and its return is recorded as a crash's.
-        """
-        if self.first_frame is None and cause == "crash":
-            self.fail(f"the process of {role} has crashed")
-        elif self.first_frame is None or self.ending:
-            pass
-        elif isinstance(role, str):  # It served viewers and had no nodes, so the event names none.
-            log.warning("%6.2f s: %s has died (%s)", self.faults.at, role, cause)
-            self._record_event(self.frame + 1, Action("kill", self.faults.at), cause)
-            self.unasked[cause] += 1
-        else:
-            in_reach = role not in self.faults.out_of_reach
-            self.faults.blame_crash(role)
-            if in_reach:
-                self._give_up_on(role, "it has crashed")
-
-    def _lose(self, role: Role, cause: Cause = "outside") -> None:
-        self._shards.discard(role)
-        self.fronts.look_again()
-        if self._begun and not self.ending:
-            self.faults.lose(role, self._whys.get(role, "its connection has closed"), cause)
-            self._notes.recount_watchers(role)
+    def _record_server_death(self, cause: Cause) -> None:
+        """It served viewers and had no nodes, so the event names none."""
+        self._record_event(self.frame + 1, Action("kill", self.faults.at), cause)
+        self.unasked[cause] += 1
 
     def _later(self, seconds: float, call: Callable[[], None]) -> None:
         asyncio.get_running_loop().call_later(seconds, lambda: None if self.ending else call())

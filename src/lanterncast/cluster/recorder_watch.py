@@ -4,9 +4,9 @@ from collections.abc import Callable
 
 from lanterncast.air.air_messages import Began
 from lanterncast.air.hub import RECORDER_LAG_FRAMES
-from lanterncast.faults.ailments import GRACE_S, STEADY_S
 from lanterncast.machines.restarts import LONGEST_WAIT_S
 from lanterncast.model.mesh import Radio
+from lanterncast.web.operator.ailments import GRACE_S, STEADY_S
 
 JOINING_S = 3 * LONGEST_WAIT_S
 """For a new one to be started and get its snapshot. The air does not wait for it, so no standstill tells."""

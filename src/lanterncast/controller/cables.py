@@ -29,9 +29,11 @@ def unfed_gateways(mesh: Mesh, down: Container[Link]) -> frozenset[int]:
     return frozenset(gateway for gateway in mesh.gateways if cable(gateway) in down)
 
 
-def video_hops(mesh: Mesh, down: Container[Link], down_relays: Container[int] = ()) -> dict[int, int]:
+def video_hops(
+    mesh: Mesh, down: Container[Link], down_relays: Container[int] = (), drained: Container[int] = ()
+) -> dict[int, int]:
     """As `Mesh.hops`, from the gateways that have video."""
-    return mesh.hops(down, down_relays, unfed_gateways(mesh, down))
+    return mesh.hops(down, down_relays, unfed_gateways(mesh, down), drained)
 
 
 @lru_cache(maxsize=4)

@@ -26,6 +26,10 @@ SHORTEST_WAIT_S, LONGEST_WAIT_S = 0.2, 10.0
 each time that every style has been tried in vain."""
 STEADY_S = 60.0
 """The span in which unasked changes of layer are counted."""
+RAISE_WAIT_S = 0.8
+"""From the last improvement until a raise overtakes a search. Raises that come meanwhile share an epoch."""
+CHORES_S = STEADY_S / 4
+"""After the first two, an epoch goes to the reserve only so often."""
 PLANS_REMEMBERED = 8
 
 
@@ -71,6 +75,11 @@ class Improving:
         """Now, and the highest so far. A search that gets back there stops."""
         self._searched_at = self._misses = 0
         self._improved_at = self._idle_frames = 0
+        self._chores_at = -self._frames(CHORES_S)
+        self._tidy_until = 0
+        """No chore was found, and nothing has changed since. Looking again would only hold up raises."""
+        self._raised = False
+        """Since the last improvement began, somebody has come to ask for more than they get."""
         self._renew_at = self._frames(STEADY_S)
         self._spared_until: dict[int, int] = {}
 
@@ -86,7 +95,7 @@ class Improving:
 
     def disturbed(self, frame: int) -> None:
         """The links or their losses have changed."""
-        self._idle_frames, self._renew_at = 0, frame + self._frames(STEADY_S)
+        self._idle_frames, self._tidy_until, self._renew_at = 0, 0, frame + self._frames(STEADY_S)
 
     def finished(self, frame: int, result: PlanDone | PlanFailed) -> None:
         job, before = result.job, self._found
@@ -97,6 +106,13 @@ class Improving:
             self._failure.needed_repair |= changed is not None
         elif job.kind == "improve":
             self._improved_at = frame
+            if (
+                job.chores
+                and not changed
+                and not job.lossless
+                and job.conditions.down_links == self._down_links
+            ):
+                self._tidy_until = frame + self._frames(LONGEST_WAIT_S)
             doubled = max(2 * self._idle_frames, self._frames(SHORTEST_WAIT_S))
             self._idle_frames = min(doubled, self._frames(LONGEST_WAIT_S))
         elif job.kind == "search":
@@ -107,10 +123,12 @@ class Improving:
 
     def proposed(self, frame: int, done: PlanDone) -> None:
         """A result of any kind is about to be committed."""
-        self._idle_frames = 0
+        self._idle_frames, self._tidy_until, lifts = 0, 0, done.floor_mbps > self._lowest_mbps
         self._notice_rate(done.floor_mbps)
         if done.job.kind in IMPROVEMENTS:
             self._spared_until |= dict.fromkeys(done.losers, frame + self._frames(STEADY_S))
+        if done.job.kind == "improve" and done.job.chores and not lifts:
+            self._chores_at = max(self._chores_at + self._frames(CHORES_S), frame)
         if done.job.kind == "renew":  # It may have stopped at a small step.
             self._renew_at = frame
         if self._found and self._found.floor_mbps <= done.floor_mbps:
@@ -121,12 +139,14 @@ class Improving:
     ) -> Plan | None:
         """Another plan to repair beside the running one: that which was made for the most similar links.
 
-        A single failure's repair stays local.
+        A single failure's repair stays local. So does the end of a rescue if the running plan already fits
+        the links, since the dark would wait for the other plan's table.
         """
         self._notice_links(frame, newest, conditions)
         returned, self._returned = self._returned, False
         large = self._failure.is_recent(frame) and self._failure.needed_repair
-        if self._failure.is_single(frame) or not (returned or large or ends_rescue):
+        fits = ends_rescue and newest.down_links == self._down_links
+        if fits or self._failure.is_single(frame) or not (returned or large or ends_rescue):
             return None
         found, earlier = self._found, self._best_earlier(newest) if returned else None
         starts = [(found.job.conditions.down_links, found.plan)] if found else []
@@ -160,7 +180,9 @@ class Improving:
             spared=frozenset(relay for relay, until in self._spared_until.items() if until > frame),
             earlier=best.plan if (best := self._best_earlier(newest)) else None,
             lossless=self._failure.is_small(frame),
+            chores=kind == "renew" or frame >= max(self._chores_at, self._tidy_until),
         )
+        self._raised &= kind != "improve"
         if kind == "renew":
             self._renew_at = frame + self._frames(STEADY_S)
         if kind != "search":
@@ -191,14 +213,21 @@ class Improving:
 
     def _notice_asks(self, frame: int, asks: tuple[int, ...], received: Sequence[int]) -> None:
         if received and frame >= self._improved_at + self._frames(SHORTEST_WAIT_S) and asks != self._asks:
-            self._asks, points = asks, self._mesh.access_points
-            if any(ask > received[point.relay] for ask, point in zip(asks, points, strict=True)):
-                self._idle_frames = 0
+            points, before, self._asks = self._mesh.access_points, self._asks, asks
+            waiting = [n for n, point in enumerate(points) if asks[n] > received[point.relay]]
+            self._idle_frames *= not waiting
+            self._raised |= any(asks[n] > before[n] and received[points[n].relay] for n in waiting)
 
     def _due(self, frame: int, busy: Set[JobKind], mending: bool) -> JobKind | None:
-        """Searches and improvements take turns, since the epoch of one would overtake the other."""
-        if not busy.isdisjoint(("search", "improve")):
+        """Searches and improvements take turns, since the epoch of one would overtake the other.
+
+        But a raise does not wait long for a search, unless that is only bringing a find up to date.
+        """
+        if "improve" in busy:
             return None
+        if "search" in busy:
+            overdue = self._raised and frame >= self._improved_at + self._frames(RAISE_WAIT_S)
+            return "improve" if overdue and not (mending or self._found) else None
         wanted = self._lowest_mbps < self._mesh.layers[-1].mbps
         wait_s = min(SHORTEST_WAIT_S * (self._misses // len(STYLES)), LONGEST_WAIT_S)
         may_search = self._found or (wanted and frame >= self._searched_at + self._frames(wait_s))

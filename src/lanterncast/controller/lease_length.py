@@ -2,7 +2,8 @@
 
 Each sender's radio passes a stamp on in its next slot, and a sender whose stamp arrives expired is silent.
 So the lease must outlast the slowest path, even when one failure has pushed the stamp round a detour. Every
-frame of it also delays every later change of plan, so it is no longer than that.
+frame of it also delays every later change of plan, so it is no longer than that. A stamp that crosses a
+border between districts is heard only as the next frame begins.
 """
 
 from collections.abc import Container
@@ -10,8 +11,9 @@ from collections.abc import Container
 import numpy as np
 from numpy.typing import NDArray
 
+from lanterncast.model.districts import districts_of
 from lanterncast.model.mesh import Link, Mesh, link
-from lanterncast.model.plan import Plan
+from lanterncast.model.plan import FORWARD_SLOTS, Plan
 from lanterncast.system.native import native
 from lanterncast.wire.leases import SLACK_FRAMES
 
@@ -27,15 +29,16 @@ def lease_frames(mesh: Mesh, plan: Plan, down_links: Container[Link] = ()) -> in
     node = {relay: number for number, relay in enumerate(senders, 1)}
     # Node 0 is the head-end, which is cabled to each gateway.
     links = [[node[gateway] for gateway in mesh.gateways if gateway in node]]
-    waits = np.zeros((len(senders) + 1, mesh.radio.slots), np.int64)
     for relay in senders:
         near = [node[n] for n in mesh.neighbours[relay] if n in node and link(relay, n) not in down_links]
         links.append([0, *near] if mesh.relays[relay].gateway else near)
-        waits[node[relay], [slot for slots in plan.rows[relay].slots for slot in slots]] = 1
+    frame, waits = mesh.radio.slots, np.zeros((len(senders) + 1, mesh.radio.slots), np.int64)
+    waits.flat[[node[r] * frame + slot for r in senders for own in plan.rows[r].slots for slot in own]] = 1
     starts = np.cumsum([0, *map(len, links)], dtype=np.int64)
     ends = np.array([other for near in links for other in near], dtype=np.int64)
     repeats = REPEATS_PER_HOP * mesh.radio.slots / np.maximum(1, waits.sum(axis=1))
-    return -(-_slowest_slots(starts, ends, waits, repeats) // mesh.radio.slots) + SLACK_FRAMES
+    homes = np.append(0, districts_of(mesh)[senders])
+    return -(-_slowest_slots(starts, ends, homes, waits, repeats) // mesh.radio.slots) + SLACK_FRAMES
 
 
 def rescue_lease_frames(mesh: Mesh, rescue: Plan) -> int:
@@ -50,19 +53,23 @@ def sender_hops(mesh: Mesh, plan: Plan, down_links: Container[Link] = ()) -> int
 
 
 @native
-def _slowest_slots(starts: Ints, ends: Ints, waits: Ints, repeats: NDArray[np.float64]) -> int:
+def _slowest_slots(starts: Ints, ends: Ints, homes: Ints, waits: Ints, repeats: NDArray[np.float64]) -> int:
     """When the last node that is still joined to node 0 sends a stamp, with any one node or link gone.
 
     `waits` marks each node's slots, and is turned into how long it takes to pass on what it hears in each.
     """
     count, frame = waits.shape
+    own = np.zeros(frame, np.int64)
     for node in range(1, count):
-        own = np.flatnonzero(waits[node])
-        ahead = np.concatenate((own, own + frame, own + 2 * frame, own + 3 * frame))
-        waits[node] = ahead[np.searchsorted(ahead, np.arange(frame) + 2)] - np.arange(frame)
+        wait = 0
+        for slot in range(frame - 1, -1, -1):
+            own[slot], wait = waits[node, slot], 0 if waits[node, slot] else wait + 1
+        for slot in range(frame - 1, -1, -1):
+            wait = 0 if own[slot] else wait + 1
+            waits[node, slot - FORWARD_SLOTS] = wait + FORWARD_SLOTS
     sent, parent, path = np.full(count, FAR), np.full(count, -1), np.zeros(count)
     sent[0] = 0
-    _settle(starts, ends, waits, repeats, sent, parent, path, np.arange(1, count), -1, -1)
+    _settle(starts, ends, homes, waits, repeats, sent, parent, path, np.arange(1, count), -1, -1)
     worst = max([sent[node] + path[node] for node in range(count) if sent[node] < FAR])
     for top in [node for node in range(count) if parent[node] >= 0]:
         branch = [top]  # Only those whose quickest path crosses the failure can be pushed further away.
@@ -73,7 +80,7 @@ def _slowest_slots(starts: Ints, ends: Ints, waits: Ints, repeats: NDArray[np.fl
         # First its link to its parent fails (a gateway has none), then the node itself.
         for survivors in (nodes[1:] if parent[top] == 0 else nodes, nodes[1:]):
             sent[nodes] = FAR
-            _settle(starts, ends, waits, repeats, sent, parent, path, survivors, top, before[1][0])
+            _settle(starts, ends, homes, waits, repeats, sent, parent, path, survivors, top, before[1][0])
             for node in survivors:
                 if sent[node] < FAR:
                     worst = max(worst, sent[node] + path[node])
@@ -85,6 +92,7 @@ def _slowest_slots(starts: Ints, ends: Ints, waits: Ints, repeats: NDArray[np.fl
 def _settle(
     starts: Ints,
     ends: Ints,
+    homes: Ints,
     waits: Ints,
     repeats: NDArray[np.float64],
     sent: Ints,
@@ -95,16 +103,19 @@ def _settle(
     to: int,
 ) -> None:
     """Finds when each of `nodes` first sends the stamp, and what loss would add along that `path`."""
-    changed = True
+    changed, forward, frame = True, True, waits.shape[1]
     while changed:
         changed = False
-        for node in nodes:
-            for other in ends[starts[node] : starts[node + 1]]:
-                then = sent[other] + waits[node, sent[other] % waits.shape[1]]
-                if then < sent[node] and not (node == deaf and other == to):
-                    sent[node], parent[node], path[node], changed = (
-                        then,
-                        other,
-                        path[other] + repeats[node],
-                        True,
-                    )
+        for place in range(len(nodes)):
+            node = nodes[place if forward else -1 - place]  # A branch may be entered from either end.
+            for edge in range(starts[node], starts[node + 1]):
+                other, heard = ends[edge], sent[ends[edge]]
+                if heard >= sent[node] or (node == deaf and other == to):
+                    continue
+                if other and homes[other] != homes[node]:  # As if it were sent just in time for slot 0.
+                    heard += (-FORWARD_SLOTS - heard) % frame
+                then = heard + waits[node, heard % frame]
+                if then < sent[node]:
+                    sent[node], parent[node], changed = then, other, True
+                    path[node] = path[other] + repeats[node]
+        forward = not forward

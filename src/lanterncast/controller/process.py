@@ -11,10 +11,11 @@ from lanterncast.controller.installation import install
 from lanterncast.controller.planner_worker import PlannerWorker
 from lanterncast.controller.store.binary import find_etcd
 from lanterncast.controller.store.store import Store
+from lanterncast.controller.survey import Surveyor
 from lanterncast.model.mesh import Mesh
 from lanterncast.net.cables import Cables
 from lanterncast.net.config import Cluster
-from lanterncast.net.loss_news import LossNews
+from lanterncast.net.orders_line import OrdersLine
 from lanterncast.net.reporting import Leading, Seated, StoreWaits, tell_conductor
 from lanterncast.net.ticks import ticks
 from lanterncast.net.watermark import Watermark
@@ -28,6 +29,7 @@ from lanterncast.wire.cable import (
     Detour,
     Heartbeat,
     Message,
+    Report,
     Rise,
 )
 from lanterncast.wire.tenure import Bystander
@@ -73,9 +75,10 @@ class _Shell:
         )
         plan = functools.partial(jobs.run_job, mesh, options=options)
         self._workers = {kind: PlannerWorker(plan, self._step, nice) for kind, nice in NICENESS.items()}
-        self._tasks = asyncio.TaskGroup()
+        self._tasks, self._orders = asyncio.TaskGroup(), OrdersLine()
         self._frame: int | None = None
-        self._announced_term, self._loss_news = 0, LossNews(mesh.radio)
+        self._announced_term, self._surveyor = 0, Surveyor(mesh, self._controller)
+        self._cables.survey = lambda: self._surveyor.survey(self._frame or 0)
 
     async def run(self) -> None:
         async with self._tasks as tasks:
@@ -87,7 +90,9 @@ class _Shell:
             async for tick in ticks(self._cluster, f"controller {self._index}"):
                 self._frame = self._store.readers.frame = tick.frame
                 self._isolate(self._index in tick.isolated)
-                self._controller.note_reach(self._cables.kin)
+                self._controller.note_reach(self._cables.kin, self._store.peers.stretch)
+                if orders := self._orders.read():
+                    self._controller.obey(orders)
                 self._step(None)
 
     def _isolate(self, isolated: bool) -> None:
@@ -96,6 +101,8 @@ class _Shell:
     def _hear(self, message: Message) -> None:
         if self._frame is None:
             return
+        if isinstance(message, Report):
+            self._surveyor.hear(self._frame, message)
         if isinstance(message, Rise):
             if message.answer:
                 self._store.witnesses.hear_round(message.nonce, *message.answer)
@@ -117,8 +124,6 @@ class _Shell:
                 self._cables.send(CONTROLLER, effect)
                 self._cables.send(HEAD_END, effect)
                 self._announce(effect.term)
-                losses = self._controller.beliefs.links.losses.latest_rates
-                self._loss_news.tell(self._frame or 0, effect.term, losses)
             case Committed() | Alarm():
                 self._cables.send("head-end", effect)
             case PlanJob():

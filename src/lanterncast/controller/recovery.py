@@ -9,6 +9,7 @@ also be reported and repaired.
 import numpy as np
 from scipy.sparse.csgraph import connected_components
 
+from lanterncast.controller.darkness import CURE_S, FRAMES_PER_HOP
 from lanterncast.controller.installation import Installation, install
 from lanterncast.controller.lease_length import lease_frames, sender_hops
 from lanterncast.model.mesh import Mesh
@@ -19,11 +20,8 @@ from lanterncast.wire.cable import PROMISE_S
 
 AIM_S = 2.0
 """Outages are meant to end by now, which leaves the rest of the promise for what nobody has foreseen."""
-CURE_S = 0.6
-"""A repair takes a lease and this: to notice the failure, plan, commit, and get a keyframe through."""
 RESTART_S = 0.85
 """For the head-end to start, and for a keyframe to follow the time."""
-FRAMES_PER_HOP = 2.9
 WAYS = 4
 """At each distance, only so many of the widest ways are tried."""
 

@@ -6,6 +6,7 @@ It needs no lead, store or planner: only the gateways' reports and the head-end'
 from enum import Enum, auto
 
 from lanterncast.controller.beliefs import Beliefs
+from lanterncast.controller.darkness import Darkness
 from lanterncast.controller.effects import PlanDone
 from lanterncast.controller.reach import Reach
 from lanterncast.controller.rescue import Rescue
@@ -15,10 +16,10 @@ from lanterncast.wire.cable import Alarm, Commit, HeadEndStatus
 
 
 class State(Enum):
-    """It follows from the head-end's stamp and the newest commit."""
-
     SERVING = auto()
     """An ordinary epoch is the newest."""
+    PATCHING = auto()
+    """The same, but repairs are patched for some relays that may be dark."""
     RESCUING = auto()
     """The head-end has stamped a rescue that no commit ends."""
     RETURNING = auto()
@@ -31,13 +32,15 @@ class Watch:
     ) -> None:
         """`rescue_lease_frames` is 0 if there is no rescue plan. `widest` is that plan, if it is known."""
         self.state = State.SERVING
-        self.reach = Reach(mesh, beliefs)
-        self._beliefs, self._widest, self._can_rescue = beliefs, widest, rescue_lease_frames > 0
-        self._rescue = Rescue(mesh, rescue_lease_frames, beliefs, self.reach, widest)
+        self.reach = Reach(mesh, beliefs, widest)
+        self.darkness = Darkness(mesh, beliefs, self.reach)
+        self._radio, self._beliefs, self._widest = mesh.radio, beliefs, widest
+        self._rescue_lease_frames = rescue_lease_frames
+        self._rescue: Rescue | None = None
         self._needed = False
         self._joined_at = self._welcomed_at = 0
 
-    def look(self, frame: int, newest: Commit | None, head_end: HeadEndStatus) -> None:
+    def look(self, frame: int, newest: Commit | None, head_end: HeadEndStatus, *, led: bool = False) -> None:
         """Moves `state` on.
 
         A controller that started with no majority knows no commit. It takes the plan to be the widest, and so
@@ -48,21 +51,29 @@ class Watch:
         if plan is None:
             return
         self._beliefs.update(frame)
-        self.reach.update(frame, plan)
+        self.reach.update(frame, plan, newest.down_links if newest else frozenset())
         if newest:
             self._joined_at = max(self.reach.grown_at, self._beliefs.newcomer_at)
         ended = newest.ends_rescue if newest and newest.plan.epoch >= head_end.epoch else head_end.epoch
         if head_end.rescue <= ended:
-            self.state = State.SERVING
-            self._needed = self._can_rescue and self._rescue.is_needed(frame, plan)
-        else:
-            over = self._rescue.is_over(frame, head_end.rescue_start)
-            self.state = State.RETURNING if over else State.RESCUING
+            lease_frames = newest.longest_lease_frames if newest else self._rescue_lease_frames
+            needed = self.darkness.needs_rescue(frame, plan, lease_frames, led=led)
+            self._needed = needed and self._rescue_lease_frames > 0
+            self.state = State.PATCHING if self.darkness.to_patch else State.SERVING
+            return
+        if self._rescue is None or self._rescue.start != head_end.rescue_start:
+            self._rescue = Rescue(self._radio, self._beliefs, self.reach, head_end.rescue_start)
+        self.darkness.note_rescue(frame)
+        self.state = State.RETURNING if self._rescue.is_over(frame) else State.RESCUING
 
     def is_outdated(self, repair: PlanDone, newest: Plan) -> bool:
         """Whether news that came while it was planned shows that it would darken many who have video."""
-        running = newest if self.state is State.SERVING else self._widest or newest
-        return self.reach.harm(repair.plan, repair.job.conditions.down_links, running) >= self._rescue.many
+        running, plan = (
+            (self.state is State.RETURNING and self._widest) or newest,
+            repair.patched or repair.plan,
+        )
+        harm = self.reach.harm(plan, repair.job.conditions.down_links, running)
+        return harm >= self.darkness.many
 
     def take_alarm(self, frame: int) -> Alarm | None:
         """For what the last look found. A relay that turns up beside a sender needs only a keyframe."""

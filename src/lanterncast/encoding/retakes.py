@@ -4,6 +4,9 @@ Nothing waits for a retake, so it never repeats a picture itself, and no group n
 picture in hand at a time, and so takes little of the CPU.
 """
 
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+
 from lanterncast.encoding.clip import Clip, Group, Rows
 from lanterncast.encoding.encoder import Encoder
 from lanterncast.encoding.shelf import Made, Shelf
@@ -12,8 +15,11 @@ from lanterncast.stream import slices
 
 
 class Retakes:
-    def __init__(self, clip: Clip, shelf: Shelf, encoder: Encoder) -> None:
-        self._clip, self._shelf, self._encoder = clip, shelf, encoder
+    def __init__(self, clip: Clip, shelf: Shelf, open_encoder: Callable[[], Encoder]) -> None:
+        self._clip, self._shelf, self._open_encoder = clip, shelf, open_encoder
+        self._opener = ThreadPoolExecutor(1, "retakes")
+        self._encoder: Future[Encoder] | None = None
+        """Opening it with the studio would double the time until a restarted head-end's first picture."""
         self._ladder: Ladder = ()
         self._groups: list[Group] = []
         """This ladder's groups that have repeats. The first is being encoded."""
@@ -33,9 +39,13 @@ class Retakes:
         if self._made and len(self._made) == self._groups[0].ticks:
             self._shelf.put(self._ladder, self._groups.pop(0), self._made)
             self._made = []
-        if self._groups:
+        if self._groups and self._encoder is None:
+            self._encoder = self._opener.submit(self._open_encoder)
+        if self._groups and self._encoder and self._encoder.done():
             job = self._clip.job(self._ladder, self._groups[0], len(self._made))
-            self._made.append(self._encoder.encode(job))
+            self._made.append(self._encoder.result().encode(job))
 
     def close(self) -> None:
-        self._encoder.close()
+        self._opener.shutdown()
+        if self._encoder:
+            self._encoder.result().close()

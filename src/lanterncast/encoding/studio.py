@@ -236,7 +236,7 @@ class _Replay(Studio):
         super().__init__(radio, layers, self._clip.has_sound)
         self._ladder = self._whole
         self._shelf = Shelf(clip)
-        self._retakes = Retakes(clip, self._shelf, Encoder(radio, layers, self._sound_bytes_per_s))
+        self._retakes = Retakes(clip, self._shelf, lambda: Encoder(radio, layers, self._sound_bytes_per_s))
         self._tick = -LONG_TICKS
         self._group, self._offset = Group(0, 0), 0
         self._short_until_tick = 0

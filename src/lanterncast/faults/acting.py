@@ -11,11 +11,13 @@ from lanterncast.faults.notes import Notes
 from lanterncast.machines.roles import Role
 from lanterncast.model.errors import UserError
 from lanterncast.model.plan import Plan
-from lanterncast.model.scenario import Event, Verb
+from lanterncast.model.scenario import ORDERS, Event, Verb
 from lanterncast.model.world import Action
 from lanterncast.record.record import RecordWriter
 
 WRITTEN_S = 2
+STORED_S = 7
+"""For which an answer waits for a standing order to be committed. A rescue or a failover is over sooner."""
 DISK_S = 7
 """For which an answer waits for a disk, and so does the next action that may name its controller."""
 _LOOK_S = 0.01
@@ -40,8 +42,8 @@ class Acting:
 
     def _resolve(self, event: Event, plan: Plan | None) -> Action:
         notes = self._notes
-        leader = notes.last_leader if notes.leader is None else notes.leader
-        return self._world.resolve(event, plan, leader, notes.last_active)
+        leader = notes.standing.last_leader if notes.standing.leader is None else notes.standing.leader
+        return self._world.resolve(event, plan, leader, notes.standing.last_active)
 
     def _keep_dead(self, event: Event) -> Action:
         if event.do != "kill":
@@ -78,7 +80,22 @@ class Acting:
             rest = "; the rest of this action goes ahead" * (len(faults.named(action)) > 1)
             raise UserError(f"{error}{rest}") from None
         await _until_written(record)
+        if action.refusal:
+            raise UserError(action.refusal[1])
+        if event.do in ORDERS:
+            await self._until_stored()
         return asked if event.do == "pause" else _joined(action, held)
+
+    async def _until_stored(self) -> None:
+        try:
+            async with asyncio.timeout(STORED_S):
+                while not self._faults.orders_are_stored:
+                    await asyncio.sleep(_LOOK_S)
+        except TimeoutError:
+            raise UserError(
+                "the controllers have not stored this order yet; it is carried out as soon as a majority "
+                "can, unless the run ends first"
+            ) from None
 
     def _must_wait(self, event: Event) -> bool:
         """Or neither action could be told whether the disk was replaced. A `kill` may come between tries."""

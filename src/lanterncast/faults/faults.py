@@ -16,16 +16,20 @@ from typing import Literal
 from msgspec.structs import replace
 
 from lanterncast.air.air_messages import Apply, Command, Cut, FollowerNews, Loss, RadioNews, Switch
+from lanterncast.faults.desk import Desk
 from lanterncast.faults.nodes import Node, action_on
 from lanterncast.faults.orders import Orders, processes_after
 from lanterncast.machines.keeper_messages import Changed, Order, Roster, ToKeeper
 from lanterncast.machines.restarts import when
 from lanterncast.machines.roles import Role, roles_of
 from lanterncast.model.mesh import Mesh
-from lanterncast.model.scenario import Cause, Disk, Verb
+from lanterncast.model.scenario import ORDERS, Cause, Disk, Verb
+from lanterncast.model.standing_orders import StandingOrders
 from lanterncast.model.world import Action, Cable, State, World
 from lanterncast.net.config import Cluster
-from lanterncast.net.reporting import Scripted
+from lanterncast.net.orders_line import in_parts
+from lanterncast.net.reporting import Housed, Scripted
+from lanterncast.record.record import RecordWriter
 
 HUNG_S = 1
 """For a node that has stalled to answer after all, before it is restarted."""
@@ -78,6 +82,8 @@ class Faults:
         self._cluster, self._mesh = cluster, mesh
         self._to_hub, self._on_event, self._later = to_hub, on_event, later
         self.orders = Orders(to_keeper, self.out_of_reach)
+        self.desk = Desk(self.world, lambda _: self._pass_orders_on(self.kept))
+        self.on_new_mesh: Callable[[], None] = lambda: None
         self.kept = {
             role: {number: Node(role, number) for number in role.nodes(cluster, mesh)}
             for role in roles_of(cluster)
@@ -118,7 +124,11 @@ class Faults:
                 self.severed |= {cable: True for cable in action.cables if cable in self.severed}
                 action = replace(action, cables=tuple(c for c in action.cables if c not in self.severed))
             self._hand_overs += action.do == "hand_over"
+            seats = dict(self.world.seats) if action.mesh else self.world.seats
             self.world.apply(action)
+            if action.mesh:
+                orders += self._housings(r for r, now in self.world.seats.items() if now is not seats.get(r))
+                self.on_new_mesh()
             commands += self._commands(action, nodes)
             done.append(action)
         return done, self._apply(commands, _Pending([(action, None) for action in done], orders=orders))
@@ -152,6 +162,8 @@ class Faults:
             pending = self._pending.popleft()
             for action, cause in pending.actions:
                 self._on_event(frame, action, cause)
+                if action.do in ORDERS and not self._awaits_order():
+                    self.desk.follow_world()
                 if action.do != "viewers":
                     why = pending.why and f" ({pending.why})"
                     log.info("%6.2f s: %s%s", action.at, self.in_words(action), why)
@@ -159,13 +171,49 @@ class Faults:
                 self.orders.give(role, order)
             pending.done.set()
 
+    def _awaits_order(self) -> bool:
+        """Whether the world shows one that is not on record yet. No controller may hear of it before."""
+        return any(action.do in ORDERS for pending in self._pending for action, _ in pending.actions)
+
+    def _pass_orders_on(self, roles: Iterable[Role]) -> None:
+        parts = in_parts(self.desk.orders) if self.desk.orders.serial else []
+        for role in roles:
+            for part in parts if role.kind == "controller" else ():
+                self.orders.give(role, part)
+
+    @property
+    def orders_are_stored(self) -> bool:
+        return not self._awaits_order() and self.desk.is_stored
+
     def in_words(self, action: Action) -> str:
         return action.in_words(self._mesh, len(self.world.head_ends))
 
     def scripted(self, access_point: int, counts: tuple[int, ...]) -> tuple[Role, Scripted]:
-        relay = self._mesh.access_points[access_point].relay
-        position = self._mesh.access_points_at[relay].index(access_point)
-        return self.relays[relay].keeper, Scripted(relay, position, counts)
+        at = self.world.mesh.access_points[access_point]
+        return self.relays[at.relay].keeper, Scripted(
+            at.relay, self.world.seats_at(at.relay).index(at.id), counts
+        )
+
+    def _housings(self, relays: Iterable[int]) -> Iterator[tuple[Role, ToKeeper]]:
+        """Tells relays which access points they have now, and the scripted viewers of each."""
+        world, index = self.world, self.world.mesh.access_point_index
+        for relay in relays:
+            yield self.relays[relay].keeper, Housed(relay, world.seats_at(relay), world.seated_asks(relay))
+            points = (index[name] for name in world.seats_at(relay) if name is not None)
+            yield from (
+                self.scripted(point, world.viewers[point]) for point in points if point in world.viewers
+            )
+
+    def hear_stored(self, epoch: int, orders: StandingOrders, record: RecordWriter) -> None:
+        """Call with each commit of this run."""
+        if mesh := self.desk.hear_stored(epoch, orders):
+            record.mesh_from(epoch, mesh)
+        if self.desk.inherits:
+            self.carry_out(self.desk.inherited())
+
+    def match_mesh(self, running_epoch: int) -> None:
+        if works := self.desk.works_due(running_epoch, self.at):
+            self.carry_out(works)
 
     def lose(self, role: Role, why: str, cause: Cause = "outside") -> None:
         """Its machine may be dead or only cut off. Either way its nodes are not live until it is back."""
@@ -201,6 +249,9 @@ class Faults:
             elif node.life:
                 node.end_life()
         self.out_of_reach.pop(role, None)
+        self._pass_orders_on([role])
+        for _, message in self._housings(r for r in self.world.seats if self.relays[r].keeper == role):
+            self.orders.give(role, message)
         self._start(first)
         self._settle(nodes, f"{role} is back")
         self._heal([node for node in nodes if node.process is State.DEAD or node.stalled])

@@ -8,7 +8,7 @@ from lanterncast.head_end.lines import LATE_FRAMES, STANDING_S, STEP_S
 from lanterncast.model.mesh import Mesh
 from lanterncast.record.lines import LineChange, LineState
 from lanterncast.wire.cable import GATEWAY, Grant, Message, Report
-from lanterncast.wire.tenure import CLAIM_EVERY_FRAMES, term_frames
+from lanterncast.wire.tenure import is_usable, term_frames
 
 STEADY_S = 1.0
 """For which a line must be well, or silent, before its trouble is over."""
@@ -61,7 +61,7 @@ class _Sign:
 class _Line:
     def __init__(self, mesh: Mesh, gateway: int) -> None:
         frames, lull = mesh.radio.frames, mesh.radio.frames(STEADY_S)
-        self._gateway, self._usable_frames = gateway, term_frames(mesh.radio) - CLAIM_EVERY_FRAMES
+        self._gateway, self._term_frames = gateway, term_frames(mesh.radio)
         self._late, self._unusable = _Sign(frames(STANDING_S), lull), _Sign(lull, lull)
         # A restarted head-end cuts its feeds down too, but only for as long as it takes to add every layer.
         self._thin = _Sign(frames((len(mesh.layers) + 3) * STEP_S), lull)
@@ -70,7 +70,7 @@ class _Line:
 
     def hear_grant(self, frame: int, round_trip: int) -> None:
         self._round_trip = round_trip
-        self._unusable.see(frame, round_trip >= self._usable_frames)
+        self._unusable.see(frame, not is_usable(round_trip, self._term_frames))
 
     def hear_feed(self, frame: int, lag: int, *, is_cut_down: bool) -> None:
         self._lag = lag

@@ -16,6 +16,7 @@ class Lookout:
         self._watch: Watch | None = None
         self._suspicion_frames = suspicion_frames(mesh.radio)
         self._frame = self._led_at = first_frame
+        self._rescued_at: int | None = None
 
     def hear(self, message: Report | Heartbeat) -> None:
         """It takes in every report, since the controllers may be lost in the very failure to be seen."""
@@ -33,8 +34,12 @@ class Lookout:
     def alarm(self, newest: Commit, status: HeadEndStatus) -> Alarm | None:
         """Call after each tick in which the head-end is active."""
         frame = self._frame
+        if status.rescue > newest.ends_rescue:
+            self._rescued_at = frame
         if frame - self._led_at < self._suspicion_frames or not self._beliefs.cabled(frame):
             return None
         self._watch = self._watch or Watch(self._mesh, self._beliefs, newest.rescue_lease_frames)
+        if self._rescued_at is not None:
+            self._watch.darkness.note_past_rescue(self._rescued_at)
         self._watch.look(frame, newest, status)
         return self._watch.take_alarm(frame)

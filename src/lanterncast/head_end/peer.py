@@ -1,17 +1,16 @@
 """What one of two head-ends knows of the other and of its own cables, and how each helps the other.
 
 Nothing here bears on safety. It decides when a hand-over is worth making, and keeps video flowing to a
-gateway that only the standby can reach, or whose cable was cut for a moment.
+gateway that only the standby can reach.
 """
 
 import math
-from collections import deque
 from collections.abc import Iterator
 
 from msgspec.structs import replace
 
-from lanterncast.wire.cable import GATEWAY, Feed, Forward, Grant, Report, Word
-from lanterncast.wire.tenure import CLAIM_EVERY_FRAMES, Arbiters
+from lanterncast.wire.cable import GATEWAY, Feed, Forward, Grant, Report, Word, is_among
+from lanterncast.wire.tenure import CLAIM_EVERY_FRAMES, Arbiters, is_usable
 
 WORSE_FOR_TERMS = 3
 """Both lose a gateway, or a camera, at about the same moment, and that should move nothing."""
@@ -26,7 +25,6 @@ class Peer:
         """By arbiter, the frame of the newest claim that it has answered."""
         self._answering_until: dict[str, int] = {}
         self._forwarded: dict[str, int] = {}
-        self._feeds: deque[tuple[int, Feed]] = deque(maxlen=arbiters.term_frames)
         self._as_good_frame = self._word_age = 0
         self._word_until = self._direct_until = self._silence_frames
 
@@ -74,20 +72,18 @@ class Peer:
             self._as_good_frame = frame
         return frame - self._as_good_frame > WORSE_FOR_TERMS * self._arbiters.term_frames
 
-    def forwards(self, frame: int, feed: Feed) -> Iterator[Forward]:
-        """For each gateway that answers only the other: this feed, and those that it has just missed.
+    def forwards(self, frame: int, to: str, feed: Feed) -> Iterator[Forward]:
+        """For each of those gateways that answers only the other.
 
         If the other's claims get no further than its own, both wait in one queue, which copies would double.
         """
-        self._feeds.append((frame, feed))
         if (word := self.word(frame)) is None:
             return
         for gateway in sorted(word.gateways - self.gateways(frame)):
-            if word.answered[gateway] <= self._answered.get(gateway, -math.inf) + CLAIM_EVERY_FRAMES:
-                continue
-            had = max(self._answered.get(gateway, frame - 1), self._forwarded.get(gateway, -1))
-            self._forwarded[gateway] = frame
-            yield Forward(gateway, [feed for at, feed in self._feeds if at > had])
+            is_further = word.answered[gateway] > self._answered.get(gateway, -math.inf) + CLAIM_EVERY_FRAMES
+            if is_further and is_among(gateway, (to,)):
+                self._forwarded[gateway] = frame
+                yield Forward(gateway, feed)
 
     def less_the_way_round(self, report: Report) -> Report:
         """A feed that goes by a far standby is late by about the age of its word, and that is no queue."""
@@ -95,15 +91,6 @@ class Peer:
         if report.feed_lag is None or report.frame > forwarded + self._word_age + self._silence_frames:
             return report
         return replace(report, feed_lag=max(0, report.feed_lag - self._word_age))
-
-    def missed_feed(self, grant: Grant) -> Feed | None:
-        """What a gateway missed, if it answers again after a short break. No relay could repair that gap."""
-        had, now = self._answered.get(grant.arbiter, grant.frame), grant.frame
-        was_cut = CLAIM_EVERY_FRAMES < now - had <= self._arbiters.term_frames
-        if not (was_cut and grant.arbiter in self._arbiters.gateways):
-            return None
-        packets = [packet for at, feed in self._feeds if had < at < now for packet in feed.packets]
-        return replace(self._feeds[-1][1], packets=packets) if packets else None
 
     def _answering(self, frame: int) -> set[str]:
         return {name for name, until in self._answering_until.items() if frame <= until}
@@ -114,5 +101,5 @@ class Peer:
         A far head-end learns the time one trip late, so its word is a round trip old, as a grant is.
         """
         round_trip = frame - dated
-        usable = round_trip + CLAIM_EVERY_FRAMES < self._arbiters.term_frames
+        usable = is_usable(round_trip, self._arbiters.term_frames)
         return dated + max(self._silence_frames, usable * (round_trip + self._silence_frames // 2))

@@ -52,7 +52,7 @@ class _Shell:
         self._tick: Tick | None = None
         self._ticked = asyncio.Event()
         self._active: bool | None = None
-        self._waits = WaitWatch(mesh, seat, len(cluster.controllers))
+        self._waits = WaitWatch(mesh, seat, len(cluster.controllers), paired=bool(cluster.standby))
         self._told_wait: HeadEndWaits | None = None
 
     async def run(self) -> None:
@@ -106,8 +106,8 @@ class _Shell:
         if (active := station.head_end is not None) != self._active:
             self._active = active
             tell_conductor(Active(active))
-        wait = HeadEndWaits(self._waits.look(frame, station.head_end)) if cluster.standby else None
-        if wait and wait != self._told_wait:
+        wait = HeadEndWaits(self._waits.look(frame, station.head_end))
+        if wait != self._told_wait:
             self._told_wait = wait
             tell_conductor(wait)
         for change in self._lines.look(frame, active=active):

@@ -77,7 +77,7 @@ class Station:
         elif isinstance(message, Report | Heartbeat):
             self._lookout.hear(message)
         if isinstance(message, Report) and self.head_end:
-            self.head_end.aired_epoch = max(self.head_end.aired_epoch, message.epoch)
+            self.head_end.hear_report(message)
         if isinstance(message, Report) and self._lines.hear(message) and self.head_end:
             self.head_end.hear(Alarm(message.frame, rescue=False))
         return []
@@ -152,19 +152,17 @@ class PairedStation(Station):
             case Detour(self._seat, inner):
                 return self.hear(inner, direct=False)
             case Claim():
-                return list(self._to_peer([self._tenure.hear_claim(message)]))
+                return list(self._to_peer([self._tenure.hear_claim(message, self._frame)]))
             case Grant() if message.seat == self._seat:
                 self._tenure.hear_grant(message)
-                missed = self._peer.missed_feed(message) if self.head_end else None
                 self._peer.hear_grant(message, self._frame)
-                return list(self._lines.fit([(message.arbiter, missed)] if missed else []))
             case Word():
                 self._peer.hear_word(message, self._frame, direct=direct)
                 self._offered = message.baton
             case Report():
                 message = self._peer.less_the_way_round(message)
-            case Forward():
-                return list(self._lines.pass_on(message))
+            case Forward(gateway, feed):
+                return [(gateway, feed)]
             case Committed(commit):
                 self._commits[commit.plan.epoch] = commit
                 self._commits = dict(sorted(self._commits.items())[-KEPT_COMMITS:])
@@ -180,12 +178,12 @@ class PairedStation(Station):
         mail: list[Mail] = []
         if head_end := self.head_end:
             head_end.approved_epoch = self._tenure.approved_epoch
-            mail += self._act(frame, self._numbered(self._held))
+            mail += self._lines.fit(self._act(frame, self._numbered(self._held)))
             self._held = []
             self._leaving |= self._should_leave(frame, head_end)
-            for _, feed in mail[:1]:
+            for to, feed in list(mail):
                 if isinstance(feed, Feed):
-                    mail += self._to_peer(map(self._lines.capped, self._peer.forwards(frame, feed)))
+                    mail += self._to_peer(self._peer.forwards(frame, to, feed))
         if (shooting := self.ladder is not None) and not self._shooting:
             self._keyframe_requests.append(KeyframeRequest(tick_at(self._mesh.radio, frame), urgent=True))
         self._shooting = shooting
@@ -194,7 +192,7 @@ class PairedStation(Station):
             mail += self._to_peer(self._words(frame))
         if claim:
             mail += [*self._to_peer([claim]), (GATEWAY, claim), (CONTROLLER, claim)]
-        return list(self._lines.fit(mail))
+        return mail
 
     def hand_over(self, *, for_good: bool = False) -> None:
         self._retiring |= for_good
@@ -233,6 +231,7 @@ class PairedStation(Station):
 
     def _take_over(self, frame: int) -> None:
         """For a term after a baton was given, its giver cannot have been active again."""
+        self._lines.start_afresh()
         baton = self._offered
         if not (baton and self._idle_since <= baton.frame <= frame < baton.frame + self._term_frames):
             baton = None

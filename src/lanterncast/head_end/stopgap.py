@@ -23,6 +23,11 @@ class Stopgap:
         self._ask_frame = first_frame + max(1, mesh.radio.frames(WAIT_S))
         self._vouchers: dict[str, Voucher] = {}
 
+    @property
+    def vouched(self) -> set[str]:
+        """The gateways that have."""
+        return set(self._vouchers)
+
     def inquiry(self, frame: int) -> Inquiry | None:
         if self.lessor or frame < self._ask_frame:
             return None

@@ -38,10 +38,10 @@ class Tenure:
         approved = (e for e in known.values() if self._is_quorum({n for n in known if known[n] >= e}))
         return max(approved, default=0)
 
-    def hear_claim(self, claim: Claim) -> Grant:
+    def hear_claim(self, claim: Claim, frame: int) -> Grant:
         """From the other head-end."""
         self._outranked = claim.stands and (claim.legacy is not None or claim.seat < self._seat)
-        return self.arbiter.answer(claim)
+        return self.arbiter.answer(claim, frame)
 
     def hear_grant(self, grant: Grant) -> None:
         known = self._grants.get(grant.arbiter, grant)
@@ -52,7 +52,7 @@ class Tenure:
     def begin(self, frame: int, *, may_stand: bool) -> None:
         """Call first in each frame. It settles `standing` for that frame."""
         term = self._arbiters.term_frames
-        self._grants = {name: grant for name, grant in self._grants.items() if frame < grant.frame + term}
+        self._grants = {name: g for name, g in self._grants.items() if frame < g.frame + g.late_frames + term}
         backed = self._is_quorum(set(self._grants))
         if self.standing is Standing.STANDBY:
             if may_stand and frame >= self._rest_until and self.arbiter.is_free(frame):
@@ -61,7 +61,8 @@ class Tenure:
         elif self.standing is Standing.CANDIDATE and backed:
             self.standing, self.inherited = Standing.ACTIVE, self._legacy()
         elif self.standing is Standing.CANDIDATE:
-            blocks_the_other = len(self._grants) > 1 and frame >= self._stood_frame + term
+            lags = [grant.late_frames for name, grant in self._grants.items() if name != self.arbiter.name]
+            blocks_the_other = bool(lags) and frame >= self._stood_frame + max(lags) + term
             if self._outranked or blocks_the_other or not may_stand:
                 self._stand_down(frame + (1 + self._seat) * term // 3)
         elif not backed:
@@ -78,7 +79,7 @@ class Tenure:
             return None
         self._said, self._next_claim = said, frame + CLAIM_EVERY_FRAMES
         claim = Claim(self._seat, self.nonce, frame, self.standing is not Standing.STANDBY, legacy)
-        self.hear_grant(self.arbiter.answer(claim))
+        self.hear_grant(self.arbiter.answer(claim, frame))
         return claim
 
     def _stand_down(self, rest_until: int) -> None:

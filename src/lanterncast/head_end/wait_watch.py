@@ -1,4 +1,4 @@
-"""For whom one of two head-ends waits, when it may not safely feed the gateways.
+"""For whom a head-end waits, when it may not safely feed the gateways.
 
 It only listens, and bears on nothing but what the operator is told.
 """
@@ -7,13 +7,15 @@ from collections.abc import Set
 
 from lanterncast.head_end.head_end import HeadEnd
 from lanterncast.head_end.peer import Peer
+from lanterncast.head_end.stopgap import WAIT_S
 from lanterncast.model.mesh import Mesh
 from lanterncast.wire.cable import GATEWAY, HEAD_END, Detour, Grant, Message, Word
 from lanterncast.wire.tenure import Arbiters
 
 
 class WaitWatch:
-    def __init__(self, mesh: Mesh, seat: int, controllers: int) -> None:
+    def __init__(self, mesh: Mesh, seat: int, controllers: int, *, paired: bool = True) -> None:
+        self._paired, self._patience_frames = paired, mesh.radio.frames(2 * WAIT_S)
         self._arbiters, self._seat = Arbiters.of(mesh, controllers), seat
         self._peer, self._frame = Peer(self._arbiters), 0
         self._gateway_ids = {f"{GATEWAY} {relay}": mesh.relays[relay].id for relay in mesh.gateways}
@@ -29,6 +31,8 @@ class WaitWatch:
 
     def look(self, frame: int, head_end: HeadEnd | None) -> str | None:
         """Call in every frame. `head_end` is None while it stands by."""
+        if head_end and not self._paired:
+            return self._look_alone(head_end)
         self._frame, arbiters, peer = frame, self._arbiters, self._peer
         answering = {f"{HEAD_END} {self._seat}", *peer.gateways(frame), *peer.controllers(frame)}
         if head_end and not (head_end.legacy or arbiters.has_majority(answering)):
@@ -38,6 +42,13 @@ class WaitWatch:
             silent = self._named((arbiters.gateways | arbiters.controllers) - answering)
             return f"it has no quorum, as it does not hear {HEAD_END} {1 - self._seat}, {silent}"
         return None
+
+    def _look_alone(self, head_end: HeadEnd) -> str | None:
+        self._patience_frames -= 1
+        if self._patience_frames > 0 or not head_end.stopgap or head_end.stopgap.lessor:
+            return None
+        unsure = self._named(self._arbiters.gateways - head_end.stopgap.vouched)
+        return f"only most controllers can tell it the newest epoch, since {unsure} cannot vouch for that"
 
     def _named(self, arbiters: Set[str]) -> str:
         ids = self._gateway_ids

@@ -6,6 +6,7 @@ has.
 
 A new head-end's seqs jump ahead, and would land on the places of video that is still to be played. So a long
 jump is *spliced* out, and radios count straight across it. Relays and the record get the true seqs.
+A jump that a break in a cable explains is left as a hole, for the head-end to fill.
 
 Invariant: a radio's bit is set only for the very packet that the place now stands for, and only once the
 radio has heard or decoded that packet, or been handed it by a gateway's cable.
@@ -63,13 +64,25 @@ def next_held(radios: Radios, relay: int, layer: int, seq: int) -> int:
 @native_borrowing
 def inject(radios: Radios, relay: int, data: Octets, frame: int) -> None:
     """A packet that a gateway has from its cable, as an item."""
+    place = stock(radios, data, frame)
+    if place >= 0 and not has_place(radios, relay, place):
+        take(radios, relay, place)
+
+
+@native_borrowing
+def stock(radios: Radios, data: Octets, frame: int) -> int:
+    """Gives a packet its place, or -1. Radios that are shown the same packets in turn agree on all places."""
     item, prefix = record_at(data, 0, ITEM), record_at(data, ITEM_BYTES, PREFIX)
     layer = wide(item["kind"])
-    seq = _spliced(radios.splices[layer], wide(item["target"]))
+    splice = radios.splices[layer]
+    idle_frames = min(
+        frame - born_of(radios, layer, splice["top"] - splice["shift"] - 1), radios.delay_frames
+    )
+    seq = _spliced(splice, wide(item["target"]), idle_frames)
     place = place_of(radios, layer, seq)
     packet = radios.video[place]
     if seq < 0:
-        return
+        return -1
     if packet["seq"] < seq:
         _vacate(radios, layer, place)
         packet["true_seq"] = item["target"]
@@ -78,14 +91,13 @@ def inject(radios: Radios, relay: int, data: Octets, frame: int) -> None:
         packet["seq"], packet["layer"], packet["size"], packet["born"] = seq, layer, item["size"], frame - age
         packet["keyframe"] = prefix["born"] >= BEGINS_KEYFRAME
         copy(radios.payloads, place * radios.payload_bytes, data, ITEM_BYTES, wide(item["size"]))
-    if packet["true_seq"] == item["target"] and not has_place(radios, relay, place):
-        take(radios, relay, place)
+    return place if packet["true_seq"] == item["target"] else -1
 
 
 @native_borrowing
-def _spliced(splice: np.void, true_seq: int) -> int:
+def _spliced(splice: np.void, true_seq: int, idle_frames: int) -> int:
     """It is negative for a packet that comes only after its seq has been spliced out."""
-    if splice["top"] and true_seq - splice["top"] > splice["least_jump"]:
+    if splice["top"] and true_seq - splice["top"] > max(splice["least_jump"], idle_frames * splice["slots"]):
         splice["first"], splice["shift_before"] = true_seq, splice["shift"]
         splice["shift"] += true_seq - splice["top"]
     splice["top"] = max(splice["top"], true_seq + 1)

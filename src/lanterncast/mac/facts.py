@@ -10,8 +10,8 @@ death or a passing loop loses one, and its relay says it again by and by.
 import numpy as np
 
 from lanterncast.mac.fields import FACT_HEAD, ITEM, ITEM_BYTES, Octets, copy, record_at, wide
-from lanterncast.mac.radio import ACK, ALERT, NOBODY, NOTE_HEADER_BYTES, SUBJECT_SHIFT
-from lanterncast.mac.state import MOST_FACTS, MOST_NOTES, RECENT_FACTS, Radios, new_item, push, store_item
+from lanterncast.mac.radio import ACK, ACK_BYTES, ALERT, MOST_NOTES, NOBODY, NOTE_HEADER_BYTES, SUBJECT_SHIFT
+from lanterncast.mac.state import MOST_FACTS, RECENT_FACTS, Radios, new_item, push, store_item
 from lanterncast.system.native import native_borrowing
 
 ROOM_FOR_FACTS, ROOM_FOR_ALERTS = MOST_FACTS // 4, 3 * MOST_FACTS // 4
@@ -83,7 +83,7 @@ def take_fact(radios: Radios, relay: int, sender: int, data: Octets) -> tuple[bo
         digest = (digest ^ byte) * 0x01000193 & 0xFFFFFFFF  # FNV-1a
     if radio["recent_facts"][digest % RECENT_FACTS] == digest:
         return True, False
-    arrived = radio["order"]["next_hop"] == relay
+    arrived = radio["order"]["next_hop"] == radios.numbers[relay]
     room = ROOM_FOR_ALERTS if record_at(data, 0, ITEM)["route"] == ALERT else ROOM_FOR_FACTS
     if not (arrived or hold_fact(radios, relay, data, room)):
         return False, False
@@ -94,7 +94,7 @@ def take_fact(radios: Radios, relay: int, sender: int, data: Octets) -> tuple[bo
 @native_borrowing
 def acknowledge(radios: Radios, relay: int, packet: np.void, notes: int) -> None:
     """The facts among so many of the packet's first notes."""
-    address = new_item(radios, ACK, 0, wide(packet["relay"]), 2)
+    address = new_item(radios, ACK, 0, wide(packet["relay"]), ACK_BYTES)
     at = address % len(radios.store) + ITEM_BYTES
     radios.store[at], radios.store[at + 1] = packet["count"], notes
     push(radios.queues, radios.each[relay], relay, ACK, address, 1)

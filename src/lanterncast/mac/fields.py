@@ -14,12 +14,14 @@ from numpy.typing import NDArray
 
 from lanterncast.mac import radio
 from lanterncast.stream import packets
+from lanterncast.system.native import native_borrowing
 
 Octets = NDArray[np.uint8]
 wide = cast(Callable[[Any], int], np.int64)
 """A narrow field as a plain number. numba would compile a function again for each width."""
 lowest_bit = cast(Callable[[int], int], trailing_zeros)
 """In compiled code: the position of the lowest bit that is set."""
+nearest = native_borrowing(radio.nearest)
 
 
 def _record(layout: Struct, names: str) -> np.dtype[np.void]:
@@ -30,7 +32,7 @@ def _record(layout: Struct, names: str) -> np.dtype[np.void]:
 
 ITEM = _record(radio.ITEM, "route kind target size")
 SLOT = _record(radio.SLOT, "slot layer")
-FLOOD_HEAD = _record(radio.FLOOD_HEAD, "serial position")
+FLOOD_HEAD = _record(radio.FLOOD_HEAD, "serial position wards")
 FACT_HEAD = _record(radio.FACT_HEAD, "origin frame tag")
 ORDER = _record(radio.ORDER, " ".join(radio.Order._fields))
 INBOX = _record(

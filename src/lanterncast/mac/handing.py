@@ -20,7 +20,7 @@ _OLDEST_AGE = 0x7FFF
 
 
 @native_borrowing
-def most_to_hand(radios: Radios, inbox: np.void, frame: int) -> int:
+def most_to_hand(radios: Radios, inbox: np.void) -> int:
     """A bound on the packets in the next inbox."""
     count = 0
     for layer in range(1, radios.layer_count + 1):

@@ -11,17 +11,18 @@ for a few retries that a `STRAINED` listener is given.
 import numpy as np
 
 from lanterncast.mac.buffer import first_hole, has_place, holds, place_of, reach
-from lanterncast.mac.fields import ITEM_BYTES, Octets, wide
+from lanterncast.mac.fields import ITEM_BYTES, Octets, nearest, wide
+from lanterncast.mac.layout import SEQ_BITS
 from lanterncast.mac.radio import (
     LACKS,
     LACKS_HEAD_BYTES,
     MAX_NOTE_BYTES,
+    MOST_NOTES,
     NEED_BITS,
     NOBODY,
     NOTE_HEADER_BYTES,
-    SEQ_BITS,
 )
-from lanterncast.mac.state import MOST_NOTES, WORD, Radios, new_item, slot_number
+from lanterncast.mac.state import WORD, Radios, new_item, slot_number
 from lanterncast.model.plan import FORWARD_SLOTS
 from lanterncast.system.native import native_borrowing
 
@@ -89,7 +90,7 @@ def hear_lacks(radios: Radios, relay: int, link: int, packet: np.void, body: Oct
     if layer > radio["layers"] or not radios.tracks[relay, layer]["top"]:
         return
     track, child = radios.tracks[relay, layer], radios.children[link, layer]
-    first = track["top"] + (head - track["top"] + _SEQ_MASK // 2 & _SEQ_MASK) - _SEQ_MASK // 2
+    first = nearest(head, wide(track["top"]), SEQ_BITS)
     end = first + 8 * (len(body) - LACKS_HEAD_BYTES) - (head >> _PADDING_SHIFT & 7)
     if max(track["top"] - first, end - track["top"]) > reach(radios, layer):
         return

@@ -14,7 +14,8 @@ import numpy as np
 
 from lanterncast.mac.buffer import holds, mark_sent, next_unsent, place_of
 from lanterncast.mac.fields import lowest_bit, wide
-from lanterncast.mac.radio import MAX_ORDER_FRAMES, SPARE, STRAINED, WATCHED, coded_bytes
+from lanterncast.mac.layout import XOR_BYTES
+from lanterncast.mac.radio import MAX_ORDER_FRAMES, SPARE, STRAINED, WATCHED
 from lanterncast.mac.state import MOST_CHILDREN, MOST_REPAIRS, WORD, Radios, slot_number
 from lanterncast.system.native import native_borrowing
 
@@ -47,7 +48,7 @@ def choose(radios: Radios, packet: np.void, most_covered: int) -> int:
     size = 0
     for place in packet["covers"][: packet["cover_count"]]:
         size = max(size, radios.video[place]["size"])
-    return size + _coded_bytes(wide(packet["cover_count"]))
+    return size + XOR_BYTES[wide(packet["cover_count"])]
 
 
 @native_borrowing
@@ -70,9 +71,6 @@ def commit(radios: Radios, packet: np.void) -> None:
             link = radio["child_links"][lowest_bit(served)]
             radios.owed[link, repair["place"] // WORD] &= ~(1 << repair["place"] % WORD)
             served &= served - 1
-
-
-_coded_bytes = native_borrowing(coded_bytes)
 
 
 @native_borrowing

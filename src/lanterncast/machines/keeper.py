@@ -40,7 +40,7 @@ from lanterncast.net.processes import (
     signal_group,
     stop_groups,
 )
-from lanterncast.net.reporting import Chosen, Failed, Scripted, read_notes
+from lanterncast.net.reporting import Chosen, Failed, Housed, Ordered, Scripted, read_notes
 from lanterncast.net.transport import Channel, framed, packed
 
 MAX_KEPT_NOTES = 20_000
@@ -90,7 +90,7 @@ class Keeper:
         self._kept: deque[bytes] = deque(maxlen=MAX_KEPT_NOTES)
         """The last notes told, since those on their way are lost with a line."""
         self._told = 0
-        self._scripted: dict[int, dict[int, Scripted | Chosen]] = {}
+        self._scripted: dict[int, dict[int, Scripted | Housed | Chosen | Ordered]] = {}
 
     def main(self, node: int, life: int, welcome: messages.Welcome, line: socket.socket) -> None:
         """One life of one node, in its own process."""
@@ -165,9 +165,16 @@ class Keeper:
                 case Scripted():
                     self._scripted.setdefault(message.relay, {})[message.position] = message
                     self._pass_on(message.relay, [message])
+                case Housed():
+                    self._scripted.setdefault(message.relay, {})[-1] = message
+                    self._pass_on(message.relay, [message])
                 case Chosen():
                     for node in self._nodes:
                         self._scripted[node] = {0: message}
+                        self._pass_on(node, [message])
+                case Ordered():
+                    for node in self._nodes:
+                        self._scripted.setdefault(node, {})[message.part] = message
                         self._pass_on(node, [message])
                 case messages.Welcome():
                     self._join(message)
@@ -352,7 +359,7 @@ class Keeper:
             if not self._stopping.is_set():  # Or the conductor would order a restart that cannot come.
                 self._tell(packed(messages.Changed(node, life, State.DEAD, cause_of_end(status))))
 
-    def _pass_on(self, node: int, scripted: Iterable[Scripted | Chosen]) -> None:
+    def _pass_on(self, node: int, scripted: Iterable[Scripted | Housed | Chosen | Ordered]) -> None:
         """A node that is not running is told the latest when it runs again."""
         child = self._children.get(node)
         if child and child.state is State.LIVE:

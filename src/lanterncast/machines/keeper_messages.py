@@ -11,7 +11,7 @@ from msgspec import Struct
 from lanterncast.model.scenario import Cause, Disk
 from lanterncast.model.world import State
 from lanterncast.net.config import Address, GroupPlace
-from lanterncast.net.reporting import Chosen, Note, Scripted
+from lanterncast.net.reporting import Chosen, Housed, Note, Ordered, Scripted
 from lanterncast.stream.picture import DELAY_S
 
 LAUNCHER = "launcher"
@@ -132,7 +132,7 @@ class Stop(_Message, frozen=True):
     """Conductor to launcher: the run is over, so end every role."""
 
 
-ToKeeper = Welcome | Taken | Order | Scripted | Chosen | SaveDisk
+ToKeeper = Welcome | Taken | Order | Scripted | Housed | Chosen | Ordered | SaveDisk
 FromKeeper = Roster | Obeyed | Changed | Note
 ToLauncher = Call | Replace | Stop
 FromLauncher = Beat | Died

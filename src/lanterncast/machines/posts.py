@@ -2,13 +2,14 @@
 
 import math
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from functools import partial
 
 from lanterncast.machines.servers import Server
 from lanterncast.model.mesh import Mesh
 from lanterncast.net.config import Address, Cluster
 from lanterncast.net.connections import bind
+from lanterncast.relay.viewers.vault import Vault
 
 RELAYS_PER_SERVER = 40
 """More share the work of making WebM. Fewer use more cores for a large crowd."""
@@ -24,8 +25,10 @@ def viewer_addresses(cluster: Cluster, mesh: Mesh, group: int, held: ExitStack) 
     return addresses
 
 
-def viewer_servers(cluster: Cluster, mesh: Mesh, addresses: Mapping[int, Address]) -> Iterator[Server]:
-    async def serve(relays: Sequence[int], on_full: Callable[[int], None]) -> None:
+def viewer_servers(
+    cluster: Cluster, mesh: Mesh, addresses: Mapping[int, Address], held: ExitStack
+) -> Iterator[Server]:
+    async def serve(relays: Sequence[int], vault: Vault, on_full: Callable[[int], None]) -> None:
         from lanterncast.relay.viewers.process import Post, run_viewers
 
         posts = [
@@ -37,8 +40,9 @@ def viewer_servers(cluster: Cluster, mesh: Mesh, addresses: Mapping[int, Address
             )
             for position, relay in enumerate(relays)
         ]
-        await run_viewers(posts, mesh.layers, cluster.secret)
+        await run_viewers(posts, mesh.layers, cluster.secret, vault)
 
     servers = math.ceil(len(addresses) / RELAYS_PER_SERVER)
-    shares = (list(addresses)[first::servers] for first in range(servers))
-    return (Server(partial(serve, share), share) for share in shares)
+    for first in range(servers):
+        share, vault = list(addresses)[first::servers], held.enter_context(closing(Vault()))
+        yield Server(partial(serve, share, vault), share, vault.ends)

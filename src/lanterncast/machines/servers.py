@@ -7,6 +7,7 @@ paused as a whole counts against none of its servers.
 
 import asyncio
 import mmap
+import socket
 from collections.abc import Callable, Coroutine, Sequence
 from typing import Any
 
@@ -33,7 +34,11 @@ _PULSES, _ANY_FULL_UNTIL, _FULL_UNTIL = range(3)
 class Server:
     """Made before the fork. The process calls it, and the launcher uses the rest."""
 
-    def __init__(self, main: ServerMain, relays: Sequence[int] = ()) -> None:
+    def __init__(
+        self, main: ServerMain, relays: Sequence[int] = (), kept: Sequence[socket.socket] = ()
+    ) -> None:
+        self.kept = kept
+        """The launcher's sockets that stay open in the process."""
         self._main, self._relays = main, tuple(relays)
         self._words = memoryview(mmap.mmap(-1, 8 * (_FULL_UNTIL + len(relays)))).cast("Q")
         self._pulses = self._silent_looks = 0

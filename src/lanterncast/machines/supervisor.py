@@ -43,8 +43,6 @@ log = logging.getLogger(__name__)
 class _Part:
     name: str
     main: Main
-    is_role: bool
-    """The hub is not, and the run cannot go on without it."""
     may_pause: bool
     """If not, it is continued whenever it is stopped."""
     back_off: BackOff
@@ -70,9 +68,9 @@ class Supervisor:
         self._troubles: tuple[messages.Trouble, ...] = ()
         self._on_failure: Callable[[str], bool] = lambda reason: False
 
-    def start(self, name: str, main: Main, *, is_role: bool, may_pause: bool = True) -> None:
+    def start(self, name: str, main: Main, *, may_pause: bool = True) -> None:
         back_off = BackOff(servers.LONGEST_WAIT_S if isinstance(main, servers.Server) else LONGEST_WAIT_S)
-        self._parts.append(_Part(name, main, is_role, may_pause, back_off))
+        self._parts.append(_Part(name, main, may_pause, back_off))
         self._fork(self._parts[-1])
 
     async def run(self, cluster: Cluster, on_failure: Callable[[str], bool], *, near: bool) -> None:
@@ -116,7 +114,7 @@ class Supervisor:
             await first_of(self._conductor.until_closed(), self._beat(), stuck)
 
     async def _beat(self) -> None:
-        roles = tuple(part.name for part in self._parts if part.is_role)
+        roles = tuple(part.name for part in self._parts)
         while not self._over or self._role_pids():
             stopped = tuple(part.name for part in self._parts if part.stopped)
             self._conductor.send(messages.Beat(roles, stopped, self._call, self._troubles))
@@ -147,12 +145,13 @@ class Supervisor:
                 _kill_as_hung(pid, message.role)
 
     def _role_pids(self) -> list[int]:
-        return [pid for pid, (part, _) in self._running.items() if part.is_role]
+        return list(self._running)
 
     def _fork(self, part: _Part) -> None:
         ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        kept = part.main.kept if isinstance(part.main, servers.Server) else ()
         with theirs:
-            self._running[fork(f"lc {part.name}", lambda: run_loop(part.main()), theirs)] = part, ours
+            self._running[fork(f"lc {part.name}", lambda: run_loop(part.main()), theirs, kept)] = part, ours
         part.starts, part.has_stalled = part.starts + 1, False
 
     def _restart_later(self, part: _Part, why: str) -> None:
@@ -194,9 +193,7 @@ class Supervisor:
             notes, _ = read_notes(line)
         failure = msgspec.msgpack.decode(notes[0], type=Failed) if notes else None
         why = failure.reason if failure else f"{part.name} has ended"
-        if not part.is_role:
-            self._on_failure(failure.reason if failure else f"the process of {part.name} has ended")
-        elif not (part.could_not_start(failure) and self._on_failure(why)) and not self._over:
+        if not (part.could_not_start(failure) and self._on_failure(why)) and not self._over:
             # Some end in good order on SIGTERM.
             cause = cause_of_end(status) if status else "outside"
             self._conductor.send(messages.Died(part.name, "stall" if part.has_stalled else cause))

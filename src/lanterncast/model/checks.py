@@ -67,6 +67,10 @@ def check_conditions(mesh: Mesh, conditions: Conditions) -> None:
     for pair, share in conditions.losses:
         check_number(share, f"the loss of link {pair}", most=1)
     check_relays(mesh, conditions.dead_relays, "each dead relay")
+    check_relays(mesh, conditions.drained, "each drained relay")
+    for point, mbps in conditions.least_mbps:
+        check_whole(point, "each access point with a guarantee", most=len(mesh.access_points) - 1)
+        check_number(mbps, "each least_mbps", most=float("inf"))
 
 
 def check_relays(mesh: Mesh, relays: Iterable[int], what: str) -> None:

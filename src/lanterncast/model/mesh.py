@@ -35,6 +35,8 @@ Link = tuple[int, int]
 Way = tuple[int, int]
 """One direction of a link: its sender, and then its hearer."""
 
+Mbps = Annotated[float, Meta(ge=0, le=1e6)]
+
 Losses = tuple[tuple[Link, float], ...]
 """The share of packets lost on each link that loses any, sorted by link."""
 
@@ -85,10 +87,12 @@ class Site(Struct, frozen=True, omit_defaults=True):
     gateway: bool = False
 
 
-class AccessPoint(Struct, frozen=True):
+class AccessPoint(Struct, frozen=True, omit_defaults=True):
     id: str
     relay: int
     asks: int
+    least_mbps: float = 0
+    """Its guarantee: it gets so much, or all that it asks, before any other gets more than the base."""
 
 
 class Origin(Struct, frozen=True):
@@ -113,6 +117,16 @@ class Mesh:
     """The other direction, of each link whose two differ."""
     listed_backward: frozenset[Link] = frozenset()
     """The links that the file lists with the higher relay first."""
+    retired: frozenset[int] = frozenset()
+    retired_links: frozenset[Link] = frozenset()
+    installed: "Mesh | None" = None
+    """In a mesh that `apply` has altered: the relays and other links taken down, and the mesh as it was."""
+
+    @property
+    def standing_links(self) -> list[Link]:
+        return [
+            ends for ends in self.links if ends not in self.retired_links and self.retired.isdisjoint(ends)
+        ]
 
     @cached_property
     def way_loss(self) -> dict[Way, float]:
@@ -154,6 +168,11 @@ class Mesh:
     @cached_property
     def gateways(self) -> tuple[int, ...]:
         return tuple(relay for relay, site in enumerate(self.relays) if site.gateway)
+
+    @cached_property
+    def least_mbps(self) -> tuple[tuple[int, float], ...]:
+        """Each access point that has a guarantee, with it."""
+        return tuple((n, point.least_mbps) for n, point in enumerate(self.access_points) if point.least_mbps)
 
     @cached_property
     def access_points_at(self) -> tuple[tuple[int, ...], ...]:
@@ -208,11 +227,15 @@ class Mesh:
         return frozenset(link(relay, other) for relay in relays for other in self.neighbours[relay])
 
     def hops(
-        self, down_links: Container[Link] = (), down_relays: Container[int] = (), unfed: Container[int] = ()
+        self,
+        down_links: Container[Link] = (),
+        down_relays: Container[int] = (),
+        unfed: Container[int] = (),
+        drained: Container[int] = (),
     ) -> dict[int, int]:
         """Links from the nearest gateway, for each relay that is joined to one, nearest first.
 
-        The `unfed` gateways count as ordinary relays.
+        The `unfed` gateways count as ordinary relays. No path leads through the `drained`.
         """
         found = {
             gateway: 0 for gateway in self.gateways if gateway not in down_relays and gateway not in unfed
@@ -220,7 +243,7 @@ class Mesh:
         todo = deque(found)
         while todo:
             relay = todo.popleft()
-            for other in self.neighbours[relay]:
+            for other in () if relay in drained else self.neighbours[relay]:
                 if other not in found and other not in down_relays and link(relay, other) not in down_links:
                     found[other] = found[relay] + 1
                     todo.append(other)
@@ -234,10 +257,11 @@ class Mesh:
         return matrix
 
 
-class _AccessPointEntry(Struct):
+class _AccessPointEntry(Struct, omit_defaults=True):
     id: str
     relay: str
     asks: int
+    least_mbps: Mbps = 0
 
 
 _Share = Annotated[float, Meta(ge=0, le=1)]
@@ -285,7 +309,9 @@ def parse_mesh(text: str, where: Path | str = "mesh", *, recorded: bool = False)
         layers=tuple(file.layers),
         relays=tuple(file.relays),
         links=tuple(listed),
-        access_points=tuple(AccessPoint(p.id, index[p.relay], p.asks) for p in file.access_points),
+        access_points=tuple(
+            AccessPoint(p.id, index[p.relay], p.asks, p.least_mbps or 0) for p in file.access_points
+        ),
         origin=file.origin,
         listed_backward=frozenset(ends for ends, way in listed.items() if way != ends),
     ).with_way_loss(losses)
@@ -294,7 +320,8 @@ def parse_mesh(text: str, where: Path | str = "mesh", *, recorded: bool = False)
 def mesh_json(mesh: Mesh) -> bytes:
     ids = [site.id for site in mesh.relays]
     losses: list[Any] = []
-    for (a, b), _ in mesh.link_loss:
+    standing = dict.fromkeys(mesh.standing_links)
+    for a, b in (ends for ends, _ in mesh.link_loss if ends in standing or not mesh.installed):
         there, back = mesh.way_loss.get((a, b), 0), mesh.way_loss.get((b, a), 0)
         losses.append((ids[a], ids[b], there) if there == back else (ids[a], ids[b], there, back))
     file = _MeshFile(
@@ -302,10 +329,12 @@ def mesh_json(mesh: Mesh) -> bytes:
         origin=mesh.origin,
         radio=mesh.radio,
         layers=list(mesh.layers),
-        relays=list(mesh.relays),
-        links=[(ids[a], ids[b]) for a, b in map(mesh.as_listed, mesh.links)],
+        relays=[site for relay, site in enumerate(mesh.relays) if relay not in mesh.retired],
+        links=[(ids[a], ids[b]) for a, b in map(mesh.as_listed, mesh.standing_links)],
         link_loss=losses,
-        access_points=[_AccessPointEntry(p.id, ids[p.relay], p.asks) for p in mesh.access_points],
+        access_points=[
+            _AccessPointEntry(p.id, ids[p.relay], p.asks, p.least_mbps or 0) for p in mesh.access_points
+        ],
     )
     return msgspec.json.encode(file) + b"\n"
 

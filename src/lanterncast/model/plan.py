@@ -31,6 +31,8 @@ class Row(Struct, frozen=True, array_like=True):
     parent: int | None = None
     slots: Slots = ()
     turns: tuple[Turn, ...] = ()
+    drained: bool = False
+    """It has no stream slots, and leaves those of the rescue unused."""
 
 
 class Plan(Struct, frozen=True):
@@ -40,6 +42,10 @@ class Plan(Struct, frozen=True):
     """One for each relay, in the mesh file's order."""
     ladder: Ladder | None = None
     """None if every layer is whole."""
+
+    @property
+    def drained(self) -> frozenset[int]:
+        return frozenset(relay for relay, row in enumerate(self.rows) if row.drained)
 
 
 class Conditions(Struct, frozen=True):
@@ -55,12 +61,24 @@ class Conditions(Struct, frozen=True):
     """Their links are in `down_links` too. This tells a dead gateway from one that still serves its own."""
     lesser_losses: tuple[tuple[Way, float], ...] = ()
     """`losses` has each link's worse direction. This has the other, where that is known to lose less."""
+    drained: frozenset[int] = frozenset()
+    """Relays that are to send no video. Their own access points still count."""
+    least_mbps: tuple[tuple[int, float], ...] = ()
+    """Each access point that has a guarantee, with it."""
+    margin: float = 0
+    """Slots are priced as if every usable link lost so much more."""
 
     @staticmethod
     def of(mesh: Mesh) -> "Conditions":
-        """Nothing has failed, and asks and losses are as the mesh file says."""
+        """Nothing has failed, and asks, guarantees and losses are as the mesh file says."""
         asks = tuple(point.asks for point in mesh.access_points)
-        return Conditions(asks, (1,) * len(asks), losses=mesh.link_loss, lesser_losses=mesh.lesser_loss)
+        return Conditions(
+            asks,
+            (1,) * len(asks),
+            losses=mesh.link_loss,
+            lesser_losses=mesh.lesser_loss,
+            least_mbps=mesh.least_mbps,
+        )
 
 
 def ladder_of(mesh: Mesh, plan: Plan) -> Ladder:
@@ -119,6 +137,7 @@ class _RowEntry(Struct):
     parent: str | None = None
     slots: Slots = ()
     turns: tuple[Turn, ...] = ()
+    drained: bool | UnsetType = UNSET
 
 
 class _PlanFile(Struct, kw_only=True):
@@ -138,14 +157,16 @@ def load_plan(path: Path | str, mesh: Mesh) -> Plan:
             if named is not None and named not in index:
                 raise UserError(f"{path}: relay {named!r} is not in mesh {mesh.name!r}")
         parent = None if entry.parent is None else index[entry.parent]
-        rows[index[name]] = Row(parent, entry.slots, entry.turns)
+        rows[index[name]] = Row(parent, entry.slots, entry.turns, entry.drained is True)
     return Plan(file.epoch, file.cycle_frames, tuple(rows), file.ladder or None)
 
 
 def plan_json(plan: Plan, mesh: Mesh) -> bytes:
     ids = [site.id for site in mesh.relays]
     relays = {
-        name: _RowEntry(None if row.parent is None else ids[row.parent], row.slots, row.turns)
+        name: _RowEntry(
+            None if row.parent is None else ids[row.parent], row.slots, row.turns, row.drained or UNSET
+        )
         for name, row in zip(ids, plan.rows, strict=True)
     }
     file = _PlanFile(

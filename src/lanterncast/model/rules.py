@@ -1,17 +1,20 @@
 """The rules that every plan must keep, whoever made it."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 import numpy as np
-from scipy import sparse
 
-from lanterncast.model.mesh import Mesh
+from lanterncast.model.mesh import Mesh, link
 from lanterncast.model.plan import MAX_CYCLE_FRAMES, Conditions, Ladder, Plan, Row, ladder_of
 from lanterncast.model.score import reachable, received_layers, unusable_links
 
 
-def broken_rules(mesh: Mesh, plan: Plan) -> list[str]:
-    """One line for each breach; an empty list for a valid plan."""
+def broken_rules(mesh: Mesh, plan: Plan, since: Plan | None = None) -> list[str]:
+    """One line for each breach; an empty list for a valid plan.
+
+    If it follows a plan that is known to be valid, only what has changed `since` is looked at. A branch
+    that has been cut off is then named only by its first senders.
+    """
     if len(plan.rows) != len(mesh.relays):
         return [f"the plan has {len(plan.rows)} rows for {len(mesh.relays)} relays"]
     if not 1 <= plan.cycle_frames <= MAX_CYCLE_FRAMES:
@@ -20,9 +23,11 @@ def broken_rules(mesh: Mesh, plan: Plan) -> list[str]:
     thinned = len(ladder) == len(whole) and all(1 <= a <= b for a, b in zip(ladder, whole, strict=True))
     if not thinned or ladder[0] != whole[0]:
         return [f"the ladder {list(ladder)} is not {list(whole)} with layers above the base thinned"]
-    joined, received = mesh.hops(), received_layers(mesh, plan)
-    broken = []
-    for relay, (site, row) in enumerate(zip(mesh.relays, plan.rows, strict=True)):
+    changed, doubtful = _changed(mesh, plan, since)
+    joined = mesh.hops() if not all(plan.rows[relay].turns for relay in changed) else {}
+    received, broken = _received(mesh, plan, doubtful), []
+    for relay in doubtful:
+        site, row = mesh.relays[relay], plan.rows[relay]
         faults = list(_slot_faults(mesh, row, ladder, plan.cycle_frames))
         if relay in joined and not row.turns:
             faults.append("has no control turn")
@@ -30,13 +35,13 @@ def broken_rules(mesh: Mesh, plan: Plan) -> list[str]:
             faults.append("is a gateway, yet has a parent")
         elif row.parent is not None and row.parent not in mesh.neighbours[relay]:
             faults.append("has no link to its parent")
+        if row.drained and row.slots:
+            faults.append("is drained, yet has stream slots")
         if len(row.slots) > received[relay]:
             faults.append(f"sends {len(row.slots)} layers but receives {received[relay]}")
         broken += [f"relay {site.id!r} {fault}" for fault in faults]
-    ids = [site.id for site in mesh.relays]
-    return broken + [
-        f"relays {ids[a]!r} and {ids[b]!r} interfere and share a slot" for a, b in _clashes(mesh, plan)
-    ]
+    pairs = ((mesh.relays[a].id, mesh.relays[b].id) for a, b in _clashes(mesh, plan, changed))
+    return broken + [f"relays {a!r} and {b!r} interfere and share a slot" for a, b in pairs]
 
 
 def left_dark(mesh: Mesh, plan: Plan, conditions: Conditions) -> list[str]:
@@ -47,6 +52,35 @@ def left_dark(mesh: Mesh, plan: Plan, conditions: Conditions) -> list[str]:
         for relay in reachable(mesh, conditions)
         if mesh.access_points_at[relay] and not received[relay]
     ]
+
+
+def _changed(mesh: Mesh, plan: Plan, since: Plan | None) -> tuple[Sequence[int], Sequence[int]]:
+    """The rows that differ, and all that may have come to break a rule of their own or of the tree."""
+    rows, every = plan.rows, range(len(plan.rows))
+    if since is None or (since.cycle_frames, len(since.rows)) != (plan.cycle_frames, len(rows)):
+        return every, every
+    pairs = enumerate(zip(since.rows, rows, strict=True))
+    changed = {relay for relay, (old, new) in pairs if old is not new and old != new}
+    sizes = enumerate(zip(ladder_of(mesh, since), ladder_of(mesh, plan), strict=True))
+    doubtful = changed | {relay for relay in every if rows[relay].parent in changed}
+    for layer, size in ((layer, new) for layer, (old, new) in sizes if new > old):
+        doubtful.update(r for r in every for slots in rows[r].slots[layer : layer + 1] if len(slots) < size)
+    return sorted(changed), sorted(doubtful)
+
+
+def _received(mesh: Mesh, plan: Plan, relays: Sequence[int]) -> dict[int, int]:
+    """As `received_layers`, for these relays and those above them."""
+    received = dict.fromkeys(mesh.gateways, len(mesh.layers))
+    for relay in relays:
+        path = []
+        while relay not in received:
+            received[relay], parent = 0, plan.rows[relay].parent
+            if parent is not None and parent in mesh.neighbours[relay]:
+                path.append((parent, relay))
+                relay = parent
+        for parent, child in reversed(path):
+            received[child] = min(received[parent], len(plan.rows[parent].slots))
+    return received
 
 
 def _slot_faults(mesh: Mesh, row: Row, ladder: Ladder, cycle_frames: int) -> Iterator[str]:
@@ -64,23 +98,28 @@ def _slot_faults(mesh: Mesh, row: Row, ladder: Ladder, cycle_frames: int) -> Ite
         yield "has a turn outside the cycle"
 
 
-def _clashes(mesh: Mesh, plan: Plan) -> list[tuple[int, int]]:
-    """Interfering pairs that send at once: in a stream slot that the other uses at all, or in one turn."""
-    stream = [[slot for slots in row.slots for slot in slots] for row in plan.rows]
-    busy = [slots + [slot for _, slot in row.turns] for slots, row in zip(stream, plan.rows, strict=True)]
-    turns = [row.turns for row in plan.rows]
+def _clashes(mesh: Mesh, plan: Plan, relays: Sequence[int]) -> list[tuple[int, int]]:
+    """These relays' interfering pairs that share a turn, or a slot in which either of them streams."""
+    chosen = np.array(relays, np.int64)
+    pairs, involved = mesh.interference[chosen].tocoo(), np.zeros(len(plan.rows), bool)
+    involved[chosen] = True
+    once = ~involved[pairs.col] | (chosen[pairs.row] < pairs.col)
+    near, far, involved[pairs.col] = chosen[pairs.row[once]], pairs.col[once], True
+    rows, place = [plan.rows[relay] for relay in np.flatnonzero(involved).tolist()], np.cumsum(involved) - 1
+    stream = [[slot for slots in row.slots for slot in slots] for row in rows]
+    busy = [slots + [slot for _, slot in row.turns] for slots, row in zip(stream, rows, strict=True)]
+    turns = [row.turns for row in rows]
     columns: dict[object, int] = {}
     held = [
         [[columns.setdefault(item, len(columns)) for item in items] for items in table]
         for table in (stream, busy, turns)
     ]
     sends, uses, takes = (_bit_rows(table, len(columns)) for table in held)
-    pairs = sparse.triu(mesh.interference, k=1, format="coo")
-    a, b = pairs.row, pairs.col
+    a, b = place[near], place[far]
     clash = np.zeros(len(a), dtype=bool)
     for send, use, take in zip(sends, uses, takes, strict=True):
         clash |= ((send[a] & use[b]) | (use[a] & send[b]) | (take[a] & take[b])) != 0
-    return sorted(zip(a[clash].tolist(), b[clash].tolist(), strict=True))
+    return sorted(map(link, near[clash].tolist(), far[clash].tolist()))
 
 
 def _bit_rows(columns_of: list[list[int]], width: int) -> np.ndarray:

@@ -2,6 +2,7 @@
 
 import difflib
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated, Any, Literal, TypeVar, cast
 
@@ -10,7 +11,7 @@ from msgspec import Meta, Struct
 
 from lanterncast.model.errors import UserError
 from lanterncast.model.files import decode_json, read_text
-from lanterncast.model.mesh import Mesh, link
+from lanterncast.model.mesh import Mbps, Mesh, link, parse_mesh
 
 MAX_CONTROLLERS = 9
 MAX_HEAD_ENDS = 2
@@ -19,8 +20,11 @@ MAX_VIEWERS = 1_000_000_000
 """At one access point. It bounds the sum, since the counts past the top layer are recorded as one."""
 
 Verb = Literal[
-    "viewers", "kill", "pause", "resume", "restart", "cut", "mend", "isolate", "rejoin", "loss", "hand_over"
-]
+    "viewers", "kill", "pause", "resume", "restart", "cut", "mend", "isolate", "rejoin", "loss", "hand_over",
+    "drain", "undrain", "guarantee", "apply",
+]  # fmt: skip
+ORDERS: tuple[Verb, ...] = ("drain", "undrain", "guarantee", "apply")
+"""They reach the controllers and the store. None is a failure."""
 Cause = Literal["crash", "stall", "outside"]
 """Of an event that nobody ordered. The first two are the node's own fault."""
 Disk = Literal["kept", "old", "empty"]
@@ -38,6 +42,10 @@ FIELDS: dict[Verb, tuple[str, ...]] = {
     "rejoin": _NODES[1:],
     "loss": ("rate", "burst_ms", "links", "one_way"),
     "hand_over": (),
+    "drain": ("relays",),
+    "undrain": ("relays",),
+    "guarantee": ("ap", "least_mbps"),
+    "apply": ("mesh",),
 }
 """What each verb takes."""
 
@@ -67,6 +75,9 @@ class Event(Struct, frozen=True, omit_defaults=True):
     """Each joins a head-end to a gateway, or to the other head-end."""
     one_way: bool = False
     """The loss is only from each link's first relay to its second."""
+    least_mbps: Mbps | None = None
+    mesh: dict[str, Any] | None = None
+    """The whole document."""
 
 
 class Scenario(Struct, frozen=True):
@@ -96,14 +107,28 @@ def parse_scenario(
     if head_ends not in (None, header.head_ends):
         raise UserError(f"{place}: 'head_ends' is {header.head_ends}, but the cluster has {head_ends}")
     events: list[Event] = []
+    meshes = [mesh]
     for place, fields in lines:
-        event = parse_event(fields, mesh, header.controllers, place, header.head_ends)
+        event = _parse_for_any(fields, meshes, header, place)
+        meshes += [applied_mesh(event, place)] if event.do == "apply" else []
         if events and event.at < events[-1].at:
             raise UserError(
                 f"{place}: at {event.at:g} comes after {events[-1].at:g}; put events in time order"
             )
         events.append(event)
     return msgspec.structs.replace(header, events=tuple(e for e in events if e.at <= header.seconds))
+
+
+def _parse_for_any(fields: dict[str, Any], meshes: list[Mesh], header: Scenario, place: str) -> Event:
+    """Only the run can tell which of them will be in force, since it may refuse an `apply`."""
+    for mesh in meshes[:-1]:
+        with suppress(UserError):
+            return parse_event(fields, mesh, header.controllers, place, header.head_ends)
+    return parse_event(fields, meshes[-1], header.controllers, place, header.head_ends)
+
+
+def applied_mesh(event: Event, where: str = "apply") -> Mesh:
+    return parse_mesh(msgspec.json.encode(event.mesh).decode(), where)
 
 
 def scenario_jsonl(scenario: Scenario) -> bytes:
@@ -133,7 +158,7 @@ def parse_event(
     )
     for problem in _missing_or_extra(event):
         raise UserError(f"{where}: {problem}")
-    for problem in (*_unknown_names(event, mesh, controllers), *_unknown_head_ends(event, mesh, head_ends)):
+    for problem in (*unknown_names(event, mesh, controllers), *_unknown_head_ends(event, mesh, head_ends)):
         raise UserError(f"{where}: {problem}")
     return event
 
@@ -176,7 +201,7 @@ def _missing_or_extra(event: Event) -> Iterator[str]:
     yield from (
         f"{event.do} takes no {name!r}" for name in given if name not in takes and getattr(event, name)
     )
-    if "relays" in takes:
+    if set(_NODES) <= set(takes):
         if not set(given) & set(_NODES):
             yield f"{event.do} needs 'relays', 'controllers' or 'head_end'"
     elif event.do in ("cut", "mend", "isolate", "rejoin"):
@@ -187,7 +212,7 @@ def _missing_or_extra(event: Event) -> Iterator[str]:
         yield from (f"{event.do} needs {name!r}" for name in needs if name not in given)
 
 
-def _unknown_names(event: Event, mesh: Mesh, controllers: int) -> Iterator[str]:
+def unknown_names(event: Event, mesh: Mesh, controllers: int) -> Iterator[str]:
     index = mesh.relay_index
     if event.ap is not None and event.ap not in mesh.access_point_index:
         yield f"access point {event.ap!r} is not in mesh {mesh.name!r}"

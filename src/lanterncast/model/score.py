@@ -43,7 +43,7 @@ def unusable_links(conditions: Conditions) -> frozenset[Link]:
 
 def reachable(mesh: Mesh, conditions: Conditions) -> dict[int, int]:
     """The relays that usable links join to a live gateway, with their hops."""
-    return mesh.hops(unusable_links(conditions), conditions.dead_relays)
+    return mesh.hops(unusable_links(conditions), conditions.dead_relays, drained=conditions.drained)
 
 
 def served_layers(mesh: Mesh, plan: Plan, conditions: Conditions) -> list[int]:
@@ -118,6 +118,32 @@ def score(mesh: Mesh, plan: Plan, conditions: Conditions | None = None) -> Score
         missing=lacking(points, top),
         rank=(rated(points), rated(viewers)),
     )
+
+
+def guaranteed_mbps(mesh: Mesh, conditions: Conditions) -> dict[int, float]:
+    """By access point, what it is owed while reachable: its `least_mbps`, or all that it asks."""
+    whole = mesh.rates_mbps(mesh.whole_ladder) if conditions.least_mbps else []
+    asked = (
+        (point, mbps, min(conditions.asks[point], len(mesh.layers))) for point, mbps in conditions.least_mbps
+    )
+    return {point: min(mbps, whole[layers]) for point, mbps, layers in asked}
+
+
+def unmet_guarantees(mesh: Mesh, plan: Plan, conditions: Conditions) -> dict[int, float]:
+    """The reachable access points that get less than they are guaranteed, each with the Mbps that it gets."""
+    if not (owed := guaranteed_mbps(mesh, conditions)):
+        return {}
+    received, joined = served_layers(mesh, plan, conditions), reachable(mesh, conditions)
+    mbps, homes = mesh.rates_mbps(ladder_of(mesh, plan)), {p: mesh.access_points[p].relay for p in owed}
+    gets = {
+        p: mbps[min(conditions.asks[p], received[relay])] for p, relay in homes.items() if relay in joined
+    }
+    return {point: got for point, got in gets.items() if got < owed[point]}
+
+
+def guarantee_rank(mesh: Mesh, plan: Plan, conditions: Conditions) -> Shortfall:
+    """Smaller is better, and empty if all are met. It comes before `Score.rank`."""
+    return shortfall(mesh, ((mbps, 1) for mbps in unmet_guarantees(mesh, plan, conditions).values()))
 
 
 def mean_rate_mbps(mesh: Mesh, scored: Score) -> float:

@@ -4,15 +4,17 @@ The launcher and the simulator use it to carry out a scenario, and `audit` to re
 """
 
 import copy
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Container, Iterable, Iterator, Sequence
 from enum import Enum
 from typing import NamedTuple, TypeVar
 
-from msgspec import Struct
+from msgspec import Struct, json
 
-from lanterncast.model.mesh import Link, Mesh, Way, link
+from lanterncast.model.alteration import alteration, altered
+from lanterncast.model.errors import UserError
+from lanterncast.model.mesh import Link, Mesh, Way, link, mesh_json
 from lanterncast.model.plan import Plan, relays_below
-from lanterncast.model.scenario import FIELDS, Disk, Event, Verb
+from lanterncast.model.scenario import FIELDS, MAX_CONTROLLERS, Disk, Event, Verb, applied_mesh, unknown_names
 
 USABLE_LOSS = 0.2
 """The most that a link may lose and still count toward reachability, in each direction."""
@@ -36,6 +38,8 @@ class Why(Enum):
     RELAY_DOWN = "relay down"
     CUT_OFF = "cut off"
     LOSSY = "lossy"
+    MAINTENANCE = "maintenance"
+    """Its relay is drained and switched off, or every path to it leads through a drained one."""
     OUTAGE = "outage"
 
 
@@ -75,6 +79,15 @@ class Action(Struct, frozen=True):
     cables: tuple[Cable, ...] = ()
     ways: tuple[Way, ...] = ()
     """For `loss` one way, the directions of `links` that it acts on."""
+    drains: tuple[int, ...] = ()
+    """The relays that are drained or undrained. Their processes are left alone, unlike those of `relays`."""
+    ap: str = ""
+    least_mbps: float = 0
+    """Of a guarantee. The id is for after an `apply` has moved the positions."""
+    mesh: Mesh | None = None
+    """That an `apply` brings into force."""
+    refusal: tuple[Event, str] | None = None
+    """An event that is not carried out, and why. It is an `apply` of no mesh, which changes nothing."""
 
     @property
     def head_end(self) -> bool:
@@ -82,15 +95,23 @@ class Action(Struct, frozen=True):
 
     def named(self, mesh: Mesh) -> Event:
         """The same thing as a file has it."""
+        if self.refusal:
+            return self.refusal[0]
+        if self.mesh:
+            return Event(self.at, self.do, mesh=json.decode(mesh_json(self.mesh)))
         if self.do == "viewers":
             return Event(self.at, self.do, ap=mesh.access_points[self.access_point].id, counts=self.counts)
+        if self.do == "guarantee":
+            return Event(self.at, self.do, ap=self.ap, least_mbps=self.least_mbps)
         takes, sites = FIELDS[self.do], mesh.relays
         pairs = self.ways or self.links
         links = None if pairs is None else tuple((sites[a].id, sites[b].id) for a, b in pairs)
         return Event(
             self.at,
             self.do,
-            relays=tuple(sites[relay].id for relay in self.relays) if "relays" in takes else None,
+            relays=tuple(sites[relay].id for relay in self.relays + self.drains)
+            if "relays" in takes
+            else None,
             controllers=self.controllers if "controllers" in takes else None,
             head_end=self.head_end,
             disk=self.disk,
@@ -107,8 +128,14 @@ class Action(Struct, frozen=True):
         """Such as "kill r17, controller 2"."""
         if self.do == "hand_over":
             return "hand over to the standby head-end"
+        if self.do == "guarantee":
+            return f"guarantee {self.ap} {self.least_mbps:g} Mbps"
+        if self.do == "apply":
+            return (
+                f"{self.refusal[0].do} refused: {self.refusal[1]}" if self.refusal else "apply another mesh"
+            )
         sites = mesh.relays
-        relays = [sites[relay].id for relay in self.relays]
+        relays = [sites[relay].id for relay in self.relays + self.drains]
         links = (
             ["every link"]
             if self.links is None
@@ -147,6 +174,9 @@ class World:
         self.cut_cables: set[Cable] = set()
         self.misconfigured: set[int] = set()
         """Relays that run with a wrong site configuration. They count as down."""
+        self.drained: set[int] = set()
+        self.least_mbps = dict(mesh.least_mbps)
+        """By access point, the guarantees in force."""
         self.cut: set[Link] = set()
         self.loss: dict[Link, float] = dict(mesh.link_loss)
         """The rate on each link that loses anything, in its worse direction."""
@@ -160,6 +190,8 @@ class World:
         """Links in the middle of bursts so long that they count as cut. Only a record can tell."""
         self.viewers: dict[int, tuple[int, ...]] = {}
         """The scripted counts at each access point that an event has named."""
+        self.seats: dict[int, tuple[str | None, ...]] = {}
+        """For each relay whose access points an `apply` has changed, as `seats_at` gives them."""
         self._reachable: frozenset[int] | None = None
 
     @property
@@ -174,12 +206,24 @@ class World:
 
         `active` is the head-end that was last known to be so.
         """
+        for problem in unknown_names(event, self.mesh, MAX_CONTROLLERS):
+            return Action("apply", event.at, refusal=(event, problem))
+        if event.do == "apply":
+            return self._resolve_mesh(event)
         if event.do == "hand_over":
             return Action(event.do, event.at)
         if event.do == "viewers":
             point = self.mesh.access_point_index[event.ap or ""]
             return Action(event.do, event.at, point, self._fit(event.counts or ()))
-        relays = self._relays(event.relays or (), plan)
+        if event.do == "guarantee":
+            point = self.mesh.access_point_index[event.ap or ""]
+            return Action(event.do, event.at, point, ap=event.ap or "", least_mbps=event.least_mbps or 0)
+        relays = self._relays(event.relays or (), plan, self.drained if event.do == "drain" else ())
+        if event.do in ("undrain", "restart"):
+            relays = tuple(relay for relay in relays if relay not in self.mesh.retired)
+        if event.do in ("drain", "undrain"):
+            drains = tuple(relay for relay in relays if (relay in self.drained) == (event.do == "undrain"))
+            return Action(event.do, event.at, drains=drains)
         controllers = self._controllers(event.controllers or (), leader)
         everywhere = ("all",) if event.one_way else ()
         ways = self._ways(everywhere if event.links is None else event.links, plan)
@@ -195,6 +239,7 @@ class World:
             )
         if event.do in ("cut", "mend"):
             changed = tuple(ends for ends in links if (ends in self.cut) == (event.do == "mend"))
+            changed = tuple(ends for ends in changed if ends not in self.mesh.retired_links)
             named = self._cables(event.cables or ())
             cables = tuple(cable for cable in named if (cable in self.cut_cables) == (event.do == "mend"))
             return Action(event.do, event.at, links=changed, cables=cables)
@@ -221,6 +266,16 @@ class World:
                 return
             case "hand_over":
                 return
+            case "apply":
+                self._take_mesh(action.mesh or self.mesh)
+            case "guarantee":
+                self.least_mbps[action.access_point] = action.least_mbps
+                self.least_mbps = {point: mbps for point, mbps in self.least_mbps.items() if mbps}
+                return
+            case "drain":
+                self.drained.update(action.drains)
+            case "undrain":
+                self.drained.difference_update(action.drains)
             case "cut":
                 self.cut.update(links)
                 self.cut_cables.update(action.cables)
@@ -252,6 +307,45 @@ class World:
                 for seat in action.head_ends:
                     self.head_ends[seat] = after
         self._reachable = None
+
+    def seats_at(self, relay: int) -> tuple[str | None, ...]:
+        """The ids of a relay's access points, by their positions there. One that has left leaves a gap."""
+        points = self.mesh.access_points
+        return self.seats.get(relay) or tuple(points[point].id for point in self.mesh.access_points_at[relay])
+
+    def seated_asks(self, relay: int) -> tuple[int, ...]:
+        """What each of those asks for while it has no viewers, without the gaps."""
+        points, index = self.mesh.access_points, self.mesh.access_point_index
+        return tuple(points[index[name]].asks for name in self.seats_at(relay) if name is not None)
+
+    def _resolve_mesh(self, event: Event) -> Action:
+        try:
+            mesh = altered(self.mesh, alteration(self.mesh, applied_mesh(event)))
+        except UserError as error:
+            return Action("apply", event.at, refusal=(event, str(error)))
+        if not self.has_majority():
+            return Action("apply", event.at, refusal=(event, "there is no controller majority to store it"))
+        return Action("apply", event.at, mesh=mesh)
+
+    def _take_mesh(self, mesh: Mesh) -> None:
+        """Viewers follow their access point. So does a live guarantee, unless the file's has changed."""
+        old, index = self.mesh.access_points, mesh.access_point_index
+        for relay in {point.relay for point in set(old) ^ set(mesh.access_points)}:
+            seats, here = (
+                self.seats_at(relay),
+                [mesh.access_points[p].id for p in mesh.access_points_at[relay]],
+            )
+            staying = (name if name in here else None for name in seats)
+            self.seats[relay] = (*staying, *(name for name in here if name not in seats))
+        moves = {before: index[point.id] for before, point in enumerate(old) if point.id in index}
+        same = (
+            pair
+            for pair in moves.items()
+            if old[pair[0]].least_mbps == mesh.access_points[pair[1]].least_mbps
+        )
+        least = dict(mesh.least_mbps) | {after: self.least_mbps.get(before, 0) for before, after in same}
+        self.least_mbps = {point: mbps for point, mbps in least.items() if mbps}
+        self.mesh, self.viewers = mesh, {moves[p]: counts for p, counts in self.viewers.items() if p in moves}
 
     def copy(self) -> "World":
         twin = copy.copy(self)
@@ -319,12 +413,18 @@ class World:
         if not self.working_head_ends():
             return dict.fromkeys(everyone, Why.HEAD_END_DOWN)
         mesh, down = self.mesh, self.down_relays()
+        switched_off = dict.fromkeys(down & self.drained, Why.MAINTENANCE)
         if len(reachable) + len(down) == len(everyone) and down.isdisjoint(mesh.gateways):
-            return dict.fromkeys(sorted(down), Why.RELAY_DOWN)
+            return dict.fromkeys(sorted(down), Why.RELAY_DOWN) | switched_off
         reasons = dict.fromkeys(everyone, Why.CUT_OFF)
-        reasons |= dict.fromkeys(mesh.hops(self.cut, down.difference(mesh.gateways)), Why.GATEWAY_DOWN)
+        reasons |= dict.fromkeys(
+            mesh.hops(self.cut, down.difference(mesh.gateways), drained=self.drained), Why.GATEWAY_DOWN
+        )
         reasons |= dict.fromkeys(self._joined(self.cut, down), Why.LOSSY)
         reasons |= dict.fromkeys(down.difference(mesh.gateways), Why.RELAY_DOWN)
+        if self.drained:
+            but_for_drains = mesh.hops(self.unusable_links(), down - self.drained, self.unfed_gateways())
+            reasons |= dict.fromkeys(but_for_drains, Why.MAINTENANCE) | switched_off
         return {relay: why for relay, why in reasons.items() if relay not in reachable}
 
     def working_controllers(self) -> set[int]:
@@ -335,7 +435,7 @@ class World:
         return 2 * len(self.working_controllers()) > len(self.controllers)
 
     def _joined(self, down_links: set[Link], down_relays: set[int]) -> Iterable[int]:
-        return self.mesh.hops(down_links, down_relays, self.unfed_gateways())
+        return self.mesh.hops(down_links, down_relays, self.unfed_gateways(), self.drained)
 
     def _head_ends(self, event: Event, active: int) -> list[int]:
         """If the active one is already lost, the other is taken to have followed it."""
@@ -362,13 +462,16 @@ class World:
         padded = counts + (0,) * top
         return (*padded[: top - 1], sum(padded[top - 1 :]))
 
-    def _relays(self, names: Sequence[str], plan: Plan | None) -> tuple[int, ...]:
+    def _relays(
+        self, names: Sequence[str], plan: Plan | None, passed_over: Container[int]
+    ) -> tuple[int, ...]:
         index = self.mesh.relay_index
         found = [index[name] for name in names if name in index]
         words = [name for name in names if name not in index]
         if "all" in words:
             return tuple(range(len(self.relays)))
-        return _with_next(found, self._busiest(plan), words.count("busiest"))
+        busiest = (relay for relay in self._busiest(plan) if relay not in passed_over)
+        return _with_next(found, busiest, words.count("busiest"))
 
     def _ways(self, names: Sequence[tuple[str, str] | str], plan: Plan | None) -> tuple[Way, ...]:
         """Links, each in the direction in which it is named. The busiest runs from the parent."""

@@ -15,9 +15,10 @@ from functools import partial
 from itertools import chain, takewhile
 
 from lanterncast.net.braid import Braid
+from lanterncast.net.bulletins import OBSERVER, Bulletin, Survey, publish
 from lanterncast.net.config import Address, Cluster
 from lanterncast.net.connections import REDIAL_S, dial, listen, serve
-from lanterncast.net.reporting import Cabled, tell_conductor
+from lanterncast.net.reporting import Cabled, last_notes, tell_conductor
 from lanterncast.net.routes import BEAT_S, MISSED_BEATS, Beat, Route, Routed, Routes
 from lanterncast.net.transport import Channel, packed
 from lanterncast.wire.cable import (
@@ -54,6 +55,8 @@ class Cables:
         """While set, nothing goes in or out."""
         self.cut: frozenset[str] = frozenset()
         """The same for these kinds of peer, and for the cables to these peers."""
+        self.survey: Callable[[], Survey | None] = lambda: None
+        """For a controller's bulletins."""
         self._cluster = cluster
         self._name = f"{kind} {index}"
         self._on_message = on_message
@@ -138,8 +141,14 @@ class Cables:
     async def _admit(self, caller_name: str, connection: socket.socket) -> None:
         if name := self._cluster.name_in_run(caller_name):
             await self._carry(name, connection)
+        elif caller_name == OBSERVER:
+            await publish(connection, self._bulletin)
         else:
             connection.close()
+
+    def _bulletin(self) -> Bulletin | None:
+        is_cut_off = self.isolated or CONTROLLER in self.cut
+        return None if is_cut_off else Bulletin(self._cluster.run_id, last_notes(), self.survey())
 
     async def _carry(self, name: str, connection: socket.socket) -> None:
         channel = Braid[Carried](Carried, partial(self.receive, name))

@@ -222,7 +222,7 @@ async def dial_once(
     near: bool = False,
     patient: bool = False,
 ) -> socket.socket:
-    """`patient`: it does not give up on a machine that is silent, which may only be far."""
+    """`patient`: it tries again for as long as the machine is silent."""
     loop = asyncio.get_running_loop()
     found = await names.places(address)
     with ExitStack() as on_failure:
@@ -252,7 +252,10 @@ async def _connect_far(
                     tries.remove(each)
                     if made := each.result():
                         return made
-            if not (patient and tries):
+            while tries and not patient:
+                if made := await tries.pop():
+                    return made
+            if not tries:
                 raise ConnectionError("unreachable")  # which is not the same as slow
             await asyncio.sleep(REDIAL_S if ended else 0)
             found = await names.places(address)

@@ -5,12 +5,14 @@ import ctypes
 import gc
 import logging
 import os
+import re
 import signal
 import socket
 import sys
 import time
 from collections.abc import Callable, Collection, Coroutine, Iterator
 from contextlib import contextmanager, suppress
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -31,6 +33,9 @@ _PR_SET_NAME = 15
 _PR_SET_CHILD_SUBREAPER = 36
 _prctl = ctypes.CDLL(None, use_errno=True).prctl
 log = logging.getLogger(__name__)
+
+_Sleep = tuple[int, str, tuple[bytes, ...]]
+"""A group, one of its threads, and how often that has left a core."""
 
 
 def die_with_parent() -> None:
@@ -117,24 +122,30 @@ def status_if_dying(pid: int) -> int | None:
 
 
 def _wait_unless_stuck(leaders: Collection[int], is_done: Callable[[int], bool], seconds: float) -> list[int]:
-    """One that only waits for a core is waited for without limit."""
-    look_s, stuck = time.monotonic() + seconds, set[int]()
+    """One that only waits for a core is waited for without limit.
+
+    A wait for one of the kernel's locks, as when many die together, looks like one for a disk. But it passes,
+    so only a thread that has not run between two looks is stuck.
+    """
+    look_s, stuck, asleep = time.monotonic() + seconds - DISK_S / 2, set[int](), set[_Sleep]()
     for leader in leaders:
         while not is_done(leader) and leader not in stuck:
             time.sleep(0.001)
             if time.monotonic() > look_s:
-                stuck, look_s = _groups_in_a_disk(), time.monotonic() + DISK_S
+                before, asleep = asleep, _deep_sleeps()
+                stuck, look_s = {group for group, *_ in before & asleep}, time.monotonic() + DISK_S / 2
     return [leader for leader in leaders if leader in stuck and not is_done(leader)]
 
 
-def _groups_in_a_disk() -> set[int]:
-    groups = set()
+def _deep_sleeps() -> set[_Sleep]:
+    sleeps = set()
     for process in psutil.Process().children(recursive=True):
         with suppress(OSError):
-            states = [_stat(thread)[:1] for thread in Path(f"/proc/{process.pid}/task").iterdir()]
-            if [b"D"] in states or ([b"Z"] in states and _is_traced(process.pid)):
-                groups.add(os.getpgid(process.pid))
-    return groups
+            for thread in Path(f"/proc/{process.pid}/task").iterdir():
+                if (state := _stat(thread)[:1]) == [b"D"] or (state == [b"Z"] and _is_traced(process.pid)):
+                    switches = re.findall(rb"ctxt_switches:.*", (thread / "status").read_bytes())
+                    sleeps.add((os.getpgid(process.pid), thread.name, tuple(switches)))
+    return sleeps
 
 
 def _is_traced(pid: int) -> bool:
@@ -198,10 +209,12 @@ def _last_words(error: BaseException) -> Failed | None:
     return Failed(str(error), isinstance(error, OSError), isinstance(error, Unavailable | OSError))
 
 
-def fork(name: str, main: Callable[[], object], notes: socket.socket) -> int:
+def fork(
+    name: str, main: Callable[[], object], notes: socket.socket, kept: Collection[socket.socket] = ()
+) -> int:
     """Runs `main` in a child that leads its own process group, and returns its pid.
 
-    Of the open files the child gets the standard three and `notes`, to which `tell_conductor` then
+    Of the open files the child gets the standard three, `kept`, and `notes`, to which `tell_conductor` then
     writes. Call it from the main thread.
     """
     parent = os.getpid()
@@ -220,7 +233,7 @@ def fork(name: str, main: Callable[[], object], notes: socket.socket) -> int:
     try:
         die_with_parent()
         if os.getppid() == parent:
-            _leave_parent(name, notes.fileno())
+            _leave_parent(name, sorted(each.fileno() for each in (notes, *kept)))
             report_through(notes)
             main()
             status = 0
@@ -240,7 +253,7 @@ def _flush_output() -> None:
             stream.flush()
 
 
-def _leave_parent(name: str, kept_fd: int) -> None:
+def _leave_parent(name: str, kept_fds: list[int]) -> None:
     gc.freeze()  # The parent's objects stay shared, and no finaliser of theirs closes a reused descriptor.
     os.setpgid(0, 0)
     _prctl(_PR_SET_NAME, name.encode(), 0, 0, 0)
@@ -249,5 +262,5 @@ def _leave_parent(name: str, kept_fd: int) -> None:
         signal.signal(number, signal.SIG_DFL)
     signal.pthread_sigmask(signal.SIG_UNBLOCK, _HANDLED)
     signal.signal(signal.SIGTTOU, signal.SIG_IGN)
-    os.closerange(3, kept_fd)
-    os.closerange(kept_fd + 1, os.sysconf("SC_OPEN_MAX"))
+    for below, above in pairwise([2, *kept_fds, os.sysconf("SC_OPEN_MAX")]):
+        os.closerange(below + 1, above)

@@ -1,21 +1,23 @@
 """What a node tells the conductor, for the record and the operator's page.
 
 It goes through the node's keeper, which still holds it if the node is killed a moment later. Only
-`Scripted` and `Chosen` come back this way.
+`Scripted`, `Housed`, `Chosen` and `Ordered` come back this way.
 """
 
 import os
 import socket
+from typing import TypeVar
 
 import msgspec
 from msgspec import Struct
 
-from lanterncast.model.mesh import Losses
 from lanterncast.record.lines import LineChange
 from lanterncast.record.shows import Lineup
 from lanterncast.wire.store import Awaited
 
 MAX_NOTE_BYTES = 64 << 10
+
+T = TypeVar("T")
 
 
 class Served(Struct, frozen=True, tag=True, array_like=True):
@@ -34,14 +36,6 @@ class Leading(Struct, frozen=True, tag=True, array_like=True):
     controller: int
     term: int
     """0 once it has stopped leading."""
-
-
-class Believed(Struct, frozen=True, tag=True, array_like=True):
-    """The directions of links whose loss the leader now believes to be another."""
-
-    changes: Losses
-    afresh: bool
-    """Every other loses nothing."""
 
 
 class Active(Struct, frozen=True, tag=True, array_like=True):
@@ -117,6 +111,15 @@ class Chosen(Struct, frozen=True, tag=True, array_like=True):
     """Those that the active head-end has seen freeze. One that starts later would take them for stills."""
 
 
+class Ordered(Struct, frozen=True, tag=True, array_like=True):
+    """One part of the operator's standing orders. The keeper passes it on to the controller."""
+
+    serial: int
+    part: int
+    parts: int
+    packed: bytes
+
+
 class Failed(Struct, frozen=True, tag=True, array_like=True):
     """A node's last words, when it cannot go on for a reason that the user can mend."""
 
@@ -135,12 +138,21 @@ class Scripted(Struct, frozen=True, tag=True, array_like=True):
     counts: tuple[int, ...]
 
 
+class Housed(Struct, frozen=True, tag=True, array_like=True):
+    """A relay's access points, once `apply` has changed them. The keeper passes it on to the relay."""
+
+    relay: int
+    seats: tuple[str | None, ...]
+    """Their ids by position, with a gap for each that has left."""
+    asks: tuple[int, ...]
+    """Of those that are there, while they have no viewers."""
+
+
 Note = (
     Served
     | Misconfigured
     | Serving
     | Leading
-    | Believed
     | HeadEndWaits
     | StoreWaits
     | Seated
@@ -154,21 +166,34 @@ Note = (
 )
 
 _keeper: socket.socket | None = None
+_last_notes: dict[object, Note] = {}
 
 
 def report_through(keeper: socket.socket) -> None:
     global _keeper
     _keeper = keeper
+    _last_notes.clear()
 
 
 def tell_conductor(note: Note) -> None:
+    _last_notes[note.change.gateway if isinstance(note, Lined) else type(note)] = note
     if _keeper is not None:
         os.write(_keeper.fileno(), msgspec.msgpack.encode(note))
 
 
+def last_notes() -> list[Note]:
+    """This node's on each subject, for its bulletins."""
+    return list(_last_notes.values())
+
+
 def new_choices() -> list[Chosen]:
     """For a head-end."""
-    return [msgspec.msgpack.decode(note, type=Chosen) for note in read_notes(_keeper)[0]] if _keeper else []
+    return passed_on(Chosen)
+
+
+def passed_on(kind: type[T]) -> list[T]:
+    """What the keeper has sent this node since it last looked."""
+    return [msgspec.msgpack.decode(note, type=kind) for note in read_notes(_keeper)[0]] if _keeper else []
 
 
 def read_notes(line: socket.socket) -> tuple[list[bytes], bool]:

@@ -102,6 +102,17 @@ def _receive(connection: socket.socket) -> memoryview:
     return _scratch[:count]
 
 
+def round_trip_s(connection: socket.socket) -> float:
+    """The cable's, as the kernel measures it, however busy its ends are. It is 0 on one machine."""
+    return (_tcp_info(connection, _ROUND_TRIP_US) or 0) / 1e6
+
+
+def _tcp_info(connection: socket.socket, field: struct.Struct) -> int | None:
+    if connection.family == socket.AF_UNIX:
+        return None
+    return int(field.unpack(connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, field.size))[0])
+
+
 class Channel(asyncio.BufferedProtocol, Generic[T]):
     """Typed messages over an admitted socket. A malformed message is dropped."""
 
@@ -134,19 +145,12 @@ class Channel(asyncio.BufferedProtocol, Generic[T]):
 
     @property
     def round_trip_s(self) -> float:
-        """The cable's, as the kernel measures it. It is 0 on one machine."""
-        return (self._tcp_info(_ROUND_TRIP_US) or 0) / 1e6
+        return round_trip_s(self._connection) if self._transport else 0
 
     @property
     def acknowledged_bytes(self) -> int | None:
         """By the other machine's kernel. None on one machine, or once the line has closed."""
-        return self._tcp_info(_BYTES_ACKED)
-
-    def _tcp_info(self, field: struct.Struct) -> int | None:
-        if not self._transport or self._connection.family == socket.AF_UNIX:
-            return None
-        known = self._connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, field.size)
-        return int(field.unpack(known)[0])
+        return _tcp_info(self._connection, _BYTES_ACKED) if self._transport else None
 
     def send(self, message: object) -> None:
         self.send_packed(packed(message))

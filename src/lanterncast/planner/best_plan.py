@@ -13,7 +13,8 @@ from typing import Any
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions, Plan
-from lanterncast.model.score import score
+from lanterncast.model.score import guarantee_rank, score
+from lanterncast.planner.drains import as_leaves, silenced
 from lanterncast.planner.local.draft import Draft
 from lanterncast.planner.local.judge import Judge
 from lanterncast.planner.local.rates import raise_rates
@@ -36,7 +37,7 @@ def best_plan(
 ) -> Plan:
     """Takes `find_plan`'s arguments. It also raises UserError if the guard is too short for the mesh."""
     warm_up()
-    now, began = conditions or Conditions.of(mesh), time.monotonic()
+    now, began = as_leaves(mesh, conditions or Conditions.of(mesh)), time.monotonic()
     options |= {"mesh": mesh, "conditions": now, "whole_layers": whole_layers}
 
     def merit(plan: Plan) -> tuple[bool, float]:
@@ -65,9 +66,10 @@ def best_plan(
             break
         with suppress(UserError):
             rival = find_plan(seconds=left and max(0, left), reserve=False, method=plainer, **options)
-            best = max(best, lifted(rival, reserve=False), key=merit)
+            if not in_time or guarantee_rank(mesh, rival, now) <= guarantee_rank(mesh, best, now):
+                best = max(best, lifted(rival, reserve=False), key=merit)
     if not merit(best)[0]:
         raise UserError(guard_warning(mesh, best, now))
     if reserve and best is not first:
         best = after(partial(rebuild_reserve, like=None), best, reserve)
-    return best if best is found else vetted(mesh, best, now)
+    return best if best is found else vetted(mesh, silenced(mesh, best, now.drained), now)

@@ -11,6 +11,7 @@ from typing import Protocol
 
 import numpy as np
 
+from lanterncast.planner import work
 from lanterncast.planner.graphs import NO_FAILURE, Flags, Graph, Ints, count_hops
 from lanterncast.planner.local.dependence import dependants, sole_senders
 from lanterncast.planner.local.reach import Links
@@ -61,6 +62,7 @@ class Standbys:
                     yield self._mend(senders, layer, (sender, relay), 0, build)
 
     def hops(self, level: Ints, layer: int, failure: tuple[int, int] = NO_FAILURE) -> Ints:
+        work.count("floods")
         return count_hops(self._graph, self._gateway, level, layer, failure)
 
     def _mend(
@@ -94,6 +96,7 @@ class Standbys:
 
     def _cut_off(self, level: Ints, layer: int, tolerated: int) -> Ints:
         """For each sender, the relays that its failure would needlessly cut off, if that is too many."""
+        work.count("floods")
         cut_off = dependants(self._links, level >= layer, self._live, self._each) - self._cut_off_anyway
         return np.where(cut_off > tolerated, cut_off, 0)
 

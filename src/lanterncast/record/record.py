@@ -1,5 +1,6 @@
 """Writing the record of a run. `audit` reads it; docs/formats.md describes it."""
 
+import dataclasses
 import errno
 import secrets
 import threading
@@ -56,6 +57,8 @@ class RunInfo(Struct, omit_defaults=True):
     """None in a run from before there was a playout delay. Its `served` is dated by when pictures came."""
     wall_zero: Annotated[datetime, Meta(tz=True)] | None = None
     """When the `wall_s` of pacing.jsonl was 0. Only a real run has one."""
+    access_points: Annotated[int, Meta(ge=0)] | None = None
+    """How many of those in mesh.json were there at launch. `apply` has added the rest."""
 
 
 def check_unused(directory: Path) -> None:
@@ -132,6 +135,7 @@ class RecordWriter:
             mode, controllers, seed, usable_loss=USABLE_LOSS, version=VERSION, head_ends=head_ends
         )
         self.info.keeps_outages, self.info.delay_s = bool(cap_bytes), delay_s
+        self.info.access_points, self._ever = len(mesh.access_points), mesh
         self._texts = TextFiles(self.directory)
         self._plans: dict[int, int] = {}
         """A hash of the first plan of each epoch."""
@@ -218,13 +222,26 @@ class RecordWriter:
     def event(self, frame: int, action: Action, cause: Cause | None = None) -> None:
         """`frame` is the first one played with the action in force."""
         fields = {"frame": frame, **msgspec.to_builtins(action.named(self._mesh))}
+        if action.refusal:
+            fields["refused"] = action.refusal[1]
+        elif action.mesh:
+            self._take_mesh(action.mesh)
         self._append("events", fields | {"cause": cause} if cause else fields)
         if self._cap:
             self._cap.note_event(frame, action)
 
-    def real_viewers(self, frame: int, access_point: int, counts: Sequence[int]) -> None:
+    def _take_mesh(self, mesh: Mesh) -> None:
+        self._mesh, ever = mesh, self._ever
+        if new := tuple(point for point in mesh.access_points if point.id not in ever.access_point_index):
+            self._ever = dataclasses.replace(ever, access_points=ever.access_points + new)
+            self._texts.replace("mesh.json", mesh_json(self._ever))
+
+    def mesh_from(self, epoch: int, mesh: Mesh) -> None:
+        self._texts.append(f"meshes/{epoch}.json", mesh_json(mesh))
+
+    def real_viewers(self, frame: int, access_point: int | str, counts: Sequence[int]) -> None:
         """The viewers really connected to an access point, who add to its scripted ones."""
-        name = self._mesh.access_points[access_point].id
+        name = access_point if isinstance(access_point, str) else self._mesh.access_points[access_point].id
         self._append("viewers", {"frame": frame, "ap": name, "counts": list(counts)})
 
     def unserved(self, frame: int, relays: Sequence[int], *, is_over: bool) -> None:

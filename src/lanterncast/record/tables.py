@@ -43,7 +43,7 @@ COLUMNS: dict[Table, dict[str, str]] = {
     },
     "served": {"frame": "int64", "relay": "int32", "layers": "int32"},
 }
-FOLDERS = ("epochs", *COLUMNS)
+FOLDERS = ("epochs", "meshes", *COLUMNS)
 """Those that a record begins with."""
 MAX_COVERS, COVER_LAYERS = 4, 16
 DELAY_COLUMNS: dict[Table, tuple[str, Any]] = {

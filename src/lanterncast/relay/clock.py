@@ -17,14 +17,13 @@ but takes seconds. Against a neighbour's bare oscillator (`clock_rate`) it takes
 
 import math
 
+from lanterncast.mac.radio import FASTEST_DRIFT
 from lanterncast.model.mesh import Radio
 
 NOISE_BOUND_NS = 400
 WANDER_BOUND = 0.1e-6
 """The rate wanders by at most this much times (1 + seconds), which is above 4 sigma of a random walk."""
 RATE_BASELINE_NS = 4_000_000_000
-FASTEST_DRIFT = 1e-3
-"""Only the count of frames rests on this, and only while nothing is heard."""
 BOUND_STEPS = 255
 """A packet carries the bound as one byte, in steps of the limit."""
 

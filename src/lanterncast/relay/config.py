@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 
+from lanterncast.model.lineage import neighbours_by_age
 from lanterncast.model.mesh import Layer, Mesh, Radio
 from lanterncast.stream.picture import DELAY_S
 from lanterncast.wire.site import SiteConfig
@@ -16,6 +17,7 @@ class RelayConfig:
     asks: tuple[int, ...]
     """What each of its access points asks for while it has no viewers."""
     neighbours: tuple[int, ...]
+    """The oldest links first."""
     delay_s: float = DELAY_S
     discipline: bool = True
     """False leaves the clock uncorrected, to show that it then collides."""
@@ -29,5 +31,5 @@ class RelayConfig:
         mesh: Mesh, site: SiteConfig, *, delay_s: float = DELAY_S, discipline: bool = True
     ) -> "RelayConfig":
         asks = tuple(mesh.access_points[position].asks for position in mesh.access_points_at[site.relay])
-        gateway, near = mesh.relays[site.relay].gateway, mesh.neighbours[site.relay]
+        gateway, near = mesh.relays[site.relay].gateway, neighbours_by_age(mesh)[site.relay]
         return RelayConfig(site, mesh.radio, mesh.layers, gateway, asks, near, delay_s, discipline)

@@ -23,5 +23,5 @@ class Gateway:
             return self._recollection.answer(message)
         elif isinstance(message, Claim) and self._relay.frame:
             self._relay.note_claim(message)
-            return self._arbiter.answer(message, self._relay.frame + CLOCK_LAG_FRAMES)
+            return self._arbiter.answer(message, self._relay.frame, CLOCK_LAG_FRAMES)
         return None

@@ -25,13 +25,14 @@ class Timekeeping:
         self.dated = exact
         """Whether the clock's frame numbers mean anything yet."""
         self._frame_ns = radio.frame_ns
+        self._young_until_ns = 0
+        """Till then the clock measures its rate against its first copy, which was a poor one."""
         self._fits: dict[tuple[int, int], RateFit] = {}
         """By the neighbour's place, and the span."""
 
     def may_send(self, frame: int, pulse: int) -> bool:
         """Whether the clock will last that frame, with a stamp of this pulse."""
-        clock = self.clock
-        return clock.exact or (clock.steps_before(frame + 1) <= BOUND_STEPS and frame - pulse < FRESH_FRAMES)
+        return self.clock.steps_before(frame + 1) <= BOUND_STEPS and frame - pulse < FRESH_FRAMES
 
     def hear(self, inbox: bytes | memoryview, heard: bytes, local_ns: int, pulse: int) -> None:
         """`heard` holds the inbox's `HEARD` records, and `pulse` is that of its stamp."""
@@ -40,13 +41,13 @@ class Timekeeping:
         if not self.dated or abs(near - pulse) >= FRESH_FRAMES:
             if not any(record[FIRSTS] for record in HEARD.iter_unpack(heard)):
                 return
-            near, self.dated = pulse, True
+            near, self.dated, self._young_until_ns = pulse, True, local_ns + 2 * RATE_BASELINE_NS
         place, boot, packets, bound, rate, rate_bound, low_bits, nominal_ns, arrival_ns, apart_ns, *sums = (
             READING.unpack_from(inbox, INBOX.size)
         )
         true_ns = nearest(low_bits, near) * self._frame_ns + round(nominal_ns)
         noise_ns = NOISE_BOUND_NS / math.sqrt(packets)
-        if clock.rate_bound > GOOD_ENOUGH:
+        if clock.rate_bound > GOOD_ENOUGH or local_ns < self._young_until_ns:
             for span_ns in (RATE_BASELINE_NS, OFFSET_BASELINE_NS):
                 key = place, span_ns
                 if key not in self._fits or not self._fits[key].takes(boot, true_ns):

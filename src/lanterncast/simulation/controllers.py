@@ -6,6 +6,9 @@ from functools import partial
 from lanterncast.controller.controller import Controller
 from lanterncast.controller.effects import Answer, PlanDone, PlanFailed, PlanJob
 from lanterncast.controller.installation import Installation
+from lanterncast.faults.desk import Desk
+from lanterncast.model.scenario import ORDERS
+from lanterncast.model.standing_orders import StandingOrders
 from lanterncast.model.world import Action, World
 from lanterncast.simulation import costs
 from lanterncast.simulation.agenda import Agenda, Process
@@ -45,6 +48,9 @@ class Controllers:
         self._installation, self._mesh = installation, installation.mesh
         self._world, self._agenda, self._store, self._run_id = world, agenda, store, run_id
         self._plan, self._to_head_end = plan, to_head_end
+        self._orders = StandingOrders()
+        """As the controllers' keepers hold them."""
+        self.desk = Desk(world, lambda orders: agenda.after(costs.CABLE_S, partial(self._keep, orders)))
         self._nodes = [_Node() for _ in world.controllers]
         for index, node in enumerate(self._nodes):
             self._boot(index, node)
@@ -61,7 +67,8 @@ class Controllers:
     def tick(self) -> None:
         self._store.tick()
         for index, node in enumerate(self._nodes):
-            if node.live:
+            if node.live and node.controller:
+                node.controller.obey(self._orders)
                 self._step(index, node, None)
 
     def broadcast(self, message: Message, sender: int | None = None) -> None:
@@ -78,6 +85,8 @@ class Controllers:
 
     def carry_out(self, action: Action) -> None:
         """Call after the world has taken the action."""
+        if action.do in ORDERS:
+            self.desk.follow_world()
         for index in action.controllers:
             node = self._nodes[index]
             match action.do:
@@ -96,6 +105,9 @@ class Controllers:
                 case "resume":
                     node.resume()
             self._connect(index, node)
+
+    def _keep(self, orders: StandingOrders) -> None:
+        self._orders = orders
 
     def _boot(self, index: int, node: _Node) -> None:
         node.controller = Controller(index, len(self._nodes), self._installation, self._run_id)

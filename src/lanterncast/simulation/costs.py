@@ -6,6 +6,7 @@ benchmarks/planning_costs.py checks those for planning, and benchmarks/store_spe
 
 from lanterncast.controller.effects import PlanDone, PlanFailed, SwapStore
 from lanterncast.model.mesh import Mesh
+from lanterncast.planner.work import Kind
 
 CABLE_S = 0.01
 STORE_READ_S = 0.01
@@ -29,20 +30,24 @@ ENCODER_START_S = 0.35
 ENCODER_WAKE_S = 0.1
 """From when a standby is wanted until its first picture."""
 
-JOB_S = {
-    "repair": (0.08, 0.06, 0.007, 0.5),
-    "improve": (0.23, 0.21, 0.01, 0.3),
-    "search": (0.18, 0.1, 0.025, 0.3),
-    "renew": (1.0, 2.0, 0.8, 0.3),
+JOB_S = {"repair": (0.08, 0.3), "improve": (0.23, 0.3), "search": (0.18, 0.3), "renew": (1.0, 0.3)}
+"""Once, and for each thousand rows that it changes."""
+RENEWAL_S = (2.0, 0.8, 1.3)
+"""The least for a renewal's work: for each thousand relays, and links, and the power of the relays."""
+RELAYS_S, LOSSES_S = 0.03, 0.007
+"""For each thousand relays and lossy links, in any job."""
+WORK_S: dict[Kind, tuple[float, float, float]] = {
+    "drafts": (0, 2.3e-4, 0),
+    "trees": (0, 1e-3, 0),
+    "floods": (0, 6.4e-5, 0),
+    "slot searches": (3.3e-4, 3.1e-5, 0),
+    "windows": (0.011, 0, 0),
+    "rounds": (7.5e-4, 0, 0),
+    "annealed": (0, 0, 6.4e-6),
+    "moves": (1.6e-6, 0, 0),
+    "evictions": (0, 0, 7.7e-7),
 }
-"""Once, and for each thousand relays, links, and rows that it changes."""
-STEP_S = (0.004, 0.004)
-"""For each step of a search: once, and for each thousand links."""
-GROWTH = 1.3
-"""Past a thousand relays, their cost grows as this power of their number."""
-HUB_LINKS = 30
-HUB_S = {"repair": (0, 0.0032), "improve": (0, 0.005), "search": (0.0005, 0.0027), "renew": (0, 0)}
-"""Without loss and with it, for each thousand relays and each link of the largest hub past `HUB_LINKS`."""
+"""For each that a job counts: once, for each thousand links, and for each hundred interferers of a relay."""
 
 
 def store_write_s(swap: SwapStore) -> float:
@@ -55,14 +60,19 @@ def planning_s(mesh: Mesh, done: PlanDone | PlanFailed) -> float:
     job = done.job
     if job.plan is None:
         return 0
-    once_s, relays_s, links_s, rows_s = JOB_S[job.kind]
-    hub_links = max(0, max(map(len, mesh.neighbours)) - HUB_LINKS)
-    relays_s += HUB_S[job.kind][bool(job.conditions.losses)] * hub_links
-    thousands = len(mesh.relays) / 1000
-    plan = done.plan if isinstance(done, PlanDone) else job.plan
+    once_s, rows_s = JOB_S[job.kind]
+    plan, work = (done.patched or done.plan, done.work) if isinstance(done, PlanDone) else (job.plan, {})
     rows = sum(new != old for new, old in zip(plan.rows, job.plan.rows, strict=True))
-    size_s = relays_s * max(thousands, float(thousands**GROWTH)) + links_s * len(mesh.links) / 1000
-    plans = len(job.starts) if job.kind == "repair" else 1
-    steps = done.steps if isinstance(done, PlanDone) else 0
-    step_s = STEP_S[0] + STEP_S[1] * len(mesh.links) / 1000
-    return plans * (once_s + size_s) + steps * step_s + rows_s * rows / 1000
+    size_s = (RELAYS_S * len(mesh.relays) + LOSSES_S * len(job.conditions.losses) + rows_s * rows) / 1000
+    scales = 1, len(mesh.links) / 1000, mesh.interference.nnz / len(mesh.relays) / 100
+    work_s = sum(
+        count * s * scale
+        for kind, count in work.items()
+        for s, scale in zip(WORK_S[kind], scales, strict=True)
+    )
+    if job.kind == "renew":
+        relays_s, links_s, growth = RENEWAL_S
+        thousands = len(mesh.relays) / 1000
+        work_s = max(work_s, relays_s * max(thousands, thousands**growth) + links_s * len(mesh.links) / 1000)
+    patch_s = bool(job.dark) * (once_s + RELAYS_S * len(mesh.relays) / 1000)
+    return float(once_s + size_s + work_s + patch_s)

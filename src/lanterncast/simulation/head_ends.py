@@ -13,7 +13,7 @@ from lanterncast.record.lines import LineChange
 from lanterncast.simulation import costs
 from lanterncast.simulation.agenda import Agenda, Process
 from lanterncast.stream.packets import PictureRow
-from lanterncast.wire.cable import CONTROLLER, HEAD_END, Message, is_among
+from lanterncast.wire.cable import CONTROLLER, HEAD_END, Message, Report, is_among
 
 
 class _Node(Process):
@@ -82,7 +82,9 @@ class HeadEnds:
         """To each head-end that has a cable from `sender`."""
         for seat, node in enumerate(self._nodes):
             cut = sender == f"{HEAD_END} {seat}" or is_among(sender, self._world.cut_off_from(seat))
-            if node.running and not cut:
+            if node.running and (
+                not cut or (isinstance(message, Report) and self._has_way_round(sender, seat))
+            ):
                 node.run(partial(self._hear, seat, node.running[0], message), droppable=True)
 
     def carry_out(self, action: Action) -> None:
@@ -97,6 +99,14 @@ class HeadEnds:
                 self._agenda.after(costs.HEAD_END_START_S, partial(node.run, partial(self._boot, seat, node)))
             elif action.do in ("kill", "pause", "resume"):
                 {"kill": node.kill, "pause": node.pause, "resume": node.resume}[action.do]()
+
+    def _has_way_round(self, gateway: str, seat: int) -> bool:
+        """For a report, as `net.routes` finds it: through a controller, or through the other head-end."""
+        world, cut = self._world, self._world.cut_off_from(seat)
+        others = (other for other, answers in enumerate(self.answering) if answers and other != seat)
+        return bool(CONTROLLER not in cut and world.working_controllers()) or (
+            HEAD_END not in cut and any(not is_among(gateway, world.cut_off_from(other)) for other in others)
+        )
 
     def _boot(self, seat: int, node: _Node) -> None:
         mesh, frame, nonce = self._mesh, self.frame, self._chance.randrange(1, 1 << 62)

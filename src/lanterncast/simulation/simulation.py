@@ -1,11 +1,11 @@
-"""A whole cluster in one process: the production state machines and air, on a virtual clock.
+"""A whole cluster on a virtual clock: the production state machines and air.
 
 Nothing here reads the wall clock or an unseeded source of chance, so a seed fixes the whole record.
 """
 
 import logging
 import random
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
 
@@ -15,7 +15,7 @@ from lanterncast.air.air import Air
 from lanterncast.controller.effects import PlanDone, PlanJob
 from lanterncast.controller.installation import install
 from lanterncast.controller.jobs import PlannerOptions, run_job, vet
-from lanterncast.machines.misconfiguring import complaint, misconfigured
+from lanterncast.machines.misconfiguring import misconfigured
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Plan
 from lanterncast.model.scenario import Event, Scenario, Verb, parse_event
@@ -29,6 +29,7 @@ from lanterncast.simulation import costs
 from lanterncast.simulation.agenda import Agenda, Process
 from lanterncast.simulation.controllers import Controllers
 from lanterncast.simulation.head_ends import HeadEnds
+from lanterncast.simulation.rooftops import Rooftops
 from lanterncast.simulation.store import Store
 from lanterncast.stream.picture import DELAY_S
 from lanterncast.system.garbage import collect_rarely
@@ -49,11 +50,12 @@ class Options(Struct, frozen=True, kw_only=True):
     """Never replace the first plan, even to repair it or by the rescue."""
     discipline: bool = True
     """False leaves the relays' clocks uncorrected, to show the collisions that follow."""
+    cores: int = 1
+    """Over 1, relays other than gateways live in processes of their own. The record is the same."""
 
 
 class _RelayNode(Process):
-    relay: Relay | None = None
-    """None while the process starts."""
+    has_started = False
     gateway: Gateway | None = None
 
 
@@ -76,23 +78,12 @@ class Simulation:
             self.installation = replace(self.installation, rescue=None, rescue_lease_frames=0)
         self.rescues: list[int] = []
         """The rescue epochs that have run."""
-        self.misconfigured: set[int] = set()
-        """The relays that have found their site configuration wrong since they last started."""
         self._chance = random.Random(scenario.seed)
         self._agenda = Agenda(mesh.radio)
-        self._air = Air(
-            mesh,
-            seed=scenario.seed,
-            offset_ms=scenario.offset_ms,
-            drift_ppm=scenario.drift_ppm,
-            delay_s=self._options.delay_s,
-            owned=range(len(mesh.relays)),
-        )
+        self._roofs = Rooftops(mesh, scenario, record, self._options.delay_s, self._options.cores)
+        self.misconfigured = self._roofs.misconfigured
         self.has_slow_lines = False
         """A story has slowed the cables, so the head-ends' word on that is not their own excuse."""
-        self._due_frame = 0
-        """Relays say what they serve a little before it is due at their viewers."""
-        self._orders: dict[int, bytes] = {}
         self._relays = [_RelayNode() for _ in mesh.relays]
         for index, node in enumerate(self._relays):
             self._boot_relay(index, node)
@@ -120,7 +111,11 @@ class Simulation:
     @property
     def frame(self) -> int:
         """The next to be played."""
-        return int(self._air.frame)
+        return self._roofs.frame
+
+    @property
+    def _air(self) -> Air:
+        return self._roofs.air
 
     @property
     def plan(self) -> Plan:
@@ -132,16 +127,17 @@ class Simulation:
         return is_rescue(self.head_ends.running_epoch)
 
     def relay(self, index: int) -> Relay | None:
-        return self._relays[index].relay
+        """On several cores, only a gateway."""
+        return self._roofs.relay(index) if self._relays[index].has_started else None
 
     def layers(self, index: int) -> int:
         """What a relay hands its viewers now."""
         node = self._relays[index]
-        return node.relay.pictures.layers if node.live and node.relay else 0
+        return self._roofs.layers(index) if node.live and node.has_started else 0
 
     def dark(self) -> list[int]:
         """The relays that have a reachable access point but no base layer."""
-        at = self.mesh.access_points_at
+        at = self.world.mesh.access_points_at
         return sorted(relay for relay in self.world.reachable() if at[relay] and not self.layers(relay))
 
     def play(
@@ -167,7 +163,7 @@ class Simulation:
         while not self.commits:
             self._tick_cables()
         limit = self.mesh.radio.frames(WARM_UP_LIMIT_S)
-        while (self.dark() or self.frame < self._due_frame) and self.frame < limit:
+        while (self.dark() or self.frame < self._roofs.due_frame) and self.frame < limit:
             self.step()
         self.first_frame = self.frame
         self._store.save_disks()
@@ -180,30 +176,38 @@ class Simulation:
 
     def skip(self, frames: int) -> None:
         """So many frames pass in which nobody thinks or sends, and every oscillator runs on."""
-        self._air.skip(frames)
+        self._roofs.skip(frames)
 
     def finish(self) -> None:
         self.record.stop_counting(self.frame - 1)
         self.wait(LINGER_S)
+        self._roofs.close()
 
     def do(self, verb: Verb, **fields: object) -> Action:
         """A scenario's event, now: `do("kill", relays=["busiest"], controllers=["leader"])`."""
         at = (self.frame - (self.first_frame or 0)) * self.mesh.radio.frame_ms / 1000
         line = {"at": at, "do": verb, **fields}
         return self.perform(
-            parse_event(line, self.mesh, self.scenario.controllers, verb, self.scenario.head_ends)
+            parse_event(line, self.world.mesh, self.scenario.controllers, verb, self.scenario.head_ends)
         )
 
     def perform(self, event: Event) -> Action:
-        action = self.world.resolve(event, self.plan, self.controllers.leader, self.head_ends.active)
+        return self._carry_out(
+            self.world.resolve(event, self.plan, self.controllers.leader, self.head_ends.active)
+        )
+
+    def _carry_out(self, action: Action) -> Action:
         self.world.apply(action)
         self.record.event(self.frame, action)
         if action.do == "viewers":
             self._tell_viewers(action.access_point)
+        elif action.mesh:
+            for index in self.world.seats:
+                self._seat(index)
         elif action.do == "loss":
-            self._air.set_loss(action.rate, action.links, action.burst_ms, action.ways)
+            self._roofs.on_air(Air.set_loss, action.rate, action.links, action.burst_ms, action.ways)
         elif action.do in ("cut", "mend"):
-            self._air.set_cut(action.links or (), action.do == "cut")
+            self._roofs.on_air(Air.set_cut, action.links or (), action.do == "cut")
         self.controllers.carry_out(action)
         for index in action.relays:
             self._act_on_relay(action.do, index)
@@ -212,29 +216,13 @@ class Simulation:
 
     def step(self) -> None:
         """Plays one frame."""
+        at = max(0, self.frame - (self.first_frame or 0)) * self.mesh.radio.frame_ms / 1000
+        for action in self.controllers.desk.works_due(self.head_ends.running_epoch, at):
+            self._carry_out(action)
         self._tick_cables()
         self._feed_gateways()
-        batch = self._air.compact(list(self._orders.items()))
-        self._orders.clear()
-        self._wake(self._air.wakes())
-        self._air.step(batch)
-        self.record.sent.add(self._air.sent())
-        self.record.lost.add(self._air.lost())
-        self.record.reached(self.frame)
-
-    def _wake(self, inboxes: Iterable[tuple[int, memoryview]]) -> None:
-        for index, inbox in inboxes:
-            relay = self._relays[index].relay
-            assert relay is not None
-            self._orders[index] = relay.step(inbox)
-            if relay.misconfigured and index not in self.misconfigured:
-                self.misconfigured.add(index)
-                log.warning("%s", complaint(self.mesh, index))
-            if served := relay.pictures.served:
-                self.record.served.add([(frame, index, *change) for frame, *change in served])
-                self._due_frame = max(self._due_frame, served[-1][0])
-                served.clear()
-            if self.mesh.relays[index].gateway and (report := relay.take_report()):
+        for index in self._roofs.step():
+            if report := self._roofs.relay(index).take_report():
                 self.controllers.broadcast(report)
                 self._agenda.after(costs.CABLE_S, partial(self.head_ends.deliver, f"gateway {index}", report))
 
@@ -271,6 +259,8 @@ class Simulation:
 
     def _committed(self, commit: Commit) -> None:
         self.commits[commit.plan.epoch] = commit
+        if mesh := self.controllers.desk.hear_stored(commit.plan.epoch, commit.orders):
+            self.record.mesh_from(commit.plan.epoch, mesh)
         for plan in self.installation.plans_of(commit):
             self.record.commit(self.frame, plan)
 
@@ -280,30 +270,32 @@ class Simulation:
             node = self._relays[index] = _RelayNode()
             self._agenda.after(costs.RELAY_START_S, partial(node.run, partial(self._boot_relay, index, node)))
         elif verb == "resume":
-            if node.relay:
-                self._air.resume(index)
+            if node.has_started:
+                self._roofs.on_air(Air.resume, index)
             node.resume()
         else:
-            self._air.silence(index)
+            self._roofs.on_air(Air.silence, index)
             node.kill() if verb == "kill" else node.pause()
 
     def _boot_relay(self, index: int, node: _RelayNode) -> None:
         site = self.installation.site(index)
         if index in self.world.misconfigured:
             site = misconfigured(self.mesh, index, self.installation.site)
-        node.relay = Relay(
-            RelayConfig.of(
-                self.mesh, site, delay_s=self._options.delay_s, discipline=self._options.discipline
-            )
-        )
-        node.gateway = Gateway(node.relay) if node.relay.config.gateway else None
-        self._air.boot(index)
-        self.misconfigured.discard(index)
-        for point in self.mesh.access_points_at[index]:
+        options, node.has_started = self._options, True
+        config = RelayConfig.of(self.mesh, site, delay_s=options.delay_s, discipline=options.discipline)
+        self._roofs.boot(index, config)
+        node.gateway = Gateway(self._roofs.relay(index)) if config.gateway else None
+        self._seat(index)
+
+    def _seat(self, index: int) -> None:
+        if index in self.world.seats and self._relays[index].has_started:
+            self._roofs.on_relay(index, "set_access_points", self.world.seated_asks(index))
+        for point in self.world.mesh.access_points_at[index]:
             if point in self.world.viewers:
                 self._tell_viewers(point)
 
     def _tell_viewers(self, point: int) -> None:
-        index = self.mesh.access_points[point].relay
-        if relay := self._relays[index].relay:
-            relay.set_viewers(self.mesh.access_points_at[index].index(point), self.world.viewers[point])
+        at = self.world.mesh.access_points[point]
+        if self._relays[at.relay].has_started:
+            position = [name for name in self.world.seats_at(at.relay) if name is not None].index(at.id)
+            self._roofs.on_relay(at.relay, "set_viewers", position, self.world.viewers[point])

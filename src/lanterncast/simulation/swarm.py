@@ -17,6 +17,7 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.scenario import scenario_jsonl
 from lanterncast.record.record import RecordWriter
 from lanterncast.simulation.absences import with_absence
+from lanterncast.simulation.maintenance import with_maintenance
 from lanterncast.simulation.random_runs import draw_run
 from lanterncast.simulation.simulation import Options, Simulation
 
@@ -47,9 +48,11 @@ def run_seed(
     lossy: bool = False,
     head_ends: int = 1,
     absences: bool = False,
+    maintenance: bool = False,
 ) -> Outcome:
     """With `keep_in`, leaves the record there, and in it the scenario that was drawn."""
     mesh, scenario, planner = draw_run(seed, most_relays, lossy=lossy, head_ends=head_ends)
+    scenario = with_maintenance(mesh, scenario) if maintenance else scenario
     scenario, skip = with_absence(mesh, scenario) if absences else (scenario, None)
     outcome = partial(Outcome, seed, len(mesh.relays), scenario.seconds)
     with tempfile.TemporaryDirectory(prefix="lanterncast-swarm-") as scratch:
@@ -86,12 +89,20 @@ def run_seeds(
     lossy: bool = False,
     head_ends: int = 1,
     absences: bool = False,
+    maintenance: bool = False,
 ) -> Iterator[Outcome]:
     """In the order of `seeds`."""
     pool = ProcessPoolExecutor(workers, multiprocessing.get_context("spawn"))
     try:
         yield from pool.map(
-            partial(run_seed, most_relays=most_relays, lossy=lossy, head_ends=head_ends, absences=absences),
+            partial(
+                run_seed,
+                most_relays=most_relays,
+                lossy=lossy,
+                head_ends=head_ends,
+                absences=absences,
+                maintenance=maintenance,
+            ),
             seeds,
         )
     finally:

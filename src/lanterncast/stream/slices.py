@@ -49,6 +49,12 @@ def first_sound_packet(tick: int) -> int:
     return tick * 1000 // (PICTURES_PER_S * SOUND_PACKET_MS)
 
 
+def sound_span_ms(base: bytes) -> tuple[int, int]:
+    """When the sound of a picture begins and ends, if it has any."""
+    tick = int.from_bytes(base[:4], "little")
+    return first_sound_packet(tick) * SOUND_PACKET_MS, first_sound_packet(tick + 1) * SOUND_PACKET_MS
+
+
 def pack_layer(frame: bytes, width: int) -> bytes:
     return _LENGTH.pack(vp9.header_bits(frame, width)) + frame
 

@@ -61,10 +61,14 @@ def cluster(start_ms: int) -> bytes:
     return open_element("Cluster") + elements(Timestamp=start_ms)
 
 
-def blocks(picture: Playable, keyframe: bool, cluster_ms: int) -> bytes:
-    """Raises ValueError for a picture that is too far from its cluster's start."""
+def blocks(picture: Playable, keyframe: bool, cluster_ms: int, repeats: int = 0) -> bytes:
+    """Its first packet of sound is also played `repeats` times beforehand.
+
+    Raises ValueError for a picture that is too far from its cluster's start.
+    """
     start_ms, parts = picture.sound_time_ms, []
-    timed = [(_SOUND, start_ms + at * SOUND_PACKET_MS, True, data) for at, data in enumerate(picture.sound)]
+    sound = enumerate(picture.sound[:1] * repeats + picture.sound, -repeats)
+    timed = [(_SOUND, start_ms + at * SOUND_PACKET_MS, True, data) for at, data in sound]
     timed.insert(1, (VIDEO, picture.time_ms, keyframe, picture.video))  # in order of time
     for track, time_ms, key, data in timed:
         if not 0 <= (offset_ms := time_ms - cluster_ms) < 1 << 15:

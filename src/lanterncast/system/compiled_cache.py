@@ -9,10 +9,8 @@ import contextlib
 import hashlib
 import inspect
 import pickle
-import re
 import secrets
-from collections.abc import Callable, Iterator
-from functools import cache
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -20,8 +18,8 @@ from numba.core.caching import FunctionCache, IndexDataCacheFile, _CacheLocator
 
 from lanterncast.system.cache import writable
 from lanterncast.system.interrupts import heed
+from lanterncast.system.source_digest import source_digest
 
-_IMPORT = re.compile(rb"^ *(?:from ([\w.]+) )?import (\([^)]*\)|.*)", re.MULTILINE)
 _SUM_BYTES = hashlib.sha256().digest_size
 
 # Numba's own test writes a file, and so would hold up every import while that disk is frozen.
@@ -33,7 +31,7 @@ class CheckedCache(FunctionCache):
         super().__init__(function)
         source = Path(inspect.getfile(function))
         root = source.parents[function.__module__.count(".")]
-        self._cache_file = _Files(self._cache_path, self._impl.filename_base, _digest(source, root))
+        self._cache_file = _Files(self._cache_path, self._impl.filename_base, source_digest([source], root))
 
     def load_overload(self, sig: Any, target_context: Any) -> Any:
         """Numba calls this before it compiles each function and the next after, ready for any error."""
@@ -80,30 +78,3 @@ class _Files(IndexDataCacheFile):
     def _sum(self, content: bytes) -> bytes:
         """It covers the versions too, so that what another has written is never even unpickled."""
         return hashlib.sha256(f"{self._version} {self._source_stamp}".encode() + content).digest()
-
-
-def _digest(source: Path, root: Path) -> str:
-    """`root` is the folder that holds the module's package."""
-    sums, waiting = {}, [source]
-    while waiting:
-        if (path := waiting.pop()) not in sums:
-            sums[path], imported = _read_module(path, root)
-            waiting += imported
-    return hashlib.sha256(b"".join(sorted(sums.values()))).hexdigest()
-
-
-@cache
-def _read_module(path: Path, root: Path) -> tuple[bytes, list[Path]]:
-    """Its checksum, and the modules of the same package that it imports."""
-    text = path.read_bytes()
-    stems = [root.joinpath(*name.split(".")) for name in _names_imported(text)]
-    files = (file for stem in stems for file in (stem.with_suffix(".py"), stem / "__init__.py"))
-    package = root / path.relative_to(root).parts[0]
-    return hashlib.sha256(text).digest(), [f for f in files if f.is_relative_to(package) and f.is_file()]
-
-
-def _names_imported(text: bytes) -> Iterator[str]:
-    """All that may be modules. The project has no relative imports."""
-    for origin, names in _IMPORT.findall(text):
-        for name in re.findall(r"\w[\w.]*", names.decode()):
-            yield from (origin.decode(), f"{origin.decode()}.{name}") if origin else (name,)

@@ -10,8 +10,9 @@ from lanterncast.mac.radio import FACT_HEAD, SUBJECT_SHIFT, nearest
 from lanterncast.wire.cable import AskFact, Fact, Light, LinksFact, LinkState
 from lanterncast.wire.notes import ASKS, LINKS
 
-REPEATS = 8
-"""A fact's tag is its page, above the `Light` and a count of repeats, which radios would take for copies."""
+REPEATS = SHORT = 4
+"""A fact's tag is its page, above the `Light`, the `SHORT` bit and a count of repeats, which radios would
+take for copies."""
 PAGE_LINKS = 6
 
 UNJUDGED, DOWN = 31, 30
@@ -21,8 +22,9 @@ MAX_ASKING = 15
 VIEWER_STEPS_PER_DOUBLING = 8
 
 
-def head(origin: int, frame: int, page: int, light: Light, repeat: int) -> bytes:
-    return FACT_HEAD.pack(origin, frame & 0xFFFF, page << SUBJECT_SHIFT | light * REPEATS | repeat % REPEATS)
+def head(origin: int, frame: int, page: int, light: Light, repeat: int, short: bool = False) -> bytes:
+    tag = page << SUBJECT_SHIFT | (2 * light + short) * SHORT | repeat % REPEATS
+    return FACT_HEAD.pack(origin, frame & 0xFFFF, tag)
 
 
 def link_byte(state: LinkState | None) -> int:
@@ -45,8 +47,8 @@ def read_fact(kind: int, body: bytes, now: int, layer_count: int) -> Fact | None
     origin, low_bits, tag = FACT_HEAD.unpack_from(body)
     frame, rest = nearest(low_bits, now), body[FACT_HEAD.size :]
     if kind == LINKS:
-        links, light = tuple(map(_link_state, rest)), Light(tag // REPEATS % len(Light))
-        return LinksFact(origin, frame, (tag >> SUBJECT_SHIFT) * PAGE_LINKS, links, light)
+        links, light = tuple(map(_link_state, rest)), Light(tag // (2 * SHORT) % len(Light))
+        return LinksFact(origin, frame, (tag >> SUBJECT_SHIFT) * PAGE_LINKS, links, light, bool(tag & SHORT))
     if kind == ASKS:
         counts = int.from_bytes(rest[1:], "little")
         asks = tuple(counts >> 4 * layer & MAX_ASKING for layer in range(layer_count))

@@ -7,11 +7,11 @@ It also adds a *seal*: 16 bits of the city's fingerprint, mixed afresh for each 
 for another city finds the seal wrong in all but one stamp in 32,768, so it finds out at once.
 """
 
+from lanterncast.mac.layout import PULSE_SHIFT
 from lanterncast.mac.radio import LONGEST_SPAN, SPAN_SHIFT
 from lanterncast.wire.cable import Stamp
 
 _SEAL_BITS = 16
-_PULSE_SHIFT = SPAN_SHIFT + LONGEST_SPAN.bit_length()
 FURTHEST_BELOW = (1 << SPAN_SHIFT - _SEAL_BITS) - 1
 
 
@@ -20,7 +20,7 @@ def pack_stamp(stamp: Stamp, pulse: int, fingerprint: int) -> tuple[int, int]:
     span, below = stamp.horizon - stamp.start, stamp.epoch - stamp.previous
     if span > LONGEST_SPAN or not (stamp.previous and 0 < below <= FURTHEST_BELOW):
         span, below = min(span, LONGEST_SPAN), 0
-    rest = pulse << _PULSE_SHIFT | span << SPAN_SHIFT | below << _SEAL_BITS | _seal(fingerprint, pulse)
+    rest = pulse << PULSE_SHIFT | span << SPAN_SHIFT | below << _SEAL_BITS | _seal(fingerprint, pulse)
     return pack_horizon(stamp.epoch, stamp.horizon), rest
 
 
@@ -35,11 +35,11 @@ def unpack_stamp(first: int, rest: int) -> Stamp:
 
 
 def pulse_of(rest: int) -> int:
-    return rest >> _PULSE_SHIFT
+    return rest >> PULSE_SHIFT
 
 
 def is_sealed_by(rest: int, fingerprint: int) -> bool:
-    return rest & (1 << _SEAL_BITS) - 1 == _seal(fingerprint, rest >> _PULSE_SHIFT)
+    return rest & (1 << _SEAL_BITS) - 1 == _seal(fingerprint, rest >> PULSE_SHIFT)
 
 
 def _seal(fingerprint: int, pulse: int) -> int:

@@ -3,8 +3,9 @@
 Invariant: no frame has two active head-ends, and no epoch is stamped that a successor would not learn of.
 
 Every gateway, controller and head-end is an *arbiter*. It grants one claim at a time, for a term that counts
-from the claim's own frame, so a late message or a paused process can only lose time. A head-end is active in
-a frame if grants from a *quorum* cover it. A quorum is that head-end together with one of these:
+from the claim's arrival, so a far head-end's is as long as a near one's. The grant says when that ends, so a
+late message or a paused process can only lose time. A head-end is active in a frame if grants from a *quorum*
+cover it. A quorum is that head-end together with one of these:
 
 - the other head-end;
 - all the gateways;
@@ -30,6 +31,11 @@ CLAIM_EVERY_FRAMES = 3
 def term_frames(radio: Radio) -> int:
     """How long a grant lasts, which is also how long a standby waits for a silent head-end."""
     return max(radio.frames(TERM_S), 6 * CLAIM_EVERY_FRAMES)
+
+
+def is_usable(round_trip_frames: int, term_frames: int) -> bool:
+    """Whether each grant lasts until the next comes."""
+    return round_trip_frames / 2 + CLAIM_EVERY_FRAMES < term_frames
 
 
 class Arbiters(NamedTuple):
@@ -60,7 +66,7 @@ class Arbiters(NamedTuple):
 
 class Arbiter:
     def __init__(self, name: str, term_frames: int, first_frame: int) -> None:
-        """No claim that an earlier process of this node answered was made after `first_frame`."""
+        """No claim that an earlier process of this node answered came after `first_frame`."""
         self.name = name
         self.legacy: Legacy | None = None
         self._term_frames = term_frames
@@ -71,16 +77,18 @@ class Arbiter:
         """In frame 0 only head-end 0 claims, so there is no other's grant to wait out."""
         return frame >= self._until or not (frame or self._claimed or self._nonce)
 
-    def answer(self, claim: Claim) -> Grant:
+    def answer(self, claim: Claim, frame: int) -> Grant:
+        """`frame` has begun. A claim that took over a term to come is given no more for that."""
+        late_frames = min(max(0, frame - claim.frame), self._term_frames)
         renews = claim.nonce == self._nonce and self._claimed <= claim.frame < self._until
         granted = claim.stands and (renews or self.is_free(claim.frame))
         if granted:
             self._nonce, self._claimed = claim.nonce, claim.frame
-            self._until = claim.frame + self._term_frames
+            self._until = max(self._until, claim.frame + late_frames + self._term_frames)
             self.legacy = claim.legacy or self.legacy
         elif renews:  # It has given up, and never stands under that nonce again.
             self._until = claim.frame
-        return Grant(self.name, claim.seat, claim.nonce, claim.frame, granted, self.legacy)
+        return Grant(self.name, claim.seat, claim.nonce, claim.frame, granted, self.legacy, late_frames)
 
 
 class Bystander:
@@ -90,9 +98,10 @@ class Bystander:
         self._name, self._term_frames = f"{kind} {number}", term_frames(radio)
         self._arbiter: Arbiter | None = None
 
-    def answer(self, message: Claim | Detour, frame: int) -> Grant | Detour:
-        """For the head-end with the answer's `seat`. This node has seen `frame` since it started."""
+    def answer(self, message: Claim | Detour, frame: int, ahead_frames: int = 0) -> Grant | Detour:
+        """For the head-end with the answer's `seat`. This node has seen `frame` since it started, and no
+        head-end is more than `ahead_frames` further on."""
         if isinstance(message, Detour):
             return message
-        self._arbiter = self._arbiter or Arbiter(self._name, self._term_frames, frame)
-        return self._arbiter.answer(message)
+        self._arbiter = self._arbiter or Arbiter(self._name, self._term_frames, frame + ahead_frames)
+        return self._arbiter.answer(message, frame)

@@ -97,7 +97,7 @@ class Etcd:
 
 @contextlib.asynccontextmanager
 async def running_etcd(
-    binary: Path, disk: Disk, seat: int, seats: Sequence[int], *flags: str
+    binary: Path, disk: Disk, seat: int, seats: Sequence[int], *flags: str, stretch: float = 1
 ) -> AsyncIterator[Etcd]:
     """Ends in SIGKILL, which etcd must be able to bear anyway. The disk must have made room."""
     process = await asyncio.create_subprocess_exec(
@@ -110,7 +110,7 @@ async def running_etcd(
         f"--initial-advertise-peer-urls={peer_url(seat)}",
         "--initial-cluster=" + ",".join(f"controller{other}={peer_url(other)}" for other in seats),
         f"--heartbeat-interval={HEARTBEAT_MS}",
-        f"--election-timeout={ELECTION_HEARTBEATS * HEARTBEAT_MS}",
+        f"--election-timeout={round(ELECTION_HEARTBEATS * stretch) * HEARTBEAT_MS}",
         *_FLAGS,
         *flags,
         cwd=disk.sockets,

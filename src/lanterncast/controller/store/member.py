@@ -138,7 +138,7 @@ class Member:
     async def keep(self, question: AskToKeep) -> bool:
         if question.cluster == self.status.founding.cluster:
             with contextlib.suppress(EtcdError, TimeoutError):
-                async with asyncio.timeout(KEEP_S):
+                async with asyncio.timeout(KEEP_S * self._peers.stretch):
                     await self._copying.keep(question.revision)
                 return True
         return False
@@ -190,7 +190,7 @@ class Member:
         if not self.status.leads or seat == self._seat or not 0 <= seat < self._seats:
             return None
         with contextlib.suppress(EtcdError, TimeoutError):
-            async with asyncio.timeout(ADMISSION_S), self._admitting:
+            async with asyncio.timeout(ADMISSION_S * self._peers.stretch), self._admitting:
                 # Proves that there is a majority, and that the list of members is not stale.
                 await self.client.barrier()
                 if member_id := await self._seating.reseat(seat):
@@ -225,7 +225,7 @@ class Member:
         """Waits a little for the news, and for every seat to be filled, which the newcomer insists on."""
         if not self.is_open:
             return False
-        async with asyncio.timeout(NEWS_S):
+        async with asyncio.timeout(NEWS_S * self._peers.stretch):
             while True:
                 ids = await self._seating.member_ids()
                 if len(ids) == self._seats and member_id in (f"{known:x}" for known in ids.values()):

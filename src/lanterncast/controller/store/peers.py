@@ -7,6 +7,7 @@ checked, where members of different clusters are kept apart, and where `isolate`
 import asyncio
 import contextlib
 import socket
+from collections import defaultdict, deque
 from collections.abc import Iterator
 from typing import Any, cast
 
@@ -15,7 +16,7 @@ from msgspec import Struct
 from lanterncast.controller.store.statuses import Founding
 from lanterncast.net.config import Cluster
 from lanterncast.net.connections import dial_once
-from lanterncast.net.transport import packed, receive
+from lanterncast.net.transport import packed, receive, round_trip_s
 from lanterncast.wire.store import Level
 
 QUESTION, TUNNEL, READER = "question", "tunnel", "reader"
@@ -23,6 +24,8 @@ QUESTION, TUNNEL, READER = "question", "tunnel", "reader"
 
 DIAL_S = 1
 IDLE_LINES = 4
+NEAR_S = 0.08
+"""The longest round trip for which the store's timers suffice as they are."""
 
 
 class AskStatus(Struct, frozen=True, tag=True):
@@ -73,6 +76,13 @@ class Peers:
         self._open: set[asyncio.WriteTransport] = set()
         self._idle: dict[int, list[_Line]] = {}
         self._exchanges: set[asyncio.Task[Any]] = set()
+        self._round_trips = defaultdict[int, deque[float]](lambda: deque(maxlen=IDLE_LINES))
+        """By seat, those of the latest connections."""
+
+    @property
+    def stretch(self) -> float:
+        """By how much every timer that waits for another controller is longer, for the farthest of them."""
+        return max([NEAR_S, *map(min, self._round_trips.values())]) / NEAR_S
 
     @property
     def isolated(self) -> bool:
@@ -90,17 +100,20 @@ class Peers:
         exchange = asyncio.create_task(self._exchange(seat, question, shape, within_s))
         self._exchanges.add(exchange)
         exchange.add_done_callback(self._exchanges.discard)
-        return await asyncio.shield(exchange)
+        await asyncio.wait([exchange], timeout=within_s * self.stretch)
+        return exchange.result() if exchange.done() else None
 
     async def _exchange(self, seat: int, question: Question, shape: Any, within_s: float) -> Any:
         """A new connection costs three round trips more, which far controllers cannot afford in a commit."""
-        idle = self._idle.setdefault(seat, [])
+        idle, began_s = self._idle.setdefault(seat, []), asyncio.get_running_loop().time()
         with contextlib.suppress(OSError):
-            async with asyncio.timeout(within_s):
+            async with asyncio.timeout_at(began_s + within_s * self.stretch):
                 while idle:
                     with contextlib.suppress(OSError):  # Its other end may have restarted.
                         return await self._ask_on(idle.pop(), idle, question, shape)
-                line = await asyncio.open_connection(sock=await self._dial(seat, QUESTION))
+            line = await asyncio.open_connection(sock=await self._dial(seat, QUESTION, within_s))
+            async with asyncio.timeout_at(began_s + within_s * self.stretch):
+                await asyncio.sleep(0)  # A question whose time the dialling has used up is not sent.
                 return await self._ask_on(line, idle, question, shape)
         return None
 
@@ -125,9 +138,7 @@ class Peers:
     async def tunnel_to(self, seat: int, label: str, local: socket.socket) -> None:
         """Carries one of the local member's connections to that seat, until either end closes."""
         with local, contextlib.suppress(OSError):
-            async with asyncio.timeout(DIAL_S):
-                remote = await self._dial(seat, f"{TUNNEL} {label}")
-            await self.splice(local, remote)
+            await self.splice(local, await self._dial(seat, f"{TUNNEL} {label}", DIAL_S))
 
     async def splice(self, local: socket.socket, remote: socket.socket) -> None:
         loop = asyncio.get_running_loop()
@@ -154,10 +165,13 @@ class Peers:
             self._open.remove(transport)
             transport.abort()
 
-    async def _dial(self, seat: int, name: str) -> socket.socket:
+    async def _dial(self, seat: int, name: str, within_s: float) -> socket.socket:
         if self._isolated:
             raise ConnectionAbortedError
-        return await dial_once(self._cluster.controllers[seat].store, self._cluster.secret, name)
+        line = await dial_once(self._cluster.controllers[seat].store, self._cluster.secret, name, within_s)
+        measured_s = round_trip_s(line)
+        self._round_trips[seat].append(measured_s)
+        return line
 
 
 class _Mouth(asyncio.Protocol):

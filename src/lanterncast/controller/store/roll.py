@@ -19,8 +19,12 @@ class Roll:
         self._asking: dict[int, asyncio.Task[None]] = {}
 
     @property
+    def stretch(self) -> float:
+        return self._peers.stretch
+
+    @property
     def answering(self) -> dict[int, Status]:
-        stale = time.monotonic() - 2 * ANSWER_S
+        stale = time.monotonic() - 2 * ANSWER_S * self.stretch
         return {seat: status for seat, (asked, status) in self._answers.items() if asked > stale}
 
     @property

@@ -87,9 +87,9 @@ class Store:
         return Running(self._way_in.admission.founding, starting=True) if self._way_in else self._wait.status
 
     async def perform(self, request: ReadStore | SwapStore) -> StoreRead | StoreSwapped | StoreFailed:
-        """Answers within `DEADLINE_S`."""
+        """Answers within `DEADLINE_S`, stretched for far controllers."""
         with contextlib.suppress(EtcdError, TimeoutError):
-            async with asyncio.timeout(DEADLINE_S):
+            async with asyncio.timeout(DEADLINE_S * self.peers.stretch):
                 while not (self._member and self._member.is_open):
                     await self._opened.wait()
                 client = self._member.client
@@ -169,7 +169,7 @@ class Store:
             running.enter_context(tunnel_mouths(disk, self._others, tunnel_out))
             program, seats = await self._binary.program(), range(self._seats)
             etcd = await running.enter_async_context(
-                running_etcd(program, disk, seat, seats, NO_SYNC, *flags)
+                running_etcd(program, disk, seat, seats, NO_SYNC, *flags, stretch=self.peers.stretch)
             )
             member = self._member = Member(
                 etcd, disk, self._watermark, self.witnesses, self.peers, seat, admission, self.readers.learn
@@ -197,7 +197,7 @@ class Store:
         caught_up = None
         while True:
             with contextlib.suppress(EtcdError, TimeoutError):
-                async with asyncio.timeout(DEADLINE_S):
+                async with asyncio.timeout(DEADLINE_S * self.peers.stretch):
                     caught_up = caught_up or await member.catch_up()
                     await self.witnesses.keep_trusted(self._watermark.level, member.catch_up)
                     await self.readers.update(member.client)
@@ -226,7 +226,7 @@ class Store:
                 )
             if verdict != held:
                 held, since = verdict, time.monotonic()
-            if verdict and time.monotonic() - since >= verdict[1]:
+            if verdict and time.monotonic() - since >= verdict[1] * self.peers.stretch:
                 return verdict[0]
             await asyncio.wait([member.etcd.ended], timeout=WATCH_S if member.status.has_leader else POLL_S)
         return f"etcd ended: {member.etcd.last_words}"

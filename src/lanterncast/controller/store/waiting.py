@@ -123,7 +123,7 @@ class Wait:
             refusal, founding = rules.refusal(statuses, place.seats), await self._founding(statuses)
             if refusal or founding:
                 self._possible_since_s = possible_since_s or time.monotonic()
-                if time.monotonic() >= self._possible_since_s + turn_s:
+                if time.monotonic() >= self._possible_since_s + turn_s * place.roll.stretch:
                     if not founding:
                         raise UserError(f"{place.disk.folder.parent}: {refusal}")
                     return await self._found(founding, rules.highest_revision(statuses))

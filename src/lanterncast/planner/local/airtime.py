@@ -159,7 +159,7 @@ def _displace(air: Airtime, relay: int, layers: int, tries: int, dice: Dice) -> 
             if air.holds[sender, layer] <= air.need[sender, layer]:
                 worth[index, slot] = moving + (0 if air.touched[sender] else WORTH // 2 - 1)
     evictions = (need[-1] - air.held[relay]) * (1 + tries * EVICTIONS)
-    if not fit_slots(Graph(start, to), blocked > held, need, worth, held, dice, evictions):
+    if not fit_slots(Graph(start, to), blocked > held, need, worth, held, dice, evictions)[0]:
         return False
     write(air, near, air.layer[near] * held)
     for index, sender in enumerate(near):

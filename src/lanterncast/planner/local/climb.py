@@ -1,18 +1,22 @@
 """The quick search: from the senders of a running plan, up the ladder a slot at a time, as far as it gets.
 
-A search is short, so that it keeps nothing waiting. The first after a change stays near the running plan,
-which is quick and keeps the reserve. A rung that needs the whole city rearranged takes longer, so a search
-that fails leaves a *lead*, the best levels that it had, and the next goes on from there.
+A search is short, so that it keeps nothing waiting. The first after a change works in windows, which keeps
+most rows and the reserve. A rung that needs the whole city rearranged takes longer, so a search that fails
+leaves a *lead*, the best levels that it had, and the next goes on from there.
 """
 
+from collections.abc import Iterator
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
 
 from lanterncast.model.plan import Ladder, rungs
 from lanterncast.planner.graphs import Dice, Floats, Ints, new_dice
-from lanterncast.planner.local.airtime import give_back, write
 from lanterncast.planner.local.draft import Draft
+from lanterncast.planner.local.rearrange import FURTHER, WIDE, keep_old_senders, rearrange
+from lanterncast.planner.local.tree import levels_for
+from lanterncast.planner.search.annealer import Running
 from lanterncast.planner.search.budget import Budget
 from lanterncast.planner.search.cover import Cover, connected
 from lanterncast.planner.search.problem import Problem
@@ -22,8 +26,6 @@ from lanterncast.planner.turns import Turns
 
 LAYINGS, NOISE, TOLL = 6, 0.3, 4
 """Each laying draws the relays' costs with some noise, and adds a toll where the last found no slots."""
-SLOT_TRIES = 20
-"""Tries at moving other senders' slots, for each slot, before the whole colouring is taken on."""
 SQUEEZES = 8
 """Recolourings for the rings of each layer. Standbys get twice as many."""
 
@@ -32,14 +34,14 @@ class Style(NamedTuple):
     steps: int
     """Passes over the mesh, to anneal it or to lay paths."""
     anchored: bool = False
-    """It follows no lead, and relays also keep the popular layers that they do not ask for. In other styles
+    """It works in windows, and relays also keep the popular layers that they do not ask for. In other styles
     they may lose the highest of those, unless it is the rung's top: a plan that fits only those asks is
     undone by raises within a second."""
     afresh: bool = False
     """It first lays new paths for the layers that go only to those who ask."""
 
 
-STYLES = (Style(12, anchored=True), Style(15), Style(20, afresh=True), Style(20), Style(20), Style(20))
+STYLES = (Style(24, anchored=True), Style(15), Style(20, afresh=True), Style(20), Style(20), Style(20))
 Lead = tuple[int, ...]
 """Each relay's level, and then each one's limit in thousandths."""
 
@@ -49,33 +51,68 @@ class Climb:
 
     def __init__(self, draft: Draft, style: Style, owed: Ints, lead: Lead, *, reserve: bool) -> None:
         self.lead = () if style.anchored else lead
-        self.budget = Budget(len(owed), None, style.steps, lambda _: None, patient=False)
+        self.budget = Budget.of(style.steps)
         self._draft, self._style, self._reserve, self._dice = draft, style, reserve, new_dice(draft.seed)
-        self._problem = problem = Problem.of(draft.mesh, draft.conditions, Turns.of(draft.plan))
-        self._asked = np.maximum(problem.needs(problem.asking), owed * problem.joined)
+        self._asked = np.maximum(draft.asks, owed).clip(1) * draft.counted
+        self._held = draft.guarantees.up_to(np.cumsum(draft.ladder)[draft.heard()])
+        """The guarantees, as far as they are met. Every rung keeps them."""
+        self._lanes = levels_for(draft.parent, self._held.layers) if self._held else 0
 
     def lift(self, above_mbps: float, enough_mbps: float) -> bool:
         """Lifts the draft's lowest rate, and says if it could. The draft is yet to be fitted."""
-        draft, mesh, best = self._draft, self._draft.mesh, None
-        routes, size = self._problem.routes, len(draft.level)
+        steps = self._rungs(above_mbps, enough_mbps)
+        return self._in_windows(steps) if self._style.anchored else self._city_wide(steps)
+
+    def _rungs(self, above_mbps: float, enough_mbps: float) -> Iterator[tuple[Ladder, int]]:
+        mesh = self._draft.mesh
+        for ladder, layers in rungs(mesh, 0, thin=not self._draft.whole_layers):
+            if (mbps := mesh.rates_mbps(ladder)[layers]) > above_mbps:
+                yield self._held.widen(ladder), layers
+                if mbps >= enough_mbps:
+                    return
+
+    def _needs(self, layers: int) -> tuple[Ints, int]:
+        """With the layers that access points keep even if they do not ask."""
+        draft, popular = self._draft, int(self._draft.popular.sum()) - 1
+        common = max(1, min(layers, popular - (not self._style.anchored and popular < layers)))
+        unasked = np.minimum(common, draft.heard()) * draft.has_access_point
+        return np.maximum(np.minimum(np.maximum(self._asked, unasked), layers), self._held.layers), common
+
+    def _in_windows(self, steps: Iterator[tuple[Ladder, int]]) -> bool:
+        draft, lifted = self._draft, False
+        for ladder, layers in steps:
+            saved, needs = draft.checkpoint(), self._needs(layers)[0]
+            for width in (FURTHER, WIDE):
+                most = np.maximum(np.full_like(needs, layers), levels_for(draft.parent, self._held.layers))
+                draft.cut(above := np.flatnonzero(draft.level > most), most[above])
+                for layer, slots in enumerate(ladder, 1):
+                    draft.resize(layer, slots)
+                if rearrange(draft, needs, width, self.budget):
+                    break
+                draft.restore(saved)
+            else:
+                break
+            lifted = True
+        return lifted
+
+    @cached_property
+    def _problem(self) -> Problem:
+        return Problem.of(self._draft.mesh, self._draft.conditions, Turns.of(self._draft.plan))
+
+    def _city_wide(self, steps: Iterator[tuple[Ladder, int]]) -> bool:
+        draft, routes, best, size = self._draft, self._problem.routes, None, len(self._asked)
         level = np.array(self.lead[:size] or draft.level) * self._problem.joined
         paid = routes.worst(routes.usable.in_tree(draft.parent))
         limit = np.array(self.lead[size:]) / 1000 if self.lead else paid
-        for ladder, layers in rungs(mesh, 0, thin=not draft.whole_layers):
-            if (mbps := mesh.rates_mbps(ladder)[layers]) <= above_mbps:
-                continue
+        for ladder, layers in steps:
             if (found := self._try(ladder, layers, np.minimum(level, layers), limit)) is None:
                 break
             best, level = found, np.where(found.level == layers, np.maximum(level, layers), found.level)
             limit = found.problem.limits(found.level)
-            if mbps >= enough_mbps:
-                break
         if best:
-            _route_as(draft, best)
-            if not _near_running(draft, best):
-                self._guard_trunks(best)
-                _take_on(draft, best)
-            _keep_old_senders(draft)
+            self._guard_trunks(best)
+            _take_on(draft, best)
+            keep_old_senders(draft)
         return best is not None
 
     def _guard_trunks(self, found: Schedule) -> None:
@@ -85,16 +122,14 @@ class Climb:
 
     def _try(self, ladder: Ladder, layers: int, level: Ints, limit: Floats) -> Schedule | None:
         draft, style, dice, rung = self._draft, self._style, self._dice, self._problem.at(ladder)
-        popular = int(draft.popular.sum()) - 1
-        common = max(1, min(layers, popular - (not style.anchored and popular < layers)))
-        unasked = np.minimum(common, draft.heard()) * draft.has_access_point * rung.joined
-        needs = np.minimum(np.maximum(self._asked, unasked), layers)
+        needs, common = self._needs(layers)
+        level = np.maximum(level, self._lanes)
         level, limit = connected(rung, level, needs, np.ones(len(level))), limit * (level > 0)
         start = Schedule(rung.affording(level, needs, limit), level, draft.air.layer > 0)
         if style.afresh and not start.refit(start.level, rung.barred, dice, SQUEEZE_EVICTIONS):
             start = _laid_afresh(start, common, needs, dice, self.budget)
-        cover = Cover(start, needs, rung.barred, dice, running=True)
-        share = 1 if style.anchored else 1 / len(STYLES)  # Of the time that this lead will be given.
+        cover = Cover(start, needs, rung.barred, dice, running=Running())
+        share = 1 / len(STYLES)  # Of the time that this lead will be given.
         found = cover.search(into * share for into in self.budget.until(1))
         lead = np.append(cover.closest[0], np.ceil(1000 * cover.closest[1])).astype(int)
         self.lead = () if found else tuple(lead.tolist())
@@ -118,56 +153,13 @@ def _laid_afresh(start: Schedule, common: int, needs: Ints, dice: Dice, budget: 
     return best
 
 
-def _route_as(draft: Draft, found: Schedule) -> None:
-    """Keeps the draft to the links that the search has paid for."""
+def _take_on(draft: Draft, found: Schedule) -> None:
+    """Makes the draft send as the schedule does, over the links that the search has paid for."""
     if draft.is_lossy:
         network, faint = draft.network, draft.faint
         beyond = faint[network.near] | faint[network.links.to]
         draft.route_over(network.within(found.problem.limits(found.level)) | beyond)
         draft.weigh_losses(found.problem.burden)
-
-
-def _near_running(draft: Draft, found: Schedule) -> bool:
-    """Finds the new senders' slots among their neighbours, as a repair does, so that few rows change."""
-    saved = draft.checkpoint()
     for layer, slots in enumerate(found.problem.ladder, 1):
         draft.resize(layer, slots)
-    fallen = np.flatnonzero(found.level < draft.level)
-    draft.cut(fallen, found.level[fallen])
-    draft.level[:] = found.level
-    if all(draft.find_slots(relay, SLOT_TRIES) for relay in draft.lacking().tolist()):
-        return True
-    draft.restore(saved)
-    return False
-
-
-def _take_on(draft: Draft, schedule: Schedule) -> None:
-    """Makes the draft send as the schedule does. A slot keeps its layer where it can."""
-    table, sizes = draft.air.layer * schedule.held, np.diff(schedule.problem.loads)
-    for relay in np.flatnonzero(schedule.level).tolist():
-        own = np.flatnonzero(schedule.held[relay])
-        lacking, layers = [0, *sizes[relay, : schedule.level[relay]].tolist()], table[relay, own].tolist()
-        for place, layer in enumerate(layers):
-            if layer < len(lacking) and lacking[layer]:
-                lacking[layer] -= 1
-            else:
-                layers[place] = 0
-        rest = (layer for layer, count in enumerate(lacking) for _ in range(count))
-        table[relay, own] = [layer or next(rest, 1) for layer in layers]
-    draft.air.touched[:] = (table != draft.air.layer).any(axis=1)
-    write(draft.air, np.arange(len(table)), table)
-    draft.level[:] = schedule.level
-    for layer, slots in enumerate(schedule.problem.ladder, 1):
-        draft.resize(layer, slots)
-
-
-def _keep_old_senders(draft: Draft) -> None:
-    """The search retires whoever is not needed. They are the reserve, so they stay where slots are free."""
-    for layer in range(1, draft.top + 1):
-        retired = np.flatnonzero(draft.live & (draft.level == layer - 1) & (draft.old.level >= layer))
-        for relay in retired[np.argsort(draft.depth[retired], kind="stable")].tolist():
-            if draft.air.free[relay] >= draft.air.need[relay, layer]:
-                draft.level[relay] = layer
-                give_back(draft.air, draft.old.air, np.array([relay]), draft.level)
-                if not draft.find_slots(relay, 0):
-                    draft.cut(np.array([relay]), layer - 1)
+    draft.adopt(np.arange(len(found.level)), found.level, found.problem.load(found.level), found.held)

@@ -21,14 +21,13 @@ def grant(
     layer: int,
     worth: Ints,
     effort: Effort,
-    extra: Floats | None = None,
     links: Links | None = None,
 ) -> bool:
     """Brings `layer` to as much of `worth` as it can, and says if that was all of it.
 
-    `extra` is added to each relay's cost as a sender. With `links`, only those count as up.
+    With `links`, only those count as up.
     """
-    crowding = np.zeros(len(worth)) if extra is None else extra.copy()
+    crowding = np.zeros(len(worth))
     failures = 0
 
     def lit() -> Flags:
@@ -38,7 +37,7 @@ def grant(
     while missing := worth @ ~reached:
         if failures >= effort.failures:
             return False
-        costs = _costs(draft, layer) + crowding
+        costs = sender_costs(draft, layer) + crowding
         path = best_path(links or draft.links, reached, draft.level >= layer, costs, worth, draft.depth)
         if not len(path):
             return False
@@ -68,7 +67,7 @@ def trim(draft: Draft, above: int = 0) -> None:
         draft.put_back(relay)
 
 
-def _costs(draft: Draft, layer: int) -> Floats:
+def sender_costs(draft: Draft, layer: int) -> Floats:
     """To make each relay send `layer`: a row, the airtime, and more for the slots that are not free."""
     whole = draft.air.need[:, : layer + 1].sum(axis=1)
     wanted = np.maximum(whole - draft.air.held, draft.level < layer)

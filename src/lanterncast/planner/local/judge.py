@@ -42,9 +42,11 @@ class Judge:
         """The layers that each relay must go on hearing."""
         self._in_use = np.minimum(had, draft.asks * draft.counted)
         self.owed[relays] = np.maximum(self.owed, self._in_use)[relays]
+        self.owed = np.maximum(self.owed, np.minimum(had, draft.guarantees.layers))
+        self._thinnest = np.minimum(draft.ladder, [0, *draft.guarantees.ladder])
 
     def spares(self, other: Draft) -> bool:
-        return bool((other.heard() >= self.owed).all())
+        return bool((other.heard() >= self.owed).all() and (other.ladder >= self._thinnest).all())
 
     def accepts(self, other: Draft) -> bool:
         """Whether another draft does no harm that a higher lowest rate would not excuse."""

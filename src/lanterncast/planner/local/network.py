@@ -77,7 +77,9 @@ def network_of(mesh: Mesh, conditions: Conditions, parent: Ints) -> Network:
         np.zeros(len(parent), bool),
         _loss_by_edge(mesh, conditions.losses, conditions.lesser_losses),
     )
-    every, worse = Network(links_of(mesh), *losses, nobody, nobody), np.maximum(*losses)
+    worse = np.maximum(*losses)
+    loss, back = (each + conditions.margin * (worse <= USABLE_LOSS) for each in losses)
+    every = Network(links_of(mesh), loss, back, nobody, nobody)
     worse[_edges(mesh, list(conditions.down_links))] = 1
     near, used = every.near, worse <= USABLE_LOSS
     joined = clear = _joined((network := every.over(used)).links)

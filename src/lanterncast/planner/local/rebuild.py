@@ -25,10 +25,8 @@ def rebuild_reserve(judge: Judge, like: Draft | None) -> bool:
         return False
     unasked = draft.has_access_point * (np.arange(draft.top + 1) <= floor)[:, None].astype(np.int64)
     draft.keep, draft.seed = draft.keep_asked(draft.top) + unasked, 0
-    protected = draft.usual_floor(draft.heard())
-    buying = GENTLY._replace(take_idle=True, take_rings=True, take_above=protected)
     gaps, enough = judge.standing.gaps, like.gaps() if like else 0
-    guard = partial(_guard, draft, 1, buying, STANDBY_MISSES, enough)
+    guard = partial(buy_standbys, draft, enough, take_rings=True)
     bought = gaps > enough and judge.keeps(guard, draft.top, worth=lambda now: now.gaps < gaps)
 
     ringed = range(floor, 1, -1)  # Where the whole floor has no room for a ring, its lower layers may.
@@ -49,6 +47,13 @@ def rebuild_reserve(judge: Judge, like: Draft | None) -> bool:
     return (
         judge.keeps(spread, draft.top, worth=lambda now: judge.is_as_fair(now) and lacks() < before) or bought
     )
+
+
+def buy_standbys(draft: Draft, enough: int, *, take_rings: bool = False) -> bool:
+    """Until only `enough` gaps are left, with idle slots and those of the layers above the floor."""
+    protected = draft.usual_floor(draft.heard())
+    buying = GENTLY._replace(take_idle=True, take_rings=take_rings, take_above=protected)
+    return _guard(draft, 1, buying, STANDBY_MISSES, enough)
 
 
 def _guard(draft: Draft, layer: int, effort: Effort, misses: int, enough: int) -> bool:

@@ -1,6 +1,7 @@
 """A plan as arrays. The last conversion is kept, so that the next costs only the rows that differ."""
 
 from dataclasses import dataclass
+from functools import lru_cache
 from weakref import WeakKeyDictionary
 
 import numpy as np
@@ -52,6 +53,7 @@ def copy_of(air: Airtime) -> Airtime:
     return Airtime._make([air.start, air.to, *(array.copy() for array in air[2:])])
 
 
+@lru_cache(maxsize=4)
 def links_of(mesh: Mesh) -> Links:
     start, to = mesh.adjacency.indptr, mesh.adjacency.indices
     return Links(start.astype(np.int64), to.astype(np.int64), np.array(mesh.gateways, np.int64))

@@ -5,10 +5,12 @@ Where slots run out, the relays nearby are given a margin, which makes their cro
 """
 
 import copy
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
 
+from lanterncast.planner import work
 from lanterncast.planner.crowds import CrowdPool
 from lanterncast.planner.graphs import Dice, Flags, Floats, Ints
 from lanterncast.planner.search.backbone import HEAT, Costs, sweep
@@ -36,6 +38,15 @@ class Pace(NamedTuple):
 
 
 USUAL_PACE = Pace()
+
+
+class Running(NamedTuple):
+    """What a search must know of the plan that it follows."""
+
+    level: Ints | None = None
+    """With this, each change of a level has a cost."""
+    fit: Callable[[Ints, Ints, Flags], Ints] | None = None
+    """In place of `fill_slots`, from levels, their loads and what is held."""
 
 
 class Annealer:
@@ -66,6 +77,9 @@ class Annealer:
         if self.steps % MARGIN_MEMORY_STEPS == 0:
             self.margin -= self.margin > 0
         moves = self.pace.moves_per_relay * int(np.count_nonzero(free))
+        work.count("rounds")
+        work.count("annealed", len(free))
+        work.count("moves", moves)
         for phase in self.pace.phases:
             load = self.load(self.level)
             crowds = self.pool.refresh(load, self.room - self.margin, free, FIRST_PRICE * rise, self.dice)
@@ -97,9 +111,10 @@ class Annealer:
         """Moves `held` toward slots for `level`. Returns the senders that are left lacking."""
         return fill_slots(self.problem.clash, self.barred, self.load(level), held, self.dice) > 0
 
-    def try_slots(self) -> Flags:
+    def try_slots(self, running: Running | None = None) -> Flags:
         """Colours its own levels, and widens the margin wherever the crowds gave no warning of failure."""
-        lacking = self.colour(self.level, self.held)
+        level, held, fit = self.level, self.held, running.fit if running else None
+        lacking = fit(level, self.load(level), held) > 0 if fit else self.colour(level, held)
         surprised = self.problem.around(lacking & ~self.pool.inside(self.overfilled))
         self.margin += surprised & (self.margin * 100 < self.room * MOST_MARGIN_PERCENT)
         return lacking

@@ -4,6 +4,8 @@ The two methods differ only in the tree, given as each relay's parent (-1 for no
 """
 
 import heapq
+from collections.abc import Callable
+from dataclasses import replace
 
 import numpy as np
 
@@ -12,6 +14,8 @@ from lanterncast.planner.local.tree import levels_for
 from lanterncast.planner.search.limits import NO_LIMIT
 from lanterncast.planner.search.problem import Problem
 from lanterncast.planner.search.schedule import SQUEEZES, Schedule
+
+Route = Callable[[Problem], Ints]
 
 
 def shortest_path_tree(problem: Problem) -> Ints:
@@ -44,6 +48,23 @@ def greedy_backbone(problem: Problem) -> Ints:
         for relay in fresh.tolist():
             heapq.heappush(queue, (-len(links.around(relay)), relay))
     return parent
+
+
+def first_schedule(
+    problem: Problem, route: Route, dice: Dice, *, for_all: bool
+) -> tuple[Ints, Schedule, int]:
+    """A tree, with its schedule and floor. It takes a lossy short cut only where airtime is short.
+
+    With `for_all`, the cleanest tree must have room for every layer at every access point, asked for or not.
+    """
+    if problem.routes.usable.loss.any():
+        tree = route(replace(problem, routes=problem.routes.cleanest()))
+        schedule, floor = schedule_floor(problem, tree, dice.copy())
+        needs = np.maximum(problem.needs(problem.asking), problem.top * for_all * (problem.asking[:, 0] > 0))
+        if floor == problem.top and schedule.refit(levels_for(tree, needs), problem.barred, dice.copy()):
+            return tree, schedule, floor
+    tree = route(problem)
+    return tree, *schedule_floor(problem, tree, dice)
 
 
 def schedule_floor(problem: Problem, parent: Ints, dice: Dice) -> tuple[Schedule, int]:

@@ -34,6 +34,10 @@ class Budget:
         self.steps = steps
         self.started, self.taken = time.monotonic(), 0
 
+    @staticmethod
+    def of(steps: int) -> "Budget":
+        return Budget(1, None, steps, lambda _: None, patient=False)
+
     @property
     def spent(self) -> float:
         """From 0 to 1."""

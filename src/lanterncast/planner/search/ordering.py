@@ -15,12 +15,11 @@ from scipy import sparse
 
 from lanterncast.model.plan import FORWARD_SLOTS, Plan, Row, Slots
 from lanterncast.planner.graphs import Ints
+from lanterncast.planner.search.routes import FRAMES_PER_LOSS
 from lanterncast.planner.search.schedule import Schedule
 from lanterncast.system.native import native
 
 PASSES = 8
-FRAMES_PER_LOSS = 50
-"""A parent that loses 2% less is worth a wait of a frame."""
 MOST_SLOTS_SWAPPED = 300
 GOLDEN = (5**0.5 - 1) / 2
 

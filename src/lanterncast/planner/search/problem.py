@@ -31,7 +31,7 @@ class Problem:
     clash: Graph
     gateway: Flags
     joined: Flags
-    """To a gateway, by usable links."""
+    """To a gateway, by usable links. In a window, only those inside. No other relay changes its level."""
     in_touch: Flags
     """Relays that must get the base layer even if nobody asks, because control rides on it."""
     barred: Flags
@@ -108,6 +108,11 @@ class Problem:
         return self.routes.adjacency
 
     @cached_property
+    def interference(self) -> sparse.csr_array:
+        start, to = (part.view(np.int32) for part in self.clash)
+        return sparse.csr_array((np.ones(len(to), bool), to, start), shape=(len(start) - 1,) * 2)
+
+    @cached_property
     def weight(self) -> Ints:
         """By level: the slots that a sender needs if nothing is lost."""
         return np.cumsum([0, *self.ladder])
@@ -135,7 +140,7 @@ class Problem:
 
     def around(self, relays: Flags) -> Flags:
         """These relays and their interferers."""
-        return np.asarray(relays | self.mesh.interference @ relays)
+        return np.asarray(relays | self.interference @ relays)
 
     def hops(self, level: Ints, layer: int) -> Ints:
         return count_hops(self.links, self.gateway, level, layer, NO_FAILURE)

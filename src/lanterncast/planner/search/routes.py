@@ -5,11 +5,15 @@ from functools import cached_property
 
 import numpy as np
 from scipy import sparse
+from scipy.sparse.csgraph import dijkstra
 
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions
 from lanterncast.planner.graphs import Flags, Floats, Graph, Ints
 from lanterncast.planner.local.network import Network, network_of
+
+FRAMES_PER_LOSS = 50
+"""A parent that loses 2% less is worth a wait of a frame, which is about what a hop takes."""
 
 
 @dataclass(frozen=True)
@@ -26,6 +30,15 @@ class Routes:
 
     def within(self, limit: Floats) -> "Routes":
         return Routes(self.usable, self.usable.within(limit)) if self.usable.loss.any() else self
+
+    def cleanest(self) -> "Routes":
+        """Open are the clean links, and the others only where they lie on some relay's best way."""
+        usable, (start, to, gateways) = self.usable, self.usable.links
+        waits = FRAMES_PER_LOSS * usable.loss
+        graph = sparse.csr_array((1 + waits, to, start), shape=(len(start) - 1,) * 2)
+        parent = dijkstra(graph, indices=gateways, min_only=True, return_predecessors=True)[1]
+        clean = FRAMES_PER_LOSS * np.maximum(usable.loss, usable.back) <= 1
+        return Routes(usable, clean | usable.in_tree(parent))
 
     @cached_property
     def every(self) -> "Routes":

@@ -71,7 +71,9 @@ class Schedule:
 
         links = (problem.routes.every if layer == 1 else problem.routes).network.links
         list(
-            Standbys(links, problem.joined, problem.joined).guard(self, layer, build, trunks_only=trunks_only)
+            Standbys(links, problem.joined | problem.in_touch, problem.joined).guard(
+                self, layer, build, trunks_only=trunks_only
+            )
         )
 
     def refit(self, level: Ints, barred: Flags, dice: Dice, evictions: int | None = None) -> bool:

@@ -62,7 +62,7 @@ class Transcoder:
             )
         self._line.setblocking(False)
         self._outlets, self._deframer, self._heard_s = Outlets(), Deframer(), self._loop.time()
-        place, layers = Place(websocket=False, has_sound=True), muxer.layer_count
+        place, layers = Place(websocket=False, is_player=True, has_sound=True), muxer.layer_count
         self._viewer = Viewer(Outlet(self._line, self._outlets), 0, layers, place, layers)
         self._loop.add_reader(self._outlets, self._outlets.flush)
         self._loop.add_reader(self._line, self._read)

@@ -8,10 +8,10 @@ import socket
 import time
 from collections import deque
 from collections.abc import Callable, Sequence
-from typing import NamedTuple, Protocol
+from typing import Annotated, NamedTuple, Protocol
 
 import msgspec
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from lanterncast.model.plan import Ladder
 from lanterncast.net.transport import Deframer, packed
@@ -23,6 +23,7 @@ GATHER_S = 0.1
 NEWS_EVERY_S = 0.25
 """Even with no picture, while anyone watches. It is also how often a missing server is looked for."""
 MAX_WAITING_PICTURES = 2 * PICTURES_PER_S
+SERVED_PATH = "/served"
 
 
 class Picture(Struct, array_like=True, gc=False):
@@ -32,7 +33,8 @@ class Picture(Struct, array_like=True, gc=False):
     keyframe: bool
     ladder: Ladder
     layers: list[bytes]
-    lag_ms: int = 0
+    early_ms: int = 0
+    """How much sooner it is due than the delay would have it."""
 
 
 class News(Struct, array_like=True, gc=False):
@@ -46,10 +48,23 @@ class News(Struct, array_like=True, gc=False):
     pictures: list[Picture]
     missed: list[Picture] = []
     """For the first viewer: the base of those since the last keyframe."""
+    seats: tuple[str | None, ...] | None = None
+    """The access points by position, if `apply` has changed them. One that has left leaves a gap."""
 
 
 Counts = dict[int, tuple[int, ...]]
 """Server to relay: for each access point that has changed, by position, its viewers of 1, 2, ... layers."""
+
+
+class Service(Struct, frozen=True, omit_defaults=True):
+    """What a server says of one relay at `SERVED_PATH`."""
+
+    layers: Annotated[int, Meta(ge=0)]
+    viewers: Counts
+    """Only where there are any."""
+    seats: tuple[str | None, ...] | None = None
+    """As in `News`."""
+
 
 _decode_counts = msgspec.msgpack.Decoder(Counts).decode
 
@@ -83,6 +98,7 @@ class ViewerLine:
         self._relay, self._run_id, self._positions = relay, run_id, range(access_points)
         self._connect, self._poller, self._on_viewers = connect, poller, on_viewers
         self._connection: socket.socket | None = None
+        self._seats: tuple[str | None, ...] | None = None
         self._deframer, self._unsent = Deframer(), memoryview(b"")
         self._watched: Counts = {}
         self._waiting: deque[WholePicture] = deque(maxlen=MAX_WAITING_PICTURES)
@@ -95,6 +111,9 @@ class ViewerLine:
     def works(self) -> bool:
         """Whether a server has taken the line. Its launcher sees whether it keeps up."""
         return self._connection is not None
+
+    def reseat(self, seats: tuple[str | None, ...]) -> None:
+        self._seats, self._positions, self._told_layers = seats, range(len(seats)), -1
 
     def tend(self) -> None:
         """Call each time the radio has had its answer."""
@@ -146,10 +165,12 @@ class ViewerLine:
 
     def _tell(self, missed: Sequence[WholePicture] = ()) -> None:
         relay, self._told_layers = self._relay, self._relay.pictures.layers
-        pictures = _unpacked(self._waiting)
+        pictures = self._unpacked(self._waiting)
         self._waiting.clear()
         refused = [relay.ask_state(position) == "refused" for position in self._positions]
-        news = News(self._run_id, self._told_layers, refused, pictures, _unpacked(missed))
+        news = News(
+            self._run_id, self._told_layers, refused, pictures, self._unpacked(missed), seats=self._seats
+        )
         self._send(memoryview(packed(news)))
 
     def _send(self, data: memoryview) -> None:
@@ -161,6 +182,6 @@ class ViewerLine:
         except OSError:
             self.close()
 
-
-def _unpacked(pictures: Sequence[WholePicture]) -> list[Picture]:
-    return [Picture(p.number, p.keyframe, p.ladder, p.layers(), p.lag_ms) for p in pictures]
+    def _unpacked(self, pictures: Sequence[WholePicture]) -> list[Picture]:
+        delay_ms = self._relay.pictures.playout.delay_ms
+        return [Picture(p.number, p.keyframe, p.ladder, p.layers(), delay_ms - p.lag_ms) for p in pictures]

@@ -17,8 +17,10 @@ from lanterncast.net.config import Address
 from lanterncast.net.connections import claim, listen, serve_near
 from lanterncast.net.processes import die_if_stuck, first_of, give_way
 from lanterncast.relay.viewers.door import Door
+from lanterncast.relay.viewers.line import Service
 from lanterncast.relay.viewers.server import ViewerServer
 from lanterncast.relay.viewers.showing import Muxer
+from lanterncast.relay.viewers.vault import Vault
 from lanterncast.system.garbage import collect_in_short_pauses
 
 REBIND_S = 1
@@ -37,27 +39,38 @@ class Post(NamedTuple):
     """Called when there is no place for a newcomer, but that of another viewer."""
 
 
-async def run_viewers(posts: Sequence[Post], layers: Sequence[Layer], secret: str) -> None:
+async def run_viewers(
+    posts: Sequence[Post], layers: Sequence[Layer], secret: str, vault: Vault | None = None
+) -> None:
     claims = [_claim(post.address) for post in posts]
-    listeners = [_listen_unless_taken(post.address) for post in posts]
+    left = vault.take_all() if vault else {}
+    listeners = [left.get(post.address.port) or _listen_unless_taken(post.address) for post in posts]
     give_way()
     die_if_stuck()
     collect_in_short_pauses()
     try:
-        await serve_viewers(posts, listeners, layers, secret)
+        await serve_viewers(posts, listeners, layers, secret, vault)
     finally:
         for each in claims:
             each.close()
 
 
 async def serve_viewers(
-    posts: Sequence[Post], listeners: Sequence[socket.socket | None], layers: Sequence[Layer], secret: str
+    posts: Sequence[Post],
+    listeners: Sequence[socket.socket | None],
+    layers: Sequence[Layer],
+    secret: str,
+    vault: Vault | None = None,
 ) -> None:
     """Until cancelled, which cuts every viewer off.
 
     A post with no listener waits for its port. Its relay finds no server meanwhile, and reports that.
     """
     door, muxer = Door(len(posts)), Muxer(layers)
+    servers: dict[int, ViewerServer] = {}
+
+    def services() -> dict[int, Service]:
+        return {port: server.service() for port, server in servers.items()}
 
     async def serve(post: Post, listener: socket.socket | None) -> None:
         if not listener:
@@ -65,7 +78,10 @@ async def serve_viewers(
         while not listener:
             await asyncio.sleep(REBIND_S)
             listener = _listen_unless_taken(post.address)
-        server = ViewerServer(post.access_points, layers, muxer, door.connections, post.front)
+        if vault:
+            vault.keep(listener)
+        server = ViewerServer(post.access_points, layers, muxer, door.connections, post.front, services)
+        servers[post.address.port] = server
         relay = serve_near(post.address, secret, server.follow)
         chores = server.keep_telling(), server.hls.keep_tending()
         await first_of(door.admit(listener, server.http, post.on_full), relay, *chores)

@@ -24,7 +24,7 @@ from lanterncast.relay.hls.playlists import split_file
 from lanterncast.relay.viewers import pages
 from lanterncast.relay.viewers.audience import Audience, Viewer
 from lanterncast.relay.viewers.door import Connection
-from lanterncast.relay.viewers.line import MAX_WAITING_PICTURES, Counts, News
+from lanterncast.relay.viewers.line import MAX_WAITING_PICTURES, SERVED_PATH, Counts, News, Service
 from lanterncast.relay.viewers.links import TRAILING, Names, elsewhere, relay_down, wrong_link
 from lanterncast.relay.viewers.pacer import Pacer
 from lanterncast.relay.viewers.showing import BINARY, PADDING, PONG, TEXT, Muxer, Place, message
@@ -66,20 +66,23 @@ class ViewerServer:
         muxer: Muxer,
         crowd: Callable[[], int],
         front: Address | None,
+        services: Callable[[], dict[int, Service]] = dict,
     ) -> None:
-        """`crowd` gives the number of connections to the whole process."""
+        """For the whole process, `crowd` gives the number of connections, and `services` each port's."""
+        self._services = services
         self.http = web.Server(self._answer, access_log=None, logger=_http_log)
         self._loop, self._layers = asyncio.get_running_loop(), layers
-        self._positions = {name: position for position, name in enumerate(access_points)}
-        self._names, self._front = Names(access_points), front
+        self._installed, self._front = tuple(access_points), front
+        self._positions: dict[str, int] = {}
         self._connections: dict[Viewer, Connection] = {}
+        self._reseat(self._installed)
         self._muxer, self._audience = muxer, Audience(muxer, self._count)
         self.hls = HlsChannel(self._audience, muxer, front)
         self._ladder: Sequence[int] = ()
         """The slots of each layer in the latest picture."""
         self._line = Channel[News](News, self._hear)
         self._news = News("", 0, [False] * len(access_points), [])
-        self._heard_s = self._left_s = self._loop.time()
+        self._heard_s = self._left_s = self._watched_s = self._loop.time()
         self._relay_is_here = asyncio.Event()
         self._counts: Counts = {}
         self._told: Counts = {}
@@ -100,6 +103,13 @@ class ViewerServer:
         if self._line is line:
             self._relay_is_here.clear()
             self._left_s = self._loop.time()
+
+    def service(self) -> Service:
+        """A relay speaks steadily only while it knows of a viewer."""
+        viewers = {position: counts for position, counts in self._told.items() if any(counts)}
+        is_silent = viewers and self._loop.time() - max(self._heard_s, self._watched_s) > SILENT_S
+        layers = 0 if is_silent or not self._relay_is_here.is_set() else self._news.available
+        return Service(layers, viewers, self._news.seats)
 
     async def keep_telling(self) -> None:
         while True:
@@ -130,6 +140,8 @@ class ViewerServer:
             for viewer, connection in self._connections.items():
                 if viewer.place.number >= 0:
                     connection.dismiss(self._parting_s(viewer))
+        if news.seats != self._news.seats:
+            self._reseat(news.seats or self._installed)
         self._news, self._heard_s = news, self._loop.time()
         self._muxer.share(news.missed + news.pictures)  # now, while their bytes are in the cache
         if news.missed:
@@ -138,6 +150,15 @@ class ViewerServer:
             self._pacer.add(picture, self._heard_s)
         if not self._writing:
             self._keep_writing()
+
+    def _reseat(self, seats: Sequence[str | None]) -> None:
+        """The viewers of an access point that has left come back through the front port."""
+        before = self._positions
+        self._positions = {name: position for position, name in enumerate(seats) if name is not None}
+        self._names, left = Names(self._positions), dict(before.items() - self._positions.items()).values()
+        for viewer, connection in self._connections.items():
+            if viewer.access_point in left:
+                connection.dismiss(self._parting_s(viewer))
 
     def _keep_writing(self) -> None:
         """After a write that found nothing, the next picture goes out as soon as it comes."""
@@ -163,6 +184,8 @@ class ViewerServer:
     def _tell_counts(self) -> bool:
         nobody = (0,) * len(self._layers)
         if changes := {at: now for at, now in self._counts.items() if now != self._told.get(at, nobody)}:
+            if not any(map(any, self._told.values())):
+                self._watched_s = self._loop.time()
             self._line.send(changes)
             self._told |= changes
         return bool(changes)
@@ -173,6 +196,8 @@ class ViewerServer:
         door, typed = door.lower(), unquote(typed)
         if request.method not in (hdrs.METH_GET, hdrs.METH_HEAD):
             return pages.plain(405, "viewers can only watch")
+        if request.rel_url.raw_path == SERVED_PATH:
+            return pages.response(200, msgspec.json.encode(self._services()), "application/json")
         if door == "static" and typed in pages.STATIC:
             return pages.static(typed)
         name = self._names.find(typed)
@@ -189,6 +214,8 @@ class ViewerServer:
             try:
                 await asyncio.wait_for(self._relay_is_here.wait(), STARTING_S)
             except TimeoutError:
+                return relay_down()
+            if name not in self._positions:
                 return relay_down()
         if door == "view":
             return pages.static("viewer.html")
@@ -218,11 +245,12 @@ class ViewerServer:
         return web.Response()  # to nobody
 
     async def _socket(self, request: web.BaseRequest, position: int, wants: int) -> web.StreamResponse:
+        name = next(name for name, at in self._positions.items() if at == position)
         connection = _connection(request)
         channel = web.WebSocketResponse(max_msg_size=MAX_MESSAGE_BYTES, compress=False, autoping=False)
         await channel.prepare(request)
         ladder = [{"mbps": layer.mbps, **picture_size(self._layers)._asdict()} for layer in self._layers]
-        hello = {"access_point": list(self._positions)[position], "ladder": ladder}
+        hello = {"access_point": name, "ladder": ladder}
         connection.become_stream().write(message(TEXT, msgspec.json.encode(hello)))
         with self._watching(connection, position, wants, Place(websocket=True)) as viewer:
             self._tell([viewer])
@@ -266,7 +294,7 @@ class ViewerServer:
 
         @cache
         def status(access_point: int, wants: int, ceiling: int) -> bytes:
-            refused = self._news.refused[access_point]
+            refused = all(self._news.refused[access_point : access_point + 1])
             ask = "granted" if wants <= available else "refused" if refused else "waiting"
             fields = {"wants": wants, "available": available, "ceiling": ceiling, "ask": ask}
             return message(TEXT, msgspec.json.encode(fields | {"mbps": rates, "sent_ms": sent_ms}))
@@ -281,8 +309,9 @@ def first_place(user_agent: str) -> Place:
     mpv jumps the gap if it has a sound track to follow. VLC never does, so its gaps are closed.
     """
     if user_agent.startswith(("libmpv", "mpv")):
-        return Place(websocket=False, has_sound=True)
-    return Place(websocket=False, closes_gaps=user_agent.startswith("VLC"))
+        return Place(websocket=False, is_player=True, has_sound=True)
+    is_player = user_agent.startswith(("Lavf", "VLC"))
+    return Place(websocket=False, is_player=is_player, closes_gaps=user_agent.startswith("VLC"))
 
 
 def _reply(viewer: Viewer, data: bytes) -> None:

@@ -2,6 +2,9 @@
 
 Invariant: a viewer's stream can always be decoded, since its layers fall at any picture but rise only at a
 keyframe. What it is sent depends only on its `Place`, so it is worked out once for all who share one.
+
+Stamps are air time. But a player cannot slow down for a relay that plays sooner and eases back to the delay.
+So its stamps say when each picture is due, and a packet of sound is repeated each time that they gain one.
 """
 
 import logging
@@ -18,6 +21,8 @@ from lanterncast.stream.sizes import picture_size
 TEXT, BINARY, PONG = 0x81, 0x82, 0x8A
 HEADER, PADDING = b"\x00", b"\xff"
 """What a binary message opens with, in place of a picture's number of layers."""
+LONGEST_STRETCH_MS = 100
+"""Stamps that gain more in one picture show a stall, which is left silent."""
 
 log = logging.getLogger(__name__)
 
@@ -31,23 +36,17 @@ class Place(NamedTuple):
     number: int = -1
     """The last picture that it was sent, or had to go without."""
     cluster_ms: int | None = None
-    """When its last keyframe's cluster began; None until it has had the header."""
+    """The stamp of its last keyframe's cluster; None until it has had the header."""
     has_sound: bool | None = None
     """As its header said. That holds even if a head-end with another source takes over."""
+    is_player: bool = False
     closes_gaps: bool = False
-    skipped_ms: int = 0
-    """How far its stamps are behind air time: by every gap if it closes them, and else by what its relay
-    has skipped in order to play sooner, which a player would sit through. The page needs neither."""
+    early_ms: int = 0
+    """That of its last picture, in whole packets of sound. 0 unless it is a player."""
+    behind_ms: int = 0
+    """How far its stamps are behind air time."""
     end_ms: int = 0
-    """The air time at which its last picture's sound ends."""
-    lag_ms: int = 0
-
-
-class Muxed(NamedTuple):
-    blocks: bytes
-    cluster_ms: int
-    has_sound: bool
-    end_ms: int
+    """The stamp at which its last picture's sound ends."""
 
 
 class Muxer:
@@ -69,13 +68,13 @@ class Muxer:
                     seen[at] = layer
 
 
-def _mux(layers: tuple[bytes, ...], keyframe: bool, cluster_ms: int | None, has_sound: bool | None) -> Muxed:
-    """Raises ValueError for bytes that no encoder made."""
+def _mux(
+    layers: tuple[bytes, ...], keyframe: bool, cluster_ms: int, has_sound: bool | None, repeats: int
+) -> tuple[bytes, bool]:
+    """The blocks, and whether they have sound. Raises ValueError for bytes that no encoder made."""
     picture = slices.playable(layers)
     picture = picture if has_sound is None else picture.with_sound(has_sound)
-    cluster_ms = picture.sound_time_ms if cluster_ms is None else cluster_ms
-    end_ms = slices.first_sound_packet(picture.tick + 1) * slices.SOUND_PACKET_MS
-    return Muxed(webm.blocks(picture, keyframe, cluster_ms), cluster_ms, bool(picture.sound), end_ms)
+    return webm.blocks(picture, keyframe, cluster_ms, repeats), bool(picture.sound)
 
 
 class Showing:
@@ -94,35 +93,49 @@ class Showing:
 
     def _advance(self, place: Place, most: int) -> tuple[Place, bytes]:
         """Each picture goes once."""
-        websocket, layers, number, cluster_ms, has_sound, closes_gaps, skipped_ms, end_ms, lag_ms = place
         parts = list[bytes]()
         for picture in self._pictures:
-            keyframe, follows = picture.keyframe, picture.number == number + 1
-            useful = most if keyframe else min(most, layers * follows)
-            if picture.number <= number:
-                continue
-            shown = tuple(picture.layers[:useful])
-            layers, number = len(shown), picture.number
-            if not shown:
-                continue
-            try:
-                muxed = self._muxer.mux(shown, keyframe, None if keyframe else cluster_ms, has_sound)
-            except ValueError:
-                log.debug("picture %d is malformed", number)
-                layers = 0
-                continue
-            if cluster_ms is None:
-                header = webm.header(self._muxer.size, muxed.has_sound)
-                parts.append(message(BINARY, HEADER + header) if websocket else header)
-            elif keyframe and not websocket:
-                gap_ms = muxed.cluster_ms - end_ms
-                skipped_ms += max(gap_ms if closes_gaps else min(gap_ms, lag_ms - picture.lag_ms), 0)
-            (data, cluster_ms, has_sound, end_ms), lag_ms = muxed, picture.lag_ms
-            if keyframe:
-                data = webm.cluster(cluster_ms - skipped_ms) + data
-            parts.append(message(BINARY, bytes([layers]) + self._note + data) if websocket else data)
-        stamps = closes_gaps, skipped_ms, end_ms, lag_ms
-        return Place(websocket, layers, number, cluster_ms, has_sound, *stamps), b"".join(parts)
+            if picture.number > place.number:
+                follows = picture.number == place.number + 1
+                shown = tuple(
+                    picture.layers[: most if picture.keyframe else min(most, place.layers * follows)]
+                )
+                sent = self._send(picture, shown, place, parts) if shown else None
+                place = sent or place._replace(layers=0, number=picture.number)
+        return place, b"".join(parts)
+
+    def _send(
+        self, picture: Picture, shown: tuple[bytes, ...], place: Place, parts: list[bytes]
+    ) -> Place | None:
+        """Adds the picture to `parts`, unless it is malformed."""
+        websocket, _, _, cluster_ms, has_sound, is_player, closes_gaps, was_early_ms, behind_ms, end_ms = (
+            place
+        )
+        from_ms, until_ms = slices.sound_span_ms(shown[0])
+        early_ms = is_player * (picture.early_ms - picture.early_ms % slices.SOUND_PACKET_MS)
+        behind_ms += early_ms - was_early_ms
+        gap_ms, is_first = from_ms - behind_ms - end_ms, cluster_ms is None
+        stretch_ms = gap_ms if 0 < gap_ms == was_early_ms - early_ms <= LONGEST_STRETCH_MS else 0
+        if (is_player and gap_ms < 0) or (closes_gaps and not is_first):
+            behind_ms += gap_ms - stretch_ms
+        if picture.keyframe or cluster_ms is None:
+            cluster_ms = from_ms - behind_ms - stretch_ms
+        try:
+            repeats = stretch_ms // slices.SOUND_PACKET_MS
+            data, has_sound = self._muxer.mux(
+                shown, picture.keyframe, cluster_ms + behind_ms, has_sound, repeats
+            )
+        except ValueError:
+            log.debug("picture %d is malformed", picture.number)
+            return None
+        if is_first:
+            header = webm.header(self._muxer.size, has_sound)
+            parts.append(message(BINARY, HEADER + header) if websocket else header)
+        if picture.keyframe:
+            data = webm.cluster(cluster_ms) + data
+        parts.append(message(BINARY, bytes([len(shown)]) + self._note + data) if websocket else data)
+        stamps = is_player, closes_gaps, early_ms, behind_ms, until_ms - behind_ms
+        return Place(websocket, len(shown), picture.number, cluster_ms, has_sound, *stamps)
 
     @cached_property
     def _note(self) -> bytes:

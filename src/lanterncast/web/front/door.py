@@ -27,7 +27,7 @@ from lanterncast.web.front.lobby import Lobby
 from lanterncast.web.front.rations import Ration
 from lanterncast.web.front.snapshots import Snapshots
 from lanterncast.web.front.turnstile import Turnstile
-from lanterncast.web.operator.guard import add_headers
+from lanterncast.web.operator.guard import MAX_ACTION_BYTES, add_headers
 
 OWN_RATIONS = ("/status", "/metrics", "/actions", "/source", "/page/state")
 """Each is a kind of request. So is TLS, and all the rest are one more. Past its ration a request gets a
@@ -118,6 +118,8 @@ class Door:
 
     async def _pass_on(self, request: web.Request) -> web.Response:
         """What is not the viewers' is the operator's, or else a mistyped link."""
+        if request.path == "/actions":
+            request = request.clone(client_max_size=MAX_ACTION_BYTES)
         if self._snapshots and (answer := await self._snapshots.answer(request)).status != 404:
             return answer
         return await self._entrance.lost(request)

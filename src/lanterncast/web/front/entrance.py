@@ -44,13 +44,16 @@ class Ways(Struct, frozen=True, array_like=True):
     """Where the viewers of each relay are served, unless its machine is away."""
     down: dict[int, State] = {}
     """The relays that are not live."""
+    homes: dict[str, int] | None = None
+    """Each access point's relay, if `apply` has changed the mesh."""
 
     @staticmethod
     def of(run: RunView) -> "Ways":
         states = list(enumerate(run.world.relays))
         found = ((relay, run.viewer_address(relay)) for relay, _ in states)
         down: dict[int, State] = {relay: state for relay, state in states if state is not State.LIVE}
-        return Ways({relay: address for relay, address in found if address}, down)
+        homes = _homes(run.world.mesh) if run.world.mesh.installed else None
+        return Ways({relay: address for relay, address in found if address}, down, homes)
 
     @staticmethod
     def planned(cluster: Cluster, mesh: Mesh) -> "Ways":
@@ -62,17 +65,27 @@ class Ways(Struct, frozen=True, array_like=True):
     def after(self, earlier: "Ways") -> "Ways":
         """The relays of a machine that is away keep their addresses, and count as dead."""
         away = dict.fromkeys(earlier.addresses.keys() - self.addresses.keys(), State.DEAD)
-        return Ways(earlier.addresses | self.addresses, self.down | away)
+        return Ways(earlier.addresses | self.addresses, self.down | away, self.homes)
 
 
 class Entrance:
     def __init__(self, mesh: Mesh, ways: Callable[[], Ways], host: str) -> None:
-        self._mesh, self._ways, self._host = mesh, ways, host
-        self._names = Names(mesh.access_point_index)
+        self._installed, self._ways, self._host = _homes(mesh), ways, host
+        self._named = self._installed, Names(self._installed)
         self._guess_at_s = 0.0
         self._refusals = Ration()
         """A player that is refused asks again at once. So a crowd is sent to wait at its relays' servers."""
         self._drawing, self._sheets = asyncio.Lock(), 0
+
+    @property
+    def _homes(self) -> dict[str, int]:
+        return self._installed if (homes := self._ways().homes) is None else homes
+
+    @property
+    def _names(self) -> Names:
+        if self._homes is not self._named[0]:
+            self._named = self._homes, Names(self._homes)
+        return self._named[1]
 
     def routes(self) -> list[web.RouteDef]:
         return [
@@ -105,7 +118,7 @@ class Entrance:
         return web.Response(status=307, headers=headers) if location else relay_down()
 
     def _location(self, door: str, name: str, file: str, query: str, asked: str) -> str | None:
-        relay = self._mesh.access_points[self._mesh.access_point_index[name]].relay
+        relay = self._homes[name]
         door, ways = door.lower(), self._ways()
         if relay not in ways.addresses or (door == "view" and relay in ways.down):
             return None
@@ -118,7 +131,7 @@ class Entrance:
     def _guess(self, typed: str) -> list[str]:
         if time.monotonic() < self._guess_at_s:
             return []
-        self._guess_at_s = time.monotonic() + GUESS_EVERY_S * (len(self._mesh.access_points) // 100)
+        self._guess_at_s = time.monotonic() + GUESS_EVERY_S * (len(self._homes) // 100)
         return self._names.nearest(typed)
 
     def _served(self, request: web.Request, reached_as: str) -> list[str]:
@@ -138,7 +151,7 @@ class Entrance:
     async def _sheet(self, request: web.Request) -> web.Response:
         reached_as = _reached_as(request)
         address = request.query.get("address") or f"{asked_scheme(request.headers)}://{reached_as}"
-        names, only = list(self._mesh.access_point_index), request.query.get("only", "")
+        names, only = list(self._homes), request.query.get("only", "")
         if self._sheets >= MAX_SHEETS:
             return busy()
         parts = []
@@ -154,6 +167,10 @@ class Entrance:
             self._sheets -= 1
         headers = {"Content-Security-Policy": link_sheet.POLICY}
         return web.Response(text="".join(parts), content_type="text/html", headers=headers)
+
+
+def _homes(mesh: Mesh) -> dict[str, int]:
+    return {point.id: point.relay for point in mesh.access_points}
 
 
 def _reached_as(request: web.Request) -> str:

@@ -5,27 +5,31 @@ line of its own, so the lines add up to the darkness of the run.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Mapping
 
 import numpy as np
 from msgspec import Struct
 
+from lanterncast.model.mesh import Link
 from lanterncast.model.plan import Plan
-from lanterncast.model.world import Action, World
-from lanterncast.record.blame import LEAD_S, NOBODY, Amiss, Blame, Piece
+from lanterncast.model.world import Action, Why, World
+from lanterncast.record.blame import LEAD_S, NOBODY, Amiss, Blame
 from lanterncast.record.blame import WINDOW_S as WINDOW_S
 from lanterncast.web.operator.darkness import NO_SERVER, WHYS
 from lanterncast.web.operator.monitor import Monitor
+from lanterncast.web.operator.moves import Moves
 
 LATEST_NEWS_S = 2 * LEAD_S
 """How long after a break a relay may report it."""
-NO_PATH, SERVERS = NOBODY - 1, NOBODY - 2
+NO_PATH, SERVERS, MAINTENANCE = NOBODY - 1, NOBODY - 2, NOBODY - 3
 NO_KNOWN_CAUSE = "Video lost with no new failure"
 WITHOUT_FAILURE = {
     NOBODY: NO_KNOWN_CAUSE,
     NO_PATH: "No usable path since launch",
     SERVERS: "A server for viewers down",
+    MAINTENANCE: "Maintenance",
 }
+_BY_REASON = {NO_SERVER: SERVERS, Why.MAINTENANCE.value: MAINTENANCE}
 MOST_NAMED = 3
 
 
@@ -57,6 +61,8 @@ class Cost(Struct, frozen=True):
 class Failure:
     def __init__(self, monitor: Monitor, text: str) -> None:
         self.seconds, self.text = monitor.now_s, text
+        self.renewed_s = self.seconds
+        """When it last did new harm."""
         self.holds: set[int] = set()
         """The relays whose darkness is being charged to it."""
         self.dark_s: dict[int, float] = defaultdict(float)
@@ -83,6 +89,19 @@ class Failure:
         )
 
 
+def _differing(before: Mapping[Link, float], now: Mapping[Link, float]) -> set[Link]:
+    if before is now:
+        return set()
+    return {ends for ends, value in now.items() if before.get(ends) != value} | (before.keys() - now.keys())
+
+
+def _weather_of(world: World) -> Amiss:
+    amiss = Amiss.of(world)
+    return amiss._replace(
+        links=frozenset(ends for ends in amiss.links if world.loss.get(ends, 0) > world.usable_loss)
+    )
+
+
 class Ledger:
     def __init__(self, monitor: Monitor) -> None:
         delay_s = monitor.run.delay_s
@@ -97,6 +116,11 @@ class Ledger:
         self._used = np.zeros(len(monitor.homes), dtype=np.intp)
         """The layers that each access point was using at the last sample."""
         self._noted: frozenset[int] | None = None
+        self._noted_amiss = Amiss.of(World(monitor.mesh))
+        self._weather_number, self._weather_due_s, self._weather_waits = 0, 0.0, False
+        self._weather = _weather_of(monitor.run.world)
+        """As last noted. Each note costs searches of the mesh, so one may wait for most of the delay."""
+        self._mesh = monitor.mesh
         self._plan: Plan | None = None
         self._frame = monitor.frame
         """Of the last sample. Whatever is new has held since then, as it has for the monitor."""
@@ -117,6 +141,15 @@ class Ledger:
         self._texts.append(text)
         return failure
 
+    def add_weather(self, line: Failure | None) -> Failure:
+        """Lays new changes of loss to that line, or to a new one if it is closed."""
+        if line is None or line is not self._open.get(self._weather_number):
+            self._weather_number, self._weather_due_s = len(self._texts), 0
+            self._open[self._weather_number] = line = Failure(self._monitor, "")
+            self._texts.append("")
+        line.renewed_s, self._weather_waits = self._monitor.now_s, True
+        return line
+
     def of_servers(self) -> Failure:
         """Viewer servers that fail at about the same time share a line."""
         return self._line(SERVERS, 0)
@@ -124,11 +157,20 @@ class Ledger:
     def sample(self) -> list[Failure]:
         """Charges the time since the last sample. Returns the failures that have had their last charge."""
         monitor = self._monitor
-        if monitor.run.world.reachable() is not self._noted:  # Every event makes a new one.
-            self._note(NOBODY, stops_video=False)
+        if self._weather_waits and monitor.now_s >= self._weather_due_s:
+            self._weather, self._weather_waits = _weather_of(monitor.run.world), False
+            self._weather_due_s = monitor.now_s + min(LATEST_NEWS_S, 0.8 * monitor.run.delay_s)
+            self._note(self._weather_number, stops_video=True)
+        elif monitor.run.world.reachable() is not self._noted:  # Every event makes a new one.
+            self._weather = self._weather if self._weather_waits else _weather_of(monitor.run.world)
+            if self._amiss() != self._noted_amiss:
+                self._note(NOBODY, stops_video=False)
+            self._noted = monitor.run.world.reachable()
         if (plan := monitor.plan) is not self._plan:
             self._plan = plan
             self._blame.switch(self._frame, lambda: plan)
+        if monitor.mesh is not self._mesh:
+            self._used, self._mesh = Moves(self._mesh, monitor.mesh)(self._used), monitor.mesh
         self._charge_darkness()
         self._charge_layers()
         self._frame = monitor.frame
@@ -136,7 +178,7 @@ class Ledger:
         over = [
             number
             for number, failure in self._open.items()
-            if not failure.holds and monitor.now_s > failure.seconds + self._open_s
+            if not failure.holds and monitor.now_s > failure.renewed_s + self._open_s
         ]
         for number in over:
             if number not in WITHOUT_FAILURE:
@@ -144,13 +186,22 @@ class Ledger:
         return [self._open.pop(number) for number in over]
 
     def _note(self, failure: int, *, stops_video: bool) -> None:
-        world = self._monitor.run.world
-        self._noted = world.reachable()
-        self._blame.note(self._frame, Amiss.of(world), failure, stops_video=stops_video)
+        before, now = self._noted_amiss, self._amiss()
+        self._noted_amiss, touched = (
+            now,
+            _differing(before.loss, now.loss) | _differing(before.bursts, now.bursts),
+        )
+        self._blame.note(self._frame, now.about(touched), failure, stops_video=stops_video)
+
+    def _amiss(self) -> Amiss:
+        world, weather = self._monitor.run.world, self._weather
+        return Amiss.of(world)._replace(
+            links=weather.links | world.cut, loss=weather.loss, bursts=weather.bursts
+        )
 
     def _amiss_with(self, action: Action) -> Amiss:
         world = self._monitor.run.world
-        now, unfed = Amiss.of(world), set(world.working_head_ends()) <= set(action.head_ends)
+        now, unfed = self._amiss(), set(world.working_head_ends()) <= set(action.head_ends)
         relays, links = now.relays.union(action.relays), now.links.union(action.links or ())
         return now._replace(
             unfed=frozenset(world.mesh.gateways) if unfed else now.unfed, relays=relays, links=links
@@ -164,14 +215,13 @@ class Ledger:
         self._holders = {relay: failure for relay, failure in before.items() if relay in dark}
         for relay in before.keys() - dark.keys():
             spent_s = self._line(before[relay], relay).dark_s
-            late_s = float(darkness.added_s[monitor.mesh.access_points_at[relay][0]])
+            late_s = float(darkness.added_s[list(monitor.mesh.access_points_at[relay][:1])].sum())
             spent_s[relay] = max(0, round(spent_s[relay] + late_s, 6))
         for relay, point in dark.items():
             if frames := monitor.mesh.radio.frames(darkness.added_s[point]):
                 span, so_far = (monitor.frame - frames, monitor.frame), before.get(relay)
-                pieces: Iterable[Piece] = [(*span, SERVERS)]
-                if WHYS[darkness.why[point]] != NO_SERVER:
-                    pieces = self._blame.for_darkness(relay, *span, so_far)
+                known = _BY_REASON.get(WHYS[darkness.why[point]])
+                pieces = [(*span, known)] if known else self._blame.for_darkness(relay, *span, so_far)
                 for start, end, failure in pieces:
                     line, self._holders[relay] = self._line(failure, relay), failure
                     line.dark_s[relay] += monitor.seconds(end - start)

@@ -7,6 +7,7 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from lanterncast.model.world import Why, World
+from lanterncast.web.operator.moves import Moves
 
 NO_SERVER = "no viewer server"
 """An outage that is known to lie past the relay."""
@@ -50,6 +51,11 @@ class Darkness:
     @property
     def count(self) -> int:
         return int(self.now.sum())
+
+    def take_homes(self, homes: NDArray[np.intp], move: Moves) -> None:
+        self._homes, self._explained, self._lit_s = homes, None, move(self._lit_s)
+        self.now, self.why, self.added_s = move(self.now), move(self.why), move(self.added_s)
+        self.spell_s, self._same_why_s = move(self.spell_s), move(self._same_why_s)
 
     def sample(
         self, layers: NDArray[np.intp], counted_s: float, since_s: NDArray[np.float64], unserved: Set[int]

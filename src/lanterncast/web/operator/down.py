@@ -57,12 +57,14 @@ def faults_of(monitor: Monitor) -> Iterator[Fault]:
         yield Fault("cable", f"head-end{f' {seat}' * paired} to {far}", "cut")
     for role in run.out_of_reach:
         yield Fault("role", role, "out of reach")
-    for relay in sorted(monitor.down_relays, key=lambda relay: (not sites[relay].gateway, relay)):
+    for relay in sorted(
+        monitor.down_relays - _in_maintenance(monitor), key=lambda relay: (not sites[relay].gateway, relay)
+    ):
         yield _relay_fault(sites[relay], _WORDS.get(world.relays[relay], "misconfigured"))
     for controller, state in enumerate(world.controllers):
         if state is not State.LIVE or controller in world.isolated:
             yield Fault("controller", str(controller), _WORDS.get(state, "isolated"))
-    for a, b in sorted(world.unusable_links()):
+    for a, b in sorted(world.unusable_links() - world.mesh.retired_links):
         yield _link_fault(sites[a], sites[b], "cut" if (a, b) in world.cut else "too lossy")
 
 
@@ -73,12 +75,18 @@ def faults_in(action: Action, monitor: Monitor) -> Iterator[Fault]:
     sites, paired = monitor.mesh.relays, len(monitor.run.world.head_ends) > 1
     for seat in action.head_ends:
         yield Fault("head-end", str(seat) * paired, state)
-    for relay in action.relays:
-        yield _relay_fault(sites[relay], state)
+    idle = _in_maintenance(monitor)
+    yield from (_relay_fault(sites[relay], state) for relay in action.relays if relay not in idle)
     for controller in action.controllers:
         yield Fault("controller", str(controller), state)
-    for a, b in action.links or ():
+    for a, b in (ends for ends in action.links or () if ends not in monitor.mesh.retired_links):
         yield _link_fault(sites[a], sites[b], state)
+
+
+def _in_maintenance(monitor: Monitor) -> set[int]:
+    """Drained relays that the newest plan does without. Switching one off is no fault."""
+    commits = monitor.run.commits
+    return {relay for relay in monitor.run.world.drained if commits and commits[-1].rows[relay].drained}
 
 
 def _relay_fault(site: Site, state: str) -> Fault:

@@ -16,6 +16,8 @@ from aiohttp.typedefs import Handler, Middleware
 
 from lanterncast.system.hosts import host_name, is_loopback
 
+MAX_ACTION_BYTES = 16 << 20
+"""An `apply` holds a whole mesh. Only a request that has passed the guard is read so far."""
 HEADERS = {
     "Content-Security-Policy": (
         "default-src 'self'; frame-src http: https:; frame-ancestors 'self'; "

@@ -8,8 +8,9 @@ from collections import deque
 from dataclasses import dataclass
 from typing import Literal
 
+from lanterncast.model.mesh import Link
 from lanterncast.model.plan import Plan, ladder_of
-from lanterncast.model.scenario import Cause
+from lanterncast.model.scenario import ORDERS, Cause
 from lanterncast.web.operator.costs import NO_KNOWN_CAUSE, WINDOW_S, Cost, Failure, Ledger
 from lanterncast.web.operator.down import Fault, ailments_of, faults_in, faults_of, in_words, sentence
 from lanterncast.web.operator.monitor import Monitor
@@ -17,6 +18,7 @@ from lanterncast.web.operator.reasons import thinning
 
 MAX_ENTRIES = 60
 """Of failures that are over, of those that are not, and of other news. None pushes another kind out."""
+WEATHER_S = 60
 
 Tone = Literal["fault", "recovery", "control"]
 
@@ -33,6 +35,20 @@ class Entry:
     cost: str = ""
 
 
+@dataclass
+class _Weather:
+    line: Failure
+    unusable: dict[Fault, None]
+    worse: dict[Link, float]
+
+    def is_changeable(self, now_s: float) -> bool:
+        return self.line.seconds < self.line.renewed_s > now_s - WINDOW_S
+
+
+def _worse_in_words(losses: dict[Link, float]) -> list[str]:
+    return [f"up to {max(losses.values()):.1%} loss on {len(losses):,} of the links"] if losses else []
+
+
 class Log:
     def __init__(self, monitor: Monitor) -> None:
         self.down_since_s = dict.fromkeys(faults_of(monitor), 0.0)
@@ -44,6 +60,7 @@ class Log:
         self._loss = dict(self._run.world.loss)
         self._seen = self._run.world.reachable(), {*self._run.out_of_reach, *self._run.misconfigured}
         self._plan: Plan | None = None
+        self._weather: _Weather | None = None
         self._rescuing = False
         self._routine: tuple[Entry, Plan] | None = None
         """The line that tells of epochs in a row, and the plan before them."""
@@ -102,20 +119,32 @@ class Log:
         new: list[Fault] = [fault for fault in self.down_since_s if fault not in before]
         still = {(fault.kind, fault.name) for fault in new}
         over = [f.remedied() for f in before if f not in self.down_since_s and (f.kind, f.name) not in still]
-        failed, mended, stops_video = in_words(new), in_words(over), any(fault.stops_video for fault in new)
-        if loss != self._loss:
-            if worse := [rate for ends, rate in loss.items() if rate > self._loss.get(ends, 0)]:
-                failed.append(f"up to {max(worse):.1%} loss on {len(worse):,} of the links")
-                stops_video = True
-            else:
-                mended.append("less loss" if loss else "loss ended")
-            self._loss = dict(loss)
-        if failed:
-            self._routine = None
-            line = self._ledger.add(sentence(failed), stops_video=stops_video)
-            self._before_their_events |= dict.fromkeys(new, line)
-        if mended:
-            self._note("recovery", sentence(mended))
+        worse = {ends: rate for ends, rate in loss.items() if rate > self._loss.get(ends, 0)}
+        eased = ["less loss" if loss else "loss ended"] * (not worse and loss != self._loss)
+        self._loss = loss
+        if failed := [fault for fault in new if fault.state != "too lossy"]:
+            self._routine, stops_video = None, any(fault.stops_video for fault in failed)
+            line = self._ledger.add(sentence(in_words(failed)), stops_video=stops_video)
+            self._before_their_events |= dict.fromkeys(failed, line)
+        if (unusable := [fault for fault in new if fault.state == "too lossy"]) or worse:
+            self._follow_weather(unusable, worse)
+        if self._weather and self._weather.is_changeable(self._monitor.now_s):
+            over, eased = [fault for fault in over if fault.state != "usable"], []
+        if over or eased:
+            self._note("recovery", sentence(in_words(over) + eased))
+
+    def _follow_weather(self, unusable: list[Fault], worse: dict[Link, float]) -> None:
+        """Real links change all the time, so the changes of up to `WEATHER_S` share a line."""
+        weather = self._weather
+        going_on = (
+            weather.line if weather and self._monitor.now_s < weather.line.seconds + WEATHER_S else None
+        )
+        if (line := self._ledger.add_weather(going_on)) is not going_on or not weather:
+            self._routine, weather = None, _Weather(line, {}, {})
+        weather.unusable |= dict.fromkeys(unusable)
+        weather.worse |= {ends: max(rate, weather.worse.get(ends, 0)) for ends, rate in worse.items()}
+        weather.line.text = sentence(in_words(weather.unusable) + _worse_in_words(weather.worse))
+        self._weather = weather
 
     def _follow_ailments(self) -> None:
         before, self._ailing = self._ailing, list(ailments_of(self._monitor))
@@ -145,8 +174,10 @@ class Log:
                 lines.add(
                     self._ledger.add(sentence(in_words(missed)), stops_video=stops_video, undone=action)
                 )
-            elif cause and action.do == "kill" and not faults:
+            elif cause and action.do == "kill" and not (faults or action.relays):
                 lines.add(self._ledger.of_servers())
+            elif action.do in ORDERS:
+                self._note("control", f"Ordered: {action.in_words(self._monitor.mesh)}")
             for line in lines:
                 if cause in _CAUSES and (words := f" ({_CAUSES[cause]})") not in line.text:
                     line.text += words

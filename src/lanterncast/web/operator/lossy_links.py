@@ -1,6 +1,7 @@
 """The links that the controllers believe to lose packets, and what each costs in the running plan."""
 
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
+from heapq import nsmallest
 
 import numpy as np
 from msgspec import Struct
@@ -46,8 +47,8 @@ def worsened(monitor: Monitor) -> dict[Link, float]:
 
 def both_ways(monitor: Monitor, ends: Link) -> tuple[float, float]:
     """From its first relay, and back."""
-    there, back = (round(monitor.run.way_losses.get(way, 0), 3) for way in (ends, ends[::-1]))
-    return there, back
+    losses = monitor.run.way_losses
+    return round(losses.get(ends, 0), 3), round(losses.get(ends[::-1], 0), 3)
 
 
 def in_words(monitor: Monitor, losses: Mapping[Link, float]) -> str:
@@ -64,39 +65,52 @@ def in_words(monitor: Monitor, losses: Mapping[Link, float]) -> str:
     return f"{len(losses):,} links lose up to {loss}, as {ends} does{one_way}"
 
 
-def costed(monitor: Monitor) -> dict[Link, LossyLink]:
+def costed(
+    monitor: Monitor, most: int | None = None, among: Container[Link] | None = None
+) -> dict[Link, LossyLink]:
     """The worst first: by what is lacking behind each, then by its slots, and then by its loss."""
     mesh, plan, losses = monitor.mesh, monitor.plan, lossy(monitor)
+    losses = losses if among is None else {ends: loss for ends, loss in losses.items() if ends in among}
     if not losses:
         return {}
+    behind = _behind(monitor, plan, losses) if plan else {}
+    slots = {ends: count for (_, ends), count in repair_slots(mesh, plan, losses).items()} if plan else {}
+    lacks = {ends: round((mbps - asked) * losses[ends], 3) for ends, (*_, mbps, asked) in behind.items()}
+    ranks = [(lacks.get(ends, 0), -slots.get(ends, 0), -loss, ends) for ends, loss in losses.items()]
+
+    def cost(ends: Link) -> LossyLink:
+        points, viewers, mbps, asked_mbps = behind.get(ends, (0, 0, 0, 0))
+        return LossyLink(
+            (mesh.relays[ends[0]].id, mesh.relays[ends[1]].id),
+            round(losses[ends], 3),
+            both_ways(monitor, ends),
+            slots.get(ends, 0),
+            round(points),
+            round(viewers),
+            round(mbps / points, 2) if points else None,
+            round(asked_mbps / points, 2) if points else None,
+            monitor.lowest_before_loss.get(ends),
+        )
+
+    return {ends: cost(ends) for *_, ends in nsmallest(most or len(ranks), ranks)}
+
+
+def _behind(monitor: Monitor, plan: Plan, links: Container[Link]) -> dict[Link, list[float]]:
+    """For those in the tree: the access points fed through it, their viewers, Mbps and Mbps asked for."""
+    mesh = monitor.mesh
     rates = np.array(mesh.rates_mbps(monitor.ladder))[np.minimum(monitor.gets(), monitor.asks)]
     asked = np.array(mesh.rates_mbps(mesh.whole_ladder))[monitor.asks]
     columns = (np.ones(len(rates)), monitor.viewers, rates, asked)
-    sums = np.array([np.bincount(monitor.homes, column, len(mesh.relays)) for column in columns]).T
-    behind = {}
-    for parent, child in reversed(list(tree_links(mesh, plan) if plan else ())):
-        sums[parent] += sums[child]
-        behind[link(parent, child)] = sums[child].tolist()
-    slots = {ends: count for (_, ends), count in repair_slots(mesh, plan, losses).items()} if plan else {}
-    ranked = []
-    for ends, loss in losses.items():
-        points, viewers, mbps, asked_mbps = behind.get(ends, (0, 0, 0, 0))
-        means = [round(total / points, 2) if points else None for total in (mbps, asked_mbps)]
-        names = mesh.relays[ends[0]].id, mesh.relays[ends[1]].id
-        before = monitor.lowest_before_loss.get(ends)
-        cost = LossyLink(
-            names,
-            round(loss, 3),
-            both_ways(monitor, ends),
-            slots.get(ends, 0),
-            int(points),
-            int(viewers),
-            means[0],
-            means[1],
-            before,
-        )
-        ranked.append((round((mbps - asked_mbps) * loss, 3), -cost.slots, -loss, ends, cost))
-    return {ends: cost for *_, ends, cost in sorted(ranked)}
+    sums = [np.bincount(monitor.homes, column, len(mesh.relays)).tolist() for column in columns]
+    upwards = list(tree_links(mesh, plan))[::-1]
+    for totals in sums:
+        for parent, child in upwards:
+            totals[parent] += totals[child]
+    return {
+        ends: [totals[child] for totals in sums]
+        for parent, child in upwards
+        if (ends := link(parent, child)) in links
+    }
 
 
 def repair_slots(mesh: Mesh, plan: Plan, losses: Mapping[Link, float]) -> dict[tuple[int, Link], int]:
@@ -104,11 +118,12 @@ def repair_slots(mesh: Mesh, plan: Plan, losses: Mapping[Link, float]) -> dict[t
 
     It may hold more, but only because nobody else wanted it.
     """
-    ladder, found = ladder_of(mesh, plan), {}
-    for parent, child in tree_links(mesh, plan):
-        if loss := losses.get(ends := link(parent, child)):
-            row = plan.rows[parent].slots
-            video = sum(ladder[: len(row)])
-            needed = int(price(np.array(video), np.array(min(loss, WEAK_LOSS))))
-            found[parent, ends] = min(needed, sum(map(len, row))) - video
-    return found
+    ladder = ladder_of(mesh, plan)
+    keys = [
+        (parent, ends) for parent, child in tree_links(mesh, plan) if losses.get(ends := link(parent, child))
+    ]
+    rows = [plan.rows[parent].slots for parent, _ in keys]
+    video = np.array([sum(ladder[: len(row)]) for row in rows], dtype=np.int64)
+    needed = price(video, np.minimum([losses[ends] for _, ends in keys], WEAK_LOSS))
+    held = np.minimum(needed, [sum(map(len, row)) for row in rows])
+    return dict(zip(keys, (held - video).tolist(), strict=True))

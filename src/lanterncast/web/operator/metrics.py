@@ -14,6 +14,7 @@ from lanterncast.model.world import State
 from lanterncast.web.operator import lossy_links
 from lanterncast.web.operator.darkness import WHYS
 from lanterncast.web.operator.monitor import Monitor
+from lanterncast.web.operator.orders import guaranteed
 from lanterncast.web.operator.sources import backup_on_air, is_lossy
 
 CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
@@ -40,7 +41,7 @@ def _cluster(monitor: Monitor) -> Iterator[Metric]:
     run, world = monitor.run, monitor.run.world
     yield _metric("ready", "1 once the run is counting.", run.first_frame is not None)
     yield _metric(
-        "monitor_up", "0 while the other figures are stale, for a fault of the program.", monitor.follows
+        "monitor_up", "0 while the other figures are stale.", monitor.follows and not monitor.is_blind
     )
     yield _metric("start_time_seconds", "When this run began, since 1970.", monitor.started_s)
     yield _metric("frames_total", "Frames that the air has played.", run.frame)
@@ -92,6 +93,9 @@ def _cluster(monitor: Monitor) -> Iterator[Metric]:
         "Relays whose site configuration keeps them silent.",
         len(monitor.misconfigured),
     )
+    yield _metric("relays_drained", "Relays that are ordered to send no video.", len(world.drained))
+    unmet = sum(not each.met for each in guaranteed(monitor))
+    yield _metric("guarantees_unmet", "Access points that get less than their least_mbps.", unmet)
     yield _metric("rescue_running", "1 while the city has only the base layer.", monitor.rescue is not None)
     gateways = [world.relays[relay] for relay in world.mesh.gateways]
     yield _metric("gateways", "Gateways in each state.", _by_state(gateways), "state")

@@ -26,7 +26,7 @@ class _Look:
         self.unasked, self.collisions, self.restarts = dict(run.unasked), run.collisions, list(run.restarts)
         self.served, self.served_since = list(run.served), list(run.served_since)
         self.watching, self.unserved, self.losses = dict(run.watching), set(run.unserved), run.losses
-        self.way_losses = run.way_losses
+        self.way_losses, self.belief, self.is_emulated = run.way_losses, run.belief, run.is_emulated
         self.beyond_reach, self.delay_s = run.beyond_reach, run.delay_s
         self._ailments, self._source = list(run.ailments()), run.source_state()
         self.world = run.world.copy()

@@ -16,11 +16,12 @@ from numpy.typing import NDArray
 from lanterncast.audit.outages import LAUNCH_S, MAX_OUTAGE_S
 from lanterncast.audit.quality import WORST_WINDOW_S
 from lanterncast.audit.timing import MIN_REAL_TIME
-from lanterncast.model.mesh import Link
+from lanterncast.model.mesh import Link, Mesh
 from lanterncast.model.plan import Ladder, Plan, ladder_of, whole_layers
 from lanterncast.model.score import rate_table
 from lanterncast.model.world import State, asks_of
 from lanterncast.web.operator.darkness import AIR_STOPPED, WHYS, DarkGroup, Darkness
+from lanterncast.web.operator.moves import Moves
 from lanterncast.web.operator.outages import Outages, SureOutages, past_no_long_bursts
 from lanterncast.web.operator.run import Ailment, RunState
 from lanterncast.web.operator.sources import failed
@@ -62,7 +63,7 @@ class Monitor:
         self.mesh = mesh = run.world.mesh
         self.started_s = time.time()
         self.saw_ready = False
-        self.source = run.source_state()
+        self.source, self.belief = run.source_state(), run.belief
         self.source_failed_s: dict[tuple[str, str], float] = {}
         """When each source that does not work was first seen so, by its kind and number."""
         self.ailments: Sequence[Ailment] = ()
@@ -106,7 +107,7 @@ class Monitor:
         self._slowest = 1.0
         """The lowest real-time factor over a span that was all counted."""
         self._scripted: dict[int, tuple[int, ...]] = {}
-        self._watched: set[int] = set()
+        self._watched: dict[int, Sequence[int]] = {}
         self._newest: Plan | None = None
         self._plans_checked = 0
         self._went_back = self._layers_rose = ""
@@ -129,7 +130,12 @@ class Monitor:
     @property
     def air_has_stopped(self) -> bool:
         """Relays report in air time, so their last word stands although viewers get nothing."""
-        return self.still_s > STILL_S and not self.run.ending
+        return self.run.is_emulated and self.still_s > STILL_S and not self.run.ending
+
+    @property
+    def is_blind(self) -> bool:
+        """All that it shows of the mesh is stale."""
+        return not (self.run.is_emulated or self.run.world.working_controllers())
 
     @property
     def real_time_factor(self) -> float | None:
@@ -214,16 +220,29 @@ class Monitor:
         reachable, layers = self.reachable[self.homes], range(1, len(self.mesh.layers) + 1)
         return [int((reachable & (has < layer) & (self.asks >= layer)).sum()) for layer in layers]
 
+    def _take_mesh(self, mesh: Mesh) -> None:
+        move, self.mesh = Moves(self.mesh, mesh), mesh
+        self.homes = np.array([point.relay for point in mesh.access_points], dtype=np.intp)
+        self.asks = np.array([point.asks for point in mesh.access_points], dtype=np.intp)
+        self.viewers, self._scripted, self._watched = move(0 * self.viewers), {}, {}
+        self._reachable_s, self._megabits = move(self._reachable_s), move(self._megabits)
+        self.lowest_access_point = self.worst_access_point = None
+        self.darkness.take_homes(self.homes, move)
+        for outages in (self._outages, self._overdue, self.sure_outages):
+            outages.move(move)
+
     def sample(self, waited_s: float = 0) -> None:
         """`waited_s` is the wall time since the sample before."""
         run, world = self.run, self.run.world
+        if world.mesh is not self.mesh:
+            self._take_mesh(world.mesh)
         launching = not self.saw_ready and self.now_s <= LAUNCH_S
         self.saw_ready = run.first_frame is not None
         passed_s, self.frame = self.seconds(run.frame - self.frame), run.frame
         self.still_s = self.still_s + waited_s if self.frame and not passed_s else 0
         if run.first_frame is not None:
             self.counted_s = min(passed_s, self.seconds(max(0, self.frame - run.first_frame)))
-        self.source, self.ailments = run.source_state(), run.ailments()
+        self.source, self.ailments, self.belief = run.source_state(), run.ailments(), run.belief
         since_s = self.source_failed_s
         self.source_failed_s = {f[:2]: since_s.get(f[:2], self.now_s) for f in failed(self.source)}
         if (rescue := run.rescue) != self.rescue:
@@ -279,7 +298,9 @@ class Monitor:
                 f"none in {self.frame:,} frames",
                 "The air counts every collision. The epoch in each packet is left to the audit.",
                 self.frame > 0,
-            ),
+            )
+            if collisions is not None
+            else Promise("No collision", "not shown", "not shown", "No node can count collisions."),
             promise(
                 "Never backward",
                 self._went_back,
@@ -308,19 +329,22 @@ class Monitor:
             rates = [point.lowest_mbps for point in list(self.history)[BEFORE_LOSS]]
             usual, known = median_high(rates) if rates else None, self.lowest_before_loss
             self.lowest_before_loss = {
-                ends: known.get(ends, usual) for ends in losses if losses[ends] >= LOSSY
+                ends: known.get(ends, usual) for ends, loss in losses.items() if loss >= LOSSY
             }
             self._losses = losses
 
     def _follow_asks(self) -> None:
         scripted, watching = self.run.world.viewers, self.run.watching
         changed = {point for point, counts in scripted.items() if self._scripted.get(point) is not counts}
-        for point in changed | self._watched | watching.keys():
+        if watching != self._watched:
+            changed |= {point for point, counts in watching.items() if self._watched.get(point) != counts}
+            changed |= self._watched.keys() - watching.keys()
+        for point in changed:
             both = scripted.get(point, ()), watching.get(point, ())
             most = max(asks_of(counts, 0) for counts in both)
             self.asks[point] = most or self.mesh.access_points[point].asks
             self.viewers[point] = sum(map(sum, both))
-        self._scripted, self._watched = dict(scripted), set(watching)
+        self._scripted, self._watched = dict(scripted), dict(watching)
 
     def _check_commits(self, commits: Sequence[Plan]) -> None:
         unseen = list(commits)
@@ -346,12 +370,14 @@ class Monitor:
             self._firm[list(past_no_long_bursts(world))] = True
         firm = self._firm[self.homes]
         self._outages.sample(darkness.now, added_s, reachable & ready, passed_s)
-        self._overdue.sample(darkness.now, added_s, firm & majority, passed_s)
+        self._overdue.sample(darkness.now, added_s, firm & (majority and self.run.is_emulated), passed_s)
         if launching:
             self._overdue.excuse()
         self.sure_outages.sample(self.run, darkness, firm & ready, passed_s)
         if ready and (darkness.now & reachable & ~firm).any():
             self._doubts["long bursts may have cut links"] = None
+        if not self.run.is_emulated:
+            self._doubts["a path may have been gone before any node knew"] = None
         if ready and not majority and (darkness.now & reachable).any():
             self._doubts["there was no controller majority"] = None
 

@@ -7,6 +7,7 @@ from lanterncast.audit.history import SHORT_BURST_MS
 from lanterncast.model.world import World
 from lanterncast.record.blame import LEAD_S
 from lanterncast.web.operator.darkness import Darkness
+from lanterncast.web.operator.moves import Moves
 from lanterncast.web.operator.run import RunState
 
 
@@ -38,6 +39,9 @@ class Outages:
         self._lasted_s = lasted_s * goes_on
         self.longest_s = float(self._lasted_s.max(initial=self.longest_over_s))
 
+    def move(self, move: Moves) -> None:
+        self._lasted_s, self._owed_s = move(self._lasted_s), move(self._owed_s)
+
     def excuse(self) -> None:
         """Those that are over do not count."""
         self.longest_s, self.longest_over_s = float(self._lasted_s.max(initial=0)), 0.0
@@ -54,6 +58,10 @@ class SureOutages:
         self._outages = Outages(access_points)
         self._was_owed = self._was_dark = np.zeros(access_points, dtype=bool)
         self._reachable: frozenset[int] | None = None
+
+    def move(self, move: Moves) -> None:
+        self._outages.move(move)
+        self._was_owed, self._was_dark = move(self._was_owed), move(self._was_dark)
 
     @property
     def longest_s(self) -> float:

@@ -19,12 +19,14 @@ from aiohttp.typedefs import Handler
 from lanterncast.maps.roles import roles
 from lanterncast.model.errors import UserError
 from lanterncast.model.files import decode_json
+from lanterncast.model.mesh import mesh_json
 from lanterncast.model.plan import Conditions, Plan, relays_below
 from lanterncast.model.scenario import parse_action
 from lanterncast.model.score import reachable, received_layers
 from lanterncast.model.terms import TERMS
-from lanterncast.web.operator import lossy_links, metrics
+from lanterncast.web.operator import lossy_links, metrics, orders
 from lanterncast.web.operator.down import sentence
+from lanterncast.web.operator.guard import MAX_ACTION_BYTES
 from lanterncast.web.operator.log import Log
 from lanterncast.web.operator.mirror import Mirror
 from lanterncast.web.operator.monitor import Monitor
@@ -34,7 +36,8 @@ from lanterncast.web.operator.sources import read_choice
 from lanterncast.web.operator.status import status
 from lanterncast.web.operator.threads import ask, loop_in_a_thread
 
-SAMPLE_S = 0.1
+SAMPLE_S, LONGEST_SAMPLE_S, REST = 0.1, 0.5, 19
+"""Between those two, the wait after a sample is `REST` times the CPU that it took."""
 FAREWELL_S = 1
 """How long the port outlasts the run, if a page is open, so that the page hears of the end."""
 MOST_NAMED = 12
@@ -76,7 +79,7 @@ async def operator_server(
 
 def operator_app(run: Mirror) -> web.Application:
     front = _Front(run)
-    app = web.Application(middlewares=[front.catch_up])
+    app = web.Application(middlewares=[front.catch_up], client_max_size=MAX_ACTION_BYTES)
     app[_FRONT] = front
     app.cleanup_ctx.append(front.sampling)
     app.add_routes(
@@ -86,6 +89,8 @@ def operator_app(run: Mirror) -> web.Application:
             web.get("/status", front.status),
             web.get("/metrics", front.metrics),
             web.get("/alerts.yml", front.alerts),
+            web.get("/mesh", front.mesh_file),
+            web.get("/drain", front.cost_of_drain),
             web.post("/actions", front.act),
             web.post("/source", front.choose_source),
             web.get("/page/mesh", front.mesh_for_page),
@@ -113,11 +118,14 @@ class _Front:
 
     async def sampling(self, app: web.Application) -> AsyncIterator[None]:
         async def keep_sampling() -> None:
+            wait_s = SAMPLE_S
             while True:
+                began_s = time.thread_time()
                 with self._following():
                     await self._run.refresh()
-                    self._sample(SAMPLE_S)
-                await asyncio.sleep(SAMPLE_S)
+                    self._sample(wait_s)
+                wait_s = min(max(REST * (time.thread_time() - began_s), SAMPLE_S), LONGEST_SAMPLE_S)
+                await asyncio.sleep(wait_s)
 
         task = asyncio.create_task(keep_sampling())
         yield
@@ -125,6 +133,8 @@ class _Front:
         await asyncio.wait([task])
 
     def _sample(self, waited_s: float) -> None:
+        if (mesh := self._run.world.mesh) is not self._mesh:  # With another name, open pages reload.
+            self._mesh, self._name = mesh, secrets.token_hex(8)
         self._monitor.sample(waited_s)
         self._log.sample()
         self._monitor.follows = True
@@ -143,7 +153,8 @@ class _Front:
         """No answer is older than its question, or says that the run is ready beside an earlier sample."""
         with self._following():
             await self._run.refresh()
-            if self._run.first_frame is not None and not self._monitor.saw_ready:
+            just_ready = self._run.first_frame is not None and not self._monitor.saw_ready
+            if just_ready or self._run.world.mesh is not self._mesh:
                 self._sample(0)
         return await handler(request)
 
@@ -168,6 +179,16 @@ class _Front:
 
     async def alerts(self, request: web.Request) -> web.Response:
         return web.Response(text=(resources.files("lanterncast.web.operator") / "alerts.yml").read_text())
+
+    async def mesh_file(self, request: web.Request) -> web.Response:
+        mesh = ("installed" in request.query and self._mesh.installed) or self._mesh
+        return web.Response(body=mesh_json(mesh), content_type="application/json")
+
+    async def cost_of_drain(self, request: web.Request) -> web.Response:
+        names, index = request.query.getall("relay", []), self._mesh.relay_index
+        for name in (name for name in names if name not in index):
+            raise web.HTTPBadRequest(text=f"relay {name!r} is not in mesh {self._mesh.name!r}\n")
+        return _json({"stranded": orders.stranded_by(self._run.world, [index[name] for name in names])})
 
     async def act(self, request: web.Request) -> web.Response:
         try:
@@ -259,7 +280,9 @@ class _Front:
         if (relay := _position(request, "relay", len(self._mesh.relays))) is not None:
             state["relay"] = {
                 "position": relay,
+                "believed_dead": relay in self._run.belief.dead,
                 "interferers": interferers(self._mesh, relay),
+                "stranded_by_drain": orders.stranded_by(world, [relay]),
                 "free_slots": plan and free_slots(self._mesh, plan, relay),
             }
         if (position := _position(request, "link", len(self._mesh.links))) is not None:
@@ -267,8 +290,9 @@ class _Front:
             state["link"] = {
                 "position": position,
                 "loss": self._run.losses.get(ends, 0),
+                "believed_cut": ends in self._run.belief.cut,
                 "true_loss": world.loss.get(ends, 0),
-                "cost": lossy_links.costed(monitor).get(ends),
+                "cost": lossy_links.costed(monitor, among={ends}).get(ends),
             }
         if (point := _position(request, "access_point", len(self._mesh.access_points))) is not None:
             state["access_point"] = {"position": point} | msgspec.structs.asdict(verdict(monitor, point))

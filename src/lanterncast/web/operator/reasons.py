@@ -84,7 +84,9 @@ def _lossy_on_path(monitor: Monitor, relay: int) -> dict[Link, float]:
 
 
 def _costing_slots(monitor: Monitor) -> dict[Link, float]:
-    return {ends: cost.loss for ends, cost in lossy_links.costed(monitor).items() if cost.slots}
+    lossy, plan = lossy_links.lossy(monitor), monitor.plan
+    held = lossy_links.repair_slots(monitor.mesh, plan, lossy) if plan else {}
+    return {ends: lossy[ends] for (_, ends), slots in held.items() if slots}
 
 
 def _reason(monitor: Monitor, relay: int, asks: int, gets: int, dark_for: str) -> tuple[str, int | None]:
@@ -93,7 +95,10 @@ def _reason(monitor: Monitor, relay: int, asks: int, gets: int, dark_for: str) -
     if monitor.air_has_stopped:
         return "The air has stopped, so nobody has video.", None
     if relay in monitor.down_relays:
-        return f"Its relay, {name}, is {monitor.life(relay)}.", relay
+        return (
+            f"Its relay, {name}, is {monitor.life(relay)}{' for maintenance' * (relay in world.drained)}.",
+            relay,
+        )
     if dark_for == NO_SERVER:
         return f"No viewer server takes pictures from {name}: it has failed, or cannot have its port.", relay
     if (why := Why(dark_for)) is Why.HEAD_END_DOWN:
@@ -105,6 +110,8 @@ def _reason(monitor: Monitor, relay: int, asks: int, gets: int, dark_for: str) -
     if why is Why.GATEWAY_DOWN:
         down = sorted(monitor.down_relays.intersection(mesh.gateways))
         return f"Every gateway that {name} has a path to is down.", down[0] if len(down) == 1 else None
+    if why is Why.MAINTENANCE:
+        return f"Every path to {name} leads through a relay that is drained for maintenance.", None
     if why is Why.LOSSY:
         return (
             f"Every path to {name} has a link that loses over {world.usable_loss:.0%} of its packets.",

@@ -3,11 +3,15 @@
 from collections.abc import Mapping, Sequence, Set
 from typing import Literal, NamedTuple, Protocol
 
+from msgspec.structs import replace
+
 from lanterncast.model.mesh import Link, Way
 from lanterncast.model.plan import Plan
 from lanterncast.model.scenario import Cause, Event
 from lanterncast.model.world import Action, World
 from lanterncast.record.shows import SourceState
+from lanterncast.web.operator.believed import Belief
+from lanterncast.wire.cable import is_rescue
 from lanterncast.wire.store import Awaited
 
 
@@ -26,12 +30,26 @@ class Ailment(NamedTuple):
     """A slow line's head-end and gateway."""
 
 
+def running_rescue(rescue: Plan | None, running_epoch: int, commits: Sequence[Plan]) -> Plan | None:
+    if rescue is None or not is_rescue(running_epoch):
+        return None
+    return replace(rescue, epoch=running_epoch, ladder=commits[-1].ladder if commits else None)
+
+
 class RunState(Protocol):
-    """The page copies these ten times a second, and changes none."""
+    """The page copies these up to ten times a second, and changes none."""
+
+    @property
+    def is_emulated(self) -> bool:
+        """Whether the emulator's truth is laid over what the nodes know, and faults can be ordered."""
 
     @property
     def world(self) -> World:
-        """The mesh, and what has been done to it so far."""
+        """The mesh and what is out of order in it: truly if `is_emulated`, and else as it is believed."""
+
+    @property
+    def belief(self) -> Belief:
+        """The controllers'."""
 
     @property
     def delay_s(self) -> float:
@@ -93,8 +111,8 @@ class RunState(Protocol):
     def active_head_end(self) -> int | None: ...
 
     @property
-    def collisions(self) -> int:
-        """As the air has counted them since launch."""
+    def collisions(self) -> int | None:
+        """As the emulated air has counted them since launch."""
 
     @property
     def served(self) -> Sequence[int]:

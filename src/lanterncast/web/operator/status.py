@@ -5,8 +5,9 @@ from typing import Any, Literal
 from msgspec import Struct
 
 from lanterncast.model.left_out import leaves_out
-from lanterncast.model.world import State
-from lanterncast.web.operator import lossy_links
+from lanterncast.model.world import State, Why
+from lanterncast.web.operator import lossy_links, orders
+from lanterncast.web.operator.darkness import WHYS
 from lanterncast.web.operator.down import (
     MISCONFIGURED,
     SOURCE_WORDS,
@@ -34,10 +35,13 @@ class Health(Struct, frozen=True):
 def health(monitor: Monitor, log: Log) -> Health:
     """The worst thing that is true. "Live" means that everyone has video and nothing is out of order."""
     run, world, dark = monitor.run, monitor.run.world, monitor.darkness.count
+    dark -= (planned := int(monitor.darkness.counts()[WHYS.index(Why.MAINTENANCE.value)]))
     if run.ending:
         return Health("ended", "The run has ended")
     if not monitor.follows:
         return Health("failing", "The page has lost track of the run")
+    if monitor.is_blind:
+        return Health("failing", "No controller answers")
     if run.first_frame is None:
         return Health("starting", "Lighting up" if run.commits else "Planning")
     down = sum(fault.state != "too lossy" for fault in log.down_since_s) + len(monitor.ailments)
@@ -66,10 +70,12 @@ def health(monitor: Monitor, log: Log) -> Health:
         (is_lossy(source), "The source is losing picture and sound on its way here"),
         (slow := next((a.state for a in monitor.ailments if a.line), ""), f"A gateway's line is {slow}"),
         (down, f"{down:,} down, nobody dark"),
+        (not all(each.met for each in orders.guaranteed(monitor)), "A guarantee is not met"),
         (monitor.leader is None, "No controller leads"),
         (worse := lossy_links.worsened(monitor), sentence([lossy_links.in_words(monitor, worse)])),
         (source.repeats_per_s > MOST_REPEATS_PER_S, f"Only {source.new_per_s:.0f} new pictures a second"),
         (restarts > MOST_RESTARTS, f"Restarted {restarts} times in {RESTARTS_WINDOW_S // 60} min"),
+        (planned, f"{planned:,} dark for maintenance"),
     )
     found = [Health("failing", text) for holds, text in failing if holds]
     found += [Health("degraded", text) for holds, text in degraded if holds]
@@ -87,6 +93,15 @@ def _head_end(monitor: Monitor, seat: int) -> str:
     too_far = {ailment.line for ailment in monitor.ailments if ailment.state == "too far"}
     gateways = {(seat, gateway) for gateway in set(monitor.mesh.gateways) - monitor.down_relays}
     return "too far" if gateways and gateways <= too_far else "standby"
+
+
+def _believed(monitor: Monitor, most_named: int | None) -> dict[str, Any]:
+    belief, sites = monitor.belief, monitor.mesh.relays
+    return {
+        "dead": [sites[relay].id for relay in sorted(belief.dead)[:most_named]],
+        "dark": [sites[relay].id for relay in sorted(belief.dark)[:most_named]],
+        "cut": [(sites[a].id, sites[b].id) for a, b in sorted(belief.cut)[:most_named]],
+    }
 
 
 def status(monitor: Monitor, log: Log, most_named: int | None = None) -> dict[str, Any]:
@@ -115,6 +130,8 @@ def status(monitor: Monitor, log: Log, most_named: int | None = None) -> dict[st
     return {
         "ready": run.first_frame is not None,
         "health": health(monitor, log),
+        "emulated": run.is_emulated,
+        "believed": _believed(monitor, most_named),
         "frame": run.frame,
         "delay_s": run.delay_s,
         "first_frame": run.first_frame,
@@ -138,7 +155,10 @@ def status(monitor: Monitor, log: Log, most_named: int | None = None) -> dict[st
         "dark_ap_s": round(float(darkness.total_s.sum()), 1),
         "dark": monitor.dark_groups(most_named),
         "down": down,
-        "lossy_links": list(lossy_links.costed(monitor).values())[:most_named],
+        "drained": orders.drained(monitor),
+        "stranded_by_drains": orders.stranded_by(run.world, run.world.drained),
+        "guarantees": orders.guaranteed(monitor),
+        "lossy_links": list(lossy_links.costed(monitor, most_named).values()),
         "short": monitor.short(),
         "viewers": int(monitor.viewers.sum()),
         "layers": [{"mbps": mbps, "slots": slots, "whole_slots": whole} for mbps, slots, whole in layers],

@@ -44,6 +44,7 @@ WHY_COLOURS = {
     Why.RELAY_DOWN: "#c58bff",
     Why.CUT_OFF: "#7f9cff",
     Why.LOSSY: "#2dc4b0",
+    Why.MAINTENANCE: "#8a93a6",
     Why.OUTAGE: BAD,
 }
 
@@ -89,6 +90,9 @@ class _RecordPage:
         report = self._report
         if report.dark:
             yield self._dark_section()
+        if orders := [*report.maintenance, *report.guarantees]:
+            note = "What the operator ordered. None of it counts as a failure."
+            yield section("Maintenance and guarantees", note, *(tag("p", str(order)) for order in orders))
         if report.breaches:
             counts = ", ".join(f"{clause} {count:,}" for clause, count in report.breach_counts.items())
             rows = (

@@ -10,6 +10,7 @@ const REASONS = {
   "relay down": "their own relay is down",
   "cut off": "cut off from every gateway",
   lossy: "every path is too lossy",
+  maintenance: "for maintenance",
   outage: "reachable, but no video",
   "no viewer server": "their relay has no viewer server",
   "air stopped": "the air has stopped",

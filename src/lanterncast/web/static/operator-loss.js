@@ -41,7 +41,7 @@ export function showLossyLinks({ state }, commands) {
 export function showLoss({ mesh, state, selection: { link } }, commands) {
   const known = state.link && String(mesh.links[state.link.position]) === String(link) ? state.link : null;
   const belief = known && (known.loss ? `The controllers believe that it loses ${percent(known.loss)}.` : "The controllers know of no loss.");
-  const truth = known && known.true_loss !== known.loss && `It is set to lose ${percent(known.true_loss)}.`;
+  const truth = known && state.emulated && known.true_loss !== known.loss && `It is set to lose ${percent(known.true_loss)}.`;
   write("link-loss", [belief, truth, known?.cost && costWords(known.cost, state)].filter(Boolean).join(" "));
   byId("loss-form").onsubmit = (event) => {
     event.preventDefault();

@@ -8,12 +8,14 @@ import { BAD, INK, NIGHT, QUIET, UNREACHABLE, freshPen, layerColour } from "./op
 const MOST_LABELS = 70;
 const MOST_DRAWN_IN_MOTION = 300;
 const AT_REST_MS = 120;
+const MOST_LOSSES_DRAWN = 500;
 
 export class CityMap {
   #scene = { plan: null, state: null, selection: {}, watched: null };
   #asked = false;
   #key = "";
   #still = null;
+  #backdrop = {};
   #resting = 0;
 
   /** `picked` and `hovered` get `{relay}`, `{link: [a, b]}` or null. */
@@ -87,7 +89,7 @@ export class CityMap {
     const places = this.mesh.relays.map((site) => this.camera.project(site));
     const size = Math.min(5, Math.max(1.2, 0.42 * Math.sqrt(this.typicalLinkM * this.camera.scale)));
     const brush = new Brush(pen, places, width, height);
-    brush.lines(this.mesh.links, "#7f9cff", 1, 0.09);
+    this.#drawLinks(brush);
     this.#drawInterferers(brush, size);
     if (this.#scene.plan) this.#drawTree(brush, size);
     this.#drawPath(brush, size);
@@ -97,6 +99,15 @@ export class CityMap {
     this.#drawLabels(brush, size);
     this.#drawScale(pen, width);
     this.#still = { left: this.camera.left, top: this.camera.top, scale: this.camera.scale, width, height };
+  }
+
+  /** These are most of the lines, and change only with the camera. */
+  #drawLinks(brush) {
+    const { camera, canvas } = this;
+    const view = String([camera.left, camera.top, camera.scale, canvas.width, canvas.height]);
+    if (view === this.#backdrop.view) return brush.pen.drawImage(this.#backdrop.picture, 0, 0, brush.width, brush.height);
+    brush.lines(this.mesh.links, "#7f9cff", 1, 0.09);
+    if (canvas.width && canvas.height) this.#backdrop = { view, picture: copyOf(canvas) };
   }
 
   #drawInterferers(brush, size) {
@@ -138,12 +149,14 @@ export class CityMap {
     if (selection.link) brush.lines([selection.link], "#fff", size + 1, 1);
   }
 
-  /** Those of the tree stand out, since the rest carry little. */
+  /** Those of the tree stand out, since the rest carry little. Of very many in sight, only the worst are drawn. */
   #drawLosses(brush, size) {
     const { plan, state } = this.#scene;
     const inTree = ([a, b]) => plan?.rows[a].parent === b || plan?.rows[b].parent === a;
+    const worst = state.losses.filter(([a, b]) => brush.inSight(a, b))
+      .sort((one, other) => inTree(other) - inTree(one) || other[2] - one[2]).slice(0, MOST_LOSSES_DRAWN);
     LOSS_BANDS.forEach((band, at) => {
-      const links = state.losses.filter(([, , loss]) => lossBand(loss) === band);
+      const links = worst.filter(([, , loss]) => lossBand(loss) === band);
       const alpha = Math.max(0.2, 1 - state.losses.length / 200);
       brush.lines(links.filter((link) => !inTree(link)), band.colour, size * (0.5 + 0.2 * at), alpha);
       brush.lines(links.filter(inTree), band.colour, size * (0.8 + 0.3 * at), 1);

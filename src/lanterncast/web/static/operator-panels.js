@@ -2,6 +2,7 @@
 
 import { drawSlots } from "./operator-charts.js";
 import { lossBand, percent, showLoss } from "./operator-loss.js";
+import { showDrain } from "./operator-orders.js";
 import { clock, counted, layerColour } from "./operator-paint.js";
 import { byId, duration, list, make, mbps, write } from "./operator-text.js";
 
@@ -122,7 +123,7 @@ export function showWatched({ mesh, state, watched }, commands) {
 export function showSelection(scene, commands) {
   byId("relay-detail").hidden = Boolean(scene.selection.link);
   byId("link-detail").hidden = !scene.selection.link;
-  for (const show of scene.selection.link ? [showLink, showLoss] : [showRelay]) show(scene, commands);
+  for (const show of scene.selection.link ? [showLink, showLoss] : [showRelay, showDrain]) show(scene, commands);
 }
 
 function offer(label, event, commands) {
@@ -152,15 +153,20 @@ function showLink({ mesh, plan, state, selection: { link } }, commands) {
   const use = child === undefined
     ? "Not in the tree, though each end overhears the other."
     : `In the tree: it feeds ${counted(plan.rows[child].below + 1, "relay")}.`;
+  const isKnown = state.link && String(mesh.links[state.link.position]) === String(link);
+  const doubt = !isKnown || state.link.believed_cut === cut ? "" : ` The controllers believe that it is ${cut ? "up" : "cut"}.`;
   write("selected-kind", "Link");
   write("selected-name", `${a.id} – ${b.id}`);
-  write("selected-facts", `${Math.round(Math.hypot(a.x - b.x, a.y - b.y))} m. ${cut ? "Cut." : use}`);
+  write("selected-facts", `${Math.round(Math.hypot(a.x - b.x, a.y - b.y))} m. ${cut ? "Cut." : use}${doubt}`);
   offer(cut ? "Mend" : "Cut", { do: cut ? "mend" : "cut", links: [[a.id, b.id]] }, commands);
 }
 
 function showRelay({ mesh, plan, state, selection: { relay }, watched }, commands) {
   const [site, row, life] = [mesh.relays[relay], plan?.rows[relay], state.lives[relay] ?? "live"];
   const facts = [life === "live" ? `Serves ${serving(state, relay)}` : `It is ${life}`];
+  if (state.relay?.position === relay && state.relay.believed_dead === (life === "live")) {
+    facts.push(`the controllers ${life === "live" ? "" : "do not "}take it for dead`);
+  }
   if (row?.slots.length) facts.push(`sends ${counted(row.slots.length, "layer")}`, `${counted(row.below, "relay")} below`);
   if (row?.parent != null) facts.push(`parent ${mesh.relays[row.parent].id}`);
   if (mesh.hops[relay]) facts.push(`${counted(mesh.hops[relay], "link")} from a gateway`);

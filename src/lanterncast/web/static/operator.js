@@ -3,11 +3,13 @@
 import { CityMap } from "./operator-map.js";
 import { showHealth, showPulse } from "./operator-health.js";
 import { showLossyLinks } from "./operator-loss.js";
+import { showGuarantee, showOrders } from "./operator-orders.js";
 import { showHint, showMesh, showSelection, showVitals, showWatched } from "./operator-panels.js";
 import { showSources } from "./operator-sources.js";
 import { byId, write } from "./operator-text.js";
 
 const POLL_MS = 250;
+const LONGEST_POLL_MS = 1000;
 const TIMEOUT_MS = 8000;
 const TOAST_MS = 5000;
 const DOUBLE_CLICK_MS = 700;
@@ -103,13 +105,16 @@ function render() {
     : notice + (lost && state ? "This is how it last stood." : ""));
   document.body.classList.toggle("stale", Boolean(lost || state?.ended));
   if (!state) return;
-  scene.mayAct = state.ready && !state.ended && !lost && !acting;
+  document.body.classList.toggle("only-looks", !state.emulated);
+  scene.mayAct = state.emulated && state.ready && !state.ended && !lost && !acting;
   showVitals(scene, commands);
   showHealth(scene, commands);
   showWatched(scene, commands);
   showSources(scene, commands);
   showSelection(scene, commands);
   showLossyLinks(scene, commands);
+  showOrders(scene, commands);
+  showGuarantee(scene, commands);
   map.show(scene);
 }
 
@@ -194,5 +199,7 @@ for (;;) {
     lost = true;
   }
   if (lost || scene.state) render();
-  await Promise.race([woken, new Promise((resolve) => setTimeout(resolve, POLL_MS))]);
+  // A look costs both ends in proportion to the city, so one of over 1,000 relays gets fewer.
+  const waitMs = Math.min(POLL_MS * Math.max(1, (scene.mesh?.relays.length ?? 0) / 1000), LONGEST_POLL_MS);
+  await Promise.race([woken, new Promise((resolve) => setTimeout(resolve, waitMs))]);
 }

@@ -6,8 +6,8 @@ is live, and is forgiven only once it has worked for a while, so nothing hides b
 
 from collections.abc import Iterator
 from itertools import combinations
+from typing import NamedTuple
 
-from lanterncast.machines.roles import Role
 from lanterncast.model.world import Action, State, World
 from lanterncast.net.reporting import Cabled, HeadEndWaits, Lined, Recording, Seated
 from lanterncast.record.lines import LINE_WORDS, LineChange
@@ -18,32 +18,41 @@ GRACE_S = 2
 """For a node that has just started to dial, or to rejoin the store."""
 STEADY_S = 10
 
-_Thing = tuple[Role, str | None]
+
+class Node(NamedTuple):
+    """A controller or a head-end."""
+
+    kind: str
+    number: int
+
+
+_Thing = tuple[Node, str | None]
 """A node with the name of a peer for a cable, or with None for its member of the store or its recording."""
 
 
 class Ailments:
     def __init__(self, world: World) -> None:
         self._world = world
-        self._peers: dict[Role, frozenset[str]] = {}
-        self._troubles: dict[Role, str | None] = {}
-        self._waits: dict[Role, str | None] = {}
+        self._peers: dict[Node, frozenset[str]] = {}
+        self._troubles: dict[Node, str | None] = {}
+        self._waits: dict[Node, str | None] = {}
         self._lines: dict[tuple[int, int], LineChange] = {}
         """By head-end and gateway. Only those that have ever been slow."""
         self._ailing_s: dict[_Thing, float] = {}
         self._well_s: dict[_Thing, float] = {}
-        self._alone_until: dict[Role, int] = {}
+        self._alone_until: dict[Node, int] = {}
         self._frame = 0
 
-    def hear(self, role: Role, note: Cabled | HeadEndWaits | Lined | Recording | Seated) -> None:
+    def hear(self, who: tuple[str, int], note: Cabled | HeadEndWaits | Lined | Recording | Seated) -> None:
+        node = Node(*who)
         if isinstance(note, Cabled):
-            self._peers[role] = note.peers
+            self._peers[node] = note.peers
         elif isinstance(note, HeadEndWaits):
-            self._waits[role] = note.why
+            self._waits[node] = note.why
         elif isinstance(note, Lined):
-            self._lines[role.number, note.change.gateway] = note.change
+            self._lines[node.number, note.change.gateway] = note.change
         else:
-            self._troubles[role] = note.trouble
+            self._troubles[node] = note.trouble
 
     def forget(self, killed: Action) -> None:
         self._lines = {
@@ -73,21 +82,21 @@ class Ailments:
 
     def _cables(self) -> Iterator[tuple[_Thing, Ailment | None]]:
         world, sites = self._world, self._world.mesh.relays
-        roles = [Role("head-end", seat) for seat in world.working_head_ends()]
-        roles += [Role("controller", number) for number in sorted(world.working_controllers())]
-        ends = [(role, f"{role.kind} {role.number}") for role in roles]
+        nodes = [Node("head-end", seat) for seat in world.working_head_ends()]
+        nodes += [Node("controller", number) for number in sorted(world.working_controllers())]
+        ends = [(node, f"{node.kind} {node.number}") for node in nodes]
         gateways = [relay for relay in world.mesh.gateways if world.relays[relay] is State.LIVE]
         cables = [(*end, f"gateway {relay}", relay) for end in ends for relay in gateways]
-        for role, name, peer, gateway in (*cables, *((*a, b[1], None) for a, b in combinations(ends, 2))):
-            at_head_end = role.kind == "head-end"
-            on_record = at_head_end and is_among(peer, world.cut_off_from(role.number))
-            if on_record or peer in self._peers.get(role, ()):
-                yield (role, peer), None
+        for node, name, peer, gateway in (*cables, *((*a, b[1], None) for a, b in combinations(ends, 2))):
+            at_head_end = node.kind == "head-end"
+            on_record = at_head_end and is_among(peer, world.cut_off_from(node.number))
+            if on_record or peer in self._peers.get(node, ()):
+                yield (node, peer), None
             else:
                 unfed = gateway if at_head_end else None
-                near = role.kind if at_head_end and len(world.head_ends) == 1 else name
+                near = node.kind if at_head_end and len(world.head_ends) == 1 else name
                 far = peer if gateway is None else f"gateway {sites[gateway].id}"
-                yield (role, peer), Ailment("cable", f"{near} to {far}", unfed_gateway=unfed)
+                yield (node, peer), Ailment("cable", f"{near} to {far}", unfed_gateway=unfed)
 
     def _slow_lines(self) -> Iterator[tuple[_Thing, Ailment | None]]:
         world = self._world
@@ -99,27 +108,27 @@ class Ailments:
                 if change.state:
                     why = LINE_WORDS[change.state]
                     ailment = Ailment("line", name, why, state=change.state, line=(seat, gateway))
-                yield (Role("head-end", seat), thing), ailment
+                yield (Node("head-end", seat), thing), ailment
 
     def _recordings(self) -> Iterator[tuple[_Thing, Ailment | None]]:
         for seat in self._world.working_head_ends():
-            trouble = self._troubles.get(role := Role("head-end", seat))
+            trouble = self._troubles.get(node := Node("head-end", seat))
             name = f"at head-end {seat}" * (len(self._world.head_ends) > 1)
-            yield (role, None), Ailment("recording", name, trouble) if trouble else None
+            yield (node, None), Ailment("recording", name, trouble) if trouble else None
 
     def _waiting_head_ends(self) -> Iterator[tuple[_Thing, Ailment | None]]:
         for seat in self._world.working_head_ends():
-            why = self._waits.get(role := Role("head-end", seat))
-            yield (role, "quorum"), Ailment("head-end", str(seat), why) if why else None
+            why = self._waits.get(node := Node("head-end", seat))
+            yield (node, "quorum"), Ailment("head-end", str(seat), why) if why else None
 
     def _members(self) -> Iterator[tuple[_Thing, Ailment | None]]:
         """One that the loss of the others has left alone is not at fault until the store can be back."""
         has_majority = self._world.has_majority()
         for controller in sorted(self._world.working_controllers()):
-            role = Role("controller", controller)
-            trouble = self._troubles.get(role, "it has not started")
-            if not has_majority and self._ailing_s.get((role, None), 0) < GRACE_S:
-                self._alone_until[role] = self._frame + self._world.mesh.radio.frames(STEADY_S)
-            if trouble and self._frame < self._alone_until.get(role, 0):
+            node = Node("controller", controller)
+            trouble = self._troubles.get(node, "it has not started")
+            if not has_majority and self._ailing_s.get((node, None), 0) < GRACE_S:
+                self._alone_until[node] = self._frame + self._world.mesh.radio.frames(STEADY_S)
+            if trouble and self._frame < self._alone_until.get(node, 0):
                 continue
-            yield (role, None), None if trouble is None else Ailment("store member", str(controller), trouble)
+            yield (node, None), None if trouble is None else Ailment("store member", str(controller), trouble)

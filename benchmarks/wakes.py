@@ -1,0 +1,124 @@
+"""What a city's relays cost as real processes, from a simulation's inboxes replayed to them.
+
+    python -m benchmarks.wakes tape FILE [MESH SCENARIO]
+    python -m benchmarks.wakes play FILE
+
+`tape` keeps 9 s of the inboxes of every 15th relay. `play` hands them to 900 sleeping processes, as shards
+would, and prints the wakes, CPU time and memory of the last 4 s. Its digest of the orders is the same for two
+versions of the relay exactly when they behave alike.
+"""
+
+import argparse
+import gc
+import hashlib
+import os
+import pickle
+import select
+import socket
+import tempfile
+from collections import defaultdict
+from pathlib import Path
+
+import psutil
+
+from benchmarks.roofline import cpu_s
+from lanterncast.net.transport import LENGTH, Deframer, framed
+from lanterncast.relay.compiled import compiling, relay_class
+from lanterncast.relay.relay import Relay
+
+CITIES = Path(__file__).parent / "cities"
+FRAMES, COUNTED_FRAMES, RELAYS, EVERY = 900, 400, 900, 15
+
+
+def tape(file, mesh=CITIES / "lantern-bay.json", scenario=CITIES / "lantern-bay.festival.jsonl"):
+    from lanterncast.model.mesh import load_mesh
+    from lanterncast.model.scenario import load_scenario
+    from lanterncast.record.record import RecordWriter
+    from lanterncast.simulation.simulation import Simulation
+
+    mesh, wakes, configs, step = load_mesh(mesh), [], {}, Relay.step
+
+    def taped(relay, inbox):
+        if (index := relay.config.index) % EVERY == EVERY // 2 and not relay.config.gateway:
+            configs[index] = relay.config
+            wakes.append((city.frame, index, inboxes.tell(), inboxes.write(inbox)))
+        return step(relay, inbox)
+
+    with (
+        tempfile.TemporaryDirectory() as folder,
+        RecordWriter(folder, mesh, mode="simulate") as record,
+        open(f"{file}.inboxes", "wb") as inboxes,
+    ):
+        city, Relay.step = Simulation(mesh, load_scenario(scenario, mesh), record), taped
+        city.warm_up()
+        while city.frame < FRAMES:
+            city.step()
+    file.write_bytes(pickle.dumps((configs, wakes)))
+
+
+def relay_process(config, line):
+    os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+    relay, deframer, poller = relay_class(RELAYS)(config), Deframer(), select.epoll()
+    poller.register(line, select.EPOLLIN)
+    while poller.poll(None, 1):
+        for inbox in deframer.borrow(line):
+            line.sendall(framed(relay.step(inbox)))
+
+
+def start(config):
+    ours, theirs = socket.socketpair()
+    ours.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 20)
+    if not (pid := os.fork()):
+        try:
+            os.dup2(theirs.fileno(), 3)
+            os.closerange(4, 2 * RELAYS)
+            relay_process(config, socket.socket(fileno=3))
+        finally:
+            os._exit(0)
+    theirs.close()
+    return pid, ours
+
+
+def play(file):
+    configs = list(pickle.loads(file.read_bytes())[0].values())
+    with compiling(RELAYS):
+        gc.collect()
+    relay_class(RELAYS)
+    gc.freeze()
+    pids, lines = zip(*(start(configs[number % len(configs)]) for number in range(RELAYS)), strict=True)
+    inboxes, due = memoryview(Path(f"{file}.inboxes").read_bytes()), defaultdict(list)
+    firsts, digest = {config.index: first for first, config in enumerate(configs)}, hashlib.sha256()
+    for frame, index, at, size in pickle.loads(file.read_bytes())[1]:
+        for later, line in enumerate(lines[firsts[index] :: len(configs)]):
+            due[frame + later].append((line, inboxes[at : at + size]))
+    for frame in range(FRAMES):
+        if frame == FRAMES - COUNTED_FRAMES:
+            before_s = sum(map(cpu_s, pids))
+        for line, inbox in due[frame]:
+            line.sendall(framed(inbox))
+        for line, _ in due[frame]:
+            digest.update(line.recv(*LENGTH.unpack(line.recv(LENGTH.size)), socket.MSG_WAITALL))
+    used_s = sum(map(cpu_s, pids)) - before_s
+    sizes = [len(inbox) for frame in range(FRAMES - COUNTED_FRAMES, FRAMES) for _, inbox in due[frame]]
+    own_mb = [psutil.Process(pid).memory_full_info().uss / 1e6 for pid in pids[: len(configs)]]
+    air_s = COUNTED_FRAMES * configs[0].radio.frame_ms / 1000
+    print(
+        f"{len(sizes) / COUNTED_FRAMES:.0f} wakes a frame, of {sum(sizes) / len(sizes) / 1e3:.0f} kB and "
+        f"{1e6 * used_s / len(sizes):.0f} µs: {used_s / air_s:.2f} cores. "
+        f"{sum(own_mb) / len(own_mb):.2f} MB each. Orders {digest.hexdigest()[:8]}."
+    )
+    for pid, line in zip(pids, lines, strict=True):
+        line.close()
+        os.waitpid(pid, 0)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("verb", choices=["tape", "play"])
+    parser.add_argument("paths", nargs="+", type=Path)
+    given = parser.parse_args()
+    {"tape": tape, "play": play}[given.verb](*given.paths)
+
+
+if __name__ == "__main__":
+    main()

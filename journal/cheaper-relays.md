@@ -1,0 +1,36 @@
+# Cheaper relays: fewer wakes, and mypyc
+
+## The problem
+
+Relays are the largest part of what a city costs. `python -m benchmarks.wakes` replays a simulation's inboxes to 900 real processes. For a calm lantern-bay it gave 110 wakes a frame, where 0.3.0 had 75.
+All timings here are from four cores of a machine whose other cores were busy, and vary by a fifth.
+
+## Each change alone
+
+| Change | Gain | Kept? |
+|---|---|---|
+| Pictures are handed over four frames earlier | 110 to 68 wakes a frame, each with more video | Yes |
+| mypyc, at `-O1` | 470 to 312 µs a wake, and 4.0 to 3.3 MB a relay. It compiles in 47 s. | Yes |
+| mypyc, at `-O2` | 527 and 568 to 359 µs, so no better. It compiles in 63 s. | No |
+| Constant numbers are put in place of their names before mypyc sees them | Looking names up was about a tenth of the compiled relay's samples in `perf`. With this, mypyc saves 37 and 48%, against 34%. That is within the noise. | Yes |
+| A controller copies the asks when they are read, and skips a page of links that it has heard | These were 20 and 22% of a profile of metropolis-2k's controllers and head-end. Not measured afterwards. | Yes |
+
+With all of these, 15 s of a generated festival in lantern-bay took 6.3 cores for each second of air, and 7.2 GB. Relays took 1.95 cores and controllers 0.93. That was one run on four shared cores, at a factor of 0.23,
+so it does not show real time on six. An earlier one, on a busier machine and without the last two changes, took 9.5 cores and 6.8 GB.
+
+I had expected longer naps to be the cure. Counting the wakes by the length of their orders showed something simpler: listeners woke twice in each cycle, after 13 and 3 frames, or 15 and 1. A relay handed over only the pictures
+that fell due within a nap, but woke for any that was four frames from being late. So the next picture cut nearly every nap short.
+
+## Two relays from one source
+
+roofline.md turned mypyc down because it needs a C compiler and leaves two products. Now the launcher compiles the relay into the user's cache while numba compiles the rest, and runs plain Python if it cannot. The compiled modules are
+loaded beside the plain ones. So a test gives every relay of a simulation a compiled twin, and compares each order, report and picture.
+
+The benchmark's digest of the orders showed why that is needed. The first build compiled cleanly and chose no feeders. A row was then a `msgspec.Struct` declared in a compiled module, and the fault went when it became a `NamedTuple`.
+mypyc also refuses an `int` that is assigned to a `float` variable, which mypy allows. That test fails with the line.
+
+## Not built
+
+- Listeners could sleep for two cycles while their radios see no trouble, which would save about 20 wakes a frame. It would delay a changed ask, and only relays without real viewers could do it, since pictures would come in bursts of 0.32 s.
+- A radio could hand over only the headers of layers that nobody watches. Copying was about a twentieth of the samples, and a watched city would gain nothing.
+- The leader compares every access point's ask with what it gets whenever any ask changes. That was another 22% of the profile.

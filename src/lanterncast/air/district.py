@@ -1,0 +1,163 @@
+"""One district's radios, played frame by frame from the city's orders and its neighbours' borders."""
+
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from lanterncast.air import borders
+from lanterncast.air.air_messages import EVERY_DISTRICT, Played
+from lanterncast.air.channel import Channel
+from lanterncast.air.physics import LOST, SENT, TIME_SHIFT, list_slots, new_vicinity, play
+from lanterncast.mac import state
+from lanterncast.mac.fields import Octets
+from lanterncast.mac.inboxes import list_wakes, new_inboxes, note_naps, start_listening, write_inboxes
+from lanterncast.mac.layout import MOST_COVERED
+from lanterncast.mac.orders import take_batch
+from lanterncast.model.districts import districts_of
+from lanterncast.model.mesh import Mesh
+
+
+class District:
+    def __init__(
+        self, mesh: Mesh, channel: Channel, number: int, owned: NDArray[np.int64], delay_s: float
+    ) -> None:
+        """Its radios begin with no memory. It keeps inboxes for those of its relays that are `owned`."""
+        homes = districts_of(mesh)
+        relays = np.flatnonzero(homes == number)
+        self.number, self._channel = number, channel
+        self.radios = state.new_radios(mesh, delay_s, relays)
+        self._owned = np.flatnonzero(np.isin(relays, owned))
+        self._inboxes = new_inboxes(self.radios, channel.frame_ns, self._owned)
+        self._vicinity = new_vicinity(mesh, relays)
+        self._heard_in = {
+            other: mesh.adjacency @ (homes == other)
+            for other in np.setdiff1d(homes[mesh.adjacency[relays].indices], number).tolist()
+        }
+        """For each district next to it, and by number: whether a relay has a link into that."""
+        self._addresses = np.zeros(mesh.radio.frames(state.KEPT_S), np.int64)
+        """The first of each recent frame."""
+        self.packets: NDArray[np.void] = np.zeros(0, state.PACKET)
+        """Those sent in the last frame."""
+        self._held: Octets = np.zeros(0, np.uint8)
+        """The packets that were still on the air at its end."""
+        self._rival_keys = np.zeros(0, np.int64)
+        self._aired = np.zeros(0, borders.AIRED)
+        self._has_borders = len(self._vicinity.numbers) > len(relays)
+        self._scratch: dict[str, NDArray[Any]] = {}
+        for relay in relays[channel.boots[relays] > 0].tolist():
+            self.switch(relay, booted=True)
+
+    def switch(self, number: int, *, booted: bool = False) -> None:
+        """Makes a radio live or not, as the channel says."""
+        each, relay = self.radios.each, self.radios.rows[number]
+        if booted:
+            state.power_on(self.radios, relay)
+            each["boot"][relay] = self._channel.boots[number] % state.BOOTS
+        each["live"][relay] = self._channel.live[0, number]
+        if each["live"][relay]:
+            start_listening(self._inboxes, relay, booted=booted)
+        else:
+            each["order"]["frames"][relay] = 0
+
+    def wakes(self, frame: int, order_frame: int) -> Iterator[tuple[int, memoryview]]:
+        radios, relays = self.radios, np.empty_like(self._owned)
+        count, size = list_wakes(radios, self._inboxes, frame, order_frame, relays)
+        relays, ends = relays[:count], np.empty(count, np.int64)
+        numbers, out = radios.numbers[relays], self._room("inboxes", np.uint8, size)
+        clock_ns = frame * self._channel.frame_ns + self._channel.offset_ns[numbers].astype(np.int64)
+        write_inboxes(radios, self._inboxes, relays, clock_ns, frame, order_frame - frame, out, ends)
+        view, cuts = out.data, [0, *ends.tolist()]
+        return ((number, view[cuts[k] : cuts[k + 1]]) for k, number in enumerate(numbers.tolist()))
+
+    def note_naps(self, batch: Octets, order_frame: int) -> None:
+        note_naps(self.radios, self._inboxes, batch, order_frame)
+
+    def step(self, frame: int, batch: Octets, crossing: Mapping[int, bytes]) -> Played:
+        channel, radios, vicinity = self._channel, self.radios, self._vicinity
+        span, place = radios.span, frame % len(self._addresses)
+        span[state.OLDEST] = max(span[state.OLDEST], self._addresses[place])
+        self._addresses[place] = span[state.TOP]
+        take_batch(radios, batch, frame)
+        keys = self._room("keys", np.int64, len(vicinity.numbers) * (radios.slots.shape[1] + 1))
+        own, count, receptions, earliest_ns = list_slots(channel, radios, vicinity, frame, keys)
+        keys[:own].sort()
+        rival_keys = np.sort(np.concatenate([self._rival_keys, keys[own:count]]))
+        self._rival_keys = keys[own:count] - (channel.frame_ns << TIME_SHIFT)
+        packets, late, begun = self._take_over(crossing, room=own)
+        sent = self._room("sent", SENT, own)
+        lost = self._room("lost", LOST, receptions + begun * len(vicinity.receptions))
+        sends, losses, collisions, ended = play(
+            channel,
+            radios,
+            self._inboxes,
+            vicinity,
+            frame,
+            keys[:own],
+            rival_keys,
+            earliest_ns,
+            packets,
+            late,
+            begun,
+            sent,
+            lost,
+        )
+        self.packets = packets[begun : begun + sends]
+        self._held = packets[ended : begun + sends].view(np.uint8).copy()
+        told = {}
+        if self._has_borders:
+            told = self._borders(packets[late : begun + sends], ended - late)
+            aired = np.empty(ended * MOST_COVERED, borders.AIRED)
+            self._aired = aired[: borders.list_video(radios, packets[:ended], aired, 0)]
+        return Played(self.number, frame, told, sent[:sends].tobytes(), lost[:losses].tobytes(), collisions)
+
+    def fall_silent(self) -> None:
+        """Frames pass in which no radio sends."""
+        self._held, self._rival_keys = self._held[:0], self._rival_keys[:0]
+
+    def state(self) -> dict[str, NDArray[Any]]:
+        own: dict[str, Any] = {
+            "addresses": self._addresses,
+            "held": self._held,
+            "rival_keys": self._rival_keys,
+            "aired": self._aired,
+        }
+        return state.state_of(self.radios) | own
+
+    def restore(self, arrays: Mapping[str, NDArray[Any]]) -> None:
+        state.restore(self.radios, arrays)
+        self._addresses[:], self._held = arrays["addresses"], arrays["held"]
+        self._rival_keys, self._aired = arrays["rival_keys"], arrays["aired"]
+        self._inboxes = new_inboxes(self.radios, self._channel.frame_ns, self._owned)
+
+    def _take_over(self, crossing: Mapping[int, bytes], room: int) -> tuple[NDArray[np.void], int, int]:
+        """The packets left from earlier frames, with room for more: where the late and the held ones end."""
+        data = np.frombuffer(crossing.get(self.number, b""), np.uint8)
+        held = len(self._held) // borders.PACKET_BYTES
+        packets = self._room("packets", state.PACKET, len(data) // borders.HEAD_BYTES + held + room)
+        late = borders.read_packets(self.radios, data, packets.view(np.uint8))
+        packets[late : late + held].view(np.uint8)[:] = self._held
+        contests = np.frombuffer(crossing.get(EVERY_DISTRICT, b""), borders.CONTEST)
+        borders.settle(self._channel, packets[: late + held], contests)
+        aired = np.empty(len(self._aired) + late * MOST_COVERED, borders.AIRED)
+        aired[: len(self._aired)].view(np.uint8)[:] = self._aired.view(np.uint8)
+        borders.spoil_hindsight(self._channel, self.radios, packets[:late], aired, len(self._aired))
+        return packets, late, late + held
+
+    def _borders(self, packets: NDArray[np.void], ended: int) -> dict[int, bytes]:
+        out, told = self._room("border", np.uint8, borders.most_bytes(self.radios, ended)), {}
+        senders, records = packets["relay"][:ended].astype(np.int64), packets.view(np.uint8)
+        choices = {other: heard[senders] for other, heard in self._heard_in.items()}
+        for to, chosen in (choices | {self.number: packets["deferred"][:ended].copy()}).items():
+            if size := borders.write_packets(self.radios, records, chosen, out):
+                told[to] = out[:size].tobytes()
+        if len(contested := np.flatnonzero(packets["contested"])):
+            told[EVERY_DISTRICT] = packets[["relay", "start_ns"]][contested].astype(borders.CONTEST).tobytes()
+        return told
+
+    def _room(self, name: str, kind: type[np.generic] | np.dtype[Any], size: int) -> NDArray[Any]:
+        """An array of at least this size, reused from frame to frame."""
+        if name not in self._scratch or len(self._scratch[name]) < size:
+            self._scratch[name] = np.zeros(2 * size + 1, kind)
+        return self._scratch[name]

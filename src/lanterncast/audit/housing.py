@@ -1,0 +1,41 @@
+"""Where each access point was, and when: `apply` adds, moves and removes them during a run."""
+
+from collections.abc import Iterable
+from functools import cached_property
+
+from lanterncast.audit.spans import FOREVER, Span, lasting, subtract, union
+from lanterncast.model.mesh import AccessPoint, Mesh
+
+Stay = tuple[int, int, AccessPoint]
+
+
+class Housing:
+    def __init__(self, mesh: Mesh, at_launch: int | None, applied: Iterable[tuple[int, Mesh]]) -> None:
+        """`mesh` has every access point that ever was, those `at_launch` first."""
+        count = len(mesh.access_points[:at_launch])
+        changes = [[(0, point if n < count else None)] for n, point in enumerate(mesh.access_points)]
+        for frame, new in applied:
+            now = {point.id: point for point in new.access_points}
+            for point, own in zip(mesh.access_points, changes, strict=True):
+                own += [(frame, now.get(point.id))] * (now.get(point.id) != own[-1][1])
+        self.stays: list[list[Stay]] = [[(a, b, at) for a, b, at in lasting(own) if at] for own in changes]
+        """For each access point, each span in which it stood unchanged."""
+        self._by_relay: list[list[tuple[int, int, int]]] = [[] for _ in mesh.relays]
+        for number, stays in enumerate(self.stays):
+            for start, end, point in stays:
+                self._by_relay[point.relay].append((start, end, number))
+
+    @cached_property
+    def vacant(self) -> dict[int, list[Span]]:
+        """For each relay that ever had an access point, when it had none."""
+        housed = ((relay, union(stay[:2] for stay in own)) for relay, own in enumerate(self._by_relay) if own)
+        return {relay: subtract([(0, FOREVER)], spans) for relay, spans in housed}
+
+    def points_at(self, relay: int, frame: int) -> tuple[int, ...]:
+        return tuple(point for start, end, point in self._by_relay[relay] if start <= frame < end)
+
+    def divide(self, relay: int, span: Span) -> list[tuple[int, int, tuple[int, ...]]]:
+        """The parts of a span in which a relay had access points, each with which."""
+        edges = {edge for stay in self._by_relay[relay] for edge in stay[:2] if span[0] < edge < span[1]}
+        parts = lasting((frame, self.points_at(relay, frame)) for frame in sorted({span[0], *edges}))
+        return [(start, min(end, span[1]), points) for start, end, points in parts if points]

@@ -1,0 +1,136 @@
+"""What the operator's orders promise: a drained relay sends no video, and no order costs a base picture."""
+
+import dataclasses
+from bisect import bisect_left
+from collections import defaultdict
+from collections.abc import Iterator
+from pathlib import Path
+
+import numpy as np
+
+from lanterncast.audit.commits import Commits
+from lanterncast.audit.history import History
+from lanterncast.audit.outages import MAX_OUTAGE_S
+from lanterncast.audit.quality import Stretch
+from lanterncast.audit.report import Clause, Drain, Findings, Guarantee
+from lanterncast.audit.shelf import Running
+from lanterncast.audit.spans import FOREVER, Span, covers, intersect, lasting, subtract, union, value_at
+from lanterncast.audit.window import Sent
+from lanterncast.model.alteration import differences
+from lanterncast.model.mesh import load_mesh
+from lanterncast.model.world import Why
+
+
+class Maintenance:
+    def __init__(self, history: History, commits: Commits, findings: Findings) -> None:
+        self._history, self._commits, self._findings, self._mesh = history, commits, findings, history.mesh
+        self._limit = self._mesh.radio.frames(MAX_OUTAGE_S)
+        self._helpless = union(
+            (start, end)
+            for start, end, now in lasting(history.situations)
+            if not (now.majority and now.reachable)
+        )
+        """When no new plan could be committed and started."""
+        self._least: dict[int, list[tuple[int, float]]] = defaultdict(list)
+        for point, mbps in self._mesh.least_mbps:
+            self._least[point].append((0, mbps))
+        for frame, action in history.faults:
+            if action.do == "guarantee":
+                self._least[action.access_point].append((frame, action.least_mbps))
+
+    def check_silence(self, sent: Sent, running: Running, unknown: list[Span]) -> None:
+        """A drain has 3 s to take hold, once there is a majority and no rescue.
+
+        It holds at once in a plan that marks it, and in that plan's rescue.
+        """
+        for relay, spans in self._history.drained.items():
+            rows = np.flatnonzero((sent.relay == relay) & (sent.seq >= 0))
+            if not len(rows):
+                continue
+            due = subtract(union((self._deadline(start, running), end) for start, end in spans), unknown)
+            late = [
+                covers(due, frame)
+                or (covers(spans, frame) and self._marks(epoch - self._commits.is_rescue(epoch), relay))
+                for frame, epoch in zip(sent.frame[rows].tolist(), sent.epoch[rows].tolist(), strict=True)
+            ]
+            sent.report(
+                self._findings, Clause.DRAINED, rows[late], lambda _: "sent video, though it was drained"
+            )
+
+    def check_harm(self, outages: dict[int, list[Span]], quiet: list[Span]) -> None:
+        """`quiet` is when nothing has lately failed or been lost. An outage is then the order's doing."""
+        history, reach = self._history, self._limit + self._history.delay_frames
+        ordered = (history.faults[number][0] for number in history.maintenance)
+        judged = intersect(union((frame, frame + reach) for frame in ordered), quiet)
+        for relay, spans in outages.items() if judged else ():
+            relighting = union((end, end + reach) for _, end in history.unreachable[relay])
+            for start, end in spans:
+                if covers(judged, start) and not covers(relighting, start):
+                    what = f"lost the base layer for {self._seconds(end - start):g} s to an operator's order"
+                    self._findings.add(Clause.ORDER_HARMS, start, relay, what)
+
+    def check_applied(self, folder: Path, at_launch: int | None, running: Running, judged: Span) -> None:
+        """Each mesh that stays ordered for as long as a drain may take has been committed by then."""
+        files = {int(path.stem): path for path in folder.glob("*.json") if path.stem.isdecimal()}
+        first = dataclasses.replace(self._mesh, access_points=self._mesh.access_points[:at_launch])
+        for start, end, wanted in lasting(self._history.applied):
+            if start < judged[0] or (due := self._deadline(start, running)) >= min(end, judged[1]):
+                continue
+            newest = max((epoch for epoch in files if epoch <= value_at(running, due)), default=0)
+            if left := differences(load_mesh(files[newest], recorded=True) if newest else first, wanted):
+                self._findings.add(Clause.NOT_APPLIED, due, None, f"an apply had yet to {'; '.join(left)}")
+
+    def drains(self, running: Running, counted: Span) -> list[Drain]:
+        return sorted(self._drains(running, counted), key=lambda drain: drain.frame)
+
+    def guarantee(self, point: int, stretches: list[Stretch]) -> Guarantee | None:
+        spells = [(start, end, mbps) for start, end, mbps in lasting(self._least.get(point, ())) if mbps]
+        if not spells:
+            return None
+        whole = self._mesh.rates_mbps(self._mesh.whole_ladder)
+        overlaps = [
+            (
+                max(0, min(end, s.end) - max(start, s.start)),
+                s.worth.rates_mbps[s.gets] < min(mbps, whole[s.asks]),
+            )
+            for start, end, mbps in spells
+            for s in stretches
+            if s.reachable
+        ]
+        owed, short = (sum(frames for frames, lacks in overlaps if lacks >= only) for only in (False, True))
+        return Guarantee(
+            self._mesh.access_points[point].id, spells[-1][2], *map(self._seconds, (owed, short))
+        )
+
+    def _drains(self, running: Running, counted: Span) -> Iterator[Drain]:
+        history, points = self._history, self._mesh.access_points_at
+        for relay, spans in history.drained.items():
+            for start, end in intersect(spans, [(0, counted[1])]):
+                idle = (frame for frame, epoch in _from(running, start) if self._marks(epoch, relay))
+                safe, whys = next(idle, FOREVER), history.situation_at(start).why_unreachable
+                yield Drain(
+                    self._mesh.relays[relay].id,
+                    start,
+                    self._seconds(end - start),
+                    self._seconds(safe - start) if safe < end else None,
+                    sum(len(points[other]) for other, why in whys.items() if why is Why.MAINTENANCE),
+                )
+
+    def _marks(self, epoch: int, relay: int) -> bool:
+        plan = self._commits.plan(epoch) if epoch in self._commits else None
+        return plan is not None and plan.rows[relay].drained
+
+    def _deadline(self, ordered: int, running: Running) -> int:
+        rescues = [
+            (a, b) for a, b, epoch in lasting(_from(running, ordered)) if self._commits.is_rescue(epoch)
+        ]
+        able = subtract([(ordered, FOREVER)], union(self._helpless + rescues))
+        return next((start + self._limit for start, end in able if end - start >= self._limit), FOREVER)
+
+    def _seconds(self, frames: int) -> float:
+        return round(frames * self._mesh.radio.frame_ms / 1000, 3)
+
+
+def _from(running: Running, frame: int) -> Iterator[tuple[int, int]]:
+    yield frame, value_at(running, frame)
+    yield from (running[at] for at in range(bisect_left(running, (frame + 1,)), len(running)))

@@ -1,0 +1,85 @@
+"""`lanterncast apply`: brings a running cluster into line with a mesh file, or says what that would do."""
+
+import argparse
+import json
+import math
+from pathlib import Path
+from typing import Any
+
+from msgspec import structs
+
+from lanterncast.cli.remote import Remote, add_remote_arguments
+from lanterncast.model.alteration import alteration, altered, differences
+from lanterncast.model.errors import UserError
+from lanterncast.model.mesh import Mesh, load_mesh, mesh_json, parse_mesh
+from lanterncast.model.plan import Conditions
+from lanterncast.model.score import left_out_words, score
+from lanterncast.model.world import Action, World
+
+DEFAULT_SECONDS = 3
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("mesh", type=Path, help="the whole mesh file, as it is to be")
+    parser.add_argument("--dry-run", action="store_true", help="show the difference and the rate to expect")
+    parser.add_argument("--anyway", action="store_true", help="even if it leaves access points with no path")
+    parser.add_argument(
+        "--seconds",
+        type=float,
+        default=DEFAULT_SECONDS,
+        metavar="S",
+        help=f"how long a dry run searches (default: {DEFAULT_SECONDS})",
+    )
+    add_remote_arguments(parser)
+
+
+def run(args: argparse.Namespace) -> int:
+    if not 0 <= args.seconds < math.inf:
+        raise UserError("--seconds must be a number, 0 or more")
+    cluster, file = Remote(args), load_mesh(args.mesh)
+    installed, running = (parse_mesh(json.dumps(cluster.get(f"/mesh{q}"))) for q in ("?installed", ""))
+    before, after = (altered(installed, alteration(installed, each)) for each in (running, file))
+    changes, stranded = differences(before, after), sorted(_without_path(after) - _without_path(before))
+    result: dict[str, object] = {"changes": changes, "stranded": stranded, "applied": not args.dry_run}
+    dark = f"no usable path is left to {len(stranded):,} of the access points: {', '.join(stranded)}"
+    if args.dry_run:
+        status = cluster.get("/status")
+        mbps, note = _expected(before, after, status, args.seconds)
+        result |= {"lowest_mbps": status["lowest_mbps"], "expected_mbps": mbps, "expected_note": note}
+        verdict = (
+            f"the lowest rate is {status['lowest_mbps'] or 0:g} Mbps now, which {status['lowest_note']}\n"
+            f"with nothing failing, expect {mbps:g} Mbps, which {note}\nnothing was changed"
+        )
+    elif stranded and not args.anyway:
+        raise UserError(f"{dark}. Nothing was changed; --anyway lets them go dark")
+    else:
+        cluster.act({"do": "apply", "mesh": json.loads(mesh_json(after))})
+        verdict = f"{args.mesh} is in force"
+    print(json.dumps(result) if args.json else "\n".join([*changes, *[dark] * bool(stranded), verdict]))
+    return 0
+
+
+def _without_path(mesh: Mesh) -> set[str]:
+    joined = mesh.hops(World(mesh).unusable_links() | mesh.retired_links, mesh.retired)
+    return {point.id for point in mesh.access_points if point.relay not in joined}
+
+
+def _expected(before: Mesh, after: Mesh, status: dict[str, Any], seconds: float) -> tuple[float, str]:
+    """By a real plan, under the drains and guarantees that would still stand."""
+    from lanterncast.planner.best_plan import best_plan  # The compiler is slow to load.
+    from lanterncast.planner.rescue import site_turns
+
+    world = World(before)
+    world.least_mbps = {before.access_point_index[g["ap"]]: g["least_mbps"] for g in status["guarantees"]}
+    world.apply(Action("apply", mesh=after))
+    drained = frozenset(before.relay_index[each["relay"]] for each in status["drained"])
+    now = structs.replace(
+        Conditions.of(after),
+        down_links=after.retired_links,
+        drained=drained - before.retired | after.retired,
+        least_mbps=tuple(world.least_mbps.items()),
+    )
+    scored = score(
+        after, best_plan(after, now, seconds=seconds, turns=site_turns(after.installed or after)), now
+    )
+    return scored.floor_mbps, left_out_words(after, scored)

@@ -1,0 +1,175 @@
+"""Who is without video, and which cure that calls for. Each costs more than the one before it.
+
+A *repair* routes round the failures that are known. After several, more has failed than is known, since a
+dark district reports slowly. So whoever has lost its path gets a *patch*, and so does a relay that is
+overdue. The *rescue* takes the upper layers from the whole city. It is for relays that no leader can patch or
+no patch lights in time, and for a failure of most of the city.
+
+Invariant: every cure is a committed plan, so a wrong guess costs time or quality and nothing else.
+"""
+
+from collections.abc import Set
+
+from lanterncast.controller.beliefs import Beliefs
+from lanterncast.controller.reach import Reach
+from lanterncast.model.mesh import Mesh, link
+from lanterncast.model.plan import Plan
+from lanterncast.relay.neighbours import NEWS_S
+from lanterncast.wire.cable import DARK_S, OVERDUE_S, PROMISE_S, Light
+
+LAST_RESCUE_S = 2.2
+"""A rescue that starts so long after a relay went dark still has time to light it."""
+MANY_RELAYS = 20
+CURE_S = 0.6
+"""A repair takes a lease and this: to notice the failure, plan, commit, and get a keyframe through."""
+FRAMES_PER_HOP = 2.9
+"""For a table or the time to cross the dark."""
+FRAMES_PER_ROW = 0.1
+"""To plan a patch and send its table."""
+
+
+class Darkness:
+    def __init__(self, mesh: Mesh, beliefs: Beliefs, reach: Reach) -> None:
+        self._mesh, self._beliefs, self._reach, self._frames = mesh, beliefs, reach, mesh.radio.frames
+        self.many = min(MANY_RELAYS, len(mesh.relays) / 2)
+        self.is_urgent = False
+        """Whether some relay is known to be dark in spite of the repairs."""
+        self._dark: Set[int] = frozenset()
+        self._uncured: Set[int] = frozenset()
+        self._patched_until: dict[int, int] = {}
+        self._cut_off_at: dict[int, int] = {}
+        """When a failure took each relay's path, if that was lately. A repair since then proves nothing."""
+        self._since: dict[int, int] = {}
+        """When each relay that says that it is dark last had video, or its last chance of it."""
+        self._away_since = self._looked_at = 0
+        self._rescued_until = self._too_slow_at = self._rebooted_at = -self._frames(PROMISE_S)
+        self._hopeless: Set[int] = frozenset()
+        """Those that the last rescue did not light. They call for nothing until they have had video."""
+        self._suspect: Set[int] = frozenset()
+        """The same for one that was alone in calling for it, until a link fails or returns."""
+        self._broken_then = beliefs.links.broken
+
+    @property
+    def to_patch(self) -> Set[int]:
+        return self._patched_until.keys() | self._uncured
+
+    def needs_rescue(self, frame: int, plan: Plan, lease_frames: int, *, led: bool) -> bool:
+        """Call in every frame outside a rescue, with the newest plan. It also moves `to_patch` on."""
+        frames, beliefs, reach = self._frames, self._beliefs, self._reach
+        struck = self._struck(frame)
+        dark = self._dark = self._saying_so(frame, plan, lease_frames)
+        late = {relay for relay in dark if frame >= self._since[relay] + frames(OVERDUE_S)}
+        overdue = {relay for relay in late if beliefs.lights[relay] is Light.OVERDUE}
+        self._uncured = struck | dark if struck or len(dark) >= self.many else overdue
+        self.is_urgent = bool(
+            overdue or (self.is_urgent and dark) or (self._uncured and not (struck or self._patched_until))
+        )
+        if reach.is_crowded or frames(OVERDUE_S) + 2 * lease_frames > frames(LAST_RESCUE_S):
+            # There is no room for a patch, or no time for one and then for the rescue.
+            self._too_slow_at = frame if len(self._uncured) >= self.many else self._too_slow_at
+            self._uncured, led = frozenset(), False
+        if dark.isdisjoint(self._patched_until):
+            self._patched_until = {r: until for r, until in self._patched_until.items() if until > frame}
+        wait = frames(LAST_RESCUE_S) - lease_frames if led and not reach.lossy_everywhere else 0
+        late = {relay for relay in late if frame >= self._since[relay] + wait}
+        late = late and late - reach.beyond_rescue
+        # Word that a few have video again may have been lost. The words of many only queue.
+        afresh = {r for r in late if beliefs.word_at[r] + frames(DARK_S) >= self._since[r] + wait}
+        callers = late if len(late) >= self.many else afresh & overdue
+        too_slow = dark and frame < self._too_slow_at + frames(NEWS_S)
+        return self._has_most_failed(frame) or bool(callers or too_slow)
+
+    def begin_patch(self, frame: int, plan: Plan, lease_frames: int) -> frozenset[int]:
+        """Whom the next repair is to patch. They stay so until what the patch uncovers has been heard."""
+        if new := self._uncured - self._patched_until.keys():
+            self._patched_until |= dict.fromkeys(new, frame + lease_frames + self._frames(NEWS_S))
+            if self._is_too_slow(frame, new, plan, lease_frames):
+                self._too_slow_at = frame
+        return frozenset(self._patched_until)
+
+    def note_rescue(self, frame: int) -> None:
+        """Call in every frame of a rescue."""
+        unlit = {relay for relay, light in self._beliefs.lights.items() if light is Light.OVERDUE}
+        self._hopeless = unlit.intersection(self._reach.usable)
+        self._suspect = self._dark if len(self._dark) == 1 else frozenset()
+        self._too_slow_at = -self._frames(PROMISE_S)
+        self._rescued_until, self._away_since, self._broken_then = frame, frame, self._beliefs.links.broken
+        self._uncured, self._patched_until, self._cut_off_at = frozenset(), {}, {}
+
+    def note_past_rescue(self, frame: int) -> None:
+        """One ran until then, while nobody looked. So what relays had said by its end calls for no other."""
+        self._rescued_until = max(self._rescued_until, frame)
+
+    def _is_too_slow(self, frame: int, new: Set[int], plan: Plan, lease_frames: int) -> bool:
+        """Whether many need a patch that begins too late, or whose table has too far to go, hop by hop."""
+        frames, known = self._frames, new | self._dark | self._above_unexplained(new, plan)
+        district = new | (known | self._reach.behind(plan, known)) - self._patched_until.keys()
+        if len(district) < self.many:
+            return False
+        waited = frame - min(self._since.get(relay, frame) for relay in new)
+        if waited >= frames(OVERDUE_S) or frame < self._rebooted_at + frames(NEWS_S):
+            return True
+        crossing = FRAMES_PER_ROW * len(district) + FRAMES_PER_HOP * self._reach.depth(district)
+        return frames(DARK_S + CURE_S) + lease_frames + crossing > frames(LAST_RESCUE_S)
+
+    def _above_unexplained(self, new: Set[int], plan: Plan) -> set[int]:
+        """If no report and no loss explains why a relay is overdue, anything on its path may have failed."""
+        above, losses = set(), self._beliefs.links.losses
+        for relay in new - self._cut_off_at.keys():
+            child, overdue = relay, self._beliefs.lights.get(relay) is Light.OVERDUE
+            while overdue and (parent := plan.rows[child].parent) is not None and child not in above:
+                above.add(child)
+                overdue, child = not losses.is_lossy(link(child, parent)), parent
+        return above
+
+    def _struck(self, frame: int) -> Set[int]:
+        """Those that have lately lost their path, if more than one relay or link has failed."""
+        lately, reach, links = frame - self._frames(NEWS_S), self._reach, self._beliefs.links
+        earlier = {relay: at for relay, at in self._cut_off_at.items() if at > lately}
+        self._cut_off_at = dict.fromkeys(reach.cut_off, frame) | earlier
+        failures = self._cut_off_at and links.lost_since(lately)
+        if not failures or set.intersection(*failures):
+            return frozenset()
+        return (self._cut_off_at.keys() & reach.owed) - links.presumed_dead
+
+    def _saying_so(self, frame: int, plan: Plan, lease_frames: int) -> set[int]:
+        """The relays with viewers or slots whose last word is that they are dark, though they need not be."""
+        beliefs, reach, frames = self._beliefs, self._reach, self._frames
+        rescued = self._rescued_until + lease_frames
+        if frame > rescued + frames(OVERDUE_S):
+            self._hopeless = {r for r in self._hopeless if r in beliefs.lights or r not in reach.usable}
+        if frame > rescued + frames(OVERDUE_S + PROMISE_S):  # One that makes no pictures is slow to say so.
+            self._suspect = self._suspect & beliefs.lights.keys()
+        if beliefs.links.broken != self._broken_then:
+            self._suspect = frozenset()
+        if not beliefs.is_fed(frame):
+            return set()
+        owed = reach.reachable if reach.lossy_everywhere else reach.owed
+        spent = reach.returned() | self._hopeless | self._suspect
+        before, self._since = self._since, {}
+        for relay, light in beliefs.lights.items():
+            matters = relay in owed and (self._mesh.access_points_at[relay] or plan.rows[relay].slots)
+            if matters and light is not Light.BLANK and relay not in spent:
+                said = beliefs.word_at[relay] - frames(DARK_S if light is Light.DARK else OVERDUE_S)
+                known = before.get(relay, self._cut_off_at.get(relay, frame))
+                fed = beliefs.fed_since if known >= beliefs.fed_since else 0
+                self._since[relay] = max(min(known, said), fed, rescued)
+        lately = max(frame - frames(PROMISE_S), beliefs.fed_since, rescued)
+        by = frame - frames(DARK_S)
+        dark = {r for r, since in self._since.items() if since <= by and beliefs.word_at[r] > lately}
+        if len(dark) < self.many:  # One that is still dark soon says so again, unless many words queue.
+            for relay in [r for r in dark if beliefs.word_at[r] <= frame - frames(NEWS_S)]:
+                del self._since[relay]
+        return dark & self._since.keys()
+
+    def _has_most_failed(self, frame: int) -> bool:
+        """Whether most of the city has come back within reach, and is slow to light."""
+        beliefs, reach = self._beliefs, self._reach
+        blank = {r for r, light in beliefs.lights.items() if light is Light.BLANK and r in reach.reachable}
+        most = 2 * len(reach.returned() | blank) > len(self._mesh.relays) and beliefs.is_fed(frame)
+        if not (most and blank) or frame > self._looked_at + self._frames(DARK_S):
+            self._away_since = frame
+        else:
+            self._rebooted_at = frame
+        self._looked_at = frame
+        return frame >= self._away_since + self._frames(DARK_S)

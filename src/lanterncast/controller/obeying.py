@@ -1,0 +1,45 @@
+"""The standing orders that a controller plans by.
+
+Invariant: they are the newest that it has heard, from the operator or from the store. A guarantee is held for
+the most that its relay has asked for, so a screen that comes and goes costs the others no layer changes.
+"""
+
+from msgspec import structs
+
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.plan import Conditions
+from lanterncast.model.standing_orders import StandingOrders
+
+
+class Obeying:
+    def __init__(self, mesh: Mesh) -> None:
+        self.orders = StandingOrders()
+        self.least_mbps: tuple[tuple[int, float], ...] = ()
+        """Each guarantee, as far as it has been asked for."""
+        self._mesh, self._ordered_mbps = mesh, dict(mesh.least_mbps)
+        self._asks: tuple[int, ...] = ()
+        self._most_asked: dict[int, int] = {}
+
+    def hear(self, orders: StandingOrders) -> None:
+        if orders.serial > self.orders.serial:
+            self.orders, self._ordered_mbps, self._asks = orders, orders.least_mbps_in(self._mesh), ()
+
+    def note_asks(self, asks: tuple[int, ...]) -> None:
+        """Reports do not say which of a relay's access points asks for what, so the highest counts."""
+        if asks is self._asks:
+            return
+        mesh, before, self._asks, self._most_asked = self._mesh, self._most_asked, asks, {}
+        for point in self._ordered_mbps:
+            beside = mesh.access_points_at[mesh.access_points[point].relay]
+            self._most_asked[point] = max(before.get(point, 1), *(asks[each] for each in beside))
+        self.least_mbps = tuple(
+            (point, min(self._ordered_mbps[point], mesh.layers[layers - 1].mbps))
+            for point, layers in self._most_asked.items()
+        )
+
+    def conditions(self, believed: Conditions) -> Conditions:
+        asks, most = believed.asks, self._most_asked
+        if most:
+            asks = tuple(most.get(point, layers) for point, layers in enumerate(asks))
+        drained = self.orders.drained_in(self._mesh)
+        return structs.replace(believed, asks=asks, drained=drained, least_mbps=self.least_mbps)

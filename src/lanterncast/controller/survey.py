@@ -1,0 +1,51 @@
+"""A controller's beliefs, as it tells them to observers such as the operator's page."""
+
+from lanterncast.controller.cables import radio_links, unfed_gateways
+from lanterncast.controller.controller import Controller
+from lanterncast.model.mesh import Mesh
+from lanterncast.net.bulletins import EVERY_S, LOSS_STEPS, Survey, Verdicts
+from lanterncast.wire.cable import Report
+
+
+class Surveyor:
+    def __init__(self, mesh: Mesh, controller: Controller) -> None:
+        self._mesh, self._controller = mesh, controller
+        self._last: Survey | None = None
+        self._epoch = 0
+        self._reported_at = dict.fromkeys(mesh.gateways, 0)
+
+    def hear(self, frame: int, report: Report) -> None:
+        self._epoch, self._reported_at[report.gateway] = max(self._epoch, report.epoch), frame
+
+    def survey(self, frame: int) -> Survey:
+        """Observers that ask at about the same time share one."""
+        if not (self._last and frame - self._last.frame < self._mesh.radio.frames(EVERY_S * 0.8)):
+            beliefs = self._controller.beliefs
+            self._last = Survey(
+                self._mesh.digest,
+                frame,
+                self._epoch,
+                beliefs.is_fed(frame),
+                frozenset(beliefs.lights),
+                beliefs.asks,
+                beliefs.conditions().viewers,
+                self._verdicts(frame) if self._controller.leading else None,
+                is_cabled=len(self._silent(frame)) < len(self._mesh.gateways),
+            )
+        return self._last
+
+    def _silent(self, frame: int) -> set[int]:
+        mesh = self._mesh
+        return {g for g in mesh.gateways if frame - self._reported_at[g] > mesh.radio.frames(EVERY_S)}
+
+    def _verdicts(self, frame: int) -> Verdicts:
+        mesh, links = self._mesh, self._controller.beliefs.links
+        rates = dict(links.losses.latest_rates())
+        ways = (way for ends in sorted(mesh.links) for way in (ends, ends[::-1]))
+        unfed = unfed_gateways(mesh, links.reported)
+        return Verdicts(
+            frozenset(links.presumed_dead).union(self._silent(frame) - unfed),
+            radio_links(links.reported),
+            unfed,
+            [round(rates.get(way, 0) * LOSS_STEPS) for way in ways],
+        )

@@ -1,0 +1,91 @@
+"""The one way from the operator to the controllers, and so to the store.
+
+Invariant: `orders` hold all that the world shows as ordered, and outrank any that the store has shown. Every
+controller is told them whenever they change or it starts, so whichever leads next commits them. A roof or
+link that they retire is taken down only once a plan runs that was made without it.
+"""
+
+from collections.abc import Callable, Iterator
+
+from msgspec import structs
+
+from lanterncast.model.alteration import alteration
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.standing_orders import StandingOrders
+from lanterncast.model.world import Action, State, World
+
+
+class Desk:
+    def __init__(self, world: World, tell_controllers: Callable[[StandingOrders], object]) -> None:
+        self.orders = self._stored = StandingOrders()
+        self._world, self._tell_controllers = world, tell_controllers
+        self._stored_epoch = 0
+        """The first that carried the stored orders."""
+        self._built = self._begun = world.mesh
+        """The last mesh for which the works were finished, and begun."""
+
+    @property
+    def is_stored(self) -> bool:
+        return self._stored.serial >= self.orders.serial
+
+    def follow_world(self) -> None:
+        """Call once the world has taken an order."""
+        mesh, world = self._world.mesh, self._world
+        least = ((point, world.least_mbps.get(n, 0)) for n, point in enumerate(mesh.access_points))
+        orders = StandingOrders(
+            self.orders.serial,
+            tuple(mesh.relays[relay].id for relay in sorted(world.drained - mesh.retired)),
+            tuple((point.id, mbps) for point, mbps in least if mbps != point.least_mbps),
+            alteration(mesh, mesh) if mesh.installed else None,
+        )
+        if orders != self.orders:
+            self.orders = structs.replace(orders, serial=orders.serial + 1)
+            self._tell_controllers(self.orders)
+
+    def hear_stored(self, epoch: int, orders: StandingOrders) -> Mesh | None:
+        """Call with each commit of this run. Returns the mesh that it brings in, if any."""
+        before, mesh = self._stored, self._world.mesh
+        if orders.serial == before.serial:
+            return None
+        self._stored, self._stored_epoch = orders, epoch
+        return None if orders.mesh_in(mesh) is before.mesh_in(mesh) else orders.mesh_in(mesh)
+
+    @property
+    def inherits(self) -> bool:
+        return self._stored.serial > self.orders.serial
+
+    def inherited(self) -> Iterator[Action]:
+        """What an earlier run ordered. The world must take each before the next is drawn."""
+        self.orders, world = self._stored, self._world
+        if (mesh := self.orders.mesh_in(world.mesh)) is not world.mesh:
+            yield Action("apply", mesh=mesh)
+        if drains := tuple(sorted(self.orders.drained_in(mesh))):
+            yield Action("drain", drains=drains)
+        least = self.orders.least_mbps_in(mesh)
+        for point in sorted({point for point, _ in least.items() ^ world.least_mbps.items()}):
+            yield Action(
+                "guarantee", 0, point, ap=mesh.access_points[point].id, least_mbps=least.get(point, 0)
+            )
+
+    def works_due(self, running_epoch: int, at: float) -> list[Action]:
+        """What starts and stops roofs and links to match the mesh in force. Call in every frame."""
+        world, mesh, due = self._world, self._world.mesh, []
+        if mesh is not self._begun:
+            before, self._begun, self._built = self._begun, mesh, self._begun
+            back = tuple(sorted(before.retired - mesh.retired))
+            links = world.cut & (before.retired_links - mesh.retired_links)
+            due = [
+                Action("drain", at, drains=tuple(sorted(mesh.retired - world.drained))),
+                Action("restart", at, relays=tuple(r for r in back if world.relays[r] is State.DEAD)),
+                Action("undrain", at, drains=tuple(r for r in back if r in world.drained)),
+                Action("mend", at, links=tuple(sorted(links))),
+            ]
+        elif (
+            mesh is not self._built
+            and self._stored.mesh_in(mesh) is mesh
+            and running_epoch >= self._stored_epoch
+        ):
+            self._built, up = mesh, (r for r in sorted(mesh.retired) if world.relays[r] is not State.DEAD)
+            links = set(mesh.retired_links) - world.cut
+            due = [Action("kill", at, relays=tuple(up)), Action("cut", at, links=tuple(sorted(links)))]
+        return [action for action in due if action.drains or action.relays or action.links]

@@ -1,0 +1,125 @@
+"""Room for new roofs: turns and rescue slots among those that are installed, none of which moves.
+
+Invariant: what is returned is free of collisions in the grown mesh, and has every installed turn and rescue
+slot where it was. Otherwise `NoRoom` names the relays that would have to be installed afresh.
+"""
+
+from collections.abc import Iterable
+
+import numpy as np
+from msgspec.structs import replace
+
+from lanterncast.model.errors import UserError
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.plan import Plan, Row, Turn
+
+SPARE_TURNS, SPARE_BASES = 16, 2
+"""Around any place, the rescue leaves room for so many more turns, and for so many more of its senders."""
+NAMED_RELAYS = 8
+
+
+class NoRoom(UserError):
+    def __init__(self, mesh: Mesh, cause: str, relays: Iterable[int]) -> None:
+        self.relays = sorted(set(relays))
+        """Those that stand in the way."""
+        names = ", ".join(repr(mesh.relays[relay].id) for relay in self.relays[:NAMED_RELAYS])
+        more = f" and {len(self.relays) - NAMED_RELAYS} more" * (len(self.relays) > NAMED_RELAYS)
+        super().__init__(f"{cause}; in the way: {names}{more}")
+
+
+def with_room(mesh: Mesh, rescue: Plan) -> Plan:
+    """Without the last few slots below the turns, where a relay can spare them.
+
+    For a turn's sake it keeps only the base layer's slots, and for a new sender's as many again for repairs.
+    Ordinary plans may use those until a new roof does, so room costs no video.
+    """
+    base, for_turns = mesh.layers[0].slots, _turn_slots(rescue.cycle_frames)
+    count = for_turns + SPARE_BASES * base
+    if len(set().union(*map(_uses, rescue.rows))) + count <= mesh.radio.slots:
+        return rescue
+    end = min(slot for row in rescue.rows for _, slot in row.turns)
+
+    def thinned(row: Row) -> Row:
+        own = _streams(row)
+        for slot in sorted(own.intersection(range(end - count, end)), reverse=True):
+            if len(own) > (base if slot >= end - for_turns else 2 * base):
+                own.remove(slot)
+        return replace(row, slots=(tuple(sorted(own)),)) if own else row
+
+    return replace(rescue, rows=tuple(map(thinned, rescue.rows)))
+
+
+def extended(before: Mesh, installed: Plan, mesh: Mesh, most_slots: int) -> Plan:
+    """`installed` has the turns, and the rescue slots if there are any, of the mesh `before`.
+
+    A newcomer that can forward gets the base layer's slots, if so many are free and within `most_slots`.
+    """
+    rows = [*installed.rows, *[Row()] * (len(mesh.relays) - len(before.relays))]
+    _check_new_interferers(before, rows, mesh)
+    newcomers = [relay for relay in mesh.hops() if not rows[relay].turns]
+    for relay in newcomers:
+        rows[relay] = Row(turns=(_free_turn(mesh, rows, relay, installed.cycle_frames),))
+    for relay in newcomers:
+        gateway, near = mesh.relays[relay].gateway, mesh.neighbours[relay]
+        parent = None if gateway else next((other for other in near if rows[other].slots), None)
+        forwards = gateway or (parent is not None and len(near) > 1)
+        slots = _free_slots(mesh, rows, relay, installed.cycle_frames) if forwards else ()
+        slots *= len(slots) <= most_slots
+        rows[relay] = replace(rows[relay], parent=parent, slots=(slots,) if slots else ())
+    return replace(installed, rows=tuple(rows))
+
+
+def _check_new_interferers(before: Mesh, rows: list[Row], mesh: Mesh) -> None:
+    """A new link can bring two installed relays within two links of each other."""
+    old = len(before.relays)
+    pairs = (mesh.interference[:old, :old] > before.interference).tocoo()
+    clashing = [
+        relay
+        for a, b in zip(pairs.row.tolist(), pairs.col.tolist(), strict=True)
+        if _streams(rows[a]) & _uses(rows[b]) or set(rows[a].turns) & set(rows[b].turns)
+        for relay in (a, b)
+    ]
+    if clashing:
+        raise NoRoom(
+            mesh, "the new links would make relays interfere that share a turn or rescue slot", clashing
+        )
+
+
+def _free_turn(mesh: Mesh, rows: list[Row], relay: int, cycle_frames: int) -> Turn:
+    """The latest in the frame, where the other turns are, so that it seldom takes a slot from video."""
+    holders: dict[Turn, list[int]] = {}
+    for other in _interferers(mesh, relay):
+        streamed = ((phase, slot) for slot in _streams(rows[other]) for phase in range(cycle_frames))
+        for turn in (*rows[other].turns, *streamed):
+            holders.setdefault(turn, []).append(other)
+    turns = ((phase, slot) for slot in reversed(range(mesh.radio.slots)) for phase in range(cycle_frames))
+    if (free := next((turn for turn in turns if turn not in holders), None)) is None:
+        cause = f"no control turn is free for relay {mesh.relays[relay].id!r}"
+        fewest = min(holders.values(), key=len)
+        raise NoRoom(mesh, cause, fewest)
+    return free
+
+
+def _free_slots(mesh: Mesh, rows: list[Row], relay: int, cycle_frames: int) -> tuple[int, ...]:
+    """It leaves room for turns, without which later roofs could not come at all."""
+    taken = set().union(*(_uses(rows[other]) for other in (relay, *_interferers(mesh, relay))))
+    free = [slot for slot in range(mesh.radio.slots) if slot not in taken]
+    base = mesh.layers[0].slots
+    return tuple(free[:base]) if base + _turn_slots(cycle_frames) <= len(free) else ()
+
+
+def _turn_slots(cycle_frames: int) -> int:
+    return -(-SPARE_TURNS // cycle_frames)
+
+
+def _interferers(mesh: Mesh, relay: int) -> list[int]:
+    matrix = mesh.interference
+    return list(np.asarray(matrix.indices[matrix.indptr[relay] : matrix.indptr[relay + 1]]).tolist())
+
+
+def _streams(row: Row) -> set[int]:
+    return {slot for slots in row.slots for slot in slots}
+
+
+def _uses(row: Row) -> set[int]:
+    return _streams(row) | {slot for _, slot in row.turns}

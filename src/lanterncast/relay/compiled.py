@@ -1,0 +1,52 @@
+"""The relay as machine code, from the same source, for a machine that holds many (journal/cheaper-relays.md).
+
+Invariant: the compiled relay answers every inbox exactly as the plain one does.
+"""
+
+import os
+from contextlib import AbstractContextManager, nullcontext
+from functools import cache
+from types import ModuleType
+from typing import TYPE_CHECKING
+
+from lanterncast.system.translation import Translation
+
+if TYPE_CHECKING:
+    from lanterncast.relay.relay import Relay
+
+MANY_RELAYS = 250
+"""Compiling fewer would save less than half a core."""
+_MODULES = {
+    "relay": "clock clock_rate link_loss neighbours relay reports shedding "
+    "streams table_sync timekeeping timetable",
+    "stream": "playout reassembly",
+    "wire": "leases stamps tables",
+}
+
+
+def translation() -> Translation:
+    return Translation(
+        [f"lanterncast.{package}.{name}" for package in _MODULES for name in _MODULES[package].split()]
+    )
+
+
+def compiling(relays: int) -> AbstractContextManager[None]:
+    """Compiles it meanwhile, if that is worth it for so many relays and has not been done before."""
+    return translation().making() if _is_wanted(relays) else nullcontext()
+
+
+def relay_class(relays: int) -> "type[Relay]":
+    """The compiled one, if there is one and there are so many relays that it is worth it."""
+    from lanterncast.relay import relay
+
+    modules = _load() if _is_wanted(relays) else None
+    return modules[relay.__name__].Relay if modules else relay.Relay
+
+
+@cache
+def _load() -> dict[str, ModuleType] | None:
+    return translation().load()
+
+
+def _is_wanted(relays: int) -> bool:
+    return relays >= MANY_RELAYS and not os.environ.get("LANTERNCAST_PLAIN_RELAYS")

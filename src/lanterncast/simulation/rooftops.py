@@ -1,0 +1,157 @@
+"""A simulation's relays and air, as the cables and the record see them.
+
+Crews play a frame while the cables' side begins the next, which needs nothing but the gateways' reports.
+"""
+
+import logging
+from collections.abc import Callable
+from functools import partial
+from typing import Any
+
+from lanterncast.air.air import Air, lost_rows, sent_rows, warm_up
+from lanterncast.air.air_messages import Played, join_borders
+from lanterncast.machines.misconfiguring import complaint
+from lanterncast.model.districts import district_count, districts_with, share_out
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.scenario import Scenario
+from lanterncast.record.record import RecordWriter
+from lanterncast.relay.compiled import compiling, relay_class
+from lanterncast.relay.config import RelayConfig
+from lanterncast.relay.relay import Relay
+from lanterncast.simulation.crews import Crew, CrewProcess, Outcome, Task, Thoughts, think
+
+log = logging.getLogger(__name__)
+
+
+def cores_worth_using(mesh: Mesh, cores: int) -> int:
+    """One for each district, or the fewest that leave none of them more districts than `cores` would."""
+    districts = district_count(mesh)
+    return -(-districts // -(-districts // cores))
+
+
+class Rooftops:
+    def __init__(
+        self, mesh: Mesh, scenario: Scenario, record: RecordWriter, delay_s: float, cores: int
+    ) -> None:
+        def crew_of(owned: list[int], kind: type[Relay] = Relay) -> Crew:
+            seed, offset_ms, drift_ppm = scenario.seed, scenario.offset_ms, scenario.drift_ppm
+            air = Air(mesh, seed=seed, offset_ms=offset_ms, drift_ppm=drift_ppm, delay_s=delay_s, owned=owned)
+            return Crew(air, mesh.gateways, kind)
+
+        self.frame = 0
+        """The next to be played."""
+        self.misconfigured: set[int] = set()
+        """The relays that have found their site configuration wrong since they last started."""
+        self._mesh, self._record, self._homes = mesh, record, share_out(mesh, cores)
+        shares = [[r for r, home in enumerate(self._homes) if home == n] for n in range(max(self._homes) + 1)]
+        self._districts = [districts_with(mesh, share) for share in shares]
+        self._crews: list[Crew | CrewProcess]
+        if len(shares) == 1:
+            self._crews = [crew_of(shares[0])]
+        else:
+            with compiling(len(mesh.relays)):
+                warm_up(mesh)
+            kind = relay_class(len(mesh.relays))
+            self._crews = [
+                CrewProcess(
+                    partial(crew_of, share, kind), has_gateways=not set(mesh.gateways).isdisjoint(share)
+                )
+                for share in shares
+            ]
+        self._gateways: dict[int, Relay] = {}
+        self._gateways_thoughts = Thoughts()
+        self._outcomes: list[Outcome] = []
+        self._is_playing = False
+        """The crews' outcomes are still those of the frame before the last."""
+        self._layers: dict[int, int] = {}
+        self._due_frame = 0
+
+    @property
+    def air(self) -> Air:
+        return self._only_crew.air
+
+    @property
+    def due_frame(self) -> int:
+        """Relays say what they serve a little before it is due at their viewers."""
+        self._collect()
+        return self._due_frame
+
+    def relay(self, index: int) -> Relay:
+        return self._gateways.get(index) or self._only_crew.relays[index]
+
+    def layers(self, index: int) -> int:
+        self._collect()
+        return self._layers[index]
+
+    def boot(self, index: int, config: RelayConfig) -> None:
+        self._collect()
+        self._layers[index] = 0
+        self.misconfigured.discard(index)
+        self.on_air(Air.boot, index)
+        if config.gateway:
+            self._gateways[index] = Relay(config)
+        else:
+            self._crews[self._homes[index]].tell(Crew.start_relay, index, config)
+
+    def on_air(self, method: Callable[..., None], *arguments: Any) -> None:
+        """Calls a method of every replica."""
+        for crew in self._crews:
+            crew.tell(Crew.on_air, method, *arguments)
+
+    def on_relay(self, index: int, method: str, *arguments: Any) -> None:
+        """Calls a method of a relay, wherever that is."""
+        if index in self._gateways:
+            getattr(self._gateways[index], method)(*arguments)
+        else:
+            self._crews[self._homes[index]].tell(Crew.on_relay, index, method, *arguments)
+
+    def skip(self, frames: int) -> None:
+        self._collect()
+        self.on_air(Air.skip, frames)
+        self.frame += frames
+        self._outcomes = [outcome._replace(played=[]) for outcome in self._outcomes]
+
+    def step(self) -> list[int]:
+        """Plays a frame, and returns the gateways that have thought."""
+        self._collect()
+        batch, played = b"".join([outcome.batch for outcome in self._outcomes]), self._played()
+        for crew, districts in zip(self._crews, self._districts, strict=True):
+            crew.begin(Task(batch, self._gateways_thoughts.orders, join_borders(played, districts)))
+        self.frame, self._is_playing = self.frame + 1, True
+        inboxes = sorted(each for crew in self._crews for each in crew.gateways_inboxes())
+        self._gateways_thoughts = think(self._gateways, inboxes)
+        if len(self._crews) == 1:
+            self._collect()
+        return [index for index, _ in inboxes]
+
+    def close(self) -> None:
+        self._collect()
+        for crew in self._crews:
+            crew.close()
+
+    @property
+    def _only_crew(self) -> Crew:
+        assert isinstance(self._crews[0], Crew), "on several cores, that is in another process"
+        return self._crews[0]
+
+    def _played(self) -> list[Played]:
+        """Each district once, in order."""
+        return list({each.district: each for outcome in self._outcomes for each in outcome.played}.values())
+
+    def _collect(self) -> None:
+        if not self._is_playing:
+            return
+        self._outcomes, self._is_playing = [crew.outcome() for crew in self._crews], False
+        record, served = self._record, list[tuple[int, ...]]()
+        for thoughts in (self._gateways_thoughts, *(outcome.thoughts for outcome in self._outcomes)):
+            self._layers |= thoughts.layers
+            served += thoughts.served
+            for index in set(thoughts.misconfigured) - self.misconfigured:
+                self.misconfigured.add(index)
+                log.warning("%s", complaint(self._mesh, index))
+        if served:
+            record.served.add(sorted(served, key=lambda row: row[1]))
+            self._due_frame = max(self._due_frame, *(row[0] for row in served))
+        record.sent.add(sent_rows(played := self._played()))
+        record.lost.add(lost_rows(played))
+        record.reached(self.frame)

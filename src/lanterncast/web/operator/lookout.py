@@ -1,0 +1,234 @@
+"""A city as its own nodes know it. This is the `RunView` of a page that has no emulator to ask.
+
+Invariant: all that it shows was said by a controller, a head-end or a viewer server, or follows from that and
+the running plan. Only the emulator could count collisions or make a fault, so this claims and does neither.
+"""
+
+import math
+from collections import defaultdict, deque
+from collections.abc import Mapping, Sequence, Set
+from itertools import starmap
+
+from lanterncast.audit.outages import LAUNCH_S
+from lanterncast.model.errors import UserError
+from lanterncast.model.mesh import Link, Mesh, Way, link
+from lanterncast.model.plan import Plan
+from lanterncast.model.scenario import Cause, Event
+from lanterncast.model.score import heard_layers
+from lanterncast.model.world import Action, Cable, State, World
+from lanterncast.net.bulletins import EVERY_S, Bulletin, Survey
+from lanterncast.net.config import Cluster
+from lanterncast.net.reporting import Cabled, HeadEndWaits, Lined, Recording, Seated, Sourced
+from lanterncast.record.shows import MAX_SOURCES, Lineup, SourceState
+from lanterncast.relay.viewers.line import Service
+from lanterncast.web.front.entrance import Ways
+from lanterncast.web.operator.ailments import Ailments, Node
+from lanterncast.web.operator.believed import Belief, Believed
+from lanterncast.web.operator.run import Ailment, running_rescue
+from lanterncast.web.operator.standing import Standing
+from lanterncast.wire.cable import CONTROLLER, HEAD_END, Commit
+from lanterncast.wire.store import Awaited
+
+SILENT_S = 4 * EVERY_S
+"""A controller or head-end that has sent no bulletin for so long counts as down."""
+
+
+class Lookout:
+    is_emulated = False
+    collisions = real_time_factor = beyond_reach = None
+    longest_still_s = 0.0
+    misconfigured: Set[int] = frozenset()
+    unserved: Set[int] = frozenset()
+    out_of_reach: Mapping[str, str] = {}
+    unasked: Mapping[Cause, int] = {}
+    restarts: Sequence[float] = ()
+
+    def __init__(self, cluster: Cluster, mesh: Mesh, rescue: Plan | None) -> None:
+        self.world = World(mesh, len(cluster.controllers), head_ends=len(cluster.head_ends))
+        self.delay_s, self.ending = cluster.settings.delay_s, False
+        self.frame = self.running_epoch = 0
+        self.first_frame: int | None = None
+        """From when this page counts, which may be long after the launch."""
+        self.commits: deque[Plan] = deque(maxlen=16)
+        self.served, self.served_since = [0] * len(mesh.relays), [0] * len(mesh.relays)
+        self.watching: dict[int, Sequence[int]] = {}
+        self.addresses = Ways.planned(cluster, mesh).addresses
+        self._mesh, self._rescue = mesh, rescue
+        self._standing, self._ailments, self._believed = (
+            Standing(self.world),
+            Ailments(self.world),
+            Believed(mesh),
+        )
+        self._heard_s: dict[Node, float] = {}
+        self._surveys: dict[int, Survey] = {}
+        self._survey: Survey | None = None
+        self._sources: dict[int, Sourced] = {}
+        self._imagined: object = None
+        self._planned_for: tuple[Plan | None, frozenset[Link]] | None = None
+        self._planned, self._joined = [1] * len(mesh.relays), set[int]()
+
+    @property
+    def belief(self) -> Belief:
+        belief = self._believed.belief
+        if self._survey and not self._survey.is_cabled:
+            return belief._replace(dead=belief.dead.union(self._mesh.gateways))
+        return belief
+
+    @property
+    def losses(self) -> Mapping[Link, float]:
+        return self._believed.losses
+
+    @property
+    def way_losses(self) -> Mapping[Way, float]:
+        return self._believed.way_losses
+
+    @property
+    def leader(self) -> int | None:
+        return self._standing.leader
+
+    @property
+    def active_head_end(self) -> int | None:
+        return self._standing.active_head_end
+
+    @property
+    def store_waits(self) -> Awaited | None:
+        return self._standing.store_waits
+
+    @property
+    def rescue(self) -> Plan | None:
+        return running_rescue(self._rescue, self.running_epoch, self.commits)
+
+    def ailments(self) -> Sequence[Ailment]:
+        return self._ailments.look(self.frame, store_waits=self.store_waits is not None)
+
+    def take_events(self) -> Sequence[tuple[Action, Cause | None]]:
+        return ()
+
+    def source_state(self) -> SourceState:
+        """A head-end that replays a clip has no lineup. No node counts the pictures."""
+        said = (self._sources.get(seat) for seat in self.world.working_head_ends())
+        lineups: dict[bool, Lineup] = {note.standing_by: note.lineup for note in said if note}
+        lineup, is_fed = lineups.get(False), self._survey and self._survey.is_fed
+        found = SourceState("up" if is_fed else "none", 0, math.nan, math.nan, lineup, lineups.get(True))
+        return found._replace(state="held") if is_fed and lineup and lineup.rank == MAX_SOURCES else found
+
+    def viewer_address(self, relay: int) -> tuple[str, int] | None:
+        return self.addresses.get(relay)
+
+    def choose_source(self, source: int | None) -> None:
+        raise UserError("this page only looks; choose the source on the air's page")
+
+    async def perform(self, event: Event) -> Action:
+        raise UserError(f"this page only looks; `{event.do}` is for the air's page")
+
+    def hear(self, node: Node, bulletin: Bulletin, now_s: float) -> None:
+        self._heard_s[node] = now_s
+        self._standing.forget(node)
+        for note in bulletin.notes:
+            if isinstance(note, Cabled | HeadEndWaits | Lined | Recording | Seated):
+                self._ailments.hear(node, note)
+            elif isinstance(note, Sourced):
+                self._sources[node.number] = note
+            else:
+                self._standing.hear(node, note)
+        if bulletin.survey:
+            self._surveys[node.number] = bulletin.survey
+
+    def hear_commit(self, commit: Commit) -> None:
+        if commit.mesh_fingerprint == self._mesh.fingerprint:
+            self.commits.append(commit.plan)
+            if (mesh := commit.orders.mesh_in(self._mesh)) is not self._mesh:
+                self._mesh, self.watching = mesh, {}
+                self.world.apply(Action("apply", mesh=mesh))
+            world, drained = self.world, commit.orders.drained_in(self._mesh)
+            world.least_mbps = commit.orders.least_mbps_in(self._mesh)
+            if drained != world.drained:
+                world.apply(Action("undrain", drains=tuple(world.drained)))
+                world.apply(Action("drain", drains=tuple(drained)))
+
+    def look(self, now_s: float, words: Mapping[int, Service]) -> None:
+        """Brings all of it up to date. `words` are by relay, from the viewer servers that answer."""
+        world = self.world
+        for kind, states in ((CONTROLLER, world.controllers), (HEAD_END, world.head_ends)):
+            silences_s = (now_s - self._heard_s.get(Node(kind, n), -math.inf) for n in range(len(states)))
+            states[:] = [State.LIVE if silent_s < SILENT_S else State.DEAD for silent_s in silences_s]
+        if heard := self._surveys.keys() & world.working_controllers():
+            survey = self._surveys[min(heard, key=lambda number: (number != self.leader, number))]
+            if survey is not self._survey:
+                self._survey = survey
+                self._believed.hear(survey)
+                self.frame, self.running_epoch = (
+                    max(self.frame, survey.frame),
+                    max(self.running_epoch, survey.epoch),
+                )
+        if self._survey:
+            if self._survey.is_fed and not world.working_head_ends():  # Only this page has lost it.
+                world.head_ends[self._standing.last_active] = State.LIVE
+            self._imagine()
+            self._serve(self._survey, words)
+            self._count_viewers(self._survey, words)
+        if self.first_frame is None and self.frame and self._is_under_way():
+            self.first_frame = self.frame
+
+    def _is_under_way(self) -> bool:
+        late = self.frame > self._mesh.radio.frames(LAUNCH_S)
+        return late or all(self.served[relay] for relay in self.world.reachable() or [0])
+
+    def _imagine(self) -> None:
+        """Makes the world what the controllers take it to be."""
+        world, belief = self.world, self.belief
+        if (
+            now := (belief[:3], self.way_losses, list(world.head_ends), list(world.controllers))
+        ) != self._imagined:
+            self._imagined, down = now, belief.cut | self._mesh.links_at(belief.dead)
+            world.relays[:] = [
+                State.DEAD if r in belief.dead else State.LIVE for r in range(len(world.relays))
+            ]
+            world.cut = set(belief.cut)
+            world.cut_cables = {
+                Cable(seat, gateway) for gateway in belief.unfed for seat in range(len(world.head_ends))
+            }
+            losses = {way: rate for way, rate in self.way_losses.items() if link(*way) not in down}
+            changes = defaultdict[float, list[Way]](list, {0: []})  # Each `apply` renews what is reachable.
+            for way, _ in losses.items() ^ world.way_loss.items():
+                changes[losses.get(way, 0)].append(way)
+            for rate, ways in changes.items():
+                world.apply(Action("loss", links=tuple(starmap(link, ways)), rate=rate, ways=tuple(ways)))
+
+    def _serve(self, survey: Survey, words: Mapping[int, Service]) -> None:
+        """A server hears of its relay's pause only while somebody watches. Without one, the plan says."""
+        mesh, belief = self._mesh, self.belief
+        running = [plan for plan in self.commits if plan.epoch <= self.running_epoch]
+        plan, down = (
+            self.rescue or (running[-1] if running else None),
+            belief.cut | mesh.links_at(belief.dead),
+        )
+        if (plan, down) != self._planned_for:
+            self._planned_for, self._joined = (plan, down), set(mesh.hops(down, belief.dead))
+            self._planned = heard_layers(mesh, plan, down) if plan else self._planned
+        has_video = survey.is_fed and survey.epoch > 0
+        for relay, planned in enumerate(self._planned):
+            if word := words.get(relay):
+                layers = min(word.layers, len(mesh.layers)) * (relay in self._joined or bool(word.viewers))
+            else:
+                layers = planned * (has_video and relay in self._joined and relay not in belief.dark)
+            if layers != self.served[relay]:
+                self.served[relay], self.served_since[relay] = layers, self.frame
+
+    def _count_viewers(self, survey: Survey, words: Mapping[int, Service]) -> None:
+        mesh = self._mesh
+        self.watching = {
+            mesh.access_point_index[name]: counts[: len(mesh.layers)]
+            for relay, word in words.items()
+            for position, counts in word.viewers.items()
+            for name in (word.seats or self.world.seats_at(relay))[position : position + 1]
+            if name in mesh.access_point_index
+        }
+        if len(survey.asks) != len(mesh.access_points):  # An `apply` has reached only one of us so far.
+            return
+        heard = zip(mesh.access_points, survey.asks, survey.viewers, strict=True)
+        self.watching |= {
+            number: (0,) * (asks - 1) + (viewers,)
+            for number, (point, asks, viewers) in enumerate(heard)
+            if viewers and point.relay not in words
+        }

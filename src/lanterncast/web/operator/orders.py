@@ -1,0 +1,58 @@
+"""How the operator's orders stand: whether a drained relay may be switched off, and the guarantees."""
+
+from collections.abc import Collection
+
+from msgspec import Struct
+
+from lanterncast.model.world import Action, World
+from lanterncast.web.operator.monitor import Monitor
+
+
+class Drained(Struct, frozen=True):
+    relay: str
+    safe_to_switch_off: bool
+    """It sends no video in the running plan or in any that is to follow."""
+    is_off: bool
+
+
+class Guaranteed(Struct, frozen=True):
+    ap: str
+    least_mbps: float
+    mbps: float
+    met: bool
+
+
+def drained(monitor: Monitor) -> list[Drained]:
+    run, sites = monitor.run, monitor.mesh.relays
+    started = [plan for plan in run.commits if plan.epoch <= run.running_epoch]
+    plans = list(run.commits)[len(started) - 1 :] if started and not monitor.rescue else []
+    return [
+        Drained(
+            sites[relay].id,
+            bool(plans) and all(plan.rows[relay].drained for plan in plans),
+            relay in monitor.down_relays,
+        )
+        for relay in sorted(run.world.drained - run.world.mesh.retired)
+    ]
+
+
+def guaranteed(monitor: Monitor) -> list[Guaranteed]:
+    mesh, found = monitor.mesh, []
+    whole, gets = mesh.rates_mbps(mesh.whole_ladder), monitor.gets()
+    for point, least in sorted(monitor.run.world.least_mbps.items()):
+        mbps = float(monitor.rates_mbps[gets[point]])
+        met = mbps >= min(least, whole[monitor.asks[point]])
+        found.append(Guaranteed(mesh.access_points[point].id, least, mbps, met))
+    return found
+
+
+def stranded_by(world: World, relays: Collection[int]) -> list[str]:
+    """The access points whose every path leads through these relays, whether those are drained yet or not."""
+    if not relays:
+        return []
+    with_them, without = world.copy(), world.copy()
+    with_them.apply(Action("undrain", drains=tuple(relays)))
+    without.apply(Action("drain", drains=tuple(relays)))
+    before, after = (each.reachable() | each.weakly_reached() for each in (with_them, without))
+    lost = (before - after) | (with_them.reachable() - without.reachable())
+    return [point.id for point in world.mesh.access_points if point.relay in lost]

@@ -1,0 +1,94 @@
+"""The operator's page as a process of its own, which dials only controllers, head-ends and viewer servers."""
+
+import asyncio
+import socket
+import time
+from collections.abc import Awaitable, Callable
+from functools import partial
+
+from msgspec import structs
+
+from lanterncast.controller.installation import install
+from lanterncast.controller.store.reader import committed
+from lanterncast.model.errors import UserError
+from lanterncast.model.mesh import Mesh
+from lanterncast.net.bulletins import EVERY_S, Bulletin, subscribe
+from lanterncast.net.config import MESH_FILE, Cluster
+from lanterncast.net.processes import first_of
+from lanterncast.web.front.entrance import Ways
+from lanterncast.web.front.process import door_to
+from lanterncast.web.operator.ailments import Node
+from lanterncast.web.operator.canvass import Canvass
+from lanterncast.web.operator.lookout import SILENT_S, Lookout
+from lanterncast.web.operator.port import operator_server
+from lanterncast.wire.cable import CONTROLLER, HEAD_END
+
+
+class Page:
+    def __init__(self, cluster: Cluster, mesh: Mesh) -> None:
+        self._cluster, self._mesh, self._rescue = cluster, mesh, install(mesh).rescue
+        self._ways = Ways.planned(cluster, mesh)
+        self._canvass = Canvass(self._ways.addresses)
+        self._take: Callable[[socket.socket], Awaitable[object]] | None = None
+
+    async def serve(self, listener: socket.socket, host: str) -> None:
+        """Until cancelled, through any number of runs."""
+
+        async def follow_runs() -> None:
+            while True:
+                await self._follow_a_run()
+
+        door = door_to(self._mesh, lambda: self._ways, self._dial, host, credential="")
+        await first_of(door.serve(listener), self._canvass.run(), follow_runs())
+
+    async def _dial(self) -> socket.socket:
+        if not self._take:
+            raise ConnectionError("no controller has been heard")
+        ours, theirs = socket.socketpair()
+        await self._take(theirs)
+        return ours
+
+    async def _follow_a_run(self) -> None:
+        """Until it has fallen silent and another is heard, since each counts its frames from 0."""
+        cluster, lookout = self._cluster, Lookout(self._cluster, self._mesh, self._rescue)
+        bulletins = asyncio.Queue[tuple[Node, Bulletin]]()
+        surveyed = asyncio.Event()
+
+        def hear(node: Node, bulletin: Bulletin) -> None:
+            bulletins.put_nowait((node, bulletin))
+
+        async def read_bulletins() -> None:
+            run_id, heard_s = None, 0.0
+            while True:
+                node, bulletin = await bulletins.get()
+                if bulletin.survey and bulletin.survey.mesh_digest != self._mesh.digest:
+                    raise UserError(f"controller {node.number} runs another mesh; copy its {MESH_FILE} here")
+                if run_id in (None, bulletin.run_id):
+                    run_id, heard_s = bulletin.run_id, time.monotonic()
+                    lookout.hear(node, bulletin, heard_s)
+                    if bulletin.survey:
+                        surveyed.set()
+                elif time.monotonic() - heard_s > SILENT_S:
+                    return
+
+        async def read_commits() -> None:
+            async for commit, _ in committed(cluster):
+                lookout.hear_commit(commit)
+                self._ways = structs.replace(self._ways, homes=Ways.of(lookout).homes)
+
+        async def show() -> None:
+            await surveyed.wait()
+            await asyncio.sleep(SILENT_S / 2)  # Or all who have yet to answer would be shown as down.
+            lookout.look(time.monotonic(), self._canvass.fresh())
+            async with operator_server(lookout) as self._take:
+                try:
+                    while True:
+                        await asyncio.sleep(EVERY_S / 2)
+                        lookout.look(time.monotonic(), self._canvass.fresh())
+                finally:
+                    self._take = None
+
+        places = {Node(HEAD_END, seat): address for seat, address in enumerate(cluster.head_ends)}
+        places |= {Node(CONTROLLER, number): place.cable for number, place in enumerate(cluster.controllers)}
+        lines = (subscribe(address, cluster.secret, partial(hear, node)) for node, address in places.items())
+        await first_of(read_bulletins(), read_commits(), show(), *lines)

@@ -1,0 +1,48 @@
+// The operator's standing orders: drained relays, and guarantees for access points.
+
+import { counted } from "./operator-paint.js";
+import { byId, list, make, mbps, write } from "./operator-text.js";
+
+const MOST_NAMED = 12;
+
+const named = (names) => names.slice(0, MOST_NAMED).join(", ") + (names.length > MOST_NAMED ? " and more" : "");
+const strandedWords = (names) => `No other path leads to ${counted(names.length, "access point")}: ${named(names)}.`;
+
+function drainWords({ is_off: off, safe_to_switch_off: safe }) {
+  return off ? "Switched off for maintenance." : safe ? "Drained, and safe to switch off." : "Being drained. Do not switch it off yet.";
+}
+
+const guaranteeWords = ({ least_mbps: least, mbps: got, met }) =>
+  `Guaranteed ${mbps(least)}, ${met ? "which is met" : `but it gets ${mbps(got)}`}.`;
+
+export function showOrders({ state, mayAct }, commands) {
+  const orders = [
+    ...state.drained.map((each) => [each.relay, drainWords(each), "Undrain", { do: "undrain", relays: [each.relay] }, mayAct]),
+    ...state.guarantees.map((each) => [each.ap, guaranteeWords(each), "Withdraw", { do: "guarantee", ap: each.ap, least_mbps: 0 }, mayAct]),
+  ];
+  byId("orders").hidden = !orders.length;
+  list("orders-list", orders, ([name, words, label, event, allowed]) =>
+    make("p", {}, make("b", {}, name), ` ${words} `,
+      make("button", { className: "link", disabled: !allowed, onclick: () => commands.act(event) }, label)));
+  write("stranded", state.stranded_by_drains.length ? strandedWords(state.stranded_by_drains) : "");
+}
+
+export function showDrain({ mesh, state, mayAct, selection: { relay } }, commands) {
+  const name = mesh.relays[relay].id;
+  const drained = state.drained.find((each) => each.relay === name);
+  const stranded = state.relay?.position === relay ? state.relay.stranded_by_drain : null;
+  write("drain", drained ? "Undrain" : stranded?.length ? "Drain anyway" : "Drain");
+  const paths = stranded?.length ? strandedWords(stranded) : stranded && !drained && "Everybody else has another path.";
+  write("drain-facts", [drained && drainWords(drained), paths].filter(Boolean).join(" "));
+  byId("drain").className = !drained && stranded?.length ? "danger" : "";
+  byId("drain").disabled = !mayAct || !stranded;
+  byId("drain").onclick = () => commands.act({ do: drained ? "undrain" : "drain", relays: [name] });
+}
+
+export function showGuarantee({ mesh, mayAct, watched }, commands) {
+  byId("set-guarantee").disabled = !mayAct;
+  byId("guarantee-form").onsubmit = (event) => {
+    event.preventDefault();
+    commands.act({ do: "guarantee", ap: mesh.access_points[watched].id, least_mbps: byId("least-mbps").valueAsNumber });
+  };
+}

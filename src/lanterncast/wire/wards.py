@@ -1,0 +1,86 @@
+"""Wards: the parts of a city whose relays hold the same rows, so that none holds more in a larger city.
+
+A ward is the relays that are fewest links from its centre. The gateways are the first centres, and a ward
+that is too large gets another. A small city is one ward.
+"""
+
+from collections import Counter, deque
+from functools import lru_cache
+
+from lanterncast.model.lineage import lineage_of
+from lanterncast.model.mesh import Mesh
+
+WARD_RELAYS = 400
+"""At most, in a new installation. Smaller wards have shorter tables, and more often ask the head-end for
+them (journal/wards.md)."""
+
+Wards = tuple[int, ...]
+"""For each relay. One that no links join to a gateway is in ward 0."""
+
+
+@lru_cache(maxsize=4)
+def assign_wards(mesh: Mesh) -> Wards:
+    """No revision moves a relay to another. A newcomer joins a neighbour's."""
+    founding, revisions = lineage_of(mesh)
+    wards = list(_founding_wards(founding))
+    for revision in revisions:
+        placed = set(revision.before.hops())
+        wards += [0] * (len(revision.relays) - len(wards))
+        for relay in revision.hops():
+            if relay not in placed:
+                wards[relay] = next((wards[near] for near in revision.neighbours[relay] if near in placed), 0)
+                placed.add(relay)
+    return tuple(wards)
+
+
+def _founding_wards(mesh: Mesh) -> Wards:
+    """They are numbered along the paths from the gateways, so that those behind a relay are mostly a run."""
+    hops = mesh.hops()
+    if len(hops) <= WARD_RELAYS:
+        return (0,) * len(mesh.relays)
+    nearest: dict[int, tuple[int, int]] = {}
+    _add_centres(mesh, mesh.gateways, nearest)
+    while (relay := _next_centre(nearest)) is not None:
+        _add_centres(mesh, (relay,), nearest)
+
+    def path_to(relay: int) -> list[int]:
+        path = [relay]
+        while hops[path[-1]]:
+            path.append(min(mesh.neighbours[path[-1]], key=hops.__getitem__))
+        return path[::-1]
+
+    centres = sorted({centre for _, centre in nearest.values()}, key=path_to)
+    numbers = {centre: number for number, centre in enumerate(centres)}
+    return tuple(numbers[nearest[relay][1]] if relay in hops else 0 for relay in range(len(mesh.relays)))
+
+
+@lru_cache(maxsize=4)
+def pages_of(mesh: Mesh, wards: Wards) -> list[list[int]]:
+    """For each ward, the relays whose rows it holds: its own, and their neighbours."""
+    pages: list[set[int]] = [set() for _ in range(max(wards) + 1)]
+    for relay, ward in enumerate(wards):
+        pages[ward].update((relay,), mesh.neighbours[relay])
+    return list(map(sorted, pages))
+
+
+def _next_centre(nearest: dict[int, tuple[int, int]]) -> int | None:
+    """Far out in the largest ward, unless that is a hub's neighbours, who are in its page in any case."""
+    for centre, size in Counter(centre for _, centre in nearest.values()).most_common():
+        if size > WARD_RELAYS:
+            members = sorted((links, relay) for relay, (links, own) in nearest.items() if own == centre)
+            links, relay = members[3 * size // 4]
+            if links > 1:
+                return relay
+    return None
+
+
+def _add_centres(mesh: Mesh, centres: tuple[int, ...], nearest: dict[int, tuple[int, int]]) -> None:
+    """`nearest` has each relay's links from its centre, and that centre."""
+    nearest |= {centre: (0, centre) for centre in centres}
+    todo = deque(centres)
+    while todo:
+        links, centre = nearest[relay := todo.popleft()]
+        for other in mesh.neighbours[relay]:
+            if other not in nearest or links + 1 < nearest[other][0]:
+                nearest[other] = links + 1, centre
+                todo.append(other)

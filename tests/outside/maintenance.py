@@ -1,0 +1,69 @@
+"""Drains and changes of the mesh: what the contract says of them, and a schedule that tries them."""
+
+import random
+from collections.abc import Iterator
+
+import numpy as np
+
+from .airtime import running_epoch
+from .record import Breach, Record, World, stretches, widened
+from .schedule import Schedule
+from .service import CALM_SETTLE_S, OUTAGE_S, Service
+
+
+def check_drains(record: Record, world: World, service: Service) -> Iterator[Breach]:
+    sent, limit, running = record.sent, OUTAGE_S * record.second, running_epoch(record)
+    unable = ~world.majority | ~world.reachable.any(0) | (running % 2 == 0)
+    for relay in np.flatnonzero(world.drained.any(1)):
+        due = np.zeros(record.frames, bool)
+        for start, end in stretches(world.drained[relay]):
+            chances = [a for a, b in stretches(~unable[start:]) if b - a >= limit]
+            due[start + min(chances, default=record.frames) + limit : end] = True
+        frames = sent["frame"][video := (sent["relay"] == relay) & (sent["seq"] >= 0)]
+        marking = [e for e in set(sent["epoch"][video].tolist()) if record.marked((e - 1) | 1)[relay]]
+        told = world.drained[relay, frames] & np.isin(sent["epoch"][video], marking)
+        if len(late := frames[due[frames] | told]):
+            yield Breach("drain sends-no-video", f"{record.names[relay]} in frames {late[:3].tolist()}")
+    reach = limit + record.delay
+    ordered = np.isin(np.arange(record.frames), [event["frame"] for event in world.maintenance])
+    judged = widened(ordered, 0, reach) & world.calm(CALM_SETTLE_S + record.delay / record.second)
+    judged[: record.first] = judged[record.last :] = False
+    for relay in sorted(set(record.home.values())) if judged.any() else ():
+        had_a_path = ~widened(~world.reachable[relay], 0, reach)
+        for start, end in stretches(service.dark[relay]):
+            if judged[start] and had_a_path[start : start + record.second].all():
+                yield Breach(
+                    "drain costs-no-base-picture", f"{record.names[relay]} in frames {start} to {end}"
+                )
+
+
+def check_applied(record: Record, world: World) -> Iterator[Breach]:
+    applies, running = [event for event in world.faults if event["do"] == "apply"], running_epoch(record)
+    for event, until in zip(applies, [*(later["frame"] for later in applies[1:]), record.last], strict=False):
+        due = event["frame"] + OUTAGE_S * record.second
+        if due < until and world.majority[event["frame"] : due].all():
+            newest = max((epoch for epoch in record.meshes if epoch <= running[due]), default=None)
+            if _contents(record.meshes.get(newest, record.mesh)) != _contents(event["mesh"]):
+                yield Breach("apply in-force-in-3-s", f"that of frame {event['frame']} is not in meshes/")
+
+
+def house_everywhere(record: Record) -> bool:
+    """Each relay that ever had an access point is owed the base throughout. Says if any apply ran."""
+    meshes = [event["mesh"] for event in record.events if event["do"] == "apply"]
+    homes = {spot["relay"] for mesh in meshes for spot in mesh["access_points"]}
+    record.home |= {f"at {name} after an apply": record.index[name] for name in homes}
+    return bool(meshes)
+
+
+def _contents(mesh):
+    spots = {(spot["id"], spot["relay"], spot["asks"]) for spot in mesh["access_points"]}
+    return {relay["id"] for relay in mesh["relays"]}, set(map(frozenset, mesh["links"])), spots
+
+
+def with_maintenance(seed: int, mesh: dict, schedule: Schedule) -> Schedule:
+    """The same faults, while relays are drained and undrained every few seconds."""
+    rng, events, at = random.Random(f"maintenance {seed}"), list(schedule.events), 0.0
+    while (at := round(at + rng.uniform(0.2, 6), 2)) < schedule.header["seconds"] - OUTAGE_S:
+        relay = rng.choice(("busiest", "busiest", rng.choice(mesh["relays"])["id"], "all"))
+        events.append({"at": at, "do": "undrain" if relay == "all" else "drain", "relays": [relay]})
+    return Schedule(schedule.header, events, schedule.signals).in_order()

@@ -1,25 +1,21 @@
 # F63: a second rescue, with nobody dark
 
-On real processes, two controllers were killed 0.1 s after a rescue had ended. Another began 0.5 s later, though every relay had video, and it lasted until there was a majority. The test of the alerts caught it, once.
+On real processes, two controllers were killed 0.1 s after a rescue had ended. Another began 0.5 s later, though every relay had video, and it lasted until there was a majority. The test of the alerts caught it in 2 of 3 runs of the whole suite, and in none of 142 runs by itself.
 
-A head-end keeps watch only while it hears no leader, so it knew nothing of the rescue before. Words of darkness that controllers set aside as older than its end still counted there. It now notes each rescue, as they do.
+## The cause
 
-The cause is inferred from the record's timing, since 24 simulations of the same story did not show it. Why the relays' newer words were missing is not known, and may be F61's second cause.
+A radio drops a fact that it has lately had from the same neighbour, and knows it by a hash. The hash began as `basis ^ sender`, and FNV-1a's first step XORs the first byte in, which is the fact's origin. For a relay's own fact the two cancel. So two neighbours that said the same in one frame had one hash: the second was acknowledged and dropped, and so was each repeat.
 
-Test: `tests/head_end/test_lookout_after_a_rescue.py`, which withholds the newer words, and failed before.
+That is just what happens when video returns to a district: all say "lit" in the same frame. The controllers went on believing that some were overdue, and three such relays are "many" in a mesh of six. The same loss hid links that failed together.
 
-With the fix, 38 runs of the alerts' test called no such rescue. One of them caught the surviving store member shown as out, in the one scrape that the test takes to stand for minutes.
-That case now waits for such a moment to pass, for at most the alert's own 15 s, as the others do.
-That member had been slow to start on the overloaded machine, which may keep it listed for longer. Twenty more runs passed.
+The sender now has a step of its own. Test: `test_f63_*` in `tests/mac/test_facts.py`, which failed in all four cases before.
 
-## Still open
+## How it was found
 
-It came back in the next run of the whole suite, so the gap above was real, but was not the cause or not the only one.
+Logging the alarm showed nothing, since the alarm was rare. Logging its ingredient, any belief that a lit relay is not lit, showed it in 9 of 28 runs. A log of each fact where it is said and where it is collected then showed one relay's word lost four times running, over one clean hop.
 
-| Frames | Head-end restarts | Rescue | Epoch 3 | Controllers 0 and 1 killed | Second rescue |
-|---|---|---|---|---|---|
-| Before that fix | 751 | 775 | 828 | 840 | 888 |
-| With it | 753 | 777 | 830 | 838 | 891 |
+## Wrong guesses
 
-Less a lease, the alarm came about 40 frames after epoch 3 began, which is `DARK_S`, and about 100 after video returned, which is `OVERDUE_S`. In both, only the gateway rose to layer 2 in epoch 3.
-The gateway had rebooted 2.5 s earlier, so `_has_most_failed` is also a suspect. To see the cause, log what `needs_rescue` believes when it says yes, while all the `real_time` tests run: the test alone did not show it.
+- That a head-end which begins to watch did not know of the last rescue. That gap was real and is closed (`tests/head_end/test_lookout_after_a_rescue.py`), but it was not the cause. It was inferred from the record's timing, and 38 quiet runs were taken for a cure.
+- That a gateway's reboot still counted as a failure of most of the city.
+- That the new head-end's jump in packet numbers left a hole which made relays call themselves dark.

@@ -62,3 +62,16 @@ def test_a_fact_that_was_sent_to_a_dead_neighbour_goes_to_the_next():
         orders = {1: order(air, [3], *notes, next_hop=0 if frame < 5 else 2), 2: order(air, [9], next_hop=2)}
         heard += play(air, orders)[2].notes
     assert heard == [fact(1)]
+
+
+@pytest.mark.parametrize("gateway", [1, 2, 3, 4])
+def test_f63_neighbours_that_say_the_same_of_themselves_in_one_frame_are_both_heard(gateway):
+    air, twins, heard = line(6), (gateway - 1, gateway + 1), []
+    for frame in range(6):
+        orders = {
+            relay: order(air, [2 * relay], *[item(ALERT, 0, 0, fact(relay))] * says, next_hop=gateway)
+            for relay in (gateway, *twins)
+            for says in [frame == 0 and relay in twins]
+        }
+        heard += play(air, orders)[gateway].notes
+    assert sorted(heard) == [fact(twin) for twin in twins]

@@ -78,9 +78,9 @@ def take_fact(radios: Radios, relay: int, sender: int, data: Octets) -> tuple[bo
 
     A fact that comes again from the same neighbour is one whose acknowledgement was lost.
     """
-    radio, digest = radios.each[relay], 0x811C9DC5 ^ sender
+    radio, digest = radios.each[relay], _mix(0x811C9DC5, sender)
     for byte in data[ITEM_BYTES:]:
-        digest = (digest ^ byte) * 0x01000193 & 0xFFFFFFFF  # FNV-1a
+        digest = _mix(digest, wide(byte))
     if radio["recent_facts"][digest % RECENT_FACTS] == digest:
         return True, False
     arrived = radio["order"]["next_hop"] == radios.numbers[relay]
@@ -122,3 +122,9 @@ def _is_due(radio: np.void, fact: np.void, route: int, frame: int) -> bool:
 @native_borrowing
 def _wait_frames(fact: np.void) -> int:
     return FIRST_WAIT_FRAMES << wide(fact["tries"])
+
+
+@native_borrowing
+def _mix(digest: int, number: int) -> int:
+    """A step of FNV-1a. The sender needs its own, or it would cancel the origin of a fact about itself."""
+    return (digest ^ number) * 0x01000193 & 0xFFFFFFFF

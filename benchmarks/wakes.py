@@ -22,9 +22,10 @@ from pathlib import Path
 import psutil
 
 from benchmarks.roofline import cpu_s
-from lanterncast.net.transport import LENGTH, Deframer, framed
-from lanterncast.relay.compiled import compiling, relay_class
+from lanterncast.net.transport import LENGTH, framed
+from lanterncast.relay.compiled import compiling, shell_class
 from lanterncast.relay.relay import Relay
+from lanterncast.relay.viewers.line import Poller
 
 CITIES = Path(__file__).parent / "cities"
 FRAMES, COUNTED_FRAMES, RELAYS, EVERY = 900, 400, 900, 15
@@ -58,11 +59,11 @@ def tape(file, mesh=CITIES / "lantern-bay.json", scenario=CITIES / "lantern-bay.
 
 def relay_process(config, line):
     os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
-    relay, deframer, poller = relay_class(RELAYS)(config), Deframer(), select.epoll()
+    ends = socket.socketpair()
+    shell, poller = shell_class(RELAYS)(config, "", lambda: ends[0], Poller(id, id)), select.epoll()
     poller.register(line, select.EPOLLIN)
     while poller.poll(None, 1):
-        for inbox in deframer.borrow(line):
-            line.sendall(framed(relay.step(inbox)))
+        shell.answer(line)
 
 
 def start(config):
@@ -83,7 +84,7 @@ def play(file):
     configs = list(pickle.loads(file.read_bytes())[0].values())
     with compiling(RELAYS):
         gc.collect()
-    relay_class(RELAYS)
+    shell_class(RELAYS)
     gc.freeze()
     pids, lines = zip(*(start(configs[number % len(configs)]) for number in range(RELAYS)), strict=True)
     inboxes, due = memoryview(Path(f"{file}.inboxes").read_bytes()), defaultdict(list)

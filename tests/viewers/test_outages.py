@@ -14,7 +14,8 @@ import av
 import pytest
 
 from lanterncast.relay.viewers.audience import Viewer
-from lanterncast.relay.viewers.line import News, Picture
+from lanterncast.relay.viewers.gallery import Picture
+from lanterncast.relay.viewers.news import News
 from lanterncast.relay.viewers.pacer import Pacer
 from lanterncast.relay.viewers.server import ViewerServer, first_place
 from lanterncast.relay.viewers.showing import Muxer, Place, Showing
@@ -171,7 +172,7 @@ def test_w6_the_socket_claims_no_layer_of_a_relay_that_has_fallen_silent():
     async def statuses():
         server, told = ViewerServer(["ap0"], SMALL_LAYERS, Muxer(SMALL_LAYERS), lambda: 1, None), []
         viewer = Viewer(SimpleNamespace(write=told.append), 0, 2, Place(websocket=True), 3)
-        server._hear(News("run", 3, [False], []))
+        server._hear(News("run", 3, [False], []), [])
         for silent_s in (-1000, 2):
             server._heard_s = asyncio.get_running_loop().time() - silent_s
             server._tell([viewer])

@@ -4,7 +4,7 @@ import itertools
 
 import pytest
 
-from lanterncast.relay.viewers.line import Picture
+from lanterncast.relay.viewers.gallery import Picture
 from lanterncast.relay.viewers.pacer import Pacer
 
 

@@ -17,15 +17,16 @@ from urllib.parse import quote, urljoin, urlsplit
 
 import aiohttp
 import av
-import msgspec
 import pytest
 
 from lanterncast.net.transport import Deframer, packed
 from lanterncast.relay.viewers.audience import FRESH_PICTURES, STALE_S, Audience, Viewer
-from lanterncast.relay.viewers.line import News, Picture, Poller, ViewerLine
+from lanterncast.relay.viewers.gallery import Gallery, Picture
+from lanterncast.relay.viewers.line import Poller, ViewerLine
 from lanterncast.relay.viewers.links import Names, path_to
 from lanterncast.relay.viewers.outlet import Outlet
 from lanterncast.relay.viewers.showing import Muxer, Place
+from lanterncast.relay.viewers.switchboard import RelayLine
 from lanterncast.stream.packets import Packetizer
 from lanterncast.stream.picture import EncodedPicture, tick_at
 from lanterncast.stream.reassembly import Reassembler
@@ -109,8 +110,10 @@ def test_the_relay_keeps_for_its_first_viewer_the_base_of_the_pictures_since_the
         line.tend()
         far.sendall(packed({0: (0, 0, 1)}))
         line.read()
-        _, news = (msgspec.msgpack.decode(message, type=News) for message in Deframer().read(far))
-    assert [(each.number, each.keyframe, each.layers) for each in news.missed] == [
+        heard = []
+        for message in Deframer().read(far):
+            RelayLine(Gallery(), lambda news, pictures: heard.extend(pictures[: news.missed])).take(message)
+    assert [(each.number, each.keyframe, each.layers) for each in heard] == [
         (tick, tick == 30, shoot_in_a_loop(tick)[1][:1]) for tick in range(30, 45)
     ]
     relay.poll(300)

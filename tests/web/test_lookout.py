@@ -17,7 +17,7 @@ from lanterncast.net.bulletins import Bulletin, Survey, Verdicts
 from lanterncast.net.config import Address, Cluster, ControllerPlace, GroupPlace
 from lanterncast.net.reporting import Active, Cabled, Leading, Seated, Sourced
 from lanterncast.record.shows import Lineup
-from lanterncast.relay.viewers.line import Service
+from lanterncast.relay.viewers.news import Service
 from lanterncast.web.operator.ailments import Node
 from lanterncast.web.operator.log import Log
 from lanterncast.web.operator.lookout import Lookout

@@ -25,7 +25,7 @@ from lanterncast.net.config import Address, Cluster
 from lanterncast.net.connections import claim, listens_at
 from lanterncast.net.processes import first_of, run_loop
 from lanterncast.net.watermark import Watermark, handed_on
-from lanterncast.relay.compiled import relay_class
+from lanterncast.relay.compiled import shell_class
 from lanterncast.relay.config import RelayConfig
 from lanterncast.system.hosts import EVERY_HOST
 from lanterncast.wire.site import SiteConfig
@@ -107,7 +107,7 @@ class _RelayKeeper(Keeper):
 
     def in_starting_order(self, nodes: Iterable[int]) -> Iterable[int]:
         """Forks come one by one. No controller leads without a gateway, and the mesh lights up from there."""
-        relay_class(len(self.mesh.relays))  # Loaded before the forks, its code is shared.
+        shell_class(len(self.mesh.relays))  # Loaded before the forks, its code is shared.
         return sorted(nodes, key=lambda relay: self._hops.get(relay, math.inf))
 
     def main(self, node: int, life: int, welcome: Welcome, line: socket.socket) -> None:
@@ -116,7 +116,7 @@ class _RelayKeeper(Keeper):
             site = misconfigured(self.mesh, node, lambda relay: SiteConfig.unpack(welcome.sites[relay]))
         discipline = self.cluster.settings.discipline
         config = RelayConfig.of(self.mesh, site, delay_s=welcome.delay_s, discipline=discipline)
-        kind = relay_class(len(self.mesh.relays))
+        kind = shell_class(len(self.mesh.relays))
         self._run_relay(self.cluster, config, life, self._place, self._viewers_at[node], line, kind)
 
 

@@ -14,7 +14,7 @@ from typing import Any
 from lanterncast.machines.keeper_messages import BEAT_S, Trouble
 from lanterncast.machines.stuck import is_busy
 from lanterncast.net.processes import first_of
-from lanterncast.relay.viewers.line import NEWS_EVERY_S
+from lanterncast.relay.viewers.news import NEWS_EVERY_S
 
 PULSE_S = NEWS_EVERY_S
 """A new server's first pulse comes once its relays have had time to find it."""

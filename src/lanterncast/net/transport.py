@@ -5,7 +5,7 @@ import logging
 import mmap
 import socket
 import struct
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from contextlib import suppress
 from typing import Any, Generic, TypeVar, cast
 
@@ -78,11 +78,6 @@ class Deframer:
     def read(self, connection: socket.socket) -> list[bytes]:
         """What one read completes. Raises `OSError` once the connection is of no more use."""
         return self.feed(_receive(connection))
-
-    def borrow(self, connection: socket.socket) -> Sequence[bytes | memoryview]:
-        """As `read`, but a lone message is not copied, and lasts only until this process next reads any."""
-        data = _receive(connection)
-        return [data[LENGTH.size :]] if self._is_one_message(data) else self.feed(data)
 
     def _is_one_message(self, data: bytes | memoryview) -> bool:
         size = len(data)

@@ -6,20 +6,22 @@ Invariant: the compiled relay answers every inbox exactly as the plain one does.
 import os
 from contextlib import AbstractContextManager, nullcontext
 from functools import cache
+from importlib import import_module
 from types import ModuleType
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, cast
 
 from lanterncast.system.translation import Translation
 
 if TYPE_CHECKING:
     from lanterncast.relay.relay import Relay
+    from lanterncast.relay.shell import Shell
 
 MANY_RELAYS = 250
 """Compiling fewer would save less than half a core."""
 _MODULES = {
-    "relay": "clock clock_rate link_loss neighbours relay reports shedding "
-    "streams table_sync timekeeping timetable",
-    "stream": "playout reassembly",
+    "relay": "clock clock_rate link_loss neighbours relay reports seats shedding shell "
+    "streams table_sync timekeeping timetable viewers.line",
+    "stream": "playout reassembly records",
     "wire": "leases stamps tables",
 }
 
@@ -37,10 +39,17 @@ def compiling(relays: int) -> AbstractContextManager[None]:
 
 def relay_class(relays: int) -> "type[Relay]":
     """The compiled one, if there is one and there are so many relays that it is worth it."""
-    from lanterncast.relay import relay
+    return cast("type[Relay]", _module("lanterncast.relay.relay", relays).Relay)
 
+
+def shell_class(relays: int) -> "type[Shell]":
+    """Likewise."""
+    return cast("type[Shell]", _module("lanterncast.relay.shell", relays).Shell)
+
+
+def _module(name: str, relays: int) -> ModuleType:
     modules = _load() if _is_wanted(relays) else None
-    return modules[relay.__name__].Relay if modules else relay.Relay
+    return modules[name] if modules else import_module(name)
 
 
 @cache

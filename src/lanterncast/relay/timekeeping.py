@@ -34,7 +34,7 @@ class Timekeeping:
         """Whether the clock will last that frame, with a stamp of this pulse."""
         return self.clock.steps_before(frame + 1) <= BOUND_STEPS and frame - pulse < FRESH_FRAMES
 
-    def hear(self, inbox: bytes | memoryview, heard: bytes, local_ns: int, pulse: int) -> None:
+    def hear(self, inbox: bytes, heard: bytes, local_ns: int, pulse: int) -> None:
         """`heard` holds the inbox's `HEARD` records, and `pulse` is that of its stamp."""
         clock = self.clock
         near = clock.frame_at(local_ns)

@@ -39,7 +39,7 @@ def think(relays: Mapping[int, Relay], inboxes: Iterable[tuple[int, bytes | memo
     thoughts = Thoughts()
     for index, inbox in inboxes:
         relay = relays[index]
-        thoughts.orders.append((index, relay.step(inbox)))
+        thoughts.orders.append((index, relay.step(bytes(inbox))))
         thoughts.layers[index] = relay.pictures.layers
         if relay.misconfigured:
             thoughts.misconfigured.append(index)

@@ -26,7 +26,7 @@ from lanterncast.stream.picture import PICTURES_PER_S, EncodedPicture
 PREFIX = struct.Struct("<HH")
 """The low bits of the frame in which its newest picture left the encoder, plus `BEGINS_KEYFRAME` if a
 keyframe's record starts in it. Then the offset of the first record that starts in it, or `NO_RECORD`."""
-PREFIX_BYTES, OFFSET_BYTES = PREFIX.size, 2
+PREFIX_BYTES = PREFIX.size
 BEGINS_KEYFRAME, NO_RECORD = 0x8000, 0xFFFF
 RECORD = struct.Struct("<IIIBH")
 """Size, picture number, frame, `KEYFRAME` plus the picture's number of layers, and this layer's slots."""

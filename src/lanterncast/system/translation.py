@@ -6,11 +6,9 @@ Invariant: code is loaded only if it is whole, and was made for this Python from
 modules and of all that they import from their package.
 """
 
-import ast
 import hashlib
 import importlib
 import logging
-import math
 import os
 import shlex
 import shutil
@@ -25,11 +23,11 @@ from contextlib import ExitStack, contextmanager, suppress
 from importlib.machinery import EXTENSION_SUFFIXES, ModuleSpec
 from importlib.util import spec_from_file_location
 from pathlib import Path
-from struct import Struct
 from types import ModuleType
 
 from lanterncast.model.errors import UserError
 from lanterncast.system.cache import cache_folder, keep
+from lanterncast.system.rewriting import rewritten
 from lanterncast.system.source_digest import source_digest
 
 LONGEST_S = 600
@@ -45,6 +43,7 @@ for extension in extensions:
     extension.extra_compile_args.append("-ffp-contract=off")  # so that it rounds as Python does
 setup(ext_modules=extensions, packages=[], script_args=["--quiet", "build_ext", "--build-lib", "made"])
 """
+_REWRITING = Path(__file__).with_name("rewriting.py").read_bytes()
 
 log = logging.getLogger(__name__)
 
@@ -56,7 +55,7 @@ class Translation:
         self._names, self._package = names, Path(package.__path__[0])
         self._files = [Path(*name.split(".")).with_suffix(".py") for name in names]
         root = self._package.parent
-        made_of = source_digest([root / file for file in self._files], root), names, _BUILD
+        made_of = source_digest([root / file for file in self._files], root), names, _BUILD, _REWRITING
         self._key = hashlib.sha256(repr((made_of, sys.version, EXTENSION_SUFFIXES)).encode()).hexdigest()[:24]
 
     def load(self) -> dict[str, ModuleType] | None:
@@ -103,8 +102,8 @@ class Translation:
             self._package, workshop / self._package.name, ignore=shutil.ignore_patterns("__pycache__")
         )
         for name, file in zip(self._names, self._files, strict=True):
-            tree = _Numbers(importlib.import_module(name)).visit(ast.parse((workshop / file).read_bytes()))
-            (workshop / file).write_text(ast.unparse(tree), "utf-8")
+            text = rewritten((workshop / file).read_bytes(), importlib.import_module(name))
+            (workshop / file).write_text(text, "utf-8")
         log.info("compiling the relay; later runs will not need to")
         command = [sys.executable, "-c", _BUILD, *map(str, self._files)]
         with (workshop / "log").open("wb") as words:
@@ -146,26 +145,6 @@ class Translation:
 def has_compiler() -> bool:
     command = shlex.split(os.environ.get("CC") or sysconfig.get_config_var("CC") or "cc")
     return bool(shutil.which(command[0])) and Path(sysconfig.get_path("include"), "Python.h").exists()
-
-
-class _Numbers(ast.NodeTransformer):
-    """Puts a module's constant numbers in place of their names, which mypyc would look up at every use."""
-
-    def __init__(self, module: ModuleType) -> None:
-        self._names = vars(module)
-
-    def visit_Name(self, node: ast.Name) -> ast.AST:
-        return self._number(node, self._names.get(node.id) if node.id.isupper() else None)
-
-    def visit_Attribute(self, node: ast.Attribute) -> ast.AST:
-        owner = self._names.get(node.value.id) if isinstance(node.value, ast.Name) else None
-        is_constant = isinstance(owner, Struct) or (isinstance(owner, ModuleType) and node.attr.isupper())
-        return self._number(node, getattr(owner, node.attr) if is_constant else None)
-
-    def _number(self, node: ast.Name | ast.Attribute, value: object) -> ast.AST:
-        if isinstance(node.ctx, ast.Load) and isinstance(value, int | float) and type(value) in (int, float):
-            return ast.parse(repr(value), mode="eval").body if math.isfinite(value) else node
-        return self.generic_visit(node)
 
 
 class _Finder:

@@ -49,13 +49,13 @@ class HlsChannel:
         self._segments: dict[int, bytes] = {}
         """Whole answers, with their heads."""
         self._next_number, self._asked_s = 0, 0.0
-        self._has_enough = asyncio.Event()
+        self._has_enough, self._is_wanted = asyncio.Event(), asyncio.Event()
         self._seat: socket.socket | None = None
         self._transcoder: Transcoder | None = None
 
     async def keep_tending(self) -> None:
         try:
-            while True:
+            while await self._is_wanted.wait():
                 await asyncio.sleep(TEND_EVERY_S)
                 self._tend()
         finally:
@@ -122,6 +122,7 @@ class HlsChannel:
             self._seat, self._next_number = seat, max(self._next_number, int(time.time()))
             self._replace_transcoder()
         self._asked_s = self._loop.time()
+        self._is_wanted.set()
         return self._seat is not None
 
     def _stop(self) -> None:
@@ -160,5 +161,7 @@ class HlsChannel:
             self._audience.count(access_point, self._muxer.layer_count, -1)
         if self._asked_s < gone_s:
             self._stop()
+            if not self._players:
+                self._is_wanted.clear()
         elif self._seat and not (self._transcoder and self._transcoder.works):
             self._replace_transcoder()

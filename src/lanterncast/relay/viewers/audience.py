@@ -6,7 +6,8 @@ Invariant: nothing here waits for a viewer, and what is queued for one is bounde
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
-from lanterncast.relay.viewers.line import MAX_WAITING_PICTURES, Picture
+from lanterncast.relay.viewers.gallery import Picture
+from lanterncast.relay.viewers.news import MAX_WAITING_PICTURES
 from lanterncast.relay.viewers.outlet import Outlet
 from lanterncast.relay.viewers.showing import Muxer, Place, Showing
 

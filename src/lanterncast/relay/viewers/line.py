@@ -6,66 +6,21 @@ picture once, and hears the viewers' counts a few times a second at most.
 
 import socket
 import time
-from collections import deque
 from collections.abc import Callable, Sequence
-from typing import Annotated, NamedTuple, Protocol
+from typing import Final, NamedTuple, Protocol
 
 import msgspec
-from msgspec import Meta, Struct
 
-from lanterncast.model.plan import Ladder
-from lanterncast.net.transport import Deframer, packed
-from lanterncast.stream.picture import PICTURES_PER_S
+from lanterncast.net.transport import LENGTH, Deframer
+from lanterncast.relay.viewers.news import MAX_WAITING_PICTURES, NEWS_EVERY_S, Counts, Label, News
 from lanterncast.stream.reassembly import Reassembler, WholePicture
 
 GATHER_S = 0.1
 """The longest time between two messages while pictures come, unless the relay sleeps for longer."""
-NEWS_EVERY_S = 0.25
-"""Even with no picture, while anyone watches. It is also how often a missing server is looked for."""
-MAX_WAITING_PICTURES = 2 * PICTURES_PER_S
-SERVED_PATH = "/served"
+MOST_PIECES = 1024
+"""That the system takes in one call."""
 
-
-class Picture(Struct, array_like=True, gc=False):
-    """As `WholePicture`, out of its packets."""
-
-    number: int
-    keyframe: bool
-    ladder: Ladder
-    layers: list[bytes]
-    early_ms: int = 0
-    """How much sooner it is due than the delay would have it."""
-
-
-class News(Struct, array_like=True, gc=False):
-    """Relay to server."""
-
-    run_id: str
-    available: int
-    """The layers that the relay has."""
-    refused: list[bool]
-    """For each access point, whether its ask is."""
-    pictures: list[Picture]
-    missed: list[Picture] = []
-    """For the first viewer: the base of those since the last keyframe."""
-    seats: tuple[str | None, ...] | None = None
-    """The access points by position, if `apply` has changed them. One that has left leaves a gap."""
-
-
-Counts = dict[int, tuple[int, ...]]
-"""Server to relay: for each access point that has changed, by position, its viewers of 1, 2, ... layers."""
-
-
-class Service(Struct, frozen=True, omit_defaults=True):
-    """What a server says of one relay at `SERVED_PATH`."""
-
-    layers: Annotated[int, Meta(ge=0)]
-    viewers: Counts
-    """Only where there are any."""
-    seats: tuple[str | None, ...] | None = None
-    """As in `News`."""
-
-
+_encode: Final = msgspec.msgpack.Encoder().encode
 _decode_counts = msgspec.msgpack.Decoder(Counts).decode
 
 
@@ -99,9 +54,10 @@ class ViewerLine:
         self._connect, self._poller, self._on_viewers = connect, poller, on_viewers
         self._connection: socket.socket | None = None
         self._seats: tuple[str | None, ...] | None = None
-        self._deframer, self._unsent = Deframer(), memoryview(b"")
+        self._pictures, self._deframer = relay.pictures, Deframer()
+        self._unsent: list[memoryview] = []
         self._watched: Counts = {}
-        self._waiting: deque[WholePicture] = deque(maxlen=MAX_WAITING_PICTURES)
+        self._waiting: list[WholePicture] = []
         """If it overflows, the audience sees the gap and waits for a keyframe."""
         self._tended_s = self._told_s = 0.0
         self._told_layers = 0
@@ -117,11 +73,13 @@ class ViewerLine:
 
     def tend(self) -> None:
         """Call each time the radio has had its answer."""
-        if self._connection and not self._watched and self._relay.pictures.layers == self._told_layers:
+        if self._connection is not None and not self._watched and self._pictures.layers == self._told_layers:
             return
         now_s = time.monotonic()
         asleep_s, self._tended_s = now_s - self._tended_s, now_s
-        if not self._connection:
+        while len(self._waiting) > MAX_WAITING_PICTURES:
+            self._waiting.pop(0)
+        if self._connection is None:
             if now_s - self._told_s >= NEWS_EVERY_S:
                 self._told_s = now_s
                 self._open()
@@ -143,7 +101,7 @@ class ViewerLine:
         if self._connection:
             self._poller.unregister(self._connection)
             self._connection.close()
-        self._connection, self._deframer, self._unsent = None, Deframer(), memoryview(b"")
+        self._connection, self._deframer, self._unsent = None, Deframer(), []
         self._count({position: (0,) * len(counts) for position, counts in self._watched.items()})
 
     def _open(self) -> None:
@@ -157,31 +115,47 @@ class ViewerLine:
             self._on_viewers(position, counts)
         was_watched = bool(self._watched)
         self._watched = {at: counts for at, counts in (self._watched | changes).items() if any(counts)}
-        self._relay.pictures.on_picture = self._waiting.append if self._watched else None
+        self._pictures.on_picture = self._waiting.append if self._watched else None
         if not self._watched:
             self._waiting.clear()
         elif not was_watched and not self._unsent:
-            self._tell(self._relay.pictures.since_keyframe())
+            self._waiting[:0] = missed = self._pictures.since_keyframe()
+            self._tell(len(missed))
 
-    def _tell(self, missed: Sequence[WholePicture] = ()) -> None:
-        relay, self._told_layers = self._relay, self._relay.pictures.layers
-        pictures = self._unpacked(self._waiting)
+    def _tell(self, missed: int = 0) -> None:
+        """The video goes to the system straight from the inboxes that brought it."""
+        labels, pieces, size, source = list[Label](), list[memoryview](), 0, self._pictures
+        for picture in self._waiting:
+            shape: list[int] = []
+            for record in picture.records:
+                shape.append(record.slots)
+                shape.append(record.room)
+                shape.append(record.lend(pieces))
+                size += shape[-1]
+            early_ms = source.playout.delay_ms - picture.lag_ms
+            labels.append(Label(picture.number, picture.keyframe, early_ms, tuple(shape)))
         self._waiting.clear()
-        refused = [relay.ask_state(position) == "refused" for position in self._positions]
-        news = News(
-            self._run_id, self._told_layers, refused, pictures, self._unpacked(missed), seats=self._seats
+        self._told_layers = source.layers
+        refused = [self._relay.ask_state(position) == "refused" for position in self._positions]
+        news = _encode(
+            News(self._run_id, source.layers, refused, labels, missed, self._seats, source.payload_bytes)
         )
-        self._send(memoryview(packed(news)))
+        pieces.insert(
+            0, memoryview(LENGTH.pack(LENGTH.size + len(news) + size) + LENGTH.pack(len(news)) + news)
+        )
+        self._send(pieces if len(pieces) <= MOST_PIECES else [memoryview(b"".join(pieces))])
 
-    def _send(self, data: memoryview) -> None:
-        assert self._connection
+    def _send(self, pieces: list[memoryview]) -> None:
+        assert self._connection is not None
         try:
-            self._unsent = data[self._connection.send(data) :]
+            sent = self._connection.sendmsg(pieces)
         except BlockingIOError:
-            self._unsent = data
+            sent = 0
         except OSError:
             self.close()
-
-    def _unpacked(self, pictures: Sequence[WholePicture]) -> list[Picture]:
-        delay_ms = self._relay.pictures.playout.delay_ms
-        return [Picture(p.number, p.keyframe, p.ladder, p.layers(), delay_ms - p.lag_ms) for p in pictures]
+            return
+        while pieces and sent >= len(pieces[0]):
+            sent -= len(pieces.pop(0))
+        if pieces:
+            pieces[0] = pieces[0][sent:]
+        self._unsent = pieces

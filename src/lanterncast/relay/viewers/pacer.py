@@ -7,7 +7,7 @@ delay, which a player must allow for anyway, does not grow.
 
 from collections import deque
 
-from lanterncast.relay.viewers.line import Picture
+from lanterncast.relay.viewers.gallery import Picture
 from lanterncast.stream.picture import PICTURES_PER_S
 
 REMEMBER_S = 2.5

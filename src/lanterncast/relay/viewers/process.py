@@ -9,6 +9,8 @@ import errno
 import logging
 import socket
 from collections.abc import Callable, Sequence
+from contextlib import closing
+from functools import partial
 from typing import NamedTuple
 
 from lanterncast.model.errors import Unavailable
@@ -17,9 +19,10 @@ from lanterncast.net.config import Address
 from lanterncast.net.connections import claim, listen, serve_near
 from lanterncast.net.processes import die_if_stuck, first_of, give_way
 from lanterncast.relay.viewers.door import Door
-from lanterncast.relay.viewers.line import Service
+from lanterncast.relay.viewers.news import Service
 from lanterncast.relay.viewers.server import ViewerServer
 from lanterncast.relay.viewers.showing import Muxer
+from lanterncast.relay.viewers.switchboard import Switchboard
 from lanterncast.relay.viewers.vault import Vault
 from lanterncast.system.garbage import collect_in_short_pauses
 
@@ -66,7 +69,7 @@ async def serve_viewers(
 
     A post with no listener waits for its port. Its relay finds no server meanwhile, and reports that.
     """
-    door, muxer = Door(len(posts)), Muxer(layers)
+    door, muxer, board = Door(len(posts)), Muxer(layers), Switchboard()
     servers: dict[int, ViewerServer] = {}
 
     def services() -> dict[int, Service]:
@@ -82,11 +85,11 @@ async def serve_viewers(
             vault.keep(listener)
         server = ViewerServer(post.access_points, layers, muxer, door.connections, post.front, services)
         servers[post.address.port] = server
-        relay = serve_near(post.address, secret, server.follow)
+        relay = serve_near(post.address, secret, partial(server.follow, board))
         chores = server.keep_telling(), server.hls.keep_tending()
         await first_of(door.admit(listener, server.http, post.on_full), relay, *chores)
 
-    with door:
+    with door, closing(board):
         async with asyncio.TaskGroup() as tasks:
             for post, listener in zip(posts, listeners, strict=True):
                 tasks.create_task(serve(post, listener))

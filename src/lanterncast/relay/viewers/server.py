@@ -9,7 +9,7 @@ import logging
 import socket
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
-from functools import cache
+from functools import cache, lru_cache
 from typing import cast
 from urllib.parse import unquote
 
@@ -24,15 +24,17 @@ from lanterncast.relay.hls.playlists import split_file
 from lanterncast.relay.viewers import pages
 from lanterncast.relay.viewers.audience import Audience, Viewer
 from lanterncast.relay.viewers.door import Connection
-from lanterncast.relay.viewers.line import MAX_WAITING_PICTURES, SERVED_PATH, Counts, News, Service
+from lanterncast.relay.viewers.gallery import Picture
 from lanterncast.relay.viewers.links import TRAILING, Names, elsewhere, relay_down, wrong_link
+from lanterncast.relay.viewers.news import MAX_WAITING_PICTURES, SERVED_PATH, Counts, News, Service
 from lanterncast.relay.viewers.pacer import Pacer
 from lanterncast.relay.viewers.showing import BINARY, PADDING, PONG, TEXT, Muxer, Place, message
+from lanterncast.relay.viewers.switchboard import RelayLine, Switchboard, nearest_beat_s
 from lanterncast.stream.sizes import picture_size
 from lanterncast.system.hosts import host_name
 from lanterncast.system.proxies import asked_host
 
-WRITE_EVERY_S = {5000: 0.2, 200: 0.165, 0: 0.06}
+WRITE_EVERY_S = {5000: 0.2, 20: 0.165, 0: 0.06}
 """From so many connections up. A write costs nearly the same whatever it holds, so a crowd gets fewer."""
 STATUS_EVERY_S = 0.5
 COUNT_EVERY_S = 0.5
@@ -80,26 +82,26 @@ class ViewerServer:
         self.hls = HlsChannel(self._audience, muxer, front)
         self._ladder: Sequence[int] = ()
         """The slots of each layer in the latest picture."""
-        self._line = Channel[News](News, self._hear)
+        self._line = Channel[News](News, lambda _: None)
         self._news = News("", 0, [False] * len(access_points), [])
         self._heard_s = self._left_s = self._watched_s = self._loop.time()
-        self._relay_is_here = asyncio.Event()
+        self._relay_is_here, self._is_watched = asyncio.Event(), asyncio.Event()
         self._counts: Counts = {}
         self._told: Counts = {}
         self._pacer, self._crowd = Pacer(), crowd
         self._counting = self._writing = False
 
-    async def follow(self, connection: socket.socket) -> None:
+    async def follow(self, board: Switchboard, connection: socket.socket) -> None:
         """For one life of the relay."""
         self._line.close()
-        self._line = line = Channel[News](News, self._hear)
+        self._line = line = RelayLine(board.gallery, self._hear)
         await line.open(connection)
         self._relay_is_here.set()
         for held in self._connections.values():
             held.stay()
         self._told = {}
         self._tell_counts()
-        await line.until_closed()
+        await board.serve(line, connection)
         if self._line is line:
             self._relay_is_here.clear()
             self._left_s = self._loop.time()
@@ -112,8 +114,10 @@ class ViewerServer:
         return Service(layers, viewers, self._news.seats)
 
     async def keep_telling(self) -> None:
-        while True:
-            await asyncio.sleep(STATUS_EVERY_S)
+        while await self._is_watched.wait():
+            await asyncio.sleep(nearest_beat_s(self._loop.time() + STATUS_EVERY_S) - self._loop.time())
+            if not self._connections:
+                self._is_watched.clear()
             now_s, abandoned = self._loop.time(), self._is_abandoned()
             for viewer, connection in self._connections.items():
                 if viewer.is_stalled(now_s):
@@ -132,7 +136,7 @@ class ViewerServer:
     def _is_abandoned(self) -> bool:
         return not self._relay_is_here.is_set() and self._loop.time() - self._left_s > HOLD_S
 
-    def _hear(self, news: News) -> None:
+    def _hear(self, news: News, pictures: list[Picture]) -> None:
         if news.run_id != self._news.run_id:  # Its pictures' times begin again, which no player expects.
             self._pacer = Pacer()
             self._audience.forget_pictures()
@@ -143,10 +147,9 @@ class ViewerServer:
         if news.seats != self._news.seats:
             self._reseat(news.seats or self._installed)
         self._news, self._heard_s = news, self._loop.time()
-        self._muxer.share(news.missed + news.pictures)  # now, while their bytes are in the cache
         if news.missed:
-            self._audience.show(news.missed, self._heard_s)
-        for picture in news.pictures:
+            self._audience.show(pictures[: news.missed], self._heard_s)
+        for picture in pictures[news.missed :]:
             self._pacer.add(picture, self._heard_s)
         if not self._writing:
             self._keep_writing()
@@ -169,7 +172,7 @@ class ViewerServer:
             self._audience.show(pictures, now_s)
             self._ladder = pictures[-1].ladder
             every_s = next(s for least, s in WRITE_EVERY_S.items() if self._crowd() >= least)
-            self._loop.call_at(now_s + every_s, self._keep_writing)
+            self._loop.call_at(nearest_beat_s(now_s + every_s), self._keep_writing)
 
     def _count(self, access_point: int, counts: Sequence[int]) -> None:
         self._counts[access_point] = tuple(counts)
@@ -278,6 +281,7 @@ class ViewerServer:
         if not self._connections and self._relay_is_here.is_set():  # It has had no reason to speak.
             self._heard_s = self._loop.time()
         self._connections[viewer] = connection
+        self._is_watched.set()
         self._audience.join(viewer, self._loop.time())
         try:
             yield viewer
@@ -289,18 +293,24 @@ class ViewerServer:
         """Also the page's sign of life."""
         now_s = self._loop.time()
         available, sent_ms = self._news.available * (now_s - self._heard_s < SILENT_S), round(now_s * 1000)
-        video = Mesh("", Radio(), tuple(self._layers), (), (), ())
-        rates = video.rates_mbps([*self._ladder, *video.whole_ladder[len(self._ladder) :]])[1:]
+        rates = _rates_mbps(tuple(self._layers), tuple(self._ladder))
 
-        @cache
         def status(access_point: int, wants: int, ceiling: int) -> bytes:
             refused = all(self._news.refused[access_point : access_point + 1])
             ask = "granted" if wants <= available else "refused" if refused else "waiting"
             fields = {"wants": wants, "available": available, "ceiling": ceiling, "ask": ask}
             return message(TEXT, msgspec.json.encode(fields | {"mbps": rates, "sent_ms": sent_ms}))
 
+        said: dict[tuple[int, int, int], bytes] = {}
         for viewer in viewers:
-            viewer.outlet.write(status(viewer.access_point, viewer.wants, viewer.ceiling))
+            key = viewer.access_point, viewer.wants, viewer.ceiling
+            viewer.outlet.write(said.get(key) or said.setdefault(key, status(*key)))
+
+
+@lru_cache
+def _rates_mbps(layers: tuple[Layer, ...], ladder: tuple[int, ...]) -> Sequence[float]:
+    video = Mesh("", Radio(), layers, (), (), ())
+    return video.rates_mbps([*ladder, *video.whole_ladder[len(ladder) :]])[1:]
 
 
 def first_place(user_agent: str) -> Place:

@@ -10,11 +10,12 @@ So its stamps say when each picture is due, and a packet of sound is repeated ea
 import logging
 import struct
 from collections.abc import Sequence
-from functools import cached_property, lru_cache
+from functools import lru_cache
 from typing import NamedTuple
 
 from lanterncast.model.mesh import Layer
-from lanterncast.relay.viewers.line import MAX_WAITING_PICTURES, Picture
+from lanterncast.relay.viewers.gallery import Picture
+from lanterncast.relay.viewers.news import MAX_WAITING_PICTURES
 from lanterncast.stream import slices, webm
 from lanterncast.stream.sizes import picture_size
 
@@ -55,17 +56,6 @@ class Muxer:
     def __init__(self, layers: Sequence[Layer]) -> None:
         self.size, self.layer_count = picture_size(layers), len(layers)
         self.mux = lru_cache(MAX_WAITING_PICTURES * len(layers))(_mux)
-        self._seen: list[dict[int, bytes]] = [{} for _ in range(MAX_WAITING_PICTURES)]
-
-    def share(self, pictures: Sequence[Picture]) -> None:
-        """Makes equal layers one object, which is quick to look up."""
-        for picture in pictures:
-            seen = self._seen[picture.number % len(self._seen)]
-            for at, layer in enumerate(picture.layers):
-                if seen.get(at) == layer:
-                    picture.layers[at] = seen[at]
-                else:
-                    seen[at] = layer
 
 
 def _mux(
@@ -81,8 +71,7 @@ class Showing:
     """Pictures that come together, and go to each viewer in one write."""
 
     def __init__(self, pictures: Sequence[Picture], muxer: Muxer, now_s: float) -> None:
-        self._pictures, self._muxer = pictures, muxer
-        self._sent_ms = round(now_s * 1000)
+        self._pictures, self._muxer, self._note = pictures, muxer, webm.note(round(now_s * 1000))
         self._known: dict[tuple[Place, int], tuple[Place, bytes]] = {}
 
     def after(self, place: Place, most: int) -> tuple[Place, bytes]:
@@ -93,59 +82,69 @@ class Showing:
 
     def _advance(self, place: Place, most: int) -> tuple[Place, bytes]:
         """Each picture goes once."""
-        parts = list[bytes]()
+        parts, note = list[bytes](), self._note * place.websocket
         for picture in self._pictures:
             if picture.number > place.number:
-                follows = picture.number == place.number + 1
-                shown = tuple(
-                    picture.layers[: most if picture.keyframe else min(most, place.layers * follows)]
-                )
-                sent = self._send(picture, shown, place, parts) if shown else None
-                place = sent or place._replace(layers=0, number=picture.number)
+                if (step := picture.steps.get(key := (place, most, len(note)))) is None:
+                    step = picture.steps[key] = _step(picture, self._muxer, *key)
+                place, before, after = step
+                parts += before, note * bool(after), after
         return place, b"".join(parts)
 
-    def _send(
-        self, picture: Picture, shown: tuple[bytes, ...], place: Place, parts: list[bytes]
-    ) -> Place | None:
-        """Adds the picture to `parts`, unless it is malformed."""
-        websocket, _, _, cluster_ms, has_sound, is_player, closes_gaps, was_early_ms, behind_ms, end_ms = (
-            place
-        )
-        from_ms, until_ms = slices.sound_span_ms(shown[0])
-        early_ms = is_player * (picture.early_ms - picture.early_ms % slices.SOUND_PACKET_MS)
-        behind_ms += early_ms - was_early_ms
-        gap_ms, is_first = from_ms - behind_ms - end_ms, cluster_ms is None
-        stretch_ms = gap_ms if 0 < gap_ms == was_early_ms - early_ms <= LONGEST_STRETCH_MS else 0
-        if (is_player and gap_ms < 0) or (closes_gaps and not is_first):
-            behind_ms += gap_ms - stretch_ms
-        if picture.keyframe or cluster_ms is None:
-            cluster_ms = from_ms - behind_ms - stretch_ms
-        try:
-            repeats = stretch_ms // slices.SOUND_PACKET_MS
-            data, has_sound = self._muxer.mux(
-                shown, picture.keyframe, cluster_ms + behind_ms, has_sound, repeats
-            )
-        except ValueError:
-            log.debug("picture %d is malformed", picture.number)
-            return None
-        if is_first:
-            header = webm.header(self._muxer.size, has_sound)
-            parts.append(message(BINARY, HEADER + header) if websocket else header)
-        if picture.keyframe:
-            data = webm.cluster(cluster_ms) + data
-        parts.append(message(BINARY, bytes([len(shown)]) + self._note + data) if websocket else data)
-        stamps = is_player, closes_gaps, early_ms, behind_ms, until_ms - behind_ms
-        return Place(websocket, len(shown), picture.number, cluster_ms, has_sound, *stamps)
 
-    @cached_property
-    def _note(self) -> bytes:
-        return webm.note(self._sent_ms)
+def _step(
+    picture: Picture, muxer: Muxer, place: Place, most: int, note_bytes: int
+) -> tuple[Place, bytes, bytes]:
+    """The place after a picture, and what is sent before and after its note."""
+    (
+        websocket,
+        layers,
+        number,
+        cluster_ms,
+        has_sound,
+        is_player,
+        closes_gaps,
+        was_early_ms,
+        behind_ms,
+        end_ms,
+    ) = place
+    passed_over = place._replace(layers=0, number=picture.number), b"", b""
+    most = most if picture.keyframe else min(most, layers * (picture.number == number + 1))
+    if not (shown := tuple(picture.layers[:most])):
+        return passed_over
+    from_ms, until_ms = slices.sound_span_ms(shown[0])
+    early_ms = is_player * (picture.early_ms - picture.early_ms % slices.SOUND_PACKET_MS)
+    behind_ms += early_ms - was_early_ms
+    gap_ms, is_first = from_ms - behind_ms - end_ms, cluster_ms is None
+    stretch_ms = gap_ms if 0 < gap_ms == was_early_ms - early_ms <= LONGEST_STRETCH_MS else 0
+    if (is_player and gap_ms < 0) or (closes_gaps and not is_first):
+        behind_ms += gap_ms - stretch_ms
+    if picture.keyframe or cluster_ms is None:
+        cluster_ms = from_ms - behind_ms - stretch_ms
+    try:
+        repeats = stretch_ms // slices.SOUND_PACKET_MS
+        data, has_sound = muxer.mux(shown, picture.keyframe, cluster_ms + behind_ms, has_sound, repeats)
+    except ValueError:
+        log.debug("picture %d is malformed", picture.number)
+        return passed_over
+    before = webm.header(muxer.size, has_sound) if is_first else b""
+    if picture.keyframe:
+        data = webm.cluster(cluster_ms) + data
+    if websocket:
+        before = message(BINARY, HEADER + before) if is_first else b""
+        before += _opening(BINARY, 1 + note_bytes + len(data)) + bytes([len(shown)])
+    stamps = is_player, closes_gaps, early_ms, behind_ms, until_ms - behind_ms
+    return Place(websocket, len(shown), picture.number, cluster_ms, has_sound, *stamps), before, data
 
 
 def message(kind: int, body: bytes) -> bytes:
     """A WebSocket frame. Made here so that every viewer can be sent the same bytes."""
-    if len(body) < 126:
-        return struct.pack(">BB", kind, len(body)) + body
-    if len(body) < 1 << 16:
-        return struct.pack(">BBH", kind, 126, len(body)) + body
-    return struct.pack(">BBQ", kind, 127, len(body)) + body
+    return _opening(kind, len(body)) + body
+
+
+def _opening(kind: int, size: int) -> bytes:
+    if size < 126:
+        return struct.pack(">BB", kind, size)
+    if size < 1 << 16:
+        return struct.pack(">BBH", kind, 126, size)
+    return struct.pack(">BBQ", kind, 127, size)

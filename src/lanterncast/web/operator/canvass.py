@@ -13,7 +13,7 @@ import msgspec
 
 from lanterncast.net.bulletins import EVERY_S
 from lanterncast.net.config import Address
-from lanterncast.relay.viewers.line import SERVED_PATH, Service
+from lanterncast.relay.viewers.news import SERVED_PATH, Service
 
 AT_ONCE = 32
 PATIENCE_S = 2

@@ -20,7 +20,7 @@ from lanterncast.net.bulletins import EVERY_S, Bulletin, Survey
 from lanterncast.net.config import Cluster
 from lanterncast.net.reporting import Cabled, HeadEndWaits, Lined, Recording, Seated, Sourced
 from lanterncast.record.shows import MAX_SOURCES, Lineup, SourceState
-from lanterncast.relay.viewers.line import Service
+from lanterncast.relay.viewers.news import Service
 from lanterncast.web.front.entrance import Ways
 from lanterncast.web.operator.ailments import Ailments, Node
 from lanterncast.web.operator.believed import Belief, Believed

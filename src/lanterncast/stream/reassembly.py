@@ -163,8 +163,8 @@ class Reassembler:
         self._shown.append(base)
         self._lag_ms = round((due - encoded_frame) * self._frame_ms)
         records = [self._scanners[layer].whole.pop(0) for layer in range(count)]
-        if records and self.on_picture is not None:
-            self.on_picture(WholePicture(records, self.payload_bytes, self._lag_ms))
+        if (on_picture := self.on_picture) is not None and records:
+            on_picture(WholePicture(records, self.payload_bytes, self._lag_ms))
         self._number, self._encoded_frame, self._decodable = number, encoded_frame, count
         return True
 

@@ -125,6 +125,6 @@ class _Rewriter(ast.NodeTransformer):
         writes = "; ".join(each.write for each in fields)
         self.helpers[name] = (
             f"def {name}({values}) -> bytes: out = librt.strings.BytesWriter();"
- f" {writes}; return out.getvalue()"
+            f" {writes}; return out.getvalue()"
         )
         return ast.Name(name, ast.Load())

@@ -7,7 +7,7 @@ import asyncio
 import logging
 import signal
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from functools import cache, partial
 from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple
@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from lanterncast.air.air_messages import RECORDER, Physics
 from lanterncast.cluster.job import Job
+from lanterncast.machines.compilation import Compilation, planners_parts
 from lanterncast.machines.log_pipe import log_never_waits
 from lanterncast.machines.machine import check_memory, claim_file_descriptors
 from lanterncast.machines.posts import viewer_addresses, viewer_servers
@@ -35,7 +36,6 @@ if TYPE_CHECKING:
     from lanterncast.cluster.conductor import Conductor
     from lanterncast.cluster.record_place import RecordPlace
 
-EXPLAIN_AFTER_S = 5
 SAVING_S = 20
 """For the recorder's last rows, from when the disk has taken the rest of the record."""
 HUB, FRONT, SIDE_FRONT = "hub", "front", "side-front"
@@ -191,19 +191,24 @@ def _mains(
             partial(run_hub, replace(cluster, run_id=job.run_id), mesh, physics, HubLog(len(mesh.relays))),
         )
     place = find_place()  # It loads pyarrow, and may refuse, which should not wait for the compiler.
-    if controllers:
-        from lanterncast.controller.process import preload
-
-        with _explaining_a_wait("compiling the planner; later runs will not need to"):
-            preload(mesh)
-        for role in controllers:
-            yield str(role), partial(run_keeper, cluster, mesh, role, state_dir)
-    if job or shards:
+    if controllers or job or shards:
         from lanterncast.air.air import warm_up
         from lanterncast.air.shard import run_shard
 
-        with _explaining_a_wait("compiling the air; later runs will not need to"):
-            warm_up(mesh)
+        parts = planners_parts() if controllers else {}
+        parts |= {"air": partial(warm_up, mesh)} if job or shards else {}
+        compilation = held.enter_context(closing(Compilation(parts)))
+    if controllers:
+        from lanterncast.controller.process import preload
+        from lanterncast.controller.store.binary import find_etcd
+
+        find_etcd()
+        compilation.load(*planners_parts())
+        preload(mesh)
+        for role in controllers:
+            yield str(role), partial(run_keeper, cluster, mesh, role, state_dir)
+    if job or shards:
+        compilation.load("air")
         for role in shards:
             yield str(role), partial(run_shard, cluster, mesh, role.number)
     if job and place:
@@ -236,18 +241,6 @@ async def _run_front(cluster: Cluster, mesh: Mesh, side_host: str | None, _on_fu
     from lanterncast.web.front.process import run_front, run_side_front
 
     await (run_side_front(cluster, mesh, side_host) if side_host else run_front(cluster, mesh))
-
-
-@contextmanager
-def _explaining_a_wait(line: str) -> Iterator[None]:
-    """By an alarm, since a thread would not be safe to fork beside."""
-    before = signal.signal(signal.SIGALRM, lambda *_: log.info(line))
-    signal.alarm(EXPLAIN_AFTER_S)
-    try:
-        yield
-    finally:
-        signal.alarm(0)
-        signal.signal(signal.SIGALRM, before)
 
 
 @contextmanager

@@ -10,7 +10,7 @@ import hashlib
 import inspect
 import pickle
 import secrets
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -21,9 +21,20 @@ from lanterncast.system.interrupts import heed
 from lanterncast.system.source_digest import source_digest
 
 _SUM_BYTES = hashlib.sha256().digest_size
+_at_misses: list[Callable[[], object]] = []
 
 # Numba's own test writes a file, and so would hold up every import while that disk is frozen.
 _CacheLocator.ensure_cache_path = lambda self: writable(Path(self.get_cache_path()), 0o777)  # type: ignore[method-assign]
+
+
+@contextlib.contextmanager
+def calling_at_misses(call: Callable[[], object]) -> Iterator[None]:
+    """Before each function that has to be compiled."""
+    _at_misses.append(call)
+    try:
+        yield
+    finally:
+        _at_misses.pop()
 
 
 class CheckedCache(FunctionCache):
@@ -36,7 +47,9 @@ class CheckedCache(FunctionCache):
     def load_overload(self, sig: Any, target_context: Any) -> Any:
         """Numba calls this before it compiles each function and the next after, ready for any error."""
         heed()
-        return super().load_overload(sig, target_context)
+        if (found := super().load_overload(sig, target_context)) is None and _at_misses:
+            _at_misses[-1]()
+        return found
 
     def save_overload(self, sig: Any, data: Any) -> None:
         with contextlib.suppress(OSError):  # The disk may be full.

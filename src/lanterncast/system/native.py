@@ -25,6 +25,7 @@ def native_borrowing(function: F) -> F:
 
 def _compiled(function: F, **options: Any) -> F:
     """Numba raises if it can write neither beside the source nor in the home folder."""
+    options["no_cfunc_wrapper"] = True
     with contextlib.suppress(RuntimeError):
         return _cached(function, **options)
     with contextlib.suppress(RuntimeError, UserError):

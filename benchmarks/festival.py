@@ -45,17 +45,23 @@ class Meter:
         self._first_cpu_s: dict[int, float] | None = None
         self._cpu_s: dict[int, tuple[str, float]] = {}
         self._roles: dict[str, list[psutil.Process]] = {}
-        self._began_s = self._ended_s = 0.0
+        self._began_s = self._ended_s = self._sampled_s = 0.0
+        self.stretches: list[tuple[float, float, list[tuple[str, float]]]] = []
+        """Between two samples: the factor, the air's time, and each process's role and cores."""
         self.pss_mb: list[tuple[float, Counter[str]]] = []
 
     def sample_cpu(self, air_s: float) -> None:
-        self._roles = {}
+        self._roles, before, now_s = {}, dict(self._cpu_s), time.monotonic()
         for process in [self._root, *self._root.children(recursive=True)]:
             with suppress(psutil.Error), process.oneshot():
                 role = "conductor" if process == self._root else _role(process.name())
                 self._cpu_s[process.pid] = role, sum(process.cpu_times()[:2])
                 self._roles.setdefault(role, []).append(process)
-        self._ended_s = air_s
+        if before:
+            wall_s = now_s - self._sampled_s
+            used = [(r, (s - before.get(pid, (r, 0))[1]) / wall_s) for pid, (r, s) in self._cpu_s.items()]
+            self.stretches.append(((air_s - self._ended_s) / wall_s, air_s, used))
+        self._ended_s, self._sampled_s = air_s, now_s
         if self._first_cpu_s is None:
             self._first_cpu_s = {pid: used_s for pid, (_, used_s) in self._cpu_s.items()}
             self._began_s = self._ended_s
@@ -75,6 +81,16 @@ class Meter:
         for pid, (role, cpu_s) in self._cpu_s.items():
             used_s[role] = used_s.get(role, 0) + cpu_s - (self._first_cpu_s or {}).get(pid, 0)
         return {role: cpu_s / max(self._ended_s - self._began_s, 1e-9) for role, cpu_s in used_s.items()}
+
+
+def _by_role(used: list[tuple[str, float]]) -> str:
+    """With the busiest process of each, since one that fills its core holds the air up."""
+    roles: dict[str, list[float]] = {}
+    for role, cores in used:
+        roles.setdefault(role, []).append(cores)
+    return ", ".join(
+        f"{role} {sum(each):.1f} ({max(each):.2f})" for role, each in roles.items() if sum(each) > 0.1
+    )
 
 
 def _role(name: str) -> str:
@@ -120,7 +136,9 @@ def main() -> int:
     parser.add_argument("--seconds", type=float, help="generate a festival of this length")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--out", type=Path, help="keep the record here")
-    parser.add_argument("--cores", type=int, help="pin the run, but not this meter, to so many")
+    parser.add_argument(
+        "--cores", type=int, help="pin the run, but not this meter or the viewers, to so many"
+    )
     parser.add_argument("--watched", type=int, help="put a real viewer at so many access points")
     args, run_options = parser.parse_known_args()
 
@@ -137,6 +155,8 @@ def main() -> int:
         cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[: args.cores]))
         run = psutil.Popen(["taskset", "-c", cores, sys.executable, "-m", "lanterncast", *map(str, command)])
         watchers = args.watched and _start_watchers(mesh_path, scenario_path, out, port, args.watched)
+        if watchers and args.cores and (others := sorted(os.sched_getaffinity(0))[args.cores :]):
+            watchers.cpu_affinity(others)
         while run.poll() is None and not (status := _status(port)).get("ready"):
             time.sleep(0.1)
         ready_s = time.monotonic() - launched_s
@@ -165,9 +185,11 @@ def main() -> int:
     cores = meter.cores()
     print(f"\n{'Launch to ready':<28}{ready_s:.1f} s")
     print(f"{'Cores':<28}{sum(cores.values()):.2f}:", ", ".join(f"{r} {n:.2f}" for r, n in cores.items()))
-    for at_s, sizes in meter.pss_mb:
+    for factor, air_s, used in sorted(meter.stretches)[:2]:
+        print(f"{f'Factor {factor:.2f} before {air_s:.0f} s':<28}{_by_role(used)}")
+    for at_s, sizes in sorted(meter.pss_mb, key=lambda sample: sample[1].total())[-1:]:
         print(
-            f"{f'PSS after {at_s:.0f} s':<28}{sizes.total()} MB:",
+            f"{f'Most PSS, after {at_s:.0f} s':<28}{sizes.total()} MB:",
             ", ".join(f"{r} {n}" for r, n in sizes.items()),
         )
     print(f"{'Record':<28}{record_mb:.0f} MB")

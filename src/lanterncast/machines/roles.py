@@ -107,7 +107,10 @@ class _RelayKeeper(Keeper):
 
     def in_starting_order(self, nodes: Iterable[int]) -> Iterable[int]:
         """Forks come one by one. No controller leads without a gateway, and the mesh lights up from there."""
-        shell_class(len(self.mesh.relays))  # Loaded before the forks, its code is shared.
+        # What is loaded or worked out before the forks is shared.
+        shell_class(len(self.mesh.relays))
+        if self._welcome:
+            RelayConfig.of(self.mesh, SiteConfig.unpack(self._welcome.sites[self._nodes[0]]))
         return sorted(nodes, key=lambda relay: self._hops.get(relay, math.inf))
 
     def main(self, node: int, life: int, welcome: Welcome, line: socket.socket) -> None:

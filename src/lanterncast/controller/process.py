@@ -16,6 +16,7 @@ from lanterncast.model.mesh import Mesh
 from lanterncast.net.cables import Cables
 from lanterncast.net.config import Cluster
 from lanterncast.net.orders_line import OrdersLine
+from lanterncast.net.own_time import OwnTime
 from lanterncast.net.reporting import Leading, Seated, StoreWaits, tell_conductor
 from lanterncast.net.ticks import ticks
 from lanterncast.net.watermark import Watermark
@@ -45,16 +46,21 @@ def preload(mesh: Mesh) -> None:
 
 
 async def run_controller(
-    cluster: Cluster, mesh: Mesh, index: int, state_dir: Path, watermark: Watermark
+    cluster: Cluster,
+    mesh: Mesh,
+    index: int,
+    state_dir: Path,
+    watermark: Watermark,
+    own: OwnTime | None = None,
 ) -> None:
     """Until killed, or a `UserError` says that no plan fits the mesh or that the store cannot be used."""
     collect_rarely()
-    await _Shell(cluster, mesh, index, Store(cluster, index, state_dir, watermark, find_etcd())).run()
+    await _Shell(cluster, mesh, index, Store(cluster, index, state_dir, watermark, find_etcd()), own).run()
 
 
 class _Shell:
-    def __init__(self, cluster: Cluster, mesh: Mesh, index: int, store: Store) -> None:
-        self._cluster = cluster
+    def __init__(self, cluster: Cluster, mesh: Mesh, index: int, store: Store, own: OwnTime | None) -> None:
+        self._cluster, self._own = cluster, own
         self._index = index
         self._controller = Controller(
             index, len(cluster.controllers), install(mesh), cluster.run_id, cluster.settings.planned_with
@@ -65,7 +71,7 @@ class _Shell:
         store.witnesses.send_round = lambda nonce, question: self._cables.send(
             HEAD_END, Rise(index, nonce, question)
         )
-        self._isolate(True)  # Until the first tick says otherwise.
+        self._isolate(not own)  # Until the first tick says otherwise.
         settings = cluster.settings
         options = jobs.PlannerOptions(
             method=settings.method,
@@ -87,7 +93,8 @@ class _Shell:
             tasks.create_task(self._store.run(lambda whom: tell_conductor(StoreWaits(self._index, whom))))
             tasks.create_task(self._store.report_member(lambda trouble: tell_conductor(Seated(trouble))))
             tasks.create_task(self._cables.run())
-            async for tick in ticks(self._cluster, f"controller {self._index}"):
+            name = f"{CONTROLLER} {self._index}"
+            async for tick in self._own.ticks() if self._own else ticks(self._cluster, name):
                 self._frame = self._store.readers.frame = tick.frame
                 self._isolate(self._index in tick.isolated)
                 self._controller.note_reach(self._cables.kin, self._store.peers.stretch)
@@ -99,7 +106,7 @@ class _Shell:
         self._cables.isolated = self._store.peers.isolated = isolated
 
     def _hear(self, message: Message) -> None:
-        if self._frame is None:
+        if (self._own and not self._own.admits(message)) or self._frame is None:
             return
         if isinstance(message, Report):
             self._surveyor.hear(self._frame, message)

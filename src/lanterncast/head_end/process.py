@@ -19,6 +19,7 @@ from lanterncast.head_end.witness import bear_witness, testify
 from lanterncast.model.mesh import Mesh
 from lanterncast.net.cables import Cables
 from lanterncast.net.config import Cluster
+from lanterncast.net.own_time import OwnTime
 from lanterncast.net.reporting import Active, HeadEndWaits, Lined, tell_conductor
 from lanterncast.net.ticks import PictureLine, Tick, ticks
 from lanterncast.net.watermark import Watermark
@@ -31,15 +32,28 @@ STILL_AIR_S = 0.5
 
 
 async def run_head_end(
-    cluster: Cluster, mesh: Mesh, seat: int, watermark: Watermark, clip: Clip | None
+    cluster: Cluster,
+    mesh: Mesh,
+    seat: int,
+    watermark: Watermark,
+    clip: Clip | None,
+    own: OwnTime | None = None,
 ) -> None:
-    await _Shell(cluster, mesh, seat, watermark, clip).run()
+    """With its `own` time it needs no hub, and keeps no record."""
+    await _Shell(cluster, mesh, seat, watermark, clip, own).run()
 
 
 class _Shell:
     def __init__(
-        self, cluster: Cluster, mesh: Mesh, seat: int, watermark: Watermark, clip: Clip | None
+        self,
+        cluster: Cluster,
+        mesh: Mesh,
+        seat: int,
+        watermark: Watermark,
+        clip: Clip | None,
+        own: OwnTime | None = None,
     ) -> None:
+        self._own = own
         self._cluster, self._mesh, self._seat, self._watermark = cluster, mesh, seat, watermark
         file = cluster.settings.record  # It forks, so it comes before the studio's threads.
         self._recording = Recording(Path(file), picture_size(mesh.layers)) if file else None
@@ -64,10 +78,13 @@ class _Shell:
             if self._recording:
                 tasks.create_task(self._recording.run())
             self._cut(frozenset())
-            async for tick in ticks(self._cluster, f"{HEAD_END} {self._seat}", self._hub.use):
+            name = f"{HEAD_END} {self._seat}"
+            async for tick in self._own.ticks() if self._own else ticks(self._cluster, name, self._hub.use):
                 await self._play(tick)
 
     def _hear(self, message: Message) -> None:
+        if self._own and not self._own.admits(message):
+            return
         if isinstance(message, Rise):
             answer = self._seat, testify(self._watermark, message.question)
             self._cables.send(f"{CONTROLLER} {message.controller}", replace(message, answer=answer))
@@ -95,8 +112,8 @@ class _Shell:
         else:
             studio.idle(frame)
         mail = station.tick(frame, pictures)
-        if self._hub.is_open:  # No packet is sent unrecorded.
-            if rows := station.take_rows():
+        if self._own or self._hub.is_open:  # Under the emulator no packet is sent unrecorded.
+            if (rows := station.take_rows()) and not self._own:
                 self._hub.send(rows)
             self._post(mail)
         if self._recording:

@@ -26,7 +26,7 @@ async def bear_witness(cluster: Cluster, watermark: Watermark, seat: int = 0) ->
     """Until cancelled."""
     name = f"{WITNESS} {seat}"
     await asyncio.gather(
-        *(_answer(place.store, cluster.secret, name, watermark) for place in cluster.controllers)
+        *(_answer(place.store, cluster.store_secret, name, watermark) for place in cluster.controllers)
     )
 
 

@@ -121,6 +121,13 @@ class Cluster(Struct, frozen=True, forbid_unknown_fields=True):
     """For the operator's actions, and good for nothing else. Kept in a file of its own."""
     standby: Address | None = None
     """Head-end 1, if there is one. It stands by at launch, and the two are equals from then on."""
+    plan_key: bytes = b""
+    """With real radios, the private key that signs plans. Head-ends and controllers have it, and no roof."""
+
+    @property
+    def store_secret(self) -> str:
+        """A stolen gateway has `secret`, and must not be able to write a plan."""
+        return hashlib.sha256(b"store " + self.plan_key).hexdigest() if self.plan_key else self.secret
 
     @property
     def head_ends(self) -> tuple[Address, ...]:
@@ -200,6 +207,7 @@ def save_cluster(cluster: Cluster, folder: Path) -> None:
     """A secret that is there already stays."""
     public = msgspec.to_builtins(cluster)
     del public["secret"], public["run_id"], public["relay_groups"], public["page_credential"]
+    del public["plan_key"]
     (folder / CLUSTER_FILE).write_bytes(msgspec.json.format(msgspec.json.encode(public)) + b"\n")
     _keep_secret(folder / SECRET_FILE, cluster.secret)
 

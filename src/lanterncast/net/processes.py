@@ -173,6 +173,14 @@ async def first_of(*jobs: Coroutine[Any, Any, object]) -> None:
         task.result()
 
 
+async def until_stopped() -> None:
+    """By SIGINT or SIGTERM."""
+    stopped = asyncio.Event()
+    for number in (signal.SIGINT, signal.SIGTERM):
+        asyncio.get_running_loop().add_signal_handler(number, stopped.set)
+    await stopped.wait()
+
+
 def run_loop(main: Coroutine[Any, Any, object]) -> None:
     """As `asyncio.run`, but a fault in a callback ends it too, where asyncio would carry on half alive."""
 

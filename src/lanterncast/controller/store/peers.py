@@ -168,7 +168,9 @@ class Peers:
     async def _dial(self, seat: int, name: str, within_s: float) -> socket.socket:
         if self._isolated:
             raise ConnectionAbortedError
-        line = await dial_once(self._cluster.controllers[seat].store, self._cluster.secret, name, within_s)
+        line = await dial_once(
+            self._cluster.controllers[seat].store, self._cluster.store_secret, name, within_s
+        )
         measured_s = round_trip_s(line)
         self._round_trips[seat].append(measured_s)
         return line

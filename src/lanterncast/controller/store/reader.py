@@ -48,7 +48,7 @@ async def committed(cluster: Cluster) -> AsyncGenerator[tuple[Commit, int | None
 
     async def follow(seat: int) -> None:
         while True:
-            connection = await dial(cluster.controllers[seat].store, cluster.secret, READER)
+            connection = await dial(cluster.controllers[seat].store, cluster.store_secret, READER)
             with contextlib.suppress(OSError):
                 reader, writer = await asyncio.open_connection(sock=connection)
                 with contextlib.closing(writer):

@@ -106,7 +106,7 @@ class Store:
         listener = listen(self._cluster.controllers[self._seat].store)
         with contextlib.closing(self._disk):
             async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(serve(listener, self._cluster.secret, self._on_connection))
+                tasks.create_task(serve(listener, self._cluster.store_secret, self._on_connection))
                 roll = Roll(self.peers, self._others)
                 tasks.create_task(
                     report_waits(self._seat, self._seats, lambda: self.status, roll, self.witnesses, on_wait)

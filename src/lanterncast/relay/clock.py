@@ -36,13 +36,16 @@ def wander_bound(span_ns: float) -> float:
 class Clock:
     """Local time is true time plus `_offset_ns` at true time `_anchor_ns`, and gains `rate` from there."""
 
-    def __init__(self, radio: Radio, *, exact: bool) -> None:
+    def __init__(self, radio: Radio, *, exact: bool, lateness_ns: int = 0) -> None:
         self.exact = exact
         self.rate = 0.0
         self.rate_bound = self.steps_per_frame = 0.0 if exact else math.inf
         """At the last copy, and how fast that makes the bound grow."""
         self._frame_ns = radio.frame_ns
-        self._step_ns = radio.guard_us * 500 / BOUND_STEPS
+        self._bias_ns = lateness_ns / 2
+        """Of a reading. It may lean the same way in every packet and at every hop, so it adds up in full."""
+        self.noise_ns = NOISE_BOUND_NS + self._bias_ns
+        self._step_ns = (radio.guard_us * 500 - self._bias_ns) / BOUND_STEPS
         self._anchor_ns = 0
         self._offset_ns = 0.0
         self._copied_ns = self._copied_rate = 0.0 if exact else math.inf
@@ -76,7 +79,7 @@ class Clock:
 
     def hear(self, true_ns: int, local_ns: float, own_ns: float, bound_steps: int) -> None:
         """A neighbour's packets: their mean nominal and mean local arrival times, and the latter's noise."""
-        copied_ns = bound_steps * self._step_ns
+        copied_ns = bound_steps * self._step_ns + self._bias_ns
         if (bound_ns := math.hypot(copied_ns, own_ns)) >= self._bound_at(true_ns):
             return
         wandered = self._own_rate + WANDER_BOUND * abs(true_ns - self._anchor_ns) / 1e9

@@ -21,6 +21,8 @@ class RelayConfig:
     delay_s: float = DELAY_S
     discipline: bool = True
     """False leaves the clock uncorrected, to show that it then collides."""
+    lateness_ns: int = 0
+    """How long after its time a packet may leave. Only a radio in software needs any."""
 
     @property
     def index(self) -> int:

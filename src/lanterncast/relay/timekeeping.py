@@ -11,7 +11,7 @@ import math
 
 from lanterncast.mac.radio import FIRSTS, HEARD, INBOX, READING, nearest
 from lanterncast.model.mesh import Radio
-from lanterncast.relay.clock import BOUND_STEPS, NOISE_BOUND_NS, RATE_BASELINE_NS, Clock
+from lanterncast.relay.clock import BOUND_STEPS, RATE_BASELINE_NS, Clock
 from lanterncast.relay.clock_rate import GOOD_ENOUGH, RateFit
 
 FRESH_FRAMES = 1 << 14
@@ -20,8 +20,8 @@ OFFSET_BASELINE_NS = 1_000_000_000
 
 
 class Timekeeping:
-    def __init__(self, radio: Radio, *, exact: bool) -> None:
-        self.clock = Clock(radio, exact=exact)
+    def __init__(self, radio: Radio, *, exact: bool, lateness_ns: int = 0) -> None:
+        self.clock = Clock(radio, exact=exact, lateness_ns=lateness_ns)
         self.dated = exact
         """Whether the clock's frame numbers mean anything yet."""
         self._frame_ns = radio.frame_ns
@@ -46,12 +46,12 @@ class Timekeeping:
             READING.unpack_from(inbox, INBOX.size)
         )
         true_ns = nearest(low_bits, near) * self._frame_ns + round(nominal_ns)
-        noise_ns = NOISE_BOUND_NS / math.sqrt(packets)
+        noise_ns = clock.noise_ns / math.sqrt(packets)
         if clock.rate_bound > GOOD_ENOUGH or local_ns < self._young_until_ns:
             for span_ns in (RATE_BASELINE_NS, OFFSET_BASELINE_NS):
                 key = place, span_ns
                 if key not in self._fits or not self._fits[key].takes(boot, true_ns):
-                    self._fits[key] = RateFit(boot, true_ns, span_ns)
+                    self._fits[key] = RateFit(boot, true_ns, span_ns, clock.noise_ns)
                 fit = self._fits[key]
                 fit.add(true_ns, apart_ns, packets, *sums)
                 fit.teach(clock, rate, rate_bound)

@@ -243,6 +243,14 @@ def test_f8_news_of_a_district_that_it_misses_does_not_hold_up_the_repair(rescue
     assert watch.after(15, watch.page(C, Light.BLANK)) == lasts
 
 
+@pytest.mark.parametrize("cut", [False, True])
+def test_f8_none_is_called_that_is_known_to_darken_more_than_it_would_light(cut):
+    """A repair has made x a sender, which has no rescue slot."""
+    plan = replace(PLAN, rows=tuple(replace(row, slots=((r,),)) for r, row in enumerate(PLAN.rows)))
+    watch = Watch(plan=plan, rescue_plan=replace(PLAN, epoch=0))
+    assert watch.after(1, watch.page(Q, Light.OVERDUE), watch.page(A, lost=[B] * cut)) != cut
+
+
 def test_nothing_that_flaps_can_hold_the_city_in_it():
     watch = Watch()
     watch.after(1, watch.page(Q, Light.OVERDUE))

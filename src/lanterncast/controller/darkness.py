@@ -3,7 +3,7 @@
 A *repair* routes round the failures that are known. After several, more has failed than is known, since a
 dark district reports slowly. So whoever has lost its path gets a *patch*, and so does a relay that is
 overdue. The *rescue* takes the upper layers from the whole city. It is for relays that no leader can patch or
-no patch lights in time, and for a failure of most of the city.
+no patch lights in time, unless it is known to miss more than those, and for a failure of most of the city.
 
 Invariant: every cure is a committed plan, so a wrong guess costs time or quality and nothing else.
 """
@@ -12,7 +12,7 @@ from collections.abc import Set
 
 from lanterncast.controller.beliefs import Beliefs
 from lanterncast.controller.reach import Reach
-from lanterncast.model.mesh import Mesh, link
+from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Plan
 from lanterncast.relay.neighbours import NEWS_S
 from lanterncast.wire.cable import DARK_S, OVERDUE_S, PROMISE_S, Light
@@ -34,6 +34,8 @@ class Darkness:
         self.many = min(MANY_RELAYS, len(mesh.relays) / 2)
         self.is_urgent = False
         """Whether some relay is known to be dark in spite of the repairs."""
+        self.many_wait = False
+        """Whether many have no video, and so wait for the next plan and its table."""
         self._dark: Set[int] = frozenset()
         self._uncured: Set[int] = frozenset()
         self._patched_until: dict[int, int] = {}
@@ -64,6 +66,9 @@ class Darkness:
         self.is_urgent = bool(
             overdue or (self.is_urgent and dark) or (self._uncured and not (struck or self._patched_until))
         )
+        self.many_wait = len(dark | (reach.stranded - reach.returned())) >= self.many
+        missed = reach.beyond_rescue if led else reach.beyond_rescue - reach.stranded
+        helps = len(missed) <= len((struck | dark) - reach.beyond_rescue)
         if reach.is_crowded or frames(OVERDUE_S) + 2 * lease_frames > frames(LAST_RESCUE_S):
             # There is no room for a patch, or no time for one and then for the rescue.
             self._too_slow_at = frame if len(self._uncured) >= self.many else self._too_slow_at
@@ -77,7 +82,7 @@ class Darkness:
         afresh = {r for r in late if beliefs.word_at[r] + frames(DARK_S) >= self._since[r] + wait}
         callers = late if len(late) >= self.many else afresh & overdue
         too_slow = dark and frame < self._too_slow_at + frames(NEWS_S)
-        return self._has_most_failed(frame) or bool(callers or too_slow)
+        return self._has_most_failed(frame) or (helps and bool(callers or too_slow))
 
     def begin_patch(self, frame: int, plan: Plan, lease_frames: int) -> frozenset[int]:
         """Whom the next repair is to patch. They stay so until what the patch uncovers has been heard."""
@@ -92,6 +97,7 @@ class Darkness:
         unlit = {relay for relay, light in self._beliefs.lights.items() if light is Light.OVERDUE}
         self._hopeless = unlit.intersection(self._reach.usable)
         self._suspect = self._dark if len(self._dark) == 1 else frozenset()
+        self.many_wait = len(self._reach.beyond_rescue) >= self.many
         self._too_slow_at = -self._frames(PROMISE_S)
         self._rescued_until, self._away_since, self._broken_then = frame, frame, self._beliefs.links.broken
         self._uncured, self._patched_until, self._cut_off_at = frozenset(), {}, {}
@@ -102,7 +108,7 @@ class Darkness:
 
     def _is_too_slow(self, frame: int, new: Set[int], plan: Plan, lease_frames: int) -> bool:
         """Whether many need a patch that begins too late, or whose table has too far to go, hop by hop."""
-        frames, known = self._frames, new | self._dark | self._above_unexplained(new, plan)
+        frames, known = self._frames, new | self._dark
         district = new | (known | self._reach.behind(plan, known)) - self._patched_until.keys()
         if len(district) < self.many:
             return False
@@ -111,16 +117,6 @@ class Darkness:
             return True
         crossing = FRAMES_PER_ROW * len(district) + FRAMES_PER_HOP * self._reach.depth(district)
         return frames(DARK_S + CURE_S) + lease_frames + crossing > frames(LAST_RESCUE_S)
-
-    def _above_unexplained(self, new: Set[int], plan: Plan) -> set[int]:
-        """If no report and no loss explains why a relay is overdue, anything on its path may have failed."""
-        above, losses = set(), self._beliefs.links.losses
-        for relay in new - self._cut_off_at.keys():
-            child, overdue = relay, self._beliefs.lights.get(relay) is Light.OVERDUE
-            while overdue and (parent := plan.rows[child].parent) is not None and child not in above:
-                above.add(child)
-                overdue, child = not losses.is_lossy(link(child, parent)), parent
-        return above
 
     def _struck(self, frame: int) -> Set[int]:
         """Those that have lately lost their path, if more than one relay or link has failed."""

@@ -12,7 +12,7 @@ from collections.abc import Set
 
 from lanterncast.controller.beliefs import Beliefs
 from lanterncast.controller.reach import Reach
-from lanterncast.model.mesh import Mesh
+from lanterncast.model.mesh import Mesh, link
 from lanterncast.model.plan import Plan
 from lanterncast.relay.neighbours import NEWS_S
 from lanterncast.wire.cable import DARK_S, OVERDUE_S, PROMISE_S, Light
@@ -108,7 +108,7 @@ class Darkness:
 
     def _is_too_slow(self, frame: int, new: Set[int], plan: Plan, lease_frames: int) -> bool:
         """Whether many need a patch that begins too late, or whose table has too far to go, hop by hop."""
-        frames, known = self._frames, new | self._dark
+        frames, known = self._frames, new | self._dark | self._above_unexplained(new, plan)
         district = new | (known | self._reach.behind(plan, known)) - self._patched_until.keys()
         if len(district) < self.many:
             return False
@@ -117,6 +117,16 @@ class Darkness:
             return True
         crossing = FRAMES_PER_ROW * len(district) + FRAMES_PER_HOP * self._reach.depth(district)
         return frames(DARK_S + CURE_S) + lease_frames + crossing > frames(LAST_RESCUE_S)
+
+    def _above_unexplained(self, new: Set[int], plan: Plan) -> set[int]:
+        """If no report and no loss explains why a relay is overdue, anything on its path may have failed."""
+        above, losses = set(), self._beliefs.links.losses
+        for relay in new - self._cut_off_at.keys():
+            child, overdue = relay, self._beliefs.lights.get(relay) is Light.OVERDUE
+            while overdue and (parent := plan.rows[child].parent) is not None and child not in above:
+                above.add(child)
+                overdue, child = not losses.is_lossy(link(child, parent)), parent
+        return above
 
     def _struck(self, frame: int) -> Set[int]:
         """Those that have lately lost their path, if more than one relay or link has failed."""

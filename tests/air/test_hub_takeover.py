@@ -19,7 +19,7 @@ districts.DISTRICT_RELAYS = 3
 advance, sent = hub.Hub._advance, []
 def advance_or_die(self, feed, handout, **named):
     mark = pathlib.Path({mark!r})
-    is_time = air.Switch(3, "silence") in handout.commands and not mark.exists()
+    is_time = air.Switch(3, "silence") in handout.advance.commands and not mark.exists()
     if not is_time or {replicas}:
         advance(self, feed, handout, **named)
     sent.extend([feed] * is_time)
@@ -41,6 +41,13 @@ def test_no_node_and_no_row_is_lost_with_the_hub_however_far_the_shards(start, f
     run.let_viewers_see(150)
     assert is_sound(run) and run.story() == [("kill", "b2", None)]
     assert json.loads((run.record / "report.json").read_text())["longest_outage_s"] == 0
+
+
+def test_a_hub_that_is_stopped_is_continued(start, ladder):
+    run = start("run", ladder, *LEAN).until_ready()
+    run.named("lc hub").suspend()
+    run.let_frames_pass(150)
+    assert run.stop()["whole"] and run.story() == []
 
 
 @pytest.mark.parametrize("replicas", [0, 1, 3], ids=["nobody", "one shard", "every replica"])

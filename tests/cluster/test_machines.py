@@ -20,7 +20,7 @@ from lanterncast.net.config import load_cluster
 from lanterncast.net.connections import dial
 from lanterncast.net.transport import framed, packed
 from lanterncast.wire.cable import AskFact, Feed, Light, LinksFact, Report, Stamp
-from tests.cluster.rig import QUICK, Command, eventually, still_running
+from tests.cluster.rig import QUICK, Command, eventually, still_running, write_scenario
 
 MACHINES = (
     "head-end",
@@ -43,9 +43,9 @@ def folder(start, ladder, tmp_path):
     return tmp_path / "cluster"
 
 
-def start_air(start, folder, **options):
+def start_air(start, folder, *words, **options):
     front = load_cluster(folder).front
-    air = start("node", folder, "air", port=front.port, **options)
+    air = start("node", folder, "air", *words, port=front.port, **options)
     air.url = f"http://{front}"
     return air
 
@@ -109,7 +109,7 @@ def test_a_frozen_machine_is_left_behind_and_comes_back(names, start, folder):
     assert air.story() == [(verb, *nodes, "outside") for verb in ("pause", "resume")]
 
 
-def test_every_role_joins_the_next_run_when_the_airs_machine_has_lost_power(start, folder):
+def test_every_role_joins_a_scenarios_run_when_the_airs_machine_has_lost_power(start, folder):
     first, machines = start_all(start, folder)
     first.let_frames_pass(100)
     old_nodes = [machines["head-end"].named("head-end"), machines["shard:0 relays:0"].named("relay a0")]
@@ -118,11 +118,10 @@ def test_every_role_joins_the_next_run_when_the_airs_machine_has_lost_power(star
     eventually(lambda: not still_running(family), "the air to end")
     commits = (first.record / "commits.jsonl").read_text()
 
-    second = start_air(start, folder, record=first.record).until_ready()
-    second.let_frames_pass(100)
+    second = start_air(start, folder, "--scenario", write_scenario(folder.parent, 1), record=first.record)
+    second.report()
 
-    assert not still_running(old_nodes)
-    second.stop()
+    assert not still_running(old_nodes) and "joined_at" not in (second.record / "run.json").read_text()
     assert Path(f"{first.record}.1", "commits.jsonl").read_text() == commits
     ordinary, rescue = (json.loads(line)["epoch"] for line in commits.splitlines()[-2:])
     assert second.epochs()[0] >= rescue > ordinary

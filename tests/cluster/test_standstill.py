@@ -7,11 +7,15 @@ import pytest
 
 from tests.cluster.rig import LEAN, Command, eventually
 
+HUB_STAYS_STOPPED = (
+    "import lanterncast.cluster.launcher as l; del l._PAUSES_S[l.HUB]; import lanterncast.__main__"
+)
+
 
 @pytest.mark.parametrize("ending", [signal.SIGINT, signal.SIGKILL], ids=lambda number: number.name)
 def test_a_run_that_is_ended_while_its_air_stands_still_fails_its_audit(start, ladder, ending):
     """W1."""
-    run = start("run", ladder, *LEAN).until_ready()
+    run = start("run", ladder, *LEAN, program=("-c", HUB_STAYS_STOPPED)).until_ready()
     run.let_frames_pass(400)
     hub = run.named("lc hub")
 

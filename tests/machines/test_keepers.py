@@ -359,7 +359,7 @@ def test_a_part_that_may_not_pause_is_continued_though_it_is_stuck_in_a_disk(cit
         await first_of(conductor, supervisor.run(cluster, lambda _: False, near=True), until_continued())
 
     with closing(Supervisor()) as supervisor:
-        supervisor.start("recorder", main, may_pause=False)
+        supervisor.start("recorder", main, pause_s=0)
         asyncio.run(asyncio.wait_for(run(), 20))
 
 

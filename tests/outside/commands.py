@@ -26,6 +26,8 @@ from .verdict import judge
 
 PATIENCE_S, PLAY_S, SOURCE_DOWN_S = 180, 15, 3
 SCENARIO = ("city.json", "--scenario", "scenario.jsonl")
+LEAD_S = 0.5
+"""For which the air runs on when its launcher has been stopped."""
 
 
 def check_commands(folder: Path, seed: int) -> Iterator[Breach]:
@@ -164,7 +166,7 @@ def _own_faults(folder, mesh):
     """A crash, and air that stands still, must each show in the record and fail the run."""
     signals = [
         {"at": 1, "signal": "SIGSEGV", "target": "sender"},
-        {"at": 5, "signal": "SIGSTOP", "target": "lc hub", "for_s": STALL_S + 1},
+        {"at": 5, "signal": "SIGSTOP", "target": "launcher", "for_s": STALL_S + 1 + LEAD_S},
     ]
     play(folder, mesh, Schedule({"seconds": 9}, [], signals), [], ["--encoding", "replay"])
     record, seen = Record(folder / "record"), json.loads((folder / "witness.json").read_text())
@@ -188,7 +190,7 @@ def _viewer_server_crashes(folder, mesh):
 
 def _slow_air(folder, mesh):
     """The air stands still for too short a time to break promise 4, but too long to show it."""
-    stop = {"at": 2, "signal": "SIGSTOP", "target": "lc hub", "for_s": 1.5}
+    stop = {"at": 2, "signal": "SIGSTOP", "target": "launcher", "for_s": 1.5 + LEAD_S}
     play(folder, mesh, Schedule({"seconds": 8}, [], [stop]), [], ["--encoding", "replay"])
     said = [line for line in _call(folder, "audit", "record").stdout.splitlines() if "4. Base layer" in line]
     if not (said and said[0].lower().startswith("not shown")):

@@ -56,6 +56,8 @@ class Launch:
 
     def node(self, name: str) -> psutil.Process | None:
         """The node of that name, not the planners that it forked."""
+        if name == "launcher":
+            return psutil.Process(self.launcher.pid)
         for process in self.descendants():
             with contextlib.suppress(psutil.Error):
                 if process.name() == name and _running(process) and process.parent().name() != name:

@@ -10,6 +10,8 @@ from lanterncast.net.ticks import Pictures
 from lanterncast.stream.picture import DELAY_S
 
 CONDUCTOR = "conductor"
+CONDUCTOR_AGAIN = "conductor again"
+"""What it dials as if the air is running already. It then begins with a `Recall`."""
 RECORDER = "recorder"
 EVERY_DISTRICT = -1
 
@@ -67,6 +69,8 @@ class AskSnapshot(_Message, frozen=True):
     """A joining shard to the hub, and the hub to a replica that is in step."""
 
     districts: Sequence[int] = ()
+    not_before: int = 0
+    """A frame that the shard's relays have lived through. Their time must not run back."""
 
 
 class Snapshot(_Message, frozen=True):
@@ -87,6 +91,10 @@ class Advance(_Message, frozen=True):
     commands: list[Command]
     borders: dict[int, bytes] = {}
     """Of the frame before that, by the district that they are for."""
+    term: int = 0
+    applied: int = 0
+    shards: Sequence[int] = ()
+    """For the next hub: how many `Apply` are in force, and which shards have joined."""
 
 
 class Played(_Message, frozen=True):
@@ -138,6 +146,8 @@ class RadioNews(_Message, frozen=True):
     relay: int
     life: int
     news: Literal["attached", "detached", "stalled", "answering"]
+    is_new: bool = False
+    """The shard has known another process of this relay, and has yet to wake this one."""
 
 
 class ShardNews(_Message, frozen=True):
@@ -189,6 +199,7 @@ class Leave(_Message, frozen=True):
     """Conductor to hub: this shard cannot answer, so go on without it until it joins again."""
 
     shard: int
+    if_joined: bool = False
 
 
 class Release(_Message, frozen=True):
@@ -212,28 +223,47 @@ class Allow(_Message, frozen=True):
 
 
 class Recall(_Message, frozen=True):
-    """Conductor to a new hub, first of all: what it has heard from those before."""
+    """Conductor to a new hub, first of all: what it has heard from those before, unless it is new itself."""
 
-    run_id: str
-    began: Began
-    applied: int
-    in_force: Apply
-    """The last of so many."""
-    shards: list[int]
+    began: Began | None = None
+    applied: int = 0
+    in_force: Sequence[Apply] = (Apply([], (), (), ()),)
+    """The last few of so many."""
+    shards: Sequence[int] = ()
     """Those that have joined."""
-    pictures: dict[int, int]
+    pictures: dict[int, int] = {}
     """The number of each head-end process's last."""
 
 
 class Resume(_Message, frozen=True):
-    """Replica to hub, as it dials again: its last `Advance`. A new hub answers with one if it may go on."""
+    """Replica to hub, as it dials again: where its last `Advance` has left it."""
 
-    run_id: str
-    frame: int = 0
+    physics: Physics
+    frame: int
+    term: int
+    shards: Sequence[int]
+    applied: dict[int, int]
+    """In each frame that it could recount."""
 
 
-ToReplica = Physics | Resume | AskSnapshot | Snapshot | Advance | Played | Lead | Excuse | Halt
-FromShard = Resume | Batch | Played | RadioNews | AskSnapshot | Snapshot
-FromRecorder = Resume | Recorded | Played | Snapshot
+class Recount(_Message, frozen=True):
+    """A new hub asks for each later `Advance`, and for the words since. The replica ends with this again."""
+
+    after: int
+
+
+class GoOn(_Message, frozen=True):
+    """A new hub to a replica that need not join again."""
+
+
+class Deposed(_Message, frozen=True):
+    """Hub to conductor: the air has gone on under a deputy, at some time after this frame."""
+
+    frame: int | None
+
+
+ToReplica = Physics | Recount | GoOn | AskSnapshot | Snapshot | Advance | Played | Lead | Excuse | Halt
+FromShard = Resume | Recount | Advance | Batch | Played | RadioNews | AskSnapshot | Snapshot
+FromRecorder = Resume | Recount | Advance | Recorded | Played | Snapshot
 FromConductor = Recall | Apply | Leave | Release | Allow | Halt
-ToConductor = Began | RadioNews | ShardNews | FollowerNews | RecorderLate | Pictures | Halt
+ToConductor = Began | RadioNews | ShardNews | FollowerNews | RecorderLate | Pictures | Deposed | Halt

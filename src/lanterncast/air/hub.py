@@ -7,7 +7,7 @@ for two frames before it is played, so the trip to the shards and back overlaps 
 
 The air goes on without a shard that has gone. It joins again from snapshots of the other replicas, as a new
 recorder does. A district that none of them plays begins with no memory. A hub that dies is
-replaced (`takeover`).
+replaced (`takeover`), and so is one whose machine is lost (`deputy`).
 """
 
 import asyncio
@@ -27,12 +27,13 @@ from lanterncast.air import air_messages as air
 from lanterncast.air.exchange import Exchange, is_far, recorders_districts, shards_districts
 from lanterncast.air.feeds import Feed, deflated, inflated
 from lanterncast.air.followers import STALL_S, Followers
-from lanterncast.air.hub_log import Handout, HubLog
-from lanterncast.air.takeover import Takeover
+from lanterncast.air.seat import Seat
+from lanterncast.air.takeover import Handout, Takeover
 from lanterncast.machines.tether import Tether
 from lanterncast.model.districts import district_count
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
+from lanterncast.net.allegiance import BEAT_S, VOTER, Reign
 from lanterncast.net.braid import Braid
 from lanterncast.net.config import Cluster
 from lanterncast.net.connections import listen, serve
@@ -59,10 +60,10 @@ _deflate = lru_cache(1)(zlib.compress)
 log = logging.getLogger(__name__)
 
 
-async def run_hub(cluster: Cluster, mesh: Mesh, physics: air.Physics, hub_log: HubLog | None = None) -> None:
-    """Each of a run's hubs is given the same `hub_log`."""
-    hub = Hub(cluster, mesh, physics, hub_log or HubLog(len(mesh.relays)))
-    await first_of(serve(listen(cluster.hub), cluster.secret, hub.welcome), hub.followers.watch(), hub.run())
+async def run_hub(cluster: Cluster, mesh: Mesh, physics: air.Physics, term: int = 0) -> None:
+    """On the air's machine."""
+    hub = Hub(cluster, mesh, physics, seat := Seat(cluster, 0), term)
+    await first_of(serve(listen(cluster.hub), cluster.secret, hub.welcome), seat.run(), hub.run())
 
 
 @dataclass
@@ -72,6 +73,7 @@ class _Shard:
     far: bool
     answered: float = math.inf
     """The newest frame for which it has given a batch. Nobody waits for one that has yet to join."""
+    joins_from: int = 0
     batches: dict[int, bytes] = field(default_factory=dict)
     tether: Tether = field(default_factory=Tether)
     lead_frames: int = 0
@@ -82,15 +84,16 @@ class _Shard:
 
 
 class Hub:
-    def __init__(self, cluster: Cluster, mesh: Mesh, physics: air.Physics, hub_log: HubLog) -> None:
-        self._cluster, self._mesh = cluster, mesh
-        self._physics = replace(physics, recorders_districts=recorders_districts(cluster, mesh))
+    def __init__(self, cluster: Cluster, mesh: Mesh, physics: air.Physics, seat: Seat, term: int) -> None:
+        """One that takes over goes by the replicas' `physics`."""
+        self._cluster, self._mesh, self._seat, self._term = cluster, mesh, seat, term
+        self.physics = replace(physics, recorders_districts=recorders_districts(cluster, mesh))
         self._exchange = Exchange(district_count(mesh))
         self._frame_s = mesh.radio.frame_ms / 1000
         self._frame = 0
         self._changed = asyncio.Event()
         self._has_conductor = asyncio.Event()
-        self._released = self._begun = self._halting = False
+        self._released = self.has_begun = self._halting = False
         self._waited_s: dict[str, float] = defaultdict(float)
 
         self._shards: dict[int, _Shard] = {}
@@ -104,9 +107,26 @@ class Hub:
         self._applied = 0
         self._boot_frames = [0] * len(mesh.relays)
         self.followers = Followers(self._conductor.send, self._changed.set, len(cluster.head_ends))
-        self._log, self._takeover = hub_log, Takeover(hub_log, physics.run_id)
+        self._takeover = Takeover(physics.run_id, district_count(mesh), seat.hears)
+        self._conductor_at, self._owed = -1, list[air.Command]()
+        """A frame that an earlier hub has told the conductor of, and its commands that reached no replica."""
 
     async def run(self) -> None:
+        await self._has_conductor.wait()
+        self._seat.claim(Reign(self.physics.run_id, self._term))
+        await first_of(self._play(), self.followers.watch(), self._watch_the_seat())
+
+    async def _watch_the_seat(self) -> None:
+        backed_in = None
+        while not self._seat.deposed.is_set():
+            backed_in = self._frame if self._seat.is_backed and self.has_begun else backed_in
+            await asyncio.sleep(BEAT_S)
+        self._conductor.send(air.Deposed(backed_in))
+        if self._takeover.is_under_way:
+            self._conductor.send(air.Halt())
+        await asyncio.Event().wait()
+
+    async def _play(self) -> None:
         has_begun = self._takeover.is_under_way
         due_s = await (self._take_over() if has_begun else self._await_release())
         batch, beginnings_s = b"", deque[float](maxlen=CATCH_UP_FRAMES)
@@ -150,25 +170,37 @@ class Hub:
     async def _take_over(self) -> float:
         """In the midst of a frame. Returns when the last began that the conductor has heard of."""
         recall, missed = await self._takeover.decide(self._stand_at)
-        for number in set(recall.shards) - {n for n, s in self._shards.items() if s.answered < math.inf}:
+        known = recall.shards if recall.began else range(len(self._cluster.groups))
+        for number in set(known).difference(self._joined()):
             self._conductor.send(air.ShardNews(number, "left"))
-        for message in (replace(recall.in_force, excused=()), *self._takeover.finish()):
+        for message in (replace(recall.in_force[-1], excused=()), *self._takeover.finish()):
             self._hear_conductor(message)
         in_force = [self._applies.popleft() for _ in range(1 + self._applied - recall.applied)]
         if not self._applies:
             self.followers.rest(in_force[-1].resting, and_no_others=True)
-        applied, wall_s = recall.applied, recall.began.wall_s
-        for handout in missed:
-            self._conductor.send(air.Began(handout.frame, wall_s, handout.applied - applied, self._recorded))
-            applied = handout.applied
+        before = recall.applied
+        wall_s = (
+            recall.began.wall_s if recall.began else time.monotonic() - MAX_DEBT_S * bool(self._seat.number)
+        )
+        for frame, applied in missed.items():
+            self._conductor.send(air.Began(frame, wall_s, applied - before, self._recorded))
+            before = applied
         return wall_s
 
-    def _stand_at(self, recall: air.Recall, newest: Handout) -> None:
-        self._frame, self._applied, self._begun = newest.frame, newest.applied, True
-        self._exchange = Exchange(district_count(self._mesh), newest.frame - 1)
-        self._recorded, self._recorder_from = recall.began.recorded, newest.frame
-        self._boot_frames = [newest.frame + 1 + MAX_LEAD_FRAMES] * len(self._mesh.relays)
-        self.followers.pictures = recall.pictures
+    def _stand_at(self, recall: air.Recall, newest: air.Resume) -> None:
+        self._frame = self._recorder_from = frame = newest.frame
+        self.physics, self.has_begun = replace(newest.physics, far=False), True
+        self._exchange = Exchange(district_count(self._mesh), frame - 1)
+        self._boot_frames = [frame + 1 + MAX_LEAD_FRAMES] * len(self._mesh.relays)
+        self._recorded, self.followers.pictures = air.Recorded(frame, 0, 0), recall.pictures
+        if recall.began:
+            self._recorded, self._conductor_at = recall.began.recorded, recall.began.frame
+            self._applied = max(newest.applied[frame], recall.applied)
+            unheard = recall.in_force[len(recall.in_force) - (self._applied - newest.applied[frame]) :]
+            self._owed = [command for apply in unheard for command in apply.commands]
+
+    def _joined(self) -> list[int]:
+        return [number for number, shard in self._shards.items() if shard.answered < math.inf]
 
     async def welcome(self, name: str, connection: socket.socket) -> None:
         role, _, number = name.partition(" ")
@@ -176,10 +208,13 @@ class Hub:
             await self._serve_shard(int(number), connection)
         elif self._cluster.name_in_run(name) == air.RECORDER:
             await self._serve_recorder(connection)
-        elif name == air.CONDUCTOR and not self._has_conductor.is_set():
+        elif role == VOTER:
+            await self._seat.admit(number, connection)
+        elif name in (air.CONDUCTOR, air.CONDUCTOR_AGAIN) and not self._has_conductor.is_set():
+            if name == air.CONDUCTOR:
+                self._takeover.finish()
             await self._conductor.open(connection)
             self._has_conductor.set()
-            self._log.note_hub()
             await self._conductor.until_closed()
             self._halting = True
         elif follower := self._cluster.name_in_run(name):
@@ -190,10 +225,15 @@ class Hub:
         self._changed.set()
 
     def _begin(self, batch: bytes, wall_s: float) -> None:
-        applies, self._begun = self._take_applies(), True
+        is_news = self._frame > self._conductor_at
+        applies, self.has_begun = self._take_applies() if is_news else [], True
         self._applied += len(applies)
-        commands = [*self._exchange.take_commands(), *(c for apply in applies for c in apply.commands)]
-        self._log.add(handout := Handout(self._frame, batch, commands, self._applied, self._exchange.played))
+        commands = [
+            *self._exchange.take_commands(),
+            *self._owed,
+            *(c for apply in applies for c in apply.commands),
+        ]
+        handout, self._owed = self._handout(batch, commands), []
         if applies and not self._applies:
             # Not before: the conductor wakes a paused head-end only once this frame has begun.
             self.followers.rest(applies[-1].resting, and_no_others=True)
@@ -202,18 +242,23 @@ class Hub:
                 self._advance(shard.feed, handout, far=shard.far)
         self.followers.tick(self._frame)
         self._advance_recorder(handout)
-        self._conductor.send(air.Began(self._frame, wall_s, len(applies), self._recorded))
+        if is_news:
+            self._conductor.send(air.Began(self._frame, wall_s, len(applies), self._recorded))
+
+    def _handout(self, batch: bytes, commands: list[air.Command]) -> Handout:
+        advance = air.Advance(self._frame, batch, commands, {}, self._term, self._applied, self._joined())
+        return Handout(advance, self._exchange.played)
 
     def _advance(self, feed: Feed, handout: Handout, *, far: bool = False) -> None:
-        batch, borders = handout.batch, air.join_borders(handout.played, feed.districts)
+        batch, borders = handout.advance.batch, handout.borders(feed.districts)
         if far:
             batch, borders = _deflate(batch, 1), deflated(borders)
-        feed.send_frame(packed(air.Advance(handout.frame, batch, handout.commands, borders)))
+        feed.send_frame(packed(replace(handout.advance, batch=batch, borders=borders)))
 
     def _advance_recorder(self, handout: Handout) -> None:
         """The rows go first, so that one which has reached a frame lacks none."""
         for played in handout.played:
-            if played.district not in self._physics.recorders_districts:
+            if played.district not in self.physics.recorders_districts:
                 self._recorder.send_frame(packed(replace(played, borders={})))
         self._advance(self._recorder, handout)
 
@@ -292,8 +337,9 @@ class Hub:
         return True
 
     async def _halt(self, batch: bytes) -> None:
+        self._seat.claim(None)
         if self._frame:
-            self._advance_recorder(Handout(self._frame, batch, [], self._applied, self._exchange.played))
+            self._advance_recorder(self._handout(batch, []))
         recorder = self._recorder.channel
         recorder.send(air.Halt())
         await self._wait_for(lambda: air.RECORDER if recorder.is_open else None)
@@ -306,7 +352,7 @@ class Hub:
         channel = Braid[air.FromShard](air.FromShard, lambda told: self._hear_shard(number, shard, told))
         shard = _Shard(number, Feed(channel, districts), far)
         await channel.open(connection)
-        missed = await self._takeover.missed_by(channel)
+        missed = await self._takeover.missed_by(shard.feed)
         self._leave(number)
         self._shards[number] = shard
         if missed is not None:
@@ -314,26 +360,25 @@ class Hub:
             for handout in missed:
                 self._advance(shard.feed, handout, far=far)
         else:
-            channel.send(replace(self._physics, districts=districts, far=far))
-        cut_off = [shard.tether.until_cut(lambda: self._awaits(shard))] if far else []
+            channel.send(replace(self.physics, districts=districts, far=far))
+        cut_off = [shard.tether.until_cut(lambda: self._awaits(shard))] if far or self._seat.number else []
         await first_of(shard.tether.hold(channel), shard.feed.run(), *cut_off)
         if self._shards.get(number) is shard:
             self._leave(number)
 
     async def _serve_recorder(self, connection: socket.socket) -> None:
-        channel: Braid[air.FromRecorder] = Braid(
-            air.FromRecorder, lambda told: self._hear_recorder(channel, told)
-        )
+        channel = Braid[air.FromRecorder](air.FromRecorder, lambda told: self._hear_recorder(feed, told))
+        feed = Feed(channel, self.physics.recorders_districts)
         await channel.open(connection)
-        missed = await self._takeover.missed_by(channel)
+        missed = await self._takeover.missed_by(feed)
         self._recorder.channel.close()
-        self._recorder = feed = Feed(channel, self._physics.recorders_districts)
-        feed.in_step = missed is not None or not self._begun
+        self._recorder = feed
+        feed.in_step = missed is not None or not self.has_begun
         feed.wants_snapshot = not feed.in_step
         for handout in missed or ():
             self._advance_recorder(handout)
         if missed is None:
-            channel.send(replace(self._physics, districts=feed.districts))
+            channel.send(replace(self.physics, districts=feed.districts))
         self._find_donors()
         await first_of(channel.until_closed(), feed.run())
 
@@ -343,10 +388,12 @@ class Hub:
     def _find_donors(self) -> None:
         near_first = sorted(self._shards.values(), key=lambda shard: shard.far)
         donors = [feed for feed in (self._recorder, *(shard.feed for shard in near_first)) if feed.can_give]
-        for feed in self._feeds() if self._recorder.can_give else [self._recorder]:
+        frame = self._frame + 1 + MAX_LEAD_FRAMES
+        due = (shard.feed for shard in self._shards.values() if shard.joins_from <= frame)
+        for feed in due if self._recorder.can_give or self._seat.number else [self._recorder]:
             if feed.needs_donor and donors:
                 lacking = feed.take_from(donors)
-                self._exchange.forget(lacking if self._begun else ())
+                self._exchange.forget(lacking if self.has_begun else ())
                 self._recorder_from = self._frame if feed is self._recorder else self._recorder_from
 
     def _leave(self, number: int, *, stalled: bool = False) -> None:
@@ -355,9 +402,7 @@ class Hub:
             self._conductor.send(air.ShardNews(number, "stalled" if stalled else "left"))
 
     def _hear_shard(self, number: int, shard: _Shard, message: air.FromShard) -> None:
-        if isinstance(message, air.Resume):
-            self._takeover.hear_replica(shard.feed.channel, message, number)
-        if self._shards.get(number) is not shard:
+        if self._takeover.hear(shard.feed, message, number) or self._shards.get(number) is not shard:
             return
         shard.tether.heard = True
         match message:
@@ -375,21 +420,21 @@ class Hub:
             case air.RadioNews():
                 self._conductor.send(message)
             case air.AskSnapshot():
-                shard.feed.wants_snapshot = True
+                shard.feed.wants_snapshot, shard.joins_from = True, message.not_before
                 self._find_donors()
             case air.Snapshot():
                 shard.feed.pass_on(message)
 
-    def _hear_recorder(self, channel: Channel[air.FromRecorder], message: air.FromRecorder) -> None:
+    def _hear_recorder(self, feed: Feed, message: air.FromRecorder) -> None:
+        if self._takeover.hear(feed, message):
+            return
         if isinstance(message, air.Recorded):
             epoch, collisions = max(message.epoch, self._recorded.epoch), self._recorded.collisions
             self._recorded = replace(message, epoch=epoch, collisions=collisions + message.collisions)
             self._changed.set()
         elif isinstance(message, air.Played):
             self._hear_played(message)
-        elif isinstance(message, air.Resume):
-            self._takeover.hear_replica(channel, message)
-        else:
+        elif isinstance(message, air.Snapshot):
             self._recorder.pass_on(message)
 
     def _hear_played(self, played: air.Played) -> None:

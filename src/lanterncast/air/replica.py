@@ -13,12 +13,14 @@ from lanterncast.air.feeds import PIECE_BYTES, deflated, inflated, until_drained
 from lanterncast.model.districts import district_count
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
+from lanterncast.net.allegiance import Allegiance
 from lanterncast.net.braid import Braid
 from lanterncast.net.config import Cluster
-from lanterncast.net.connections import dial
 from lanterncast.net.processes import first_of
 from lanterncast.net.transport import packed
 
+KEPT_FRAMES = 112
+"""For a new hub. It is more than any replica may lag."""
 UNSURE_FRAMES = 5
 """What it has told the hub in the last so many may have died with that. The air waits for older words."""
 
@@ -34,20 +36,25 @@ class Replica:
         self.hub = Braid[messages.ToReplica](messages.ToReplica, self._hear)
         self.lead_frames = 0
         self._mismatched = False
-        self.reached: messages.Resume | None = None
+        self.reached: messages.Advance | None = None
         """From where it could go on with a new hub."""
+        self._advances = deque[messages.Advance](maxlen=KEPT_FRAMES)
         self._told: deque[tuple[int, bytes]] = deque()
         self._pieces: dict[int, list[bytes]] = defaultdict(list)
         self._snapshots = asyncio.Queue[bytes]()
 
-    async def follow(self, cluster: Cluster, name: str, host: str) -> None:
-        """Returns when the hub ends the run, hangs up or goes away."""
-        connection = await dial(cluster.hub, cluster.secret, name, near=host == cluster.hub.host)
+    async def follow(
+        self, cluster: Cluster, name: str, host: str, allegiance: Allegiance | None = None
+    ) -> None:
+        """Returns when the hub ends the run, hangs up or goes away. By default it is the air's own."""
         self.hub = Braid[messages.ToReplica](messages.ToReplica, self._hear)
         self._snapshots = asyncio.Queue()
-        await self.hub.open(connection)
-        if self.reached:
-            self.hub.send(self.reached)
+        await (allegiance or Allegiance(cluster, name, host)).open(self.hub, name)
+        if at := self.reached:
+            applied = {
+                advance.frame: advance.applied for advance in self._advances if advance.term == at.term
+            }
+            self.hub.send(messages.Resume(self._physics, at.frame, at.term, at.shards, applied))
         await first_of(self.hub.until_closed(), self._send_snapshots())
         if self._mismatched:
             raise UserError(f"{name}: this machine's mesh is not the one that the air runs")
@@ -56,7 +63,7 @@ class Replica:
         """Tells the hub, and any that takes over from it."""
         self._told.append((self.air.frame, packed(message)))
         self.hub.send_packed(self._told[-1][1])
-        while self._told[0][0] < self.air.frame - UNSURE_FRAMES:
+        while self._told[0][0] < self.air.frame - KEPT_FRAMES:
             self._told.popleft()
 
     def made(self, run_id: str) -> None:
@@ -119,12 +126,15 @@ class Replica:
                     self._play(message.batch, message.borders)
                 for command in message.commands:
                     self._apply(command)
-                self.reached = messages.Resume(self._physics.run_id, message.frame)
+                self.reached = message
+                self._advances.append(message)
                 self.gather()
-            case messages.Resume():
+            case messages.Recount(after):
+                self._recount(after)
+                self.hub.send(message)
+            case messages.GoOn():
                 self.lead_frames = 0
-                for _, told in self._told:
-                    self.hub.send_packed(told)
+                self._tell_again(self.air.frame - UNSURE_FRAMES)
             case messages.Played():
                 self.played_elsewhere(message)
             case messages.Lead():
@@ -154,7 +164,22 @@ class Replica:
                 )
                 self.reached = None
                 self._told.clear()
+                self._advances.clear()
                 self.made(run_id)
+
+    def _recount(self, after: int) -> None:
+        """Borders that were empty are named too, since another replica must not be given any there."""
+        empty = dict.fromkeys((*self._physics.districts, messages.EVERY_DISTRICT), b"")
+        empty = deflated(empty) if self._physics.far else empty
+        for advance in self._advances:
+            if advance.frame > after:
+                self.hub.send(replace(advance, borders=empty | advance.borders))
+        self._tell_again(after)
+
+    def _tell_again(self, since: int) -> None:
+        for frame, told in self._told:
+            if frame >= since:
+                self.hub.send_packed(told)
 
     def _apply(self, command: messages.Command) -> None:
         match command:

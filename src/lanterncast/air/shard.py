@@ -22,6 +22,7 @@ from lanterncast.air.air_messages import AskSnapshot, Batch, RadioNews, Switch
 from lanterncast.air.replica import Replica
 from lanterncast.machines.tether import TETHER, Tether
 from lanterncast.model.mesh import Mesh
+from lanterncast.net.allegiance import Allegiance
 from lanterncast.net.config import Cluster
 from lanterncast.net.connections import REDIAL_S, listen, serve
 from lanterncast.net.processes import first_of
@@ -40,10 +41,11 @@ async def run_shard(cluster: Cluster, mesh: Mesh, group: int) -> None:
     """Serves one run after another, until it is ended."""
     address, relays_host = cluster.groups[group].shard, cluster.groups[group].host
     shard = Shard(cluster, mesh, cluster.relays_of(group, len(mesh.relays)))
+    allegiance = Allegiance(cluster, f"shard {group}", address.host)
 
     async def stay_in_step() -> None:
         while True:
-            await shard.follow(cluster, f"shard {group}", address.host)
+            await shard.follow(cluster, f"shard {group}", address.host, allegiance)
             await asyncio.sleep(REDIAL_S)
 
     async def stay_in_step_while_tethered() -> None:
@@ -55,7 +57,9 @@ async def run_shard(cluster: Cluster, mesh: Mesh, group: int) -> None:
             shard.detach_all()  # Or it would wait, once it is back, for TCP to try their lines again.
 
     in_step = stay_in_step if relays_host == address.host else stay_in_step_while_tethered
-    await first_of(serve(listen(address), cluster.secret, shard.attach), in_step(), shard.watch())
+    await first_of(
+        serve(listen(address), cluster.secret, shard.attach), in_step(), shard.watch(), allegiance.run()
+    )
 
 
 class _Radio:
@@ -78,6 +82,8 @@ class Shard(Replica):
         self._cluster = cluster
         self._names = {f"relay {relay}": relay for relay in relays}
         self._radios: dict[int, _Radio] = {}
+        self._lives: dict[int, int] = {}
+        """For which each radio was last switched on."""
         self._by_fd: dict[int, _Radio] = {}
         self._poller = select.epoll()
         self._in_step = False
@@ -124,7 +130,8 @@ class Shard(Replica):
         if run_id != self._cluster.run_id:
             self._cluster = replace(self._cluster, run_id=run_id)
             self.detach_all()
-        self.hub.send(AskSnapshot())
+            self._asked_frame = 0
+        self.hub.send(AskSnapshot(not_before=self._asked_frame))
 
     def restored(self) -> None:
         self._in_step, self._asked_frame = True, self.air.frame + 1
@@ -146,6 +153,8 @@ class Shard(Replica):
     def switched(self, switch: Switch) -> None:
         self._awaited.discard(switch.relay)
         self._orders.pop(switch.relay, None)
+        if switch.do != "silence":
+            self._lives[switch.relay] = switch.life
         if radio := self._radios.get(switch.relay):
             radio.on = switch.do != "silence" and switch.life == radio.life
 
@@ -228,4 +237,5 @@ class Shard(Replica):
 
     def _tell(self, radio: _Radio, news: Literal["attached", "detached", "stalled", "answering"]) -> None:
         if self._in_step:
-            self.tell(RadioNews(radio.relay, radio.life, news))
+            is_new = self._lives.get(radio.relay, radio.life) != radio.life
+            self.tell(RadioNews(radio.relay, radio.life, news, is_new))

@@ -60,6 +60,7 @@ class Extent:
         self.finished = main[:1] in ([], [(0, FOREVER)]) and not (
             self.info.last_frame is None and (self.info.mode or (self.notes and not main))
         )
+        self.finished &= self.info.left_at == FOREVER
         self.tables = {name: TableReader(directory, name, not self.finished) for name in COLUMNS}
         pictures = self.tables["pictures"]
         if stated is None and any(
@@ -75,6 +76,8 @@ class Extent:
         self.start = trimmed_before(directory, FORGOTTEN) if self.trimmed_before else 0
         """The first frame that is judged."""
         self._follow_the_cap()
+        self._capped = self.trimmed_before, self.start
+        self.trimmed_before, self.start = (max(frame, self.info.joined_at) for frame in self._capped)
         ends = stated_ends(directory)
         missing: dict[str, list[Span]] = {name: self._missing(name, ends) for name in COLUMNS}
         short = dict(self._short_parts(ends))
@@ -114,7 +117,7 @@ class Extent:
         horizon = max(sent_end, self.end)
         if not self.finished:
             holes = (start for start, _ in missing["pictures"] + missing["served"])
-            self.whole_end = min([self._common_end(main, air), *short.values(), *holes])
+            self.whole_end = min([self.info.left_at, self._common_end(main, air), *short.values(), *holes])
             horizon = max(self.whole_end - radio.frames(LATE_S), 0)
             self.end = max(horizon - radio.frames(LATE_S), 0)
             if self.info.last_frame is not None:
@@ -181,7 +184,7 @@ class Extent:
     def _missing(self, name: Table, ends: dict[str, End]) -> list[Span]:
         """Only in `sent` and `lost` may a finished record have gaps, since the rest is then judged alone."""
         folder, of_the_air = self.directory / name, name in ("sent", "lost")
-        capped = bool(self.trimmed_before if of_the_air else self.start)
+        capped = bool(self._capped[0 if of_the_air else 1])
         spans = missing_files(folder, self.tables[name], ends, capped=capped)
         # A writer that states no ends leaves at least one file.
         owes_files = self.finished and self.info.mode and not capped and (spans or not ends)
@@ -233,7 +236,11 @@ class Extent:
 
     def _air_notes(self) -> Iterator[str]:
         unchecked = "only commits and outages were checked, and what relays served is their own account"
-        if self.trimmed_before:
+        if joined_at := self.info.joined_at:
+            yield f"the show was running already, and this record has nothing before frame {joined_at}"
+        if self.info.left_at < FOREVER:
+            yield f"the air's machine was lost in frame {self.info.left_at}, and the show went on without it"
+        if self.trimmed_before > joined_at:
             before = f"before frame {self.trimmed_before}"
             yield f"a size cap removed transmissions {before}: until then {unchecked}"
         if self.plans_from:
@@ -241,7 +248,7 @@ class Extent:
                 f"it also removed the plans before epoch {self.plans_from}: they were not checked, and what"
                 " failures cost while they ran is less exact"
             )
-        if self.start:
+        if self.start > joined_at:
             left = "failures" + " and long outages" * self.info.keeps_outages
             yield f"and it removed all but the {left} before frame {self.start}, so the figures begin there"
         if self.gaps:

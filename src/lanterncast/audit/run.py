@@ -126,7 +126,7 @@ class Audit:
         """For each relay, the layers that its viewers could have from each frame on."""
         self._unserved_ap_s = servers.cost_ap_s(self._received, self.counted, self.history.housing)
         outages = find_outages(self.history, self.service, end)
-        judged = [(0 if extent.info.keeps_outages else extent.start, end)]
+        judged = [(extent.info.joined_at if extent.info.keeps_outages else extent.start, end)]
         self._outages = {relay: intersect(spans, judged) for relay, spans in outages.items()}
         self._excused: list[Excuse] = []
         self._check_outages(Clause.OUTAGE, self._outages)

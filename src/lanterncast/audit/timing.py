@@ -138,4 +138,5 @@ def _paces(extent: Extent) -> Iterator[tuple[float, int]]:
     for _, fields in extent.lines("pacing.jsonl"):
         with suppress(msgspec.ValidationError):
             pace = msgspec.convert(fields, _Pace, strict=False)
-            yield pace.wall_s, pace.frame
+            if pace.frame < extent.info.left_at:
+                yield pace.wall_s, pace.frame

@@ -61,7 +61,11 @@ class Attendance:
     def begin(self, welcome: Welcome) -> None:
         """Has every keeper start its nodes, now or when it comes."""
         self.has_begun = True
-        for role in self.absent:
+        if welcome.term:
+            self._run.faults.join()
+        for role in (
+            self.keepers.absent if welcome.term else self.absent
+        ):  # The hub has yet to tell of shards.
             self._run.faults.lose(role, "it has not come")
         self.keepers.welcome(welcome)
 

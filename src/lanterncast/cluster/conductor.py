@@ -29,6 +29,7 @@ from lanterncast.machines.roles import Role
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.world import Action, State
+from lanterncast.net.allegiance import hub_seats
 from lanterncast.net.config import Address, Cluster
 from lanterncast.net.connections import listen, serve
 from lanterncast.net.processes import first_of
@@ -41,6 +42,10 @@ START_S = 180
 """Wall time for the nodes to start and the first plan to be committed, beyond the search itself."""
 LATECOMERS_S = 30
 """After which a run with no scenario starts without machines that it can do without."""
+REJOIN_S = 3
+"""For machines that run to find the air's, once that is back."""
+DEPOSED_S = 2
+"""For a machine that was frozen to learn that the air did not stand still with it."""
 COLD_START_S = 30
 """Air time for the base layer to reach everyone. The promise is 10."""
 AIR_STUCK_S = 60
@@ -59,8 +64,8 @@ class Conductor:
         self.live = LiveRun(cluster, mesh)
         if job.open_ended:
             self.live.attendance.can_do_without = self._can_do_without
-        self.ran_out = False
-        """A run without a scenario has lasted as long as one can, so another must follow."""
+        self.needs_sequel = False
+        """A run without a scenario has lasted as long as one can, or the show has gone on without it."""
         self.outage_s = 0.0
         """The longest that the page is sure of, once the run has ended."""
         self._place = place
@@ -71,7 +76,7 @@ class Conductor:
 
     def interrupt(self, *, suspend: bool) -> None:
         """`suspend`: another run will follow, so the other machines should wait for it."""
-        self.interrupted, self.suspended, self.ran_out = True, suspend, False
+        self.interrupted, self.suspended, self.needs_sequel = True, suspend, False
         self.live.changed.set()
 
     async def run(self) -> None:
@@ -124,14 +129,27 @@ class Conductor:
         sites = tuple(installation.site(relay).pack() for relay in range(len(self._mesh.relays)))
         agreement = self._cluster.agreement(self._mesh)
         places = self._cluster.head_ends, self._cluster.groups
-        live.begin(record, Welcome(self._job.run_id, agreement, 0, sites, *places, live.delay_s))
+        live.begin(
+            record, Welcome(self._job.run_id, agreement, 0, sites, *places, live.delay_s, self._job.term)
+        )
         try:
             watching = self._read_commits(), live.follow_beliefs(), self._watch_air(), live.hub.keep_open()
-            await first_of(*watching, self._play())
+            await first_of(*watching, self._play(), self._until_deposed())
         except BaseException:
-            await self._stop(everywhere=live.first_frame is None)
+            await self._stop(everywhere=live.first_frame is None and not (self._job.term or live.hub.deposed))
             raise
-        await self._stop(everywhere=not (self.suspended or self.ran_out))
+        await self._stop(everywhere=not (self.suspended or self.needs_sequel))
+
+    async def _until_deposed(self) -> None:
+        live = self.live
+        while not (news := live.hub.deposed):
+            await asyncio.sleep(_LOOK_S)
+        live.record.leave_show(frame := min(news.frame or live.frame, live.frame))
+        why = f"the show has gone on without this machine since frame {frame}, where its record ends"
+        if not self._job.open_ended:
+            raise UserError(why)
+        log.warning("%s; another record follows", why)
+        self.needs_sequel = not self.interrupted
 
     def _discard_empty_record(self) -> None:
         """If the air never ran, the same command may be tried again."""
@@ -150,9 +168,13 @@ class Conductor:
         cluster, live = self._cluster, self.live
 
         async def reach_hub() -> None:
-            await live.hub.open()
+            if not self._job.term:
+                await live.hub.open()
             await self._wait_wall(lambda: live.fronts.port is not None, float("inf"))
             self._url = f"http://{Address(cluster.front.host, live.fronts.port or 0)}/"
+            if self._job.term:
+                await self._wait_wall(lambda: not live.keepers.absent, REJOIN_S)
+                return
             for waited_s in count(_REMIND_S, _REMIND_S):
                 if await self._wait_wall(lambda: not live.attendance.absent, _REMIND_S):
                     return
@@ -189,17 +211,18 @@ class Conductor:
             role in live.attendance.rostered or role in live.attendance.absent for role in live.faults.kept
         ):
             await asyncio.sleep(_LOOK_S)
+        while self._job.term and not live.frame:
+            await asyncio.sleep(_LOOK_S)
         async for commit, frame in committed(self._cluster):
             live.hear_commit(commit, frame)
 
     async def _play(self) -> None:
         live = self.live
-        log.info(
-            "planning, and starting %d relays; the operator's page is at %s", len(live.served), self._url
-        )
+        doing = "joining" if self._job.term else "planning, and starting"
+        log.info("%s %d relays; the operator's page is at %s", doing, len(live.served), self._url)
         # Walking numba's and pyarrow's objects would hold up this loop for 0.1 to 0.3 s at a time.
         gc.freeze()
-        await self._start_air()
+        await (self._join_air() if self._job.term else self._start_air())
         state = await self._warm_up()
         if self.interrupted:
             return
@@ -208,6 +231,22 @@ class Conductor:
         log.info("ready %.1f s after launch: %s", self._wall_s(), state)
         asyncio.get_running_loop().run_in_executor(None, self._job.on_ready, self._url)  # It may print.
         await self._count(live.first_frame)
+
+    async def _join_air(self) -> None:
+        """The record answers for a frame once it has the pictures and packets that are then being played."""
+        live = self.live
+        live.expect_event(None)
+        await self._wait_wall(
+            lambda: live.faults.kept.keys() <= {*live.attendance.rostered, *live.keepers.absent}, REJOIN_S
+        )
+        await live.hub.open(joins=True)
+        self._released = True
+        while not (live.frame or self.interrupted):
+            await self._next_frame()
+        await self._wait_wall(lambda: live.running_epoch > 0, AIR_STUCK_S)  # The recorder tells of it.
+        live.record.join_show(since := live.frame + self._mesh.radio.frames(live.delay_s + LINGER_S))
+        while live.frame < since and not self.interrupted:
+            await self._next_frame()
 
     async def _start_air(self) -> None:
         live = self.live
@@ -240,7 +279,7 @@ class Conductor:
         """Says who has video. A run without a scenario starts without a cable that is cut, as it does without
         a machine, and does not end the show for those who have it because others are dark."""
         live, mesh = self.live, self.live.world.mesh
-        next_doubt = mesh.radio.frames(FIRST_DIAL_S)
+        next_doubt, deadline = (live.frame + mesh.radio.frames(s) for s in (FIRST_DIAL_S, COLD_START_S))
         while not self.interrupted:
             live.expect_event(live.frame + 1)  # The count may begin with any frame, and an event with it.
             await self._next_frame()
@@ -251,10 +290,11 @@ class Conductor:
             if self._job.open_ended and live.frame >= next_doubt:
                 next_doubt = live.frame + mesh.radio.frames(FIRST_DIAL_S)
                 live.cable_watch.doubt_the_unconnected()
-            if live.frame > mesh.radio.frames(COLD_START_S):
+            if live.frame > deadline:
                 who = f"{len(dark)} access points, such as {dark[0]!r}, have" if dark else "the mesh has"
                 trouble = f"after {COLD_START_S} s of air time, {who} no video"
-                if self._job.open_ended and dark and any(live.received[p.relay] for p in mesh.access_points):
+                has_viewers = dark and any(live.received[p.relay] for p in mesh.access_points)
+                if self._job.term or (self._job.open_ended and has_viewers):
                     return trouble
                 raise UserError(trouble)
         return "every reachable access point has video"
@@ -292,7 +332,7 @@ class Conductor:
             live.expect_event(next_due())
             await self._next_frame()
         live.record.stop_counting(last_frame)
-        self.ran_out = self._job.open_ended and not self.interrupted
+        self.needs_sequel = self._job.open_ended and not self.interrupted
 
     async def _linger(self, frames: int) -> None:
         """The last frames of a run are not counted, so an interrupt would cut an outage short."""
@@ -304,10 +344,12 @@ class Conductor:
                     await self._next_frame()
 
     async def _watch_air(self) -> None:
-        live, frame, running_s, stuck_s, said_slow = self.live, 0, 0, 0, False
+        live, frame, running_s, stuck_s, seen_s, said_slow = self.live, 0, 0, 0, 0, False
         while True:
             await asyncio.sleep(1)
-            self._mark_breach()
+            seen_s = seen_s + 1 if live.breach_seen else 0
+            if seen_s > DEPOSED_S * (len(hub_seats(self._cluster)) > 1):
+                self._mark_breach()
             running_s += self._released
             stuck_s = stuck_s + self._released if live.frame == frame else 0
             frame, factor = live.frame, live.real_time_factor

@@ -18,15 +18,17 @@ from lanterncast.net.transport import Channel
 
 TAKEOVER_S = 10
 """After so long, a new run would serve viewers better."""
+_KEPT_APPLIES = 256
 
 
 class HubLine:
     def __init__(self, cluster: Cluster, on_message: Callable[[air.ToConductor], None]) -> None:
+        self.deposed: air.Deposed | None = None
         self._cluster, self._on_message = cluster, on_message
         self._channel: Channel[air.ToConductor] | None = None
         self._began: air.Began | None = None
         self._applied = 0
-        self._in_force = air.Apply([], (), (), ())
+        self._in_force = deque(air.Recall().in_force, maxlen=_KEPT_APPLIES)
         self._applies: deque[air.Apply] = deque()
         self._allow = air.Allow(0)
         self._shards: set[int] = set()
@@ -37,13 +39,15 @@ class HubLine:
     def is_open(self) -> bool:
         return self._channel is not None and self._channel.is_open
 
-    async def open(self) -> None:
+    async def open(self, *, joins: bool = False) -> None:
+        """`joins`: the air is running already, under another hub."""
+        name = air.CONDUCTOR_AGAIN if joins or self._began else air.CONDUCTOR
         channel = Channel[air.ToConductor](air.ToConductor, self._hear)
-        await channel.open(await dial(self._cluster.hub, self._cluster.secret, air.CONDUCTOR, near=True))
+        await channel.open(await dial(self._cluster.hub, self._cluster.secret, name, near=True))
         self._channel = channel
-        if self._began:
-            run_id, shards = self._cluster.run_id, sorted(self._shards)
-            recall = air.Recall(run_id, self._began, self._applied, self._in_force, shards, self._pictures)
+        if name == air.CONDUCTOR_AGAIN:
+            shards = sorted(self._shards)
+            recall = air.Recall(self._began, self._applied, list(self._in_force), shards, self._pictures)
             for message in (recall, *self._applies, *map(air.Leave, self._leaving), self._allow):
                 channel.send(message)
 
@@ -83,12 +87,14 @@ class HubLine:
             case air.Began():
                 self._began, self._applied = message, self._applied + message.applied
                 for _ in range(message.applied):
-                    self._in_force = self._applies.popleft()
+                    self._in_force.append(self._applies.popleft())
             case air.ShardNews(shard, "joined"):
                 self._shards.add(shard)
             case air.ShardNews(shard):
                 self._shards.discard(shard)
                 self._leaving.discard(shard)
+            case air.Deposed():
+                self.deposed = message
             case Pictures():
                 self._pictures[message.process] = message.number
         self._on_message(message)

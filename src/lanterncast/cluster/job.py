@@ -24,6 +24,8 @@ class Job:
     """It follows at once on a run that went on for as long as one can."""
     launched_s: float = field(default_factory=time.monotonic)
     run_id: str = field(default_factory=lambda: secrets.token_hex(8))
+    term: int = 0
+    """Of its hub. It is 0 unless it joins a show that is running."""
 
     @property
     def open_ended(self) -> bool:

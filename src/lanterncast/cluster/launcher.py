@@ -4,7 +4,9 @@ Every process is forked, from this one or from a keeper, and dies with its paren
 """
 
 import asyncio
+import dataclasses
 import logging
+import math
 import signal
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager
@@ -20,14 +22,16 @@ from lanterncast.machines.compilation import Compilation, planners_parts
 from lanterncast.machines.log_pipe import log_never_waits
 from lanterncast.machines.machine import check_memory, claim_file_descriptors
 from lanterncast.machines.posts import viewer_addresses, viewer_servers
+from lanterncast.machines.restarts import LONGEST_WAIT_S
 from lanterncast.machines.roles import Role, run_keeper, run_relays
 from lanterncast.machines.servers import Server
 from lanterncast.machines.supervisor import Main, Supervisor
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.net import names
+from lanterncast.net.allegiance import hub_seats, running_show
 from lanterncast.net.config import Cluster
-from lanterncast.net.connections import listens_at
+from lanterncast.net.connections import REDIAL_S, listens_at
 from lanterncast.net.processes import first_of
 from lanterncast.relay.compiled import compiling
 from lanterncast.system.interrupts import heed, interrupted_by
@@ -39,8 +43,10 @@ if TYPE_CHECKING:
 SAVING_S = 20
 """For the recorder's last rows, from when the disk has taken the rest of the record."""
 HUB, FRONT, SIDE_FRONT = "hub", "front", "side-front"
-_NEVER_PAUSED = (RECORDER, "head-end", "controller", "relays")
-"""The air waits for the recorder. The rest are keepers, whose nodes would run on and count as paused."""
+_PAUSES_S = {HUB: 0.25, "deputy": 0.25, RECORDER: 0, "head-end": 0, "controller": 0, "relays": 0}
+"""The air waits for the first three. The rest are keepers, whose nodes would run on and count as paused."""
+_TERMS_AHEAD = 1000
+"""More than deputies can use up while the air's command starts."""
 
 log = logging.getLogger(__name__)
 
@@ -72,16 +78,32 @@ def conduct(
     """
     with ExitStack() as afterwards:
         with log_never_waits():
-            while (finish := _conduct_once(cluster, mesh, roles, state_dir, job, afterwards)) is None:
-                log.warning("the run has lasted as long as one can, so another takes over with a new record")
+            may_join = True
+            while True:
+                job = _joining_any_show(cluster, mesh, job) if may_join else job
+                conductor, finish = _conduct_once(cluster, mesh, roles, state_dir, job, afterwards)
+                if not conductor.needs_sequel:
+                    break
+                if not (may_join := bool(conductor.live.hub.deposed)):
+                    log.warning(
+                        "the run has lasted as long as one can, so another takes over with a new record"
+                    )
                 afterwards.close()
                 job = job.sequel()
         yield finish
 
 
+def _joining_any_show(cluster: Cluster, mesh: Mesh, job: Job) -> Job:
+    """A scenario is played from a launch of its own."""
+    if job.open_ended and len(hub_seats(cluster)) > 1 and (reign := asyncio.run(running_show(cluster, mesh))):
+        log.info("the show is running, so this run joins it")
+        return dataclasses.replace(job, run_id=reign.run_id, term=reign.succeeded_by(0, _TERMS_AHEAD).term)
+    return job
+
+
 def _conduct_once(
     cluster: Cluster, mesh: Mesh, roles: Sequence[Role], state_dir: Path, job: Job, afterwards: ExitStack
-) -> Callable[[], Ending] | None:
+) -> tuple["Conductor", Callable[[], Ending]]:
     @cache
     def place() -> "RecordPlace":
         from lanterncast.cluster.record_place import RecordPlace
@@ -118,7 +140,7 @@ def _conduct_once(
             conductor = asyncio.run(_conduct(in_run, mesh, job, supervisor, place()))
         finally:
             place().leave()
-    return None if conductor.ran_out else finish
+    return conductor, finish
 
 
 @contextmanager
@@ -181,18 +203,15 @@ def _mains(
         yield FRONT, Server(partial(_run_front, cluster, mesh, None))
 
         from lanterncast.air.hub import run_hub
-        from lanterncast.air.hub_log import HubLog
 
         scenario = job.scenario
         clocks = scenario.offset_ms, scenario.drift_ppm
         physics = Physics(job.run_id, mesh.digest, scenario.seed, *clocks, cluster.settings.delay_s)
-        yield (
-            HUB,
-            partial(run_hub, replace(cluster, run_id=job.run_id), mesh, physics, HubLog(len(mesh.relays))),
-        )
+        yield HUB, partial(run_hub, replace(cluster, run_id=job.run_id), mesh, physics, job.term)
     place = find_place()  # It loads pyarrow, and may refuse, which should not wait for the compiler.
     if controllers or job or shards:
         from lanterncast.air.air import warm_up
+        from lanterncast.air.deputy import run_deputy, seats_beside
         from lanterncast.air.shard import run_shard
 
         parts = planners_parts() if controllers else {}
@@ -211,6 +230,8 @@ def _mains(
         compilation.load("air")
         for role in shards:
             yield str(role), partial(run_shard, cluster, mesh, role.number)
+        for seat in seats_beside(cluster, [role.number for role in shards]):
+            yield f"deputy:{seat}", partial(run_deputy, cluster, mesh, seat)
     if job and place:
         from lanterncast.air.recorder import run_recorder
 
@@ -251,7 +272,8 @@ def _forked(mains: Iterable[tuple[str, Main]], supervisor: Supervisor | None = N
         ending.callback(supervisor.close, sparing=RECORDER)
         for name, main in mains:
             heed()
-            supervisor.start(name, main, may_pause=not name.startswith(_NEVER_PAUSED))
+            pause_s = _PAUSES_S.get(name.partition(":")[0], math.inf)
+            supervisor.start(name, main, pause_s=pause_s, wait_s=REDIAL_S if name == HUB else LONGEST_WAIT_S)
         heed()
         yield supervisor
 

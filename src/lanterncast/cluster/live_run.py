@@ -172,7 +172,7 @@ class LiveRun:
     @property
     def breach_seen(self) -> str | None:
         """In words. A full disk or the cap may keep it out of the record."""
-        stood = self.longest_still_s > MAX_OUTAGE_S
+        stood = self.longest_still_s > MAX_OUTAGE_S and not self.hub.deposed
         standstill = f"a standstill of {self.longest_still_s:.1f} s" if stood else None
         return "a collision" if self.collisions else self._first_fault or standstill
 

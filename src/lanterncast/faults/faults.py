@@ -22,7 +22,7 @@ from lanterncast.faults.orders import Orders, processes_after
 from lanterncast.machines.keeper_messages import Changed, Order, Roster, ToKeeper
 from lanterncast.machines.restarts import when
 from lanterncast.machines.roles import Role, roles_of
-from lanterncast.model.mesh import Mesh
+from lanterncast.model.mesh import Mesh, Way
 from lanterncast.model.scenario import ORDERS, Cause, Disk, Verb
 from lanterncast.model.standing_orders import StandingOrders
 from lanterncast.model.world import Action, Cable, State, World
@@ -233,8 +233,22 @@ class Faults:
         if self.out_of_reach.pop(role, None):
             self._settle(self._nodes_of(role), f"{role} is back")
 
+    def join(self) -> None:
+        """The show is running. Its links become as the mesh has them, since this record knows no other."""
+        for node in self.relays:
+            node.presume_running()
+        ways: dict[float, list[Way]] = defaultdict(list)
+        for way, rate in self._mesh.way_loss.items():
+            ways[rate].append(way)
+        losses = (Loss(rate, None, ways=tuple(some)) for rate, some in ways.items())
+        self._apply([Cut(tuple(self._mesh.links), False), Loss(0, None), *losses], _Pending())
+
     def take_roster(self, role: Role, roster: Roster) -> None:
         nodes = self._nodes_of(role)
+        for node in nodes:
+            if not node.life and node.number in roster.processes:
+                node.adopt(roster.processes[node.number][0], self.out_of_reach)
+                self._lives = count(max(next(self._lives), node.life + 1))
         first = [node for node in nodes if not node.life and node.process is State.LIVE]
         if not (roster.obeyed or roster.processes):  # It is a new keeper, and no life is given twice.
             for order in self.orders.withdraw(role):

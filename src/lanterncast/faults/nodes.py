@@ -58,6 +58,15 @@ class Node:
         self.started_with, self.owed_disk = (disk, misconfigured), "kept"
         self.process, self.life, self.stalled, self.attached = State.LIVE, life, False, False
 
+    def presume_running(self) -> None:
+        """For a conductor that joins a show. What is not so shows in a roster, or in the hub's news."""
+        self.attached = self._radio_on = self.is_relay
+
+    def adopt(self, life: int, out_of_reach: Container[Role]) -> None:
+        """An earlier conductor has started it."""
+        self.life = self._booted_life = life
+        self.attached = self.is_relay and Role("shard", self.keeper.number) not in out_of_reach
+
     def end_life(self) -> None:
         self.process, self.stalled, self.attached = State.DEAD, False, False
 

@@ -2,8 +2,8 @@
 
 It has done the slow imports once, so a node starts in the time of a fork. It carries out the conductor's
 orders with real signals, and waits until each has taken effect, so that any other change that the system
-reports must have come from outside. It starts a node only when told to. Its nodes carry on while the
-conductor is out of reach. One that cannot be started is reported dead, and the others carry on.
+reports must have come from outside. Its nodes carry on while the conductor is out of reach, and only then
+does it restart one unasked. One that cannot be started is reported dead, and the others carry on.
 """
 
 import asyncio
@@ -15,7 +15,7 @@ import socket
 from collections import deque
 from collections.abc import Collection, Iterable, Sequence
 from contextlib import ExitStack, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 
 import msgspec
@@ -40,15 +40,20 @@ from lanterncast.net.processes import (
     signal_group,
     stop_groups,
 )
-from lanterncast.net.reporting import Chosen, Failed, Housed, Ordered, Scripted, read_notes
+from lanterncast.net.reporting import Chosen, Failed, Housed, Note, Ordered, Scripted, read_notes, subject_of
 from lanterncast.net.transport import Channel, framed, packed
 
 MAX_KEPT_NOTES = 20_000
 GOODBYE_S = 5
+ALONE_S = 1
+"""After which a node that has died is restarted, if no conductor has heard of it."""
 REMAINS_S = 3
 """For which a keeper waits for a node that is stuck in a disk, before it ends or swaps that disk."""
 
 _LOOK_S = 0.05
+_OWN_LIFE = 1 << 32
+"""More than a conductor gives out."""
+_decode_note = msgspec.msgpack.Decoder(Note).decode
 _ANY_CHANGE = os.WEXITED | os.WSTOPPED | os.WCONTINUED
 
 log = logging.getLogger(__name__)
@@ -60,6 +65,7 @@ class _Child:
     life: int
     line: socket.socket
     state: State = State.LIVE
+    last_notes: dict[object, bytes] = field(default_factory=dict)
 
 
 class Keeper:
@@ -82,6 +88,7 @@ class Keeper:
         self._held: set[int] = set()
         """Those that were paused while they waited for that. They are forked when they are resumed."""
         self._next_birth: asyncio.Handle | None = None
+        self._unheard_deaths: dict[int, int] = {}
         self._obeyed = 0
         self._conductor: Channel[messages.ToKeeper] | None = None
         self._welcomed = False
@@ -227,12 +234,15 @@ class Keeper:
                 "this machine's mesh, or its groups of relays or head-ends, are not those that the air runs"
             )
         self.check(welcome)
+        self._unheard_deaths.clear()
         if welcome.run_id != self.cluster.run_id:
             self._kill(self._nodes)
             self._kept.clear()
             self._scripted.clear()
             self._welcome, self._told, self._obeyed = welcome, 0, 0
             self.cluster = msgspec.structs.replace(self.cluster, run_id=welcome.run_id)
+        elif self._welcome and welcome.term != self._welcome.term:
+            self._brief_a_new_conductor(welcome)
         unheard = list(self._kept)[max(len(self._kept) - (self._told - welcome.heard), 0) :]
         processes = {node: (child.life, child.state) for node, child in self._children.items()}
         processes |= {
@@ -243,6 +253,19 @@ class Keeper:
         if self._conductor:
             self._conductor.send_packed(b"".join([*unheard, roster]))
         self._welcomed = True
+
+    def _brief_a_new_conductor(self, welcome: messages.Welcome) -> None:
+        """It hears each node's last words. The viewers of the last one's scenario leave."""
+        self._kept.clear()
+        self._welcome, self._told, self._obeyed = welcome, 0, 0
+        for child in self._children.values():
+            for note in child.last_notes.values():
+                self._tell(note)
+        for node, passed in self._scripted.items():
+            crowds = [each for each in passed.values() if isinstance(each, Scripted)]
+            gone = {each.position: Scripted(node, each.position, (0,) * len(each.counts)) for each in crowds}
+            passed.update(gone)
+            self._pass_on(node, gone.values())
 
     def _tell(self, data: bytes) -> None:
         self._kept.append(data)
@@ -277,8 +300,8 @@ class Keeper:
             self._give_up({node: life}, error)
             return
         ours.setblocking(False)
-        self._children[node] = _Child(pid, life, ours)
-        asyncio.get_running_loop().add_reader(ours, self._forward_notes, ours)
+        child = self._children[node] = _Child(pid, life, ours)
+        asyncio.get_running_loop().add_reader(ours, self._forward_notes, child)
         self._pass_on(node, self._scripted.get(node, {}).values())
 
     def _give_up(self, lives: dict[int, int], error: Exception) -> None:
@@ -301,7 +324,7 @@ class Keeper:
                 )
                 self._remains[node] = child.pid
                 asyncio.get_running_loop().call_soon(self._start_in_turn)
-            self._forward_notes(child.line)
+            self._forward_notes(child)
             asyncio.get_running_loop().remove_reader(child.line)
             child.line.close()
 
@@ -358,6 +381,14 @@ class Keeper:
             self._kill([node])
             if not self._stopping.is_set():  # Or the conductor would order a restart that cannot come.
                 self._tell(packed(messages.Changed(node, life, State.DEAD, cause_of_end(status))))
+                if not self._welcomed:
+                    self._unheard_deaths[node] = life
+                    asyncio.get_running_loop().call_later(ALONE_S, self._restart_alone, node)
+
+    def _restart_alone(self, node: int) -> None:
+        if life := self._unheard_deaths.pop(node, None):
+            self._unborn[node] = life + _OWN_LIFE
+            self._start_in_turn()
 
     def _pass_on(self, node: int, scripted: Iterable[Scripted | Housed | Chosen | Ordered]) -> None:
         """A node that is not running is told the latest when it runs again."""
@@ -367,9 +398,10 @@ class Keeper:
                 for message in scripted:
                     child.line.send(msgspec.msgpack.encode(message))
 
-    def _forward_notes(self, line: socket.socket) -> None:
-        notes, ended = read_notes(line)
+    def _forward_notes(self, child: _Child) -> None:
+        notes, ended = read_notes(child.line)
         for note in notes:
-            self._tell(framed(note))
+            self._tell(data := framed(note))
+            child.last_notes[subject_of(_decode_note(note))] = data
         if ended:
-            asyncio.get_running_loop().remove_reader(line)
+            asyncio.get_running_loop().remove_reader(child.line)

@@ -39,6 +39,8 @@ class Welcome(_Message, frozen=True):
     """Where viewers are sent."""
     delay_s: float = DELAY_S
     """Relays must play by the same one as their radios and the record."""
+    term: int = 0
+    """Another in the same run is that of a new conductor, which takes the nodes as they are."""
 
 
 class Taken(_Message, frozen=True):

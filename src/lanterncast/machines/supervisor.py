@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import os
 import signal
 import socket
@@ -43,8 +44,8 @@ log = logging.getLogger(__name__)
 class _Part:
     name: str
     main: Main
-    may_pause: bool
-    """If not, it is continued whenever it is stopped."""
+    pause_s: float
+    """It is continued once it has been stopped for so long."""
     back_off: BackOff
     first_started_s: float = field(default_factory=time.monotonic)
     starts: int = 0
@@ -68,9 +69,11 @@ class Supervisor:
         self._troubles: tuple[messages.Trouble, ...] = ()
         self._on_failure: Callable[[str], bool] = lambda reason: False
 
-    def start(self, name: str, main: Main, *, may_pause: bool = True) -> None:
-        back_off = BackOff(servers.LONGEST_WAIT_S if isinstance(main, servers.Server) else LONGEST_WAIT_S)
-        self._parts.append(_Part(name, main, may_pause, back_off))
+    def start(
+        self, name: str, main: Main, *, pause_s: float = math.inf, wait_s: float = LONGEST_WAIT_S
+    ) -> None:
+        back_off = BackOff(servers.LONGEST_WAIT_S if isinstance(main, servers.Server) else wait_s)
+        self._parts.append(_Part(name, main, pause_s, back_off))
         self._fork(self._parts[-1])
 
     async def run(self, cluster: Cluster, on_failure: Callable[[str], bool], *, near: bool) -> None:
@@ -178,12 +181,16 @@ class Supervisor:
 
     def _notice(self, pid: int, status: int) -> None:
         part, _ = self._running[pid]
-        part.stopped = os.WIFSTOPPED(status) and part.may_pause
+        part.stopped = os.WIFSTOPPED(status) and part.pause_s == math.inf
         if os.WIFSTOPPED(status):
-            if not part.may_pause:
-                signal_group(pid, signal.SIGCONT)
+            if not part.stopped:
+                asyncio.get_running_loop().call_later(part.pause_s, self._continue, pid)
         elif not os.WIFCONTINUED(status):
             self._notice_end(pid, status)
+
+    def _continue(self, pid: int) -> None:
+        if pid in self._running:
+            signal_group(pid, signal.SIGCONT)
 
     def _notice_end(self, pid: int, status: int) -> None:
         part, line = self._running.pop(pid)

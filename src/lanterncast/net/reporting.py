@@ -175,8 +175,15 @@ def report_through(keeper: socket.socket) -> None:
     _last_notes.clear()
 
 
+def subject_of(note: Note) -> object:
+    """A node's later note on the same one replaces it."""
+    if isinstance(note, Watching):
+        return Watching, note.position
+    return note.change.gateway if isinstance(note, Lined) else type(note)
+
+
 def tell_conductor(note: Note) -> None:
-    _last_notes[note.change.gateway if isinstance(note, Lined) else type(note)] = note
+    _last_notes[subject_of(note)] = note
     if _keeper is not None:
         os.write(_keeper.fileno(), msgspec.msgpack.encode(note))
 

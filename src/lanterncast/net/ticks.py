@@ -7,9 +7,10 @@ from collections.abc import AsyncIterator, Callable, Iterable
 
 from msgspec import Struct
 
+from lanterncast.net.allegiance import Allegiance
 from lanterncast.net.braid import Braid
 from lanterncast.net.config import Cluster
-from lanterncast.net.connections import REDIAL_S, dial
+from lanterncast.net.connections import REDIAL_S
 from lanterncast.net.transport import Channel
 
 MAX_BACKLOG_TICKS = 32
@@ -71,6 +72,22 @@ async def ticks(
     that the last one is done: the air waits for a running head-end, and for no controller. `on_line` is
     given each new line to the hub, before the first tick that comes on it.
     """
+    allegiance, newest = Allegiance(cluster, name), 0
+    voting = asyncio.create_task(allegiance.run())
+    try:
+        async for tick in _from_each_hub(allegiance, cluster.caller_name(name), on_line):
+            if (
+                tick.frame > newest or not newest
+            ):  # A hub may die having told this process more than any shard.
+                newest = tick.frame
+                yield tick
+    finally:
+        voting.cancel()
+
+
+async def _from_each_hub(
+    allegiance: Allegiance, name: str, on_line: Callable[[Channel[Tick]], None]
+) -> AsyncIterator[Tick]:
     while True:
         backlog: deque[Tick] = deque()
         arrived = asyncio.Event()
@@ -82,7 +99,7 @@ async def ticks(
             arrived.set()
 
         channel = Braid[Tick](Tick, take)
-        await channel.open(await dial(cluster.hub, cluster.secret, cluster.caller_name(name)))
+        await allegiance.open(channel, name)
         on_line(channel)
         closed = asyncio.create_task(channel.until_closed())
         closed.add_done_callback(lambda _, arrived=arrived: arrived.set())  # type: ignore[misc]

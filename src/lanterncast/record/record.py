@@ -59,6 +59,10 @@ class RunInfo(Struct, omit_defaults=True):
     """When the `wall_s` of pacing.jsonl was 0. Only a real run has one."""
     access_points: Annotated[int, Meta(ge=0)] | None = None
     """How many of those in mesh.json were there at launch. `apply` has added the rest."""
+    joined_at: Annotated[int, Meta(ge=0, lt=FOREVER)] = 0
+    """If the show was running already, the first frame that this record can answer for."""
+    left_at: Annotated[int, Meta(ge=0, le=FOREVER)] = FOREVER
+    """If the show went on without the air's machine, the first frame that this record cannot."""
 
 
 def check_unused(directory: Path) -> None:
@@ -217,6 +221,14 @@ class RecordWriter:
 
     def stop_counting(self, last_frame: int) -> None:
         self.info.last_frame = last_frame
+        self._save_info()
+
+    def join_show(self, frame: int) -> None:
+        self.info.joined_at = frame
+        self._save_info()
+
+    def leave_show(self, frame: int) -> None:
+        self.info.left_at = frame
         self._save_info()
 
     def event(self, frame: int, action: Action, cause: Cause | None = None) -> None:

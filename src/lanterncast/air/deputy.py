@@ -1,0 +1,129 @@
+"""A hub in waiting on a shard's machine. It keeps the air going while the air's own machine is away.
+
+It stands in for the conductor only so far as to keep each radio on while its relay answers. It records
+nothing, starts no node and plays no scenario.
+"""
+
+import asyncio
+import logging
+import socket
+from collections.abc import Collection
+
+from msgspec.structs import replace
+
+from lanterncast.air import air_messages as air
+from lanterncast.air.hub import Hub
+from lanterncast.air.seat import Seat
+from lanterncast.model.districts import districts_of
+from lanterncast.model.errors import UserError
+from lanterncast.model.mesh import Mesh
+from lanterncast.net.allegiance import BEAT_S, INQUIRER, VOTER, Show, hub_seats
+from lanterncast.net.config import Address, Cluster
+from lanterncast.net.connections import listen, serve
+from lanterncast.net.processes import first_of
+from lanterncast.net.transport import Channel
+from lanterncast.system.durable import FOREVER
+
+REBIND_S = 5
+
+log = logging.getLogger(__name__)
+
+
+def seats_beside(cluster: Cluster, shards: Collection[int]) -> list[int]:
+    """Each deputy goes with the first shard of its machine."""
+    hosts = [group.shard.host for group in cluster.groups]
+    return [n for n, seat in enumerate(hub_seats(cluster)) if n and hosts.index(seat.host) in shards]
+
+
+async def run_deputy(cluster: Cluster, mesh: Mesh, number: int) -> None:
+    districts_of(mesh)  # So that no takeover waits for it.
+    deputy = _Deputy(cluster, mesh, seat := Seat(cluster, number))
+    await first_of(deputy.serve(hub_seats(cluster)[number]), seat.run(), deputy.stand_by())
+
+
+class _Deputy:
+    def __init__(self, cluster: Cluster, mesh: Mesh, seat: Seat) -> None:
+        self._cluster, self._mesh, self._seat = cluster, mesh, seat
+        self._agreement = cluster.agreement(mesh)
+        self._hub: Hub | None = None
+        self._over = asyncio.Event()
+
+    async def serve(self, address: Address) -> None:
+        warned = False
+        while True:
+            try:
+                await serve(listen(address), self._cluster.secret, self._welcome)
+            except UserError as error:
+                if not warned:
+                    log.warning("%s; until it can, this machine cannot stand in for the air's", error)
+                warned = True
+                await asyncio.sleep(REBIND_S)
+
+    async def _welcome(self, name: str, connection: socket.socket) -> None:
+        role, _, voter = name.partition(" ")
+        if role == VOTER:
+            await self._seat.admit(voter, connection)
+        elif name == INQUIRER:
+            await (line := Channel[None](None, lambda _: None)).open(connection)
+            line.send(self._show())
+            await line.until_closed()
+        elif self._hub:
+            await first_of(self._hub.welcome(name, connection), self._over.wait())
+        else:
+            connection.close()
+
+    def _show(self) -> Show | None:
+        if self._hub and self._hub.has_begun and self._seat.reign:
+            return Show(self._seat.reign, self._agreement, self._hub.physics.delay_s)
+        return None
+
+    async def stand_by(self) -> None:
+        seat = self._seat
+        while reign := await seat.until_elected():
+            log.warning("the air's hub is lost, so this machine keeps the air going, unrecorded")
+            cluster = replace(self._cluster, run_id=reign.run_id)
+            unknown = air.Physics(reign.run_id, self._mesh.digest, 0, 0, 0)
+            self._hub, self._over = Hub(cluster, self._mesh, unknown, seat, reign.term), asyncio.Event()
+            seat.claim(reign)
+            try:
+                steward = _Steward(cluster, self._mesh, seat).conduct(self._hub)
+                await first_of(self._hub.run(), steward, seat.deposed.wait(), seat.until_elected())
+                log.info("another hub has taken the air over")
+            except UserError:
+                log.warning("no shard is left in the air that this machine kept going")
+            self._hub = None
+            self._over.set()
+            seat.claim(None)
+
+
+class _Steward:
+    def __init__(self, cluster: Cluster, mesh: Mesh, seat: Seat) -> None:
+        self._cluster, self._mesh, self._seat = cluster, mesh, seat
+        self._line = Channel[air.ToConductor](air.ToConductor, self._hear)
+
+    async def conduct(self, hub: Hub) -> None:
+        ours, theirs = socket.socketpair()
+        await self._line.open(ours)
+        self._line.send(air.Recall())
+        self._line.send(air.Allow(FOREVER))
+        await first_of(hub.welcome(air.CONDUCTOR_AGAIN, theirs), self._line.until_closed(), self._watch())
+
+    async def _watch(self) -> None:
+        while True:
+            await asyncio.sleep(BEAT_S)
+            for shard in range(len(self._cluster.groups)):
+                if not self._seat.hears(f"shard {shard}"):
+                    self._line.send(air.Leave(shard, if_joined=True))
+
+    def _hear(self, message: air.ToConductor) -> None:
+        match message:
+            case air.ShardNews(shard, "left" | "stalled"):
+                relays = self._cluster.relays_of(shard, len(self._mesh.relays))
+                self._switch([air.Switch(relay, "silence") for relay in relays])
+            case air.RadioNews(relay, life, "attached" | "answering", is_new):
+                self._switch([air.Switch(relay, "boot" if is_new else "resume", life)])
+            case air.RadioNews(relay):
+                self._switch([air.Switch(relay, "silence")])
+
+    def _switch(self, switches: list[air.Command]) -> None:
+        self._line.send(air.Apply(switches, (), (), ()))

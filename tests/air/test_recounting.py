@@ -6,6 +6,7 @@ from unittest.mock import Mock
 from lanterncast.air import air_messages as air
 from lanterncast.air.feeds import Feed
 from lanterncast.air.takeover import Takeover
+from tests.air.rig import line
 
 PHYSICS = air.Physics("run", "", 1, 2, 20)
 RECORDER = None
@@ -17,7 +18,7 @@ def offer(frame, *words, term=0):
 
 def take_over(offers):
     """Returns the frame at which the hub stands, and what each replica has missed."""
-    takeover, prepare = Takeover("run", 2, lambda voter: False), Mock()
+    takeover, prepare = Takeover("run", 2, Mock(hears=lambda voter: False)), Mock()
 
     async def come(shard, resume, words):
         def answer(question):
@@ -56,3 +57,13 @@ def test_a_recorder_is_not_handed_a_frame_whose_rows_have_died_with_their_shard(
     ahead = offer(10, air.Advance(10, b"", [], shards=[0, 1]))
     assert take_over({0: ahead, RECORDER: offer(9)})[1][RECORDER] is None
     assert take_over({0: ahead, 1: offer(9), RECORDER: offer(9)})[1][RECORDER]
+
+
+def test_a_radio_boots_once_for_each_process_though_two_conductors_switch_it_on():
+    first, second = line(offset_ms=2), line(offset_ms=2)
+    first.switch_on(3, life=7)
+    second.restore([first.snapshot([0])])
+    second.switch_on(3, life=7)
+    assert second._clocks.offset_ns[3] == first._clocks.offset_ns[3]
+    second.switch_on(3, life=8)
+    assert second._clocks.offset_ns[3] != first._clocks.offset_ns[3]

@@ -62,6 +62,7 @@ class Air:
         numbers = districts or districts_with(mesh, owned) or [_NOWHERE]
         self._districts = {number: self._blank(number) for number in numbers}
         self._order_frame = self._edges_frame = 0
+        self._lives: dict[int, int] = {}
         for way, rate in mesh.way_loss.items():
             self.set_loss(rate, ways=[way])
 
@@ -131,6 +132,14 @@ class Air:
     def resume(self, relay: int) -> None:
         self._switch(relay, True)
 
+    def switch_on(self, relay: int, life: int) -> None:
+        """Boots it only once for each process of its relay, whose clock must not step."""
+        if self._lives.get(relay) != life:
+            self._lives[relay] = life
+            self.boot(relay)
+        elif not self._channel.live[0, relay]:
+            self.resume(relay)
+
     def forget(self, district: int) -> None:
         """Its radios lose their memory and their orders. Their clocks run on."""
         relays = self._homes == district
@@ -154,6 +163,7 @@ class Air:
         """Between two steps: all that another replica needs to play these districts on from here."""
         arrays: dict[str, Any] = {name: getattr(self._channel, name) for name in CHANGING}
         arrays |= {name: getattr(self._radios, name) for name in _VIDEO} | self._clocks.state()
+        arrays["lives"] = np.array(list(self._lives.items()), np.int64)
         for number in districts:
             own = self._districts[number].state().items()
             arrays |= {f"{number} {name}": array for name, array in own if name not in _VIDEO}
@@ -166,6 +176,7 @@ class Air:
         for name in CHANGING:
             getattr(self._channel, name)[:] = arrays[name]
         self._clocks.restore(arrays)
+        self._lives = dict(arrays["lives"].tolist())
         self.frame = self._edges_frame = int(arrays["frame"])
         for number in self._districts:
             self._renew(number, arrays)

@@ -24,7 +24,7 @@ class Switch(_Message, frozen=True):
     relay: int
     do: Literal["boot", "silence", "resume"]
     life: int = 0
-    """Of the process whose radio this is."""
+    """Of the process whose radio this is. Each boots it once, however many conductors say so."""
 
 
 class Cut(_Message, frozen=True):
@@ -146,8 +146,6 @@ class RadioNews(_Message, frozen=True):
     relay: int
     life: int
     news: Literal["attached", "detached", "stalled", "answering"]
-    is_new: bool = False
-    """The shard has known another process of this relay, and has yet to wake this one."""
 
 
 class ShardNews(_Message, frozen=True):
@@ -254,6 +252,8 @@ class Recount(_Message, frozen=True):
 
 class GoOn(_Message, frozen=True):
     """A new hub to a replica that need not join again."""
+
+    has_new_conductor: bool = False
 
 
 class Deposed(_Message, frozen=True):

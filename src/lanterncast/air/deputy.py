@@ -1,7 +1,7 @@
 """A hub in waiting on a shard's machine. It keeps the air going while the air's own machine is away.
 
 It stands in for the conductor only so far as to keep each radio on while its relay answers. It records
-nothing, starts no node and plays no scenario.
+nothing, and plays no scenario.
 """
 
 import asyncio
@@ -120,8 +120,8 @@ class _Steward:
             case air.ShardNews(shard, "left" | "stalled"):
                 relays = self._cluster.relays_of(shard, len(self._mesh.relays))
                 self._switch([air.Switch(relay, "silence") for relay in relays])
-            case air.RadioNews(relay, life, "attached" | "answering", is_new):
-                self._switch([air.Switch(relay, "boot" if is_new else "resume", life)])
+            case air.RadioNews(relay, life, "attached" | "answering"):
+                self._switch([air.Switch(relay, "boot", life)])
             case air.RadioNews(relay):
                 self._switch([air.Switch(relay, "silence")])
 

@@ -107,7 +107,7 @@ class Hub:
         self._applied = 0
         self._boot_frames = [0] * len(mesh.relays)
         self.followers = Followers(self._conductor.send, self._changed.set, len(cluster.head_ends))
-        self._takeover = Takeover(physics.run_id, district_count(mesh), seat.hears)
+        self._takeover = Takeover(physics.run_id, district_count(mesh), seat)
         self._conductor_at, self._owed = -1, list[air.Command]()
         """A frame that an earlier hub has told the conductor of, and its commands that reached no replica."""
 

@@ -72,6 +72,9 @@ class Replica:
     def restored(self) -> None:
         """The air has been brought to where the others are."""
 
+    def name_radios(self) -> None:
+        """The conductor does not know which are attached."""
+
     def played(self) -> None:
         """The air has just played a frame."""
 
@@ -135,6 +138,8 @@ class Replica:
             case messages.GoOn():
                 self.lead_frames = 0
                 self._tell_again(self.air.frame - UNSURE_FRAMES)
+                if message.has_new_conductor:
+                    self.name_radios()
             case messages.Played():
                 self.played_elsewhere(message)
             case messages.Lead():
@@ -183,8 +188,8 @@ class Replica:
 
     def _apply(self, command: messages.Command) -> None:
         match command:
-            case messages.Switch(relay, do):
-                {"boot": self.air.boot, "silence": self.air.silence, "resume": self.air.resume}[do](relay)
+            case messages.Switch(relay, do, life):
+                self.air.silence(relay) if do == "silence" else self.air.switch_on(relay, life)
                 self.switched(command)
             case messages.Forget(district):
                 self.air.forget(district)

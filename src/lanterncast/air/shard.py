@@ -82,8 +82,6 @@ class Shard(Replica):
         self._cluster = cluster
         self._names = {f"relay {relay}": relay for relay in relays}
         self._radios: dict[int, _Radio] = {}
-        self._lives: dict[int, int] = {}
-        """For which each radio was last switched on."""
         self._by_fd: dict[int, _Radio] = {}
         self._poller = select.epoll()
         self._in_step = False
@@ -136,6 +134,9 @@ class Shard(Replica):
     def restored(self) -> None:
         self._in_step, self._asked_frame = True, self.air.frame + 1
         self.tell(Batch(self._asked_frame, b""))
+        self.name_radios()
+
+    def name_radios(self) -> None:
         for radio in self._radios.values():
             self._tell(radio, "attached")
 
@@ -151,12 +152,12 @@ class Shard(Replica):
             self._detach(radio)
 
     def switched(self, switch: Switch) -> None:
+        if radio := self._radios.get(switch.relay):
+            was_on, radio.on = radio.on, switch.do != "silence" and switch.life == radio.life
+            if was_on and radio.on:
+                return
         self._awaited.discard(switch.relay)
         self._orders.pop(switch.relay, None)
-        if switch.do != "silence":
-            self._lives[switch.relay] = switch.life
-        if radio := self._radios.get(switch.relay):
-            radio.on = switch.do != "silence" and switch.life == radio.life
 
     def gather(self) -> None:
         """The relays have answered meanwhile, and the next frame may be waiting to be played."""
@@ -237,5 +238,4 @@ class Shard(Replica):
 
     def _tell(self, radio: _Radio, news: Literal["attached", "detached", "stalled", "answering"]) -> None:
         if self._in_step:
-            is_new = self._lives.get(radio.relay, radio.life) != radio.life
-            self.tell(RadioNews(radio.relay, radio.life, news, is_new))
+            self.tell(RadioNews(radio.relay, radio.life, news))

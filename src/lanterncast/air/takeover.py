@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from lanterncast.air import air_messages as air
 from lanterncast.air.feeds import Feed, inflated
+from lanterncast.air.seat import Seat
 from lanterncast.model.errors import UserError
 
 PATIENCE_S = 1.0
@@ -44,10 +45,10 @@ class _Offer:
 
 
 class Takeover:
-    def __init__(self, run_id: str, districts: int, hears: Callable[[str], bool]) -> None:
+    def __init__(self, run_id: str, districts: int, seat: Seat) -> None:
         self.is_decided = asyncio.Event()
         self.is_under_way = True
-        self._run_id, self._districts, self._hears = run_id, districts, hears
+        self._run_id, self._districts, self._seat = run_id, districts, seat
         self._recall: air.Recall | None = None
         self._orders: list[air.FromConductor] = []
         """What else the conductor has said meanwhile."""
@@ -128,7 +129,7 @@ class Takeover:
             raise
         if feed not in self._offers:
             return None
-        feed.channel.send(air.GoOn())
+        feed.channel.send(air.GoOn(not self._seat.number and not (self._recall and self._recall.began)))
         return self._offers.pop(feed).missed
 
     def _newest(self) -> air.Resume:
@@ -146,7 +147,7 @@ class Takeover:
     def _awaits_others(self, recall: air.Recall) -> bool:
         expected = {None, *recall.shards} if recall.began else {*self._newest().shards}
         absent = expected - {offer.shard for offer in self._offers.values()}
-        return any(shard is None or self._hears(f"shard {shard}") for shard in absent)
+        return any(shard is None or self._seat.hears(f"shard {shard}") for shard in absent)
 
     async def _recount(self) -> None:
         oldest, patience_s = min(offer.resume.frame for offer in self._offers.values()), PATIENCE_S

@@ -62,7 +62,7 @@ class Attendance:
         """Has every keeper start its nodes, now or when it comes."""
         self.has_begun = True
         if welcome.term:
-            self._run.faults.join()
+            self._run.faults.join(welcome.term)
         for role in (
             self.keepers.absent if welcome.term else self.absent
         ):  # The hub has yet to tell of shards.

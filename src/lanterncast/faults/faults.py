@@ -233,8 +233,9 @@ class Faults:
         if self.out_of_reach.pop(role, None):
             self._settle(self._nodes_of(role), f"{role} is back")
 
-    def join(self) -> None:
+    def join(self, term: int) -> None:
         """The show is running. Its links become as the mesh has them, since this record knows no other."""
+        self._lives = count(term << 20)  # Past those of earlier conductors.
         for node in self.relays:
             node.presume_running()
         ways: dict[float, list[Way]] = defaultdict(list)
@@ -248,7 +249,6 @@ class Faults:
         for node in nodes:
             if not node.life and node.number in roster.processes:
                 node.adopt(roster.processes[node.number][0], self.out_of_reach)
-                self._lives = count(max(next(self._lives), node.life + 1))
         first = [node for node in nodes if not node.life and node.process is State.LIVE]
         if not (roster.obeyed or roster.processes):  # It is a new keeper, and no life is given twice.
             for order in self.orders.withdraw(role):
@@ -292,7 +292,7 @@ class Faults:
             self._hear_of_stall(node, news.news == "stalled")
         else:
             # If its process has died, the keeper will say why.
-            node.attached = news.news == "attached"
+            node.hear_of_radio(attached=news.news == "attached")
             self._settle([node], "")
 
     def hear_follower(self, news: FollowerNews) -> None:

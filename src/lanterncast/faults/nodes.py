@@ -67,6 +67,11 @@ class Node:
         self.life = self._booted_life = life
         self.attached = self.is_relay and Role("shard", self.keeper.number) not in out_of_reach
 
+    def hear_of_radio(self, *, attached: bool) -> None:
+        """One that was only presumed to be on is switched on again."""
+        self._radio_on &= not (attached and self.attached)
+        self.attached = attached
+
     def end_life(self) -> None:
         self.process, self.stalled, self.attached = State.DEAD, False, False
 

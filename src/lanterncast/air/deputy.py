@@ -74,7 +74,7 @@ class _Deputy:
 
     def _show(self) -> Show | None:
         if self._hub and self._hub.has_begun and self._seat.reign:
-            return Show(self._seat.reign, self._agreement, self._hub.physics.delay_s)
+            return Show(self._seat.reign, self._agreement, self._hub.physics.delay_s, self._seat.heard)
         return None
 
     async def stand_by(self) -> None:

@@ -37,6 +37,10 @@ class Seat:
         return self._is_alone or self._silent_beats[voter] < LOST_BEATS
 
     @property
+    def heard(self) -> frozenset[str]:
+        return frozenset(filter(self.hears, self._silent_beats))
+
+    @property
     def is_backed(self) -> bool:
         """Most voters follow it, so no other has taken over."""
         return self.reign is not None and self._is_most([*self._votes.values()].count(Vote(self.reign)))

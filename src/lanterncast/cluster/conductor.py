@@ -29,9 +29,9 @@ from lanterncast.machines.roles import Role
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.world import Action, State
-from lanterncast.net.allegiance import hub_seats
+from lanterncast.net.allegiance import hub_seats, running_show
 from lanterncast.net.config import Address, Cluster
-from lanterncast.net.connections import listen, serve
+from lanterncast.net.connections import CONNECT_S, listen, serve
 from lanterncast.net.processes import first_of
 from lanterncast.record.breach_mark import breach_mark
 from lanterncast.record.record import LINGER_S, RecordWriter
@@ -42,7 +42,7 @@ START_S = 180
 """Wall time for the nodes to start and the first plan to be committed, beyond the search itself."""
 LATECOMERS_S = 30
 """After which a run with no scenario starts without machines that it can do without."""
-REJOIN_S = 3
+REJOIN_S = 30
 """For machines that run to find the air's, once that is back."""
 DEPOSED_S = 2
 """For a machine that was frozen to learn that the air did not stand still with it."""
@@ -173,7 +173,7 @@ class Conductor:
             await self._wait_wall(lambda: live.fronts.port is not None, float("inf"))
             self._url = f"http://{Address(cluster.front.host, live.fronts.port or 0)}/"
             if self._job.term:
-                await self._wait_wall(lambda: not live.keepers.absent, REJOIN_S)
+                await first_of(self._meet_the_show(), asyncio.sleep(REJOIN_S))
                 return
             for waited_s in count(_REMIND_S, _REMIND_S):
                 if await self._wait_wall(lambda: not live.attendance.absent, _REMIND_S):
@@ -192,6 +192,15 @@ class Conductor:
             await self._wait_wall(lambda: False, float("inf"))
 
         await first_of(reach_hub(), give_up(), live.hub.keep_open())
+
+    async def _meet_the_show(self) -> None:
+        """Any node whose keeper has not come would be paused."""
+        while True:
+            show = await running_show(self._cluster, self._mesh)
+            absent = {f"{kind.replace('relays', 'shard')} {n}" for kind, n in self.live.keepers.absent}
+            await asyncio.sleep(CONNECT_S)  # Their shards dial as often.
+            if show and absent.isdisjoint(show.voters):
+                return
 
     def _can_do_without(self, absent: Sequence[Role]) -> bool:
         """The first plan needs a gateway and a majority, and the broadcast a head-end."""

@@ -95,9 +95,10 @@ def conduct(
 
 def _joining_any_show(cluster: Cluster, mesh: Mesh, job: Job) -> Job:
     """A scenario is played from a launch of its own."""
-    if job.open_ended and len(hub_seats(cluster)) > 1 and (reign := asyncio.run(running_show(cluster, mesh))):
+    if job.open_ended and len(hub_seats(cluster)) > 1 and (show := asyncio.run(running_show(cluster, mesh))):
         log.info("the show is running, so this run joins it")
-        return dataclasses.replace(job, run_id=reign.run_id, term=reign.succeeded_by(0, _TERMS_AHEAD).term)
+        reign = show.reign.succeeded_by(0, _TERMS_AHEAD)
+        return dataclasses.replace(job, run_id=reign.run_id, term=reign.term)
     return job
 
 

@@ -55,10 +55,12 @@ class Show(Struct, frozen=True, array_like=True):
     reign: Reign
     agreement: str
     delay_s: float
+    voters: frozenset[str]
+    """Those that it hears."""
 
 
-async def running_show(cluster: Cluster, mesh: Mesh) -> Reign | None:
-    """The reign of a deputy whose air this cluster could join, if there is one."""
+async def running_show(cluster: Cluster, mesh: Mesh) -> Show | None:
+    """One that this cluster could join."""
 
     async def ask(address: Address) -> Show | None:
         with suppress(OSError):
@@ -72,8 +74,8 @@ async def running_show(cluster: Cluster, mesh: Mesh) -> Reign | None:
 
     shows = filter(None, await asyncio.gather(*map(ask, hub_seats(cluster)[1:])))
     ours = cluster.agreement(mesh), cluster.settings.delay_s
-    fitting = (show.reign for show in shows if (show.agreement, show.delay_s) == ours)
-    return max(fitting, key=lambda reign: reign.term, default=None)
+    fitting = (show for show in shows if (show.agreement, show.delay_s) == ours)
+    return max(fitting, key=lambda show: show.reign.term, default=None)
 
 
 def hub_seats(cluster: Cluster) -> list[Address]:

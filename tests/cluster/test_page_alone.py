@@ -6,7 +6,7 @@ import urllib.request
 from msgspec.structs import replace
 
 from lanterncast.net.config import Address, load_cluster, save_cluster
-from tests.cluster.rig import PATIENCE_S, Command, Run, eventually
+from tests.cluster.rig import PATIENCE_S, Command, Run, eventually, write_scenario
 from tests.cluster.test_machines import folder, start_air, start_all  # noqa: F401
 
 
@@ -44,7 +44,7 @@ def test_it_follows_viewers_a_failure_and_a_new_run_by_what_the_nodes_say(start,
 
     air.process.terminate()
     air.wait()
-    start_air(start, folder).until_ready()
+    start_air(start, folder, "--scenario", write_scenario(tmp_path, 3600)).until_ready()
     eventually(lambda: page.status().get("running_epoch", 0) > last_epoch, "the page to see the new run")
     seen = shows(ready=True, majority=True, dark_access_points=0)
     assert "Relay b1 down" not in str(seen["failures"])

@@ -15,7 +15,7 @@ The experiments used five relays, one of them drained. The *planted bug* makes a
 | Planted bug, and the head-end is down for 0.1 s | 58 | Passed | Breach |
 | Planted bug, and a rescue that is held on begins about 2 s after the drain | 1,098, over 12 s | No breach of the drain | No breach of the drain |
 
-**The first two break the contract,** by which a drain lasts through any restart. They are now [M2](bugs/bug-M2-drained-relay-boots-in-a-rescue.md).
+**The first two break the contract,** by which a drain lasts through any restart. They became M2, which [stamps now prevent](standing-orders.md).
 
 **The grace of 3 s was kinder than the contract, and than its description.** It followed any time out of reach, even one in which the relay lost no memory. It has been removed.
 The checker guessed that it left the test of a drained relay in a rescue unable to fail. That was wrong: the test's kill and restart share a frame, so no grace began, and it caught the planted bug.

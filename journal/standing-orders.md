@@ -22,7 +22,30 @@ The planner's graphs are undirected, and a relay that hears but does not send wo
 but one are down. A leaf leads nowhere, so nothing relies on it, and any slots that it was still given are stripped afterwards. The price is that its own access points get no standby.
 
 The rescue's slots are in the site configuration, so the row has a `drained` bit that silences them. A relay that boots during a rescue does not know it until its table comes.
-Making blank relays wait for a table would close that gap, but would slow every reboot of the city, which promise 4 can least afford. That is bug M2.
+That was bug M2, and a relay that was paused or cut off through its drain had it too.
+
+| Option | Verdict |
+|---|---|
+| Every relay waits for its row | It slows every rescue, and a head-end with no majority has no rows. Not built. |
+| The same, only while a bit in the stamp says that somebody is drained | One removed roof would slow every rescue for good. Not built. |
+| Issue the relay a site configuration without rescue slots | The order would reach the roof without crossing the air. Not built. |
+| **That bit, and four more that clear relays by chance** | Kept. They are the bits of the previous epoch, which nobody needs once the rescue runs. With one drain a stamp clears about a third of the relays, with ten an eighth. With none, nothing changes. |
+
+The test shuts off all tables, so stamps alone must light everybody. With hundreds of drained or removed roofs they clear almost nobody, and relays wait for their rows.
+
+## Orders in quick succession (M1)
+
+Three drains and undrains of one roof, 3 s apart, changed an access point's layers six times. The fall is the order's, and the rise is the search's.
+
+The leader could refuse searches that give such a relay its layer back. But a listener overhears whatever any neighbour sends, so that would have refused most searches in a large city. It was not built.
+The relay now holds the rise back itself. [That had failed for loss](holding-back-a-layer.md), because a relay cannot tell a failure from other changes. So it counts only what the plan offers, the stamp says when something has just failed,
+and it holds only within a minute of an order. The same story now has three changes.
+
+It is not quite a bound: a fall and a rise, and then three orders that each take one more layer, make five. Only dropping the viewer to the base at the fourth change would exclude that.
+
+## Judging a guarantee
+
+Others may overhear a guarantee's lane, or use airtime that could not help it, so "somebody else has more than the base" proves nothing. The audit instead looks for slots itself, by first fit down the running tree. It accuses only with that witness, and so says nothing on lossy paths.
 
 ## A guarantee is a number of slots
 

@@ -18,14 +18,12 @@ from lanterncast.model.mesh import Link, Mesh
 from lanterncast.model.plan import Conditions, Plan
 from lanterncast.model.world import USABLE_LOSS
 from lanterncast.planner.local.climb import STYLES
-from lanterncast.wire.cable import PROMISE_S, Commit
+from lanterncast.wire.cable import PROMISE_S, STEADY_S, Commit
 
 IMPROVEMENTS: tuple[JobKind, ...] = ("search", "improve", "renew")
 SHORTEST_WAIT_S, LONGEST_WAIT_S = 0.2, 10.0
 """The wait between improvements doubles while they find nothing. That between searches grows by the shortest
 each time that every style has been tried in vain."""
-STEADY_S = 60.0
-"""The span in which unasked changes of layer are counted."""
 RAISE_WAIT_S = 0.8
 """From the last improvement until a raise overtakes a search. Raises that come meanwhile share an epoch."""
 CHORES_S = STEADY_S / 4

@@ -48,5 +48,12 @@ class Stopgap:
             self.lessor = Lessor(rescue, frame, newest.stopgap_frames, max(0, horizon - frame))
         self.lessor.renew(frame)
         return Feed(
-            self.lessor.stamp, (), packets, newest.site_fingerprint, frame, None, newest.stopgap_frames
+            self.lessor.stamp,
+            (),
+            packets,
+            newest.site_fingerprint,
+            frame,
+            None,
+            newest.stopgap_frames,
+            newest.notice,
         )

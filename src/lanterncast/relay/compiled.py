@@ -20,7 +20,7 @@ MANY_RELAYS = 250
 """Compiling fewer would save less than half a core."""
 _MODULES = {
     "relay": "clock clock_rate link_loss neighbours relay reports seats shedding shell "
-    "streams table_sync timekeeping timetable viewers.line",
+    "steadiness streams table_sync timekeeping timetable viewers.line",
     "stream": "playout reassembly records",
     "wire": "leases stamps tables",
 }

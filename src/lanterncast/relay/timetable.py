@@ -22,6 +22,8 @@ class Timetable:
         self.epoch = self.coming = 0
         """The one that is running, and the newest that has been stamped."""
         self.rescuing = False
+        self.cleared = 0
+        """The last rescue in which a stamp has shown that the relay is not drained."""
         self.slots: Slots = ()
         self.parent = NOBODY
         self.packed_slots = b""
@@ -35,6 +37,11 @@ class Timetable:
         """The epoch whose table is wanted, if any."""
         wanted = table_epoch(self.coming)
         return wanted if self.table.whole_epoch < wanted else 0
+
+    @property
+    def may_be_drained(self) -> bool:
+        """Whether it is in a rescue, and neither its row nor a stamp has said."""
+        return self.rescuing and self.cleared != self.epoch and self.table.own_epoch < self.epoch - 1
 
     @property
     def hops(self) -> int:

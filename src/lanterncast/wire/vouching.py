@@ -22,8 +22,10 @@ class Recollection:
             return False
         old, stamp = self._voucher, feed.stamp
         newest = max(old.epoch, stamp.epoch), max(old.horizon, stamp.horizon)
-        lease_frames = (feed if stamp.epoch >= old.epoch else old).stopgap_frames
-        self._voucher = Voucher(old.gateway, 0, *newest, lease_frames, feed.site_fingerprint)
+        last = feed if stamp.epoch >= old.epoch else old
+        self._voucher = Voucher(
+            old.gateway, 0, *newest, last.stopgap_frames, feed.site_fingerprint, last.notice
+        )
         return True
 
     def answer(self, inquiry: Inquiry) -> Voucher | None:

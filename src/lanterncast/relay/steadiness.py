@@ -1,0 +1,36 @@
+"""Keeping a relay's layers steady while an operator gives one order after another.
+
+Each order's plan may take a layer, and the search then gives it back. A fall cannot be refused, so a rise is.
+
+Invariant: within a minute of an order, a layer comes back only if that leaves room for two more falls in the
+minute's four changes. What a failure does is not counted, and what is newly asked for is not held back.
+"""
+
+from collections import deque
+
+from lanterncast.model.mesh import MAX_LAYERS, Radio
+from lanterncast.wire.cable import STEADY_S, Notice
+
+
+class Steadiness:
+    def __init__(self, radio: Radio, delay_s: float) -> None:
+        self.most = MAX_LAYERS
+        """The layers to which its viewers may rise."""
+        self.notice = Notice()
+        self._span_frames = radio.frames(STEADY_S + delay_s)
+        self._changes = deque([-self._span_frames] * 2, maxlen=2)
+        self._layers = self._best = 0
+
+    def follow(self, frame: int, offered: int, asked: int) -> None:
+        """`offered` is how many layers the plan has its neighbours send."""
+        if self.notice.is_troubled or not offered:
+            return
+        had, best, layers = min(self._layers, asked), min(self._best, asked), min(offered, asked)
+        is_back = had < min(layers, best)
+        is_spent = frame < self._changes[0] + self._span_frames
+        if is_back and is_spent and (self.notice.is_ordered or self.most < MAX_LAYERS):
+            self.most = had
+            return
+        if is_back or layers < had:
+            self._changes.append(frame)
+        self.most, self._layers, self._best = MAX_LAYERS, layers, max(best, layers)

@@ -14,9 +14,9 @@ from lanterncast.head_end.dispatch import Dispatch
 from lanterncast.model.mesh import AccessPoint, Radio, load_mesh, mesh_json
 from lanterncast.model.scenario import parse_scenario
 from lanterncast.planner.drains import silenced
+from lanterncast.relay.table_sync import TableSync
 from tests.outside.verdict import judge_folder
 from tests.simulation.stories import parent_of, running, sketch
-from tests.simulation.test_known_breaches import KnownBreachError
 
 DIAMOND = sketch("gacd", "gbc")
 
@@ -85,21 +85,25 @@ def test_a_drained_relay_stays_out_of_the_rescue(tmp_path):
         assert city.rescues and not city.dark()
 
 
-@pytest.mark.xfail(raises=KnownBreachError, strict=True, reason="M2")
-def test_m2_a_drained_relay_that_boots_in_a_rescue_sends_no_video(tmp_path, monkeypatch):
+@pytest.mark.parametrize("controllers", [[], ["all"]], ids=["led", "no-majority"])
+@pytest.mark.parametrize("fault, remedy", [("kill", "restart"), ("pause", "resume")])
+def test_a_relay_that_missed_its_drain_sends_no_video_in_a_rescue(
+    tmp_path, monkeypatch, controllers, fault, remedy
+):
     monkeypatch.setattr(Rescue, "is_over", lambda *_: False)
-    with running(sketch("gacde", "gbc"), tmp_path, clean=False) as city:
+    with running(sketch("gacde", "gbc", "cfh"), tmp_path) as city:
+        city.do(fault, relays=["d", "f"])
         city.do("drain", relays=["d"])
         city.wait(3.1)
-        city.do("kill", relays=[*"abcde"], head_end=True)
+        city.do("kill", relays=[*"abce"], head_end=True, controllers=controllers)
         city.do("restart", head_end=True)
         city.wait(2)
+        monkeypatch.setattr(TableSync, "hear_chunk", lambda *_: None)  # Stamps alone must do.
+        city.do(remedy, relays=["d", "f"])
         city.do("restart", relays=["all"])
         city.wait(4)
-    assert set(city.report.breach_counts) <= {"video-while-drained"}
-    if city.report.breach_counts:
-        assert "drain sends-no-video" in clauses(tmp_path)
-        raise KnownBreachError("the drained relay sent video")
+        assert city.rescuing and not city.dark()
+    assert clauses(tmp_path) <= {"rescue is-lifted"}  # This story keeps it running.
 
 
 def test_an_undrain_does_not_wait_for_the_end_of_a_long_rescue(tmp_path, monkeypatch):
@@ -140,12 +144,36 @@ def test_a_guarantee_is_met_at_the_cost_of_others_and_outlives_a_failure(tmp_pat
     assert guarantee.owed_s == 11 and 0 < guarantee.short_s < 7
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="M1")
-def test_m1_orders_in_quick_succession_leave_layers_steady(tmp_path):
+def test_guarantees_in_quick_succession_leave_layers_steady(tmp_path):
     with running(sketch("gacd", "gef", "ghi", asks=4, radio=Radio(slots=30)), tmp_path, delay_s=0.5) as city:
         for mbps in (3.6, 0) * 3:
             city.do("guarantee", ap="at-d", least_mbps=mbps)
             city.wait(2)
+
+
+def test_drains_in_quick_succession_leave_layers_steady_and_the_layer_comes_back(tmp_path):
+    """The way round `a` is too crowded for the top layer."""
+    mesh = sketch("gad", "gbcefd", asks=4, radio=Radio(slots=26, interference_m=1e5))
+    mesh = dataclasses.replace(mesh, access_points=mesh.access_points[2:3])
+    with running(mesh, tmp_path, delay_s=0.5, reserve=False) as city:
+        seen = []
+        for verb in ("drain", "undrain") * 3:
+            city.do(verb, relays=["a"])
+            city.wait(3)
+            seen.append(city.layers(mesh.relay_index["d"]))
+        assert seen[:3] == [3, 4, 3]
+        city.wait(52)
+        assert city.layers(mesh.relay_index["d"]) == 4
+
+
+@pytest.mark.parametrize("slots, breaches", [(34, {"guarantee-not-met"}), (24, set())])
+def test_the_audit_fails_a_guarantee_that_is_ignored_though_it_fits(tmp_path, monkeypatch, slots, breaches):
+    monkeypatch.setattr(Obeying, "note_asks", lambda *_: None)
+    mesh = sketch("gacd", "gbc", "gef", "ghi", asks=4, radio=Radio(slots=slots))
+    with running(mesh, tmp_path, clean=False, reserve=False) as city:
+        city.do("guarantee", ap="at-d", least_mbps=3.6)
+        city.wait(15)
+    assert set(city.report.breach_counts) == breaches and city.report.guarantees[0].short_s == 15
 
 
 def test_both_judges_catch_a_drained_relay_that_sends_video(tmp_path, monkeypatch):

@@ -74,7 +74,9 @@ def test_no_command_says_that_an_order_has_taken_hold_before_it_has(run, capsys,
     with serving(run, SECRET) as url:
         assert main(["drain", "a", "--url", url]) == 2 and "do not switch a off" in capsys.readouterr().err
         assert main(["guarantee", "at-d", "2", "--url", url]) == 1 and "not met" in capsys.readouterr().out
-        assert main(["guarantee", "at-c", "2", "--url", url]) == 0
+        assert main(["guarantee", "at-c", "2", "--url", url]) == 0 and "is met" in capsys.readouterr().out
+        assert main(["guarantee", "at-c", "3", "--url", url]) == 0
+        assert "gets 2 Mbps: its guarantee of 3 stands, but nobody there asks" in capsys.readouterr().out
 
 
 def test_from_elsewhere_an_order_needs_the_credential_which_goes_only_to_the_right_key(run, tmp_path, capsys):

@@ -2,7 +2,6 @@
 
 import dataclasses
 from bisect import bisect_left
-from collections import defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -11,8 +10,7 @@ import numpy as np
 from lanterncast.audit.commits import Commits
 from lanterncast.audit.history import History
 from lanterncast.audit.outages import MAX_OUTAGE_S
-from lanterncast.audit.quality import Stretch
-from lanterncast.audit.report import Clause, Drain, Findings, Guarantee
+from lanterncast.audit.report import Clause, Drain, Findings
 from lanterncast.audit.shelf import Running
 from lanterncast.audit.spans import FOREVER, Span, covers, intersect, lasting, subtract, union, value_at
 from lanterncast.audit.window import Sent
@@ -31,12 +29,6 @@ class Maintenance:
             if not (now.majority and now.reachable)
         )
         """When no new plan could be committed and started."""
-        self._least: dict[int, list[tuple[int, float]]] = defaultdict(list)
-        for point, mbps in self._mesh.least_mbps:
-            self._least[point].append((0, mbps))
-        for frame, action in history.faults:
-            if action.do == "guarantee":
-                self._least[action.access_point].append((frame, action.least_mbps))
 
     def check_silence(self, sent: Sent, running: Running, unknown: list[Span]) -> None:
         """A drain has 3 s to take hold, once there is a majority and no rescue.
@@ -82,25 +74,6 @@ class Maintenance:
 
     def drains(self, running: Running, counted: Span) -> list[Drain]:
         return sorted(self._drains(running, counted), key=lambda drain: drain.frame)
-
-    def guarantee(self, point: int, stretches: list[Stretch]) -> Guarantee | None:
-        spells = [(start, end, mbps) for start, end, mbps in lasting(self._least.get(point, ())) if mbps]
-        if not spells:
-            return None
-        whole = self._mesh.rates_mbps(self._mesh.whole_ladder)
-        overlaps = [
-            (
-                max(0, min(end, s.end) - max(start, s.start)),
-                s.worth.rates_mbps[s.gets] < min(mbps, whole[s.asks]),
-            )
-            for start, end, mbps in spells
-            for s in stretches
-            if s.reachable
-        ]
-        owed, short = (sum(frames for frames, lacks in overlaps if lacks >= only) for only in (False, True))
-        return Guarantee(
-            self._mesh.access_points[point].id, spells[-1][2], *map(self._seconds, (owed, short))
-        )
 
     def _drains(self, running: Running, counted: Span) -> Iterator[Drain]:
         history, points = self._history, self._mesh.access_points_at

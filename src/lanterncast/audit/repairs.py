@@ -176,6 +176,7 @@ class Repairs:
             dark_longest_s=dark[0].dark_s if dark else 0.0,
             dark_ap_s_by_reason=by_reason,
             reachable_aps=sum(len(self._history.housing.points_at(relay, frame)) for relay in reachable),
+            kind=action.do,
         )
 
     def _charge_falls(self) -> dict[int, list[_Fall]]:

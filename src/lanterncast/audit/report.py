@@ -59,6 +59,7 @@ class Clause(Enum):
     UNSTEADY = 0, "unasked-switches"
     ORDER_HARMS = 0, "order-cost-the-base"
     NOT_APPLIED = 0, "apply-not-in-force"
+    UNMET = 0, "guarantee-not-met"
     CRASH = -1, "crash"
     HANG = -1, "stall"
 
@@ -211,6 +212,8 @@ class Repair(Struct, frozen=True):
     dark_ap_s_by_reason: dict[str, float]
     reachable_aps: int
     """Just after the failure. The outage, the floor and the bystanders are about these alone."""
+    kind: str = ""
+    """The event's verb."""
 
     @property
     def dark_words(self) -> str:

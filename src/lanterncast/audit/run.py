@@ -19,6 +19,7 @@ from lanterncast.audit.commits import Commits
 from lanterncast.audit.darkness import Darkness
 from lanterncast.audit.decoding import Chains, Decoding
 from lanterncast.audit.extent import Extent
+from lanterncast.audit.guarantees import Guarantees
 from lanterncast.audit.hearing import Hearing
 from lanterncast.audit.history import SETTLE_S, History
 from lanterncast.audit.ladders import worth_over_time
@@ -28,7 +29,7 @@ from lanterncast.audit.pictures import LATE_S, Footage
 from lanterncast.audit.playout import Playout
 from lanterncast.audit.repairs import Repairs, blame_of, near_failures
 from lanterncast.audit.replay import Progress, Replay
-from lanterncast.audit.report import PROMISES_PROPER, Clause, Excuse, Findings, Guarantee, Repair, Report
+from lanterncast.audit.report import PROMISES_PROPER, Clause, Excuse, Findings, Repair, Report
 from lanterncast.audit.schedule import ScheduleCheck
 from lanterncast.audit.service import Leeway, verified_service
 from lanterncast.audit.shelf import Running
@@ -132,7 +133,6 @@ class Audit:
         self._check_outages(Clause.OUTAGE, self._outages)
         self._starved_frames = self._check_starvation([c for c in chains if isinstance(c, Viewed)])
         self._maintenance = self._check_maintenance(lossy, servers)
-        self._guarantees: list[Guarantee] = []
         self._blame = blame_of(self.history, self.commits, self.running, self.service, self.playout)
         self.darkness = Darkness(self.history, self.service, self._blame, self.counted, servers.down)
         self.worth = worth_over_time(mesh, self._footage, self.commits, self.running)
@@ -148,8 +148,10 @@ class Audit:
             steadiness.check(point, switches := quality.unasked_switches(stretches), findings)
             self.tallies.append(quality.Tally.of(mesh, stretches, switches, near))
             self.crowd.add(stretches)
-            self._guarantees += filter(None, [self._maintenance.guarantee(point, stretches)])
             self._waits.update(quality.raise_waits(stretches))
+        guarantees = Guarantees(self.history, self.stretches_of)
+        guarantees.check(self.commits, self.running, self._quiet(lossy, servers), findings)
+        self._guarantees = list(guarantees.figures())
         self._pacing = timing.Pacing(extent, mesh.radio, self.counted, findings)
         self.clock = self._pacing.clock
         seen = breach_seen_in(directory) or ""
@@ -192,15 +194,18 @@ class Audit:
         history.note_idle(lambda frame: self.commits.plan(value_at(self.running, frame)))
         maintenance = Maintenance(history, self.commits, self._findings)
         if history.maintenance:
-            troubled = history.unsettled() + lossy + self._lines.unsettled
-            troubled += chain(*servers.down, *map(extent.lacking, ("events.jsonl", "served")))
-            quiet = intersect(self._clear_of(troubled, extent.delay_frames), [self.counted])
-            maintenance.check_harm(self._outages, quiet)
+            maintenance.check_harm(self._outages, self._quiet(lossy, servers))
             judged = max(extent.start, extent.trimmed_before), extent.end
             maintenance.check_applied(
                 extent.directory / "meshes", extent.info.access_points, self.running, judged
             )
         return maintenance
+
+    def _quiet(self, lossy: list[Span], servers: Servers) -> list[Span]:
+        """When nothing has lately failed or been lost."""
+        troubled = self.history.unsettled() + lossy + self._lines.unsettled
+        troubled += chain(*servers.down, *map(self._extent.lacking, ("events.jsonl", "served")))
+        return intersect(self._clear_of(troubled, self._extent.delay_frames), [self.counted])
 
     def _check_starvation(self, viewed: list[Viewed]) -> int | None:
         if not self.playout:

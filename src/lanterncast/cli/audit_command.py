@@ -64,7 +64,7 @@ def _lines(report: Report) -> Iterator[str]:
         yield f"and {len(report.dark) - DARK_SHOWN:,} more were dark, listed in report.json"
     # In changing weather, hundreds of links turn unusable and cost nobody anything.
     failures = report.failures
-    costly = [repair for repair in failures if repair.dark_aps or "loss of" not in repair.failure]
+    costly = [repair for repair in failures if repair.dark_aps or repair.kind != "loss"]
     shown = sorted(costly if failures[REPAIRS_SHOWN:] else failures, key=lambda repair: -repair.dark_ap_s)
     for repair in sorted(shown[:REPAIRS_SHOWN], key=lambda repair: repair.frame):
         rest = (

@@ -32,5 +32,7 @@ def run(args: argparse.Namespace) -> int:
         print(f"{args.ap} has no guarantee")
     else:
         verdict = "is met" if now["met"] else f"stands, but is not met after {PATIENCE_S} s"
+        if now["met"] and now["mbps"] < now["least_mbps"]:
+            verdict = "stands, but nobody there asks for more, so whether it fits is not known yet"
         print(f"{args.ap} gets {now['mbps']:g} Mbps: its guarantee of {now['least_mbps']:g} {verdict}")
     return 0 if now["met"] else 1

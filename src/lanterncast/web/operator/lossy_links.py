@@ -19,6 +19,7 @@ class LossyLink(Struct, frozen=True):
     loss: float
     """In its worse direction."""
     each_way: tuple[float, float]
+    one_way: bool
     slots: int
     """In each frame, that its sender holds for its repairs. One sender's links share them."""
     access_points: int
@@ -51,13 +52,17 @@ def both_ways(monitor: Monitor, ends: Link) -> tuple[float, float]:
     return round(losses.get(ends, 0), 3), round(losses.get(ends[::-1], 0), 3)
 
 
+def _is_one_way(there: float, back: float) -> bool:
+    return 2 * min(there, back) < max(there, back)
+
+
 def in_words(monitor: Monitor, losses: Mapping[Link, float]) -> str:
     """Such as "link r1 to r7 loses 20%", or "3 links lose up to 20%, as r7 to r1 does one way"."""
     worst = max(losses, key=losses.__getitem__, default=None)
     if worst is None:
         return ""
     there, back = both_ways(monitor, worst)
-    one_way = " one way" * (2 * min(there, back) < max(there, back))
+    one_way = " one way" * _is_one_way(there, back)
     way = worst[::-1] if one_way and back > there else worst
     ends, loss = " to ".join(monitor.mesh.relays[relay].id for relay in way), f"{losses[worst]:.0%}"
     if len(losses) == 1:
@@ -83,7 +88,8 @@ def costed(
         return LossyLink(
             (mesh.relays[ends[0]].id, mesh.relays[ends[1]].id),
             round(losses[ends], 3),
-            both_ways(monitor, ends),
+            each_way := both_ways(monitor, ends),
+            _is_one_way(*each_way),
             slots.get(ends, 0),
             round(points),
             round(viewers),

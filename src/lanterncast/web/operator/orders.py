@@ -18,6 +18,8 @@ class Drained(Struct, frozen=True):
 class Guaranteed(Struct, frozen=True):
     ap: str
     least_mbps: float
+    asked_mbps: float
+    """It is owed no more than this."""
     mbps: float
     met: bool
 
@@ -40,9 +42,9 @@ def guaranteed(monitor: Monitor) -> list[Guaranteed]:
     mesh, found = monitor.mesh, []
     whole, gets = mesh.rates_mbps(mesh.whole_ladder), monitor.gets()
     for point, least in sorted(monitor.run.world.least_mbps.items()):
-        mbps = float(monitor.rates_mbps[gets[point]])
-        met = mbps >= min(least, whole[monitor.asks[point]])
-        found.append(Guaranteed(mesh.access_points[point].id, least, mbps, met))
+        asks = monitor.asks[point]
+        asked, mbps = whole[asks], monitor.rates_mbps[min(gets[point], asks)]
+        found.append(Guaranteed(mesh.access_points[point].id, least, asked, mbps, mbps >= min(least, asked)))
     return found
 
 

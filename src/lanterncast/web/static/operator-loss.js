@@ -13,11 +13,11 @@ export const LOSS_BANDS = [
 export const lossBand = (loss) => LOSS_BANDS.findLast(({ from }) => loss >= from);
 export const percent = (loss) => `${Number((100 * loss).toFixed(loss < 0.05 ? 1 : 0))}%`;
 
-function costWords({ link: [a, b], each_way: [there, back], slots, access_points: points, viewers, mbps: got, asked_mbps: asked, lowest_mbps_before: before }, state) {
+function costWords({ link: [a, b], each_way: [there, back], one_way: isOneWay, slots, access_points: points, viewers, mbps: got, asked_mbps: asked, lowest_mbps_before: before }, state) {
   const who = `${counted(points, "access point")} and ${counted(viewers, "viewer")}`;
   const rate = got < asked ? `${Number(got.toFixed(2))} of the ${mbps(asked)} asked for, on average` : "all that is asked for";
   return [
-    2 * Math.min(there, back) < Math.max(there, back) && `From ${a} to ${b} it loses ${percent(there)}, and back ${percent(back)}.`,
+    isOneWay && `From ${a} to ${b} it loses ${percent(there)}, and back ${percent(back)}.`,
     slots && `Its sender holds ${counted(slots, "slot")} in each frame for its repairs.`,
     points ? `Behind it, ${who} get ${rate}.` : "The tree feeds no access point through it.",
     before > state.lowest_mbps && `Since it turned lossy, the city’s lowest rate has fallen from ${mbps(before)} to ${mbps(state.lowest_mbps)}.`,

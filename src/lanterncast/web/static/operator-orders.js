@@ -13,7 +13,7 @@ function drainWords({ is_off: off, safe_to_switch_off: safe }) {
 }
 
 const guaranteeWords = ({ least_mbps: least, mbps: got, met }) =>
-  `Guaranteed ${mbps(least)}, ${met ? "which is met" : `but it gets ${mbps(got)}`}.`;
+  `Guaranteed ${mbps(least)}, ${got >= least ? "which is met" : `but it ${met ? "asks for only" : "gets"} ${mbps(got)}`}.`;
 
 export function showOrders({ state, mayAct }, commands) {
   const orders = [

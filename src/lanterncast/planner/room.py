@@ -52,17 +52,26 @@ def with_room(mesh: Mesh, rescue: Plan) -> Plan:
 def extended(before: Mesh, installed: Plan, mesh: Mesh, most_slots: int) -> Plan:
     """`installed` has the turns, and the rescue slots if there are any, of the mesh `before`.
 
-    A newcomer that can forward gets the base layer's slots, if so many are free and within `most_slots`.
+    A relay that has come to be of use to the rescue gets the base layer's slots, if so many are free and
+    within `most_slots`: a newcomer, a leaf with a new link, or the neighbour of a relay that hears no sender.
     """
     rows = [*installed.rows, *[Row()] * (len(mesh.relays) - len(before.relays))]
     _check_new_interferers(before, rows, mesh)
     newcomers = [relay for relay in mesh.hops() if not rows[relay].turns]
     for relay in newcomers:
         rows[relay] = Row(turns=(_free_turn(mesh, rows, relay, installed.cycle_frames),))
-    for relay in newcomers:
+
+    def feeder_of(relay: int) -> int | None:
+        return next((other for other in mesh.neighbours[relay] if rows[other].slots), None)
+
+    for relay in mesh.hops():
         gateway, near = mesh.relays[relay].gateway, mesh.neighbours[relay]
-        parent = None if gateway else next((other for other in near if rows[other].slots), None)
-        forwards = gateway or (parent is not None and len(near) > 1)
+        had = () if relay in newcomers else before.neighbours[relay]
+        if rows[relay].slots or (had == near and relay not in newcomers):
+            continue
+        parent = None if gateway else feeder_of(relay)
+        is_wanted = len(had) < 2 or any(feeder_of(other) is None for other in near)
+        forwards = gateway or (parent is not None and len(near) > 1 and is_wanted)
         slots = _free_slots(mesh, rows, relay, installed.cycle_frames) if forwards else ()
         slots *= len(slots) <= most_slots
         rows[relay] = replace(rows[relay], parent=parent, slots=(slots,) if slots else ())

@@ -8,6 +8,7 @@ from collections import deque
 
 import msgspec
 
+from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import link
 from lanterncast.model.plan import Conditions
 from lanterncast.model.scenario import Event
@@ -66,7 +67,9 @@ class StagedRun:
         return self.address
 
     async def perform(self, event):
-        return self._apply(event)
+        if (action := self._apply(event)).refusal:
+            raise UserError(action.refusal[1])
+        return action
 
     def do(self, verb, cause=None, **fields):
         self._apply(Event(0, verb, **fields), cause)

@@ -103,7 +103,7 @@ def operator_app(run: Mirror) -> web.Application:
 
 class _Front:
     def __init__(self, run: Mirror) -> None:
-        self._run, self._mesh = run, run.world.mesh
+        self._run, self._mesh, self._edition = run, run.world.mesh, 0
         self._name = secrets.token_hex(8)  # A page left open since an earlier run on this port must reload.
         self._monitor = Monitor(run)
         self._log = Log(self._monitor)
@@ -133,8 +133,8 @@ class _Front:
         await asyncio.wait([task])
 
     def _sample(self, waited_s: float) -> None:
-        if (mesh := self._run.world.mesh) is not self._mesh:  # With another name, open pages reload.
-            self._mesh, self._name = mesh, secrets.token_hex(8)
+        if (mesh := self._run.world.mesh) is not self._mesh:
+            self._mesh, self._edition = mesh, self._edition + 1
         self._monitor.sample(waited_s)
         self._log.sample()
         self._monitor.follows = True
@@ -209,15 +209,20 @@ class _Front:
         return _json({"source": None if source is None else source + 1})
 
     async def mesh_for_page(self, request: web.Request) -> web.Response:
-        mesh, hops = self._mesh, self._mesh.hops()
+        mesh = self._mesh
+        gone = mesh.retired_links | mesh.links_at(mesh.retired)
+        hops = mesh.hops(gone, mesh.retired)
         return _json(
             {
                 "run": self._name,
+                "edition": self._edition,
                 "name": mesh.name,
                 "radio": mesh.radio,
                 "layers": mesh.layers,
                 "relays": mesh.relays,
                 "links": mesh.links,
+                "retired": mesh.retired,
+                "retired_links": [position for position, ends in enumerate(mesh.links) if ends in gone],
                 "link_loss": mesh.link_loss,
                 "lesser_loss": mesh.lesser_loss,
                 "terms": {word: TERMS[word] for word in _PAGE_TERMS},
@@ -257,6 +262,8 @@ class _Front:
         """All that changes, with the detail of each `relay`, `link` or `access_point` in the query."""
         if request.query.get("run", self._name) != self._name:
             return _json({"another_run": True})
+        if request.query.get("edition", edition := str(self._edition)) != edition:
+            return _json({"another_mesh": True})
         monitor, world, plan = self._monitor, self._run.world, self._monitor.plan
         self._page_seen_s = time.monotonic()
         state = status(monitor, self._log, MOST_NAMED) | {
@@ -267,8 +274,8 @@ class _Front:
             "isolated": world.isolated,
             "isolated_head_ends": sorted(world.isolated_head_ends),
             "cut_cables": len(world.cut_cables),
-            "lives": {relay: monitor.life(relay) for relay in monitor.down_relays},
-            "cut": world.cut,
+            "lives": {relay: monitor.life(relay) for relay in monitor.down_relays - self._mesh.retired},
+            "cut": world.cut - self._mesh.retired_links,
             "lossy": world.way_loss != self._mesh.way_loss,
             "losses": [(*ends, round(loss, 2)) for ends, loss in lossy_links.lossy(monitor).items()],
             "beyond_reach": self._run.beyond_reach,

@@ -45,9 +45,13 @@ export class Camera {
     return [this.left + x * this.scale, this.top - y * this.scale];
   }
 
+  placeAt(across, down) {
+    return { x: (across - this.left) / this.scale, y: (this.top - down) / this.scale };
+  }
+
   /** Frames `sites`, now and whenever the canvas changes size. */
   fit(sites = this.sites) {
-    const margin = this.canvas.clientWidth < NARROW_PX ? { ...MARGIN, bottom: 88 } : MARGIN;
+    const margin = this.canvas.clientWidth < NARROW_PX ? { ...MARGIN, top: 104, bottom: 88 } : MARGIN;
     const width = Math.max(1, this.canvas.clientWidth - 2 * margin.side);
     const height = Math.max(1, this.canvas.clientHeight - margin.top - margin.bottom);
     const scaleFor = ({ x, y }) => Math.min(width / Math.max(x.length, 100), height / Math.max(y.length, 100));

@@ -18,7 +18,7 @@ export class CityMap {
   #backdrop = {};
   #resting = 0;
 
-  /** `picked` and `hovered` get `{relay}`, `{link: [a, b]}` or null. */
+  /** `picked` and `hovered` get `{relay}`, `{link: [a, b]}` or null, and the place. */
   constructor(canvas, mesh, { picked, hovered }) {
     Object.assign(this, { canvas, mesh });
     this.colours = [BAD, ...mesh.layers.map((_, layer) => layerColour(layer + 1, mesh.layers.length))];
@@ -26,15 +26,16 @@ export class CityMap {
     this.typicalLinkM = mesh.links.map(metres).sort((a, b) => a - b)[mesh.links.length >> 1] || 300;
     this.camera = new Camera(canvas, mesh.relays, {
       moved: () => this.#move(),
-      tapped: (x, y, touch) => picked(this.#at(x, y, touch ? 20 : 9)),
+      tapped: (x, y, touch) => picked(this.#at(x, y, touch ? 20 : 9), this.camera.placeAt(x, y)),
       hovered: (place) => hovered(place && this.#at(...place, 9), place),
     });
   }
 
   show(scene) {
-    const { plan, state, selection, watched } = (this.#scene = scene);
+    const { mesh, plan, state, selection, watched, draft } = (this.#scene = scene);
+    if (mesh !== this.mesh) [this.mesh, this.camera.sites, this.#backdrop] = [mesh, mesh.relays, {}];
     const key = JSON.stringify(
-      [plan?.epoch, state.served, state.lives, state.cut, state.losses, state.unreachable, state.relay, selection, watched]);
+      [mesh.edition, draft, plan?.epoch, state.served, state.lives, state.cut, state.losses, state.unreachable, state.relay, selection, watched]);
     if (key !== this.#key) this.#redraw();
     this.#key = key;
   }
@@ -70,10 +71,11 @@ export class CityMap {
       });
       return best;
     };
-    const relay = nearest(places, ([px, py]) => Math.hypot(px - x, py - y), reach);
-    if (relay >= 0) return { relay };
-    const link = nearest(this.mesh.links, ([a, b]) => distanceToSegment(x, y, places[a], places[b]), reach / 2);
-    return link >= 0 ? { link: this.mesh.links[link] } : null;
+    const { standing, standingLinks } = this.mesh;
+    const relay = nearest(standing, (each) => Math.hypot(places[each][0] - x, places[each][1] - y), reach);
+    if (relay >= 0) return { relay: standing[relay] };
+    const link = nearest(standingLinks, ([a, b]) => distanceToSegment(x, y, places[a], places[b]), reach / 2);
+    return link >= 0 ? { link: standingLinks[link] } : null;
   }
 
   #slide() {
@@ -97,6 +99,7 @@ export class CityMap {
     this.#drawRelays(brush, size);
     this.#drawFailures(brush, size);
     this.#drawLabels(brush, size);
+    if (this.#scene.draft) this.#drawDraft(brush, size);
     this.#drawScale(pen, width);
     this.#still = { left: this.camera.left, top: this.camera.top, scale: this.camera.scale, width, height };
   }
@@ -106,7 +109,7 @@ export class CityMap {
     const { camera, canvas } = this;
     const view = String([camera.left, camera.top, camera.scale, canvas.width, canvas.height]);
     if (view === this.#backdrop.view) return brush.pen.drawImage(this.#backdrop.picture, 0, 0, brush.width, brush.height);
-    brush.lines(this.mesh.links, "#7f9cff", 1, 0.09);
+    brush.lines(this.mesh.standingLinks, "#7f9cff", 1, 0.09);
     if (canvas.width && canvas.height) this.#backdrop = { view, picture: copyOf(canvas) };
   }
 
@@ -167,8 +170,8 @@ export class CityMap {
     const { plan, state } = this.#scene;
     const unreachable = new Set(state.unreachable);
     const groups = new Map();
-    this.mesh.relays.forEach((site, relay) => {
-      if (state.lives[relay] || site.gateway) return;
+    this.mesh.standing.forEach((relay) => {
+      if (state.lives[relay] || this.mesh.relays[relay].gateway) return;
       const unlit = unreachable.has(relay) || (!state.ready && !state.served[relay]);
       const style = `${unlit ? UNREACHABLE : this.colours[state.served[relay]]}|${plan?.rows[relay].role}`;
       (groups.get(style) ?? groups.set(style, []).get(style)).push(relay);
@@ -179,7 +182,7 @@ export class CityMap {
       brush.dots(relays, size * (role === "sender" || role === "standby" ? 1.45 : 0.9), colour);
       if (role === "standby") brush.dots(relays, size * 0.9, NIGHT);
     }
-    const gateways = [...this.mesh.relays.keys()].filter((r) => this.mesh.relays[r].gateway && !state.lives[r]);
+    const gateways = this.mesh.standing.filter((r) => this.mesh.relays[r].gateway && !state.lives[r]);
     brush.dots(gateways, size * 3 + 6, "#fff", 0.13);
     brush.diamonds(gateways, size * 2 + 4, NIGHT);
     brush.diamonds(gateways, size * 2 + 2, "#fff");
@@ -196,12 +199,20 @@ export class CityMap {
 
   #drawLabels(brush, size) {
     const { selection, watched } = this.#scene;
-    const inSight = [...this.mesh.relays.keys()].filter((relay) => brush.inSight(relay, relay));
+    const inSight = this.mesh.standing.filter((relay) => brush.inSight(relay, relay));
     const roomy = this.typicalLinkM * this.camera.scale > 130 && inSight.length <= MOST_LABELS;
     if (roomy) for (const relay of inSight) brush.label(relay, this.mesh.relays[relay].id, size * 2.4, QUIET);
     const point = this.mesh.access_points[watched];
     if (selection.relay !== undefined) brush.ring(selection.relay, size * 2 + 4, "#fff");
     if (point) brush.flag(point.relay, `▶ ${point.id}`, size * 2 + 8);
+  }
+
+  #drawDraft(brush, size) {
+    const { place, relays } = this.#scene.draft;
+    const hub = place ? brush.places.push(this.camera.project(place)) - 1 : relays[0];
+    brush.lines(relays.map((relay) => [hub, relay]), "#fff", 2, 1, [5, 5]);
+    for (const relay of relays) brush.ring(relay, size * 2 + 7, "#fff");
+    if (place) brush.dots([hub], size + 4, "#fff");
   }
 
   #drawScale(pen, width) {

@@ -11,7 +11,7 @@ const LINKS_AN_ACTION = 100;
 export function showMesh(mesh) {
   document.title = `${mesh.name} · lanterncast`;
   write("mesh-name", mesh.name);
-  write("mesh-size", `${counted(mesh.relays.length, "relay")} · ${counted(mesh.access_points.length, "access point")}`);
+  write("mesh-size", `${counted(mesh.standing.length, "relay")} · ${counted(mesh.access_points.length, "access point")}`);
   list("terms", Object.entries(mesh.terms), ([word, meaning]) =>
     make("div", {}, make("dt", {}, word), make("dd", {}, meaning)));
 }
@@ -179,7 +179,7 @@ function showRelay({ mesh, plan, state, selection: { relay }, watched }, command
   const points = mesh.pointsAt[relay].map((point) => [point, point === watched]);
   list("points", points, ([point, chosen]) =>
     make("button", { ariaPressed: chosen, onclick: () => commands.watch(point) }, `Watch ${mesh.access_points[point].id}`));
-  const links = mesh.links.filter((link) => link.includes(relay)).map((link) => [link, relay, isCut(state, link), lossOf(state, link)]);
+  const links = mesh.standingLinks.filter((link) => link.includes(relay)).map((link) => [link, relay, isCut(state, link), lossOf(state, link)]);
   list("links", links, ([link, , cut, loss]) => {
     const other = mesh.relays[link[0] + link[1] - relay];
     const chip = make("button", { className: cut ? "cut" : "", onclick: () => commands.inspect({ link }) }, other.id);

@@ -1,5 +1,6 @@
 // The operator's page: follows the run, keeps what is selected, and sends actions.
 
+import { showAdding, tapped } from "./operator-adding.js";
 import { CityMap } from "./operator-map.js";
 import { showHealth, showPulse } from "./operator-health.js";
 import { showLossyLinks } from "./operator-loss.js";
@@ -17,8 +18,8 @@ const ONE_COLUMN = "(max-width: 1050px)";
 const ENDED = { state: "ended", text: "The run has ended" };
 const LOST = { state: "failing", text: "Not connected" };
 
-const scene = { mesh: null, plan: null, state: null, selection: {}, watched: null, mayAct: false };
-let map, credential, toastTimer, acting, lost;
+const scene = { mesh: null, plan: null, state: null, selection: {}, watched: null, draft: null, mayAct: false };
+let map, credential, toastTimer, acting, lost, isChanging;
 let wake = () => {};
 
 async function get(path) {
@@ -42,7 +43,8 @@ function askForCredential() {
   });
 }
 
-/** Sends scenario events, or a choice of source, in turn. One that cannot be carried out holds up no other. */
+/** Sends scenario events, or a choice of source, in turn. One that cannot be carried out holds up no other.
+ * Returns why the first was refused, or "" once it is done. */
 async function send(event, ...rest) {
   const headers = { "Content-Type": "application/json" };
   if (credential) headers.Authorization = `Bearer ${credential}`;
@@ -55,10 +57,12 @@ async function send(event, ...rest) {
   } else if (response.status === 401) {
     if (credential) toast("That is not the page’s credential.");
     credential = await askForCredential();
-    if (credential) await send(event, ...rest);
+    if (credential) return send(event, ...rest);
   } else {
-    if (!response.ok) toast(await response.text());
+    const refusal = response.ok ? "" : await response.text();
+    if (refusal && event.do !== "apply") toast(refusal);
     if (rest.length && (response.ok || response.status === 400)) await send(...rest);
+    return refusal;
   }
 }
 
@@ -69,12 +73,31 @@ const commands = {
   async act(...events) {
     acting = true;
     render();
-    await send(...events).catch(() => toast("The cluster did not answer."));
+    const refusal = await send(...events).catch(() => toast("The cluster did not answer."));
     wake();
     setTimeout(() => {
       acting = false;
       render();
     }, DOUBLE_CLICK_MS);
+    return refusal;
+  },
+
+  sketch(draft) {
+    const opens = draft && !scene.draft;
+    scene.draft = draft && { ...draft, refusal: "" };
+    render();
+    if (opens) byId(matchMedia(ONE_COLUMN).matches ? "chart-of-city" : "adding").scrollIntoView({ block: "start" });
+  },
+
+  /** Applies what `edit` makes of the mesh in force. The draft stays until that has worked. */
+  async change(edit) {
+    const file = await get("/mesh").catch(() => toast("The cluster did not answer."));
+    if (!file || acting) return;
+    isChanging = true;
+    const refusal = await commands.act({ do: "apply", mesh: edit(file) });
+    isChanging &&= refusal === "";
+    scene.draft = refusal === "" ? null : scene.draft && { ...scene.draft, refusal };
+    render();
   },
 
   /** Leaves the video where it is, so that one can watch below a relay while killing it. */
@@ -114,6 +137,7 @@ function render() {
   showSelection(scene, commands);
   showLossyLinks(scene, commands);
   showOrders(scene, commands);
+  showAdding(scene, commands);
   showGuarantee(scene, commands);
   map.show(scene);
 }
@@ -147,15 +171,39 @@ function showNotFound(text) {
   write("not-found", text && `No relay or access point has “${text}” in its name.`);
 }
 
-function open(mesh) {
-  scene.mesh = mesh;
+/** What has been taken down keeps its number, and is not shown. */
+async function getMesh() {
+  const mesh = await get("/page/mesh");
+  const [relays, links] = [new Set(mesh.retired), new Set(mesh.retired_links)];
+  mesh.standing = [...mesh.relays.keys()].filter((relay) => !relays.has(relay));
+  mesh.standingLinks = mesh.links.filter((_, position) => !links.has(position));
   mesh.pointsAt = mesh.relays.map(() => []);
   mesh.access_points.forEach(({ relay }, point) => mesh.pointsAt[relay].push(point));
+  return mesh;
+}
+
+/** After an `apply`, the video, the camera and the credential stay. A roof that this page added is selected. */
+function takeMesh(mesh) {
+  const { mesh: before, selection: { relay, link } } = scene;
+  const watched = positionOf(mesh.access_points, before.access_points[scene.watched]?.id);
+  Object.assign(scene, { mesh, watched: watched < 0 ? mesh.opens_on : watched });
+  const stands = link ? mesh.standingLinks.some((each) => String(each) === String(link)) : mesh.standing.includes(relay);
+  if (isChanging && mesh.relays.length > before.relays.length) scene.selection = { relay: mesh.standing.at(-1) };
+  else if (!stands) scene.selection = { relay: mesh.access_points[scene.watched]?.relay ?? mesh.standing[0] };
+  isChanging = false;
+  showMesh(mesh);
+}
+
+function open(mesh) {
+  scene.mesh = mesh;
   if (mesh.access_points.length) scene.watched = addressed() ?? mesh.opens_on;
   scene.selection = { relay: mesh.access_points[scene.watched]?.relay ?? 0 };
   showMesh(mesh);
   map = new CityMap(byId("map"), mesh, {
-    picked: (target) => target && commands.inspect(target),
+    picked(target, place) {
+      if (scene.draft) commands.sketch(tapped(scene, target?.relay, place, map.typicalLinkM));
+      else if (target) commands.inspect(target);
+    },
     hovered: (target, place) => showHint(scene, target, place),
   });
   map.camera.fitBulk(mesh.relays[scene.selection.relay]);
@@ -178,15 +226,21 @@ function open(mesh) {
 }
 
 async function refresh() {
-  if (!scene.mesh) open(await get("/page/mesh"));
-  const query = new URLSearchParams({ run: scene.mesh.run });
+  if (!scene.mesh) open(await getMesh());
+  const query = new URLSearchParams({ run: scene.mesh.run, edition: scene.mesh.edition });
   if (scene.selection.relay !== undefined) query.set("relay", scene.selection.relay);
   else query.set("link", scene.mesh.links.findIndex(([a, b]) => a === scene.selection.link[0] && b === scene.selection.link[1]));
   if (scene.watched !== null) query.set("access_point", scene.watched);
-  const state = await get(`/page/state?${query}`);
+  let [mesh, plan, state] = [scene.mesh, scene.plan, await get(`/page/state?${query}`)];
+  while (state.another_mesh) {
+    mesh = await getMesh();
+    state = await get(`/page/state?${new URLSearchParams({ run: scene.mesh.run, edition: mesh.edition })}`);
+  }
   if (state.another_run) return location.reload();
-  if (state.plan_epoch !== (scene.plan?.epoch ?? 0)) scene.plan = await get("/page/plan");
-  scene.state = state;
+  if (mesh !== scene.mesh || state.plan_epoch !== (plan?.epoch ?? 0)) plan = await get("/page/plan");
+  if (plan && plan.rows.length !== mesh.relays.length) return; // The mesh has grown meanwhile.
+  if (mesh !== scene.mesh) takeMesh(mesh);
+  Object.assign(scene, { plan, state });
 }
 
 for (;;) {

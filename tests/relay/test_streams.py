@@ -1,7 +1,5 @@
 """Whom a relay has its radio ask, what its viewers get, and when it says that it has no video."""
 
-from itertools import chain
-
 import pytest
 
 from lanterncast.encoding.synthetic import SyntheticSource
@@ -19,7 +17,7 @@ from lanterncast.mac.radio import (
 )
 from lanterncast.model.mesh import DEFAULT_LAYERS
 from lanterncast.relay.config import RelayConfig
-from lanterncast.relay.streams import Streams
+from lanterncast.relay.streams import Flow, Streams
 from lanterncast.stream.packets import Packetizer
 from lanterncast.wire.cable import DARK_S
 from lanterncast.wire.site import SiteConfig
@@ -83,7 +81,7 @@ def watch(missed, frames=900, feeder=0):
         inbox = tree.play(*packets, missed_by=[1] * (frame in missed))[1]
         for run in inbox.runs:
             pictures.push(*run)
-        streams.tend(frame + 1, [*chain(*inbox.flows)])
+        streams.tend(frame + 1, [Flow(*flow) for flow in inbox.flows])
         dark += [frame] * (streams.is_dark(frame + 1) and frame > 100)
     return [layers for _, layers, _ in pictures.served], dark
 
@@ -114,6 +112,6 @@ def test_a_relay_is_short_once_a_layer_that_it_needs_and_should_get_has_stayed_l
     streams, said = Streams(CONFIG, [], (asks,)), []
     streams.choose_feeders({PARENT: (sent_nearby, 0.1)}, (PARENT, NOBODY))
     for frame in range(10, 110, 10):
-        streams.tend(frame, [*(0, 0, frame, 20, frame) * 3, *(0, 0, 1, 200, 1) * 2])
+        streams.tend(frame, [Flow(0, 0, frame, 20, frame)] * 3 + [Flow(0, 0, 1, 200, 1)] * 2)
         said.append(streams.is_short(frame))
     assert said == [False] * 5 + [short] * 5

@@ -28,6 +28,10 @@ BOUND_STEPS = 255
 """A packet carries the bound as one byte, in steps of the limit."""
 
 
+def in_quadrature(one: float, other: float) -> float:
+    return math.sqrt(one * one + other * other)
+
+
 def wander_bound(span_ns: float) -> float:
     """How far the rate can be from its mean over the span just past."""
     return WANDER_BOUND * (1 + span_ns / 3e9)
@@ -80,7 +84,7 @@ class Clock:
     def hear(self, true_ns: int, local_ns: float, own_ns: float, bound_steps: int) -> None:
         """A neighbour's packets: their mean nominal and mean local arrival times, and the latter's noise."""
         copied_ns = bound_steps * self._step_ns + self._bias_ns
-        if (bound_ns := math.hypot(copied_ns, own_ns)) >= self._bound_at(true_ns):
+        if (bound_ns := in_quadrature(copied_ns, own_ns)) >= self._bound_at(true_ns):
             return
         wandered = self._own_rate + WANDER_BOUND * abs(true_ns - self._anchor_ns) / 1e9
         self._anchor_ns, self._offset_ns = true_ns, local_ns - true_ns
@@ -91,20 +95,20 @@ class Clock:
             marks[:] = [*marks[-1:], (true_ns, self._offset_ns, bound_ns)]
         then_ns, then_offset_ns, then_bound_ns = marks[0]
         if (span_ns := true_ns - then_ns) > 0:
-            copied = math.hypot(then_bound_ns, bound_ns) / span_ns
+            copied = in_quadrature(then_bound_ns, bound_ns) / span_ns
             self.learn_rate((self._offset_ns - then_offset_ns) / span_ns, copied, wander_bound(span_ns))
 
     def learn_rate(self, rate: float, copied: float, own: float) -> None:
         """Takes a measurement, with the two parts of its bound, if it is better than the estimate."""
-        if math.hypot(copied, own) < self.rate_bound:
+        if in_quadrature(copied, own) < self.rate_bound:
             self._set_rate(rate, copied, own)
 
     def _set_rate(self, rate: float, copied: float, own: float) -> None:
         self.rate, self._copied_rate, self._own_rate = rate, copied, own
-        self.rate_bound = math.hypot(copied, own)
+        self.rate_bound = in_quadrature(copied, own)
         self.steps_per_frame = self.rate_bound * self._frame_ns / self._step_ns
 
     def _bound_at(self, true_ns: int) -> float:
         since_ns = abs(true_ns - self._anchor_ns) or 1
         own_ns = self._own_ns + since_ns * (self._own_rate + since_ns * WANDER_BOUND / 2e9)
-        return math.hypot(self._copied_ns + since_ns * self._copied_rate, own_ns)
+        return in_quadrature(self._copied_ns + since_ns * self._copied_rate, own_ns)

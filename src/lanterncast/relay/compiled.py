@@ -19,10 +19,11 @@ if TYPE_CHECKING:
 MANY_RELAYS = 250
 """Compiling fewer would save less than half a core."""
 _MODULES = {
-    "relay": "clock clock_rate link_loss neighbours relay reports seats shedding shell "
+    "relay": "clock clock_rate collector link_loss neighbours relay reports seats shedding shell "
     "steadiness streams table_sync timekeeping timetable viewers.line",
     "stream": "playout reassembly records",
-    "wire": "leases stamps tables",
+    "wire": "facts leases stamps tables",
+    "mac": "radio",
 }
 
 

@@ -27,7 +27,7 @@ class Timekeeping:
         self._frame_ns = radio.frame_ns
         self._young_until_ns = 0
         """Till then the clock measures its rate against its first copy, which was a poor one."""
-        self._fits: dict[tuple[int, int], RateFit] = {}
+        self._fits: dict[int, RateFit] = {}
         """By the neighbour's place, and the span."""
 
     def may_send(self, frame: int, pulse: int) -> bool:
@@ -42,19 +42,30 @@ class Timekeeping:
             if not any(record[FIRSTS] for record in HEARD.iter_unpack(heard)):
                 return
             near, self.dated, self._young_until_ns = pulse, True, local_ns + 2 * RATE_BASELINE_NS
-        place, boot, packets, bound, rate, rate_bound, low_bits, nominal_ns, arrival_ns, apart_ns, *sums = (
-            READING.unpack_from(inbox, INBOX.size)
-        )
+        (
+            place,
+            boot,
+            packets,
+            bound,
+            rate,
+            rate_bound,
+            low_bits,
+            nominal_ns,
+            arrival_ns,
+            apart_ns,
+            spread,
+            lean,
+        ) = READING.unpack_from(inbox, INBOX.size)
         true_ns = nearest(low_bits, near) * self._frame_ns + round(nominal_ns)
         noise_ns = clock.noise_ns / math.sqrt(packets)
         if clock.rate_bound > GOOD_ENOUGH or local_ns < self._young_until_ns:
             for span_ns in (RATE_BASELINE_NS, OFFSET_BASELINE_NS):
-                key = place, span_ns
-                if key not in self._fits or not self._fits[key].takes(boot, true_ns):
-                    self._fits[key] = RateFit(boot, true_ns, span_ns, clock.noise_ns)
-                fit = self._fits[key]
-                fit.add(true_ns, apart_ns, packets, *sums)
+                key = 2 * place + (span_ns == OFFSET_BASELINE_NS)
+                if (fit := self._fits.get(key)) is None or not fit.takes(boot, true_ns):
+                    fit = self._fits[key] = RateFit(boot, true_ns, span_ns, clock.noise_ns)
+                fit.add(true_ns, apart_ns, packets, spread, lean)
                 fit.teach(clock, rate, rate_bound)
+            assert fit is not None
             fitted_ns, fit_noise_ns = fit.predict(true_ns)
             if fit_noise_ns < noise_ns:  # Arrival less apart is the sender's own reading, which has no noise.
                 arrival_ns, noise_ns = arrival_ns - apart_ns + fitted_ns, fit_noise_ns

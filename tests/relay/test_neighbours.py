@@ -190,3 +190,27 @@ def test_f61_a_link_that_has_been_silent_for_a_second_is_not_reported_as_heard()
         neighbours.excuse(frame)
         neighbours.judge(frame, CYCLE, True, lambda relay: 0)
         assert neighbours.heard() == [7] and (neighbours.states(0, 1) != [None]) == is_heard
+
+
+def next_hops(neighbours, frames, heard):
+    """`heard(frame)` gives each neighbour's place, the packets missed, and whether it was first."""
+    hops = []
+    for frame in frames:
+        records = (
+            HEARD.pack(at, 2, missed, frame, 15, first, missed, 0) for at, missed, first in heard(frame)
+        )
+        neighbours.hear(b"".join(records), frame + 1)
+        neighbours.judge(frame + 1, CYCLE, True, lambda relay: 0)
+        hops.append(neighbours.next_hop)
+    return hops
+
+
+def test_f61_facts_stay_on_a_lossy_way_up_though_a_clean_child_is_sometimes_first():
+    heard = lambda frame: [(0, frame % 2, frame % 5 < 4), (1, 0, frame % 5 == 4)]  # noqa: E731
+    assert set(next_hops(Neighbours(Radio(), [0, 1]), range(300), heard)) == {0}
+
+
+def test_facts_soon_turn_round_when_stamps_come_only_by_a_detour():
+    heard = lambda frame: [(0, 0, frame < 100), (1, 0, frame >= 100)]  # noqa: E731
+    hops = next_hops(Neighbours(Radio(), [0, 1]), range(200), heard)
+    assert set(hops[:100]) == {0} and set(hops[115:]) == {1}

@@ -30,14 +30,12 @@ That is 4.8 ms a frame, for 2,100 packets and 15,400 receptions. By an estimate 
 Sampling by line puts the time on first touches of memory: a link's sums 13.5%, the clock's reading with its table of noise 11.5%, a layer's track 5.2% and the interference bits 5.2%. `first_hole` takes 1.5%.
 Aligned arrays, huge pages and a smaller table of noise could not be told from the machine's own spread, which was 11.4 to 14.8 s for one build. No gain has been shown.
 
-## One radio: built, and not merged
+## One radio
 
-`paths/one-radio.patch` applies to a252868. It holds:
+`OneRadio` runs the emulator's compiled code on a district of one. A test runs a city of them beside the emulator through loss, bursts, a reboot and a change of head-end, and compares every packet and inbox.
 
-- `OneRadio`, which takes bytes with a local time and gives bytes for a slot, on the emulator's compiled code. It has AES-CMAC tags, refuses replays, and counts bad packets.
-- A test that runs a city of those beside the emulator through loss, bursts, a reboot and a change of head-end, and compares every packet and inbox. It passes with 128 and 540 bytes a slot.
-- A splice that firmware could make. The air carries true seqs, a head-end begins at a multiple of 64, and a radio gives up the old head-end's holes. One radio needs that, since today's reports name spliced seqs.
-- Prefetches, records in whole cache lines, and holes found a word at a time. None has been timed.
+It needed a splice that firmware could make, since reports had named spliced seqs, which only the emulator's radios agreed on. The air now carries true seqs, a head-end begins at a multiple of 4,096, and a radio asks for
+no more of the old head-end's packets. At first it did not wait for them either, which lost a straggler that the cable still brought. It now waits at a hole below its old top.
+The multiple was first 64. A relay that was cut off for a takeover's first second then fetched only the last 64 packets, and its viewers lost 1.0 s, which failed F15's test of a standby.
 
-The tests of `mac` and `stream` pass but one: a packet of the old head-end that comes after the jump is no longer waited for. A new head-end's first keyframe also leaves sooner. Neither change has been through
-the simulations or the takeover benchmarks, which is why it is a patch.
+Prefetches, and records padded to whole cache lines, were written with it. They were never timed and cost 50 lines, so they were dropped (`paths/one-radio.patch` in a7d7579).

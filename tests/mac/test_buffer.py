@@ -4,7 +4,7 @@ import pytest
 
 from lanterncast.mac.layout import SEQ_BITS
 from lanterncast.mac.radio import ALERT, FACT_HEAD, HEADER_BYTES, NOBODY, STAMP_BYTES, item
-from lanterncast.stream.packets import BEGINS_KEYFRAME
+from lanterncast.stream.packets import BEGINS_KEYFRAME, SEQ_GRAIN
 from tests.air.rig import DELAY_FRAMES, Tree, linked
 
 
@@ -35,7 +35,7 @@ def test_after_seqs_jump_the_stream_goes_on_and_is_mended_and_nothing_is_made_up
     assert len(tree.sent[0]) == len(tree.sent[1]) - 1 == 10 + len(after)
 
 
-@pytest.mark.parametrize("jump", [10_000, 10_384, 10_448])
+@pytest.mark.parametrize("jump", [SEQ_GRAIN, 3 * SEQ_GRAIN, 1 << 40])
 def test_packets_that_wait_to_be_played_outlast_a_jump_in_seqs(jump):
     """As when a head-end takes over."""
     tree = Tree(0)
@@ -46,12 +46,20 @@ def test_packets_that_wait_to_be_played_outlast_a_jump_in_seqs(jump):
 
 def test_the_record_has_the_true_seqs_across_a_jump_and_the_old_head_ends_stragglers_displace_nothing():
     tree = Tree(0, 0)
-    tree.stream([0, 1, 3, 5000, 2, 4, 5])
-    tree.stream([5001], missed_by=[1])
-    tree.stream([5002], missed_by=[2])
-    tree.stream(range(5003, 5010))
-    assert tree.seqs(1) == tree.seqs(2) == [0, 1, 2, 3, *range(5000, 5010)]
+    tree.stream([0, 1, 3, 8192, 2, 4, 5])
+    tree.stream([8193], missed_by=[1])
+    tree.stream([8194], missed_by=[2])
+    tree.stream(range(8195, 8202))
+    assert tree.seqs(1) == tree.seqs(2) == [0, 1, 2, 3, *range(8192, 8202)]
     assert {seq for covered in tree.sent[0] for _, seq in covered} == {*tree.seqs(1)}
+
+
+def test_a_radio_fetches_a_new_head_ends_first_packets_but_cannot_know_of_the_old_ones_last():
+    tree = Tree(0, 1)
+    tree.stream(range(8))
+    tree.stream([8, 9, *range(8192, 8292)], missed_by=[1])
+    tree.stream(range(8292, 8500))
+    assert tree.seqs(1) == tree.seqs(2) == [*range(8), *range(8192, 8500)]
 
 
 def test_a_break_too_long_to_make_good_is_not_fetched_and_holds_nothing_up():

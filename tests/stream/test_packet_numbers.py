@@ -4,14 +4,14 @@ import pytest
 
 from lanterncast.encoding.synthetic import SyntheticSource
 from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
-from lanterncast.stream.packets import Packetizer
+from lanterncast.stream.packets import SEQ_GRAIN, Packetizer
 from lanterncast.stream.picture import EncodedPicture
 
 
-def live(frames: range, paired=False, paced_from=0):
+def live(frames: range, paced_from=0):
     """The rows that one head-end records, and the packets that it sends."""
     source = SyntheticSource(Radio(), DEFAULT_LAYERS, frames[0], seed=1)
-    packetizer, sent = Packetizer(Radio(), DEFAULT_LAYERS, frames[0], paired=paired), []
+    packetizer, sent = Packetizer(Radio(), DEFAULT_LAYERS, frames[0]), []
     for frame in frames:
         for picture in source.pictures(frame):
             packetizer.add(picture)
@@ -22,19 +22,19 @@ def live(frames: range, paired=False, paced_from=0):
 
 
 @pytest.mark.parametrize("death", range(1001, 1040, 2))
-@pytest.mark.parametrize(("paired", "paced_from"), [(False, 0), (True, 0), (True, 1030)])
-def test_no_packet_number_is_on_record_for_two_head_ends(death, paired, paced_from):
-    first, _ = live(range(1000, death + 1), paired, paced_from)
-    second, _ = live(range(death, death + 50), paired)
+@pytest.mark.parametrize("paced_from", [0, 1030])
+def test_no_packet_number_is_on_record_for_two_head_ends(death, paced_from):
+    first, _ = live(range(1000, death + 1), paced_from)
+    second, _ = live(range(death, death + 50))
     assert {row.layer for row in second} == {1, 2, 3, 4, 5}
     assert all(old.last_seq < new.first_seq for old in first for new in second if old.layer == new.layer)
 
 
 def test_every_packet_is_passed_on_in_its_layers_order():
     rows, sent = live(range(1000, 1250))
-    for number, layer in enumerate(DEFAULT_LAYERS, 1):
+    for number in range(1, len(DEFAULT_LAYERS) + 1):
         seqs = [seq for of, seq, _ in sent if of == number]
-        assert seqs == list(range(1000 * layer.slots, seqs[-1] + 1))
+        assert seqs == list(range(1000 * SEQ_GRAIN, seqs[-1] + 1))
         newest = max(row for row in rows if row.layer == number)
         assert newest.frame > 1200 and newest.first_seq <= seqs[-1]
 

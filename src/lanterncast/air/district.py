@@ -76,9 +76,7 @@ class District:
 
     def step(self, frame: int, batch: Octets, crossing: Mapping[int, bytes]) -> Played:
         channel, radios, vicinity = self._channel, self.radios, self._vicinity
-        span, place = radios.span, frame % len(self._addresses)
-        span[state.OLDEST] = max(span[state.OLDEST], self._addresses[place])
-        self._addresses[place] = span[state.TOP]
+        state.expire_notes(radios, self._addresses, frame)
         take_batch(radios, batch, frame)
         keys = self._room("keys", np.int64, len(vicinity.numbers) * (radios.slots.shape[1] + 1))
         own, count, receptions, earliest_ns = list_slots(channel, radios, vicinity, frame, keys)

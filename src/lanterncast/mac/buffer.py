@@ -4,9 +4,10 @@ A packet's *place* follows from its layer and seq, and each radio has a bit for 
 time since its picture left the encoder. A *hole* is a packet that a radio lacks, below the newest that it
 has.
 
-A new head-end's seqs jump ahead, and would land on the places of video that is still to be played. So a long
-jump is *spliced* out, and radios count straight across it. Relays and the record get the true seqs.
-A jump that a break in a cable explains is left as a hole, for the head-end to fill.
+A new head-end's seqs jump ahead, and would land on the places of video that is still to be played. So a jump
+is *spliced* out of the seqs by which packets are stored. That is each store's own affair: the air, relays and
+the record have the true seqs. A radio that sees a jump asks for the new seqs from a multiple of `SEQ_GRAIN`,
+where head-ends begin, and for no more of the old ones, since it cannot know where they ended.
 
 Invariant: a radio's bit is set only for the very packet that the place now stands for, and only once the
 radio has heard or decoded that packet, or been handed it by a gateway's cable.
@@ -16,7 +17,7 @@ import numpy as np
 
 from lanterncast.mac.fields import ITEM, ITEM_BYTES, PREFIX, Octets, copy, lowest_bit, record_at, wide
 from lanterncast.mac.state import WORD, Radios
-from lanterncast.stream.packets import BEGINS_KEYFRAME
+from lanterncast.stream.packets import BEGINS_KEYFRAME, SEQ_GRAIN
 from lanterncast.system.native import native_borrowing
 
 BRIDGED_SHARE = 0.75
@@ -33,6 +34,12 @@ def place_of(radios: Radios, layer: int, seq: int) -> int:
 def reach(radios: Radios, layer: int) -> int:
     """How many of a layer's packets a radio can tell apart."""
     return wide(radios.first_place[layer + 1] - radios.first_place[layer] - WORD)
+
+
+@native_borrowing
+def oldest_seq(radios: Radios, relay: int, layer: int) -> int:
+    """That a radio can still speak of."""
+    return wide(radios.tracks[relay, layer]["top"] - reach(radios, layer))
 
 
 @native_borrowing
@@ -55,10 +62,24 @@ def born_of(radios: Radios, layer: int, seq: int) -> int:
 @native_borrowing
 def next_held(radios: Radios, relay: int, layer: int, seq: int) -> int:
     """The first from `seq` on that the radio holds, or its top."""
-    top = wide(radios.tracks[relay, layer]["top"])
-    while seq < top and not holds(radios, relay, layer, seq):
-        seq += 1
-    return seq
+    return _next_unlike(radios, relay, layer, seq, wide(0))
+
+
+@native_borrowing
+def _next_lacked(radios: Radios, relay: int, layer: int, seq: int) -> int:
+    return _next_unlike(radios, relay, layer, seq, wide(-1))
+
+
+@native_borrowing
+def _next_unlike(radios: Radios, relay: int, layer: int, seq: int, word: int) -> int:
+    top, seq = wide(radios.tracks[relay, layer]["top"]), max(seq, oldest_seq(radios, relay, layer))
+    while seq < top:
+        place = place_of(radios, layer, seq)
+        bits = (radios.has[place // WORD, relay] ^ word) >> place % WORD
+        if bits:
+            return min(seq + lowest_bit(bits), top)
+        seq += WORD - place % WORD
+    return top
 
 
 @native_borrowing
@@ -74,17 +95,16 @@ def stock(radios: Radios, data: Octets, frame: int) -> int:
     """Gives a packet its place, or -1. Radios that are shown the same packets in turn agree on all places."""
     item, prefix = record_at(data, 0, ITEM), record_at(data, ITEM_BYTES, PREFIX)
     layer = wide(item["kind"])
-    splice = radios.splices[layer]
-    idle_frames = min(
-        frame - born_of(radios, layer, splice["top"] - splice["shift"] - 1), radios.delay_frames
-    )
-    seq = _spliced(splice, wide(item["target"]), idle_frames)
+    splice, ring = radios.splices[layer], reach(radios, layer) + WORD
+    top = wide(splice["top"] - splice["shift"])
+    seq = _spliced(splice, wide(item["target"]), reach(radios, layer))
     place = place_of(radios, layer, seq)
     packet = radios.video[place]
-    if seq < 0:
+    if seq < max(0, top - ring):
         return -1
+    for passed in range(max(top, seq + 1 - ring), seq + 1):
+        _vacate(radios, place_of(radios, layer, passed))
     if packet["seq"] < seq:
-        _vacate(radios, layer, place)
         packet["true_seq"] = item["target"]
         # One that waited out a long pause must not seem to come from the future, and hold up the rest.
         age = max(0, (frame - prefix["born"] + radios.delay_frames) % BEGINS_KEYFRAME - radios.delay_frames)
@@ -95,11 +115,12 @@ def stock(radios: Radios, data: Octets, frame: int) -> int:
 
 
 @native_borrowing
-def _spliced(splice: np.void, true_seq: int, idle_frames: int) -> int:
+def _spliced(splice: np.void, true_seq: int, least_jump: int) -> int:
     """It is negative for a packet that comes only after its seq has been spliced out."""
-    if splice["top"] and true_seq - splice["top"] > max(splice["least_jump"], idle_frames * splice["slots"]):
-        splice["first"], splice["shift_before"] = true_seq, splice["shift"]
-        splice["shift"] += true_seq - splice["top"]
+    if splice["top"] and true_seq - splice["top"] >= least_jump:
+        splice["first"] = max(splice["top"], true_seq - true_seq % SEQ_GRAIN)
+        splice["shift_before"] = splice["shift"]
+        splice["shift"] += splice["first"] - splice["top"]
     splice["top"] = max(splice["top"], true_seq + 1)
     if true_seq >= splice["first"]:
         return wide(true_seq - splice["shift"])
@@ -115,15 +136,22 @@ def take(radios: Radios, relay: int, place: int) -> None:
     track = radios.tracks[relay, layer]
     if seq >= track["top"]:
         broken_off = packet["born"] - track["top_born"] > BRIDGED_SHARE * radios.delay_frames
+        shift = packet["true_seq"] - seq
         if (
             not track["top"]
             or seq - track["top"] >= reach(radios, layer)
-            or (broken_off and seq > track["top"])
+            or (broken_off and seq + shift > track["top"] + track["shift"])
         ):
             drop_unsent(radios, relay, layer)
             track["start"] = track["wanted"] = seq
+        elif shift != track["shift"]:
+            track["start"] = track["wanted"] = seq - packet["true_seq"] % SEQ_GRAIN
+        if shift != track["shift"]:
+            track["shift"], track["top_before"] = shift, track["top"]
         track["top"], track["top_born"] = seq + 1, packet["born"]
-    elif track["top"] - seq >= reach(radios, layer):
+    elif seq <= oldest_seq(radios, relay, layer) or (
+        packet["true_seq"] - seq != track["shift"] and seq >= track["top_before"]
+    ):
         return
     radios.has[place // WORD, relay] |= 1 << place % WORD
     track["wanted"] += track["wanted"] == seq
@@ -137,12 +165,12 @@ def take(radios: Radios, relay: int, place: int) -> None:
 def first_hole(radios: Radios, relay: int, layer: int, frame: int) -> int:
     """The first that could still be played, or the top if there is none."""
     track = radios.tracks[relay, layer]
-    seq = max(wide(track["wanted"]), track["top"] - reach(radios, layer))
+    seq = _next_lacked(radios, relay, layer, wide(track["wanted"]))
     while seq < track["top"]:
         after = next_held(radios, relay, layer, seq)
-        if seq < after < track["top"] and frame - born_of(radios, layer, after) <= radios.delay_frames:
+        if after < track["top"] and frame - born_of(radios, layer, after) <= radios.delay_frames:
             break
-        seq = min(after + 1, track["top"])
+        seq = _next_lacked(radios, relay, layer, after)
     track["wanted"] = seq
     return seq
 
@@ -188,7 +216,7 @@ def waiting_packets(radios: Radios, relay: int) -> int:
 
 
 @native_borrowing
-def _vacate(radios: Radios, layer: int, place: int) -> None:
+def _vacate(radios: Radios, place: int) -> None:
     has, unsent, bit = radios.has[place // WORD], radios.unsent[place // WORD], 1 << place % WORD
     for relay in range(len(has)):
         has[relay] &= ~bit

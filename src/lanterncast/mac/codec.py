@@ -1,4 +1,4 @@
-"""Packets into bytes and back, in the `layout`. They leave room for the tag, and do not hold it.
+"""Packets into bytes and back, in the `layout`. The tag is added and checked apart (`authentication`).
 
 Invariant: whatever the bytes, `decode` either raises `BadPacketError` or gives a packet that the radio's
 compiled code, which checks no bounds, can safely hear.

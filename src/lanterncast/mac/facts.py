@@ -47,7 +47,7 @@ def hold_fact(radios: Radios, relay: int, data: Octets, room: int) -> bool:
 def count_due(radios: Radios, relay: int, route: int, frame: int) -> int:
     """How many wait to be sent, or sent again."""
     radio, count = radios.each[relay], 0
-    for fact in radios.facts[relay, : radio["facts"] * (radio["order"]["next_hop"] != NOBODY)]:
+    for fact in radios.facts[relay, : _sendable(radio)]:
         count += _is_due(radio, fact, route, frame)
     return count
 
@@ -56,7 +56,7 @@ def count_due(radios: Radios, relay: int, route: int, frame: int) -> int:
 def add_facts(radios: Radios, packet: np.void, route: int, room: int) -> int:
     """Returns the bytes that they take."""
     radio, used = radios.each[packet["relay"]], 0
-    for fact in radios.facts[packet["relay"], : radio["facts"] * (radio["order"]["next_hop"] != NOBODY)]:
+    for fact in radios.facts[packet["relay"], : _sendable(radio)]:
         if not _is_due(radio, fact, route, packet["frame"]):
             continue
         size = NOTE_HEADER_BYTES + fact["size"] - ITEM_BYTES
@@ -111,6 +111,12 @@ def hear_ack(radios: Radios, relay: int, sender: int, body: Octets) -> None:
             held[kept] = fact
             kept += 1
     radio["facts"] = kept
+
+
+@native_borrowing
+def _sendable(radio: np.void) -> int:
+    """How many a radio holds, or none while it has no next hop."""
+    return wide(radio["facts"] * (radio["order"]["next_hop"] != NOBODY))
 
 
 @native_borrowing

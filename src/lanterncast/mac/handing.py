@@ -10,7 +10,16 @@ Invariant: a layer's packets are handed over in order, and each once.
 import numpy as np
 
 from lanterncast.mac import fields
-from lanterncast.mac.buffer import born_of, first_hole, holds, next_held, next_unsent, place_of, reach
+from lanterncast.mac.buffer import (
+    born_of,
+    first_hole,
+    holds,
+    next_held,
+    next_unsent,
+    oldest_seq,
+    place_of,
+    reach,
+)
 from lanterncast.mac.fields import RUN_BYTES, Octets, copy, record_at, wide
 from lanterncast.mac.radio import SEEK, VIDEO
 from lanterncast.mac.state import Radios
@@ -51,14 +60,12 @@ def hand_over(radios: Radios, inbox: np.void, layer: int, frame: int, out: Octet
     track, order = radios.tracks[relay, layer], radios.each[relay]["order"]
     run_at, follower = -1, 0
     if order["flags"] & SEEK:
-        keyframe = _keyframe_past_hole(radios, relay, layer, max(seq, track["top"] - reach(radios, layer)))
+        keyframe = _keyframe_past_hole(radios, relay, layer, max(seq, oldest_seq(radios, relay, layer)))
         seq = max(seq, keyframe)
     while seq < track["top"]:
         if not holds(radios, relay, layer, seq):
-            after = next_held(
-                radios, relay, layer, max(seq, track["start"], track["top"] - reach(radios, layer))
-            )
-            awaited = seq >= track["start"] and after < track["top"]
+            after = next_held(radios, relay, layer, seq)
+            awaited = track["start"] < after < track["top"] or after < track["top_before"]
             if awaited and frame - born_of(radios, layer, after) < order["patience"]:
                 break
             seq, run_at = after, -1

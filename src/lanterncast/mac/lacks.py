@@ -67,8 +67,8 @@ def _say(radios: Radios, packet: np.void, layer: int, most_bytes: int) -> int:
     address = new_item(radios, LACKS, 0, wide(order["feeders"][layer - 1]), size)
     body = radios.store[address % len(radios.store) + ITEM_BYTES :][:size]
     need = order["needs"] >> NEED_BITS * (layer - 1) & _NEED_MASK
-    head = first & _SEQ_MASK | -count % 8 << _PADDING_SHIFT | wide(first == hole) << _OPENS_SHIFT
-    head |= need << _NEED_SHIFT | layer - 1 << _LAYER_SHIFT
+    head = first + track["shift"] & _SEQ_MASK | -count % 8 << _PADDING_SHIFT
+    head |= wide(first == hole) << _OPENS_SHIFT | need << _NEED_SHIFT | layer - 1 << _LAYER_SHIFT
     for at in range(size):
         body[at] = head >> 8 * at & 0xFF if at < LACKS_HEAD_BYTES else 0
     for k in range(count):
@@ -90,7 +90,7 @@ def hear_lacks(radios: Radios, relay: int, link: int, packet: np.void, body: Oct
     if layer > radio["layers"] or not radios.tracks[relay, layer]["top"]:
         return
     track, child = radios.tracks[relay, layer], radios.children[link, layer]
-    first = nearest(head, wide(track["top"]), SEQ_BITS)
+    first = nearest(head - track["shift"], wide(track["top"]), SEQ_BITS)
     end = first + 8 * (len(body) - LACKS_HEAD_BYTES) - (head >> _PADDING_SHIFT & 7)
     if max(track["top"] - first, end - track["top"]) > reach(radios, layer):
         return

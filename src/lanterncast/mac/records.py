@@ -1,14 +1,13 @@
 """Between a packet as compiled code has it, a `state.PACKET` that points into `Radios`, and the codec's."""
 
-from functools import reduce
-from operator import xor
-
 import numpy as np
 
-from lanterncast.mac.codec import Note, Packet, Stamped, Video
-from lanterncast.mac.layout import OSCILLATOR_BITS, SEQ_BITS
-from lanterncast.mac.radio import ALERT, FACT, ITEM, PROMISE
-from lanterncast.mac.state import Radios
+from lanterncast.mac.codec import Note, Packet, Stamped
+from lanterncast.mac.layout import OSCILLATOR_BITS
+from lanterncast.mac.radio import ALERT, FACT, ITEM, NOBODY, PROMISE, item
+from lanterncast.mac.state import PACKET, Radios, store_item
+from lanterncast.mac.xors import mix, video_at
+from lanterncast.model.mesh import Radio
 
 
 def packet_of(radios: Radios, record: np.void, sender: int) -> Packet:
@@ -34,21 +33,25 @@ def packet_of(radios: Radios, record: np.void, sender: int) -> Packet:
     )
 
 
-def video_at(radios: Radios, place: int) -> Video:
-    packet, at = radios.video[place], place * radios.payload_bytes
-    name, size = (int(packet["layer"]), int(packet["seq"]) % (1 << SEQ_BITS)), int(packet["size"])
-    return Video((name,), size, radios.payloads[at : at + size].tobytes())
-
-
-def mix(parts: list[Video]) -> Video:
-    """Their XOR. A packet that two of them cover drops out."""
-    names = [name for part in parts for name in part.covers]
-    payload = reduce(xor, (int.from_bytes(part.payload, "little") for part in parts))
-    return Video(
-        tuple(name for name in names if names.count(name) % 2),
-        reduce(xor, (part.lengths for part in parts)),
-        payload.to_bytes(max(len(part.payload) for part in parts), "little"),
-    )
+def record_of(radios: Radios, packet: Packet, radio: Radio) -> np.void:
+    """All but the video. The notes go into the store."""
+    record: np.void = np.zeros(1, PACKET)[0]
+    record["relay"], record["boot"], record["count"] = packet.sender, packet.boot, packet.number
+    record["frame"], record["slot"], record["clock_ns"] = packet.frame, packet.slot, packet.oscillator
+    record["nominal_ns"], order = packet.slot * radio.frame_ns // radio.slots, record["order"]
+    order["epoch"], order["lease"], order["bound"] = packet.epoch, packet.lease, packet.bound
+    order["flags"], order["next_hop"] = PROMISE * packet.promise, NOBODY
+    if packet.stamped:
+        record["stamped"] = True
+        record["stamp"], record["stamp_rest"], order["rate"], order["rate_bound"] = packet.stamped
+    record["next_serial"], record["next_position"] = packet.next_piece or (-1, 0)
+    record["note_count"] = len(packet.notes)
+    for place, (route, kind, addressee, body) in enumerate(packet.notes):
+        if is_fact := route in (ALERT, FACT):
+            order["next_hop"] = addressee
+        note = item(route, kind, 0 if is_fact else addressee, body)
+        record["notes"][place] = store_item(radios, np.frombuffer(note, np.uint8))
+    return record
 
 
 def _note_at(radios: Radios, address: int, next_hop: int) -> Note:

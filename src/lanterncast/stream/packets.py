@@ -8,10 +8,10 @@ Invariant: a layer that is left out of one picture stays out, with all above it,
 whatever is sent can be decoded by a relay that hears all of it.
 
 Invariant: no two head-ends put one packet number on record. One that starts in frame `f` numbers a layer from
-`f * slots`, or `f * _stride` if there are two, which no earlier one can have sent. But a picture's row names
-its last packet as soon as the first is taken, and in a head-end's first moments that can lie further ahead.
-So that packet waits until no successor can begin that low. The other layers wait with it, so that a picture's
-layers stay together. One that is handed its predecessor's `next_seqs` goes on from those.
+`f * SEQ_GRAIN`, which no earlier one can have sent. But a picture's row names its last packet as soon
+as the first is taken, and in a head-end's first frame that can lie further ahead. So that packet waits
+until no successor can begin that low. The other layers wait with it, so that a picture's layers stay
+together. One that is handed its predecessor's `next_seqs` goes on from those.
 """
 
 import struct
@@ -31,6 +31,10 @@ BEGINS_KEYFRAME, NO_RECORD = 0x8000, 0xFFFF
 RECORD = struct.Struct("<IIIBH")
 """Size, picture number, frame, `KEYFRAME` plus the picture's number of layers, and this layer's slots."""
 KEYFRAME = 0x80
+
+SEQ_GRAIN = 4096
+"""A head-end begins at a multiple of this, so a radio that missed its first packets knows which to ask for.
+With so many more numbers than packets, even a quick takeover is a jump that no radio takes for a loss."""
 
 BUSY_SLOTS, OF_SLOTS = 11, 12
 """Even in a backlog some slots stay idle, for relays to resend what a neighbour lost."""
@@ -61,33 +65,15 @@ class PictureRow(NamedTuple):
     shows: int
 
 
-def _stride(slots: int) -> int:
-    """Numbers set aside for each frame by two head-ends.
-
-    With so many more than are sent, even a quick takeover leaves a gap that no relay takes for a loss and
-    waits to have repaired.
-    """
-    return 2 * slots + 1
-
-
 class Packetizer:
     def __init__(
-        self,
-        radio: Radio,
-        layers: Sequence[Layer],
-        first_frame: int,
-        first_seqs: Sequence[int] = (),
-        *,
-        paired: bool = False,
+        self, radio: Radio, layers: Sequence[Layer], first_frame: int, first_seqs: Sequence[int] = ()
     ) -> None:
         self.rows: list[PictureRow] = []
         """A row appears when its first packet is taken, so none is sent unrecorded. The caller drains it."""
         self._whole = tuple(layer.slots for layer in layers)
-        strides = [_stride(slots) if paired else slots for slots in self._whole]
-        seqs = first_seqs or [first_frame * stride for stride in strides]
-        self._queues = [
-            _Queue(radio, at + 1, slots, seqs[at], strides[at]) for at, slots in enumerate(self._whole)
-        ]
+        seqs = first_seqs or [first_frame * SEQ_GRAIN] * len(layers)
+        self._queues = [_Queue(radio, at + 1, slots, seqs[at]) for at, slots in enumerate(self._whole)]
         self._carried_frames = radio.frames(CARRIED_BACKLOG_S)
         self._decodable = 0
         self._encoder_frames, self._frames_to_wait = radio.frames(ENCODER_S), 0
@@ -146,8 +132,8 @@ class Packetizer:
 class _Queue:
     """One layer's packets, waiting for slots."""
 
-    def __init__(self, radio: Radio, layer: int, slots: int, first_seq: int, stride: int) -> None:
-        self._layer, self._slots, self._stride = layer, slots, stride
+    def __init__(self, radio: Radio, layer: int, slots: int, first_seq: int) -> None:
+        self._layer, self._slots = layer, slots
         self._body_bytes = radio.payload_bytes - PREFIX_BYTES
         self._running_slots = slots
         backlog_frames = radio.frames(MAX_BASE_BACKLOG_S if layer == 1 else MAX_BACKLOG_S)
@@ -181,7 +167,7 @@ class _Queue:
     def is_ahead_of(self, frame: int, paced: bool) -> bool:
         """Whether a row that may begin now names a packet that a head-end starting now would use."""
         due = (row for row in self._rows if not paced or row.first_seq < self._seq + self._slots)
-        return any(row.last_seq >= frame * self._stride for row in due)
+        return any(row.last_seq >= frame * SEQ_GRAIN for row in due)
 
     def add(self, picture: EncodedPicture, data: bytes, layer_count: int, slots: int) -> None:
         if len(self._open) + RECORD.size > self._body_bytes:

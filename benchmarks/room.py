@@ -15,13 +15,13 @@ from contextlib import suppress
 from dataclasses import replace
 
 from lanterncast.controller.installation import install
-from lanterncast.model.lineage import revision_of
+from lanterncast.model.alteration import alteration, altered
 from lanterncast.model.mesh import Site, load_mesh
 from lanterncast.model.rules import broken_rules
 from lanterncast.planner.room import NoRoom
 
 
-def with_a_new_roof(mesh, chance, epoch=1):
+def with_a_new_roof(mesh, chance):
     def metres(a, b):
         return math.hypot(a.x - b.x, a.y - b.y)
 
@@ -34,7 +34,11 @@ def with_a_new_roof(mesh, chance, epoch=1):
     )
     roof = Site(f"new-{len(sites)}", host.x + far * math.cos(angle), host.y + far * math.sin(angle))
     links = [(other, len(sites)) for other in joined if metres(sites[other], roof) <= reach]
-    return revision_of(mesh, replace(mesh, relays=(*sites, roof), links=(*mesh.links, *links)), epoch)
+    return admitted(mesh, replace(mesh, relays=(*sites, roof), links=(*mesh.links, *links)))
+
+
+def admitted(mesh, wanted):
+    return install(mesh).admit(altered(mesh, alteration(mesh, wanted)))
 
 
 def grown(mesh, chance, roofs):

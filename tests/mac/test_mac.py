@@ -92,7 +92,7 @@ def test_a_stamp_crosses_ordered_slots_in_one_frame_and_only_the_greatest_is_pas
     orders = {relay: order(air, [2 * relay], stamp=3 if relay == 2 else 0) for relay in range(1, 6)}
     inboxes = play(air, orders | {0: order(air, [0], stamp=5)})
     assert [inbox.stamp for inbox in inboxes.values()] == [5] * 6
-    assert [(place, firsts) for place, *_, firsts, _, _ in inboxes[3].heard] == [(0, 1), (1, 0)]
+    assert [(place, firsts) for place, *_, firsts, _, _ in inboxes[3].heard] == [(2, 1), (4, 0)]
 
 
 def test_a_flood_is_repeated_once_by_each_radio_and_a_much_older_one_by_none():

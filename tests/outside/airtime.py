@@ -23,7 +23,7 @@ def check_airtime(record: Record, world: World) -> Iterator[Breach]:
     for _, plan in sorted(record.plans.items()):
         yield from plan_faults(record, plan)
     for (_, earlier), (epoch, later) in pairwise(sorted(record.plans.items())):
-        if _turns(earlier) != _turns(later):
+        if _turns(earlier) != _turns(later, _turns(earlier)[1] if epoch in record.meshes else None):
             yield Breach("1 turns-stay", f"epoch {epoch} moves a control turn")
     for clause, rows in _bad_transmissions(record, world):
         yield from blame(record, clause, rows)
@@ -60,11 +60,11 @@ def _broken_rules(record, plan):
     layer, turn = slot_tables(record, plan)
     if plan["cycle_frames"] > LONGEST_CYCLE_FRAMES:
         yield "1 valid-plan", "the cycle is too long"
-    joined = record.flood(np.ones(len(record.names), bool), np.ones(len(record.links), bool))
+    joined = record.flood(*(built := record.built_by(plan["epoch"])))
     if (joined & ~turn.any((1, 2))).any():
         yield "1 valid-plan", "a relay has no turn"
     uses = (turn | (layer > 0)[:, :, None]).reshape(len(layer), -1).astype(np.float32)
-    if (record.interferes & (uses @ uses.T > 0)).any():
+    if (_interference(record, built[1]) & (uses @ uses.T > 0)).any():
         yield "1 valid-plan", "interfering relays share a slot"
 
     rows, ladder, whole = plan["relays"], record.ladder(plan), record.whole_slots
@@ -85,8 +85,14 @@ def _broken_rules(record, plan):
             yield "3 layers-never-rise", f"{name} sends more layers than come down the tree"
 
 
-def _turns(plan):
-    return plan["cycle_frames"], {name: row["turns"] for name, row in plan["relays"].items() if row["turns"]}
+def _interference(record, built):
+    return record.interferes if built.all() else record.interference(built)
+
+
+def _turns(plan, among=None):
+    """A new mesh may give turns to relays that had none."""
+    rows = ((name, row) for name, row in plan["relays"].items() if among is None or name in among)
+    return plan["cycle_frames"], {name: row["turns"] for name, row in rows if row["turns"]}
 
 
 def _fed(record, rows, name):
@@ -152,10 +158,17 @@ def overlaps(record: Record) -> np.ndarray:
 
 def _clashes(record, start, length):
     """A row for each pair of interfering transmissions that start less than `length` apart."""
-    order = np.argsort(start, kind="stable")
-    return order[
-        _pairs(start[order].astype(float), record.sent["relay"][order], record.interferes, float(length))
-    ]
+    order, found = np.argsort(start, kind="stable"), []
+    stages = record.stages()
+    stage_of = np.searchsorted(
+        [first for first, _, _ in stages[1:]], record.sent["frame"][order], side="right"
+    )
+    for stage, (_, _, built) in enumerate(stages):
+        rows, interferes = order[stage_of == stage], _interference(record, built)
+        found.append(
+            rows[_pairs(start[rows].astype(float), record.sent["relay"][rows], interferes, float(length))]
+        )
+    return np.concatenate(found)
 
 
 @numba.njit

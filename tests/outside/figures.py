@@ -35,28 +35,31 @@ def recompute(record: Record, world: World, hearing: Hearing, service: Service) 
     counted, window = slice(record.first, record.last + 1), 5 * record.second
     mbps, whole = worth(record, hearing)
     best_mbps = record.mesh["layers"][-1]["mbps"]
-    means, worst_5s, waits, switches, viewer_mbps, viewer_frames = [], [], [], [], 0.0, 0
-    for spot in record.mesh["access_points"]:
-        relay = record.home[spot["id"]]
+    means, worst_5s, waits, switches, viewer_mbps, viewer_frames = [], [], [], {}, 0.0, 0
+    rates = {spot["id"]: [np.zeros(0)] for spot in record.mesh["access_points"]}
+    for spot in record.stays:
+        relay = record.index[spot["relay"]]
+        stay = slice(max(record.first, spot["start"]), min(record.last + 1, spot["end"]))
         asks, serves, reachable = service.asks(spot), service.layers[relay], world.reachable[relay]
         gets, frames = np.minimum(asks, serves), service.made[relay]
         rate = np.where((gets == asks) & whole[gets, frames], best_mbps, mbps[gets, frames])
-        rate = rate[counted][reachable[counted]]
+        rates[spot["id"]].append(rate[stay][reachable[stay]])
+        viewers = service.viewers(spot["id"]).sum(0)[:, stay]
+        viewer_mbps += (viewers * np.minimum(mbps[1:, frames], mbps[serves, frames])[:, stay]).sum()
+        viewer_frames += int(viewers.sum())
+        waits += _waits(stay, asks, serves, reachable)
+        switches.setdefault(spot["id"], []).extend(service.unasked_switches(spot))
+    for rate in map(np.concatenate, rates.values()):
         if len(rate) >= 10 * record.second:
             means.append(rate.mean())
         if len(rate) >= window:
             total = np.cumsum(np.append(0, rate))
             worst_5s.append((total[window:] - total[:-window]).min() / window)
-        viewers = service.viewers(spot["id"]).sum(0)[:, counted]
-        viewer_mbps += (viewers * np.minimum(mbps[1:, frames], mbps[serves, frames])[:, counted]).sum()
-        viewer_frames += int(viewers.sum())
-        waits += _waits(record, asks, serves, reachable)
-        switches.append(service.most_in_a_minute(service.unasked_switches(spot)))
     granted = [wait / record.second for wait in waits if wait is not None]
     dark = dark_access_points(record, service.dark)[counted]
     since_0_4_0 = {
         "delay_s": record.delay / record.second,
-        "worst_served_leaves_out": len(record.home) - len(means),
+        "worst_served_leaves_out": len(rates) - len(means),
     }
     return (since_0_4_0 if record.delay else {}) | {
         "dark_ap_s": dark.sum() / record.second,
@@ -66,20 +69,22 @@ def recompute(record: Record, world: World, hearing: Hearing, service: Service) 
         "worst_served_mbps": min(means, default=None),
         "worst_5s_mbps": min(worst_5s, default=None),
         "viewer_mean_mbps": viewer_mbps / viewer_frames if viewer_frames else None,
-        "longest_outage_s": service.longest_outage_s(world.reachable),
+        "longest_outage_s": service.longest_outage_s(world.reachable & (record.housed > 0)),
         "collisions": len(overlaps(record)),
         "epochs": len(record.commits),
         "delay_ms_max": _slowest_picture(record, hearing, service) * record.radio["frame_ms"],
         "ask_to_service_p99_s": np.percentile(granted, 99, method="inverted_cdf") if granted else 0,
         "asks_unmet_share": 1 - len(granted) / len(waits) if waits else 0,
-        "unasked_switches_per_min_max": max(switches),
+        "unasked_switches_per_min_max": max(
+            service.most_in_a_minute(np.array(own, int)) for own in switches.values()
+        ),
         "control_share": max(_control_share(record, plan) for plan in record.plans.values()),
     }
 
 
 def dark_access_points(record: Record, dark: np.ndarray) -> np.ndarray:
     """By frame, how many access points are at relays that are `dark[relay, frame]`."""
-    return np.bincount(list(record.home.values()), minlength=len(dark)).astype(np.float32) @ dark
+    return record.housed[:, -dark.shape[1] :].sum(0, where=dark)
 
 
 def check_figures(record: Record, world: World, service: Service, figures: dict) -> Iterator[Breach]:
@@ -93,7 +98,10 @@ def check_figures(record: Record, world: World, service: Service, figures: dict)
         if theirs == "missing" or abs((theirs or 0) - (mine or 0)) > tolerance.get(key, 0) + 1e-9:
             yield Breach(f"report {key}", f"it says {theirs}, the checker finds {mine}")
     if record.delay:  # The two judges differ a little in what they excuse.
-        least, most = (service.longest_starvation_s(during) for during in (service.owed, world.reachable))
+        least, most = (
+            service.longest_starvation_s(during & (record.housed > 0))
+            for during in (service.owed, world.reachable)
+        )
         theirs, slack_s = record.report.get("longest_starvation_s"), TOLERANCE["longest_outage_s"]
         if theirs is None or not least - slack_s <= theirs <= most + slack_s:
             yield Breach("report longest_starvation_s", f"it says {theirs}, the checker finds {least}")
@@ -121,12 +129,12 @@ def _longest_stall_s(record):
     return max([0, *gaps])
 
 
-def _waits(record, asks, serves, reachable):
+def _waits(stay, asks, serves, reachable):
     """For each raise above what the relay had, the frames until it was met, or None."""
     waits = []
     for frame in np.flatnonzero(np.diff(asks) > 0) + 1:
-        if record.first <= frame <= record.last and reachable[frame] and serves[frame] < asks[frame]:
-            rest = slice(frame, record.last + 1)
+        if stay.start <= frame < stay.stop and reachable[frame] and serves[frame] < asks[frame]:
+            rest = slice(frame, stay.stop)
             met, lowered = (
                 np.flatnonzero(serves[rest] >= asks[frame]),
                 np.flatnonzero(asks[rest] < asks[frame]),

@@ -42,17 +42,32 @@ def check_applied(record: Record, world: World) -> Iterator[Breach]:
     for event, until in zip(applies, [*(later["frame"] for later in applies[1:]), record.last], strict=False):
         due = event["frame"] + OUTAGE_S * record.second
         if due < until and world.majority[event["frame"] : due].all():
-            newest = max((epoch for epoch in record.meshes if epoch <= running[due]), default=None)
-            if _contents(record.meshes.get(newest, record.mesh)) != _contents(event["mesh"]):
+            has_air = world.reachable[:, event["frame"] : due].any(0).all()  # Or it can only be stored.
+            last = running[due] if has_air else max(c["epoch"] for c in record.commits if c["frame"] <= due)
+            newest = max((epoch for epoch in record.meshes if epoch <= last), default=None)
+            if _contents(record.meshes.get(newest) or _at_launch(record)) != _contents(event["mesh"]):
                 yield Breach("apply in-force-in-3-s", f"that of frame {event['frame']} is not in meshes/")
+            elif has_air and due + record.second < until:
+                roofs = [record.index[relay["id"]] for relay in event["mesh"]["relays"]]
+                if world.unstarted[roofs, due + record.second].any():
+                    yield Breach("apply starts-its-roofs", f"that of frame {event['frame']} left one off")
 
 
-def house_everywhere(record: Record) -> bool:
-    """Each relay that ever had an access point is owed the base throughout. Says if any apply ran."""
+def _at_launch(record):
+    relays, links = record.founders
+    spots = [stay for stay in record.stays if not stay["start"]]
+    return {
+        "relays": record.mesh["relays"][:relays],
+        "links": record.mesh["links"][:links],
+        "access_points": spots,
+    }
+
+
+def house_everywhere(record: Record) -> None:
+    """Each relay that ever had an access point is owed the base throughout. Figures go by `stays`."""
     meshes = [event["mesh"] for event in record.events if event["do"] == "apply"]
     homes = {spot["relay"] for mesh in meshes for spot in mesh["access_points"]}
     record.home |= {f"at {name} after an apply": record.index[name] for name in homes}
-    return bool(meshes)
 
 
 def _contents(mesh):

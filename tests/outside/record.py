@@ -63,6 +63,24 @@ def widened(mask: np.ndarray, before: int, after: int) -> np.ndarray:
     return wide
 
 
+def _stays(spots, events, frames):
+    """Each access point once for each span, from `start` to `end`, in which no `apply` changed it."""
+    standing = {spot["id"]: spot | {"start": 0, "end": frames} for spot in spots}
+    stays = list(standing.values())
+    for event in (event for event in events if event["do"] == "apply"):
+        wanted = {spot["id"]: spot for spot in event["mesh"]["access_points"]}
+        for name, stay in list(standing.items()):
+            if any(wanted.get(name, {}).get(key) != stay.get(key) for key in ("relay", "asks", "least_mbps")):
+                standing.pop(name).update(end=event["frame"], removed=name not in wanted)
+        new = {
+            n: spot | {"start": event["frame"], "end": frames}
+            for n, spot in wanted.items()
+            if n not in standing
+        }
+        stays, standing = [*stays, *new.values()], standing | new
+    return stays
+
+
 class Record:
     def __init__(self, folder: Path):
         self.mesh = json.loads((folder / "mesh.json").read_text())
@@ -95,6 +113,8 @@ class Record:
         for ends in (self.links.T, self.links.T[::-1]):
             self.link_number[tuple(ends)] = np.arange(len(self.links))
         self.home = {spot["id"]: self.index[spot["relay"]] for spot in self.mesh["access_points"]}
+        self.founders = run.get("relays") or len(self.names), run.get("links", len(self.links))
+        self.stays = _stays(self.mesh["access_points"][: run.get("access_points")], self.events, self.frames)
         self.whole_slots = np.array([layer["slots"] for layer in self.mesh["layers"]])
         self.own_mbps = np.diff([0, *(layer["mbps"] for layer in self.mesh["layers"])])
         self.launch_way_loss = np.zeros((2, len(self.links)), np.float32)
@@ -127,9 +147,38 @@ class Record:
         return [self.plans[epoch + 1]] if self.has_rescues and epoch % 2 and epoch + 1 in self.plans else []
 
     @cached_property
+    def housed(self) -> np.ndarray:
+        """By relay and frame, its access points."""
+        counts = np.zeros((len(self.names), self.frames), np.int16)
+        for stay in self.stays:
+            counts[self.index[stay["relay"]], stay["start"] : stay["end"]] += 1
+        return counts
+
+    def built_by(self, epoch: int) -> tuple[np.ndarray, np.ndarray]:
+        """Which relays, and which links, were there at launch or in any mesh up to that epoch."""
+        relays, links = (
+            np.arange(len(all_)) < n for all_, n in zip((self.names, self.links), self.founders, strict=True)
+        )
+        for mesh in (mesh for number, mesh in self.meshes.items() if number <= epoch):
+            relays[[self.index[relay["id"]] for relay in mesh["relays"]]] = True
+            links[[self.link_number[self.index[a], self.index[b]] for a, b in mesh["links"]]] = True
+        return relays, links
+
+    def stages(self) -> list[tuple[int, int, np.ndarray]]:
+        """Spans of frames, each with the links that had been built. Each begins as its epoch first sends."""
+        firsts = {0: 0}
+        for epoch in sorted(self.meshes):
+            firsts[int(self.sent["frame"][self.sent["epoch"] >= epoch].min(initial=self.frames))] = epoch
+        return [(a, b, self.built_by(firsts[a])[1]) for a, b in pairwise(sorted({*firsts, self.frames}))]
+
+    @cached_property
     def interferes(self) -> np.ndarray:
+        """In the end."""
+        return self.interference(np.ones(len(self.links), bool))
+
+    def interference(self, built: np.ndarray) -> np.ndarray:
         x, y = (np.array([relay[axis] for relay in self.mesh["relays"]], float) for axis in "xy")
-        linked = (self.link_number >= 0).astype(np.float32)
+        linked = np.append(built, False)[self.link_number].astype(np.float32)
         close = np.hypot(x[:, None] - x, y[:, None] - y) <= self.radio["interference_m"]
         return (close | (linked + linked @ linked > 0)) & ~np.eye(len(x), dtype=bool)
 
@@ -160,6 +209,7 @@ class World:
         self.cut = np.zeros((len(record.links), record.frames), bool)
         self.way_loss = np.repeat(record.launch_way_loss[..., None], record.frames, axis=2)
         self.way_burst_frames = np.zeros_like(self.way_loss)
+        self.dead[record.founders[0] : relays] = True  # until the run starts them
         self.faults = [event for event in record.events if event["do"] != "viewers"]
         switches = {
             "kill": [(self.dead, True), (self.paused, False), (self.misconfigured, False)],
@@ -182,6 +232,13 @@ class World:
                 where = (*self.ways_of(event), slice(event["frame"], None))
                 burst_frames = (event.get("burst_ms") or 0) / record.radio["frame_ms"] * (event["rate"] > 0)
                 self.way_loss[where], self.way_burst_frames[where] = event["rate"], burst_frames
+        self._stages = record.stages()
+        self.unbuilt = np.zeros_like(self.cut)
+        for start, end, built in self._stages:
+            self.unbuilt[~built, start:end] = True
+        self.cut |= self.unbuilt
+        self.unstarted = np.logical_and.accumulate(self.dead[:relays], axis=1)
+        self.unstarted[: record.founders[0]] = False
         self.loss, self.burst_frames = self.way_loss.max(0), self.way_burst_frames.max(0)
 
         up = ~(self.dead | self.paused | self.isolated | self.misconfigured)
@@ -204,7 +261,7 @@ class World:
             self.reachable[:, start:end] = self.reached(start)[:, None]
 
     def _is_maintenance(self, event):
-        """An order, or switching off or on a relay that is drained, by the running plan too."""
+        """An order, a new roof's start, or work on a relay that is drained, by the running plan too."""
         if event["do"] in ("drain", "undrain", "guarantee", "apply"):
             return True
         applied = (
@@ -217,6 +274,12 @@ class World:
                 ends in applied[-1]["links"] or ends[::-1] in applied[-1]["links"] for ends in event["links"]
             )
         nodes, record, sent = self.nodes_of(event), self._record, self._record.sent
+        if (
+            nodes
+            and max(nodes) < len(self.drained)
+            and self.unstarted[nodes, min(event["frame"], record.frames) - 1].all()
+        ):
+            return True
         if not (
             nodes
             and max(nodes) < len(self.drained)
@@ -289,6 +352,7 @@ class World:
         """Stretches of frames in which nothing changes."""
         frames = self._record.frames
         changes = {0, frames, *more_changes, *(event["frame"] for event in self.faults)}
+        changes.update(start for start, _, _ in self._stages)
         changes.update(np.flatnonzero(np.diff(self._blocked).any(0)) + 1)
         return list(pairwise(sorted(frame for frame in changes if frame <= frames)))
 
@@ -352,5 +416,9 @@ class World:
     def links_of(self, event: dict) -> list[int] | slice:
         record = self._record
         if event.get("links") is None:
-            return slice(None)
+            earlier = (
+                self.faults[: self.faults.index(event)] if record.founders[1] < len(record.links) else ()
+            )
+            ordered = (self.links_of(each["mesh"]) for each in earlier if each["do"] == "apply")
+            return slice(max([record.founders[1], *(1 + max(links, default=0) for links in ordered)]))
         return [record.link_number[record.index[a], record.index[b]] for a, b in event["links"]]

@@ -98,9 +98,11 @@ def _below(record, world, plan, frames):
 def _only_troubled_relay(record, world, owed, frames):
     """The one relay that was dark, if every bad link is its own and nothing else was down."""
     unlit = np.flatnonzero(owed[:, frames].any(1))
-    down = np.flatnonzero((world.dead | world.paused | world.isolated)[:, frames].any(1))
+    away = (world.dead | world.paused | world.isolated)[:, frames]
+    away[: len(record.names)] &= ~world.unstarted[:, frames]
+    down = np.flatnonzero(away.any(1))
     worse = world.cut[:, frames] | (world.loss[:, frames] > record.launch_loss[:, None])
-    bad_links = record.links[worse.any(1)]
+    bad_links = record.links[(worse & ~world.unbuilt[:, frames]).any(1)]
     for relay in np.unique([*unlit[:1], *bad_links[:1].ravel()]).astype(int):
         if (bad_links == relay).any(1).all() and (unlit == relay).all() and (down == relay).all():
             return record.names[relay]

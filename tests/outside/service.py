@@ -61,6 +61,9 @@ class Service:
         ):
             for row in rows:
                 self.changes[row["ap"]].append((row["frame"], kind, row["counts"]))
+        for stay in (stay for stay in record.stays if stay.get("removed")):
+            self.changes[stay["id"]].append((stay["end"], 0, [0] * record.top))
+            self.changes[stay["id"]].sort(key=lambda change: change[0])
 
     def breaches(self) -> Iterator[Breach]:
         record = self._record
@@ -82,9 +85,9 @@ class Service:
         settle_s = CALM_SETTLE_S + record.delay / record.second
         calm, settled = self._world.calm(settle_s), self._world.settled(settle_s)
         in_touch = self._world.reachable_for(settle_s)
-        for spot in record.mesh["access_points"]:
+        for spot in record.stays:
             switches = self.unasked_switches(spot)
-            switches = switches[in_touch[record.home[spot["id"]], switches]]
+            switches = switches[in_touch[record.index[spot["relay"]], switches]]
             for clause, during in (("steady-quality", calm), ("steady-quality-on-lossy-links", settled)):
                 if self._too_many(spot, frames := switches[during[switches]]):
                     yield Breach(
@@ -98,7 +101,7 @@ class Service:
             return too_many
         return any(
             self.most_in_a_minute(frames[(frames >= start) & (frames < end)]) > SWITCHES_A_MINUTE
-            for start, end in even_minutes(record, self._world, record.home[spot["id"]])
+            for start, end in even_minutes(record, self._world, record.index[spot["relay"]])
         )
 
     def _starvations(self, relay, during):
@@ -140,7 +143,7 @@ class Service:
 
     def unasked_switches(self, spot: dict) -> np.ndarray:
         """Frames of changes, while reachable, that neither follow the ask nor first climb toward it."""
-        record, asks, relay = self._record, self.asks(spot), self._record.home[spot["id"]]
+        record, asks, relay = self._record, self.asks(spot), self._record.index[spot["relay"]]
         gets = np.minimum(asks, self.layers[relay])
         found, best = [], gets[record.first]
         for frame in np.flatnonzero(np.diff(gets) | np.diff(asks)) + 1:
@@ -149,7 +152,8 @@ class Service:
             had = gets[frame - 1]
             if asks[frame] > asks[frame - 1]:
                 best = had
-            if gets[frame] < min(had, asks[frame]) or had < gets[frame] <= best:
+            stays = spot.get("start", 0) < frame < spot.get("end", NEVER)
+            if stays and (gets[frame] < min(had, asks[frame]) or had < gets[frame] <= best):
                 found.append(frame)
             best = max(best, gets[frame])
         return np.array([frame for frame in found if self._world.reachable[relay, frame]], int)

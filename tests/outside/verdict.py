@@ -18,7 +18,8 @@ from .testimony import Testimony
 
 def judge(record: Record, trial: Path | None = None) -> tuple[list[Breach], dict]:
     """The breaches and the figures. `trial` is the folder with what was witnessed from outside."""
-    altered, world = house_everywhere(record), World(record)
+    house_everywhere(record)
+    world = World(record)
     hearing = Hearing(record, world)
     service = Service(record, world, hearing)
     figures = recompute(record, world, hearing, service)
@@ -33,7 +34,7 @@ def judge(record: Record, trial: Path | None = None) -> tuple[list[Breach], dict
         *check_drains(record, world, service),
         *check_causes(world),
         *check_applied(record, world),
-        *(() if altered else check_figures(record, world, service, figures)),  # They assume a fixed mesh.
+        *check_figures(record, world, service, figures),
         *check_verdict(record),
     ]
     figures |= {

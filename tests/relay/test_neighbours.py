@@ -35,7 +35,7 @@ def listen(neighbours, frames, sends, loss=0.0, promised=15, seed=0):
         if runs:
             missed = sum(each for each, _ in runs)
             gaps = sum(each > 0 for each, _ in runs), max(span * (each > 0) for each, span in runs)
-            neighbours.hear(HEARD.pack(0, len(runs), missed, frame, promised, 1, *gaps), frame + 1)
+            neighbours.hear(HEARD.pack(5, len(runs), missed, frame, promised, 1, *gaps), frame + 1)
         neighbours.judge(frame + 1, CYCLE, True, lambda relay: 0)
         if neighbours.changes.pop(0, None) is not None:
             news.append((frame, neighbours.states(0, 1)[0].loss))
@@ -68,7 +68,7 @@ def test_bursts_neither_put_a_usable_link_out_of_use_nor_make_it_seem_clear(seed
         missed += 12 * fading
         if not fading:
             neighbours.hear(
-                HEARD.pack(0, 12, missed, frame, 15, 1, missed > 0, (missed // 12 + 1) * (missed > 0)),
+                HEARD.pack(5, 12, missed, frame, 15, 1, missed > 0, (missed // 12 + 1) * (missed > 0)),
                 frame + 1,
             )
             neighbours.judge(frame + 1, CYCLE, True, lambda relay: 0)
@@ -82,7 +82,7 @@ def test_rare_bursts_are_taken_for_a_failure_only_once_and_are_forgotten_when_th
     for frame in range(3100):
         after = frame % 200 == 110 and frame < 2000
         if not (100 <= frame % 200 < 110 and frame < 2000):
-            neighbours.hear(HEARD.pack(0, 12, 120 * after, frame, 15, 1, after, 10 * after), frame + 1)
+            neighbours.hear(HEARD.pack(5, 12, 120 * after, frame, 15, 1, after, 10 * after), frame + 1)
         neighbours.judge(frame + 1, CYCLE, True, lambda relay: 0)
         if neighbours.changes.pop(0, None) is not None:
             said.append((frame, round(neighbours.states(0, 1)[0].loss, 2)))
@@ -96,7 +96,7 @@ def test_after_bursts_a_failure_is_still_noticed_within_a_second_and_at_once_whe
         neighbours = Neighbours(Radio(), [5])
         news = listen(neighbours, range(100), lambda frame: 12)
         for frame in range(100, 1000, 50):
-            neighbours.hear(HEARD.pack(0, 12, 240, frame, 15, 1, 1, 20), frame + 1)
+            neighbours.hear(HEARD.pack(5, 12, 240, frame, 15, 1, 1, 20), frame + 1)
             news += listen(neighbours, range(frame + 1, frame + 30), lambda frame: 12)
         news += listen(neighbours, range(980, dies + 100), lambda frame, dies=dies: 12 * (frame < dies))
         (down,) = (frame for frame, loss in news if loss == 1)
@@ -108,7 +108,7 @@ def test_f47_one_gap_excuses_only_a_short_silence_and_none_if_it_is_too_long_for
     neighbours = Neighbours(Radio(), [5])
     listen(neighbours, range(100), lambda frame: 1)
     listen(neighbours, range(100, 100 + gap), lambda frame: 0)
-    neighbours.hear(HEARD.pack(0, 1, gap, 100 + gap, 15, 1, 1, gap), 101 + gap)
+    neighbours.hear(HEARD.pack(5, 1, gap, 100 + gap, 15, 1, 1, gap), 101 + gap)
     assert neighbours.silence_frames == SILENT_BEATS + excused_frames
 
 
@@ -144,7 +144,7 @@ def test_news_is_said_at_once_and_then_ever_more_rarely_with_its_first_frame():
     neighbours = Neighbours(Radio(), [5])
     reports, said = Reports(Radio(), 0, neighbours, (), 5), []
     for frame in range(3000):
-        neighbours.hear(HEARD.pack(0, 1, 0, frame, 15, 1, 0, 0) * (frame < 1000), frame + 1)
+        neighbours.hear(HEARD.pack(5, 1, 0, frame, 15, 1, 0, 0) * (frame < 1000), frame + 1)
         neighbours.judge(frame + 1, CYCLE, True, lambda relay: 0)
         said += [(frame, route, read_fact(kind, body, frame, 5)) for route, kind, body in reports.take(frame)]
     down = [(frame, route, fact.frame) for frame, route, fact in said if fact.links[0].loss == 1]
@@ -166,13 +166,13 @@ def test_a_gateway_passes_on_news_once_and_keeps_replaying_the_latest():
 
 
 def test_what_a_relay_missed_while_it_was_stopped_is_not_its_links_loss():
-    neighbours = Neighbours(Radio(), [7])
+    neighbours = Neighbours(Radio(), [5])
     listen(neighbours, range(200), lambda frame: frame % CYCLE == 0, promised=0)
     neighbours.excuse(800)
     neighbours.deaf_until = 800
-    neighbours.hear(HEARD.pack(0, 1, 600 // CYCLE, 808, 0, 1, 1, 0), 809)
+    neighbours.hear(HEARD.pack(5, 1, 600 // CYCLE, 808, 0, 1, 1, 0), 809)
     listen(neighbours, range(810, 900), lambda frame: frame % CYCLE == 0, promised=0)
-    assert neighbours.loss_of(7) == 0
+    assert neighbours.loss_of(5) == 0
 
 
 @pytest.mark.parametrize("light", Light)
@@ -184,16 +184,16 @@ def test_a_fact_says_whether_its_relay_is_short_whatever_its_light_and_repeat(li
 
 
 def test_f61_a_link_that_has_been_silent_for_a_second_is_not_reported_as_heard():
-    neighbours = Neighbours(Radio(), [7])
+    neighbours = Neighbours(Radio(), [5])
     listen(neighbours, range(200), lambda frame: frame % CYCLE == 0, promised=0)
     for frame, is_heard in ((280, True), (320, False)):
         neighbours.excuse(frame)
         neighbours.judge(frame, CYCLE, True, lambda relay: 0)
-        assert neighbours.heard() == [7] and (neighbours.states(0, 1) != [None]) == is_heard
+        assert neighbours.heard() == [5] and (neighbours.states(0, 1) != [None]) == is_heard
 
 
 def next_hops(neighbours, frames, heard):
-    """`heard(frame)` gives each neighbour's place, the packets missed, and whether it was first."""
+    """`heard(frame)` gives each neighbour, the packets missed, and whether it was first."""
     hops = []
     for frame in frames:
         records = (

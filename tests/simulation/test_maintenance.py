@@ -199,8 +199,8 @@ def test_both_judges_catch_it_in_a_rescue_that_soon_follows_the_drain(tmp_path, 
 
 
 def unmarked(note):
-    return lambda dispatch, plan: note(
-        dispatch, replace(plan, rows=tuple(replace(row, drained=False) for row in plan.rows))
+    return lambda dispatch, plan, mesh: note(
+        dispatch, replace(plan, rows=tuple(replace(row, drained=False) for row in plan.rows)), mesh
     )
 
 
@@ -278,7 +278,7 @@ def test_apply_adds_and_moves_access_points_and_their_viewers_follow(tmp_path):
 
 
 def test_what_apply_cannot_do_is_refused_whole_and_by_name(tmp_path):
-    grown = document(sketch("gacd", "gbc", "de"), points=[("tent", "a")])
+    grown = document(sketch("gacd", "gbc", "de", gateways="gd"), points=[("tent", "a")])
     lines = [
         {"seconds": 1},
         {"at": 0, "do": "apply", "mesh": grown},
@@ -293,5 +293,5 @@ def test_what_apply_cannot_do_is_refused_whole_and_by_name(tmp_path):
     roof, link, _, alone = (
         json.loads(line).get("refused") for line in (tmp_path / "events.jsonl").read_text().splitlines()
     )
-    assert "add the relays e; nor add the links d to e" in roof and "no link" in link and "majority" in alone
+    assert "change the place or cable of d" in roof and "no link" in link and "majority" in alone
     assert not clauses(tmp_path)

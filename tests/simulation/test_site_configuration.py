@@ -23,7 +23,7 @@ def reboot_with_one_relay_from_another_mesh(directory, monkeypatch):
     other = next(each for each in others if each.turns != ours.turns)
     wrong = next(r for r in reversed(range(120)) if site(other, r).rescue_slots != site(ours, r).rescue_slots)
     with running(TOWN, directory, clean=False) as city:
-        monkeypatch.setattr(Installation, "site", lambda own, r: site(other if r == wrong else own, r))
+        monkeypatch.setattr(Installation, "site", lambda own, r, *_: site(other if r == wrong else own, r))
         city.do("kill", **EVERYTHING)
         city.do("restart", **EVERYTHING)
         city.wait(3)

@@ -8,22 +8,26 @@ the answers into this replica's batch for frame f + 2.
 """
 
 import io
+from bisect import bisect_right
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from itertools import chain
 from typing import Any
 
 import numpy as np
+from msgspec import msgpack, structs
 from numpy.typing import NDArray
 
 from lanterncast.air.air_messages import Played, join_borders
-from lanterncast.air.channel import CHANGING, FRAMES_KEPT, new_channel, note_batch
+from lanterncast.air.channel import CHANGING, CUT, FRAMES_KEPT, UNBUILT, carry_over, new_channel, note_batch
 from lanterncast.air.clocks import Clocks
 from lanterncast.air.district import District
+from lanterncast.air.growth import Growth
 from lanterncast.air.physics import LOST, SENT
 from lanterncast.mac import state
 from lanterncast.mac.fields import ENVELOPE_BYTES
 from lanterncast.mac.orders import make_batch
 from lanterncast.model.districts import districts_of, districts_with
+from lanterncast.model.lineage import Revisions
 from lanterncast.model.mesh import Link, Mesh, Way
 from lanterncast.stream.picture import DELAY_S
 
@@ -48,7 +52,10 @@ class Air:
         delay_s: float = DELAY_S,
         spread: Spread = map,
     ) -> None:
-        """It plays `districts`, or else those of the relays that it owns. `spread` may use threads."""
+        """It plays `districts`, or else those of the relays that it owns. `spread` may use threads.
+
+        It may own relays that the mesh has yet to gain.
+        """
         self.frame = 0
         """The next to be played."""
         self.collisions = 0
@@ -59,10 +66,11 @@ class Air:
         self._homes, self._owned = districts_of(mesh), np.array(owned, dtype=np.int64)
         self._clocks = Clocks(mesh, seed % (1 << 62), offset_ms, drift_ppm)
         self._channel = new_channel(mesh, seed % (1 << 62), self._clocks)
-        numbers = districts or districts_with(mesh, owned) or [_NOWHERE]
+        numbers = districts or districts_with(mesh, [r for r in owned if r < len(mesh.relays)]) or [_NOWHERE]
         self._districts = {number: self._blank(number) for number in numbers}
         self._order_frame = self._edges_frame = 0
         self._lives: dict[int, int] = {}
+        self._growth = Growth()
         for way, rate in mesh.way_loss.items():
             self.set_loss(rate, ways=[way])
 
@@ -92,6 +100,8 @@ class Air:
         """
         channel, taken = self._channel, np.empty(len(batch), np.uint8)
         taken = taken[: note_batch(channel, np.frombuffer(batch, np.uint8), taken)]
+        if len(self._growth.births) > self._growth.in_force:
+            self._bring_in()
         crossing = join_borders(self.played, self._districts) if borders is None else borders
         spread = self._spread if len(self._districts) > 1 else map
         played = spread(lambda each: each.step(self.frame, taken, crossing), self._districts.values())
@@ -149,7 +159,15 @@ class Air:
             self._renew(district, {name: getattr(self._radios, name) for name in _VIDEO})
 
     def set_cut(self, links: Iterable[Link], cut: bool) -> None:
-        self._channel.edges["cut"][0, self._edges(links)], self._edges_frame = cut, self.frame
+        bits, edges, self._edges_frame = self._channel.edges["cut"][0], self._edges(links), self.frame
+        bits[edges] = bits[edges] & ~CUT | CUT * cut
+
+    def grow(self, revisions: Revisions, births: Sequence[int], owned: Sequence[int] | None = None) -> None:
+        """Between two steps. Both begin with those that it was told before. New radios are off.
+
+        `births` has, for the first few revisions, the epoch from which their links carry and interfere.
+        """
+        self._take_growth(Growth(revisions, tuple(births), self._growth.in_force), owned)
 
     def set_loss(
         self, rate: float, links: Iterable[Link] | None = None, burst_ms: float = 0, ways: Sequence[Way] = ()
@@ -164,6 +182,7 @@ class Air:
         arrays: dict[str, Any] = {name: getattr(self._channel, name) for name in CHANGING}
         arrays |= {name: getattr(self._radios, name) for name in _VIDEO} | self._clocks.state()
         arrays["lives"] = np.array(list(self._lives.items()), np.int64)
+        arrays["growth"] = np.frombuffer(msgpack.encode(self._growth), np.uint8)
         for number in districts:
             own = self._districts[number].state().items()
             arrays |= {f"{number} {name}": array for name, array in own if name not in _VIDEO}
@@ -173,6 +192,7 @@ class Air:
     def restore(self, snapshots: Iterable[bytes]) -> None:
         """All are of one frame. A district that none of them holds begins with no memory."""
         arrays = {name: array for each in snapshots for name, array in np.load(io.BytesIO(each)).items()}
+        self._take_growth(msgpack.decode(arrays["growth"].tobytes(), type=Growth))
         for name in CHANGING:
             getattr(self._channel, name)[:] = arrays[name]
         self._clocks.restore(arrays)
@@ -193,6 +213,34 @@ class Air:
     def _radios(self) -> state.Radios:
         """Any district's."""
         return next(iter(self._districts.values())).radios
+
+    def _bring_in(self) -> None:
+        """An epoch begins in the first frame for which a radio's order has it."""
+        orders = self._channel.orders
+        epoch = int(orders["epoch"].max(where=orders["frames"] > 0, initial=0))
+        if (begun := bisect_right(self._growth.births, epoch)) > self._growth.in_force:
+            self._take_growth(structs.replace(self._growth, in_force=begun))
+
+    def _take_growth(self, growth: Growth, owned: Sequence[int] | None = None) -> None:
+        before, self._growth, old = self._growth, growth, self._channel
+        if (len(growth.revisions), growth.in_force) == (len(before.revisions), before.in_force):
+            return
+        self._mesh = mesh = growth.mesh_from(self._mesh)
+        self._homes = districts_of(mesh)
+        self._owned = self._owned if owned is None else np.union1d(self._owned, np.array(owned, np.int64))
+        self._clocks.take_mesh(mesh)
+        self._channel = new_channel(mesh, old.seed, self._clocks)
+        edges, bits = carry_over(old, self._channel), self._channel.edges["cut"]
+        self._edges_frame = self.frame
+        for revision in growth.revisions[len(before.revisions) :]:
+            bits[:, self._edges(revision.links)] = UNBUILT
+            for way, rate in revision.losses:
+                self.set_loss(rate, ways=[way])
+        for revision in growth.revisions[before.in_force : growth.in_force]:
+            bits[0, self._edges(revision.links)] &= ~UNBUILT
+        for number, district in self._districts.items():
+            self._districts[number] = self._blank(number)
+            self._districts[number].succeed(district, edges)
 
     def _blank(self, number: int) -> District:
         return District(self._mesh, self._channel, number, self._owned, self._delay_s)

@@ -11,20 +11,22 @@ from numpy.typing import NDArray
 from lanterncast.air.clocks import Clocks
 from lanterncast.mac.fields import ENVELOPE, ENVELOPE_BYTES, ORDER, SLOT, Octets, copy, record_at
 from lanterncast.mac.orders import move_on, read_slots
-from lanterncast.model.mesh import Mesh
+from lanterncast.model.mesh import MAX_RELAYS, Mesh
 from lanterncast.system.native import native_borrowing
 
 EDGE = np.dtype(
     [
         ("receiver", np.int32),
         ("back", np.int32),
-        ("cut", np.bool_),
+        ("cut", np.uint8),
         ("loss", np.float32),
         ("burst_ns", np.int64),
     ],
     align=True,
 )
 """A link in one direction. `back` is the place of the other direction."""
+CUT, UNBUILT = np.uint8(1), np.uint8(2)
+"""The bits of `cut`: by a fault, and until the epoch that brings the link in."""
 FRAMES_KEPT = 3
 """A frame's last packets end in the next, and cross a border in the one after."""
 CHANGING = "edges", "live", "boots", "orders", "slots"
@@ -74,6 +76,22 @@ def new_channel(mesh: Mesh, seed: int, clocks: Clocks) -> Channel:
         clocks.noise_ns,
         np.zeros(relays, np.int64),
     )
+
+
+def carry_over(old: Channel, new: Channel) -> NDArray[np.int64]:
+    """Into the channel of a larger mesh. Returns each old edge's place there."""
+    places = np.searchsorted(_edge_keys(new), _edge_keys(old))
+    for name in ("cut", "loss", "burst_ns"):
+        new.edges[name][:, places] = old.edges[name]
+    count = len(old.boots)
+    new.live[:, :count], new.boots[:count] = old.live, old.boots
+    new.orders[:count], new.slots[:count] = old.orders, old.slots
+    return places
+
+
+def _edge_keys(channel: Channel) -> NDArray[np.int64]:
+    senders = np.repeat(np.arange(len(channel.boots)), np.diff(channel.first_edge))
+    return np.asarray(senders * MAX_RELAYS + channel.edges["receiver"][0])
 
 
 @native_borrowing

@@ -23,15 +23,21 @@ class Clocks:
         self._random = np.random.default_rng(seed)
         self._frame_ns = mesh.radio.frame_ns
         self._half_spread_ns = offset_ms * 1e6 / 2
-        self._inexact = np.array([not site.gateway for site in mesh.relays], dtype=float)
         self._drift = drift_ppm * 1e-6
-        self._wander = self._inexact * WANDER_PER_ROOT_SECOND * math.sqrt(self._frame_ns / 1e9)
-        self.offset_ns = np.zeros(len(mesh.relays))
-        self.rate = np.zeros(len(mesh.relays))
+        self.offset_ns: NDArray[np.float64] = np.zeros(0)
+        self.rate: NDArray[np.float64] = np.zeros(0)
+        self.take_mesh(mesh)
         draws = self._random.standard_normal(1 << 16)
         draws = draws[np.abs(draws) <= NOISE_CUT_OFF]
         self.noise_ns: NDArray[np.int16] = np.rint(NOISE_NS * draws).astype(np.int16)
         """A table of reading errors, which each reception indexes by a hash."""
+
+    def take_mesh(self, mesh: Mesh) -> None:
+        """It may have more relays. `offset_ns` and `rate` are then new arrays."""
+        self._inexact = np.array([not site.gateway for site in mesh.relays], dtype=float)
+        self._wander = self._inexact * WANDER_PER_ROOT_SECOND * math.sqrt(self._frame_ns / 1e9)
+        more = 0, len(mesh.relays) - len(self.rate)
+        self.offset_ns, self.rate = np.pad(self.offset_ns, more), np.pad(self.rate, more)
 
     def restart(self, relay: int) -> None:
         offset, rate = self._random.uniform(-1, 1, 2) * self._inexact[relay]

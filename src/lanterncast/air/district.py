@@ -9,13 +9,15 @@ from numpy.typing import NDArray
 from lanterncast.air import borders
 from lanterncast.air.air_messages import EVERY_DISTRICT, Played
 from lanterncast.air.channel import Channel
-from lanterncast.air.physics import LOST, SENT, TIME_SHIFT, list_slots, new_vicinity, play
+from lanterncast.air.growth import copy_memory
+from lanterncast.air.physics import LOST, SENT, TIME_SHIFT, list_slots, new_vicinity, play, renumbered
 from lanterncast.mac import state
 from lanterncast.mac.fields import Octets
 from lanterncast.mac.inboxes import list_wakes, new_inboxes, note_naps, start_listening, write_inboxes
 from lanterncast.mac.layout import MOST_COVERED
 from lanterncast.mac.orders import take_batch
 from lanterncast.model.districts import districts_of
+from lanterncast.model.lineage import founding
 from lanterncast.model.mesh import Mesh
 
 
@@ -27,7 +29,9 @@ class District:
         homes = districts_of(mesh)
         relays = np.flatnonzero(homes == number)
         self.number, self._channel = number, channel
-        self.radios = state.new_radios(mesh, delay_s, relays)
+        radios, added = state.new_radios(mesh, delay_s, relays), (relays >= len(founding(mesh).relays)).sum()
+        # A note's address depends on the size of the store, which therefore never grows.
+        self.radios = radios._replace(store=radios.store[added * state.STORE_BYTES_PER_RELAY :])
         self._owned = np.flatnonzero(np.isin(relays, owned))
         self._inboxes = new_inboxes(self.radios, channel.frame_ns, self._owned)
         self._vicinity = new_vicinity(mesh, relays)
@@ -128,6 +132,17 @@ class District:
         self._addresses[:], self._held = arrays["addresses"], arrays["held"]
         self._rival_keys, self._aired = arrays["rival_keys"], arrays["aired"]
         self._inboxes = new_inboxes(self.radios, self._channel.frame_ns, self._owned)
+
+    def succeed(self, old: "District", edges: NDArray[np.int64]) -> None:
+        """Goes on from the same district of a smaller mesh. `edges` has its channel's in the new one."""
+        before, first_link = old.radios, old.radios.first_link
+        relays = np.repeat(np.arange(len(before.numbers)), np.diff(first_link))
+        numbers, ports = before.numbers[relays], np.arange(len(relays)) - first_link[relays]
+        ports = edges[old._channel.first_edge[numbers] + ports] - self._channel.first_edge[numbers]
+        for had, has in ((before, self.radios), (old._inboxes, self._inboxes)):
+            copy_memory(had, has, self.radios.first_link[relays] + ports)
+        self._addresses, self._held, self._aired = old._addresses, old._held, old._aired
+        self._rival_keys = renumbered(old._rival_keys, old._vicinity, self._vicinity)
 
     def _take_over(self, crossing: Mapping[int, bytes], room: int) -> tuple[NDArray[np.void], int, int]:
         """The packets left from earlier frames, with room for more: where the late and the held ones end."""

@@ -69,6 +69,13 @@ def new_vicinity(mesh: Mesh, relays: NDArray[np.int64]) -> Vicinity:
     )
 
 
+def renumbered(keys: NDArray[np.int64], old: Vicinity, new: Vicinity) -> NDArray[np.int64]:
+    """The same slots' keys in a larger vicinity."""
+    relays, order = keys >> _PLACE_BITS & _RELAY_MASK, np.argsort(new.numbers)
+    moved = order[np.searchsorted(new.numbers, old.numbers[relays], sorter=order)]
+    return np.asarray(keys + (moved - relays << _PLACE_BITS))
+
+
 @native_borrowing
 def list_slots(
     channel: Channel, radios: Radios, vicinity: Vicinity, frame: int, keys: NDArray[np.int64]

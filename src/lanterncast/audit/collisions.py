@@ -18,15 +18,17 @@ START_NS, SLOT_NUMBER, RELAY = range(3)
 class CollisionCheck:
     def __init__(self, mesh: Mesh, findings: Findings) -> None:
         self._mesh, self._findings = mesh, findings
-        radio, size = mesh.radio, len(mesh.relays)
+        radio = mesh.radio
         self._lasts_ns = round(radio.frame_ns / radio.slots - radio.guard_us * 1000)
         self._slot_starts_ns = np.round(np.arange(radio.slots) * radio.frame_ns / radio.slots).astype(
             np.int64
         )
-        pairs = mesh.interference.tocoo()
-        self._interferes = np.zeros((size, -(-size // 8)), np.uint8)
-        np.bitwise_or.at(self._interferes, (pairs.row, pairs.col // 8), (1 << pairs.col % 8).astype(np.uint8))
-        self._earlier = np.empty((3, 0), np.int64)
+        self._interferes, self._earlier = _interference_bits(mesh), np.empty((3, 0), np.int64)
+
+    def take_mesh(self, mesh: Mesh) -> None:
+        """Its interference counts from now on."""
+        if mesh is not self._mesh:
+            self._mesh, self._interferes = mesh, _interference_bits(mesh)
 
     def check(self, sent: Sent) -> NDArray[np.bool_]:
         """Returns whether each of these transmissions collided with one of them, or with an earlier one."""
@@ -74,6 +76,13 @@ class CollisionCheck:
         else:
             what = f"sent in slot {slot}, as did its interferer {name}"
         self._findings.add(Clause.COLLISION, frame, relay, what)
+
+
+def _interference_bits(mesh: Mesh) -> NDArray[np.uint8]:
+    pairs, size = mesh.interference.tocoo(), len(mesh.relays)
+    bits = np.zeros((size, -(-size // 8)), np.uint8)
+    np.bitwise_or.at(bits, (pairs.row, pairs.col // 8), (1 << pairs.col % 8).astype(np.uint8))
+    return bits
 
 
 @native

@@ -2,13 +2,14 @@
 
 from bisect import bisect_left
 from collections.abc import Iterable, Iterator
-from functools import lru_cache, partial
+from functools import lru_cache
 from heapq import merge
 from typing import NamedTuple
 
 from msgspec import structs
 
 from lanterncast.audit.extent import Extent
+from lanterncast.audit.growth import Growth
 from lanterncast.audit.history import frame_of
 from lanterncast.audit.report import PROMISES_PROPER, Clause, Findings
 from lanterncast.audit.shelf import RowShelf
@@ -48,7 +49,7 @@ class _Commit(NamedTuple):
 
 
 class Commits:
-    def __init__(self, extent: Extent, mesh: Mesh, findings: Findings) -> None:
+    def __init__(self, extent: Extent, mesh: Mesh, findings: Findings, growth: Growth) -> None:
         self._folder, self._mesh, self._findings = extent.directory / "epochs", mesh, findings
         self.plan = lru_cache(PLANS_KEPT)(self._load)
         """The plan of a committed epoch, or None if its file is missing or damaged."""
@@ -65,7 +66,7 @@ class Commits:
         self._plans_from, self._judged_from = extent.plans_from, extent.start
         self._has_rescues, self.last_epoch = extent.info.version >= 3, 0
         # One rescue plan is committed again and again, and turns seldom move.
-        self._broken_rules = lru_cache(2)(partial(broken_rules, mesh))
+        self._broken_rules, self._growth = lru_cache(2)(broken_rules), growth
         self._turns: list[tuple[Turn, ...]] = []
         for place, fields in extent.lines("commits.jsonl"):
             epoch, frame = fields.get("epoch"), frame_of(fields, place)
@@ -167,7 +168,7 @@ class Commits:
             self._findings.add(
                 Clause.COMMIT_CHANGES, frame, None, f"epochs/{epoch}.json holds epoch {plan.epoch}"
             )
-        for rule in self._broken_rules(structs.replace(plan, epoch=0)):
+        for rule in self._broken_rules(self._growth.mesh_of(epoch), structs.replace(plan, epoch=0)):
             clause = Clause.PLAN_RISES if " layers but receives " in rule else Clause.INVALID_PLAN
             self._findings.add(clause, frame, None, f"in epoch {epoch}, {rule}")
 

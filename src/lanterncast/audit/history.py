@@ -10,11 +10,11 @@ import msgspec
 
 from lanterncast.audit.bursts import LinkLoss, blocked_links
 from lanterncast.audit.extent import Extent
+from lanterncast.audit.growth import Growth
 from lanterncast.audit.housing import Housing
 from lanterncast.audit.report import Clause, Findings
 from lanterncast.audit.spans import FOREVER, Span, lasting, only_changes, touches, union
 from lanterncast.audit.spool import Spool
-from lanterncast.model.alteration import alteration, altered
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Link, Mesh
 from lanterncast.model.plan import Plan
@@ -38,6 +38,7 @@ class Situation(NamedTuple):
     cut: frozenset[Link]
     misconfigured: frozenset[int]
     drained: frozenset[int]
+    unstarted: frozenset[int]
     reachable: frozenset[int]
     unfed: frozenset[int]
     """The gateways with no cable from a working head-end."""
@@ -90,10 +91,8 @@ class History:
             else:
                 events.append((frame, event))
         events.sort(key=lambda entry: entry[0])
-        applied = [
-            (f, altered(mesh, alteration(mesh, applied_mesh(e)))) for f, e in events if e.do == "apply"
-        ]
-        self.applied = applied
+        self.growth = Growth(extent, mesh, [(f, applied_mesh(e)) for f, e in events if e.do == "apply"])
+        self.applied = applied = self.growth.applied
         """Each mesh that an `apply` ordered, with its frame."""
         self.housing = Housing(mesh, info.access_points, applied)
         self._retired_links = [
@@ -118,6 +117,10 @@ class History:
         """An event that nobody ordered, and that names no node, is the death of one that served viewers."""
         controllers = max(info.controllers or 0, _controllers_needed(events, info.controllers is None))
         world = World(mesh, controllers, info.usable_loss, info.head_ends)
+        added = range(self.growth.at_launch.relays, len(mesh.relays))
+        world.apply(Action("kill", relays=tuple(added)))
+        at_launch = world.copy()
+        at_launch.unstarted.update(added)
         self.faults: list[tuple[int, Action]] = []
         """Every action but `viewers`, repairs included."""
         self.links_failed: set[int] = set()
@@ -125,6 +128,8 @@ class History:
         weather: dict[Link, list[tuple[int, LinkLoss]]] = defaultdict(list)
         for frame, event in events:
             action = Action("apply", event.at) if event.do == "apply" else world.resolve(event)
+            if action.links is None and (count := self.growth.ordered_by(frame).links) < len(mesh.links):
+                action = msgspec.structs.replace(action, links=mesh.links[:count])
             before = {ends: _loss_of(world, ends) for ends in _lossy_links(mesh, action)}
             world.apply(action)
             for ends, was in before.items():
@@ -144,7 +149,7 @@ class History:
         self.changes: list[Change] = []
         self.situations: list[tuple[int, Situation]] = []
         """A change of loss that leaves every link of the same kind begins no new one."""
-        self._replay(World(mesh, controllers, info.usable_loss, info.head_ends))
+        self._replay(at_launch)
         for frame, event in _events(extent.lines("viewers.jsonl"), mesh, do="viewers"):
             _note_viewers(self._real, frame, idle.resolve(event))
         everyone = frozenset(range(len(mesh.relays)))
@@ -158,7 +163,9 @@ class History:
         """The positions among `faults` of the orders and, after `note_idle`, of work on drained relays."""
 
     def _is_ordered(self, frame: int, action: Action) -> bool:
-        """An order, or the cutting and mending of links to match an `apply`."""
+        """An order, or the starting of new roofs and the cutting and mending of links to match an `apply`."""
+        if action.do == "restart" and action.relays and not (action.controllers or action.head_ends):
+            return self.situation_at(max(0, frame - 1)).unstarted.issuperset(action.relays)
         if action.do not in ("cut", "mend") or action.cables or not action.links:
             return action.do in ORDERS
         soon = self.mesh.radio.frames(1) * (action.do == "mend")
@@ -182,8 +189,7 @@ class History:
 
     def viewers_at(self, point: int) -> list[tuple[int, Counts]]:
         """An access point's viewers' counts from each frame on."""
-        nobody, stays = (0,) * len(self.mesh.layers), union(stay[:2] for stay in self.housing.stays[point])
-        removals = [(end, *nobody) for _, end in stays if end < FOREVER]
+        removals = [(frame, *(0,) * len(self.mesh.layers)) for frame in self.housing.removals[point]]
         return _together([*self._scripted[point], *removals], self._real[point])
 
     def situation_at(self, frame: int) -> Situation:
@@ -221,8 +227,9 @@ class History:
         for ends, spans in self.blocked.items():
             for frame in (edge for span in spans for edge in span):
                 flips[frame].add(ends)
+        births = ((stage.frame, set[Link]()) for stage in self.growth.stages if stage.frame < FOREVER)
         events = ((frame, number) for number, (frame, _) in enumerate(self.faults))
-        changes: list[tuple[int, int | set[Link]]] = [(0, set()), *events, *flips.items()]
+        changes: list[tuple[int, int | set[Link]]] = [*births, *events, *flips.items()]
         amnesiacs: set[int] = set()
         shared: dict[frozenset[Any], frozenset[Any]] = {}  # most changes leave most sets as they were
         never = frozenset(world.unusable_links())
@@ -230,6 +237,7 @@ class History:
             links: tuple[Link, ...] = ()
             if isinstance(change, set):
                 world.block(world.blocked ^ change)
+                world.build_all_but(self.growth.unbuilt_in(frame))
             else:
                 kinds = _kinds(world, links := _lossy_links(self.mesh, action := self.faults[change][1]))
                 world.apply(action)
@@ -325,13 +333,14 @@ def _situation(world: World, amnesiacs: set[int], never: frozenset[Link]) -> Sit
     heavy = amiss.links - never - world.cut  # A link that was never usable has not failed.
     return Situation(
         amiss=amiss,
-        cut=frozenset(world.cut),
+        cut=world.unbuilt | world.cut,
         misconfigured=frozenset(world.misconfigured),
         drained=frozenset(world.drained),
+        unstarted=frozenset(world.unstarted),
         reachable=world.reachable(),
         unfed=frozenset(world.unfed_gateways()),
         majority=majority,
-        settles=not heavy and (majority or not (amiss.relays or world.cut or world.loss)),
+        settles=not heavy and (majority or not (amiss.relays - world.unstarted or world.cut or world.loss)),
         why_unreachable=world.why_unreachable(),
         weakly_reached=world.weakly_reached(),
         head_ends=world.working_head_ends(),

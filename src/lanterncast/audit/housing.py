@@ -20,6 +20,8 @@ class Housing:
                 own += [(frame, now.get(point.id))] * (now.get(point.id) != own[-1][1])
         self.stays: list[list[Stay]] = [[(a, b, at) for a, b, at in lasting(own) if at] for own in changes]
         """For each access point, each span in which it stood unchanged."""
+        self.removals = [[frame for frame, at in own[1:] if not at] for own in changes]
+        """When each left the mesh, and so lost its viewers."""
         self._by_relay: list[list[tuple[int, int, int]]] = [[] for _ in mesh.relays]
         for number, stays in enumerate(self.stays):
             for start, end, point in stays:

@@ -3,7 +3,6 @@
 import dataclasses
 from bisect import bisect_left
 from collections.abc import Iterator
-from pathlib import Path
 
 import numpy as np
 
@@ -17,6 +16,8 @@ from lanterncast.audit.window import Sent
 from lanterncast.model.alteration import differences
 from lanterncast.model.mesh import load_mesh
 from lanterncast.model.world import Why
+
+SWITCH_ON_S = 1.0
 
 
 class Maintenance:
@@ -61,16 +62,22 @@ class Maintenance:
                     what = f"lost the base layer for {self._seconds(end - start):g} s to an operator's order"
                     self._findings.add(Clause.ORDER_HARMS, start, relay, what)
 
-    def check_applied(self, folder: Path, at_launch: int | None, running: Running, judged: Span) -> None:
-        """Each mesh that stays ordered for as long as a drain may take has been committed by then."""
-        files = {int(path.stem): path for path in folder.glob("*.json") if path.stem.isdecimal()}
-        first = dataclasses.replace(self._mesh, access_points=self._mesh.access_points[:at_launch])
+    def check_applied(self, at_launch: int | None, running: Running, judged: Span) -> None:
+        """Each mesh that stays ordered for as long as a drain may take is in force by then."""
+        growth, files, mesh = self._history.growth, self._history.growth.files, self._mesh
+        later = frozenset(range(growth.at_launch.relays, len(mesh.relays)))
+        first = dataclasses.replace(
+            growth.mesh_of(0), access_points=mesh.access_points[:at_launch], retired=later
+        )
         for start, end, wanted in lasting(self._history.applied):
             if start < judged[0] or (due := self._deadline(start, running)) >= min(end, judged[1]):
                 continue
             newest = max((epoch for epoch in files if epoch <= value_at(running, due)), default=0)
             if left := differences(load_mesh(files[newest], recorded=True) if newest else first, wanted):
                 self._findings.add(Clause.NOT_APPLIED, due, None, f"an apply had yet to {'; '.join(left)}")
+            elif (due := due + mesh.radio.frames(SWITCH_ON_S)) < min(end, judged[1]):
+                for relay in sorted(self._history.situation_at(due).unstarted - wanted.retired):
+                    self._findings.add(Clause.NOT_APPLIED, due, relay, "was added, but not switched on")
 
     def drains(self, running: Running, counted: Span) -> list[Drain]:
         return sorted(self._drains(running, counted), key=lambda drain: drain.frame)

@@ -171,10 +171,11 @@ def _without_vouchers(extent: Extent, history: History, service: Service) -> lis
         unfed = union((a, b) for a, b, situation in lasting(history.situations) if gateway in situation.unfed)
         fed = subtract(at_least(service[gateway], 1), union(unfed + extent.lacking("served")))
         starts = (f for f, action in history.faults if action.do == "restart" and gateway in action.relays)
-        for start in (0, *starts):
+        born = history.growth.birth_frame(gateway)
+        for start in (born, *starts):
             since = (a + gap for a, b in intersect(fed, [(start, FOREVER)]) if b - a > gap)
             spans.append((start, next(since, FOREVER)))
-        spans += unfed + history.down[gateway]
+        spans += intersect(union(unfed + history.down[gateway]), [(born, FOREVER)])
     return union(spans)
 
 

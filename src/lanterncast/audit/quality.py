@@ -161,7 +161,8 @@ def raise_waits(stretches: list[Stretch]) -> Iterator[int | None]:
     """For each raise above what the relay received: its wait in frames, or None if it was never granted."""
     for at in range(1, len(stretches)):
         raised = stretches[at]
-        if raised.reachable and raised.asks > max(stretches[at - 1].asks, raised.receives):
+        is_new = raised.start == raised.end  # It opens a stay at another relay, and no viewer asked for it.
+        if raised.reachable and not is_new and raised.asks > max(stretches[at - 1].asks, raised.receives):
             wait = None
             for later in (stretches[k] for k in range(at + 1, len(stretches))):
                 if later.asks < raised.asks:

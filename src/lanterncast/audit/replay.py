@@ -9,12 +9,12 @@ from lanterncast.audit.collisions import CollisionCheck
 from lanterncast.audit.decoding import Decoding
 from lanterncast.audit.extent import Extent
 from lanterncast.audit.hearing import Hearing
+from lanterncast.audit.history import History
 from lanterncast.audit.report import Findings
 from lanterncast.audit.schedule import ScheduleCheck
 from lanterncast.audit.spans import Span
 from lanterncast.audit.viewing import Viewing
 from lanterncast.audit.window import Sent
-from lanterncast.model.mesh import Mesh
 
 Progress = Callable[[float], None]
 """Told the share of the air's record that has been checked."""
@@ -22,10 +22,16 @@ Progress = Callable[[float], None]
 
 class Replay:
     def __init__(
-        self, extent: Extent, mesh: Mesh, schedule: ScheduleCheck, findings: Findings, progress: Progress
+        self,
+        extent: Extent,
+        history: History,
+        schedule: ScheduleCheck,
+        findings: Findings,
+        progress: Progress,
     ) -> None:
-        self._extent, self._mesh, self._findings, self._progress = extent, mesh, findings, progress
-        self._schedule, self._collisions = schedule, CollisionCheck(mesh, findings)
+        self._extent, self._mesh, self._findings, self._progress = extent, history.mesh, findings, progress
+        self._schedule, self._growth = schedule, history.growth
+        self._collisions = CollisionCheck(self._growth.mesh_in(0), findings)
         self.transmissions = 0
 
     def play(
@@ -34,7 +40,8 @@ class Replay:
         """A window ends at each frame of `kills`, in which those relays lose what they have heard."""
         table, first = self._extent.tables["sent"], self._extent.trimmed_before
         edges = sorted({edge for window in table.windows(*span) for edge in window})
-        edges = sorted({*edges, *(frame for frame in kills if edges and edges[0] < frame < edges[-1])})
+        changes = (*kills, *(stage.frame for stage in self._growth.stages))
+        edges = sorted({*edges, *(frame for frame in changes if edges and edges[0] < frame < edges[-1])})
         for start, end in pairwise(edges):
             if start in kills and isinstance(decoding, Viewing):
                 decoding.kill(np.array(kills[start]), start)
@@ -43,6 +50,7 @@ class Replay:
             if len(sent.frame):
                 decoding.advance(sent.frame[0])
                 self._schedule.check(sent)
+                self._collisions.take_mesh(self._growth.mesh_in(start))
                 self._collisions.check(sent)
                 hearing.check(sent, self._extent.tables["lost"].read(start, end))
                 decoding.advance(end)

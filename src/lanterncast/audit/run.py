@@ -95,7 +95,7 @@ class Audit:
         if extent.cut_at.keys() - {"commits.jsonl"} or "events.jsonl" in extent.lost_ends:
             findings.doubt([0, *[-1] * ("events.jsonl" in extent.lost_ends)], extent.doubts[0])
         self.history = History(extent, mesh, findings)
-        self.commits = Commits(extent, mesh, findings)
+        self.commits = Commits(extent, mesh, findings, self.history.growth)
         self._footage = Footage(extent.tables["pictures"], mesh, findings, extent.delay_frames)
         self._unrecorded = Unrecorded(extent, self.history, self._footage, findings)
         self._claims = Claims(extent.tables["served"], extent.lacking("served"), self.history, findings)
@@ -196,9 +196,7 @@ class Audit:
         if history.maintenance:
             maintenance.check_harm(self._outages, self._quiet(lossy, servers))
             judged = max(extent.start, extent.trimmed_before), extent.end
-            maintenance.check_applied(
-                extent.directory / "meshes", extent.info.access_points, self.running, judged
-            )
+            maintenance.check_applied(extent.info.access_points, self.running, judged)
         return maintenance
 
     def _quiet(self, lossy: list[Span], servers: Servers) -> list[Span]:
@@ -228,9 +226,9 @@ class Audit:
         return subtract([(0, FOREVER)], union((start - lead, end + settle) for start, end in troubled))
 
     def _replay_air(self, calm: list[Span], progress: Progress) -> tuple[Running, list[Chains | Viewed]]:
-        mesh, findings, extent = self.mesh, self._findings, self._extent
+        findings, extent = self._findings, self._extent
         schedule = ScheduleCheck(extent, self.history, self.commits, calm, self._slowed, findings)
-        replay = Replay(extent, mesh, schedule, findings, progress)
+        replay = Replay(extent, self.history, schedule, findings, progress)
         chains: list[Chains | Viewed] = []
         kills: dict[int, list[int]] = defaultdict(list)
         for frame, action in self.history.faults if self.playout else ():

@@ -37,6 +37,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--absences", action="store_true", help="also keep a district away for minutes or hours"
     )
     parser.add_argument("--maintenance", action="store_true", help="also drain, guarantee and apply")
+    parser.add_argument("--growth", action="store_true", help="also add roofs, links and gateways")
     parser.add_argument("--workers", type=int, default=os.cpu_count() or 1, help="default: one for each core")
 
 
@@ -50,6 +51,7 @@ def run(args: argparse.Namespace) -> int:
         "head_ends": args.head_ends,
         "absences": args.absences,
         "maintenance": args.maintenance,
+        "growth": args.growth,
     }
     if args.out:
         check_unused(args.out)
@@ -93,5 +95,6 @@ def _summarise(outcomes: list[Outcome], args: argparse.Namespace) -> int:
     if failed and not args.out:
         same = f"--relays {args.relays}{' --lossy' * args.lossy}{' --head-ends 2' * (args.head_ends > 1)}"
         same += " --absences" * args.absences + " --maintenance" * args.maintenance
+        same += " --growth" * args.growth
         print(f"replay one with: lanterncast swarm --seed {failed[0].seed} {same} --out DIR")
     return int(bool(failed))

@@ -15,9 +15,10 @@ import msgspec
 from msgspec import structs
 
 from lanterncast.controller.lease_length import rescue_lease_frames
-from lanterncast.model.lineage import Revision, neighbours_by_age
+from lanterncast.model.alteration import with_revisions
+from lanterncast.model.lineage import Revisions, founding, installed_neighbours, revised, revisions_until
 from lanterncast.model.mesh import Mesh
-from lanterncast.model.plan import Plan, Row
+from lanterncast.model.plan import Plan, Row, padded
 from lanterncast.planner.rescue import rescue_plan, site_turns
 from lanterncast.planner.room import extended, with_room
 from lanterncast.planner.turns import Turns
@@ -36,54 +37,85 @@ class Installation:
     rescue_lease_frames: int
     fingerprint: int
     """Of the lineage, so the same in every revision."""
-    before: "Installation | None" = None
+    founders: "Installation | None" = None
+    """That of the founding mesh, if this is another."""
     without_room: "Installation | None" = None
     """The same with a rescue plan that leaves no room for new roofs, which the commits of 0.3.0 name."""
 
-    def site(self, relay: int) -> SiteConfig:
-        slots, mesh = self._rescue_slots, self.mesh
-        if self.before and any(self.before.turns.of_relay[relay : relay + 1]):
-            return self.before.site(relay)
+    def revised(self, mesh: Mesh) -> "Installation":
+        """For any mesh of the same lineage."""
+        founders = self.founders or self
+        return _revise(founders, mesh) if mesh.installed else founders
+
+    def admit(self, mesh: Mesh) -> Mesh:
+        """With turns and rescue slots in its last revision. Raises `NoRoom` if that does not fit."""
+        old = self.revised(revised(mesh, earlier := mesh.revisions[:-1]))
+        before = old._fixed_plan(earlier)
+        plan = extended(old.mesh, before, mesh, MOST_ADDED_SLOTS if old.rescue else 0)
+        pairs = enumerate(zip(padded(before, mesh).rows, plan.rows, strict=True))
+        last = structs.replace(
+            mesh.revisions[-1],
+            rows=tuple((relay, row) for relay, (had, row) in pairs if row != had),
+            rescuers=frozenset(r for way in mesh.revisions[-1].links for r in way if plan.rows[r].slots),
+        )
+        return with_revisions(mesh, (*earlier, last))
+
+    def site(self, relay: int, birth_epoch: int = 0) -> SiteConfig:
+        """As it was issued. An added relay needs a `birth_epoch`: any whose commit has its revision."""
+        revisions = revisions_until(self.mesh, relay)
+        assert birth_epoch or not revisions
+        rows = self._fixed_plan(revisions).rows
         return SiteConfig(
             relay=relay,
             ward=self.wards[relay],
             fingerprint=self.fingerprint,
             cycle_frames=self.turns.cycle_frames,
-            turn=next(iter(self.turns.of_relay[relay]), None),
-            rescue_slots=slots(relay),
-            rescuers=tuple(bool(slots(other)) for other in neighbours_by_age(mesh)[relay]),
-            birth_epoch=mesh.epoch if isinstance(mesh, Revision) else 0,
+            turn=next(iter(rows[relay].turns), None),
+            rescue_slots=next(iter(rows[relay].slots), ()),
+            rescuers=tuple(bool(rows[other].slots) for other in installed_neighbours(self.mesh, relay)),
+            birth_epoch=birth_epoch if revisions else 0,
         )
 
     def plans_of(self, commit: Commit) -> list[Plan]:
         """What it commits: its own plan and, as the next epoch, the rescue plan under the same ladder."""
         if self.without_room and commit.site_fingerprint == self.without_room.fingerprint:
             return self.without_room.plans_of(commit)
-        plan = commit.plan
-        ours = (commit.site_fingerprint, commit.mesh_fingerprint) == (self.fingerprint, self.mesh.fingerprint)
-        if self.rescue is None or not ours:
+        plan, then = commit.plan, self.revised(commit.orders.mesh_in(self.mesh))
+        ours = (commit.site_fingerprint, commit.mesh_fingerprint) == (then.fingerprint, then.mesh.fingerprint)
+        if then.rescue is None or not ours:
             return [plan]
-        return [plan, structs.replace(self.rescue, epoch=plan.epoch + 1, ladder=plan.ladder)]
+        return [plan, structs.replace(then.rescue, epoch=plan.epoch + 1, ladder=plan.ladder)]
 
-    def _rescue_slots(self, relay: int) -> tuple[int, ...]:
-        return next(iter(self.rescue.rows[relay].slots), ()) if self.rescue else ()
+    def _fixed_plan(self, revisions: Revisions) -> Plan:
+        """The turns after these, and the rescue slots if there are any."""
+        founders = self.founders or self
+        turns = founders.turns
+        plan = founders.rescue or Plan(0, turns.cycle_frames, tuple(Row(turns=own) for own in turns.of_relay))
+        if not revisions:
+            return plan
+        rows = [*plan.rows, *(Row() for revision in revisions for _ in revision.relays)]
+        for relay, row in (each for revision in revisions for each in revision.rows):
+            rows[relay] = row
+        return structs.replace(plan, rows=tuple(rows))
 
 
 def install(mesh: Mesh, turns: Turns | None = None) -> Installation:
-    """`turns` are those of a plan that may have been made elsewhere.
-
-    A revision keeps the turns of its lineage instead, and raises `NoRoom` if it does not fit among them.
-    """
-    return _extend(mesh) if isinstance(mesh, Revision) else _install(mesh, turns or site_turns(mesh))
+    """`turns` are the founders', from a plan that may have been made elsewhere."""
+    return _install(founding(mesh), turns or site_turns(founding(mesh))).revised(mesh)
 
 
 @lru_cache(maxsize=4)
-def _extend(mesh: Revision) -> Installation:
-    old = install(mesh.before)
-    only_turns = Plan(0, old.turns.cycle_frames, tuple(Row(turns=own) for own in old.turns.of_relay))
-    plan = extended(mesh.before, old.rescue or only_turns, mesh, MOST_ADDED_SLOTS if old.rescue else 0)
-    rescue, lease_frames = (plan, rescue_lease_frames(mesh, plan)) if old.rescue else (None, 0)
-    return Installation(mesh, assign_wards(mesh), Turns.of(plan), rescue, lease_frames, old.fingerprint, old)
+def _revise(founders: Installation, mesh: Mesh) -> Installation:
+    plan = founders._fixed_plan(mesh.revisions)
+    return replace(
+        founders,
+        mesh=mesh,
+        wards=assign_wards(mesh),
+        turns=Turns.of(plan),
+        rescue=founders.rescue and plan,
+        rescue_lease_frames=rescue_lease_frames(mesh, plan) if founders.rescue else 0,
+        founders=founders,
+    )
 
 
 @lru_cache(maxsize=4)

@@ -30,16 +30,16 @@ class Surveyor:
                 beliefs.asks,
                 beliefs.conditions().viewers,
                 self._verdicts(frame) if self._controller.leading else None,
-                is_cabled=len(self._silent(frame)) < len(self._mesh.gateways),
+                is_cabled=len(self._silent(frame)) < len(beliefs.mesh.gateways),
             )
         return self._last
 
     def _silent(self, frame: int) -> set[int]:
-        mesh = self._mesh
-        return {g for g in mesh.gateways if frame - self._reported_at[g] > mesh.radio.frames(EVERY_S)}
+        mesh = self._controller.beliefs.mesh
+        return {g for g in mesh.gateways if frame - self._reported_at.get(g, 0) > mesh.radio.frames(EVERY_S)}
 
     def _verdicts(self, frame: int) -> Verdicts:
-        mesh, links = self._mesh, self._controller.beliefs.links
+        mesh, links = self._controller.beliefs.mesh, self._controller.beliefs.links
         rates = dict(links.losses.latest_rates())
         ways = (way for ends in sorted(mesh.links) for way in (ends, ends[::-1]))
         unfed = unfed_gateways(mesh, links.reported)

@@ -2,14 +2,17 @@
 
 Invariant: `orders` hold all that the world shows as ordered, and outrank any that the store has shown. Every
 controller is told them whenever they change or it starts, so whichever leads next commits them. A roof or
-link that they retire is taken down only once a plan runs that was made without it.
+link that they retire is taken down only once a plan runs that was made without it. A roof that they add is
+switched on only once a plan has been on the air that was made with it.
 """
 
+from bisect import bisect_right
 from collections.abc import Callable, Iterator
 
 from msgspec import structs
 
 from lanterncast.model.alteration import alteration
+from lanterncast.model.lineage import revisions_until
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.standing_orders import StandingOrders
 from lanterncast.model.world import Action, State, World
@@ -23,6 +26,12 @@ class Desk:
         """The first that carried the stored orders."""
         self._built = self._begun = world.mesh
         """The last mesh for which the works were finished, and begun."""
+        self.births: tuple[int, ...] = ()
+        """For each revision that is stored, the first epoch that was seen to have it."""
+
+    def birth_of(self, relay: int) -> int:
+        """For its site configuration. 0 for a founder."""
+        return (0, *self.births)[len(revisions_until(self._world.mesh, relay))]
 
     @property
     def is_stored(self) -> bool:
@@ -48,6 +57,7 @@ class Desk:
         if orders.serial == before.serial:
             return None
         self._stored, self._stored_epoch = orders, epoch
+        self.births += (epoch,) * (len(orders.mesh_in(mesh).revisions) - len(self.births))
         return None if orders.mesh_in(mesh) is before.mesh_in(mesh) else orders.mesh_in(mesh)
 
     @property
@@ -68,7 +78,10 @@ class Desk:
             )
 
     def works_due(self, running_epoch: int, at: float) -> list[Action]:
-        """What starts and stops roofs and links to match the mesh in force. Call in every frame."""
+        """What starts and stops roofs and links to match the mesh in force. Call in every frame.
+
+        Some gateway must have run `running_epoch`.
+        """
         world, mesh, due = self._world, self._world.mesh, []
         if mesh is not self._begun:
             before, self._begun, self._built = self._begun, mesh, self._begun
@@ -76,7 +89,7 @@ class Desk:
             links = world.cut & (before.retired_links - mesh.retired_links)
             due = [
                 Action("drain", at, drains=tuple(sorted(mesh.retired - world.drained))),
-                Action("restart", at, relays=tuple(r for r in back if world.relays[r] is State.DEAD)),
+                Action("restart", at, relays=tuple(r for r in back if world.can_restart(r))),
                 Action("undrain", at, drains=tuple(r for r in back if r in world.drained)),
                 Action("mend", at, links=tuple(sorted(links))),
             ]
@@ -88,4 +101,7 @@ class Desk:
             self._built, up = mesh, (r for r in sorted(mesh.retired) if world.relays[r] is not State.DEAD)
             links = set(mesh.retired_links) - world.cut
             due = [Action("kill", at, relays=tuple(up)), Action("cut", at, links=tuple(sorted(links)))]
+        born, waiting = bisect_right(self.births, running_epoch), sorted(world.unstarted - mesh.retired)
+        if issued := tuple(relay for relay in waiting if len(revisions_until(mesh, relay)) <= born):
+            due.append(Action("restart", at, relays=issued))
         return [action for action in due if action.drains or action.relays or action.links]

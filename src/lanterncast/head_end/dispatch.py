@@ -15,10 +15,11 @@ from operator import or_
 from lanterncast.mac.radio import EVERY_WARD, FLOOD_HEAD, FLOOD_POSITIONS, FLOODS, WARD_BITS
 from lanterncast.model.lineage import neighbours_by_age
 from lanterncast.model.mesh import Mesh
-from lanterncast.model.plan import Plan, children_of
+from lanterncast.model.plan import Plan, children_of, padded
+from lanterncast.wire.amendments import amendments_of
 from lanterncast.wire.cable import PROMISE_S
 from lanterncast.wire.tables import EMPTY_ROW, HEAD, PAGE_KEYS, Entry, chunks_of, pack_row
-from lanterncast.wire.wards import Wards, pages_of
+from lanterncast.wire.wards import Wards, assign_wards, pages_of
 
 FEW_PIECES = 8
 """So many may go everywhere for an epoch, and so many more in each lease for the wards that ask."""
@@ -33,7 +34,7 @@ class Dispatch:
         """No row has changed since."""
         self._entries: list[list[Entry]] = []
         """The same, by ward."""
-        self._heard: list[Plan] = []
+        self._heard: list[tuple[Plan, Mesh]] = []
         """Since the last that was announced."""
         self._entered: Plan | None = None
         self._announced: deque[Plan] = deque(maxlen=2)
@@ -51,9 +52,9 @@ class Dispatch:
         """When each of the last lease's answers went there."""
         self._due: list[bytes] = []
 
-    def note(self, plan: Plan) -> None:
+    def note(self, plan: Plan, mesh: Mesh | None = None) -> None:
         """Call with each ordinary epoch. Any row may have differed in one that is left out."""
-        self._heard.append(plan)
+        self._heard.append((plan, mesh or self._mesh))
 
     def announce(self, frame: int, hops: int, lease_frames: int) -> int:
         """Floods the newest plan's changes. Returns the most pieces that any relay has to pass on.
@@ -61,13 +62,15 @@ class Dispatch:
         The city may well hold a head-end's first table already, so that waits for a gateway to ask.
         """
         self._base, self._hops, self._lease_frames = self._epoch, min(hops, 0xFF), lease_frames
-        for plan in self._heard:
+        for plan, mesh in self._heard:
+            if len(mesh.revisions) > len(self._mesh.revisions):
+                self._grow(mesh, plan.epoch)
             self._enter(plan)
         self._entries = [
             [(ward * PAGE_KEYS + relay, self._changed[relay], self._rows[relay]) for relay in page]
             for ward, page in enumerate(self._pages)
         ]
-        self._announced += self._heard[-1:]
+        self._announced += [plan for plan, _ in self._heard[-1:]]
         self._heard, self._corridors, self._repeated, self._answered = [], [], set(), {}
         chunks = self._changes(frame)
         self._position = FLOOD_POSITIONS
@@ -83,7 +86,7 @@ class Dispatch:
 
         One that has just booted is sent their pages too, since they may have booted with it.
         """
-        if held >= self._epoch or not 0 <= ward < len(self._pages):
+        if held >= self._epoch or not (0 <= ward < len(self._pages) and gateway < len(self._wards)):
             return
         since, until = self._answered.get(ward, (0, 0))
         own = self._wards[gateway] == ward
@@ -108,14 +111,24 @@ class Dispatch:
         due, self._due = self._due, []
         return tuple(dict.fromkeys(due))
 
+    def _grow(self, mesh: Mesh, epoch: int) -> None:
+        """The ends of a new link come into each other's pages, so their rows count as changed."""
+        gained = len(mesh.relays) - len(self._rows)
+        self._rows += [EMPTY_ROW] * gained
+        self._changed += [epoch] * gained
+        for a, b in mesh.links[len(self._mesh.links) :]:
+            self._changed[a] = self._changed[b] = epoch
+        self._mesh, self._wards, self._entered = mesh, assign_wards(mesh), None
+        self._pages = pages_of(mesh, self._wards)
+
     def _enter(self, plan: Plan) -> None:
         before, missed = self._entered, plan.epoch > self._epoch + 2
         self._entered, self._epoch = plan, plan.epoch
-        neighbours = neighbours_by_age(self._mesh)
+        neighbours, amendments = neighbours_by_age(self._mesh), amendments_of(self._mesh)
         alike = before.rows if before else None
         for relay, row in enumerate(plan.rows):
             if not (alike and row == alike[relay]):
-                data = pack_row(row, neighbours[relay])
+                data = pack_row(row, neighbours[relay], amendments.get(relay))
                 if data != self._rows[relay]:
                     self._rows[relay], self._changed[relay] = data, plan.epoch
         if missed:
@@ -164,7 +177,8 @@ class Dispatch:
         low, high = HEAD.unpack_from(chunk)[2:4]
         if not self._corridors:
             self._corridors = [1 << ward % WARD_BITS for ward in range(len(self._pages))]
-            for children in (*map(children_of, self._announced), self._mesh.neighbours):
+            trees = (children_of(padded(plan, self._mesh)) for plan in self._announced)
+            for children in (*trees, self._mesh.neighbours):
                 self._widen_corridors(children)
         return reduce(or_, self._corridors[low // PAGE_KEYS : (high - 1) // PAGE_KEYS + 1])
 

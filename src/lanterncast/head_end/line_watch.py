@@ -7,7 +7,7 @@ their grants take. It decides nothing.
 from lanterncast.head_end.lines import LATE_FRAMES, STANDING_S, STEP_S
 from lanterncast.model.mesh import Mesh
 from lanterncast.record.lines import LineChange, LineState
-from lanterncast.wire.cable import GATEWAY, Grant, Message, Report
+from lanterncast.wire.cable import GATEWAY, Committed, Grant, Message, Report
 from lanterncast.wire.tenure import is_usable, term_frames
 
 STEADY_S = 1.0
@@ -16,11 +16,14 @@ STEADY_S = 1.0
 
 class LineWatch:
     def __init__(self, mesh: Mesh, seat: int) -> None:
-        self._seat, self._frame, self._active = seat, 0, False
+        self._mesh, self._seat, self._frame, self._active = mesh, seat, 0, False
         self._lines = {f"{GATEWAY} {gateway}": _Line(mesh, gateway) for gateway in mesh.gateways}
 
     def hear(self, message: Message) -> None:
         match message:
+            case Committed(commit):
+                for gateway in commit.orders.mesh_in(self._mesh).gateways[len(self._lines) :]:
+                    self._lines[f"{GATEWAY} {gateway}"] = _Line(self._mesh, gateway)
             case Grant(arbiter, self._seat) if line := self._lines.get(arbiter):
                 line.hear_grant(self._frame, self._frame - message.frame)
             case Report(gateway, feed_lag=int(lag), feed_cap=cap) if self._active:

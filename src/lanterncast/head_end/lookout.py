@@ -25,6 +25,10 @@ class Lookout:
         elif message.hears_head_end:
             self._led_at = self._frame
 
+    def take_mesh(self, mesh: Mesh) -> None:
+        self._mesh, self._watch = mesh, None
+        self._beliefs.take_mesh(mesh)
+
     def tick(self, frame: int) -> None:
         """After a pause of its own, the leader's silence says nothing."""
         if frame - self._frame > self._suspicion_frames:

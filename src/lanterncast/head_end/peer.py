@@ -9,7 +9,7 @@ from collections.abc import Iterator
 
 from msgspec.structs import replace
 
-from lanterncast.wire.cable import GATEWAY, Feed, Forward, Grant, Report, Word, is_among
+from lanterncast.wire.cable import GATEWAY, Feed, Forward, Grant, Report, Word, is_among, kind_of
 from lanterncast.wire.tenure import CLAIM_EVERY_FRAMES, Arbiters, is_usable
 
 WORSE_FOR_TERMS = 3
@@ -54,11 +54,11 @@ class Peer:
 
     def gateways(self, frame: int) -> frozenset[str]:
         """Those that answer this head-end."""
-        return self._arbiters.gateways & self._answering(frame)
+        return frozenset(name for name in self._answering(frame) if kind_of(name) == GATEWAY)
 
     def answered(self) -> dict[str, int]:
         """As `Word.answered`."""
-        return {name: at for name, at in self._answered.items() if name in self._arbiters.gateways}
+        return {name: at for name, at in self._answered.items() if kind_of(name) == GATEWAY}
 
     def fitness(self, frame: int, source_rank: int) -> tuple[int, ...]:
         """The greater, the better a head-end would serve."""

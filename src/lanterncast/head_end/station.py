@@ -44,7 +44,7 @@ from lanterncast.wire.cable import (
     Voucher,
     Word,
 )
-from lanterncast.wire.tenure import Arbiters
+from lanterncast.wire.tenure import Arbiters, added_gateways
 
 KEPT_COMMITS = 4
 SHORT_BACKLOG_S = 0.08
@@ -63,6 +63,8 @@ class Station:
         self.source_rank = 0
         """Which source it could show, counted from the one that the operator prefers."""
         self._lookout, self._lines = Lookout(mesh, first_frame), Lines(mesh, restarted=first_frame > 0)
+        self._newest_mesh, self._newest_epoch = mesh, 0
+        """Of any commit that it has heard."""
         self._rows: list[PictureRow] = []
         self._keyframe_requests: list[KeyframeRequest] = []
 
@@ -72,6 +74,8 @@ class Station:
         return self.head_end.ladder if self.head_end else None
 
     def hear(self, message: Message) -> list[Mail]:
+        if isinstance(message, Committed) and message.commit.plan.epoch > self._newest_epoch:
+            self._follow_mesh(message.commit)
         if self.head_end and isinstance(message, Committed | Alarm | Voucher):
             self.head_end.hear(message)
         elif isinstance(message, Report | Heartbeat):
@@ -102,10 +106,18 @@ class Station:
         requests, self._keyframe_requests = self._keyframe_requests, []
         return requests
 
+    def _follow_mesh(self, commit: Commit) -> None:
+        self._newest_epoch, old = commit.plan.epoch, self._newest_mesh
+        if (mesh := commit.mesh_in(old)) and mesh is not old and len(mesh.revisions) >= len(old.revisions):
+            self._newest_mesh = mesh
+            self._lookout.take_mesh(mesh)
+            self._lines.take_mesh(mesh)
+
     def _act(self, frame: int, pictures: Iterable[EncodedPicture]) -> Iterator[Mail]:
         if (head_end := self.head_end) is None:
             return
-        if head_end.commit and (alarm := self._lookout.alarm(head_end.commit, head_end.status)):
+        commit = head_end.commit and head_end.commit.padded(self._newest_mesh)
+        if commit and (alarm := self._lookout.alarm(commit, head_end.status)):
             head_end.hear(alarm)
         for picture in pictures:
             head_end.add_picture(picture)
@@ -166,6 +178,10 @@ class PairedStation(Station):
             case Committed(commit):
                 self._commits[commit.plan.epoch] = commit
                 self._commits = dict(sorted(self._commits.items())[-KEPT_COMMITS:])
+                if self.head_end and self.head_end.legacy is None:
+                    self._tenure.doubt(added_gateways(commit.orders.mesh_in(self._mesh)), self._frame + 1)
+                    if self._tenure.standing is not Standing.ACTIVE:
+                        self._end_tenure(self._frame + 1)
         return super().hear(message)
 
     def tick(self, frame: int, pictures: Iterable[EncodedPicture]) -> list[Mail]:
@@ -210,10 +226,16 @@ class PairedStation(Station):
             for go_between in go_betweens:
                 yield go_between, Detour(1 - self._seat, message)
 
+    def _end_tenure(self, frame: int) -> None:
+        self.head_end, self._idle_since = None, frame
+        self._leaving, self._asked_frame = False, None
+
     def _change_over(self, frame: int) -> None:
         """Begins and ends tenures."""
         tenure, head_end, word = self._tenure, self.head_end, self._peer.word(frame)
         cabled = bool(self._peer.gateways(frame)) if frame >= self._term_frames else self._seat == 0
+        if head_end:
+            tenure.add_gateways(head_end.gateways_added_by(frame))
         tenure.begin(frame, may_stand=cabled and not self._retiring)
         if head_end and tenure.standing is Standing.ACTIVE and self._leaving and head_end.is_at_rest:
             seqs = head_end.packetizer.next_seqs
@@ -224,8 +246,7 @@ class PairedStation(Station):
                 frame
             )  # It must wait for the controllers. The other remembers, and may not have to.
         if head_end and tenure.standing is not Standing.ACTIVE:
-            self.head_end, self._idle_since = None, frame
-            self._leaving, self._asked_frame = False, None
+            self._end_tenure(frame)
         elif not head_end and tenure.standing is Standing.ACTIVE:
             self._take_over(frame)
 

@@ -6,6 +6,8 @@ Stamps reach the air only through gateways, so their vouchers together cover all
 The newest epoch in those is a rescue, or was committed together with one. The stopgap has that commit's lease
 for a rescue, or a later one's, which allows for a slow line. Every commit since allows for that lease, until
 a gateway has run a newer epoch (`HeadEndStatus.running_epoch`). From then on the vouchers name that one.
+
+An added gateway starts only once an earlier one has been fed its epoch, so that one's voucher tells of it.
 """
 
 from lanterncast.model.mesh import Mesh
@@ -37,6 +39,7 @@ class Stopgap:
     def hear(self, voucher: Voucher) -> None:
         if voucher.nonce == self._nonce and voucher.stopgap_frames and not self.lessor:
             self._vouchers = self._vouchers | {voucher.gateway: voucher}
+            self._gateways = max(self._gateways, voucher.gateways)
 
     def feed(self, frame: int, packets: list[tuple[int, int, bytes]]) -> Feed | None:
         if len(self._vouchers) < self._gateways:
@@ -56,4 +59,5 @@ class Stopgap:
             None,
             newest.stopgap_frames,
             newest.notice,
+            self._gateways,
         )

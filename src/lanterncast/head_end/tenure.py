@@ -8,6 +8,8 @@ When to stand, and who gives way to whom, decide only how soon somebody is activ
 
 from enum import Enum, auto
 
+from msgspec.structs import replace
+
 from lanterncast.wire.cable import HEAD_END, Claim, Grant, Legacy
 from lanterncast.wire.tenure import CLAIM_EVERY_FRAMES, Arbiter, Arbiters
 
@@ -27,6 +29,7 @@ class Tenure:
         self.arbiter = Arbiter(f"{HEAD_END} {seat}", arbiters.term_frames, first_frame)
         self._arbiters, self._seat = arbiters, seat
         self._grants: dict[str, Grant] = {}
+        self._added = frozenset[str]()
         self._outranked = False
         self._stood_frame = self._rest_until = self._next_claim = 0
         self._said: tuple[Standing, int] | None = None
@@ -43,7 +46,21 @@ class Tenure:
         self._outranked = claim.stands and (claim.legacy is not None or claim.seat < self._seat)
         return self.arbiter.answer(claim, frame)
 
+    def add_gateways(self, names: frozenset[str]) -> None:
+        """From now on "all the gateways" include these."""
+        if not names <= self._added:
+            self._added |= names
+            self._arbiters = self._arbiters._replace(gateways=self._arbiters.gateways | names)
+
+    def doubt(self, names: frozenset[str], frame: int) -> None:
+        """While it has no legacy, a commit names these. If they are news, the other may be active by one."""
+        if not names <= self._added:
+            self.add_gateways(names)
+            self._stand_down(frame)
+
     def hear_grant(self, grant: Grant) -> None:
+        if grant.legacy and self.standing is Standing.CANDIDATE:
+            self.add_gateways(grant.legacy.gateways)
         known = self._grants.get(grant.arbiter, grant)
         ours = grant.nonce == self.nonce and self.standing is not Standing.STANDBY
         if ours and grant.granted and grant.frame >= known.frame:
@@ -78,6 +95,8 @@ class Tenure:
         if said == self._said and 0 < frame < self._next_claim:
             return None
         self._said, self._next_claim = said, frame + CLAIM_EVERY_FRAMES
+        if legacy and self._added:
+            legacy = replace(legacy, gateways=legacy.gateways | self._added)
         claim = Claim(self._seat, self.nonce, frame, self.standing is not Standing.STANDBY, legacy)
         self.hear_grant(self.arbiter.answer(claim, frame))
         return claim

@@ -47,7 +47,7 @@ class WaitWatch:
         self._patience_frames -= 1
         if self._patience_frames > 0 or not head_end.stopgap or head_end.stopgap.lessor:
             return None
-        unsure = self._named(self._arbiters.gateways - head_end.stopgap.vouched)
+        unsure = self._named(self._arbiters.gateways - head_end.stopgap.vouched) or "an added gateway"
         return f"only most controllers can tell it the newest epoch, since {unsure} cannot vouch for that"
 
     def _named(self, arbiters: Set[str]) -> str:

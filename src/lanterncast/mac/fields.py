@@ -40,12 +40,12 @@ INBOX = _record(
 )
 READING = _record(
     radio.READING,
-    "place boot packets bound rate rate_bound frame nominal_ns arrival_ns apart_ns spread lean",
+    "sender boot packets bound rate rate_bound frame nominal_ns arrival_ns apart_ns spread lean",
 )
 BACKLOG = _record(radio.BACKLOG, "first second")
 FLOW = _record(radio.FLOW, "waiting waiting_age newest whole_age whole")
 PREFIX = _record(packets.PREFIX, "born offset")
-HEARD = _record(radio.HEARD, "place packets missed frame promised firsts runs run_frames")
+HEARD = _record(radio.HEARD, "sender packets missed frame promised firsts runs run_frames")
 RUN = _record(radio.RUN, "route kind target size")
 ENVELOPE = _record(radio.ENVELOPE, "relay size")
 

@@ -1,17 +1,19 @@
 """How a mesh document differs, by id, from the mesh that a cluster was installed with.
 
-Invariant: an altered mesh has every relay and link of the installed one, in its place, and the same
-interference. What has been taken down is only marked as retired. So turns, rescue slots and plans fit both.
+Invariant: an altered mesh has every relay and link that the cluster ever had, in its place. What is new comes
+as a revision (`lineage`), and what has been taken down is only marked as retired.
 """
 
 import dataclasses
 from collections.abc import Iterable, Iterator, Sequence
 from functools import lru_cache
+from weakref import WeakValueDictionary
 
 from msgspec import Struct, structs
 
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import AccessPoint, Link, Mesh, link
+from lanterncast.model.lineage import Revision, Revisions, founding, revised
+from lanterncast.model.mesh import MAX_RELAYS, AccessPoint, Link, Mesh, link
 
 MOST_NAMED = 8
 
@@ -24,15 +26,25 @@ class Alteration(Struct, frozen=True):
     removed_points: frozenset[str]
     points: tuple[AccessPoint, ...]
     """Those that are new, or differ."""
+    revisions: Revisions = ()
+
+
+_in_use: WeakValueDictionary[tuple[Mesh, Alteration], Mesh] = WeakValueDictionary()
 
 
 def alteration(mesh: Mesh, wanted: Mesh) -> Alteration | None:
-    """None if `wanted` is the installed mesh. Raises UserError, naming all that cannot be done live."""
-    mesh = mesh.installed or mesh
+    """From the `mesh` in force. None if `wanted` is the installed one.
+
+    Whatever it adds comes as a last revision, which has yet to be admitted. Raises UserError, naming all that
+    cannot be done live.
+    """
+    mesh = revised(mesh, mesh.revisions)
     if obstacles := list(_obstacles(mesh, wanted)):
         raise UserError(
             f"a running cluster cannot {'; nor '.join(obstacles)}. That takes `setup` and a restart"
         )
+    if (revision := _revision(mesh, wanted)) != Revision():
+        mesh = revised(mesh, (*mesh.revisions, revision))
     place = [mesh.relay_index[site.id] for site in wanted.relays]
     retired = frozenset(range(len(mesh.relays))) - {p for r, p in enumerate(place) if r not in wanted.retired}
     kept = {link(place[a], place[b]) for a, b in wanted.standing_links} | mesh.links_at(retired)
@@ -45,30 +57,53 @@ def alteration(mesh: Mesh, wanted: Mesh) -> Alteration | None:
         frozenset(mesh.links) - kept,
         frozenset(mesh.access_point_index.keys() - wanted.access_point_index.keys()),
         tuple(point for point in points if point not in usual),
+        mesh.revisions,
     )
-    return Alteration(mesh.digest, *parts) if any(parts) else None
+    return Alteration(founding(mesh).digest, *parts) if any(parts) else None
 
 
 def altered(mesh: Mesh, change: Alteration | None) -> Mesh:
-    """The mesh in force. `mesh` may itself be an altered one."""
-    mesh = mesh.installed or mesh
+    """The mesh in force: the same object for as long as anybody holds it. `mesh` may be an altered one."""
+    mesh = founding(mesh)
     return _altered(mesh, change) if change and change.digest == mesh.digest else mesh
 
 
+def with_revisions(mesh: Mesh, revisions: Revisions) -> Mesh:
+    """They add the same relays and links as its own."""
+    change = alteration(mesh, mesh)
+    return altered(mesh, change and structs.replace(change, revisions=revisions))
+
+
 @lru_cache(maxsize=4)
-def _altered(mesh: Mesh, change: Alteration) -> Mesh:
+def _altered(installed: Mesh, change: Alteration) -> Mesh:
+    mesh = revised(installed, change.revisions)
     points = {p.id: p for p in mesh.access_points + change.points if p.id not in change.removed_points}
     new = dataclasses.replace(
         mesh,
         access_points=tuple(points.values()),
         retired=change.retired,
         retired_links=change.retired_links,
-        installed=mesh,
+        installed=installed,
     )
     vars(new).update(
         (k, v) for k, v in vars(mesh).items() if k in ("adjacency", "neighbours", "interference")
     )
-    return new
+    return _in_use.setdefault((installed, change), new)
+
+
+def _revision(mesh: Mesh, wanted: Mesh) -> Revision:
+    sites = tuple(site for site in wanted.relays if site.id not in mesh.relay_index)
+    index = mesh.relay_index | {site.id: relay for relay, site in enumerate(sites, len(mesh.relays))}
+    place, known = [index[site.id] for site in wanted.relays], set(mesh.links)
+    new = [
+        wanted.as_listed((a, b)) for a, b in wanted.standing_links if link(place[a], place[b]) not in known
+    ]
+    lossy = (way for ends in new for way in (ends, ends[::-1]) if way in wanted.way_loss)
+    return Revision(
+        sites,
+        tuple((place[a], place[b]) for a, b in new),
+        tuple(((place[a], place[b]), wanted.way_loss[a, b]) for a, b in lossy),
+    )
 
 
 def differences(before: Mesh, after: Mesh) -> list[str]:
@@ -102,23 +137,17 @@ def _obstacles(mesh: Mesh, wanted: Mesh) -> Iterator[str]:
     if (wanted.radio, wanted.layers) != (mesh.radio, mesh.layers):
         yield "change the radio or the layers"
     sites, index, links = {site.id: site for site in mesh.relays}, mesh.relay_index, set(mesh.links)
-    new_links, lossy = [], []
-    for ends in wanted.standing_links:
+    if len(sites.keys() | wanted.relay_index.keys()) > MAX_RELAYS:
+        yield f"number more than {MAX_RELAYS:,} relays, with those that it has removed"
+    lossy = []
+    for ends in wanted.standing_links if mesh.link_loss or wanted.link_loss else ():
         names = [wanted.relays[end].id for end in ends]
         a, b = (index.get(name, -1) for name in names)
-        if link(a, b) not in links:
-            new_links.append(_link_name(names))
-        elif [*map(wanted.way_loss.get, (ends, ends[::-1]))] != [*map(mesh.way_loss.get, ((a, b), (b, a)))]:
+        now, then = map(wanted.way_loss.get, (ends, ends[::-1])), map(mesh.way_loss.get, ((a, b), (b, a)))
+        if link(a, b) in links and [*now] != [*then]:
             lossy.append(_link_name(names))
-    kinds = (
-        ("add the relays", [site.id for site in wanted.relays if site.id not in sites]),
-        (
-            "change the place or cable of",
-            [site.id for site in wanted.relays if sites.get(site.id, site) != site],
-        ),
-        ("add the links", new_links),
-        ("change the link_loss of", lossy),
-    )
+    moved = [site.id for site in wanted.relays if sites.get(site.id, site) != site]
+    kinds = ("change the place or cable of", moved), ("change the link_loss of", lossy)
     yield from (f"{what} {_named(names)}" for what, names in kinds if names)
 
 

@@ -9,6 +9,7 @@ from functools import lru_cache
 import numpy as np
 from numpy.typing import NDArray
 
+from lanterncast.model.lineage import founding, handed_down
 from lanterncast.model.mesh import Mesh
 
 DISTRICT_RELAYS = 500
@@ -21,6 +22,8 @@ _DIRECTIONS = (1, 0), (2, 1), (1, 1), (1, 2), (0, 1), (-1, 2), (-1, 1), (-2, 1)
 @lru_cache(4)
 def districts_of(mesh: Mesh) -> NDArray[np.int64]:
     """Each relay's, from 0. The city is halved, and its halves halved, until all are small enough."""
+    if mesh.installed:
+        return np.array(handed_down(mesh, districts_of(founding(mesh)).tolist()), np.int64)
     parts, crowded = [np.arange(len(mesh.relays))], min(DISTRICT_RELAYS, CROWDED_DISTRICT_RELAYS)
     while max(map(len, parts)) > (DISTRICT_RELAYS if len(parts) <= 2 else crowded):
         parts = [half for part in parts for half in _halves(mesh, part) if len(half)]

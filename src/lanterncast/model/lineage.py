@@ -1,55 +1,97 @@
 """How a mesh grows while its relays stay as they were installed.
 
-A *lineage* is a founding mesh and its *revisions*. Each appends relays and links, and may change any access
-point or loss. What is taken down stays in the mesh, since a retired roof may be switched on again.
+A *lineage* is a founding mesh and its *revisions*, each of which appends relays and links. What is taken down
+stays in the mesh, since a retired roof may be switched on again.
 
 Invariant: within a lineage a relay keeps its number, and each of its neighbours keeps its place in
 `neighbours_by_age`.
 """
 
-from dataclasses import dataclass, fields
+import math
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from dataclasses import replace
 from functools import lru_cache
 
-from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import Mesh
+from msgspec import Struct
+
+from lanterncast.model.mesh import Mesh, Site, Way, link
+from lanterncast.model.plan import Row
 
 
-@dataclass(frozen=True, eq=False, kw_only=True)
-class Revision(Mesh):
-    before: Mesh
-    epoch: int
-    """The first whose plan is for this mesh."""
+class Revision(Struct, frozen=True, omit_defaults=True):
+    relays: tuple[Site, ...] = ()
+    links: tuple[Way, ...] = ()
+    """As the file lists them."""
+    losses: tuple[tuple[Way, float], ...] = ()
+    rows: tuple[tuple[int, Row], ...] = ()
+    """The relays to which it gives a turn or rescue slots, each with its row of the rescue plan."""
+    rescuers: frozenset[int] = frozenset()
+    """The ends of its links that have rescue slots. Both are chosen once, when it is admitted."""
 
 
-def revision_of(before: Mesh, grown: Mesh, epoch: int) -> Revision:
-    """Raises UserError unless `grown` has the earlier mesh's relays, in their places, and its links."""
-    if (grown.radio, grown.layers) != (before.radio, before.layers):
-        raise UserError("the radio and the layers cannot change while relays stay installed")
-    for place, site in enumerate(before.relays):
-        if grown.relays[place : place + 1] != (site,):
-            raise UserError(f"relay {site.id!r} must stay as it is, and in its place in the list")
-    for a, b in sorted(set(before.links) - set(grown.links)):
-        raise UserError(f"the link from {before.relays[a].id!r} to {before.relays[b].id!r} must stay")
-    return Revision(
-        **{each.name: getattr(grown, each.name) for each in fields(Mesh)}, before=before, epoch=epoch
-    )
+Revisions = tuple[Revision, ...]
 
 
-def lineage_of(mesh: Mesh) -> tuple[Mesh, list[Revision]]:
-    """The founding mesh, and each revision up to this one."""
-    revisions = []
-    while isinstance(mesh, Revision):
-        revisions.append(mesh)
-        mesh = mesh.before
-    return mesh, revisions[::-1]
+def founding(mesh: Mesh) -> Mesh:
+    return mesh.installed or mesh
+
+
+def revised(mesh: Mesh, revisions: Revisions) -> Mesh:
+    """The founding mesh with just these, and nothing taken down."""
+    return _revised(founding(mesh), revisions) if revisions else founding(mesh)
+
+
+@lru_cache(maxsize=4)
+def _revised(mesh: Mesh, revisions: Revisions) -> Mesh:
+    ways = [way for revision in revisions for way in revision.links]
+    return replace(
+        mesh,
+        relays=(*mesh.relays, *(site for revision in revisions for site in revision.relays)),
+        links=(*mesh.links, *(link(*way) for way in ways)),
+        listed_backward=mesh.listed_backward | {(b, a) for a, b in ways if a > b},
+        installed=mesh,
+        revisions=revisions,
+    ).with_way_loss(mesh.way_loss | {way: loss for revision in revisions for way, loss in revision.losses})
+
+
+def newcomers(mesh: Mesh) -> Iterator[tuple[Revision, range]]:
+    """Each revision, with the relays that it adds."""
+    first = len(founding(mesh).relays)
+    for revision in mesh.revisions:
+        yield revision, range(first, first := first + len(revision.relays))
+
+
+def revisions_until(mesh: Mesh, relay: int) -> Revisions:
+    """Those with which a relay was installed."""
+    return tuple(revision for revision, added in newcomers(mesh) if added.start <= relay)
 
 
 @lru_cache(maxsize=4)
 def neighbours_by_age(mesh: Mesh) -> tuple[tuple[int, ...], ...]:
-    """For each relay, by the revision that linked them and then by number. Reports and sites list them so."""
-    founding, revisions = lineage_of(mesh)
-    listed = founding.neighbours
-    for revision in revisions:
-        pairs = zip(listed + revision.neighbours[len(listed) :], revision.neighbours, strict=True)
-        listed = tuple(old if len(old) == len(new) else tuple(dict.fromkeys(old + new)) for old, new in pairs)
-    return listed
+    """For each relay, the founders by number and then the rest as linked. Reports and sites list them so."""
+    listed = [*founding(mesh).neighbours]
+    listed += [()] * (len(mesh.relays) - len(listed))
+    for a, b in (way for revision in mesh.revisions for way in revision.links):
+        listed[a], listed[b] = (*listed[a], b), (*listed[b], a)
+    return tuple(listed)
+
+
+def installed_neighbours(mesh: Mesh, relay: int) -> tuple[int, ...]:
+    """Those that it knows when it boots."""
+    later = mesh.revisions[len(revisions_until(mesh, relay)) :]
+    listed = neighbours_by_age(mesh)[relay]
+    return listed[: len(listed) - sum(relay in way for revision in later for way in revision.links)]
+
+
+def handed_down(mesh: Mesh, founders: Sequence[int]) -> list[int]:
+    """Each relay's group, given the founders'. A newcomer joins its nearest neighbour's, for good."""
+    groups, sites = list(founders), mesh.relays
+    for revision, added in newcomers(mesh):
+        earlier = defaultdict(list)
+        for way in revision.links:
+            earlier[max(way)].append(min(way))
+        for relay in added:
+            x, y, others = sites[relay].x, sites[relay].y, earlier[relay] or range(relay)
+            groups.append(groups[min((math.hypot(sites[n].x - x, sites[n].y - y), n) for n in others)[1]])
+    return groups

@@ -11,7 +11,7 @@ from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import chain
 from pathlib import Path
-from typing import Annotated, Any
+from typing import TYPE_CHECKING, Annotated, Any
 
 import msgspec
 import numpy as np
@@ -22,6 +22,9 @@ from scipy.spatial import KDTree
 
 from lanterncast.model.errors import UserError
 from lanterncast.model.files import decode_json, read_text
+
+if TYPE_CHECKING:
+    from lanterncast.model.lineage import Revisions
 
 HEADER_BYTES = 40
 MAX_RELAYS = 32_000
@@ -121,6 +124,8 @@ class Mesh:
     retired_links: frozenset[Link] = frozenset()
     installed: "Mesh | None" = None
     """In a mesh that `apply` has altered: the relays and other links taken down, and the mesh as it was."""
+    revisions: "Revisions" = ()
+    """What it has added to that."""
 
     @property
     def standing_links(self) -> list[Link]:

@@ -85,6 +85,12 @@ def ladder_of(mesh: Mesh, plan: Plan) -> Ladder:
     return plan.ladder or mesh.whole_ladder
 
 
+def padded(plan: Plan, mesh: Mesh) -> Plan:
+    """With an empty row for each relay that the mesh has gained since. It is `plan` if there is none."""
+    gained = len(mesh.relays) - len(plan.rows)
+    return msgspec.structs.replace(plan, rows=plan.rows + (Row(),) * gained) if gained > 0 else plan
+
+
 def whole_layers(mesh: Mesh, ladder: Ladder) -> int:
     """How many layers lie below the first thinned one."""
     return next((k for k, slots in enumerate(mesh.whole_ladder) if ladder[k] < slots), len(ladder))
@@ -167,7 +173,7 @@ def plan_json(plan: Plan, mesh: Mesh) -> bytes:
         name: _RowEntry(
             None if row.parent is None else ids[row.parent], row.slots, row.turns, row.drained or UNSET
         )
-        for name, row in zip(ids, plan.rows, strict=True)
+        for name, row in zip(ids[: len(plan.rows)], plan.rows, strict=True)
     }
     file = _PlanFile(
         epoch=plan.epoch, cycle_frames=plan.cycle_frames, ladder=plan.ladder or UNSET, relays=relays

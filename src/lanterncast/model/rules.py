@@ -40,7 +40,7 @@ def broken_rules(mesh: Mesh, plan: Plan, since: Plan | None = None) -> list[str]
         if len(row.slots) > received[relay]:
             faults.append(f"sends {len(row.slots)} layers but receives {received[relay]}")
         broken += [f"relay {site.id!r} {fault}" for fault in faults]
-    pairs = ((mesh.relays[a].id, mesh.relays[b].id) for a, b in _clashes(mesh, plan, changed))
+    pairs = ((mesh.relays[a].id, mesh.relays[b].id) for a, b in clashes(mesh, plan, changed))
     return broken + [f"relays {a!r} and {b!r} interfere and share a slot" for a, b in pairs]
 
 
@@ -98,7 +98,7 @@ def _slot_faults(mesh: Mesh, row: Row, ladder: Ladder, cycle_frames: int) -> Ite
         yield "has a turn outside the cycle"
 
 
-def _clashes(mesh: Mesh, plan: Plan, relays: Sequence[int]) -> list[tuple[int, int]]:
+def clashes(mesh: Mesh, plan: Plan, relays: Sequence[int]) -> list[tuple[int, int]]:
     """These relays' interfering pairs that share a turn, or a slot in which either of them streams."""
     chosen = np.array(relays, np.int64)
     pairs, involved = mesh.interference[chosen].tocoo(), np.zeros(len(plan.rows), bool)

@@ -40,11 +40,12 @@ def own_plan(
     running: Plan | None = None,
     *,
     whole_layers: bool = False,
+    turns: Turns | None = None,
 ) -> Plan:
     """Its plan for these conditions, which is `running` itself if that is the same."""
     name = method if isinstance(method, str) else getattr(method, "__name__", repr(method))
     scheduler = _load(method) if isinstance(method, str) else method
-    turns = Turns.of(running) if running else site_turns(mesh)
+    turns = Turns.of(running) if running else turns or site_turns(mesh)
     blank = Plan(
         running.epoch if running else 1, turns.cycle_frames, tuple(Row(turns=t) for t in turns.of_relay)
     )

@@ -6,8 +6,8 @@ and access point. The mark is made first, so a crash at any point leaves only mo
 """
 
 import io
-from collections import deque
-from collections.abc import Callable, Hashable, Iterable, Iterator
+from collections import defaultdict, deque
+from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -57,7 +57,7 @@ class HistoryCap:
     def __init__(self, directory: Path, texts: TextFiles, cap_bytes: int, world: World) -> None:
         self._directory, self._texts, self._cap_bytes, self._world = directory, texts, cap_bytes, world
         self._air_from = 0
-        self._faults: list[list[int]] = [[0] for _ in world.mesh.relays]
+        self._faults = defaultdict[int, list[int]](lambda: [0])
         """For each relay, the frames of its launch and of each event that named it."""
         self._last_epochs: deque[int] = deque(maxlen=PLANS_OF_A_COMMIT)
         self._spared: set[int] = set()
@@ -127,7 +127,7 @@ def _ended_before(directory: Path, table: Table, frame: int) -> list[Path]:
     return [path for path, name in files[:-1] if name.last_frame < frame]
 
 
-def _fold_served(paths: list[Path], faults: list[list[int]], limit_frames: int) -> None:
+def _fold_served(paths: list[Path], faults: Mapping[int, list[int]], limit_frames: int) -> None:
     """Leaves the rows that still matter, in the newest of the files."""
     if len(paths) < 2:
         return

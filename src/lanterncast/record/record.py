@@ -15,6 +15,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from lanterncast.model.errors import UserError
+from lanterncast.model.lineage import revised
 from lanterncast.model.mesh import Mesh, mesh_json
 from lanterncast.model.plan import Plan, plan_json
 from lanterncast.model.scenario import MAX_CONTROLLERS, MAX_HEAD_ENDS, Cause
@@ -59,6 +60,9 @@ class RunInfo(Struct, omit_defaults=True):
     """When the `wall_s` of pacing.jsonl was 0. Only a real run has one."""
     access_points: Annotated[int, Meta(ge=0)] | None = None
     """How many of those in mesh.json were there at launch. `apply` has added the rest."""
+    relays: Annotated[int, Meta(ge=1)] | None = None
+    links: Annotated[int, Meta(ge=0)] | None = None
+    """The same for each."""
     joined_at: Annotated[int, Meta(ge=0, lt=FOREVER)] = 0
     """If the show was running already, the first frame that this record can answer for."""
     left_at: Annotated[int, Meta(ge=0, le=FOREVER)] = FOREVER
@@ -140,6 +144,7 @@ class RecordWriter:
         )
         self.info.keeps_outages, self.info.delay_s = bool(cap_bytes), delay_s
         self.info.access_points, self._ever = len(mesh.access_points), mesh
+        self.info.relays, self.info.links = len(mesh.relays), len(mesh.links)
         self._texts = TextFiles(self.directory)
         self._plans: dict[int, int] = {}
         """A hash of the first plan of each epoch."""
@@ -244,8 +249,10 @@ class RecordWriter:
 
     def _take_mesh(self, mesh: Mesh) -> None:
         self._mesh, ever = mesh, self._ever
-        if new := tuple(point for point in mesh.access_points if point.id not in ever.access_point_index):
-            self._ever = dataclasses.replace(ever, access_points=ever.access_points + new)
+        new = tuple(point for point in mesh.access_points if point.id not in ever.access_point_index)
+        if new or mesh.revisions != ever.revisions:
+            whole = revised(mesh, mesh.revisions)
+            self._ever = dataclasses.replace(whole, access_points=ever.access_points + new)
             self._texts.replace("mesh.json", mesh_json(self._ever))
 
     def mesh_from(self, epoch: int, mesh: Mesh) -> None:

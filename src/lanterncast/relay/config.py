@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from lanterncast.model.lineage import neighbours_by_age
+from lanterncast.model.lineage import installed_neighbours
 from lanterncast.model.mesh import Layer, Mesh, Radio
 from lanterncast.stream.picture import DELAY_S
 from lanterncast.wire.site import SiteConfig
@@ -17,7 +17,7 @@ class RelayConfig:
     asks: tuple[int, ...]
     """What each of its access points asks for while it has no viewers."""
     neighbours: tuple[int, ...]
-    """The oldest links first."""
+    """Those that it was installed with. Its rows name any later ones."""
     delay_s: float = DELAY_S
     discipline: bool = True
     """False leaves the clock uncorrected, to show that it then collides."""
@@ -33,5 +33,5 @@ class RelayConfig:
         mesh: Mesh, site: SiteConfig, *, delay_s: float = DELAY_S, discipline: bool = True
     ) -> "RelayConfig":
         asks = tuple(mesh.access_points[position].asks for position in mesh.access_points_at[site.relay])
-        gateway, near = mesh.relays[site.relay].gateway, neighbours_by_age(mesh)[site.relay]
+        gateway, near = mesh.relays[site.relay].gateway, installed_neighbours(mesh, site.relay)
         return RelayConfig(site, mesh.radio, mesh.layers, gateway, asks, near, delay_s, discipline)

@@ -28,7 +28,7 @@ class Timekeeping:
         self._young_until_ns = 0
         """Till then the clock measures its rate against its first copy, which was a poor one."""
         self._fits: dict[int, RateFit] = {}
-        """By the neighbour's place, and the span."""
+        """By the neighbour, and the span."""
 
     def may_send(self, frame: int, pulse: int) -> bool:
         """Whether the clock will last that frame, with a stamp of this pulse."""
@@ -43,7 +43,7 @@ class Timekeeping:
                 return
             near, self.dated, self._young_until_ns = pulse, True, local_ns + 2 * RATE_BASELINE_NS
         (
-            place,
+            sender,
             boot,
             packets,
             bound,
@@ -60,7 +60,7 @@ class Timekeeping:
         noise_ns = clock.noise_ns / math.sqrt(packets)
         if clock.rate_bound > GOOD_ENOUGH or local_ns < self._young_until_ns:
             for span_ns in (RATE_BASELINE_NS, OFFSET_BASELINE_NS):
-                key = 2 * place + (span_ns == OFFSET_BASELINE_NS)
+                key = 2 * sender + (span_ns == OFFSET_BASELINE_NS)
                 if (fit := self._fits.get(key)) is None or not fit.takes(boot, true_ns):
                     fit = self._fits[key] = RateFit(boot, true_ns, span_ns, clock.noise_ns)
                 fit.add(true_ns, apart_ns, packets, spread, lean)

@@ -1,13 +1,14 @@
 """Who sends what in the epoch that is running: from the slot table or, in a rescue, the site configuration.
 
-Invariant: `slots` are the relay's own in `epoch`, or none at all.
+Invariant: `turn` and `slots` are the relay's own in `epoch`, or none at all.
 """
 
 from itertools import compress
 
 from lanterncast.mac.radio import NOBODY, SLOT
-from lanterncast.model.plan import Slots
+from lanterncast.model.plan import Slots, Turn
 from lanterncast.relay.config import RelayConfig
+from lanterncast.wire.amendments import Amendment
 from lanterncast.wire.cable import is_rescue
 from lanterncast.wire.tables import Table, TableRow, table_epoch
 
@@ -29,6 +30,10 @@ class Timetable:
         self.packed_slots = b""
         self.kept = 0
         """The most layers that the relay sends now, or soon will."""
+        self.turn: Turn | None = None
+        self._birth_epoch, self._turn = site.birth_epoch or 1, site.turn
+        self.amendment: Amendment | None = None
+        """The one in force."""
         self._rescue_slots: Slots = (site.rescue_slots,) if site.rescue_slots else ()
         self._rescuers = frozenset(compress(config.neighbours, site.rescuers))
 
@@ -55,6 +60,12 @@ class Timetable:
 
     def use(self, epoch: int, coming: int) -> None:
         self.epoch, self.coming, self.rescuing = epoch, coming, is_rescue(epoch)
+        new = self.table.amendment
+        if new is not None and new is not self.amendment and epoch >= self.table.amended_epoch:
+            self.amendment, self._turn = new, self._turn or new.turn
+            self._rescue_slots = self._rescue_slots or ((new.slots,) if new.slots else ())
+            self._rescuers |= frozenset(new.rescuers)
+        self.turn = self._turn if epoch >= self._birth_epoch else None
         rescue_slots = () if self.table.is_drained else self._rescue_slots
         row = TableRow(rescue_slots) if self.rescuing else self.table.own_row(epoch)
         self.slots, self.parent = row.slots, NOBODY if row.parent is None else row.parent

@@ -16,6 +16,7 @@ from typing import Any, NamedTuple
 from lanterncast.air.air import Air
 from lanterncast.air.air_messages import Played
 from lanterncast.model.errors import UserError
+from lanterncast.model.lineage import Revisions
 from lanterncast.net.processes import die_with_parent
 from lanterncast.relay.config import RelayConfig
 from lanterncast.relay.relay import Relay
@@ -78,6 +79,12 @@ class Crew:
     def on_air(self, method: Callable[..., None], *arguments: Any) -> None:
         method(self.air, *arguments)
 
+    def grow(
+        self, revisions: Revisions, births: Sequence[int], owned: list[int], gateways: Sequence[int]
+    ) -> None:
+        self.air.grow(revisions, births, owned)
+        self._gateways = set(gateways)
+
     def start_relay(self, index: int, config: RelayConfig) -> None:
         self.relays[index] = self._kind(config)
 
@@ -106,10 +113,10 @@ class CrewProcess:
 
     def __init__(self, make: Callable[[], Crew], *, has_gateways: bool) -> None:
         self._line, theirs = multiprocessing.Pipe()
-        self._has_gateways = has_gateways
+        self.has_gateways = has_gateways
         self._calls: list[Call] = []
         self._process = multiprocessing.get_context("fork").Process(
-            target=_work, args=(make, theirs, has_gateways), daemon=True
+            target=_work, args=(make, theirs), daemon=True
         )
         self._process.start()
         theirs.close()
@@ -120,12 +127,12 @@ class CrewProcess:
     def begin(self, task: Task) -> None:
         calls, self._calls = self._calls, []
         try:
-            self._line.send((calls, task))
+            self._line.send((calls, task, self.has_gateways))
         except OSError:
             self._answer()
 
     def gateways_inboxes(self) -> Inboxes:
-        return list(self._answer()) if self._has_gateways else []
+        return list(self._answer()) if self.has_gateways else []
 
     def outcome(self) -> Outcome:
         return Outcome(*self._answer())
@@ -147,7 +154,7 @@ class CrewProcess:
         return answer
 
 
-def _work(make: Callable[[], Crew], line: Connection, has_gateways: bool) -> None:
+def _work(make: Callable[[], Crew], line: Connection) -> None:
     die_with_parent()
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     signal.signal(signal.SIGTERM, signal.SIG_DFL)
@@ -155,7 +162,7 @@ def _work(make: Callable[[], Crew], line: Connection, has_gateways: bool) -> Non
     try:
         crew = make()
         while True:
-            calls, task = line.recv()
+            calls, task, has_gateways = line.recv()
             for method, arguments in calls:
                 method(crew, *arguments)
             crew.begin(task)

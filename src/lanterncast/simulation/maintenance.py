@@ -15,13 +15,18 @@ UNDISTURBED_S = 8
 """The faults are put off by this, since the audit blames an order for an outage only while nothing fails."""
 
 
-def with_maintenance(mesh: Mesh, scenario: Scenario) -> Scenario:
+def put_off(scenario: Scenario) -> Scenario:
     later = (structs.replace(event, at=round(event.at + UNDISTURBED_S, 2)) for event in scenario.events)
-    seconds = scenario.seconds + UNDISTURBED_S
+    return structs.replace(scenario, seconds=scenario.seconds + UNDISTURBED_S, events=tuple(later))
+
+
+def with_maintenance(mesh: Mesh, scenario: Scenario) -> Scenario:
+    scenario = put_off(scenario)
+    later, seconds = scenario.events, scenario.seconds
     orders = _orders(random.Random(f"maintenance {scenario.seed}"), mesh, seconds - AFTERMATH_S)
     applies = _applies(random.Random(f"applies {scenario.seed}"), mesh, seconds - AFTERMATH_S)
     events = tuple(sorted((*later, *orders, *applies), key=lambda event: event.at))
-    return structs.replace(scenario, seconds=seconds, events=events)
+    return structs.replace(scenario, events=events)
 
 
 def _orders(chance: random.Random, mesh: Mesh, seconds: float) -> Iterator[Event]:

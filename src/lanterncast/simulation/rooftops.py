@@ -4,7 +4,7 @@ Crews play a frame while the cables' side begins the next, which needs nothing b
 """
 
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
 
@@ -12,6 +12,7 @@ from lanterncast.air.air import Air, lost_rows, sent_rows, warm_up
 from lanterncast.air.air_messages import Played, join_borders
 from lanterncast.machines.misconfiguring import complaint
 from lanterncast.model.districts import district_count, districts_with, share_out
+from lanterncast.model.lineage import founding, handed_down
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.scenario import Scenario
 from lanterncast.record.record import RecordWriter
@@ -92,6 +93,14 @@ class Rooftops:
             self._gateways[index] = Relay(config)
         else:
             self._crews[self._homes[index]].tell(Crew.start_relay, index, config)
+
+    def grow(self, mesh: Mesh, births: Sequence[int]) -> None:
+        self._mesh, self._homes = mesh, handed_down(mesh, self._homes[: len(founding(mesh).relays)])
+        for number, crew in enumerate(self._crews):
+            owned = [relay for relay, home in enumerate(self._homes) if home == number]
+            crew.tell(Crew.grow, mesh.revisions, births, owned, mesh.gateways)
+            if isinstance(crew, CrewProcess):
+                crew.has_gateways = not set(mesh.gateways).isdisjoint(owned)
 
     def on_air(self, method: Callable[..., None], *arguments: Any) -> None:
         """Calls a method of every replica."""

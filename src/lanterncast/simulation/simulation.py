@@ -76,6 +76,9 @@ class Simulation:
         self.installation = install(mesh, Turns.of(given) if given else None)
         if self._options.keep_plan:
             self.installation = replace(self.installation, rescue=None, rescue_lease_frames=0)
+        self.world.admit = self.installation.admit
+        self._aired_epoch = 0
+        """The newest that a gateway has run."""
         self.rescues: list[int] = []
         """The rescue epochs that have run."""
         self._chance = random.Random(scenario.seed)
@@ -202,6 +205,8 @@ class Simulation:
         if action.do == "viewers":
             self._tell_viewers(action.access_point)
         elif action.mesh:
+            self._relays += [_RelayNode() for _ in action.mesh.relays[len(self._relays) :]]
+            self._roofs.grow(action.mesh, self.controllers.desk.births)
             for index in self.world.seats:
                 self._seat(index)
         elif action.do == "loss":
@@ -217,12 +222,15 @@ class Simulation:
     def step(self) -> None:
         """Plays one frame."""
         at = max(0, self.frame - (self.first_frame or 0)) * self.mesh.radio.frame_ms / 1000
-        for action in self.controllers.desk.works_due(self.head_ends.running_epoch, at):
+        for action in self.controllers.desk.works_due(
+            min(self.head_ends.running_epoch, self._aired_epoch), at
+        ):
             self._carry_out(action)
         self._tick_cables()
         self._feed_gateways()
         for index in self._roofs.step():
             if report := self._roofs.relay(index).take_report():
+                self._aired_epoch = max(self._aired_epoch, report.epoch)
                 self.controllers.broadcast(report)
                 self._agenda.after(costs.CABLE_S, partial(self.head_ends.deliver, f"gateway {index}", report))
 
@@ -253,14 +261,15 @@ class Simulation:
     def _plan(self, job: PlanJob) -> PlanDone:
         if job.plan is None and self._options.first_plan:
             return vet(self.mesh, job, self._options.first_plan)
-        if job.plan and self._options.keep_plan:
-            return vet(self.mesh, job, job.plan)
+        if job.plan and self._options.keep_plan and not job.outgrown:
+            return vet(job.orders.mesh_in(self.mesh), job, job.plan)
         return run_job(self.mesh, job, self._options.planner)
 
     def _committed(self, commit: Commit) -> None:
         self.commits[commit.plan.epoch] = commit
         if mesh := self.controllers.desk.hear_stored(commit.plan.epoch, commit.orders):
             self.record.mesh_from(commit.plan.epoch, mesh)
+            self._roofs.grow(self.world.mesh, self.controllers.desk.births)
         for plan in self.installation.plans_of(commit):
             self.record.commit(self.frame, plan)
 
@@ -278,11 +287,14 @@ class Simulation:
             node.kill() if verb == "kill" else node.pause()
 
     def _boot_relay(self, index: int, node: _RelayNode) -> None:
-        site = self.installation.site(index)
+        mesh = self.world.mesh
+        birth_epoch = self.controllers.desk.birth_of(index) if mesh.revisions else 0
+        installation = self.installation.revised(mesh)
+        site = installation.site(index, birth_epoch)
         if index in self.world.misconfigured:
-            site = misconfigured(self.mesh, index, self.installation.site)
+            site = misconfigured(mesh, index, partial(installation.site, birth_epoch=birth_epoch or 1))
         options, node.has_started = self._options, True
-        config = RelayConfig.of(self.mesh, site, delay_s=options.delay_s, discipline=options.discipline)
+        config = RelayConfig.of(mesh, site, delay_s=options.delay_s, discipline=options.discipline)
         self._roofs.boot(index, config)
         node.gateway = Gateway(self._roofs.relay(index)) if config.gateway else None
         self._seat(index)

@@ -17,6 +17,7 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.scenario import scenario_jsonl
 from lanterncast.record.record import RecordWriter
 from lanterncast.simulation.absences import with_absence
+from lanterncast.simulation.growth import with_growth
 from lanterncast.simulation.maintenance import with_maintenance
 from lanterncast.simulation.random_runs import draw_run
 from lanterncast.simulation.simulation import Options, Simulation
@@ -49,10 +50,12 @@ def run_seed(
     head_ends: int = 1,
     absences: bool = False,
     maintenance: bool = False,
+    growth: bool = False,
 ) -> Outcome:
     """With `keep_in`, leaves the record there, and in it the scenario that was drawn."""
     mesh, scenario, planner = draw_run(seed, most_relays, lossy=lossy, head_ends=head_ends)
     scenario = with_maintenance(mesh, scenario) if maintenance else scenario
+    scenario = with_growth(mesh, scenario) if growth else scenario
     scenario, skip = with_absence(mesh, scenario) if absences else (scenario, None)
     outcome = partial(Outcome, seed, len(mesh.relays), scenario.seconds)
     with tempfile.TemporaryDirectory(prefix="lanterncast-swarm-") as scratch:
@@ -90,6 +93,7 @@ def run_seeds(
     head_ends: int = 1,
     absences: bool = False,
     maintenance: bool = False,
+    growth: bool = False,
 ) -> Iterator[Outcome]:
     """In the order of `seeds`."""
     pool = ProcessPoolExecutor(workers, multiprocessing.get_context("spawn"))
@@ -102,6 +106,7 @@ def run_seeds(
                 head_ends=head_ends,
                 absences=absences,
                 maintenance=maintenance,
+                growth=growth,
             ),
             seeds,
         )

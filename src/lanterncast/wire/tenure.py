@@ -16,13 +16,17 @@ Any two quorums share an arbiter. So the stream outlives the other head-end and 
 An active head-end's claims carry its `Legacy`, and it stamps a new epoch only once a quorum has that. So a
 successor learns of the epoch from any quorum that remembers. An arbiter has no disk. When it starts it waits
 out whatever it may have granted before, and remembers nothing until an active head-end has told it.
+
+A gateway may be added. It starts only once its epoch has run, and the legacy names it from that epoch on. So
+a head-end that relies on all the gateways has learnt of it by then, or has no legacy and waits for a commit.
 """
 
 from collections.abc import Set
 from typing import NamedTuple
 
+from lanterncast.model.lineage import founding
 from lanterncast.model.mesh import Mesh, Radio
-from lanterncast.wire.cable import CONTROLLER, GATEWAY, HEAD_END, Claim, Detour, Grant, Legacy
+from lanterncast.wire.cable import CONTROLLER, GATEWAY, HEAD_END, Claim, Detour, Grant, Legacy, kind_of
 
 TERM_S = 0.3
 CLAIM_EVERY_FRAMES = 3
@@ -36,6 +40,10 @@ def term_frames(radio: Radio) -> int:
 def is_usable(round_trip_frames: int, term_frames: int) -> bool:
     """Whether each grant lasts until the next comes."""
     return round_trip_frames / 2 + CLAIM_EVERY_FRAMES < term_frames
+
+
+def added_gateways(mesh: Mesh) -> frozenset[str]:
+    return frozenset(f"{GATEWAY} {relay}" for relay in mesh.gateways[len(founding(mesh).gateways) :])
 
 
 class Arbiters(NamedTuple):
@@ -60,7 +68,7 @@ class Arbiters(NamedTuple):
         return f"{HEAD_END} {seat}" in names and (
             f"{HEAD_END} {1 - seat}" in names
             or self.gateways <= names
-            or (self.has_majority(names) and not self.gateways.isdisjoint(names))
+            or (self.has_majority(names) and GATEWAY in map(kind_of, names))
         )
 
 

@@ -22,9 +22,10 @@ class Recollection:
             return False
         old, stamp = self._voucher, feed.stamp
         newest = max(old.epoch, stamp.epoch), max(old.horizon, stamp.horizon)
+        gateways = max(old.gateways, feed.gateways)
         last = feed if stamp.epoch >= old.epoch else old
         self._voucher = Voucher(
-            old.gateway, 0, *newest, last.stopgap_frames, feed.site_fingerprint, last.notice
+            old.gateway, 0, *newest, last.stopgap_frames, feed.site_fingerprint, last.notice, gateways
         )
         return True
 

@@ -7,7 +7,7 @@ that is too large gets another. A small city is one ward.
 from collections import Counter, deque
 from functools import lru_cache
 
-from lanterncast.model.lineage import lineage_of
+from lanterncast.model.lineage import founding, handed_down
 from lanterncast.model.mesh import Mesh
 
 WARD_RELAYS = 400
@@ -21,16 +21,7 @@ Wards = tuple[int, ...]
 @lru_cache(maxsize=4)
 def assign_wards(mesh: Mesh) -> Wards:
     """No revision moves a relay to another. A newcomer joins a neighbour's."""
-    founding, revisions = lineage_of(mesh)
-    wards = list(_founding_wards(founding))
-    for revision in revisions:
-        placed = set(revision.before.hops())
-        wards += [0] * (len(revision.relays) - len(wards))
-        for relay in revision.hops():
-            if relay not in placed:
-                wards[relay] = next((wards[near] for near in revision.neighbours[relay] if near in placed), 0)
-                placed.add(relay)
-    return tuple(wards)
+    return tuple(handed_down(mesh, assign_wards(founding(mesh)))) if mesh.installed else _founding_wards(mesh)
 
 
 def _founding_wards(mesh: Mesh) -> Wards:

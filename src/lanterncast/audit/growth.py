@@ -1,0 +1,108 @@
+"""When each relay and link came to be. mesh.json lists them all, in the order in which `apply` added them.
+
+What a mesh adds carries packets, and interferes, from the first frame of the epoch that brings it in.
+"""
+
+import dataclasses
+from bisect import bisect_right
+from collections.abc import Sequence
+from functools import lru_cache
+from typing import NamedTuple
+
+from msgspec import structs
+
+from lanterncast.audit.extent import Extent
+from lanterncast.audit.spans import FOREVER, covers
+from lanterncast.model.alteration import alteration, altered, differences
+from lanterncast.model.errors import UserError
+from lanterncast.model.mesh import Link, Mesh, load_mesh
+
+
+class Size(NamedTuple):
+    """So many of the first in mesh.json."""
+
+    relays: int
+    links: int
+
+
+class Stage(NamedTuple):
+    frame: int
+    epoch: int
+    size: Size
+
+
+class Growth:
+    def __init__(self, extent: Extent, mesh: Mesh, wanted: Sequence[tuple[int, Mesh]]) -> None:
+        """`wanted` has the frame and the document of each `apply`."""
+        info, self._mesh = extent.info, mesh
+        self.at_launch = size = Size(len(mesh.relays[: info.relays]), len(mesh.links[: info.links]))
+        self.applied: list[tuple[int, Mesh]] = []
+        """The same, with the positions of mesh.json."""
+        self._ordered = [(0, size)]
+        for frame, document in wanted:
+            new = altered(mesh, alteration(mesh, document))
+            if new.revisions:
+                raise UserError(f"mesh.json lacks relays or links that the apply of frame {frame} added")
+            size = Size(*map(max, size, _size_of(new)))
+            self.applied.append((frame, new))
+            self._ordered.append((frame, size))
+        self.files = {int(p.stem): p for p in extent.directory.glob("meshes/*.json") if p.stem.isdecimal()}
+        self.stages = [Stage(0, 0, self.at_launch)]
+        self._of_size = lru_cache(2)(self._cut_down)
+        for _, fields in extent.lines("commits.jsonl") if size > self.at_launch else ():
+            if (epoch := fields.get("epoch")) in tuple(self.files) and isinstance(fields.get("frame"), int):
+                self._note_commit(extent, int(epoch or 0), fields["frame"])
+
+    def ordered_by(self, frame: int) -> Size:
+        return self._ordered[bisect_right(self._ordered, frame, key=lambda each: each[0]) - 1][1]
+
+    def unbuilt_in(self, frame: int) -> frozenset[Link]:
+        return frozenset(self._mesh.links[self._size_in(frame).links :])
+
+    def mesh_in(self, frame: int) -> Mesh:
+        return self._of_size(self._size_in(frame))
+
+    def mesh_of(self, epoch: int) -> Mesh:
+        """It has every relay, but those still to come have no link and no cable."""
+        return self._of_size(max((s.size for s in self.stages if s.epoch <= epoch), default=self.at_launch))
+
+    def birth_frame(self, relay: int) -> int:
+        return next((stage.frame for stage in self.stages if relay < stage.size.relays), FOREVER)
+
+    def _size_in(self, frame: int) -> Size:
+        return max(stage.size for stage in self.stages if stage.frame <= frame)
+
+    def _note_commit(self, extent: Extent, epoch: int, frame: int) -> None:
+        """It brings in all that was ordered up to the same mesh, even what that has removed again."""
+        file = load_mesh(self.files[epoch], recorded=True)
+        same = (at for at, new in reversed(self.applied) if at <= frame and not differences(file, new))
+        if (size := self.ordered_by(next(same, 0))) > self.stages[-1].size:
+            self.stages.append(Stage(_first_frame(extent, epoch, frame), epoch, size))
+
+    def _cut_down(self, size: Size) -> Mesh:
+        mesh = self._mesh
+        if size == (len(mesh.relays), len(mesh.links)):
+            return mesh
+        later = (structs.replace(site, gateway=False) for site in mesh.relays[size.relays :])
+        sites = (*mesh.relays[: size.relays], *later)
+        return dataclasses.replace(mesh, relays=sites, links=mesh.links[: size.links])
+
+
+def _size_of(mesh: Mesh) -> Size:
+    standing = set(mesh.standing_links)
+    return Size(
+        1 + max(relay for relay in range(len(mesh.relays)) if relay not in mesh.retired),
+        max((count for count, ends in enumerate(mesh.links, 1) if ends in standing), default=0),
+    )
+
+
+def _first_frame(extent: Extent, epoch: int, committed: int) -> int:
+    """In which it or a later one was sent. Where the air's record is missing, that of its commit."""
+    table = extent.tables["sent"]
+    if not covers(extent.air, committed):
+        return committed
+    for window in table.windows(committed, FOREVER):
+        rows = table.read(*window)
+        if len(frames := rows["frame"][rows["epoch"] >= epoch]):
+            return int(frames.min())
+    return FOREVER

@@ -1,0 +1,165 @@
+"""From an event to the action that it stands for now: who "busiest", "leader" or "all" are."""
+
+from collections.abc import Container, Iterable, Iterator, Sequence
+from typing import TYPE_CHECKING, TypeVar
+
+from lanterncast.model.actions import TRANSITIONS, Action, Cable, State
+from lanterncast.model.alteration import alteration, altered
+from lanterncast.model.errors import UserError
+from lanterncast.model.mesh import Way, link
+from lanterncast.model.plan import Plan, relays_below
+from lanterncast.model.scenario import MAX_CONTROLLERS, Event, applied_mesh, unknown_names
+
+if TYPE_CHECKING:
+    from lanterncast.model.world import World
+
+T = TypeVar("T")
+
+
+def resolve(world: "World", event: Event, plan: Plan | None, leader: int | None, active: int) -> Action:
+    for problem in unknown_names(event, world.mesh, MAX_CONTROLLERS):
+        return Action("apply", event.at, refusal=(event, problem))
+    if event.do == "apply":
+        return _resolve_mesh(world, event)
+    if event.do == "hand_over":
+        return Action(event.do, event.at)
+    if event.do == "viewers":
+        point = world.mesh.access_point_index[event.ap or ""]
+        return Action(event.do, event.at, point, _fit(world, event.counts or ()))
+    if event.do == "guarantee":
+        point = world.mesh.access_point_index[event.ap or ""]
+        return Action(event.do, event.at, point, ap=event.ap or "", least_mbps=event.least_mbps or 0)
+    relays = _relays(world, event.relays or (), plan, world.drained if event.do == "drain" else ())
+    if event.do == "restart":
+        relays = tuple(filter(world.can_restart, relays))
+    if event.do == "undrain":
+        relays = tuple(relay for relay in relays if relay not in world.mesh.retired)
+    if event.do in ("drain", "undrain"):
+        drains = tuple(relay for relay in relays if (relay in world.drained) == (event.do == "undrain"))
+        return Action(event.do, event.at, drains=drains)
+    controllers = _controllers(world, event.controllers or (), leader)
+    everywhere = ("all",) if event.one_way else ()
+    ways = _ways(world, everywhere if event.links is None else event.links, plan)
+    links, head_ends = tuple(dict.fromkeys(link(*way) for way in ways)), _head_ends(world, event, active)
+    if event.do == "loss":
+        return Action(
+            event.do,
+            event.at,
+            links=None if event.links is None and not event.one_way else links,
+            rate=event.rate or 0,
+            burst_ms=event.burst_ms,
+            ways=ways if event.one_way else (),
+        )
+    if event.do in ("cut", "mend"):
+        changed = tuple(ends for ends in links if (ends in world.cut) == (event.do == "mend"))
+        changed = tuple(ends for ends in changed if ends not in world.mesh.retired_links)
+        named = _cables(world, event.cables or ())
+        cables = tuple(cable for cable in named if (cable in world.cut_cables) == (event.do == "mend"))
+        return Action(event.do, event.at, links=changed, cables=cables)
+    if event.do in ("isolate", "rejoin"):
+        moved = tuple(c for c in controllers if (c in world.isolated) == (event.do == "rejoin"))
+        seats = tuple(h for h in head_ends if (h in world.isolated_head_ends) == (event.do == "rejoin"))
+        return Action(event.do, event.at, controllers=moved, head_ends=seats)
+    before, _ = TRANSITIONS[event.do]
+    return Action(
+        event.do,
+        event.at,
+        relays=tuple(relay for relay in relays if world.relays[relay] in before),
+        controllers=tuple(c for c in controllers if world.controllers[c] in before),
+        head_ends=tuple(seat for seat in head_ends if world.head_ends[seat] in before),
+        disk=event.disk,
+        misconfigured=event.misconfigured,
+    )
+
+
+def _resolve_mesh(world: "World", event: Event) -> Action:
+    try:
+        mesh = altered(world.mesh, alteration(world.mesh, applied_mesh(event)))
+        mesh = mesh if mesh.revisions == world.mesh.revisions else world.admit(mesh)
+    except UserError as error:
+        return Action("apply", event.at, refusal=(event, str(error)))
+    if not world.has_majority():
+        return Action("apply", event.at, refusal=(event, "there is no controller majority to store it"))
+    return Action("apply", event.at, mesh=mesh)
+
+
+def _head_ends(world: "World", event: Event, active: int) -> list[int]:
+    """If the active one is already lost, the other is taken to have followed it."""
+    seats = range(len(world.head_ends))
+    working = world.working_head_ends()
+    order = sorted(seats, key=lambda s: (s not in working, world.head_ends[s] is State.DEAD, s != active))
+    meant = "active" if event.do in ("kill", "pause", "isolate") else "all"
+    words: dict[int | str, list[int]] = {"active": order[:1], "standby": order[1:], "all": order}
+    names = event.head_ends or (meant,) * event.head_end
+    return sorted({s for name in names for s in (words[name] if name in words else [int(name)])})
+
+
+def _cables(world: "World", names: Sequence[tuple[int, int | str] | str]) -> list[Cable]:
+    if "all" in names:
+        seats = range(len(world.head_ends))
+        between = [Cable(0, None)] * (len(seats) > 1)
+        return between + [Cable(seat, relay) for seat in seats for relay in world.mesh.gateways]
+    index, pairs = world.mesh.relay_index, (ends for ends in names if not isinstance(ends, str))
+    cables = (Cable(seat, index[to]) if isinstance(to, str) else Cable(0, None) for seat, to in pairs)
+    return list(dict.fromkeys(cables))
+
+
+def _fit(world: "World", counts: tuple[int, ...]) -> tuple[int, ...]:
+    """Viewers able to use more layers than the stream has can use all of them."""
+    top = len(world.mesh.layers)
+    padded = counts + (0,) * top
+    return (*padded[: top - 1], sum(padded[top - 1 :]))
+
+
+def _relays(
+    world: "World", names: Sequence[str], plan: Plan | None, passed_over: Container[int]
+) -> tuple[int, ...]:
+    index = world.mesh.relay_index
+    found = [index[name] for name in names if name in index]
+    words = [name for name in names if name not in index]
+    if "all" in words:
+        return tuple(range(len(world.relays)))
+    busiest = (relay for relay in _busiest(world, plan) if relay not in passed_over)
+    return _with_next(found, busiest, words.count("busiest"))
+
+
+def _ways(world: "World", names: Sequence[tuple[str, str] | str], plan: Plan | None) -> tuple[Way, ...]:
+    """Links, each in the direction in which it is named. The busiest runs from the parent."""
+    if "all" in names:
+        return tuple(map(world.mesh.as_listed, world.mesh.links))
+    index = world.mesh.relay_index
+    found = [(index[ends[0]], index[ends[1]]) for ends in names if not isinstance(ends, str)]
+    parents = ((relay, plan.rows[relay].parent) for relay in _busiest(world, plan) if plan)
+    feeds = ((parent, r) for r, parent in parents if parent is not None and (r, parent) not in found)
+    return _with_next(found, feeds, names.count("busiest"))
+
+
+def _controllers(world: "World", names: Sequence[int | str], leader: int | None) -> tuple[int, ...]:
+    if "all" in names:
+        return tuple(range(len(world.controllers)))
+    found = [int(name) for name in names if name not in ("leader", "follower")]
+    if "leader" in names and leader is not None:
+        found.append(leader)
+    followers = [c for c, state in enumerate(world.controllers) if state is State.LIVE and c != leader]
+    followers.sort(key=lambda c: c in world.isolated)
+    return _with_next(found, followers, names.count("follower"))
+
+
+def _busiest(world: "World", plan: Plan | None) -> Iterator[int]:
+    """Live relays other than gateways, from the most relays below to the fewest."""
+    if plan is not None:
+        below = relays_below(plan)
+        for relay in sorted(range(len(below)), key=lambda relay: -below[relay]):
+            if world.relays[relay] is State.LIVE and not world.mesh.relays[relay].gateway:
+                yield relay
+
+
+def _with_next(found: list[T], candidates: Iterable[T], count: int) -> tuple[T, ...]:
+    """`found` without repeats, then the first `count` candidates that are not among them."""
+    chosen = dict.fromkeys(found)
+    wanted = len(chosen) + count
+    for candidate in candidates if count else ():
+        chosen[candidate] = None
+        if len(chosen) == wanted:
+            break
+    return tuple(chosen)

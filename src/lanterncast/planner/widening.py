@@ -1,0 +1,48 @@
+"""The running plan, made to fit a mesh that has grown.
+
+New turns, and relays that have come to interfere, take slots from a few senders. Those get others, if need be
+by rearranging the senders round them. The newcomers are then left to a repair, like any relay that returns.
+"""
+
+import numpy as np
+from msgspec.structs import replace
+
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.plan import Conditions, Plan, padded
+from lanterncast.model.rules import clashes
+from lanterncast.planner.local.draft import Draft
+from lanterncast.planner.local.headroom import fit
+from lanterncast.planner.local.rearrange import CLOSE, NEAR, rearrange
+from lanterncast.planner.local.repair import GENTLY
+
+
+def widened(mesh: Mesh, plan: Plan, conditions: Conditions, *, whole_layers: bool) -> Plan:
+    """A valid plan with the turns of all its revisions. It is `plan` itself if that is one."""
+    if (stripped := _without_clashes(mesh, plan)) == plan:
+        return plan
+    draft = Draft(mesh, stripped, conditions, whole_layers=whole_layers)
+    needs, untouched = np.minimum(draft.heard(), np.maximum(draft.asks, draft.floor)), draft.checkpoint()
+    if not all(draft.find_slots(relay, GENTLY.tries) for relay in draft.lacking().tolist()):
+        for width in (CLOSE, NEAR, None):
+            draft.restore(untouched)
+            if width and rearrange(draft, needs * draft.counted, width):
+                break
+    fit(draft)
+    carried = (draft.air.holds >= draft.ladder)[:, 1:].cumprod(axis=1).sum(axis=1)
+    draft.cut(short := np.flatnonzero(draft.level > carried), carried[short])
+    draft.grow_tree()
+    return draft.finish()
+
+
+def _without_clashes(mesh: Mesh, plan: Plan) -> Plan:
+    """Of two senders that share a slot, the one with more layers gives it up."""
+    rows = list(padded(plan, mesh).rows)
+    for relay, row in (each for revision in mesh.revisions for each in revision.rows):
+        rows[relay] = replace(rows[relay], turns=row.turns)
+    for pair in clashes(mesh, replace(plan, rows=tuple(rows)), range(len(rows))):
+        a, b = sorted(pair, key=lambda relay: -len(rows[relay].slots))
+        for relay, other in ((a, b), (b, a)):
+            taken = {slot for _, slot in rows[other].turns}.union(*rows[other].slots)
+            kept = tuple(tuple(slot for slot in layer if slot not in taken) for layer in rows[relay].slots)
+            rows[relay] = replace(rows[relay], slots=kept)
+    return replace(plan, rows=tuple(rows))

@@ -1,0 +1,44 @@
+"""An air whose mesh grows while it plays."""
+
+import pytest
+
+from lanterncast.model import districts
+from lanterncast.model.lineage import Revision
+from lanterncast.model.mesh import Site
+from tests.air.rig import line, order, play, receivers, video
+from tests.air.test_air import busy_orders
+
+GROWTH = (Revision((Site("new", 2500, 900),), ((6, 2), (3, 6), (5, 0))),)
+
+
+@pytest.mark.parametrize("district_relays", [3, 6])
+def test_growing_changes_nothing_that_the_earlier_radios_send_or_hear(monkeypatch, district_relays):
+    monkeypatch.setattr(districts, "DISTRICT_RELAYS", district_relays)
+    fixed, growing = line(), line()
+    for seq in range(40):
+        if seq == 20:
+            growing.grow(GROWTH, [9], range(7))
+        for air in (fixed, growing):
+            air.set_cut([(4, 5)], 14 < seq < 19)
+        heard, same = (play(air, busy_orders(air, seq)) for air in (fixed, growing))
+        assert [(r, i.packets, i.notes, i.heard) for r, i in heard.items()] == [
+            (r, i.packets, i.notes, i.heard) for r, i in same.items()
+        ]
+        assert fixed.sent().tobytes() == growing.sent().tobytes()
+
+
+@pytest.mark.parametrize("restored", [False, True])
+def test_a_new_link_carries_and_interferes_from_the_first_frame_of_its_epoch(restored):
+    air = line()
+    air.grow(GROWTH, [9], range(7))
+    air.boot(6)
+    if restored:
+        snapshot, air = air.snapshot([0]), line(owned=range(7))
+        air.restore([snapshot])
+
+    def both(epoch):
+        return {r: order(air, [3], video(epoch + r), epoch=epoch) for r in (0, 4)}
+
+    assert receivers(play(air, both(8))) == [1, 3, 5] and not air.collisions
+    assert not receivers(play(air, both(9))) and air.collisions == 2
+    assert receivers(play(air, {2: order(air, [3], video(20))})) == [1, 3, 6]

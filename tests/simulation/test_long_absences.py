@@ -100,7 +100,8 @@ def test_d5_a_relay_whose_clock_outlasts_its_stamp_is_silent():
     assert time.may_send(frame, pulse=frame - 100) and not time.may_send(frame, pulse=0)
 
 
-def test_t25_video_goes_on_when_seqs_pass_32_bits_and_the_radios_addresses_47(tmp_path):
+def test_t25_video_goes_on_when_seqs_pass_32_bits_and_the_radios_addresses_47(tmp_path, monkeypatch):
+    monkeypatch.setattr("lanterncast.stream.packets.SEQ_GRAIN", 4)
     with unaudited(sketch("gab", asks=4), tmp_path) as city:
         city.do("kill", head_end=True)
         city.skip((1 << 32) // 4 - city.frame - 350)  # The top layer is numbered from four times the frame.
